@@ -36,7 +36,9 @@ func (d *device) readCharge(r *protocol.Report) {
 	const mostLoad = 100_000 // watts, in either direction
 	d.stored, d.reserve, d.drift = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), 0
 	if r.HomeLoad > -mostLoad && r.HomeLoad < mostLoad {
-		d.homeLoad = r.HomeLoad
+		if d.homeLoad = r.HomeLoad; d.givesGridFlow() {
+			d.homeLoad -= d.Power
+		}
 	}
 }
 
@@ -118,6 +120,7 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 	}
 	heard := !d.silent(now) && !d.energy.Unmeasured()
 	if heard && d.At != d.sweptAt {
+		d.watchGridFlow(now)
 		d.watchSupply(now.Minute(), plan)
 	}
 	// One that covers its home does less of it while the heater is held.

@@ -77,6 +77,7 @@ func TestADeviceThatGivesNoTimeIsJudgedToo(t *testing.T) {
 	s.flaw = func(_ int, r *protocol.Report) {
 		r.At, r.Power, r.Drawn = 0, heaterWatts, r.Drawn+protocol.WattHours(s.now.Minute()-dawn-5)*heaterWatts/60
 	}
+	s.free = func(protocol.Minute) float64 { return heaterWatts } // which warm its room
 	if s.run(15); !s.Wayward(0) {
 		t.Error("it ignores its plan unnoticed")
 	}

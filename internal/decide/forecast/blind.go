@@ -11,14 +11,15 @@ import (
 // blindHours is about the longest cycle of a thermostat.
 const blindHours = 4
 
-// takeBlindLesson learns a house's loss with no temperatures. Left alone, its thermostat keeps it about its setpoint, so over some hours the heat tells.
+// takeBlindLesson learns a house's loss with no temperatures, or no watts of its own. Left alone, its thermostat keeps it about its setpoint, so over some hours the heat tells.
 func (d *device) takeBlindLesson(a thermal.Air) {
 	during, energy := d.At.Sub(d.lesson.at), d.Drawn-d.lesson.drawn
 	if during < 2*protocol.OneMinute {
 		return
 	}
 	ordinary := d.undisturbed(d.lesson.at) && d.twin == nil && !d.conduct.leftAlone() && !d.energy.Unmeasured() && d.normal < d.plant.Rated
-	if !d.thermometer.Blind() || !ordinary || during > 30*protocol.OneMinute || !intake.PossibleEnergy(energy, protocol.Watts(d.most()), during) {
+	byTotals := (d.thermometer.Blind() || d.inferred()) && d.standIn.why != intake.DeviceNoMeter
+	if !byTotals || !ordinary || during > 30*protocol.OneMinute || !intake.PossibleEnergy(energy, protocol.Watts(d.most()), during) {
 		d.blind = upkeep{}
 		return
 	}

@@ -60,7 +60,7 @@ func (l *switchLog) note(d *device, now protocol.Instant) {
 		l.since = now.Minute() + 1
 	}
 	change := float32(d.lastPower() - d.sweptPower)
-	if change == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() {
+	if change == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() || d.inferred() {
 		return
 	}
 	level, rated := float32(max(d.lastPower(), d.sweptPower)), d.nameplate.Rated

@@ -15,6 +15,10 @@ const (
 	unusedMinutes, usualRest = 3, 5
 	// A heater has stopped if it leaves a cold house for coldMinutes, or skips the heat of idleSwings whole deadbands.
 	coldMinutes, idleSwings = 20, 3
+	// overstated is how many times its true draw a device's own figure may be.
+	overstated = 1.5
+	// besideLasts is how long a draw that did not heat its room is expected again.
+	besideLasts protocol.Minute = 12 * 60
 	// coolingWeather is the outdoor temperature below which nothing is taken to be cooling.
 	coolingWeather = 12
 )
@@ -30,12 +34,15 @@ type conduct struct {
 	// startsAt is about the degrees from its setpoint at which it starts when left alone, or zero.
 	startsAt float32 `wire:"420"`
 	lull     lull    `wire:"490"`
+	// besideAt is when it last drew defiance above its cap while its room went without, or zero.
+	besideAt protocol.Minute `wire:"760,since5"`
 
 	// Each counts the minutes running for which something has been so.
-	defiantFor, obedientFor, unusedFor, idleFor, coldFor protocol.Minute `wire:"-"`
+	defiantFor, obedientFor, unusedFor, idleFor, coldFor, lateFor, mutedFor protocol.Minute `wire:"-"`
 	// skipped is the degrees that the house would have lost since it last drew.
 	skipped float32 `wire:"-"`
 	warmth  warmth  `wire:"-"`
+	alibi   alibi   `wire:"-"`
 }
 
 // leftAlone reports whether its draw is not that of heating.
@@ -72,20 +79,27 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	c, z, power, limit := &d.conduct, d.transformer.zone, float32(d.Power), d.binding(plan)
 	off, capped, offset := d.off(power), limit != protocol.Free, d.temperature()-celsius(d.setpoint)
 	cold := offset < -z.deadband()
-	// Its own figure for its watts may be half too high.
-	const overstated = 1.5
-	c.judge(now.Minute(), capped && !off && power > overstated*float32(limit), limit == 0 && off && cold, power, float32(limit))
-	d.watchTurn(now, plan, float32(limit), off, cold && d.seenCold())
+	over := capped && !off && power > overstated*float32(limit)
+	if over && d.hasAlibi() {
+		d.clear(now.Minute(), power, float32(limit))
+		return
+	}
+	if now.Minute()-c.besideAt > besideLasts {
+		c.besideAt = 0
+	}
+	c.judge(now.Minute(), over && c.besideAt == 0 || over && d.seenWarming(), limit == 0 && off && cold, power, float32(limit))
+	unseen := limit > 0 && off && (cold || d.Drawn == 0) && d.seenWarming()
+	if count(&c.mutedFor, unseen) >= defiantMinutes && c.idleFor >= coldMinutes && d.seesFinely() && !d.inferred() {
+		d.infer(intake.DeviceNoMeter, now.Minute())
+		return
+	}
+	d.watchTurn(now, plan, float32(limit), off, cold && d.seenCold() && !unseen)
 
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback
 	count(&c.idleFor, off)
 	d.watchLull(now.Minute(), off, limit == 0)
-	// Its own model would soon learn that it needs no heat, so this goes by its past and its neighbours.
-	usual := z.typical[d.plant.Kind]
-	if d.upkeep.hours > hoursPerDay && d.upkeep.lift > 0 {
-		usual.Loss = d.upkeep.heat / d.upkeep.lift
-	}
+	usual := d.usualHouse()
 	if c.skipped += usual.Warming * usual.Loss * (celsius(d.setpoint) - z.now.Balance) / 60; !off || !free || offset > z.deadband() || d.livesOnWalls() {
 		c.skipped = 0
 	}
@@ -97,6 +111,12 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	neglects := count(&c.coldFor, free && off && offset < d.neglectedAt() && d.normal > 0) >= coldMinutes
 	otherwise := d.heatedOtherwise(usual.Loss, limit == 0)
 	c.stopped = off && (c.stopped || skips || otherwise || neglects && !d.thermometer.Blind())
+	late := free && off && offset < min(c.startsAt, -z.deadband()/2)-d.step() && !d.thermometer.Blind()
+	c.lull.overdue = count(&c.lateFor, late) >= coldMinutes || c.lull.overdue
+	// With no total at all, it is likelier to lack a meter than to burn gas. If its past had no draw either, other load has it already.
+	if otherwise && off && d.energy.Drawn.Total == 0 && !d.inferred() && (d.upkeep.heat > 0 || d.upkeep.hours < hoursPerDay) {
+		d.infer(intake.DeviceNoMeter, now.Minute())
+	}
 
 	switch outdoor := z.forecastAt(now.Minute()); {
 	case d.nameplate.Kind != grid.HeatPump && d.nameplate.Kind != grid.Furnace || outdoor < coolingWeather:
@@ -106,6 +126,30 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	case started && d.undisturbed(now) && !d.thermometer.Blind():
 		c.cooling = offset > 0
 	}
+}
+
+// clear takes word that a heater's room is going without the heat that its watts claim. So it obeys, and must keep its turns.
+func (d *device) clear(now protocol.Minute, power, allowed float32) {
+	c := &d.conduct
+	c.defiedAt, c.defiantFor = 0, 0
+	switch {
+	case d.inferred():
+	case d.energy.Counted():
+		c.besideAt, c.defiance, c.allowed = now, power, allowed
+	default:
+		d.infer(intake.DeviceAveragedPower, now)
+	}
+}
+
+// chilled reports whether its room is colder than its thermostat would have let it be.
+func (d *device) chilled() bool {
+	z := d.transformer.zone
+	return d.seenCold() && d.temperature() < celsius(d.setpoint)-z.deadband()-d.sag(z.now)
+}
+
+// unmeasured reports whether nothing tells what it truly draws.
+func (d *device) unmeasured() bool {
+	return d.energy.Unmeasured() || d.standIn.why == intake.DeviceNoMeter
 }
 
 // seenCold reports whether its sensor bears out that its house is cold. A reading that has never moved may be stuck, and what the model adds to it is a guess.
@@ -144,7 +188,7 @@ func (d *device) runFitted(plan *protocol.Plan, ago protocol.Minute) bool {
 
 // disobeys reports whether a plan cannot be counted on to change the device's draw.
 func (d *device) disobeys() bool {
-	return d.conduct.defiedAt != 0 || d.conduct.stopped || d.energy.Unmeasured() || d.clock.off != 0
+	return d.conduct.defiedAt != 0 || d.conduct.besideAt != 0 || d.conduct.stopped || d.unmeasured() || d.ungoverned() || d.oddlyWarm() || d.clock.off != 0
 }
 
 // finding returns the worst that is wrong with a device.
@@ -152,13 +196,14 @@ func (d *device) finding() intake.Finding {
 	const kW = 1000
 	c, worst := &d.conduct, d.energy.Finding()
 	found := func(is bool, reason intake.Reason, seen, expected float32) {
-		if is && reason > worst.Reason {
+		if is && reason.Worse(worst.Reason) {
 			worst = intake.Finding{Reason: reason, Seen: seen, Expected: expected}
 		}
 	}
-	found(c.defiedAt != 0, intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
+	found(c.defiedAt != 0 || c.besideAt != 0, intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
 	found(d.clock.off != 0, intake.DeviceWrongClock, 60*hours(max(d.clock.off, -d.clock.off)), 0)
 	if !d.plant.Heats() {
+		found(d.givesGridFlow(), intake.DeviceGridFlow, 0, 0)
 		found(d.use.exports, intake.DeviceOtherProgramme, -float32(d.Power)/kW, max(float32(d.homeLoad), 0)/kW)
 		return worst
 	}
@@ -166,6 +211,9 @@ func (d *device) finding() intake.Finding {
 	draws, rated := d.plant.Rated*scale, d.nameplate.Rated
 	const notable, wrong = 0.1, 1.3
 	found(true, sensor.Reason, sensor.Seen, 0)
+	found(true, d.standIn.why, 0, 0)
+	found(d.aimsHigh() != 0, intake.DeviceOffsetSensor, celsius(d.aimsHigh()), 0)
+	found(d.ungoverned(), intake.DeviceForeignSetpoint, celsius(d.setpoint), 0)
 	found(c.stopped, intake.DeviceNotHeating, d.plant.Normal(d.house, celsius(d.setpoint), d.transformer.zone.now)/kW, 0)
 	found(d.unit.running.count > 0 && max(scale-1, 1-scale) > notable, intake.DeviceEstimatesPower, d.plant.Rated/kW, draws/kW)
 	found(!d.unit.stripsOnly && (draws > wrong*rated || draws < leastShare*rated/wrong), intake.DeviceWrongNameplate, draws/kW, rated/kW)
@@ -174,7 +222,7 @@ func (d *device) finding() intake.Finding {
 
 // judgeDevice gives a device its standing. Each check has its own patience, so this has none.
 func (d *device) judgeDevice(now protocol.Minute) {
-	if f := d.finding(); f.Reason >= intake.DeviceNotHeating {
+	if f := d.finding(); f.Reason.Worse(intake.DeviceNoTemperature) {
 		d.standing.Condemn(now, f)
 	} else if f.Reason != intake.Sound {
 		d.standing.Suspect(now, f)

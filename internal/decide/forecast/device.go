@@ -68,6 +68,7 @@ type device struct {
 	stalled                    bool            // its reading should have moved, and has not
 	blind                      upkeep          // its last hours, while it has no temperatures
 	steady                     steadyRun
+	trend                      trend
 	rest, run                  float32 // its compressor's shortest, in minutes
 	house                      thermal.House
 	normalError, capacityError float32
@@ -129,8 +130,12 @@ type deviceMemory struct {
 	crest  crest           `wire:"220"`
 	loop   loop            `wire:"340"`
 	// lessons counts those that it has studied, up to the first few.
-	lessons uint8       `wire:"341"`
-	clock   timekeeping `wire:"200"`
+	lessons uint8        `wire:"341"`
+	clock   timekeeping  `wire:"200"`
+	standIn standIn      `wire:"760,since5"`
+	sharing sharing      `wire:"761,since5"`
+	rests   restingPoint `wire:"762,since5"`
+	flow    gridFlow     `wire:"763,since5"`
 }
 
 // Observe stores a report, unless a newer one has been seen.
@@ -163,8 +168,9 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		d.quietFrom, d.quietUntil = cmp.Or(d.At, d.heard).Minute(), at.Minute()
 	}
 	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
-	d.Drawn, d.Supplied, d.Power, d.Mode = d.energy.Drawn.Total, d.energy.Supplied.Total, d.energy.Power, r.Mode
-	d.Adrift = d.energy.Adrift()
+	if d.Supplied, d.Mode, d.Adrift = d.energy.Supplied.Total, r.Mode, d.energy.Adrift(); !d.inferred() {
+		d.Drawn, d.Power = d.energy.Drawn.Total, d.energy.Power
+	}
 	if d.Clockless = r.At == 0; d.Clockless {
 		d.ClockBackAt = now.Minute()
 	}

@@ -73,7 +73,8 @@ func TestADeviceThatGivesNothingIsSetAside(t *testing.T) {
 		"ignores_plans": func(r *protocol.Report) {
 			r.Power, r.Drawn = heaterWatts, protocol.WattHours(r.Sequence*heaterWatts/60)
 		},
-		"not_heating": func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 },
+		"not_heating": func(r *protocol.Report) { r.Power, r.Drawn = 0, 5000 },
+		"no_meter":    func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 },
 		"unmeasured": func(r *protocol.Report) {
 			r.Power, r.Drawn = protocol.Watts(random.Int32()), protocol.WattHours(random.Int64())
 		},

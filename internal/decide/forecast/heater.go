@@ -40,6 +40,7 @@ type Heater struct {
 
 	house    thermal.House
 	plant    thermal.Plant
+	high     float32 // the degrees by which its house and its prospect aim above Setpoint
 	scale    float32 // true watts for each that it reports
 	caps     caps
 	climate  *climate
@@ -53,7 +54,7 @@ func (h *Heater) Normal(m protocol.Minute) protocol.Watts {
 }
 
 func (h *Heater) normal(m protocol.Minute) float32 {
-	return h.plant.Normal(h.house, h.SetpointAt(m), h.climate.at(m))
+	return h.plant.Normal(h.house, h.SetpointAt(m)+h.high, h.climate.at(m))
 }
 
 // Steady reports whether NoEvent is always Normal, and the setpoint is expected to hold.
@@ -64,7 +65,7 @@ func (h *Heater) SetpointAt(m protocol.Minute) float32 {
 	if h.Steady() {
 		return celsius(h.Setpoint)
 	}
-	return h.prospect.setpoint[blockIndex(h.climate.start, m)]
+	return h.prospect.setpoint[blockIndex(h.climate.start, m)] - h.high
 }
 
 // NoEvent returns the mean draw in minute m with no event. It differs
@@ -152,6 +153,10 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		house: d.deepHouse(), plant: d.plant.Times(scale), scale: scale, climate: climate,
 		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
+	}
+	if high := d.aimsHigh(); high != 0 {
+		h.high, h.Setpoint, h.Sag = celsius(high), h.Setpoint-high, h.Sag+celsius(max(-high, 0))
+		h.Wanted, h.Indoor, h.Walls.Temperature = h.Wanted-high, h.Indoor-max(high, 0), h.Walls.Temperature-max(high, 0)
 	}
 	if d.conduct.leftAlone() {
 		h.house.Loss, h.prospect, h.Sag = 0, nil, 0

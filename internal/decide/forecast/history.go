@@ -38,6 +38,8 @@ type past struct {
 	// latest adds what is kept of its devices' earlier histories, and revised marks the hours in which it differs from them.
 	latest  *past
 	revised []bool
+	// shared lists the devices that have one meter between them.
+	shared [][]grid.Slot
 }
 
 func (p *past) minute(hour int) protocol.Minute { return p.start + protocol.Minute(60*hour) }
@@ -106,17 +108,20 @@ func (p *past) readDevices(devices []device, unused *intake.Refusals) {
 			continue
 		}
 		p.power[i] = hourly(p, p.history.Devices[row].Power, 1)
-		given := slices.Collect(p.power[i].hours)
+		if d.plant.Heats() {
+			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
+			p.indoor[i].dropOutside(1, 45)
+		}
+	}
+	p.splitShared(devices)
+	for i, slot := range slots {
+		d, given := &devices[slot], slices.Collect(p.power[i].hours)
 		p.power[i].dropOutside(2*d.plant.Least(), 2*d.plant.Most())
 		for _, hour := range given {
 			if !p.power[i].known[hour] {
 				f := intake.Finding{Reason: intake.DeviceOverRating, Seen: p.power[i].value[hour] / 1000, Expected: d.plant.Most() / 1000}
 				unused.Add(p.transformer.id, f, p.intervalAt(p.minute(hour+1))-p.intervalAt(p.minute(hour)))
 			}
-		}
-		if d.plant.Heats() {
-			p.indoor[i] = hourly(p, p.history.Devices[row].Indoor, 0.01)
-			p.indoor[i].dropOutside(1, 45)
 		}
 	}
 }

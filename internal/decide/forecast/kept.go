@@ -36,6 +36,8 @@ type keptHour struct {
 	filed bool `wire:"660"`
 	// refused is a later load, from a file that was at odds with the devices, or zero.
 	refused int16 `wire:"661"`
+	// lacking is the rating of the heaters that were enrolled when its history came, and had none for it.
+	lacking int16 `wire:"760,since5"`
 }
 
 var emptyHour = keptHour{load: notKept, draw: notKept}
@@ -118,18 +120,37 @@ func (t *transformer) keepOther(start protocol.Minute, other, outdoor float32) {
 		h.setDevices(max(load-other, 0), t.rated, outdoor)
 	}
 	h.setLoad(keep(other + watts(h.draw)))
-	h.leavers = 0 // other was measured, and has not been raised
+	h.leavers, h.lacking = 0, 0 // other was measured, and has not been raised
 }
 
 // relearn learns one hour of the day again, from what is kept.
 func (t *transformer) relearn(hour int) {
 	t.other[hour], t.section.prepared = profileHour{}, false
+	days := make([]*keptHour, 0, profileDays+1)
+	var whole mean
 	for i := range t.kept.hours {
 		h := &t.kept.hours[i]
 		if other, known := h.other(); known && t.hourOf(t.kept.start(i)) == hour {
-			t.other.add(hour, float32(h.outdoor)/10, other, 1, profileDays)
+			if days = append(days, h); h.lacking == 0 {
+				whole.add(other, unlimited)
+			}
 		}
 	}
+	var taken, cycling mean
+	var estimated float32
+	for _, h := range days {
+		other, modelled, _ := t.otherIn(h)
+		noise := t.cycling(h, modelled)
+		if noise*whole.count > t.guessVariance(whole.value/max(t.size(), 1)) {
+			continue // the days that are known in full say more without it
+		}
+		t.other.add(hour, float32(h.outdoor)/10, other, 1, profileDays)
+		taken.add(modelled, unlimited)
+		if cycling.add(noise, unlimited); h.lacking > 0 {
+			estimated++
+		}
+	}
+	t.unrecorded[hour] = unrecorded{taken.value, cycling.value, estimated}
 }
 
 // surveyKept finds whether enough is kept to judge a meter by, and how much of it lacks devices that are enrolled now.

@@ -187,6 +187,7 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 				d.guessSetpoint(l.indoor[i])
 			}
 			d.learnSchedule(l, l.power[i], l.indoor[i])
+			d.learnResting(l, l.power[i], l.indoor[i])
 		default:
 			d.learnUse(l, l.power[i])
 		}

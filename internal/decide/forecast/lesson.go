@@ -57,7 +57,7 @@ func (d *device) sinceCheckpoint() (lesson, bool) {
 
 // unteachable reports whether its reports say nothing of how its heater warms its house.
 func (d *device) unteachable() bool {
-	return d.thermometer.Blind() || d.conduct.leftAlone() || d.energy.Unmeasured()
+	return d.thermometer.Blind() || d.conduct.leftAlone() || d.energy.Unmeasured() || d.inferred() || d.Drawn == 0 && d.seenWarming()
 }
 
 // surprise is the most that a lesson can ordinarily miss by. Light air moves further than surprising in one.

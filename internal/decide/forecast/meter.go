@@ -36,7 +36,7 @@ func (d *enrolledDraw) add(from *device, least, likely, most float32) {
 // noteSwitch adds a heater's change of power since the last sweep. One that is reported late would be laid to the wrong minute, and is left out.
 func (m *meter) noteSwitch(d *device, now protocol.Instant) {
 	const prompt = 40 * protocol.Second
-	if d.plant.Heats() && now.Sub(d.At) <= prompt && now.Sub(d.sweptAt) <= protocol.OneMinute+prompt {
+	if d.plant.Heats() && (!d.inferred() || d.standIn.why == intake.DeviceSharedMeter) && now.Sub(d.At) <= prompt && now.Sub(d.sweptAt) <= protocol.OneMinute+prompt {
 		m.switched += float32(d.lastPower() - d.sweptPower)
 	}
 	d.sweptPower = d.lastPower()

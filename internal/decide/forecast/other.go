@@ -38,6 +38,7 @@ type transformer struct {
 	section           *section
 	zone              *zone
 	slots             []grid.Slot
+	splits            [][]grid.Slot // the heat pumps of homes that have several
 	site              intake.Site
 	rated             float32 // of all its devices
 	noEvent           float32 // what they would have drawn in the last minute
@@ -54,6 +55,8 @@ type transformer struct {
 	// ownPast says that enough is kept to judge the meter by. enrolledSince is the most of usual that can be devices which it lacks.
 	ownPast       bool
 	enrolledSince float32
+	duties        dutyCurve
+	unrecorded    [hoursPerDay]unrecorded
 }
 
 // transformerMemory is the part of a transformer that is saved for the next owner.
@@ -129,7 +132,7 @@ func (t *transformer) learnLoad(now protocol.Instant, r reading, other float32) 
 	first := m.trustedAt == 0
 	m.trustedAt, m.trusted = min(r.end, now), r.load
 	t.anchor.minute, t.anchor.outdoor, t.anchor.usual = middle, t.zone.outdoorNow, usual
-	if first && t.other[t.hourOf(middle)].weight == 0 {
+	if first && (t.other[t.hourOf(middle)].weight == 0 || t.unrecorded[t.hourOf(middle)].watts > usual/2) {
 		t.quick, t.slow, t.section.prepared = other-usual, other-usual, false // what was usual was only a guess
 		return
 	}

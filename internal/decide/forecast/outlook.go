@@ -155,6 +155,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		view := &o.Transformers[i]
 		t.forecast(view, later, &climates[t.zone.index])
 		t.addOverstated(view, &climates[t.zone.index])
+		t.allowForDoubted(view)
 		t.holdBackSunshine(view, o.Start)
 		for block, other := range view.Other {
 			o.Other[block] += other

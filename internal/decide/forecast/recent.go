@@ -26,6 +26,7 @@ func (m *Models) Latest(slot grid.Slot) Latest {
 		if latest.Indoor, latest.Setpoint = d.indoor, d.setpoint; d.thermometer.Blind() {
 			latest.Indoor = d.cautiousIndoor()
 		}
+		latest.Indoor, latest.Setpoint = latest.Indoor-max(d.aimsHigh(), 0), latest.Setpoint-d.aimsHigh()
 	}
 	return latest
 }

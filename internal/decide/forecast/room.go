@@ -27,13 +27,14 @@ func (d *device) readRoom(r *protocol.Report, during protocol.Millis) {
 	sensor := &d.thermometer
 	first, blind := sensor.Shown == 0, sensor.Blind()
 	setpoint, moved := sensor.Read(r, during)
-	if setpoint != 0 {
-		if d.setpoint = setpoint; sensor.Shown == 0 && d.sweptSetpoint == 0 {
-			d.indoor = setpoint
-		}
+	if d.takeSetpoint(setpoint); setpoint != 0 && sensor.Shown == 0 && d.sweptSetpoint == 0 {
+		d.indoor = setpoint
 	}
 	if sensor.Blind() {
 		return
+	}
+	if first && sensor.Foreign() && d.given.count() == 0 {
+		d.setpoint = sensor.Shown
 	}
 	if d.indoor = sensor.Shown; blind {
 		d.lesson = checkpoint{}

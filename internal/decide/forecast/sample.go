@@ -41,6 +41,10 @@ type Sample struct {
 	DefiedAt protocol.Minute
 	// StoppedAt is when it was first seen idle though allowed to run, if it has since been found not to heat, and else zero.
 	StoppedAt protocol.Minute
+	// UnprovenAt is the same for one that is overdue to start, or heats with no draw. It is zero again once it has drawn.
+	UnprovenAt protocol.Minute
+	// Cleared means that its room has shown that it obeyed, whatever its watts said.
+	Cleared bool
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
 }
@@ -63,7 +67,7 @@ type Partner struct {
 // drawsItsOwn reports whether a device's own draw is the best baseline for it. That of a heater with a slow cycle
 // is not, though it has no plan: the planner may have passed it over because it was off.
 func (d *device) drawsItsOwn(now protocol.Instant) bool {
-	return d.use.own || d.upkeep.used && d.undisturbed(now)
+	return d.use.own || (d.upkeep.used || d.ungoverned()) && d.undisturbed(now)
 }
 
 // raised reports whether its setpoint is above what it was when an event was called.
@@ -159,10 +163,11 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
 	sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt
-	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.energy.Unmeasured() || d.conduct.leftAlone() {
+	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.unmeasured() || d.conduct.leftAlone() {
 		sample.Scale = 0
 	}
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
+	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.conduct.besideAt != 0)
 	sample.NormalError = d.normal * d.normalError
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError

@@ -108,6 +108,12 @@ func (s *section) prepare(now protocol.Instant) {
 			s.fitHouses(z, now)
 		}
 	}
+	for _, t := range s.transformers {
+		t.estimateUnrecorded()
+	}
+	if !s.prepared { // some usual load has been learned again
+		n, s.prepared = s.fitNeighbourhood(), true
+	}
 	if s.fitOtherLoad(n); s.regrouped {
 		s.rebaseHouseholds(now)
 	}
@@ -122,6 +128,7 @@ func (s *section) prepareSites() {
 	s.sited, s.regrouped, s.batteries = true, true, 0
 	for _, t := range s.transformers {
 		s.groupHomes(t, homes)
+		t.findSplits(s.models.devices)
 		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated, t.heaters = t.homes, t.otherHomes, 0, 0, 0
 		for _, slot := range t.slots {
 			plant := s.models.devices[slot].nameplate
@@ -172,6 +179,9 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed float32, held Held) (noEvent float32) {
 	var draw enrolledDraw
 	t.overstated = 0
+	for _, split := range t.splits {
+		s.models.shareMeters(split, now, held)
+	}
 	for _, slot := range t.slots {
 		d, plan := &s.models.devices[slot], held(slot)
 		if d.Mode != protocol.ModeNormal || d.silent(now) && plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
@@ -222,7 +232,10 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, plan *protocol.Plan) float32 {
 	z := d.transformer.zone
 	if d.At != d.sweptAt && !d.energy.Unmeasured() {
-		if d.watchConduct(now, plan); !d.energy.Estimated() && !d.conduct.cooling {
+		d.watchTrend()
+		d.followStandIn(now, plan)
+		d.watchResting(now)
+		if d.watchConduct(now, plan); !d.energy.Estimated() && !d.inferred() && !d.conduct.cooling {
 			d.watchUnit(now)
 		}
 	}
@@ -254,7 +267,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	before := d.shadow
 	d.copyIntoShadow()
 	d.watchCrest(now, before.on && before.slip == 0)
-	if offset := d.shadow.offset; d.ownSwitch(now) && d.seesFinely() && before.known && before.slip == 0 && before.on != d.shadow.on && max(offset, -offset) < 2 {
+	if offset := d.shadow.offset; d.ownSwitch(now) && d.seesFinely() && before.known && before.slip == 0 && before.on != d.shadow.on && d.rests.offset == 0 && d.shadow.atEdge(before) {
 		// It turned between the two readings, and so a little beyond the further of them.
 		moved := offset - before.offset
 		z.noteSwitch(max(offset, -offset, before.offset, -before.offset) + max(moved, -moved)/4)

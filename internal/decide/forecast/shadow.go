@@ -38,6 +38,11 @@ func (s *shadow) belief() float32 {
 	return rest * rest * rest * rest
 }
 
+// atEdge reports whether a switch came where one at the edge of the deadband would: near the setpoint, and on the right side of it.
+func (s *shadow) atEdge(before shadow) bool {
+	return max(s.offset, -s.offset, before.offset, -before.offset) < 2 && (s.on && s.offset < leastOffset/2 || !s.on && s.offset > -leastOffset/2)
+}
+
 // run advances the shadow, and returns the share of the time that it was on.
 // At a duty of one it would warm at full speed, in degrees an hour.
 func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float32 {
@@ -68,7 +73,7 @@ func (s *shadow) run(hours, duty, fullSpeed, deadband, modelError float32) float
 // copyIntoShadow sets the shadow to the heater's present state.
 func (d *device) copyIntoShadow() {
 	share := float32(d.Power) / d.plant.Rated
-	known := (share < idleShare || share > 0.8) && !d.modulates() && !d.thermometer.Blind()
+	known := (share < idleShare || share > 0.8) && !d.modulates() && !d.thermometer.Blind() && !d.inferred()
 	d.shadow = shadow{offset: celsius(d.indoor-d.setpoint) + d.drift, on: share > 0.5, known: known}
 	d.shadow.moved = d.disturbed != 0 && d.At.Sub(d.disturbed) < echoLasts
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"northmere.example/rebound/internal/decide/forecast/thermal"
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/protocol"
 )
 
@@ -22,6 +23,8 @@ type lull struct {
 	// seenAt and drawn are its last report's time and total.
 	seenAt protocol.Instant   `wire:"2"`
 	drawn  protocol.WattHours `wire:"3"`
+	// overdue says that it has let its room fall below where thermostats start.
+	overdue bool `wire:"760,since5"`
 }
 
 // watchLull takes a new report. After a silence or a change of owner, its total shows whether it ran unseen.
@@ -33,7 +36,7 @@ func (d *device) watchLull(now protocol.Minute, off, held bool) {
 		*l = lull{}
 	}
 	if off && (l.from != 0 || !held) {
-		*l = lull{from: cmp.Or(l.from, now), seenAt: d.At, drawn: d.Drawn}
+		*l = lull{from: cmp.Or(l.from, now), seenAt: d.At, drawn: d.Drawn, overdue: l.overdue}
 	}
 }
 
@@ -43,6 +46,17 @@ func (c *conduct) stoppedAt() protocol.Minute {
 		return 0
 	}
 	return c.lull.from
+}
+
+// unprovenAt returns since when a heater has given cause to doubt that it has any draw to give up, or zero.
+func (d *device) unprovenAt() protocol.Minute {
+	switch {
+	case d.standIn.why == intake.DeviceNoMeter, d.plant.Heats() && d.At != 0 && d.Drawn == 0 && d.Power == 0 && d.unit.running.count == 0:
+		return 1 // it may never have had
+	case d.conduct.lull.overdue:
+		return d.conduct.lull.from
+	}
+	return 0
 }
 
 // livesOnWalls reports whether a house has lately been warmer. After a setback, its walls can hold it at the new setpoint for hours.

@@ -31,6 +31,7 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 	passed, redrawn := slices.Collect(load.hours), p.redraws(sum)
 	p.dropMisdatedLoads(load)
 	redrawn = redrawn && p.stillAtOdds(passed)
+	p.teachSharing(devices, now)
 	p.teachDevices(devices, now)
 	t.meter.remember(p, load)
 	load.dropPowerCuts()
@@ -59,6 +60,8 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 type deviceSum struct {
 	draw  series
 	rated []float32 // of the devices that draw includes
+	// unrecorded is the rating of the heaters that it does not.
+	unrecorded []float32
 	// imported marks the hours that are added up from histories, and not taken from what is kept.
 	imported []bool
 }
@@ -67,7 +70,7 @@ type deviceSum struct {
 // An hour that was measured live gives way only to a history of every device.
 func (p *past) sumDevices(devices []device) deviceSum {
 	t, n := p.transformer, len(p.air)
-	sum := deviceSum{draw: series{make([]float32, n), make([]bool, n)}, rated: make([]float32, n), imported: make([]bool, n)}
+	sum := deviceSum{draw: series{make([]float32, n), make([]bool, n)}, rated: make([]float32, n), unrecorded: make([]float32, n), imported: make([]bool, n)}
 	draw, counted := sum.draw, make([]int, n)
 	for i, slot := range t.slots {
 		d, power := &devices[slot], p.power[i]
@@ -79,6 +82,8 @@ func (p *past) sumDevices(devices []device) deviceSum {
 			}
 			if known {
 				draw.value[hour], sum.rated[hour], counted[hour] = draw.value[hour]+watts, sum.rated[hour]+d.nameplate.Rated, counted[hour]+1
+			} else if d.plant.Heats() {
+				sum.unrecorded[hour] += d.nameplate.Rated
 			}
 		}
 	}
@@ -86,6 +91,7 @@ func (p *past) sumDevices(devices []device) deviceSum {
 		h := t.kept.find(p.minute(hour))
 		if h != nil && h.draw != notKept && h.rated > 0 && (!draw.known[hour] || !h.imported && counted[hour] < len(t.slots)) {
 			draw.value[hour], draw.known[hour], sum.rated[hour], p.outdoor[hour] = watts(h.draw), true, watts(h.rated), float32(h.outdoor)/10
+			sum.unrecorded[hour] = watts(h.lacking)
 		} else {
 			draw.known[hour], sum.imported[hour] = counted[hour] > 0, true
 		}
@@ -149,6 +155,9 @@ func (p *past) teachOther(load series, sum deviceSum) {
 			*h = emptyHour
 		} else if h.setDevices(draw.value[hour], rated[hour], p.outdoor[hour]); load.known[hour] {
 			h.file(keep(load.value[hour]))
+		}
+		if h.draw != notKept {
+			h.lacking = keep(sum.unrecorded[hour])
 		}
 		h.imported = h.imported || sum.imported[hour] && h.draw != notKept
 		if _, usable := h.other(); start < known {

@@ -114,20 +114,20 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 		load, seen := t.other.atFreezing(hour, t.slope)
 		switch {
 		case seen:
-			t.variance[hour] = t.ownVariance(n, hour)
+			load, t.variance[hour] = t.doubtEstimates(hour, load, t.ownVariance(n, hour))
 		case n.size[hour] > 0:
 			load = n.load[hour]/n.size[hour]*size + t.departed
 			t.variance[hour] = t.guessVariance((load+t.slope*t.zone.outdoorNow)/size) + n.variance[hour]/n.size[hour]*size
 		case t.meter.trustedAt != 0:
 			load = t.level() - t.slope*t.zone.outdoorNow
-			spread := max(dailySpread*t.level(), (unknownHomeWatts*size-t.level())/2)
-			t.variance[hour] = spread*spread + t.guessVariance(t.level()/size)
+			t.variance[hour] = t.varianceWithNoPast()
 		default:
 			load = guess[hour]*float32(t.homes+t.otherHomes) + (unenrolledSize-1)*unknownHomeWatts*float32(t.otherHomes) + t.departed
 			t.variance[hour] = t.guessVariance(guess[hour])
 		}
 		means[hour] = load
 	}
+	t.smoothEstimates(&means)
 	t.usual = curveThrough(&means)
 	if a := &t.anchor; a.minute != 0 {
 		// What the curve has taken up of the meter's departure must not be counted twice.
@@ -135,6 +135,13 @@ func (t *transformer) fit(n *neighbourhood, guess *[hoursPerDay]float32) {
 		t.quick, t.slow, a.usual = t.quick-shift, t.slow-shift, a.usual+shift
 		t.sound.quick, t.sound.slow = t.sound.quick-shift, t.sound.slow-shift
 	}
+}
+
+// varianceWithNoPast is that of an hour which is guessed from the meter's present level.
+func (t *transformer) varianceWithNoPast() float32 {
+	size := max(t.size(), 1)
+	spread := max(dailySpread*t.level(), (unknownHomeWatts*size-t.level())/2)
+	return spread*spread + t.guessVariance(t.level()/size)
 }
 
 // ownVariance is the variance of an hour that the transformer has seen. A few days say little

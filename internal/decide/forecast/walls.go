@@ -28,7 +28,13 @@ type walls struct {
 	ifSlower float32 `wire:"2"`
 }
 
-func (d *device) wallTemperature() float32 { return cmp.Or(d.walls.temperature, celsius(d.setpoint)) }
+// wallTemperature starts from the setpoint, unless the room is too far from that to be resting there.
+func (d *device) wallTemperature() float32 {
+	if apart := celsius(d.indoor - d.setpoint); d.walls.temperature == 0 && max(apart, -apart) > leastOffset+offsetStep {
+		return celsius(d.indoor)
+	}
+	return cmp.Or(d.walls.temperature, celsius(d.setpoint))
+}
 
 // followWalls takes the walls through a lesson.
 func (d *device) followWalls(l lesson, wallHours float32) {

@@ -38,7 +38,7 @@ func (s *section) relearnWeekdays() {
 	for _, t := range s.transformers {
 		slope := t.other.pooled().slope(0, slopeStrength)
 		for i := range t.kept.hours {
-			if other, known := t.kept.hours[i].other(); known {
+			if other, _, known := t.otherIn(&t.kept.hours[i]); known {
 				s.weekdays.add(t, t.kept.start(i), float32(t.kept.hours[i].outdoor)/10, slope, other)
 			}
 		}

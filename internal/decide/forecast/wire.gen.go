@@ -18,6 +18,7 @@ func WireMessages() []wire.Message {
 		new(crest),
 		new(deviceMemory),
 		new(gainsPart),
+		new(gridFlow),
 		new(heldLessons),
 		new(importedDraws),
 		new(inertia),
@@ -34,6 +35,7 @@ func WireMessages() []wire.Message {
 		new(phase),
 		new(profileHour),
 		new(readHour),
+		new(restingPoint),
 		new(savedDevice),
 		new(savedSection),
 		new(savedTransformer),
@@ -41,7 +43,9 @@ func WireMessages() []wire.Message {
 		new(scatter),
 		new(sectionMemory),
 		new(shadow),
+		new(sharing),
 		new(soundState),
+		new(standIn),
 		new(surplus),
 		new(tally),
 		new(taughtDay),
@@ -300,6 +304,11 @@ func (m *conduct) WriteWire(w *wire.Writer) {
 		m.lull.WriteWire(w)
 		w.Leave(490, at)
 	}
+	if w.Has(5) {
+		if m.besideAt != 0 {
+			w.Int(760, int64(m.besideAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -322,6 +331,8 @@ func (m *conduct) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.lull.ReadWire(r)
 			r.Leave(end)
+		case 760:
+			wire.ReadInt(r, &m.besideAt)
 		default:
 			r.Skip()
 		}
@@ -337,6 +348,7 @@ func (m *conduct) ClearWire() {
 	wire.Zero(&m.cooling)
 	wire.Zero(&m.startsAt)
 	m.lull.ClearWire()
+	wire.Zero(&m.besideAt)
 }
 
 // WriteWire is for package wire.
@@ -533,6 +545,34 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 	if m.joined != 0 {
 		w.Int(670, int64(m.joined))
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(760)
+			m.standIn.WriteWire(w)
+			w.Leave(760, at)
+		}
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(761)
+			m.sharing.WriteWire(w)
+			w.Leave(761, at)
+		}
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(762)
+			m.rests.WriteWire(w)
+			w.Leave(762, at)
+		}
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(763)
+			m.flow.WriteWire(w)
+			w.Leave(763, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -665,6 +705,22 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 670:
 			wire.ReadInt(r, &m.joined)
+		case 760:
+			end := r.Enter()
+			m.standIn.ReadWire(r)
+			r.Leave(end)
+		case 761:
+			end := r.Enter()
+			m.sharing.ReadWire(r)
+			r.Leave(end)
+		case 762:
+			end := r.Enter()
+			m.rests.ReadWire(r)
+			r.Leave(end)
+		case 763:
+			end := r.Enter()
+			m.flow.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -713,6 +769,10 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.habitRated)
 	wire.Zero(&m.carried)
 	wire.Zero(&m.joined)
+	m.standIn.ClearWire()
+	m.sharing.ClearWire()
+	m.rests.ClearWire()
+	m.flow.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -842,6 +902,30 @@ func (m *gainsPart) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *gainsPart) ClearWire() {
 	wire.Zero(&m.hours)
+}
+
+// WriteWire is for package wire.
+func (m *gridFlow) WriteWire(w *wire.Writer) {
+	if m.votes != 0 {
+		w.Int(1, int64(m.votes))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *gridFlow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.votes)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *gridFlow) ClearWire() {
+	wire.Zero(&m.votes)
 }
 
 // WriteWire is for package wire.
@@ -1092,6 +1176,19 @@ func (m *kept) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			if w.Has(5) {
+				at := w.Begin(760)
+				for i := range m.hours {
+					step := m.hours[i].lacking
+					if i > 0 {
+						step -= m.hours[i-1].lacking
+					}
+					w.PutInt(int64(step))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 }
@@ -1169,6 +1266,14 @@ func (m *kept) ReadWire(r *wire.Reader) {
 							rows[i].leavers += rows[i-1].leavers
 						}
 					}
+				case 760:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].lacking)
+						if i > 0 {
+							rows[i].lacking += rows[i-1].lacking
+						}
+					}
 				default:
 					r.Skip()
 				}
@@ -1215,6 +1320,11 @@ func (m *keptHour) WriteWire(w *wire.Writer) {
 	if m.leavers != 0 {
 		w.Int(670, int64(m.leavers))
 	}
+	if w.Has(5) {
+		if m.lacking != 0 {
+			w.Int(760, int64(m.lacking))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1239,6 +1349,8 @@ func (m *keptHour) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.refused)
 		case 670:
 			wire.ReadInt(r, &m.leavers)
+		case 760:
+			wire.ReadInt(r, &m.lacking)
 		default:
 			r.Skip()
 		}
@@ -1256,6 +1368,7 @@ func (m *keptHour) ClearWire() {
 	wire.Zero(&m.filed)
 	wire.Zero(&m.refused)
 	wire.Zero(&m.leavers)
+	wire.Zero(&m.lacking)
 }
 
 // WriteWire is for package wire.
@@ -1388,6 +1501,11 @@ func (m *lull) WriteWire(w *wire.Writer) {
 	if m.drawn != 0 {
 		w.Int(3, int64(m.drawn))
 	}
+	if w.Has(5) {
+		if m.overdue {
+			w.Bool(760, bool(m.overdue))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1400,6 +1518,8 @@ func (m *lull) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.seenAt)
 		case 3:
 			wire.ReadInt(r, &m.drawn)
+		case 760:
+			wire.ReadBool(r, &m.overdue)
 		default:
 			r.Skip()
 		}
@@ -1411,6 +1531,7 @@ func (m *lull) ClearWire() {
 	wire.Zero(&m.from)
 	wire.Zero(&m.seenAt)
 	wire.Zero(&m.drawn)
+	wire.Zero(&m.overdue)
 }
 
 // WriteWire is for package wire.
@@ -1795,6 +1916,52 @@ func (m *readHour) ClearWire() {
 	wire.Zero(&m.start)
 	wire.Zero(&m.minutes)
 	wire.Zero(&m.load)
+}
+
+// WriteWire is for package wire.
+func (m *restingPoint) WriteWire(w *wire.Writer) {
+	if m.given != 0 {
+		w.Int(1, int64(m.given))
+	}
+	if m.offset != 0 {
+		w.Int(2, int64(m.offset))
+	}
+	{
+		at := w.Enter(3)
+		m.runs.WriteWire(w)
+		w.Leave(3, at)
+	}
+	if m.past != 0 {
+		w.Int(4, int64(m.past))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *restingPoint) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.given)
+		case 2:
+			wire.ReadInt(r, &m.offset)
+		case 3:
+			end := r.Enter()
+			m.runs.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			wire.ReadInt(r, &m.past)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *restingPoint) ClearWire() {
+	wire.Zero(&m.given)
+	wire.Zero(&m.offset)
+	m.runs.ClearWire()
+	wire.Zero(&m.past)
 }
 
 // WriteWire is for package wire.
@@ -2450,6 +2617,42 @@ func (m *shadow) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *sharing) WriteWire(w *wire.Writer) {
+	if m.with != "" {
+		w.String(1, string(m.with))
+	}
+	if m.alike != 0 {
+		w.Uint(2, uint64(m.alike))
+	}
+	if m.mute != 0 {
+		w.Int(3, int64(m.mute))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *sharing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.with)
+		case 2:
+			wire.ReadUint(r, &m.alike)
+		case 3:
+			wire.ReadInt(r, &m.mute)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *sharing) ClearWire() {
+	wire.Zero(&m.with)
+	wire.Zero(&m.alike)
+	wire.Zero(&m.mute)
+}
+
+// WriteWire is for package wire.
 func (m *soundState) WriteWire(w *wire.Writer) {
 	if m.minute != 0 {
 		w.Int(1, int64(m.minute))
@@ -2493,6 +2696,78 @@ func (m *soundState) ClearWire() {
 	wire.Zero(&m.quick)
 	wire.Zero(&m.slow)
 	m.swing.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *standIn) WriteWire(w *wire.Writer) {
+	if m.why != 0 {
+		w.Uint(1, uint64(m.why))
+	}
+	if m.foundAt != 0 {
+		w.Int(2, int64(m.foundAt))
+	}
+	if m.drawn != 0 {
+		w.Float64(3, float64(m.drawn))
+	}
+	if m.counted != 0 {
+		w.Int(4, int64(m.counted))
+	}
+	if m.supposed != 0 {
+		w.Float32(5, float32(m.supposed))
+	}
+	if m.allowed != 0 {
+		w.Float32(6, float32(m.allowed))
+	}
+	if m.owed != 0 {
+		w.Float32(7, float32(m.owed))
+	}
+	if m.excess != 0 {
+		w.Float32(8, float32(m.excess))
+	}
+	if m.heads != 0 {
+		w.Uint(9, uint64(m.heads))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *standIn) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.why)
+		case 2:
+			wire.ReadInt(r, &m.foundAt)
+		case 3:
+			wire.ReadFloat64(r, &m.drawn)
+		case 4:
+			wire.ReadInt(r, &m.counted)
+		case 5:
+			wire.ReadFloat32(r, &m.supposed)
+		case 6:
+			wire.ReadFloat32(r, &m.allowed)
+		case 7:
+			wire.ReadFloat32(r, &m.owed)
+		case 8:
+			wire.ReadFloat32(r, &m.excess)
+		case 9:
+			wire.ReadUint(r, &m.heads)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *standIn) ClearWire() {
+	wire.Zero(&m.why)
+	wire.Zero(&m.foundAt)
+	wire.Zero(&m.drawn)
+	wire.Zero(&m.counted)
+	wire.Zero(&m.supposed)
+	wire.Zero(&m.allowed)
+	wire.Zero(&m.owed)
+	wire.Zero(&m.excess)
+	wire.Zero(&m.heads)
 }
 
 // WriteWire is for package wire.

@@ -30,6 +30,9 @@ type Energy struct {
 	watts    streak         `wire:"120"`
 	totals   streak         `wire:"121"`
 	reported protocol.Watts `wire:"-"`
+	// steady is for how long its watts and its total have both stood still.
+	steady   protocol.Millis `wire:"-"`
+	averaged bool            `wire:"-"`
 }
 
 // streak is how often a figure has lately been wrong.
@@ -117,6 +120,7 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 	e.totals.add(!counts)
 
 	counted := float32(e.Drawn.shown - e.Supplied.shown - before)
+	e.watchAveraging(float32(r.Power), float32(was), counted, during)
 	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0 && during <= longestStep
 	// A battery follows its home's load, which does leap about.
 	leaps := !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
@@ -131,6 +135,30 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 		e.Power += protocol.Watts((counted/hours(during) - float32(power)) * min(float32(during)/float32(smoothing), 1))
 	}
 }
+
+// watchAveraging looks for watts that change only as an hourly total does, and are then that hour's mean.
+func (e *Energy) watchAveraging(power, was, rise float32, during protocol.Millis) {
+	const leastStill, within = 20 * protocol.OneMinute, 0.02
+	if e.steady += during; power == was && rise == 0 {
+		return
+	}
+	if power != was {
+		e.averaged = e.steady >= leastStill && during <= longestStep && abs(power-was) > 2*within*rise && abs(power-rise) < within*rise && (was > 0 || e.averaged)
+	}
+	e.steady = 0
+}
+
+// Averaged reports whether its watts, when they last changed, became the mean of the hour before.
+func (e *Energy) Averaged() bool { return e.averaged }
+
+// Counted reports whether its total is moving, finely enough to bear out its watts.
+func (e *Energy) Counted() bool {
+	const coarsest = 200 // watt-hours
+	return !e.totals.wild && e.Drawn.Step < coarsest && e.steady < 2*longestStep
+}
+
+// Shown returns the total that the device last gave.
+func (c *Counter) Shown() protocol.WattHours { return c.shown }
 
 func (c *Counter) restart(shown protocol.WattHours) { c.Total, c.shown, c.ahead = shown, shown, 0 }
 

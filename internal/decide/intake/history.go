@@ -47,7 +47,7 @@ func CheckHistory(load, devices Hours, site Site) (f Finding, whole bool) {
 	}
 	if f.Reason == Sound {
 		f = DropSpikes(load, devices, site)
-		wrong := checkGain(load, devices)
+		wrong := checkGain(load, devices, site)
 		if wrong.Reason == Sound {
 			return f, false
 		}
@@ -138,7 +138,7 @@ func frozenAt(load, devices Hours, hour int, site Site) bool {
 }
 
 // checkGain finds a meter that does not move with its devices, or does so at other times or by another amount.
-func checkGain(load, devices Hours) Finding {
+func checkGain(load, devices Hours, site Site) Finding {
 	fit := func(shift int) (g gain) {
 		for hour := range load.Value {
 			if meter, ok := load.change(hour); ok {
@@ -154,6 +154,7 @@ func checkGain(load, devices Hours) Finding {
 	// Appliances heat their homes and so does the sun, which bends a gain taken over hours. Only a gross error shows.
 	const least, sure = 0.35, 6
 	most := 2 / max(1-devices.Lacking, 0.01) // those that are left out may move with the rest
+	doubt *= most / 2                        // or against them, for days
 	switch {
 	case g.steps < fewestPairs || abs(value-1) < sure*doubt || value > least && value < most:
 		return Finding{}
@@ -172,6 +173,11 @@ func checkGain(load, devices Hours) Finding {
 	}
 	if shift != 0 {
 		return Finding{Reason: MeterShifted, Seen: float32(shift)}
+	}
+	// Only heaters that switch by themselves mark their meter. Steady ones just give way as appliances warm the house, and so move against it.
+	usual := kW(median(devices.known()))
+	if switches := g.xx/g.steps > usual*usual/float32(2*max(site.Homes, 1)); !switches || g.xx < g.yy/10 {
+		return Finding{}
 	}
 	return Finding{Reason: MeterUnrelated}
 }

@@ -7,6 +7,7 @@ const (
 	warmestRoom, warmestSetpoint protocol.CentiC = 4500, 4000
 	// A setpoint above freezing is read as Fahrenheit. Up to 40 it could be either, and a frost setting is the one that no plan may cut.
 	freezing protocol.CentiC = 3200
+	nearRoom protocol.CentiC = 400
 	// A room's air moves by no more than fastestRise degrees an hour, beyond largestLeap at once.
 	fastestRise, largestLeap = 30, 1.5
 	// coarseStep is the step from which a sensor hides much of a thermostat's swing.
@@ -25,6 +26,7 @@ type Thermometer struct {
 	fault      Reason `wire:"3"`
 	owed       uint8  `wire:"4"`
 	fahrenheit bool   `wire:"5"`
+	foreign    bool   `wire:"760,since5"`
 
 	setpoint protocol.CentiC `wire:"-"` // in the last report
 }
@@ -40,6 +42,11 @@ func (t *Thermometer) Read(r *protocol.Report, during protocol.Millis) (setpoint
 		indoor = fromFahrenheit(indoor)
 	}
 	moved = t.readRoom(indoor, during)
+	// Beside a room in Celsius, a high setpoint is in Fahrenheit only if that makes it about the room's. Otherwise it is the water's.
+	if t.foreign = r.Setpoint > freezing && indoor == r.Indoor && !t.Blind() && max(setpoint-indoor, indoor-setpoint) > nearRoom; t.foreign {
+		t.fahrenheit = false
+		return 0, moved
+	}
 	// Where the rest is nonsense, a setpoint must be said twice.
 	repeated := setpoint == t.setpoint
 	if t.setpoint = setpoint; setpoint <= 0 || setpoint > warmestSetpoint || t.Blind() && !repeated {
@@ -82,6 +89,9 @@ func (t *Thermometer) Stuck() { t.fault, t.owed = DeviceStuckSensor, max(t.owed,
 
 // Blind reports whether the room's temperature is unknown.
 func (t *Thermometer) Blind() bool { return t.fault != Sound }
+
+// Foreign reports whether its setpoint is of something other than the room.
+func (t *Thermometer) Foreign() bool { return t.foreign }
 
 // Coarse reports whether its steps are too large to ignore.
 func (t *Thermometer) Coarse() bool { return t.Step >= coarseStep }

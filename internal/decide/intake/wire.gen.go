@@ -360,6 +360,11 @@ func (m *Thermometer) WriteWire(w *wire.Writer) {
 	if m.fahrenheit {
 		w.Bool(5, bool(m.fahrenheit))
 	}
+	if w.Has(5) {
+		if m.foreign {
+			w.Bool(760, bool(m.foreign))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -376,6 +381,8 @@ func (m *Thermometer) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.owed)
 		case 5:
 			wire.ReadBool(r, &m.fahrenheit)
+		case 760:
+			wire.ReadBool(r, &m.foreign)
 		default:
 			r.Skip()
 		}
@@ -389,6 +396,7 @@ func (m *Thermometer) ClearWire() {
 	wire.Zero(&m.fault)
 	wire.Zero(&m.owed)
 	wire.Zero(&m.fahrenheit)
+	wire.Zero(&m.foreign)
 }
 
 // WriteWire is for package wire.

@@ -71,6 +71,8 @@ type home struct {
 	minRun protocol.Millis
 	// offAtUnit makes it give no heat when its thermostat calls, and burnsGas heat with no draw.
 	offAtUnit, burnsGas bool
+	// misreport, unless nil, alters each of its reports.
+	misreport func(*protocol.Report)
 	// lag is how long a plan takes to reach it, and onItsWay those that have yet to.
 	lag      protocol.Millis
 	onItsWay []delayed
@@ -109,7 +111,7 @@ func newRig(t testing.TB, transformers, homesEach int) *rig {
 }
 
 // newSilentRig is newRig before any home has reported.
-func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
+func newSilentRig(t testing.TB, transformers, homesEach int, edits ...func(*grid.Fleet)) *rig {
 	r := &rig{
 		TB: t, now: evening, term: 1, state: shard.New(), follower: shard.New(), record: store{},
 		random: rand.New(rand.NewPCG(1, 2)), replies: map[uint64]owner.Reply{}, sent: map[string][]*protocol.Plan{},
@@ -127,6 +129,9 @@ func newSilentRig(t testing.TB, transformers, homesEach int) *rig {
 			fleet.Homes = append(fleet.Homes, grid.Home{ID: h.id, Transformer: row.ID, FloorBelow: 250})
 			fleet.Devices = append(fleet.Devices, grid.Device{ID: h.device, Home: h.id, Kind: grid.HeatPump, Rated: pump})
 		}
+	}
+	for _, edit := range edits {
+		edit(&fleet)
 	}
 	r.change(&shard.Enrol{Fleet: fleet})
 	r.change(&shard.Update{Version: 1, Weather: []grid.Weather{{Zone: "z", Points: []grid.Temperature{{At: r.minute(0), Outdoor: 100 * outdoor}}}}})
@@ -187,6 +192,9 @@ func (r *rig) report(h *home) {
 	report := protocol.Report{Power: h.power, Drawn: protocol.WattHours(h.drawn), Indoor: protocol.CentiC(100 * h.indoor), Setpoint: 2100 - h.turnedDown}
 	if h.heater.FillReport(r.timer(), &report); h.keepsPlanToItself {
 		report.Plan = nil
+	}
+	if h.misreport != nil {
+		h.misreport(&report)
 	}
 	if slot, _, ok := r.state.Lookup(h.device); ok && !h.mute {
 		r.owner.Report(r.now, slot, &report)

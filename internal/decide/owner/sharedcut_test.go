@@ -22,6 +22,8 @@ type battery struct {
 	stored, drawn, supplied float64
 	// away loses all that it sends and is sent.
 	away bool
+	// givesGridFlow adds its own power to the load that it reports.
+	givesGridFlow bool
 }
 
 func (r *rig) addBatteries(homes []*home) { r.addBatteriesOf(homes, device.BatterySpec{Rated: 3000}) }
@@ -54,6 +56,9 @@ func (b *battery) report(r *rig) {
 	report := protocol.Report{
 		Power: b.power, Drawn: protocol.WattHours(b.drawn), Supplied: protocol.WattHours(b.supplied),
 		Stored: protocol.WattHours(b.stored), Reserve: 2000, HomeLoad: b.homeLoad(),
+	}
+	if b.givesGridFlow {
+		report.HomeLoad += b.power
 	}
 	if b.FillReport(r.timer(), &report); !b.away {
 		r.owner.Report(r.now, b.slot, &report)

@@ -34,6 +34,8 @@ type row struct {
 	lingers bool `wire:"204"`
 	// distrusted says that it has ignored some plan, and had not won trust back when it was last seen in the cut.
 	distrusted bool `wire:"540"`
+	// unproven says that it was overdue to start before the cut, and has drawn nothing since.
+	unproven bool `wire:"760,since5"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -72,6 +74,10 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		}
 		// It may take until its turns to show that a heater drew nothing in the cut for its own reasons.
 		r.defied = r.defied || sample.StoppedAt != 0 && sample.StoppedAt <= a.Start && s.through <= a.until()
+		if s.through <= a.until() {
+			r.unproven = sample.UnprovenAt != 0 && sample.UnprovenAt <= a.Start
+			r.defied, r.distrusted = r.defied && (!sample.Cleared || sample.StoppedAt != 0), r.distrusted && !sample.Cleared
+		}
 		r.judge(&a.Event, e.episodes, roll.Role(e.slot, a.ID))
 	}
 }

@@ -96,7 +96,7 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 }
 
 func (r *row) part(e *entry, a *account) Part {
-	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
+	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted || r.unproven, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
 	return Part{Served: r.served, Since: e.since, Terms: terms, Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh,

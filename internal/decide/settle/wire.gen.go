@@ -645,6 +645,11 @@ func (m *row) WriteWire(w *wire.Writer) {
 	if m.distrusted {
 		w.Bool(540, bool(m.distrusted))
 	}
+	if w.Has(5) {
+		if m.unproven {
+			w.Bool(760, bool(m.unproven))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -685,6 +690,8 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.lingers)
 		case 540:
 			wire.ReadBool(r, &m.distrusted)
+		case 760:
+			wire.ReadBool(r, &m.unproven)
 		default:
 			r.Skip()
 		}
@@ -710,6 +717,7 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.through)
 	wire.Zero(&m.lingers)
 	wire.Zero(&m.distrusted)
+	wire.Zero(&m.unproven)
 }
 
 // WriteWire is for package wire.

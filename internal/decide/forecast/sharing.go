@@ -1,0 +1,197 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// The indoor units of a multi-split heat pump have one outdoor unit, and so one meter. Each may report all of it,
+// or one all and the rest nothing. It is counted once, and shared out by what each unit's plan and room say.
+
+const (
+	// alikeChanges of power together, with no plan and never apart, are no chance.
+	alikeChanges = 5
+	// apartMinutes is longer than two reports of one meter can differ for.
+	apartMinutes = 4
+	// mostHeads is the most indoor units that one outdoor unit serves.
+	mostHeads = 8
+)
+
+// sharing is the evidence that a heat pump has the same meter as an earlier one in its home.
+type sharing struct {
+	with  string `wire:"1"`
+	alike uint8  `wire:"2"`
+	mute  int8   `wire:"3"` // 1 if it has been found to report no draw
+
+	level               float32         `wire:"-"` // at which they last agreed
+	apartFor, echoedFor protocol.Minute `wire:"-"`
+}
+
+// findSplits lists the heat pumps of each home that has several.
+func (t *transformer) findSplits(devices []device) {
+	t.splits = nil
+	for _, slot := range t.slots {
+		d := &devices[slot]
+		if d.first || d.nameplate.Kind != grid.HeatPump || slices.ContainsFunc(t.splits, func(s []grid.Slot) bool { return devices[s[0]].home == d.home }) {
+			continue
+		}
+		split := slices.DeleteFunc(slices.Clone(t.slots), func(s grid.Slot) bool { return devices[s].home != d.home || devices[s].nameplate.Kind != grid.HeatPump })
+		t.splits = slices.AppendSeq(t.splits, slices.Chunk(slices.Clone(split), mostHeads))
+	}
+	for _, slot := range t.slots {
+		if d := &devices[slot]; d.standIn.why == intake.DeviceSharedMeter && !slices.ContainsFunc(t.splits, func(s []grid.Slot) bool { return slices.Contains(s, slot) }) {
+			d.believe()
+		}
+	}
+}
+
+// shareMeters finds which of a home's heat pumps have one meter, and gives each its part.
+func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held) {
+	var units [mostHeads]*device
+	var plans [mostHeads]*protocol.Plan
+	var meter, heads [mostHeads]int // the first unit with the same meter, and how many have that one's
+	// A unit that reports nothing can only follow another.
+	slices.SortStableFunc(split, func(a, b grid.Slot) int { return int(m.devices[a].sharing.mute - m.devices[b].sharing.mute) })
+	for i, slot := range split {
+		units[i], plans[i], meter[i] = &m.devices[slot], held(slot), i
+		if j := units[i].watchSharing(now, units[:i], plans[:i+1]); j >= 0 {
+			meter[i] = meter[j]
+		}
+		heads[meter[i]]++
+	}
+	var weights, sums [mostHeads]float32
+	for i, d := range units[:len(split)] {
+		switch n, was := heads[meter[i]], d.standIn.why == intake.DeviceSharedMeter; {
+		case n > 1:
+			if !was && d.sharing.mute == 0 {
+				d.upkeep.heat /= float32(n)
+			}
+			d.infer(intake.DeviceSharedMeter, now.Minute())
+			d.standIn.heads = uint8(n)
+			// What none of them seems to draw goes to those that may.
+			weights[i] = d.supposeDraw(plans[i]) + d.mayDraw(plans[i])/100 + 1e-3
+			sums[meter[i]] += weights[i]
+		case was:
+			d.upkeep.heat *= float32(max(d.standIn.heads, 1))
+			d.believe()
+		}
+	}
+	for i, d := range units[:len(split)] {
+		if heads[meter[i]] < 2 || d.At == d.sweptAt {
+			continue
+		}
+		source, share := &d.energy, weights[i]/sums[meter[i]]
+		if d.sharing.mute > 0 {
+			source = &units[meter[i]].energy
+		}
+		rise := max(source.Drawn.Total-d.standIn.counted, 0)
+		if d.standIn.counted == 0 {
+			rise = 0
+		}
+		d.standIn.counted = source.Drawn.Total
+		d.standFor(share*float32(source.Power), share*float32(rise))
+	}
+}
+
+// watchSharing returns the earlier unit whose meter a heat pump has, or -1. The last of the plans is its own.
+func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*protocol.Plan) int {
+	s, power := &d.sharing, float32(d.energy.Power)
+	mute := (s.mute > 0 || d.standIn.why == intake.DeviceNoMeter) && d.off(power)
+	agrees := func(other *device) bool {
+		theirs := float32(other.energy.Power)
+		return max(power-theirs, theirs-power) <= sameLevel*power || d.off(power) && d.off(theirs)
+	}
+	j := slices.IndexFunc(earlier, func(other *device) bool { return other.id == s.with })
+	if j < 0 {
+		*s = sharing{level: power}
+		if mute {
+			j, s.alike, s.mute = slices.IndexFunc(earlier, (*device).drawsForMore), alikeChanges, 1
+		} else if !d.off(power) {
+			j = slices.IndexFunc(earlier, agrees)
+		}
+		if j < 0 {
+			return -1
+		}
+		s.with = earlier[j].id
+	}
+	if other := earlier[j]; !mute && !d.silent(now) && !other.silent(now) {
+		same := agrees(other)
+		if same && max(power-s.level, s.level-power) > max(power, s.level)/4 && !d.off(max(power, s.level)) {
+			if s.level = power; d.undisturbed(now) && d.ownSwitch(now) {
+				s.alike = min(s.alike+1, alikeChanges)
+			}
+		}
+		oneHeld := (d.mayDraw(plans[len(earlier)]) == 0) != (other.mayDraw(plans[j]) == 0)
+		if count(&s.echoedFor, same && !d.off(power) && (oneHeld && d.energy.Counted() || power > overstated*d.nameplate.Most())) >= apartMinutes {
+			s.alike = alikeChanges
+		}
+		if count(&s.apartFor, !same) >= apartMinutes {
+			*s = sharing{}
+		}
+	}
+	if s.alike < alikeChanges {
+		return -1
+	}
+	return j
+}
+
+// drawsForMore reports whether a heat pump's watts are more than its own room accounts for.
+func (d *device) drawsForMore() bool {
+	return d.conduct.besideAt != 0 || d.conduct.defiedAt != 0 || d.unit.most > overstated*d.nameplate.Rated
+}
+
+// splitShared gives heat pumps of one home whose histories are the same an equal part each.
+func (p *past) splitShared(devices []device) {
+	slots := p.transformer.slots
+	for _, split := range p.transformer.splits {
+		for left := slices.Clone(split); len(left) > 1; {
+			first, alike := p.power[slices.Index(slots, left[0])], []grid.Slot{left[0]}
+			left = slices.DeleteFunc(left[1:], func(slot grid.Slot) bool {
+				same := first.repeatedBy(p.power[slices.Index(slots, slot)], devices[slot].nameplate.Rated)
+				if same {
+					alike = append(alike, slot)
+				}
+				return same
+			})
+			if len(alike) == 1 {
+				continue
+			}
+			p.shared = append(p.shared, alike)
+			for _, slot := range alike {
+				power := p.power[slices.Index(slots, slot)]
+				for hour := range power.hours {
+					power.value[hour] /= float32(len(alike))
+				}
+			}
+		}
+	}
+}
+
+// repeatedBy reports whether another series has the same values, through changes that are large for a unit of some rating.
+func (s series) repeatedBy(other series, rated float32) bool {
+	var changes int
+	var level float32
+	for hour := range s.hours {
+		theirs, known := other.at(hour)
+		if mine := s.value[hour]; known && max(mine-theirs, theirs-mine) > sameLevel*mine+importedWatts {
+			return false
+		} else if known && max(mine-level, level-mine) > idleShare*rated {
+			changes, level = changes+1, mine
+		}
+	}
+	return changes > 2*alikeChanges
+}
+
+// teachSharing tells the devices what splitShared found, until their reports say otherwise.
+func (p *past) teachSharing(devices []device, now protocol.Minute) {
+	for _, alike := range p.shared {
+		for i, slot := range alike {
+			if devices[slot].infer(intake.DeviceSharedMeter, now); i > 0 {
+				devices[slot].sharing = sharing{with: devices[alike[0]].id, alike: alikeChanges}
+			}
+		}
+	}
+}

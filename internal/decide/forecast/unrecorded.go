@@ -1,0 +1,130 @@
+package forecast
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast/thermal"
+)
+
+// A utility often has its meters' past and not its devices', or only some vendors'. The heaters that an hour lacks
+// were in its load all the same, so their modelled draw is taken off. As their models improve, so does the hour.
+
+// unrecorded is the part of a transformer's usual load in one hour of the day that rests on such estimates.
+type unrecorded struct {
+	watts float32 // that have been taken off
+	// variance is about the most that those heaters' cycles have added to the hour's.
+	variance float32
+	days     float32
+}
+
+// dutyCurve is the mean share of their ratings that some heaters draw, at each of a few outdoor temperatures.
+type dutyCurve struct {
+	duty [12]float32
+	// rated is their mean rating, and doubt the error in their models, as a share.
+	rated, doubt float32
+	// switching is the share of them that is not known to modulate or to cycle quickly.
+	switching float32
+}
+
+const coldestDuty, dutyStep = -35, 5 // degrees
+
+func (c *dutyCurve) at(outdoor float32) float32 {
+	place := min(max((outdoor-coldestDuty)/dutyStep, 0), float32(len(c.duty)-1))
+	i := min(int(place), len(c.duty)-2)
+	return c.duty[i] + (place-float32(i))*(c.duty[i+1]-c.duty[i])
+}
+
+// estimateUnrecorded learns the usual load again from the heaters' present models, if it rests on them.
+func (t *transformer) estimateUnrecorded() {
+	var estimated [hoursPerDay]bool
+	for hour, u := range t.unrecorded {
+		estimated[hour] = u.days > 0
+	}
+	for i := range t.kept.hours {
+		if t.kept.hours[i].lacking > 0 {
+			estimated[t.hourOf(t.kept.start(i))] = true
+		}
+	}
+	if !slices.Contains(estimated[:], true) {
+		return
+	}
+	var curve dutyCurve
+	var rated, doubt mean
+	for _, slot := range t.slots {
+		d := &t.section.models.devices[slot]
+		if !d.plant.Heats() {
+			continue
+		}
+		rated.add(d.nameplate.Rated, unlimited)
+		doubt.add(d.normalError, unlimited)
+		if !d.modulates() && !d.house.Heavy() {
+			curve.switching++
+		}
+		for i := 0; i < len(curve.duty) && !d.conduct.leftAlone(); i++ {
+			curve.duty[i] += d.plant.Normal(d.house, d.meanSetpoint(), thermal.NewAir(coldestDuty+dutyStep*float32(i)-t.zone.colder, usualGain))
+		}
+	}
+	for i := range curve.duty {
+		curve.duty[i] /= max(rated.value*rated.count, 1)
+	}
+	curve.rated, curve.doubt, curve.switching = rated.value, doubt.value, curve.switching/max(rated.count, 1)
+	t.duties = curve
+	for hour := range hoursPerDay {
+		if estimated[hour] {
+			t.relearn(hour)
+		}
+	}
+}
+
+// meanSetpoint is the middle of the setpoints that a heater has through the week.
+func (d *device) meanSetpoint() float32 {
+	if d.habit == nil {
+		return celsius(d.setpoint)
+	}
+	least, most := d.habit.extremes()
+	return celsius(usualSetpoint) + setpointStep*(least+most)/2
+}
+
+// otherIn returns a kept hour's other load, and what was taken off for the heaters that it lacks.
+func (t *transformer) otherIn(h *keptHour) (other, modelled float32, known bool) {
+	if other, known = h.other(); h.lacking > 0 {
+		modelled = min(watts(h.lacking)*t.duties.at(float32(h.outdoor)/10), max(other, 0))
+	}
+	return other - modelled, modelled, known
+}
+
+// cycling returns the variance that heaters which drew so much, and switch a few times a day, add to an hour's mean.
+func (t *transformer) cycling(h *keptHour, modelled float32) float32 {
+	const withinHour = 0.6 // of that of a moment
+	return withinHour * t.duties.switching * modelled * t.duties.rated * max(1-modelled/max(watts(h.lacking), 1), 0)
+}
+
+// explained returns the share of the swings from day to day that such heaters account for.
+func (t *transformer) explained(hour int) float32 {
+	return min(t.unrecorded[hour].variance/max(t.dayToDay, 1), 1)
+}
+
+// doubtEstimates corrects the load at 0 °C, and the variance, of an hour that rests on estimates. The heaters' cycles are no longer
+// in other load, but they and the models have left an error in its mean. So that is weighed against the guess from a live meter alone.
+func (t *transformer) doubtEstimates(hour int, load, variance float32) (float32, float32) {
+	u := t.unrecorded[hour]
+	if u.days == 0 {
+		return load, variance
+	}
+	size, miss, now := max(t.size(), 1), t.duties.doubt*u.watts, t.slope*t.zone.outdoorNow
+	inMean := miss*miss + u.variance/u.days
+	if t.meter.trustedAt != 0 {
+		weight := inMean / (inMean + max(t.varianceWithNoPast()-t.guessVariance(t.level()/size), 1))
+		load, inMean = load+weight*(t.level()-now-load), (1-weight)*inMean
+	}
+	return load, inMean + max(variance*(1-t.explained(hour)), min(variance, t.guessVariance((load+now)/size)))
+}
+
+// smoothEstimates evens out the part of the hourly means that is the luck of those cycles.
+func (t *transformer) smoothEstimates(means *[hoursPerDay]float32) {
+	given := *means
+	for hour := range given {
+		around := (given[(hour+hoursPerDay-1)%hoursPerDay] + given[hour] + given[(hour+1)%hoursPerDay]) / 3
+		means[hour] += t.explained(hour) * (around - given[hour])
+	}
+}

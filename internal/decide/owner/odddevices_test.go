@@ -1,0 +1,145 @@
+package owner_test
+
+import (
+	"math"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// oddDevices is how many of a street's 20 heat pumps misreport. They are two to a home.
+const oddDevices = 8
+
+// outcome is how a street has fared, four hours after a cut of two.
+type outcome struct {
+	coldest, paidOdd, paidOther, peakKW float64
+	named                               map[string]int
+}
+
+// oddEvening lets a tight street report for some minutes, and then cuts it.
+func oddEvening(t *testing.T, minutes int, paired bool, prepare func(*rig)) (o outcome) {
+	r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
+		for i := 0; paired && i < oddDevices; i++ {
+			fleet.Devices[i].Home = fleet.Homes[i&^1].ID
+		}
+	})
+	r.setLimit(72_000)
+	if prepare != nil {
+		prepare(r)
+	}
+	r.run(minutes)
+	r.admit(1, 10, 120, 1500)
+	r.run(130)
+	o.peakKW = r.peakQuarterHour(240).KW()
+	o.coldest, o.named = 99, map[string]int{}
+	odd := map[string]bool{}
+	for i, h := range r.homes {
+		odd[h.id], o.coldest = i < oddDevices, min(o.coldest, h.indoor)
+	}
+	for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+		if odd[row.Home] {
+			o.paidOdd += row.ReductionKWh
+		} else {
+			o.paidOther += row.ReductionKWh
+		}
+	}
+	for _, source := range r.view(owner.Query{Quality: &views.QualityQuery{Limit: 100}}).Quality.Sources {
+		o.named[source.Reason]++
+	}
+	return o
+}
+
+func eachOdd(flaw func(*rig, *home) func(*protocol.Report)) func(*rig) {
+	return func(r *rig) {
+		for _, h := range r.homes[:oddDevices] {
+			h.misreport = flaw(r, h)
+		}
+	}
+}
+
+func always(flaw func(*protocol.Report)) func(*rig) {
+	return eachOdd(func(*rig, *home) func(*protocol.Report) { return flaw })
+}
+
+func hourlyWatts(r *rig, _ *home) func(*protocol.Report) {
+	hour, total, mean := r.minute(0)/60, protocol.WattHours(0), protocol.Watts(1300)
+	return func(report *protocol.Report) {
+		if now := r.minute(0) / 60; now != hour {
+			hour, total, mean = now, report.Drawn, protocol.Watts(report.Drawn-total)
+		}
+		report.Power, report.Drawn = mean, 100_000+total
+	}
+}
+
+func lateWatts(*rig, *home) func(*protocol.Report) {
+	earlier := make([]protocol.Watts, 20*protocol.OneMinute/tick)
+	return func(report *protocol.Report) {
+		earlier = append(earlier, report.Power)
+		report.Power, earlier = earlier[0], earlier[1:]
+	}
+}
+
+// inPairs has those for which whole is true report the draw of both in their home, and the rest none.
+func inPairs(whole func(i int) bool) func(*rig) {
+	return func(r *rig) {
+		for i, h := range r.homes[:oddDevices] {
+			h.misreport = func(report *protocol.Report) {
+				other := r.homes[i^1]
+				if report.Power, report.Drawn = 0, 0; whole(i) {
+					report.Power, report.Drawn = h.power+other.power, protocol.WattHours(100_000+h.drawn+other.drawn)
+				}
+			}
+		}
+	}
+}
+
+func withBatteries(gridFlow bool) func(*rig) {
+	return func(r *rig) {
+		r.addBatteries(r.homes[:oddDevices])
+		for _, b := range r.batteries {
+			b.givesGridFlow = gridFlow
+		}
+	}
+}
+
+func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
+	for name, c := range map[string]struct {
+		flawed, sound  func(*rig)
+		named          string
+		paired, unpaid bool
+	}{
+		"hourly watts":         {flawed: eachOdd(hourlyWatts), named: "averaged_power"},
+		"late watts":           {flawed: eachOdd(lateWatts), named: "averaged_power"},
+		"both report for both": {flawed: inPairs(func(int) bool { return true }), named: "shared_meter", paired: true},
+		"one reports for both": {flawed: inPairs(func(i int) bool { return i%4 == 0 || i%4 == 3 }), named: "shared_meter", paired: true},
+		"no watts or total":    {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 }), named: "no_meter", unpaid: true},
+		"warm sensor":          {flawed: always(func(r *protocol.Report) { r.Indoor += 200 }), named: "offset_sensor"},
+		"water at 38":          {flawed: always(func(r *protocol.Report) { r.Setpoint = 3800 }), named: "foreign_setpoint", unpaid: true},
+		"water at 30":          {flawed: always(func(r *protocol.Report) { r.Setpoint = 3000 }), named: "foreign_setpoint", unpaid: true},
+		"grid flow":            {flawed: withBatteries(true), sound: withBatteries(false), named: "grid_flow"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, minutes := range []int{30, 6 * 60} {
+				got, want := oddEvening(t, minutes, c.paired, c.flawed), oddEvening(t, minutes, c.paired, c.sound)
+				t.Logf("after %d minutes: %+v, and with no flaw %+v", minutes, got, want)
+				if got.coldest < min(want.coldest-0.2, 19.8) || got.peakKW > want.peakKW+9 {
+					t.Errorf("after %d minutes, a home is cold or the recovery is too steep", minutes)
+				}
+				if got.named[c.named] < oddDevices*3/4 || len(want.named) > 0 {
+					t.Errorf("after %d minutes, the wrong devices are named", minutes)
+				}
+				if c.unpaid {
+					want.paidOdd = 0
+				}
+				// Half an hour with no history is too little to pay by.
+				if (minutes > 60 || c.unpaid) && math.Abs(got.paidOdd-want.paidOdd) > 0.15*want.paidOdd || minutes > 60 && math.Abs(got.paidOther/want.paidOther-1) > 0.1 {
+					t.Errorf("after %d minutes, the pay is wrong", minutes)
+				}
+			}
+		})
+	}
+}
