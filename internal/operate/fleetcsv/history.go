@@ -88,6 +88,7 @@ func (r *Reader) History(transformersOf func(devices []string) ([]string, error)
 	if len(devicesOn) == 0 {
 		return grid.Histories{}, schema.Errorf(schema.Invalid, "no row of the history has a reading; check that the right column is mapped")
 	}
+	r.mendGaps(devicesOn)
 	return r.histories(devicesOn)
 }
 
