@@ -67,7 +67,7 @@ type Partner struct {
 // drawsItsOwn reports whether a device's own draw is the best baseline for it. That of a heater with a slow cycle
 // is not, though it has no plan: the planner may have passed it over because it was off.
 func (d *device) drawsItsOwn(now protocol.Instant) bool {
-	return d.use.own || (d.upkeep.used || d.ungoverned()) && d.undisturbed(now)
+	return d.use.own || (d.upkeep.used || d.ungoverned() || d.conduct.lull.overdue) && d.undisturbed(now)
 }
 
 // raised reports whether its setpoint is above what it was when an event was called.

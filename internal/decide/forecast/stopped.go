@@ -51,7 +51,7 @@ func (c *conduct) stoppedAt() protocol.Minute {
 // unprovenAt returns since when a heater has given cause to doubt that it has any draw to give up, or zero.
 func (d *device) unprovenAt() protocol.Minute {
 	switch {
-	case d.standIn.why == intake.DeviceNoMeter, d.plant.Heats() && d.At != 0 && d.Drawn == 0 && d.Power == 0 && d.unit.running.count == 0:
+	case d.standIn.why == intake.DeviceNoMeter:
 		return 1 // it may never have had
 	case d.conduct.lull.overdue:
 		return d.conduct.lull.from
