@@ -30,7 +30,7 @@ type walls struct {
 
 // wallTemperature starts from the setpoint, unless the room is too far from that to be resting there.
 func (d *device) wallTemperature() float32 {
-	if apart := celsius(d.indoor - d.setpoint); d.walls.temperature == 0 && max(apart, -apart) > leastOffset+offsetStep {
+	if apart := celsius(d.indoor - d.setpoint); d.walls.temperature == 0 && max(apart, -apart) > widestOffset {
 		return celsius(d.indoor)
 	}
 	return cmp.Or(d.walls.temperature, celsius(d.setpoint))

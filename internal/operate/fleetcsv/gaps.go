@@ -56,12 +56,13 @@ func blankPlaceholders(samples []sample) (n int) {
 	if len(values) < fewestJudged || values[0] > 0 {
 		return 0
 	}
-	ordinary, distinct := values[len(values)*3/4]/4, slices.Compact(values)
+	ordinary := values[len(values)*3/4] / 4
 	if ordinary <= 0 {
 		return 0 // the whole meter is in doubt
 	}
 	// A street that exports passes through many values on its way.
 	const mostCodes = 2
+	distinct := slices.Compact(values)
 	negatives, _ := slices.BinarySearch(distinct, 0)
 	suspect := func(power int32) bool {
 		return power == 0 || power < 0 && power != grid.Missing && (negatives <= mostCodes || power == distinct[0] && power/2 < distinct[1])

@@ -58,7 +58,7 @@ func TestAMetersPlaceholdersAreBlankedAndItsExportsAreNot(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, sun := range []float64{0, 40_000} {
 		whole := week(15, func(m protocol.Minute) float64 {
-			return 25_000 + 9000*random.Float64() - sun*max(math.Sin(2*math.Pi*float64(m)/1440), 0)
+			return 25_500 + 1500*float64(random.IntN(6)) - sun*max(math.Sin(2*math.Pi*float64(m)/1440), 0)
 		})
 		if got := mended(whole, nil).meters.samples["T"].unpack(); !slices.Equal(got, whole) {
 			t.Errorf("with %.0f W of sun, sound readings have changed", sun)
