@@ -18,19 +18,25 @@ type Call struct {
 	Start     time.Time `json:"start" doc:"A start with seconds moves to the next whole minute."`
 
 	DurationMin  int     `json:"duration_min" minimum:"1" maximum:"720"`
-	AskKWPerHome float64 `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope. Give this or ask_kw."`
+	AskKWPerHome float64 `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope. Give this, ask_kw or all_available."`
 	MinKWPerHome float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the event is refused whole."`
 	AskKW        float64 `json:"ask_kw,omitempty" exclusiveMinimum:"0" maximum:"1e9" doc:"The ask in all. More than the scope can give is scaled down."`
 	MinKW        float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The minimum in all, in place of min_kw_per_home."`
+	AllAvailable bool    `json:"all_available,omitempty" doc:"In place of an ask: all that can be promised, as in a preview with no ask. That figure becomes the event's ask_kw."`
 
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
 
-	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The firm kW of the preview that was confirmed. The event is refused if it would differ by over a tenth and 5 kW."`
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The firm kW of the preview that was confirmed. No more is admitted. The event is refused if it would give less by over 1% and 0.5 kW, or more by over a tenth and 5 kW."`
 }
 
 // AsShown reports whether a figure is close to the one that an operator confirmed, if they confirmed any.
 func AsShown(shownKW *float64, kw float64) bool {
 	return shownKW == nil || math.Abs(kw-*shownKW) <= *shownKW/10+5
+}
+
+// KeepsShown is AsShown, but allows a lower figure only for rounding.
+func KeepsShown(shownKW *float64, kw float64) bool {
+	return shownKW == nil || AsShown(shownKW, kw) && kw >= *shownKW*0.99-0.5
 }
 
 // Decision is the answer to a call.
@@ -153,7 +159,11 @@ type Limit struct {
 // ReasonRestorePending is the Reason of a transformer on which a restore has left some device's plan unknown.
 const ReasonRestorePending = "restore_pending"
 
+// ReasonUnplanned is the Reason of a transformer whose feeder was still being planned when the call had to be decided.
+const ReasonUnplanned = "not_planned_in_time"
+
 var reasonWords = map[string]string{
+	ReasonUnplanned:        "the servers were still planning, and will add what they can to the event",
 	"load":                 "all the load that can be cut is being cut",
 	"comfort":              "homes would grow too cold, or catch up too late",
 	"transformer_headroom": "the transformer lacks the room to repay a deeper cut",
@@ -186,7 +196,7 @@ type ChangeRequest struct {
 	Confirm   bool   `json:"confirm,omitempty" doc:"Calls what is left of an event that a restore suspended. The answer has the new event, which may be scaled down or refused."`
 	DryRun    bool   `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
 
-	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would differ by over a tenth and 5 kW."`
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1% and 0.5 kW, or more by over a tenth and 5 kW."`
 }
 
 // Change is an acknowledged ChangeRequest.

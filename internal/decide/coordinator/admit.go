@@ -2,6 +2,10 @@ package coordinator
 
 import (
 	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -12,11 +16,15 @@ import (
 )
 
 const (
-	// offerDeadline is how long shards have to make their offers. It outlasts several elections.
-	offerDeadline = 20 * protocol.Second
-	// shortDeadline applies once the start is near, so that one shard cannot make the rest late.
+	// silenceDeadline is how long a shard may give no sign of working on its offer. It outlasts several elections.
+	silenceDeadline = 20 * protocol.Second
+	// shortDeadline takes its place once the start is near, so that a dead shard cannot make the rest late.
 	shortDeadline = 5 * protocol.Second
 	startIsNear   = 4 * protocol.OneMinute
+	// workDeadline is how long one that is at work is waited for. Plans that were reserved as the round began can be adopted for at least half a minute more.
+	workDeadline = 90 * protocol.Second
+	// progressEvery is how often it is asked what it has so far.
+	progressEvery = protocol.Second
 )
 
 // admission is one round of gathering offers for the pending event.
@@ -28,7 +36,9 @@ type admission struct {
 	version shard.Version
 	// began is a timer reading, and decideAt the one from which a decision may be proposed again.
 	began, decideAt protocol.Millis
-	bids            []bid // in the order of the event's shards
+	// beganIn is the minute in which it began.
+	beganIn protocol.Minute
+	bids    []bid // in the order of the event's shards
 }
 
 // bid is one shard's part in a round.
@@ -36,6 +46,10 @@ type bid struct {
 	question
 	// reply is nil until the shard has answered, and has no offer if it refused.
 	reply *owner.Reply
+	// soFar is the latest answer to progress, and workingAt the timer's reading when one last showed the shard at work.
+	progress  question
+	soFar     *owner.Reply
+	workingAt protocol.Millis
 }
 
 // admit gathers offers, and proposes a decision once all are in or time is up.
@@ -46,41 +60,77 @@ func (k *Coordinator) admit() {
 	}
 	a := k.admission
 	if a == nil || a.event != e.Order.Event || a.raises != e.Round.Raises {
-		a = &admission{event: e.Order.Event, raises: e.Round.Raises, version: k.state.Version(), began: k.timer, bids: make([]bid, len(e.Shards))}
+		a = &admission{event: e.Order.Event, raises: e.Round.Raises, version: k.state.Version(), began: k.timer, beganIn: k.now.Minute(), bids: make([]bid, len(e.Shards))}
 		k.admission = a
 	}
 	hopeless := k.state.Freeze().Frozen || k.now.Minute() >= e.Order.End
-	answered := 0
+	patience, took := silenceDeadline, k.timer-a.began
+	if e.Order.Start.Start().Sub(k.now) < startIsNear && slices.ContainsFunc(a.bids, func(b bid) bool { return b.reply != nil }) {
+		patience = shortDeadline
+	}
+	awaited := false
 	for i, to := range e.Shards {
-		switch b := &a.bids[i]; {
-		case b.reply != nil:
-			answered++
-		case !hopeless && k.state.CaughtUp(to, a.version):
-			k.ask(&b.question, to, owner.Request{Reserve: &e.Order}, func(reply *owner.Reply) { b.reply = cmp.Or(b.reply, reply) })
+		if b := &a.bids[i]; b.reply == nil && !hopeless {
+			if awaited = awaited || k.timer-max(a.began, b.workingAt) < patience; k.state.CaughtUp(to, a.version) {
+				k.askOffer(b, to, e, took)
+			}
 		}
 	}
-	deadline := offerDeadline
-	if answered > 0 && e.Order.Start.Start().Sub(k.now) < startIsNear {
-		deadline = shortDeadline
-	}
-	if k.timer < a.decideAt || !hopeless && answered < len(e.Shards) && k.timer-a.began < deadline {
+	// Once the cut should have begun, each minute of waiting is one that all the other shards lose.
+	outOfTime := took >= workDeadline || took >= silenceDeadline && k.now.Minute() > max(e.Order.Start, a.beganIn+shard.Notice)
+	if k.timer < a.decideAt || awaited && !outOfTime {
 		return
 	}
 	a.decideAt = k.timer + lostAfter
-	k.propose(a.conclude(e.Round))
+	k.propose(k.conclude(a, e))
+}
+
+// askOffer asks a shard for its offer, and if that takes long, for what it has so far.
+func (k *Coordinator) askOffer(b *bid, to grid.Shard, e *control.Task, took protocol.Millis) {
+	request := owner.Request{Reserve: &e.Order, Quoted: e.Round.Call.ShownKW != nil || e.Round.Raises > 0}
+	k.ask(&b.question, to, request, func(reply *owner.Reply) { b.reply = cmp.Or(b.reply, reply) })
+	if request.SoFar = true; took < progressEvery {
+		return
+	}
+	k.ask(&b.progress, to, request, func(reply *owner.Reply) {
+		// A shard may be between one section and the next, with only a booking on its way.
+		advanced := reply.Offer != nil && b.soFar != nil && reply.Offer.Firm > b.soFar.Offer.Firm
+		if b.progress.dueAt = k.timer + progressEvery; reply.Working || advanced {
+			b.workingAt = k.timer
+		}
+		if reply.Offer != nil {
+			b.soFar = reply
+		}
+	})
 }
 
 // conclude sums the offers into a decision, or into a raise if that could do better.
-func (a *admission) conclude(round control.Round) control.Change {
+func (k *Coordinator) conclude(a *admission, e *control.Task) control.Change {
 	replies := make([]*owner.Reply, len(a.bids))
-	for i := range a.bids {
-		replies[i] = a.bids[i].reply
+	for i, b := range a.bids {
+		replies[i] = cmp.Or(b.reply, b.soFar)
 	}
-	offers := Sum(replies...)
-	if next, ok := offers.Next(round); ok {
+	offers, now := Sum(replies...), k.now.Minute()
+	// A round that might run out of time could end with less than this one has.
+	if next, ok := offers.Next(e.Round); ok && k.timer-a.began < workDeadline/2 {
 		return &control.Raise{Event: a.event, Round: a.raises, AskPerHome: next.AskPerHome}
 	}
-	return &control.Decide{Event: a.event, Round: a.raises, Offer: offers.Offer, Missing: offers.Missing, Limits: offers.Short(round)}
+	// No plan leaves before the decision. Those that have lapsed meanwhile take a minute more, to be made again.
+	reach := now + shard.Notice
+	if now >= a.beganIn+shard.Notice {
+		reach++
+	}
+	if offers.From = max(offers.From, reach); reach >= e.Order.End {
+		offers.Firm = 0
+	}
+	decide := &control.Decide{Event: a.event, Round: a.raises, Offer: offers.Offer, Missing: offers.Missing, Limits: offers.Short(e.Round)}
+	if !k.state.Level.Has(wire.Format5) {
+		decide.Missing += offers.partial // no limit says so there
+	}
+	if decide.Answer = k.state.Answer(e.Round, &e.Order, decide, now); e.Round.Call.AllAvailable && decide.Answer.Decision == schema.Admitted {
+		decide.Limits = nil // each transformer was asked only for what it has
+	}
+	return decide
 }
 
 // Offers sums the shards' replies to one order.
@@ -89,26 +139,23 @@ type Offers struct {
 	Load []schema.LoadPoint
 	// Missing counts the shards that made no offer.
 	Missing int
+	// partial counts those that offered only what they had so far.
+	partial int
+	rooms   []owner.Room
 	limits  control.Limits
 }
 
 // Sum adds up replies, any of which may be nil.
 func Sum(replies ...*owner.Reply) (sum Offers) {
+	all := owner.Reply{Offer: &sum.Offer}
 	for _, r := range replies {
 		if r == nil || r.Offer == nil {
 			sum.Missing++
-			continue
-		}
-		sum.Add(*r.Offer)
-		sum.limits = append(sum.limits, r.Limits...)
-		for i, point := range r.Load {
-			if i == len(sum.Load) {
-				sum.Load = append(sum.Load, schema.LoadPoint{At: point.At})
-			}
-			sum.Load[i].BaselineKW += point.BaselineKW
-			sum.Load[i].PredictedKW += point.PredictedKW
+		} else if all.Add(r); r.Partial {
+			sum.partial++
 		}
 	}
+	sum.Load, sum.limits, sum.rooms = all.Load, all.Limits, all.Rooms
 	return sum
 }
 

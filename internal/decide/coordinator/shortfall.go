@@ -1,7 +1,9 @@
 package coordinator
 
 import (
+	"cmp"
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/control"
@@ -15,9 +17,6 @@ import (
 
 const (
 	maxRounds = 3
-	// tolerableShortfallPct is how much of an ask may be missing before it is worth
-	// another round of planning, which every home's plan has to wait for.
-	tolerableShortfallPct = 5
 
 	// takingEffect is how long new plans take to reach devices and show in the balance.
 	takingEffect = (owner.BalanceMinutes + 3) * protocol.OneMinute
@@ -37,13 +36,26 @@ func spread(ask protocol.Watts, shortfall float64, roomyHomes int) protocol.Watt
 // Next returns the round that would make up for these offers. It reports false if theirs should be the last.
 func (o *Offers) Next(round control.Round) (control.Round, bool) {
 	shortfall := round.Asked() - o.Firm
-	tolerable := shortfall*100 <= round.Asked()*tolerableShortfallPct && o.Firm >= round.Minimum()
+	tolerable := round.Call.AllAvailable || 1000*o.Firm >= round.Asked()*control.WholeAskPerMille && o.Firm >= round.Minimum()
 	// Another round would wait for a missing shard all over again.
-	if tolerable || o.RoomyHomes == 0 || o.Missing > 0 || round.Raises+1 == maxRounds {
+	if tolerable || o.RoomyHomes == 0 || o.Missing+o.partial > 0 || round.Raises+1 == maxRounds {
 		return round, false
 	}
-	round.Raises, round.AskPerHome = round.Raises+1, spread(round.AskPerHome, float64(shortfall), o.RoomyHomes)
+	round.Raises, round.AskPerHome = round.Raises+1, o.fill(round.AskPerHome, float64(shortfall))
 	return round, true
+}
+
+// fill returns the ask at which the roomy sections give a shortfall between them, where each gives no more than it has to spare.
+func (o *Offers) fill(ask protocol.Watts, shortfall float64) protocol.Watts {
+	each := func(r owner.Room) float64 { return float64(r.Spare) / float64(max(r.Homes, 1)) }
+	homes := o.RoomyHomes
+	for _, room := range slices.SortedStableFunc(slices.Values(o.rooms), func(a, b owner.Room) int { return cmp.Compare(each(a), each(b)) }) {
+		if room.Homes >= homes || each(room)*float64(homes) >= shortfall {
+			break
+		}
+		homes, shortfall = homes-room.Homes, shortfall-float64(room.Spare)
+	}
+	return spread(ask, shortfall, homes)
 }
 
 // makeUpChange is when a make-up was last changed, and what it was before.

@@ -49,11 +49,10 @@ func (h *slowHost) finish(n int) (simulations int) {
 }
 
 // finishAll also does those that are made meanwhile.
-func (h *slowHost) finishAll() (simulations int) {
+func (h *slowHost) finishAll() {
 	for len(h.held) > 0 {
-		simulations += h.finish(1)
+		h.finish(1)
 	}
-	return simulations
 }
 
 // plannedBeside has a cut under way, and a call for later whose planning has begun and does not end.

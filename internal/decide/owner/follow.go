@@ -67,6 +67,7 @@ func (o *Owner) follow(result *shard.Result) {
 }
 
 func (o *Owner) setWeather() {
+	o.forecasts++
 	for _, zone := range o.state.Weather {
 		o.models.SetWeather(zone.Weather)
 	}

@@ -34,6 +34,8 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		o.reply(r.ID, Reply{Unused: o.models.CheckHistory(now, r.History).List}, nil)
 	case r.Change != nil: // the coordinator bounds these, and no other work may crowd them out
 		o.change(r.ID, r.Change)
+	case r.Reserve != nil && r.SoFar:
+		o.reply(r.ID, *o.reserved(r.Reserve), o.refusal(r.Reserve))
 	case len(o.jobs)+len(o.previews)+len(o.proposals) >= maxOpen:
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "the shard has too many requests in hand; try again"))
 	case r.Revised != nil:
@@ -43,9 +45,9 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		}
 		o.jobs = append(o.jobs, &job{step: o.revised(r.Revised), id: r.ID})
 	case r.Reserve != nil:
-		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r.Reserve), id: r.ID})
+		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID})
 	case r.Preview != nil:
-		o.previews = append(o.previews, o.preview(r.ID, r.Preview))
+		o.previews = append(o.previews, o.preview(r))
 	default:
 		o.learnHistory(r.ID, r.History)
 	}

@@ -135,6 +135,7 @@ func (o *Owner) pastEvents() (spans []forecast.Span) {
 // learnHistory answers once the models of every section that learned something are committed.
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
 	unused := o.models.LearnHistory(o.now, history, o.pastEvents()).List
+	o.forecasts++
 	o.views.Forget() // whoever corrects a history looks at the result next
 	var sections []*section
 	for i := range history {

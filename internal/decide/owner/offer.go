@@ -2,8 +2,10 @@ package owner
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -13,15 +15,20 @@ import (
 
 // reserved sums the commitments that the sections hold for an order.
 func (o *Owner) reserved(order *shard.Order) *Reply {
-	reply, e := &Reply{Offer: new(commitment.Offer)}, o.state.Event(order.Event)
+	reply, e := &Reply{Offer: new(commitment.Offer)}, cmp.Or(o.state.Event(order.Event), new(shard.Event))
 	for _, s := range o.covered(order) {
-		_, homes := s.order(order)
-		c := cmp.Or(e.Commitment(s.index), new(shard.Commitment))
+		asked, homes := s.order(order)
+		c := e.Commitment(s.index)
+		if c == nil && e.Stage == shard.Reserving {
+			reply.Partial, reply.Working = true, reply.Working || s.offering.open() || s.replanning.open()
+			reply.Limits = o.appendLimits(reply.Limits, s.unplanned(order))
+		}
+		c = cmp.Or(c, new(shard.Commitment))
 		var part commitment.Offer
 		part.Firm, part.From = c.Promised.Least(order.Cut())
 		part.Lacking = commitment.Watts(max(0, askOf(0, order.Asked(), homes)-narrow(part.Firm)))
 		if c.Whole && !c.Capped {
-			part.RoomyHomes = homes
+			part.RoomyHomes, reply.Rooms = homes, s.appendRoom(reply.Rooms, asked, homes)
 		}
 		for _, t := range s.members {
 			part.PlannedHomes += o.countHomes(t, func(slot grid.Slot) bool { return o.state.Account(slot).Reserved || e.Planned.Has(slot) })
@@ -34,6 +41,18 @@ func (o *Owner) reserved(order *shard.Order) *Reply {
 		reply.Limits = o.appendLimits(reply.Limits, c.Limits)
 	}
 	return reply
+}
+
+// unplanned returns the limits of a section that has yet to make its offer.
+func (s *section) unplanned(order *shard.Order) (limits []shard.Limit) {
+	o := s.owner
+	for _, t := range s.members {
+		// A server of format 4 would put other words to the reason than its peers.
+		if o.state.InScope(order, t) && o.state.Level.Has(wire.Format5) {
+			limits = append(limits, shard.Limit{Transformer: t, Asked: askOf(0, order.AskPerHome, o.transformers[t].enrolled), Reason: schema.ReasonUnplanned})
+		}
+	}
+	return limits
 }
 
 // roomy reports whether a section gives all that it was asked for, and so might give more.
@@ -92,25 +111,35 @@ func (o *Owner) appendLimits(public []schema.Limit, limits []shard.Limit) []sche
 	return public
 }
 
+// refusal returns why an order can have no offer, or nil.
+func (o *Owner) refusal(order *shard.Order) error {
+	switch e := o.state.Event(order.Event); {
+	case e != nil && e.Stage == shard.Refused:
+		return schema.Errorf(schema.Conflict, "event %d was refused", order.Event)
+	case e != nil && e.Stage == shard.Admitted:
+	case e != nil && e.AskPerHome != order.AskPerHome:
+		return schema.Errorf(schema.Unavailable, "event %d is being reserved for another ask", order.Event)
+	case o.state.Frozen:
+		return schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")
+	case o.suspect:
+		return schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")
+	case o.unwitnessed:
+		return schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted")
+	}
+	return nil
+}
+
 // reserve books each section in an order's scope. The offer is read back from
 // the state, so it is the same whichever owner booked it, and however often it is asked for.
-func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
-	askedAt := o.now
+func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
+	order, askedAt := r.Reserve, o.now
 	return func() (bool, *Reply) {
+		if err, refused := errors.AsType[*schema.Error](o.refusal(order)); refused {
+			return false, &Reply{Err: err}
+		}
 		e, waiting := o.state.Event(order.Event), false
-		switch {
-		case e != nil && e.Stage == shard.Refused:
-			return false, &Reply{Err: schema.Errorf(schema.Conflict, "event %d was refused", order.Event)}
-		case e != nil && e.Stage == shard.Admitted:
+		if e != nil && e.Stage == shard.Admitted {
 			return false, o.reserved(order)
-		case e != nil && e.AskPerHome != order.AskPerHome:
-			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "event %d is being reserved for another ask", order.Event)}
-		case o.state.Frozen:
-			return false, &Reply{Err: schema.Errorf(schema.Conflict, "new plans are frozen; unfreeze them and call again")}
-		case o.suspect:
-			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "the owner's clock disagrees with its peers'")}
-		case o.unwitnessed:
-			return false, &Reply{Err: schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted")}
 		}
 		for _, s := range o.covered(order) {
 			if e != nil && e.Commitment(s.index) != nil {
@@ -122,7 +151,7 @@ func (o *Owner) reserve(order *shard.Order) func() (bool, *Reply) {
 			switch {
 			case s.offering.open() || !s.ready() || order.Shed == "" && s.changing(askedAt):
 			case s.outdated() == nil:
-				s.reserve(order)
+				s.reserve(order, r.Quoted)
 				return true, nil
 			case !s.replanning.open():
 				s.plan() // an extension that came first is served first

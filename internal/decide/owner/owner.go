@@ -79,6 +79,9 @@ type Owner struct {
 	draft          ledger.Draft
 	filing         filing
 
+	// forecasts counts the weather and histories that it has been given.
+	forecasts int
+
 	// reportGap is the usual time between a device's reports.
 	reportGap protocol.Millis
 	// reportsSaved says that the saved models have heard from some device.
@@ -189,6 +192,7 @@ func (o *Owner) Tick(now protocol.Instant) (more bool) {
 		o.secondAt = now
 		o.resend()
 		o.reviewBacklog()
+		o.dropOldQuotes()
 		o.upkeep()
 	}
 	return slices.ContainsFunc(o.sections, (*section).collect) || o.reconcile() || o.advance(&o.jobs) || o.replan() || o.advance(&o.previews)

@@ -6,7 +6,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
-	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -24,8 +23,9 @@ func (o *Owner) Abandon(id uint64) {
 }
 
 // preview works out an offer with an errand for each section, and books nothing.
-func (o *Owner) preview(id uint64, order *shard.Order) *job {
-	j, sections := &job{id: id}, o.covered(order)
+func (o *Owner) preview(r *Request) *job {
+	order := r.Preview
+	j, sections := &job{id: r.ID}, o.covered(order)
 	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
 	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
 	withdrawal := sync.OnceValue(func() *rehearsal { return o.newRehearsal(order) })
@@ -36,7 +36,7 @@ func (o *Owner) preview(id uint64, order *shard.Order) *job {
 				return false, nil
 			}
 			part.Offer = new(commitment.Offer)
-			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(e *Errand) (work, then func()) { return s.preview(e, order, withdrawal, part) }}))
+			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(e *Errand) (work, then func()) { return s.preview(e, r, withdrawal, part) }}))
 			return true, nil
 		}
 		if slices.ContainsFunc(j.errands, (*Errand).open) {
@@ -54,7 +54,7 @@ func (o *Owner) preview(id uint64, order *shard.Order) *job {
 // Add takes in the offer of other sections, with its limits and load.
 func (r *Reply) Add(other *Reply) {
 	r.Offer.Add(*other.Offer)
-	r.Limits = append(r.Limits, other.Limits...)
+	r.Limits, r.Rooms = append(r.Limits, other.Limits...), append(r.Rooms, other.Rooms...)
 	for i, point := range other.Load {
 		if i == len(r.Load) {
 			r.Load = append(r.Load, schema.LoadPoint{At: point.At})
@@ -64,8 +64,8 @@ func (r *Reply) Add(other *Reply) {
 	}
 }
 
-func (s *section) preview(errand *Errand, order *shard.Order, withdrawal func() *rehearsal, total *Reply) (work, then func()) {
-	o := s.owner
+func (s *section) preview(errand *Errand, r *Request, withdrawal func() *rehearsal, total *Reply) (work, then func()) {
+	o, order := s.owner, r.Preview
 	switch e := o.state.Event(order.Event); {
 	case len(s.members) == 0 || !o.state.Covers(order, s.index):
 		return nil, nil
@@ -74,55 +74,39 @@ func (s *section) preview(errand *Errand, order *shard.Order, withdrawal func() 
 	case e != nil && e.Stage == shard.Admitted:
 		return s.previewRevision(errand, order, total)
 	}
-	return s.previewCall(errand, order, total)
+	return s.previewCall(errand, r, total)
 }
 
-func (s *section) previewCall(errand *Errand, order *shard.Order, total *Reply) (work, then func()) {
-	o := s.owner
+func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, then func()) {
+	o, order := s.owner, r.Preview
 	asked, homes := s.order(order)
-	now, problem := o.now, s.problemFor(errand, asked)
+	if asked.Event == 0 && o.state.Event(r.NextEvent) == nil {
+		asked.Event = r.NextEvent
+	}
 	// The section may have other members by the time that the offer is there.
-	was := &section{owner: o, index: s.index, members: slices.Clone(s.members)}
+	now, was := o.now, &section{owner: o, index: s.index, members: slices.Clone(s.members)}
 	var beside []protocol.EventID
 	for _, e := range o.active {
 		if commitment.Touch(e.Cut(), order.Cut()) && o.state.Covers(&e.Order, s.index) {
 			beside = append(beside, e.Event)
 		}
 	}
-	var offer planner.Offer
-	work = func() {
-		if offer = planner.Propose(problem, asked); offer.Firm == 0 && len(problem.Asks) > 0 {
-			// An offer of nothing leaves the other events out of its load. A shed of no transformer has just theirs.
-			idle := planner.Order{Start: asked.Start, End: asked.Start + 1, Shed: true, Only: []int{}}
-			offer.Load = planner.Propose(problem, idle).Load
-		}
-	}
+	q, work := s.quote(errand, asked, r.Quoted)
 	return work, func() {
+		s.keep(q)
+		offer := q.offerTo(asked)
 		if !offer.Capped && roomy(asked.Ask, offer.Firm) {
-			total.Offer.RoomyHomes += homes
+			total.Offer.RoomyHomes, total.Rooms = homes, s.appendRoom(nil, asked, homes)
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice, Beside: beside})
+		total.Offer.Add(commitment.Offer{PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		for _, p := range offer.Proposals {
-			addPlans(total.Offer, problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Homes, p.Booking.Grants)
+			for _, g := range p.Booking.Grants {
+				total.Offer.RecoveredBy = max(total.Offer.RecoveredBy, g.Plan.End())
+			}
 		}
-		total.Offer.Add(commitment.Offer{PlannedHomes: offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		total.addLoad(order, &offer)
-	}
-}
-
-// addPlans counts those of a transformer's homes that would get a plan.
-func addPlans(offer *commitment.Offer, homes []planner.Home, grants []ledger.Grant) {
-	planned := func(d planner.Device) bool {
-		return slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == d.Account })
-	}
-	for i := range homes {
-		if slices.ContainsFunc(homes[i].Devices, planned) {
-			offer.PlannedHomes++
-		}
-	}
-	for _, g := range grants {
-		offer.RecoveredBy = max(offer.RecoveredBy, g.Plan.End())
 	}
 }
 

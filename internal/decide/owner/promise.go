@@ -161,7 +161,7 @@ func (s *section) outdated() *shard.Event {
 func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, then func()) {
 	o := s.owner
 	if e.Commitment(s.index) == nil {
-		return s.promise(errand, from, e.Order, false)
+		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, false)
 	}
 	promise := &shard.Promise{Order: e.Order}
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
@@ -192,20 +192,23 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 }
 
 // promise books a section's first plans for an order, with the offer that they make good.
-func (s *section) promise(errand *Errand, from *footing, order shard.Order, reserve bool) (work, then func()) {
-	asked, _ := s.order(&order)
-	promise, problem := &shard.Promise{Order: order, Reserve: reserve}, s.problemFor(errand, asked)
-	if from.urgent = true; !reserve {
-		promise.Away = s.manyAway()
-	}
-	var offer planner.Offer
-	return func() { offer = planner.Propose(problem, asked) }, func() {
+func (s *section) promise(errand *Errand, promise *shard.Promise, quoted bool) (work, then func()) {
+	order := &promise.Order
+	asked, _ := s.order(order)
+	q, work := s.quote(errand, asked, quoted)
+	return work, func() {
+		from, offer := q.from, q.offerTo(asked)
 		// Whoever asked does so again. The second time, a section that never rests loses only the transformers that have changed.
 		if s.redone != order.Event && !s.fits(from, offer.Proposals) {
 			s.redone = order.Event
 			return
 		}
-		if s.pledge(promise, &offer); reserve {
+		s.keep(q)
+		offer.Proposals = slices.Clone(offer.Proposals)
+		for i := range offer.Proposals {
+			offer.Proposals[i].Booking.Grants = cloneGrants(offer.Proposals[i].Booking.Grants)
+		}
+		if s.pledge(promise, &offer); promise.Reserve {
 			promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
 		}
 		orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
@@ -218,7 +221,7 @@ func (s *section) promise(errand *Errand, from *footing, order shard.Order, rese
 }
 
 // reserve has first plans made and booked for an undecided event.
-func (s *section) reserve(order *shard.Order) {
+func (s *section) reserve(order *shard.Order, quoted bool) {
 	o, rank := s.owner, Call
 	if order.Shed != "" {
 		rank = Safety
@@ -232,7 +235,7 @@ func (s *section) reserve(order *shard.Order) {
 	}
 	s.offering.begin = func(errand *Errand) (work, then func()) {
 		from = s.footing()
-		return s.promise(errand, from, *order, true)
+		return s.promise(errand, &shard.Promise{Order: *order, Reserve: true}, quoted)
 	}
 	o.start(rank, s.offering)
 }

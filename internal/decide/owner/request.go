@@ -33,6 +33,12 @@ type Request struct {
 	Readings []grid.MeterReading `wire:"20"`
 	// DryRun goes with History, which is then only checked.
 	DryRun bool `wire:"21"`
+	// SoFar goes with Reserve, which then plans nothing and is answered at once, with what has been booked.
+	SoFar bool `wire:"800,since5"`
+	// Quoted goes with Reserve or Preview. A section that has just worked out the same offer may then give it again.
+	Quoted bool `wire:"801,since5"`
+	// NextEvent goes with the Preview of a call. It is the id that the call would get, on which its plans depend.
+	NextEvent protocol.EventID `wire:"802,since5"`
 }
 
 // Revised names a revision of an event's order.
@@ -56,6 +62,17 @@ type Reply struct {
 	Receipt shard.Receipt      `wire:"4"`
 	View    *View              `wire:"5,json"`
 	Unused  []schema.Unused    `wire:"20"`
+	// Partial goes with an offer that leaves out sections which have yet to be planned, and Working says that they are being.
+	Partial bool `wire:"800,since5"`
+	Working bool `wire:"801,since5"`
+	// Rooms goes with an offer. It has those of its roomy sections whose capacity this owner knows.
+	Rooms []Room `wire:"802,since5"`
+}
+
+// Room is how much more a section could give than it has offered.
+type Room struct {
+	Homes int            `wire:"1"`
+	Spare protocol.Watts `wire:"2"`
 }
 
 // Query selects one view: set exactly one field.

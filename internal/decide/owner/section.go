@@ -26,6 +26,7 @@ type section struct {
 	offering *Errand
 	// redone is the last event whose offer was made again, because the section had changed under it.
 	redone protocol.EventID
+	quotes []*quote // oldest first
 
 	// booking is true while one is in flight. Plans are issued only on applied state.
 	booking bool

@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(Reply),
 		new(Request),
 		new(Revised),
+		new(Room),
 	}
 }
 
@@ -64,6 +65,26 @@ func (m *Reply) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(5) {
+		if m.Partial {
+			w.Bool(800, bool(m.Partial))
+		}
+	}
+	if w.Has(5) {
+		if m.Working {
+			w.Bool(801, bool(m.Working))
+		}
+	}
+	if w.Has(5) {
+		if len(m.Rooms) > 0 {
+			for i := range m.Rooms {
+				at := w.Begin(802)
+				m.Rooms[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -103,6 +124,15 @@ func (m *Reply) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*public.Unused)(next).ReadWire(r)
 			r.Leave(end)
+		case 800:
+			wire.ReadBool(r, &m.Partial)
+		case 801:
+			wire.ReadBool(r, &m.Working)
+		case 802:
+			next := wire.Next(r, &m.Rooms)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -119,6 +149,9 @@ func (m *Reply) ClearWire() {
 	wire.Zero(&m.Limits)
 	wire.Zero(&m.Load)
 	wire.Zero(&m.Unused)
+	wire.Zero(&m.Partial)
+	wire.Zero(&m.Working)
+	wire.Zero(&m.Rooms)
 }
 
 // WriteWire is for package wire.
@@ -168,6 +201,21 @@ func (m *Request) WriteWire(w *wire.Writer) {
 	if m.DryRun {
 		w.Bool(21, bool(m.DryRun))
 	}
+	if w.Has(5) {
+		if m.SoFar {
+			w.Bool(800, bool(m.SoFar))
+		}
+	}
+	if w.Has(5) {
+		if m.Quoted {
+			w.Bool(801, bool(m.Quoted))
+		}
+	}
+	if w.Has(5) {
+		if m.NextEvent != 0 {
+			w.Uint(802, uint64(m.NextEvent))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -209,6 +257,12 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 21:
 			wire.ReadBool(r, &m.DryRun)
+		case 800:
+			wire.ReadBool(r, &m.SoFar)
+		case 801:
+			wire.ReadBool(r, &m.Quoted)
+		case 802:
+			wire.ReadUint(r, &m.NextEvent)
 		default:
 			r.Skip()
 		}
@@ -226,6 +280,9 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.Query)
 	wire.Zero(&m.Readings)
 	wire.Zero(&m.DryRun)
+	wire.Zero(&m.SoFar)
+	wire.Zero(&m.Quoted)
+	wire.Zero(&m.NextEvent)
 }
 
 // WriteWire is for package wire.
@@ -266,4 +323,34 @@ func (m *Revised) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Revision)
 	m.Added.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Room) WriteWire(w *wire.Writer) {
+	if m.Homes != 0 {
+		w.Int(1, int64(m.Homes))
+	}
+	if m.Spare != 0 {
+		w.Int(2, int64(m.Spare))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Room) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Homes)
+		case 2:
+			wire.ReadInt(r, &m.Spare)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Room) ClearWire() {
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Spare)
 }

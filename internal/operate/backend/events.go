@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -21,6 +22,9 @@ const decisionPatience = time.Minute
 
 // Call implements api.Events.
 func (b *Backend) Call(ctx context.Context, by string, call schema.Call) (schema.Event, error) {
+	if call.AllAvailable && call.ShownKW != nil && !b.Host.Level().Has(wire.Format5) {
+		call.AllAvailable, call.AskKW = false, *call.ShownKW
+	}
 	return b.admit(ctx, control.CallCommand(by, call))
 }
 
@@ -108,7 +112,7 @@ func (b *Backend) checkAsShown(ctx context.Context, id protocol.EventID, command
 		return err
 	}
 	trial, err := b.consider(ctx, id, command)
-	if kw := trial.BookedKW + trial.MovingKW; err == nil && !schema.AsShown(change.ShownKW, kw) {
+	if kw := trial.BookedKW + trial.MovingKW; err == nil && !schema.KeepsShown(change.ShownKW, kw) {
 		err = schema.Errorf(schema.Conflict, "the extension would now give %.1f kW, and not the %.1f kW that was shown; nothing was changed, so look at it again", kw, *change.ShownKW)
 	}
 	if err != nil {

@@ -19,8 +19,6 @@ const (
 	leastRecoveryShown protocol.Minute = 8 * 60
 	// previewNotice is how far ahead a previewed cut may start: any time tomorrow, even after a day of 25 hours.
 	previewNotice = 2*protocol.Horizon + 60
-	// unboundedKW asks for all that can be had. It is above any ask or minimum that the API takes.
-	unboundedKW = 2e9
 )
 
 // Preview implements api.Events.
@@ -35,9 +33,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 		Scope: request.Scope, Start: request.Start, ReboundCeilingPct: request.ReboundCeilingPct,
 		AskKW: request.AskKW, AskKWPerHome: request.AskKWPerHome, MinKW: request.MinKW, MinKWPerHome: request.MinKWPerHome,
 	}
-	if call.AskKW == 0 && call.AskKWPerHome == 0 {
-		call.AskKW = unboundedKW
-	}
+	call.AllAvailable = call.AskKW == 0 && call.AskKWPerHome == 0
 	for _, call.DurationMin = range request.DurationsMin {
 		if err := b.addOffer(ctx, &preview, call); err != nil {
 			return schema.Preview{}, err
@@ -49,8 +45,10 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 // addOffer goes through the same rounds as the call would, and reserves nothing.
 func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call schema.Call) error {
 	var reach control.Reach
+	var id protocol.EventID
 	order, err := read(ctx, b, func(s *control.State) (order shard.Order, err error) {
 		order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), previewNotice)
+		id = s.NextEvent()
 		return order, err
 	})
 	if err != nil {
@@ -60,7 +58,7 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call sc
 	for {
 		asked := order
 		asked.AskPerHome = round.AskPerHome
-		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked})
+		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Quoted: round.Raises > 0})
 		if err != nil {
 			return err
 		}
@@ -88,9 +86,6 @@ func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers
 	limits := offers.Short(round)
 	slices.SortStableFunc(limits, func(a, b schema.Limit) int { return cmp.Compare(a.OfferedKW/a.AskedKW, b.OfferedKW/b.AskedKW) })
 	offer.Limited, offer.Limits = limits.ByReason(), limits[:min(len(limits), previewLimits)]
-	if round.Call.AskKW == unboundedKW { // the call would ask for what is offered
-		round.Call.AskKW = max(offers.Firm, round.Minimum()).KW()
-	}
 	b.Host.PeekControl(func(s *control.State) {
 		now := b.Host.Clock.Now()
 		offer.Decision, offer.Reason = s.Foresee(round, order, &control.Decide{Offer: offers.Offer, Missing: offers.Missing, Limits: limits}, now.Minute())

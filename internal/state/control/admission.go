@@ -48,6 +48,9 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 	call.Scope = distinct(k.Scope) // it is kept for as long as the event
 	if k.Shed != "" {
 		call.Start = (c.At.Minute() + 1).Start().Time()
+		if err := s.followSheds(&call, c.At.Minute()+1); err != nil {
+			return Outcome{}, err
+		}
 	}
 	call.Start = schema.NextMinute(call.Start).UTC()
 	order, reach, err := s.OrderFor(call, c.At, maxNotice)
@@ -68,6 +71,8 @@ func (k *Call) apply(s *State, c *Command) (Outcome, error) {
 		ask := fmt.Sprintf("%.3f kW a home", k.AskKWPerHome)
 		if k.AskKW > 0 {
 			ask = megawatts(k.AskKW)
+		} else if k.AllAvailable {
+			ask = "all that is available"
 		}
 		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%s from %s, for %d minutes from %v",
 			ask, cmp.Or(strings.Join(call.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
@@ -101,6 +106,8 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	round := Round{Call: call.Call, Homes: reach.Homes}
 	if call.AskKW > 0 {
 		order.AskPerHome = protocol.Watts(min(math.Ceil(1000*call.AskKW/float64(max(reach.Homes, 1))), float64(MostAsked)))
+	} else if call.AllAvailable {
+		order.AskPerHome = MostAsked
 	}
 	switch {
 	case start < now.Minute().Start():
@@ -113,11 +120,13 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		err = schema.Errorf(schema.Invalid, "the ask must be at most %g kW a home", MostAsked.KW())
 	case call.AskKW > 0 && call.AskKWPerHome > 0 || call.MinKW > 0 && call.MinKWPerHome > 0:
 		err = schema.Errorf(schema.Invalid, "give the ask, and the minimum, either in all or for each home, and not both")
+	case call.AllAvailable && call.AskKW+call.AskKWPerHome > 0:
+		err = schema.Errorf(schema.Invalid, "give either an ask or all_available, and not both")
 	case call.Shed == "" && order.AskPerHome < 1:
 		err = schema.Errorf(schema.Invalid, "give an ask: in all, or of at least 0.001 kW a home")
 	case reach.Homes == 0:
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
-	case call.MinKWPerHome > MostAsked.KW() || round.Minimum() > round.Asked():
+	case call.MinKWPerHome > MostAsked.KW() || round.Minimum() > round.Asked() && !call.AllAvailable:
 		err = schema.Errorf(schema.Invalid, "the minimum is above the ask; lower the one or raise the other")
 	}
 	return order, reach, err
@@ -160,6 +169,8 @@ type Decide struct {
 	Missing int `wire:"4"`
 	// Limits can run to a megabyte, so the state does not keep them. The host may, if the outcome names the event.
 	Limits Limits `wire:"5"`
+	// Answer is the coordinator's. Without it, the offers are judged by the rules of format 4.
+	Answer *Answer `wire:"800,since5"`
 }
 
 // Limits says why transformers gave less than they were asked for.
@@ -172,15 +183,22 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	if e == nil || e.order.Event != d.Event || e.raises != d.Round {
 		return Outcome{}, nil
 	}
-	e.decision, e.reason = d.judge(e.round(), &e.order, s.freeze.Frozen, c.At.Minute())
-	if shown, firm := e.call.ShownKW, min(d.Offer.Firm, e.round().Asked()).KW(); e.decision != schema.Refused && !schema.AsShown(shown, firm) {
-		e.decision, e.reason = schema.Refused, fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(firm), megawatts(*shown))
+	if d.Answer != nil {
+		e.take(d, s.freeze.Frozen, c.At.Minute())
+	} else {
+		e.decision, e.reason = d.judge(e.round(), &e.order, s.freeze.Frozen, c.At.Minute())
+		if shown, firm := e.call.ShownKW, min(d.Offer.Firm, e.round().Asked()).KW(); e.decision != schema.Refused && !schema.AsShown(shown, firm) {
+			e.decision, e.reason = schema.Refused, fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(firm), megawatts(*shown))
+		}
 	}
 	e.call.ShownKW = nil // it must not bind the confirming of this event after a restore
 	if e.decision != schema.Refused {
 		offer := &e.revision(1).offer
 		if *offer = d.Offer; e.order.Shed == "" {
 			offer.Firm = min(offer.Firm, e.round().Asked())
+			if e.asShown {
+				offer.Firm = d.Answer.Firm
+			}
 			e.spare(offer)
 			e.total(offer.Firm)
 		}

@@ -33,6 +33,8 @@ type event struct {
 	predecessor protocol.EventID `wire:"91"`
 	// carriedTo are the feeders that its transformers have joined, or been renamed to, since it was called.
 	carriedTo []string `wire:"240"`
+	// asShown means that it could have had more, and was kept to the figure that its operator confirmed.
+	asShown bool `wire:"800,since5"`
 }
 
 // revision is one acknowledged version of an event's order.

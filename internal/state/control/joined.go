@@ -60,5 +60,8 @@ func (e *event) most() commitment.Profile {
 	had, _ := e.promised().Peak()
 	had = max(had, e.revision(1).offer.Firm)
 	extended := commitment.Span{From: called.Until, Until: e.latest().end}
+	if e.asShown {
+		return commitment.Flat(called, had).Plus(commitment.Flat(extended, had))
+	}
 	return commitment.Flat(called, max(had, e.round().Asked())).Plus(commitment.Flat(extended, had))
 }

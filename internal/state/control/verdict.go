@@ -13,8 +13,8 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// An offer this close to the ask differs from it only by rounding.
-const wholeAskPerMille = 995
+// WholeAskPerMille is how close to the ask an offer is that differs from it only by rounding.
+const WholeAskPerMille = 995
 
 // judge answers a call from its last round of offers.
 func (d *Decide) judge(round Round, order *shard.Order, frozen bool, now protocol.Minute) (schema.Decision, string) {
@@ -40,7 +40,7 @@ func (d *Decide) weigh(round Round, order *shard.Order, frozen bool, now protoco
 		return schema.Refused, fmt.Sprintf("Only %s can be promised, below the minimum of %s", megawatts(firm.KW()), megawatts(round.Call.MinKW)) + d.causes()
 	case firm < round.Minimum():
 		return schema.Refused, fmt.Sprintf("Only %.3f kW a home can be promised, below the minimum of %.3f", round.each(firm), round.Call.MinKWPerHome) + d.causes()
-	case firm*1000 >= round.Asked()*wholeAskPerMille:
+	case firm*1000 >= round.Asked()*WholeAskPerMille:
 		return schema.Admitted, ""
 	case round.Call.AskKW > 0:
 		return schema.ScaledDown, fmt.Sprintf("Only %s of the %s can be promised", megawatts(firm.KW()), megawatts(round.Call.AskKW)) + d.causes()
@@ -58,7 +58,8 @@ func (s *State) Foresee(round Round, order *shard.Order, offers *Decide, now pro
 	if order.Start > now+maxNotice {
 		return schema.Refused, fmt.Sprintf("The start is over %d hours ahead, so it cannot be called yet.", maxNotice/60)
 	}
-	return offers.judge(round, order, s.freeze.Frozen, now)
+	answer := s.Answer(round, order, offers, now)
+	return answer.Decision, answer.Reason
 }
 
 // Beside describes the events that the shards' offers were judged with, since they spend the same homes' heat, oldest first.

@@ -11,6 +11,7 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(AcknowledgeAlarms),
+		new(Answer),
 		new(BackedUp),
 		new(Batch),
 		new(Call),
@@ -561,6 +562,42 @@ func (m *AcknowledgeAlarms) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Answer) WriteWire(w *wire.Writer) {
+	if m.Decision != "" {
+		w.String(1, string(m.Decision))
+	}
+	if m.Reason != "" {
+		w.String(2, string(m.Reason))
+	}
+	if m.Firm != 0 {
+		w.Int(3, int64(m.Firm))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Answer) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Decision)
+		case 2:
+			wire.ReadString(r, &m.Reason)
+		case 3:
+			wire.ReadInt(r, &m.Firm)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Answer) ClearWire() {
+	wire.Zero(&m.Decision)
+	wire.Zero(&m.Reason)
+	wire.Zero(&m.Firm)
+}
+
+// WriteWire is for package wire.
 func (m *BackedUp) WriteWire(w *wire.Writer) {
 	if m.Taken != 0 {
 		w.Int(1, int64(m.Taken))
@@ -912,6 +949,13 @@ func (m *Decide) WriteWire(w *wire.Writer) {
 		m.Limits.WriteWire(w)
 		w.Leave(5, at)
 	}
+	if w.Has(5) {
+		if m.Answer != nil {
+			at := w.Begin(800)
+			m.Answer.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -932,6 +976,11 @@ func (m *Decide) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Limits.ReadWire(r)
 			r.Leave(end)
+		case 800:
+			wire.New(&m.Answer)
+			end := r.Enter()
+			m.Answer.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -945,6 +994,7 @@ func (m *Decide) ClearWire() {
 	m.Offer.ClearWire()
 	wire.Zero(&m.Missing)
 	m.Limits.ClearWire()
+	wire.Zero(&m.Answer)
 }
 
 // WriteWire is for package wire.
@@ -4270,6 +4320,11 @@ func (m *event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(5) {
+		if m.asShown {
+			w.Bool(800, bool(m.asShown))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4319,6 +4374,8 @@ func (m *event) ReadWire(r *wire.Reader) {
 		case 240:
 			next := wire.Next(r, &m.carriedTo)
 			wire.ReadString(r, next)
+		case 800:
+			wire.ReadBool(r, &m.asShown)
 		default:
 			r.Skip()
 		}
@@ -4340,6 +4397,7 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.successor)
 	wire.Zero(&m.predecessor)
 	wire.Zero(&m.carriedTo)
+	wire.Zero(&m.asShown)
 }
 
 // WriteWire is for package wire.

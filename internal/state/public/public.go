@@ -19,7 +19,7 @@ type Note protocol.Note
 
 // Call stands in for schema.Call.
 //
-//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180
+//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180 AllAvailable=800,needs5
 type Call schema.Call
 
 // Limit stands in for schema.Limit.

@@ -61,6 +61,11 @@ func (m *Call) WriteWire(w *wire.Writer) {
 	if m.ShownKW != nil {
 		w.Float64(180, float64((*m.ShownKW)))
 	}
+	w.Needs(5, "Call.AllAvailable", func() {
+		if m.AllAvailable {
+			w.Bool(800, bool(m.AllAvailable))
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -91,6 +96,8 @@ func (m *Call) ReadWire(r *wire.Reader) {
 		case 180:
 			wire.New(&m.ShownKW)
 			wire.ReadFloat64(r, m.ShownKW)
+		case 800:
+			wire.ReadBool(r, &m.AllAvailable)
 		default:
 			r.Skip()
 		}
@@ -110,6 +117,7 @@ func (m *Call) ClearWire() {
 	wire.Zero(&m.AskKW)
 	wire.Zero(&m.MinKW)
 	wire.Zero(&m.ShownKW)
+	wire.Zero(&m.AllAvailable)
 }
 
 // WriteWire is for package wire.

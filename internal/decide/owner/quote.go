@@ -1,0 +1,109 @@
+package owner
+
+import (
+	"reflect"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// A section keeps its latest offers with their plans. A call that was confirmed on a preview then gets the
+// preview's own figure with no planning, and a raise plans again only the sections that can give more.
+const (
+	// quoteLife leaves a quote's plans at least a minute in which to be adopted.
+	quoteLife = protocol.OneMinute
+	// quotesKept is enough for the rounds of one call. Each holds a plan for every device.
+	quotesKept = 3
+)
+
+// quote is an offer, and what it rests on.
+type quote struct {
+	from     *footing
+	asked    planner.Order
+	admitted []planner.Order
+	// away counts the homes that were out of touch, and forecasts is the owner's count.
+	away, forecasts int
+	offer           planner.Offer
+	// homes counts those to which it gives a plan.
+	homes int
+}
+
+// quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
+func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*quote, func()) {
+	away, homes := s.away()
+	q := &quote{from: s.footing(), asked: asked, admitted: s.admitted(asked.Event), away: away, forecasts: s.owner.forecasts}
+	q.from.urgent = true
+	for _, old := range slices.Backward(s.quotes) {
+		// A promise allows for a few homes that fall silent.
+		same := mayRepeat && old.answers(asked) && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
+		if same && !s.owner.elapsed(old.from.at, quoteLife) && s.fits(old.from, old.offer.Proposals) {
+			return old, nil
+		}
+	}
+	problem := s.problemFor(errand, asked)
+	return q, func() {
+		if q.offer = planner.Propose(problem, asked); q.offer.Firm == 0 && len(problem.Asks) > 0 && errand.books == nil {
+			// An offer of nothing leaves the other events out of a preview's load. A shed of no transformer has just theirs.
+			idle := planner.Order{Start: asked.Start, End: asked.Start + 1, Shed: true, Only: []int{}}
+			q.offer.Load = planner.Propose(problem, idle).Load
+		}
+		for _, p := range q.offer.Proposals {
+			q.homes += plannedHomes(problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Homes, p.Booking.Grants)
+		}
+	}
+}
+
+// answers reports whether the quote is for an order. One that gives all that the section has is for any higher ask too.
+func (q *quote) answers(asked planner.Order) bool {
+	if !roomy(q.asked.Ask, q.offer.Firm) {
+		asked.Ask = min(asked.Ask, q.asked.Ask)
+	}
+	return reflect.DeepEqual(q.asked, asked)
+}
+
+// offerTo returns the offer as it answers an order. Its plans are still the quote's.
+func (q *quote) offerTo(asked planner.Order) planner.Offer {
+	offer := q.offer
+	offer.Shares = slices.Clone(offer.Shares)
+	for i := range offer.Shares {
+		offer.Shares[i].Asked = protocol.Watts(int64(offer.Shares[i].Asked) * int64(max(1, asked.Ask)) / int64(max(1, q.asked.Ask)))
+	}
+	return offer
+}
+
+// keep makes a quote the section's newest.
+func (s *section) keep(q *quote) {
+	s.quotes = append(slices.DeleteFunc(s.quotes, func(old *quote) bool { return reflect.DeepEqual(old.asked, q.asked) }), q)
+	s.quotes = slices.Delete(s.quotes, 0, max(0, len(s.quotes)-quotesKept))
+}
+
+func (o *Owner) dropOldQuotes() {
+	for _, s := range o.sections {
+		s.quotes = slices.DeleteFunc(s.quotes, func(q *quote) bool { return o.elapsed(q.from.at, quoteLife) })
+	}
+}
+
+// appendRoom appends what a section of so many homes could give beyond its offer to an order, if that is known.
+func (s *section) appendRoom(rooms []Room, asked planner.Order, homes int) []Room {
+	for _, q := range slices.Backward(s.quotes) {
+		if q.answers(asked) {
+			return append(rooms, Room{homes, max(0, q.offer.Capacity-q.offer.Firm)})
+		}
+	}
+	return rooms
+}
+
+// plannedHomes counts those of a transformer's homes that would get a plan.
+func plannedHomes(homes []planner.Home, grants []ledger.Grant) (n int) {
+	planned := func(d planner.Device) bool {
+		return slices.ContainsFunc(grants, func(g ledger.Grant) bool { return g.Account == d.Account })
+	}
+	for i := range homes {
+		if slices.ContainsFunc(homes[i].Devices, planned) {
+			n++
+		}
+	}
+	return n
+}
