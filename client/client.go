@@ -34,8 +34,8 @@ const DefaultPatience = 30 * time.Second
 
 const (
 	// Some requests are long work, which an early retry would only add to.
-	previewAttempt = time.Minute
-	slowAttempt    = 15 * time.Minute
+	planningAttempt = 2 * time.Minute
+	slowAttempt     = 15 * time.Minute
 
 	firstPause = 50 * time.Millisecond
 	longPause  = time.Second

@@ -19,13 +19,13 @@ const (
 
 // Preview asks how much an event could give, and reserves nothing.
 func (c *Client) Preview(ctx context.Context, preview schema.PreviewRequest) (schema.Preview, error) {
-	return fetch[schema.Preview](ctx, c, post(pathOf("previews"), preview).within(previewAttempt))
+	return fetch[schema.Preview](ctx, c, post(pathOf("previews"), preview).within(planningAttempt))
 }
 
 // Call calls an event and returns its decision. A refusal is a decision, not an error.
 func (c *Client) Call(ctx context.Context, call schema.Call) (schema.Event, error) {
 	call.RequestID = c.requestID(call.RequestID)
-	return fetch[schema.Event](ctx, c, post(pathOf("events"), call))
+	return fetch[schema.Event](ctx, c, post(pathOf("events"), call).within(planningAttempt))
 }
 
 // Change extends, shortens or cancels an event, or with DryRun says what that would do.

@@ -38,6 +38,7 @@ func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*q
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
 		same := mayRepeat && old.answers(asked) && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
+		same = same && slices.EqualFunc(old.from.transformers, q.from.transformers, func(a, b standing) bool { return a.basis == b.basis })
 		if same && !s.owner.elapsed(old.from.at, quoteLife) && s.fits(old.from, old.offer.Proposals) {
 			return old, nil
 		}

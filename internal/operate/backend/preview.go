@@ -76,7 +76,9 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call sc
 
 func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers *coordinator.Offers) schema.Offer {
 	offer := schema.Offer{DurationMin: round.Call.DurationMin, PlannedHomes: offers.PlannedHomes, Load: offers.Load}
-	offer.FirmKW = min(offers.Firm, round.Asked()).KW()
+	if offer.FirmKW = offers.Firm.KW(); !round.Call.AllAvailable {
+		offer.FirmKW = min(offers.Firm, round.Asked()).KW()
+	}
 	offer.FirmKWPerHome = offer.FirmKW / float64(round.Homes)
 	if offers.RecoveredBy != 0 {
 		offer.RecoveredBy = offers.RecoveredBy.Start().Time()

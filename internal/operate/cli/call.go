@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -59,7 +60,7 @@ func (s *session) writePreview(p page, preview schema.Preview) {
 		if offer.PlannedHomes == 0 && offer.FirmKW > 0 {
 			homes = "chosen later" // plans wait until an earlier event has made way
 		}
-		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome), homes, s.local(offer.RecoveredBy), limit)
+		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(roundedDown(offer.FirmKW)), perHome(math.Floor(100*offer.FirmKWPerHome+1e-6)/100), homes, s.local(offer.RecoveredBy), limit)
 	}
 	var notes []string
 	for _, offer := range preview.Offers {
@@ -76,6 +77,15 @@ func (s *session) writePreview(p page, preview schema.Preview) {
 		}
 	}
 	p.missing(preview.MissingShards)
+}
+
+// roundedDown returns kW as power writes them, but never more, so that all of a figure that is read off can be had.
+func roundedDown(kw float64) float64 {
+	watts := 100.0
+	if kw >= 1000 {
+		watts = 10_000
+	}
+	return math.Floor(math.Round(1000*kw)/watts) * watts / 1000
 }
 
 func commonestFirst(counts map[string]int) []string {
@@ -104,11 +114,12 @@ func newCallCommand() *cobra.Command {
 	flags.StringVar(&typed.length, "for", "", "`length`, such as 90m or 3h")
 	flags.Float64Var(&typed.AskKWPerHome, "kw-per-home", 0, "the ask, over all enrolled homes in scope")
 	flags.Float64Var(&typed.askMW, "mw", 0, "the ask, in all")
+	flags.BoolVar(&typed.AllAvailable, "all", false, "in place of an ask, all that is available")
 	flags.Float64Var(&typed.MinKWPerHome, "min-kw-per-home", 0, "refuse the event whole below this")
 	flags.Float64Var(&typed.minMW, "min-mw", 0, "refuse the event whole below this")
 	flags.Float64Var(&typed.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
-	command.MarkFlagsOneRequired("kw-per-home", "mw")
-	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw")
+	command.MarkFlagsOneRequired("kw-per-home", "mw", "all")
+	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw", "all")
 	command.MarkFlagsMutuallyExclusive("min-kw-per-home", "min-mw")
 	return required(confirming(command), "for")
 }
@@ -147,7 +158,11 @@ func (s *session) writeCallConsequences(w io.Writer, call *schema.Call) error {
 	}
 	call.ShownKW = &preview.Offers[0].FirmKW
 	return writePage(w, func(p page) {
-		p.line("You are asking for %s.", power(call.AskKW+call.AskKWPerHome*float64(preview.Homes)))
+		ask := "all that is available"
+		if !call.AllAvailable {
+			ask = power(call.AskKW + call.AskKWPerHome*float64(preview.Homes))
+		}
+		p.line("You are asking for %s.", ask)
 		s.writePreview(p, preview)
 	})
 }

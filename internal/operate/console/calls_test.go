@@ -76,18 +76,6 @@ func TestACallIsWhatItsFormAndDialogSay(t *testing.T) {
 		b.click("dialog button", "Freeze")
 		b.await("dialog:has(.confirm:disabled)", "Someone has done that meanwhile")
 	})
-	b.step("an old dialog is worked out again", func(t *testing.T, b browser) {
-		b.await("body:not(:has(.banner))", "")
-		b.visit("/plan?scope=east&mw=0.005")
-		b.click("button", "Call this event")
-		b.await("dialog button:enabled", "Call 5.0 kW")
-		b.script("const real = performance.now.bind(performance); window.skipped = 25_000; performance.now = () => real() + skipped")
-		b.click("dialog button", "Call 5.0 kW")
-		b.await("dialog:has(.confirm:enabled) .problem", "This has changed since it was shown")
-		if id := newestEvent(t, town).ID; id != 1 {
-			t.Errorf("event %d has been called", id)
-		}
-	})
 	b.step("a preview names the event that it comes on top of", func(t *testing.T, b browser) {
 		b.visit("/plan?scope=west")
 		b.await(".beside", "Event 1 · Evening peak")

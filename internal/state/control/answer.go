@@ -22,10 +22,16 @@ type Answer struct {
 // Answer judges a call's last round of offers.
 func (s *State) Answer(round Round, order *shard.Order, offers *Decide, now protocol.Minute) *Answer {
 	a, shown := &Answer{Firm: offers.Offer.Firm}, round.Call.ShownKW
+	if order.Shed == "" && !round.Call.AllAvailable {
+		a.Firm = min(a.Firm, round.Asked())
+	}
+	if shown != nil && a.Firm.KW() > *shown && schema.KeepsShown(shown, a.Firm.KW()) {
+		a.Firm = min(a.Firm, max(1, round.Minimum(), commitment.Watts(math.Round(1000**shown))))
+		offers = new(*offers)
+		offers.Offer.Firm = a.Firm
+	}
 	if round.Call.AllAvailable {
 		round.Call.AskKW = a.Firm.KW()
-	} else if order.Shed == "" {
-		a.Firm = min(a.Firm, round.Asked())
 	}
 	a.Decision, a.Reason = offers.judge(round, order, s.freeze.Frozen, now)
 	remark := func(format string, args ...any) {
@@ -41,8 +47,6 @@ func (s *State) Answer(round Round, order *shard.Order, offers *Decide, now prot
 		a.Reason = fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(a.Firm.KW()), megawatts(*shown))
 	case shown != nil && a.Firm.KW() < *shown:
 		remark("It gives %.1f kW, a little less than the %.1f kW that was shown.", math.Floor(10*a.Firm.KW())/10, math.Ceil(10**shown)/10)
-	case shown != nil:
-		a.Firm = max(1, round.Minimum(), commitment.Watts(math.Round(1000**shown)))
 	case a.Firm == 0:
 		remark("Its homes are held, but no reduction can be promised beyond what they give already%s", offers.causes())
 	}

@@ -60,6 +60,17 @@ function call(method, target, body) {
   return request(method, target, readJSON, body, AbortSignal.timeout(answerTimeoutMs));
 }
 
+/**
+ * Planning has no time limit, for as long as the server answers other things.
+ * @param {string} target @param {unknown} body @param {AbortSignal} [unwanted]
+ */
+function planned(target, body, unwanted) {
+  const silent = new AbortController();
+  const probe = setInterval(() => me().catch(() => silent.abort()), answerTimeoutMs / 3);
+  const signal = AbortSignal.any(unwanted ? [silent.signal, unwanted] : [silent.signal]);
+  return request('POST', target, readJSON, body, signal).finally(() => clearInterval(probe));
+}
+
 /** @typedef {{requestID: string, version: number | undefined}} Conditions  A change's id, and the version of what was shown. */
 
 /** @param {string} method @param {string} target @param {Conditions} conditions @param {unknown} [body] */
@@ -85,10 +96,10 @@ export const alarmSummary = () => call('GET', '/alarms/summary');
 /** @type {(ids: string[]) => Promise<void>} */
 export const acknowledge = ids => call('POST', '/alarms/acknowledge', ids);
 
-/** @type {(preview: API.PreviewRequest) => Promise<API.Preview>} */
-export const preview = preview => call('POST', '/previews', preview);
+/** @type {(preview: API.PreviewRequest, unwanted?: AbortSignal) => Promise<API.Preview>} */
+export const preview = (preview, unwanted) => planned('/previews', preview, unwanted);
 /** @type {(event: API.Call) => Promise<API.Event>} */
-export const callEvent = event => call('POST', '/events', event);
+export const callEvent = event => planned('/events', event);
 /** @type {(event: {id: number, revision?: number}, asked: API.ChangeRequest) => Promise<API.ChangeResult>} */
 export const changeEvent = (event, asked) => change('POST', path`/events/${event.id}/changes`, { requestID: asked.request_id, version: event.revision }, asked);
 /** @type {() => Promise<API.Event[]>} */

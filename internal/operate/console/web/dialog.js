@@ -12,6 +12,8 @@ import { empty, explain, fieldsOf, unfinished } from './widgets.js';
  * @property {Content} consequences
  * @property {string} verb
  * @property {(() => Promise<unknown>) | false} act false if the change would be refused
+ * @property {number} [lapsesAt] when, on the cluster's clock, it must be worked out again
+ * @property {string} [changed] how it differs from the one before, or '' if in nothing that needs asking again. Without it, the two must read the same
  */
 
 /** Consequences older than this are worked out again before they are acted on. */
@@ -42,7 +44,7 @@ export function reviewDialogs() {
  * @param {string} dialog.title
  * @param {Content} [dialog.fields]
  * @param {boolean} [dialog.grave]
- * @param {(values: Record<string, string>, requestID: string) => Promise<Proposal>} dialog.prepare
+ * @param {(values: Record<string, string>, requestID: string, confirming: boolean) => Promise<Proposal>} dialog.prepare confirming means that the last was confirmed, but had grown old
  */
 export function confirmAction({ title, fields, grave, prepare }) {
   const [outcome, asOf, problem] = [h('div.consequences'), h('p.muted.as-of'), h('p.problem', { role: 'alert' })];
@@ -74,14 +76,14 @@ export function confirmAction({ title, fields, grave, prepare }) {
   }
 
   /** @param {string} [refusal] why the last attempt changed nothing @returns {Promise<Proposal | undefined>} */
-  async function consider(refusal = '') {
+  async function consider(refusal = '', confirming = false) {
     const [requestID, freeze] = [withdraw(), session.status?.freeze.version];
     update(problem, refusal);
     try {
-      const proposal = await prepare(values(), requestID);
+      const proposal = await prepare(values(), requestID, confirming);
       if (requestID !== latest) return;
       const [{ act }, shownAt] = [proposal, performance.now()];
-      const fresh = () => performance.now() - shownAt < freshMs && session.status?.freeze.version === freeze;
+      const fresh = () => performance.now() - shownAt < freshMs && now() < (proposal.lapsesAt ?? Infinity) && session.status?.freeze.version === freeze;
       update(outcome, proposal.consequences);
       update(asOf, `As of ${clockToSecond(now())}`);
       update(go, proposal.verb);
@@ -96,14 +98,15 @@ export function confirmAction({ title, fields, grave, prepare }) {
     }
   }
 
-  /** Acts on old consequences only if they still read the same. */
+  /** Acts on old consequences only if they still hold. */
   async function reconsider() {
     const reading = () => `${outcome.textContent} ${go.textContent}`;
     const shown = reading();
-    const proposal = await consider();
+    const proposal = await consider('', true);
     if (!proposal || !dialog.open) return;
-    if (proposal.act && reading() === shown) carryOut(proposal.act);
-    else update(problem, 'This has changed since it was shown, and nothing was done. Read it again.');
+    const changed = proposal.changed ?? (proposal.act && reading() === shown ? '' : 'This has changed since it was shown');
+    if (proposal.act && !changed) carryOut(proposal.act);
+    else update(problem, `${changed}, so nothing was done. Read it again.`);
   }
 
   /** @param {boolean} busy */

@@ -23,6 +23,12 @@ export function mw(kw) {
   return `${number(kw / 1000, size >= 10_000 ? 1 : size >= 1000 ? 2 : size === 0 ? 0 : 3)} MW`;
 }
 
+/** Rounds kW down to what mw writes, so that all of a figure that is read off the screen can be had. @param {number} kw */
+export function asWritten(kw) {
+  const watts = kw >= 10_000 ? 100_000 : kw >= 1000 ? 10_000 : kw >= 10 ? 1000 : 100;
+  return (Math.floor(Math.round(1000 * kw) / watts) * watts) / 1000;
+}
+
 /** @param {number} value */
 export const kw = value => `${number(value, 1)} kW`;
 /** @param {number} value */

@@ -4,13 +4,15 @@ import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { byID, h, update } from '../dom.js';
-import { clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
+import { asWritten, clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now } from '../session.js';
 import { ago, control, empty, explain, facts, field, heading, inZone, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
 import { eventName, incomplete, scopeName } from './shared.js';
 
 const noticeMin = 10;
 const mostMW = 1_000_000;
+/** For a little longer than this, the servers keep the plans of a preview for its call. */
+const quoteMs = 45_000;
 const usualLengths = [60, 120, 180, 240];
 
 /** The form's fields. @param {URLSearchParams} query */
@@ -33,18 +35,23 @@ function readForm(query) {
 
 /** @typedef {ReturnType<typeof readForm>} Form */
 
-/** @param {Form} form @param {number[]} lengths @param {number} askKW zero for all that is available */
-async function previewOf(form, lengths, askKW) {
+/** @param {Form} form @param {number} minutes @param {number} askKW zero for all that is available @param {AbortSignal} [unwanted] */
+async function previewOf(form, minutes, askKW, unwanted) {
   const terms = form.terms();
-  const preview = await api.preview({ ...terms, durations_min: lengths, ask_kw: askKW });
-  const offers = preview.offers ?? [];
-  return { ...preview, terms, offers, chosen: offers[lengths.indexOf(form.minutes)] };
+  const preview = await api.preview({ ...terms, durations_min: [minutes], ask_kw: askKW }, unwanted);
+  const [offer] = preview.offers ?? [];
+  // Rounded up, the figure would be more than a call could get.
+  const firmKW = askKW && offer.firm_kw >= askKW - 0.001 ? offer.firm_kw : Math.max(asWritten(offer.firm_kw), Math.min(terms.min_kw, offer.firm_kw));
+  return { ...preview, terms, offer, firmKW };
 }
+
+/** @typedef {Awaited<ReturnType<typeof previewOf>>} Preview */
 
 const formNow = () => /** @type {HTMLFormElement} */ (byID('plan'));
 
-/** Counts previews and edits, so that no preview is shown beside a form that it is not for. */
-let previews = 0;
+/** Ends at each preview and edit, so that none is worked out for, or shown beside, a form that it is not for. */
+let wanted = new AbortController();
+addEventListener('hashchange', () => wanted.abort());
 
 /** The form is drawn at once and then left alone. Only the outlook beside it waits for the planner. @param {URLSearchParams} query */
 export async function plan(query) {
@@ -56,19 +63,20 @@ export async function plan(query) {
   ];
 }
 
-/** Takes the outlook away, and keeps the form in the address, where a reload finds it. @param {string} text */
+/** Takes the outlook away, and keeps the form in the address, where a reload finds it. @param {import('../dom.js').Content} text */
 function withdrawOutlook(text) {
   const partial = unfinished(formNow());
   if (!partial) history.replaceState(null, '', `#/plan?${queryOf(formNow())}`);
   update(byID('outlook'), h('div.panel', { id: 'call' }, partial ? h('p.problem', {}, partial) : empty(text)));
-  return ++previews;
+  wanted.abort();
+  wanted = new AbortController();
+  return wanted.signal;
 }
 
 async function showOutlook() {
-  const [mine, place] = [withdrawOutlook('Working out the preview…'), byID('outlook')];
-  if (unfinished(formNow())) return;
-  const content = await outlook(readForm(queryOf(formNow()))).catch(error => h('p.problem', {}, explain(error)));
-  if (mine === previews) update(place, content);
+  const [unwanted, place] = [withdrawOutlook(['Working out the preview, which was asked for ', ago(new Date(now()).toISOString()), '…']), byID('outlook')];
+  const content = await outlook(readForm(queryOf(formNow())), unwanted).catch(error => h('p.problem', {}, explain(error)));
+  if (!unwanted.aborted) update(place, content);
 }
 
 /** @param {number} minutes */
@@ -109,30 +117,55 @@ function formOf(query, fleet) {
     h('button', { id: 'preview' }, 'Update the preview'));
 }
 
-/** @param {Form} form */
-async function outlook(form) {
+/** @param {Form} form @param {AbortSignal} unwanted */
+async function outlook(form, unwanted) {
   if (form.asksForNothing) return [h('p.decision', {}, 'Ask for more than 0 MW, or leave the ask blank for all that is available.')];
   const wrong = formNow().querySelector('input:invalid');
   if (wrong instanceof HTMLInputElement) return [h('p.problem', {}, `${wrong.labels?.[0].firstChild?.textContent}: ${wrong.validationMessage}`)];
-  const lengths = [...new Set([...usualLengths, form.minutes])].sort((a, b) => a - b);
-  const [available, asked] = await Promise.all([previewOf(form, lengths, 0), form.askKW ? previewOf(form, [form.minutes], form.askKW) : null]);
-  const offer = (asked ?? available).chosen;
-  const write = inOneUnit(available.offers.map(each => each.firm_kw));
+  const preview = await previewOf(form, form.minutes, form.askKW, unwanted);
+  const { offer } = preview;
+  const known = form.askKW ? [] : [preview];
+  setTimeout(() => addLengths(form, known, unwanted));
   return [
-    incomplete(available.missing_shards),
-    h('p.muted', { id: 'preview-age' }, 'This preview was worked out ', ago(available.as_of), '.'),
+    incomplete(preview.missing_shards),
+    h('p.muted', { id: 'preview-age' }, 'This preview was worked out ', ago(preview.as_of), '.'),
     ...remarks(offer),
     h('div.tiles', {},
-      tile(`Firm for ${length(form.minutes)}`, mw(offer.firm_kw), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(available.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
-      tile('Homes given a plan', plannedHomes(offer), `of ${number(available.homes)} in scope`),
-      tile('Cut from', clock(available.start), `${day(available.start)}${offer.recovered_by ? `; last plan ends ${moment(offer.recovered_by)}` : ''}`),
-      h('div.tile.centred', { id: 'call' }, control('button.primary.large', 'Call this event…', () => call(form)))),
+      tile(`Firm for ${length(form.minutes)}`, mw(preview.firmKW), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(preview.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
+      tile('Homes given a plan', plannedHomes(offer), `of ${number(preview.homes)} in scope`),
+      tile('Cut from', clock(preview.start), `${day(preview.start)}${offer.recovered_by ? `; last plan ends ${moment(offer.recovered_by)}` : ''}`),
+      h('div.tile.centred', { id: 'call' }, control('button.primary.large', 'Call this event…', () => call(form, preview.firmKW)))),
     h('div.columns.even', {},
-      panel('Available against length', 'firm in every 15 minutes', columnChart(available.offers.map(each => ({
-        label: length(each.duration_min), text: write(each.firm_kw), value: each.firm_kw, choose: () => chooseLength(each.duration_min), chosen: each === available.chosen,
-      })))),
-      loadPanel(offer, Date.parse(available.start))),
+      panel('Available against length', 'firm in every 15 minutes', h('div', { id: 'lengths' }, lengthChart(form, known))),
+      loadPanel(offer, Date.parse(preview.start))),
     limitPanel(offer),
+  ];
+}
+
+/** @param {Form} form @param {Preview[]} known */
+const unknownLengths = (form, known) => [...new Set([form.minutes, ...usualLengths])].filter(minutes => !known.some(each => each.offer.duration_min === minutes));
+
+/** Works out the other lengths one at a time, and draws each as it comes. @param {Form} form @param {Preview[]} known @param {AbortSignal} unwanted */
+async function addLengths(form, known, unwanted) {
+  for (const minutes of unknownLengths(form, known)) {
+    const problem = await previewOf(form, minutes, 0, unwanted).then(preview => void known.push(preview), explain);
+    const place = document.getElementById('lengths');
+    if (unwanted.aborted || !place) return;
+    const focused = place.contains(document.activeElement);
+    update(place, lengthChart(form, known, problem));
+    if (focused) /** @type {SVGElement | null} */ (place.querySelector('a:has(.chosen)'))?.focus();
+    if (problem) return;
+  }
+}
+
+/** @param {Form} form @param {Preview[]} known @param {string} [problem] why the rest will not come */
+function lengthChart(form, known, problem) {
+  const [write, rest] = [inOneUnit(known.map(each => each.firmKW)), unknownLengths(form, known)];
+  return [
+    known.length > 0 && columnChart(known.toSorted((a, b) => a.offer.duration_min - b.offer.duration_min).map(({ firmKW, offer: { duration_min } }) => ({
+      label: length(duration_min), text: write(firmKW), value: firmKW, choose: () => chooseLength(duration_min), chosen: duration_min === form.minutes,
+    }))),
+    problem ? h('p.problem', {}, problem) : rest.length > 0 && h('p.muted', {}, `Still to come: ${rest.map(length).join(', ')}.`),
   ];
 }
 
@@ -172,34 +205,48 @@ function limitPanel(offer) {
   }, 'Every transformer can give its share.')));
 }
 
-/** A blank ask is for all that is available when the dialog is worked out. @param {Form} form */
-function call(form) {
-  if (unfinished(formNow())) return showOutlook();
+/** Says why a confirmation of one preview does not cover a later one, or returns ''. A blank start may move on. @param {Preview} confirmed @param {Preview} later */
+function whatChanged(confirmed, later) {
+  const others = (/** @type {Preview} */ { offer }) => String(offer.beside?.map(other => other.id) ?? '');
+  if (later.offer.decision === 'refused') return 'It would now be refused';
+  if (later.firmKW < confirmed.firmKW || later.firmKW > 1.1 * confirmed.firmKW) return `It would now give ${mw(later.firmKW)}, and not the ${mw(confirmed.firmKW)} that was shown`;
+  return others(later) === others(confirmed) ? '' : 'The events beside it are not those that were shown';
+}
+
+/** A blank ask is for all that is available when the dialog is worked out. @param {Form} form @param {number} previewedKW the figure on the page */
+function call(form, previewedKW) {
+  /** @type {Preview | undefined} */
+  let shown;
   confirmAction({
     title: 'Call this event',
-    prepare: async (_, requestID) => {
-      let preview = await previewOf(form, [form.minutes], form.askKW);
-      const askKW = form.askKW || preview.chosen.firm_kw;
-      if (!form.askKW && preview.chosen.decision !== 'refused') preview = await previewOf(form, [form.minutes], askKW);
-      const { chosen, homes, start, terms, missing_shards } = preview;
+    prepare: async (_, requestID, confirming) => {
+      const preview = await previewOf(form, form.minutes, form.askKW);
+      const changed = shown && whatChanged(shown, preview);
+      if (confirming && shown && !changed) preview.firmKW = shown.firmKW;
+      shown = preview;
+      const { offer: chosen, firmKW, homes, start, terms, missing_shards } = preview;
       const refused = chosen.decision === 'refused';
+      const ask = form.askKW ? { ask_kw: form.askKW } : { all_available: true };
       /** @type {API.Call} */
-      const request = { ...terms, request_id: requestID, name: form.name, duration_min: form.minutes, ask_kw: askKW, shown_kw: chosen.firm_kw };
+      const request = { ...terms, ...ask, request_id: requestID, name: form.name, duration_min: form.minutes, shown_kw: firmKW };
       return {
+        changed,
+        lapsesAt: Date.parse(preview.as_of) + quoteMs,
         consequences: [
           facts({
             Name: form.name !== '' && form.name,
             Scope: `${scopeName(terms.scope)}, ${count(homes, 'home')}`,
             Cut: `${moment(start)} to ${clock(Date.parse(start) + form.minutes * minuteMs)}`,
-            Asked: form.askKW ? mw(askKW) : 'all that is available',
+            Asked: form.askKW ? mw(form.askKW) : 'all that is available',
             'Refused below': terms.min_kw > 0 && mw(terms.min_kw),
-            Expected: !refused && mw(chosen.firm_kw),
+            Expected: !refused && mw(firmKW),
             'Homes given a plan': !refused && plannedHomes(chosen),
             'Last plan ends': !refused && moment(chosen.recovered_by),
           }),
           Boolean(missing_shards) && incomplete(missing_shards),
+          !refused && firmKW !== previewedKW && h('p.moved', {}, `The preview said ${mw(previewedKW)}. This is from the latest readings and events.`),
           ...remarks(chosen)],
-        verb: refused ? 'Call' : `Call ${mw(chosen.firm_kw)} from ${plannedHomes(chosen) === 'later' ? 'some' : plannedHomes(chosen)} of ${count(homes, 'home')}`,
+        verb: refused ? 'Call' : `Call ${mw(firmKW)} from ${plannedHomes(chosen) === 'later' ? 'some' : plannedHomes(chosen)} of ${count(homes, 'home')}`,
         act: !refused && (async () => {
           const event = await api.callEvent(request);
           if (event.decision === 'refused') throw new Error(`nothing was called. ${event.reason?.replace(/\.$/, '')}`);

@@ -1,0 +1,102 @@
+package console_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/schema"
+)
+
+func TestAPreviewItsDialogAndItsCallGiveOneFigure(t *testing.T) {
+	town, b := atTheConsole(t)
+	const tonight = "/plan?scope=east&start=2027-01-18T23:00"
+	const figure = `found.textContent.match(/[\d.]+ [kM]W/)[0]`
+	cancel := func(t *testing.T, e schema.Event) {
+		t.Helper()
+		_, err := town.Admin.Change(t.Context(), e.ID, schema.ChangeRequest{Cancel: true})
+		must(t, err)
+	}
+	// The homes live on meanwhile, so the dialog may say that the figure has moved. It is then confirmed again.
+	confirm := func(b browser) {
+		b.t.Helper()
+		b.find("body", "", `(found => {
+			if (!found) return location.hash.startsWith('#/events/');
+			if (/This has changed/.test(document.querySelector('dialog').textContent)) return false;
+			window.confirmed = `+figure+`;
+			found.click();
+			return false;
+		})(document.querySelector('dialog .confirm:enabled'))`)
+	}
+	b.script("const real = performance.now.bind(performance); window.skipped = 0; performance.now = () => real() + skipped")
+
+	b.step("all that is available is admitted, at the figure on the button", func(t *testing.T, b browser) {
+		b.visit(tonight)
+		b.click("button", "Call this event")
+		confirm(b)
+		e := newestEvent(t, town)
+		defer cancel(t, e)
+		if e.Decision != schema.Admitted || e.AskedKW != e.AdmittedKW || e.Reason != "" {
+			t.Errorf("it was %s, with %v of %v kW: %s", e.Decision, e.AdmittedKW, e.AskedKW, e.Reason)
+		}
+		b.find("h1", "", fmt.Sprintf("Math.abs(parseFloat(confirmed) * (confirmed.endsWith('MW') ? 1000 : 1) - %v) < 1e-6", e.AdmittedKW))
+	})
+	b.step("no figure is rounded up, so it can be typed as the minimum", func(_ *testing.T, b browser) {
+		b.script(`window.plain = fetch;
+			window.fetch = async (url, options) => {
+				const answer = await plain(url, options);
+				if (!url.endsWith('/previews')) return answer;
+				const preview = await answer.json();
+				preview.offers[0].firm_kw = window.firm;
+				return Response.json(preview);
+			};
+			window.firm = 149.6`)
+		defer b.script("window.fetch = plain")
+		b.visit(tonight)
+		b.await("main .tile", "0.149 MW")
+		b.script("window.firm = 120")
+		b.click("button", "Call this event")
+		b.await("dialog .moved", "The preview said 0.149 MW")
+	})
+	b.step("each length is drawn as it comes, and none holds up the call", func(_ *testing.T, b browser) {
+		b.script(`window.gates = [];
+			window.fetch = async (url, options) => {
+				if (url.endsWith('/previews')) await new Promise(open => gates.push(open));
+				return plain(url, options);
+			};
+			window.timeout = AbortSignal.timeout;
+			AbortSignal.timeout = ms => (new Error().stack.includes('previewOf') ? AbortSignal.abort() : timeout.call(AbortSignal, ms))`)
+		defer b.script("window.fetch = plain; AbortSignal.timeout = timeout")
+		answer := func() { b.find("body", "", "gates.length > 0 && (gates.splice(0).forEach(open => open()), true)") }
+		b.visit(tonight + "&name=slow")
+		b.await("#call", "Working out the preview, which was asked for")
+		answer()
+		b.await("#call button", "Call this event")
+		b.await("#lengths", "Still to come: 1 h, 3 h, 4 h.")
+		answer()
+		b.await("#lengths svg", "1 h")
+		b.await("#lengths", "Still to come: 3 h, 4 h.")
+	})
+	b.step("an old dialog says what has changed, and calls nothing", func(t *testing.T, b browser) {
+		b.visit(tonight + "&mw=15")
+		b.click("button", "Call this event")
+		b.await("dialog button:enabled", "of 45 homes")
+		rival, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC), DurationMin: 120, AskKW: 25})
+		must(t, err)
+		defer cancel(t, rival)
+		b.find("dialog button", "of 45 homes", "(skipped += 25_000, found.click(), skipped = 0, true)")
+		b.await("dialog .problem", "that was shown, so nothing was done")
+		if id := newestEvent(t, town).ID; id != rival.ID {
+			t.Errorf("event %d has been called", id)
+		}
+	})
+	b.step("an old dialog with a blank start is called, from ten minutes after that", func(t *testing.T, b browser) {
+		b.visit("/plan?scope=east&mw=0.005")
+		b.click("button", "Call this event")
+		b.find("dialog button:enabled", "Call 5.0 kW", "(skipped += 70_000, found.click(), true)")
+		b.await("body:not(:has(dialog)) h1", "scheduled")
+		if e := newestEvent(t, town); e.AdmittedKW != 5 || e.Call.Start.Sub(e.CalledAt) < 10*time.Minute {
+			t.Errorf("the cluster has %+v", e)
+		}
+	})
+}
