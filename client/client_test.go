@@ -33,7 +33,9 @@ func start(t *testing.T, handlers ...http.HandlerFunc) *servers {
 			var call schema.Call
 			_ = json.NewDecoder(r.Body).Decode(&call)
 			s.mu.Lock()
-			s.ids = append(s.ids, call.RequestID)
+			if r.URL.Path != "/healthz" { // which is asked beside long work
+				s.ids = append(s.ids, call.RequestID)
+			}
 			s.mu.Unlock()
 			handle(w, r)
 		}))
