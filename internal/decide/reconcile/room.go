@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -126,7 +127,7 @@ func (r *Reconciler) neighbours(silentToo bool) (neighbours []neighbour) {
 func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 	var best *neighbour
 	for i := range neighbours {
-		if n := &neighbours[i]; n.caps.At(m) > 0 {
+		if n := &neighbours[i]; n.caps.At(m) > 0 && !r.wouldCutAgain(n, m) {
 			if n.chilled = r.chills(n, m); n.chilled && !lacksSpare(&r.hoped, m) {
 				continue
 			}
@@ -147,6 +148,12 @@ func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 		r.hoped.Spare[m-r.Now] += turn
 	}
 	return true
+}
+
+// wouldCutAgain reports whether minute m is one that an event has given up, and that a neighbour's plan still has within its cut.
+func (r *Reconciler) wouldCutAgain(n *neighbour, m protocol.Minute) bool {
+	recalls := r.State.Devices[r.ledger.Accounts[n.account].Slot].Recalls
+	return slices.ContainsFunc(recalls, func(recall shard.Recall) bool { return recall.From <= m && m < recall.Until && recall.Until == n.old.CutEnd })
 }
 
 // turnAround returns the minutes that go with minute m, if that is taken from a neighbour's turn.
