@@ -131,6 +131,7 @@ func (s *Scenario) apply(options Options) error {
 }
 
 func (s *Scenario) scale(by float64) {
+	s.Scale = by
 	// The allowance keeps 15,000 times 0.02 from rounding up to 301.
 	scale := func(count *int) { *count = int(math.Ceil(float64(*count) * by * (1 - 1e-12))) }
 	for i := range s.Grid.Feeders {

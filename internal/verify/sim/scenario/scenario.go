@@ -33,6 +33,8 @@ type Scenario struct {
 	Start, End protocol.Instant
 	// Location is the time zone of the file's times.
 	Location *time.Location
+	// Scale is what the file's counts have been multiplied by.
+	Scale float64
 }
 
 // Run says when the run takes place, and on how many servers.

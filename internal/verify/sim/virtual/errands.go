@@ -10,7 +10,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Planning takes the time that it would on the processors which docs/sizing.md gives the fleet.
+// Planning takes the time that it would on the processors which docs/sizing.md gives the fleet at its full size, whatever the scale of the run.
 const (
 	simulatingAHome = 14500 * time.Nanosecond // once, through a cut and its recovery
 	homesToACore    = 30_000
@@ -27,10 +27,9 @@ func simulatingAll(homes int) time.Duration {
 type errands struct {
 	open []*errand
 	// running has had the processors since at.
-	running *errand
-	at      protocol.Instant
-	// simulated counts the devices of every simulation so far.
-	simulated int
+	running   *errand
+	at        protocol.Instant
+	simulated func(owner.Rank, int) // Options.Simulated
 }
 
 type errand struct {
@@ -59,7 +58,9 @@ func (q *errands) advance(now, byOwner protocol.Instant, perDevice time.Duration
 			e.begun = true
 			e.Begin(byOwner)
 			e.Work(func(devices int) bool {
-				q.simulated, e.left = q.simulated+devices, e.left+time.Duration(devices)*perDevice
+				if e.left += time.Duration(devices) * perDevice; q.simulated != nil {
+					q.simulated(e.Rank(), devices)
+				}
 				return true
 			})
 		}

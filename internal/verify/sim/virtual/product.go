@@ -57,6 +57,7 @@ func newProduct(s *simulation) *product {
 	for number := 1; number <= shardCount; number++ {
 		p.shards = append(p.shards, &shardSeat{
 			number: grid.Shard(number), now: s.now, tickAt: s.now, log: commitLog{chance: root.For(number)}, rows: rows{}, record: s.options.Record,
+			errands: errands{simulated: s.options.Simulated},
 		})
 	}
 	m := model{p}
@@ -118,7 +119,7 @@ func (p *product) next() protocol.Instant {
 
 // followCluster passes on changes of owner, and breaks off the exchanges with servers that have stopped working.
 func (p *product) followCluster() {
-	delay, pace, simulating := p.cluster.commitDelay(), hop, simulatingAll(p.world.Homes)
+	delay, pace, simulating := p.cluster.commitDelay(), hop, simulatingAll(int(float64(p.world.Homes)/p.world.Scale))
 	if p.stopped {
 		delay, pace, simulating = 0, 0, 0
 	}

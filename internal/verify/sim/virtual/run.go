@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/verify/judge"
@@ -40,6 +41,8 @@ type Options struct {
 	Progress func(protocol.Instant)
 	// Record, if not nil, is given what each command adds to a shard's record. Shards call it concurrently.
 	Record func(grid.Shard, *record.Writes)
+	// Simulated, if not nil, is told in the same way of each simulation that a planner runs.
+	Simulated func(rank owner.Rank, devices int)
 }
 
 // strategy is whatever answers the operator and talks to the devices.
