@@ -153,7 +153,9 @@ func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 // wouldCutAgain reports whether minute m is one that an event has given up, and that a neighbour's plan still has within its cut.
 func (r *Reconciler) wouldCutAgain(n *neighbour, m protocol.Minute) bool {
 	recalls := r.State.Devices[r.ledger.Accounts[n.account].Slot].Recalls
-	return slices.ContainsFunc(recalls, func(recall shard.Recall) bool { return recall.From <= m && m < recall.Until && recall.Until == n.old.CutEnd })
+	return slices.ContainsFunc(recalls, func(recall shard.Recall) bool {
+		return recall.From <= m && m < recall.Until && recall.Until == n.old.CutEnd
+	})
 }
 
 // turnAround returns the minutes that go with minute m, if that is taken from a neighbour's turn.
