@@ -150,6 +150,7 @@ type Fault struct {
 	ClockStepS float64  `json:"clock_step_s,omitempty" doc:"Steps its clock."`
 	FsyncMs    *float64 `json:"fsync_ms,omitempty" doc:"Delays each sync; 0 ends that."`
 	DiskFull   bool     `json:"disk_full,omitempty" doc:"Its disk has no room, until it is restarted."`
+	SpoilShard int      `json:"spoil_shard,omitempty" minimum:"0" doc:"At this shard's next change, the server's own copy of it doubles its transformers' limits."`
 
 	ClockSynchronised *bool `json:"clock_synchronised,omitempty" doc:"What its clock claims, until it is restarted. It starts unsynchronised."`
 

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -237,7 +238,7 @@ func (g *controlGroup) step(k *coordination) (effects coordinator.Effects, idle 
 	g.mu.RLock()
 	defer g.mu.RUnlock()
 	if found := g.host.with.Found; found != nil && !g.state.Founded() {
-		return coordinator.Effects{Proposals: []*control.Command{{Level: wire.CurrentFormat, At: g.host.Clock.Now(), Change: found}}}, true
+		return coordinator.Effects{Proposals: []*control.Command{{Level: cmp.Or(g.host.with.FoundLevel, wire.CurrentFormat), At: g.host.Clock.Now(), Change: found}}}, true
 	}
 	k.TrustClock(g.host.Clock.Trusted(), g.host.Unproven())
 	k.SetWary(g.host.wary())

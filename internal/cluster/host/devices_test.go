@@ -11,8 +11,13 @@ import (
 )
 
 // A server applies each group at its own pace, so its control state can be ahead of its shards.
+type soundReplica struct{ Replica }
+
+func (soundReplica) Astray() bool { return false }
+
 func TestAReplicaThatLagsDoesNotCallAGoodPasswordBad(t *testing.T) {
 	h := New(Surroundings{Shards: 1})
+	h.Attach(soundReplica{})
 	close(h.synced)
 	deliver := func(change control.Change) {
 		state := h.control.state

@@ -46,6 +46,7 @@ type Replica interface {
 	Leader(replica.GroupID) replica.ServerID
 	Changed() <-chan struct{}
 	Status() replica.Status
+	Astray() bool
 	Submit(group replica.GroupID, term uint64, data []byte, done func(result any, err error))
 	Barrier(context.Context, replica.GroupID) error
 	Skim(context.Context, replica.GroupID) error
@@ -83,6 +84,8 @@ type Surroundings struct {
 	SetWilling func(bool)
 	// Run goes with it too. It is drawn at random at each start, and names the scheduler's timer to other servers.
 	Run uint64
+	// FoundLevel is the format level of a new cluster, if that is not the latest.
+	FoundLevel wire.Level
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
 	Describe         func() Description
 	RenewCertificate func() error
@@ -185,8 +188,8 @@ func (h *Host) synchronize(ctx context.Context) {
 // AwaitReady waits until Ready.
 func (h *Host) AwaitReady(ctx context.Context) error { return h.await(ctx, h.synced) }
 
-// Ready reports whether this server has passed its start-up gate and caught up.
-func (h *Host) Ready() bool { return closed(h.synced) }
+// Ready reports whether this server has passed its start-up gate and caught up, and has no state that is known to be wrong.
+func (h *Host) Ready() bool { return closed(h.synced) && !h.Node.Astray() }
 
 // submit proposes a *control.Command or a *shard.Command, as Replica.Submit does.
 func (h *Host) submit(group replica.GroupID, term uint64, command wire.Message, done func(result any, err error)) {

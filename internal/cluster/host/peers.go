@@ -41,6 +41,9 @@ type Description struct {
 	// Format is the highest level that it can work at. GatewayBuilds goes with Gateways.
 	Format        wire.Level    `wire:"900,since5"`
 	GatewayBuilds []build.Build `wire:"901,since5"`
+	// Strayed and Disputed are its replica.Status's.
+	Strayed  []replica.GroupID `wire:"902,since5"`
+	Disputed []replica.GroupID `wire:"903,since5"`
 }
 
 // peers holds the latest description of each member.
@@ -62,7 +65,8 @@ func (h *Host) describe() *Description {
 	d := h.with.Describe()
 	d.ClockDoubted, d.ClockAhead = h.Ready() && !h.Clock.Trusted(), h.WallError()
 	d.ClockUnsynchronised = h.ClockUnsynchronised()
-	d.DiskFree, d.Format = h.Node.Status().DiskFree, wire.CurrentFormat
+	status := h.Node.Status()
+	d.DiskFree, d.Format, d.Strayed, d.Disputed = status.DiskFree, wire.CurrentFormat, status.Strayed, status.Disputed
 	d.Index, d.Failed = h.control.index.Load(), h.failedShards()
 	return &d
 }

@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // Config describes a server.
@@ -63,7 +64,7 @@ func Open(config Config) (*Server, error) {
 	s.Hub.SetReady(false)
 	s.with.Link = s.Hub
 	setup := config.Replica
-	setup.Handle = s.Handle
+	setup.Handle, setup.AuditEvery = s.Handle, config.Clock.Real(protocol.OneMinute)
 	setup.Rebase = config.Restore.Rebase(config.Clock)
 	setup.Machines = s.Machines()
 	migrate.Equip(&setup)
@@ -97,7 +98,7 @@ func (s *Server) tellReadiness(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		changed := s.Node.Changed()
-		inTouch := s.HasMajority()
+		inTouch := s.Ready() && s.HasMajority()
 		if s.Hub.SetReady(inTouch); inTouch {
 			s.config.Revocations.SetRefresh(s.refreshControl)
 		} else {

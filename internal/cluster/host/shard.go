@@ -38,6 +38,7 @@ type Shard struct {
 	// failed lasts from an owner's panic until all that it proposed is applied. failedAt is the timer's reading at the last one.
 	failed   bool
 	failedAt atomic.Int64
+	spoiling atomic.Bool
 	// turn holds the inputs of the present turn that have yet to be passed on.
 	turn []input
 	// errands holds the steps of errands that wait for the next turn. endErrands ends those of the present owner.
@@ -92,6 +93,7 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stateMu.Lock()
+	g.spoilIfAsked()
 	result := g.state.Apply(command, term, index)
 	g.stateMu.Unlock()
 	g.host.noteLevel(replica.GroupID(g.id), g.state.Level)

@@ -79,6 +79,24 @@ func (m *Description) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(5) {
+		if len(m.Strayed) > 0 {
+			at := w.Begin(902)
+			for i := range m.Strayed {
+				w.PutUint(uint64(m.Strayed[i]))
+			}
+			w.End(at)
+		}
+	}
+	if w.Has(5) {
+		if len(m.Disputed) > 0 {
+			at := w.Begin(903)
+			for i := range m.Disputed {
+				w.PutUint(uint64(m.Disputed[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -118,6 +136,16 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 902:
+			rows := wire.Extend(&m.Strayed, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 903:
+			rows := wire.Extend(&m.Disputed, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -139,6 +167,8 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.ClockUnsynchronised)
 	wire.Zero(&m.Format)
 	wire.Zero(&m.GatewayBuilds)
+	wire.Zero(&m.Strayed)
+	wire.Zero(&m.Disputed)
 }
 
 // WriteWire is for package wire.

@@ -16,12 +16,13 @@ import (
 
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	oldgrid "northmere.example/rebound/internal/cluster/migrate/old/grid"
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
 var homes = flag.Int("homes", 600_000, "the size of the benchmark's fleet")
 
-// BenchmarkLargeControlState converts a fleet's control state, and then checkpoints, restores and ships it. It needs Linux.
+// BenchmarkLargeControlState converts a fleet's control state, and then checkpoints, digests, restores and ships it. It needs Linux.
 func BenchmarkLargeControlState(b *testing.B) {
 	for b.Loop() {
 		old, machine := largeControlState(b), new(controlMachine)
@@ -43,6 +44,7 @@ func BenchmarkLargeControlState(b *testing.B) {
 			return disk.Write([]store.Change{{Checkpoint: &store.Checkpoint{State: state}}}, true)
 		})
 		b.ReportMetric(float64(state.Bytes>>20), "MiB/state")
+		measure(b, "digest", func() error { return errOf(core.Sum(machine.Snapshot)) })
 		file, err := os.Create(filepath.Join(dir, "image"))
 		check(b, err)
 		measure(b, "send", func() error {

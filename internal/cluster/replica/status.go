@@ -21,6 +21,8 @@ type Status struct {
 	Groups           []GroupStatus
 	Hearing, Detours core.Hearing
 	DiskFree         uint64
+	// Strayed and Disputed are described on core.Status.
+	Strayed, Disputed []GroupID
 }
 
 // InTouch returns the most of the given servers that any one of them has its own links to, itself included.
@@ -59,6 +61,9 @@ func (n *Node) publish(c *core.Core, changed bool) {
 // ID returns this server's identity, which is zero until it has founded or joined a cluster.
 func (n *Node) ID() ServerID { return n.picture.Load().Self }
 
+// Astray reports whether some state here differs from that of a majority, and has yet to be reloaded.
+func (n *Node) Astray() bool { return n.picture.Load().Astray }
+
 // Leader returns the leader of a group as far as this server knows, or zero.
 func (n *Node) Leader(group GroupID) ServerID {
 	if groups := n.picture.Load().Groups; int(group) < len(groups) {
@@ -75,6 +80,7 @@ func (n *Node) Changed() <-chan struct{} { return n.picture.Load().changed }
 func (n *Node) Status() Status {
 	p := n.picture.Load()
 	status := Status{Self: p.Self, Cluster: n.cluster.Load(), Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, Detours: p.Detours, DiskFree: n.diskFree.Load()}
+	status.Strayed, status.Disputed = p.Strayed, p.Disputed
 	for _, m := range p.Members {
 		if m.ID != p.Self {
 			n.transport.Watch(m.Address)

@@ -210,6 +210,11 @@ func (b *Backend) InjectFault(_ context.Context, by string, fault schema.Fault) 
 		}
 		b.Faults.Network.Block(addresses...)
 	}
+	if id := fault.SpoilShard; id > b.Config.Cluster.Shards {
+		return schema.Errorf(schema.Invalid, "there is no shard %d; they run from 1 to %d", id, b.Config.Cluster.Shards)
+	} else if id > 0 {
+		b.Host.Spoil(grid.Shard(id))
+	}
 	if fault.FsyncMs != nil {
 		b.Faults.Disk.SetSyncDelay(time.Duration(*fault.FsyncMs * float64(time.Millisecond)))
 	}

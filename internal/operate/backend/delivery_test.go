@@ -25,6 +25,7 @@ type byHand struct {
 
 func (*byHand) ID() replica.ServerID                    { return 1 }
 func (*byHand) Leader(replica.GroupID) replica.ServerID { return 1 }
+func (*byHand) Astray() bool                            { return false }
 func (*byHand) Changed() <-chan struct{}                { return nil }
 func (*byHand) Now() protocol.Instant                   { return 1 << 40 }
 func (*byHand) Trusted() bool                           { return true }

@@ -31,6 +31,8 @@ func (b *Backend) Health() schema.Health {
 	switch {
 	case status.Self == 0:
 		problem(schema.Down, "this server is waiting for the others, to found or join a cluster")
+	case b.Host.Node.Astray():
+		problem(schema.Down, "this server's state differs from the others', and it is reloading theirs")
 	case !status.Ready && len(status.Waiting) > 0:
 		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
 	case b.Host.Hung():
@@ -205,7 +207,7 @@ func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 			alarms = append(alarms, s.BackupAlarms(now)...)
 		}
 	})
-	alarms = slices.Concat(alarms, b.gatewayCertificateAlarms(), b.upgradeAlarms(), b.meterClockAlarms())
+	alarms = slices.Concat(alarms, b.gatewayCertificateAlarms(), b.upgradeAlarms(), b.replicaAlarms(), b.meterClockAlarms())
 	for _, link := range linksDown(b.Host.Node.Status()) {
 		alarms = append(alarms, schema.Alarm{
 			ID: "link_down:" + link.from + ":" + link.to, Code: "link_down", Severity: schema.Warning,

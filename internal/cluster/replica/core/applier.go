@@ -46,7 +46,7 @@ type StateMachine interface {
 // TermWatcher may be implemented by a StateMachine.
 type TermWatcher interface {
 	// BeginTerm applies the empty entry with which a leader begins. That entry precedes all its others,
-	// and every read in its term. If the work was costly, a checkpoint follows. An error stops the server.
+	// and every read in its term. It is called for an audit's entry too. If the work was costly, a checkpoint follows. An error stops the server.
 	BeginTerm() (costly bool, err error)
 	// EndBatch follows the last of the entries that were ready to be applied. An error stops the server.
 	EndBatch() error
@@ -72,7 +72,9 @@ type Task struct {
 	follow        bool
 	shipment      *Shipment
 	then          func()
-	hurried       bool // no checkpoint may follow it
+	audit         uint64 // the index among entries at which to take a digest, or zero
+	reloaded      bool   // it follows the last task of a reload
+	hurried       bool   // no checkpoint may follow it
 }
 
 // Outcome is what a Task gives back to the Core.
@@ -84,6 +86,8 @@ type Outcome struct {
 	applied    uint64
 	checkpoint *store.Checkpoint
 	roster     *Roster
+	digest     *Digest
+	reloaded   bool
 	responses  []*pb.Message
 }
 
@@ -117,11 +121,13 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 	case task.restore != nil:
 		err = a.restore(task.restore)
 	case task.entries != nil:
-		if err = a.apply(&task); err == nil && !task.hurried {
+		if outcome.digest, err = a.apply(&task); err == nil && !task.hurried {
 			outcome.checkpoint, err = a.checkpointIfDue()
 		}
 	case task.obsolete != nil:
 		err = a.disk.DropState(a.group, *task.obsolete)
+	case task.reloaded:
+		outcome.reloaded = true
 	case task.follow:
 		a.machine.Follow()
 	case task.shipment != nil:
@@ -155,7 +161,7 @@ func (a *Applier) restore(k *store.Checkpoint) error {
 	return old.Drop()
 }
 
-func (a *Applier) apply(task *Task) error {
+func (a *Applier) apply(task *Task) (digest *Digest, err error) {
 	rows := a.table().NewRows()
 	proposals := task.proposals
 	for _, e := range task.entries {
@@ -165,8 +171,11 @@ func (a *Applier) apply(task *Task) error {
 			continue
 		}
 		if len(e.GetData()) == 0 {
-			if err := a.beginTerm(); err != nil {
-				return err
+			if err = a.beginTerm(); err == nil && e.GetIndex() == task.audit {
+				digest, err = a.digest()
+			}
+			if err != nil {
+				return nil, err
 			}
 			continue
 		}
@@ -175,7 +184,7 @@ func (a *Applier) apply(task *Task) error {
 			a.unsaved += a.threshold()
 		}
 		if err := rows.Flush(); err != nil {
-			return err
+			return nil, err
 		}
 		if len(proposals) > 0 && proposals[0].index == e.GetIndex() {
 			proposals[0].done(result, nil)
@@ -184,14 +193,14 @@ func (a *Applier) apply(task *Task) error {
 	}
 	if watcher, ok := a.machine.(TermWatcher); ok {
 		if err := watcher.EndBatch(); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	a.configuration = task.configuration
 	if task.lead != 0 {
 		a.machine.Lead(task.lead)
 	}
-	return nil
+	return digest, nil
 }
 
 func (a *Applier) beginTerm() error {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -41,7 +42,9 @@ type Config struct {
 	Incarnation uint64
 	// CheckpointBytes is the least log to apply between two checkpoints of a group.
 	CheckpointBytes int
-	Log             *slog.Logger
+	// AuditEvery is how often replicas of small states compare them. The default is a minute.
+	AuditEvery time.Duration
+	Log        *slog.Logger
 }
 
 // Core is one server's part in every group.
@@ -70,6 +73,7 @@ type Core struct {
 	forked                        bool
 	// foundingTerms is Identity.FoundingTerms.
 	foundingTerms uint64
+	auditEvery    ticks
 	shipments     int
 	lastRead      uint64
 
@@ -116,6 +120,7 @@ func Start(config Config, disk *store.Store, machines []StateMachine) (*Core, []
 		address:       config.Address,
 		hints:         config.Hints,
 		foundingTerms: config.Identity.FoundingTerms,
+		auditEvery:    ticks(cmp.Or(config.AuditEvery, defaultAuditEvery) / TickInterval),
 		log:           config.Log,
 		random:        rand.New(rand.NewPCG(config.Incarnation, config.Identity.Server)),
 		lastRead:      config.Incarnation >> 1, // so that an answer meant for an earlier run matches nothing
@@ -177,6 +182,9 @@ func (c *Core) Tick() {
 		c.reconcile()
 		c.balance()
 	}
+	if c.now%second == 0 {
+		c.tickAudits()
+	}
 }
 
 // TickCanWait reports whether the next Tick may be given late, along with the one after:
@@ -206,6 +214,16 @@ func (c *Core) Receive(e *Envelope) {
 	for _, check := range e.Checks {
 		if g := c.group(check.Group); g != nil {
 			g.receiveCheck(p, check)
+		}
+	}
+	for _, d := range e.Digests {
+		if g := c.group(d.Group); g != nil {
+			g.noteDigest(p.id, d)
+		}
+	}
+	for _, id := range e.Reloads {
+		if g := c.group(id); g != nil {
+			g.sendImage(p)
 		}
 	}
 	for _, m := range e.Messages {
@@ -243,6 +261,12 @@ func (c *Core) Applied(outcome Outcome) {
 	}
 	if outcome.checkpoint != nil {
 		g.saveCheckpoint(outcome.checkpoint)
+	}
+	if outcome.digest != nil {
+		g.tellDigest(*outcome.digest)
+	}
+	if outcome.reloaded {
+		g.reloaded()
 	}
 	g.applied = max(g.applied, outcome.applied)
 	for _, m := range outcome.responses {

@@ -118,7 +118,7 @@ func (c *Core) Emptied(joiner Member) {
 func (g *group) considerGate() {
 	// A disk that knows of no other server may predate them, so they get a moment to call.
 	alone := len(g.configuration.Voters) == 1 && g.core.now < minPatience
-	if g.gate.open || g.replaying() || alone {
+	if g.gate.open || g.audit.astray || g.replaying() || alone {
 		return
 	}
 	if f, ok := g.floorFromLeader(); ok {
@@ -260,12 +260,16 @@ func (g *group) setFloor(f floor) {
 func (g *group) raiseFloor(term uint64) {
 	g.gate.floor.term = term
 	g.restartElection(false)
+	g.enterTerm(term)
+}
+
+func (g *group) enterTerm(term uint64) {
 	// Raft adopts the term of any message. This one has no other effect.
 	g.step(&pb.Message{Type: pb.MsgStorageAppendResp.Enum(), From: new(raft.LocalAppendThread), Term: new(term)})
 }
 
 func (g *group) tryOpening() {
-	if t := &g.gate; !t.open && t.floor != nil && g.durable.Compare(t.floor.log) >= 0 {
+	if t := &g.gate; !t.open && !g.audit.astray && t.floor != nil && g.durable.Compare(t.floor.log) >= 0 {
 		t.open = true
 		g.core.effects.Changed = true
 	}
@@ -306,7 +310,7 @@ func (c *Core) ForceGate(at time.Time) (missing []ServerID, err error) {
 			p.word = nil
 		}
 	}
-	gated := slices.DeleteFunc(slices.Clone(c.groups), func(g *group) bool { return g.gate.open })
+	gated := slices.DeleteFunc(slices.Clone(c.groups), func(g *group) bool { return g.gate.open || g.audit.astray })
 	for _, g := range gated {
 		if g.replaying() || !g.canvass().quorate {
 			return nil, errors.New("fewer than a majority of the servers have answered, so no leader could be elected; start more of them, or restore a backup")

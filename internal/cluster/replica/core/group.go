@@ -32,6 +32,8 @@ type group struct {
 	configuration store.Configuration
 	applied       uint64
 	checkpoint    store.Position
+	// base is the index that the stored log follows, once the writes that are under way have ended.
+	base uint64
 	// state is that of the checkpoint on disk.
 	state store.State
 	// incoming is the checkpoint of the snapshot being offered to Raft.
@@ -47,6 +49,7 @@ type group struct {
 	leadership *leadership // nil unless role is leader
 	reads      []read
 	postponed  postponement
+	audit      audit
 }
 
 func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
@@ -56,6 +59,7 @@ func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
 		last: saved.Last(), durable: saved.Last(),
 		handed: saved.Checkpoint.Position, checkpoint: saved.Checkpoint.Position,
 		configuration: saved.Checkpoint.Configuration, state: saved.Checkpoint.State,
+		base: saved.Base.Index, audit: audit{digests: map[ServerID]Digest{}},
 	}
 	must(g.log.ApplySnapshot(snapshotAt(saved.Base, g.configuration)))
 	must(g.log.Append(saved.Entries))
@@ -230,6 +234,8 @@ func (g *group) stored(change *store.Change) {
 		must(g.log.ApplySnapshot(snapshotAt(change.Checkpoint.Position, change.Checkpoint.Configuration)))
 		g.durable = change.Checkpoint.Position
 		g.restore(change.Checkpoint)
+	case change.Checkpoint != nil && change.Checkpoint == g.audit.staged:
+		g.reload(change.Checkpoint)
 	case change.Base != nil:
 		if first, _ := g.log.FirstIndex(); change.Base.Index >= first {
 			must(g.log.Compact(change.Base.Index))
@@ -255,8 +261,8 @@ func (g *group) handOver(m *pb.Message) {
 		}
 		mayWait = mayWait && g.mayWait(e)
 	}
+	task := Task{entries: entries, configuration: g.configuration, responses: m.GetResponses(), audit: g.auditAmong(entries)}
 	g.handed = store.PositionOf(entries[len(entries)-1])
-	task := Task{entries: entries, configuration: g.configuration, responses: m.GetResponses()}
 	if l := g.leadership; l != nil {
 		task.proposals = l.takeThrough(g.handed.Index)
 		if !l.established && g.handed.Term == g.term {

@@ -40,6 +40,10 @@ type Envelope struct {
 	Dismissed bool `wire:"8"`
 	// Via is the third server, if the envelope takes a detour.
 	Via ServerID `wire:"9"`
+
+	Digests []Digest `wire:"900,since5"`
+	// Reloads asks for an image of each of these groups. See audit.go.
+	Reloads []GroupID `wire:"901,since5"`
 }
 
 // canWait reports whether it holds only answers to heartbeats that confirm no read.
@@ -123,4 +127,6 @@ type SnapshotHeader struct {
 	To    ServerID `wire:"2"`
 	Group GroupID  `wire:"3"`
 	Term  uint64   `wire:"4"`
+	// Reload means that the receiver asked for it, of a server that need not lead.
+	Reload bool `wire:"900,since5"`
 }

@@ -77,7 +77,7 @@ func (g *group) confirmReads(states []raft.ReadState) {
 // releaseReads ends the barriers whose entries are ahead of them in the applier's queue.
 func (g *group) releaseReads() {
 	g.reads = slices.DeleteFunc(g.reads, func(r read) bool {
-		reached := r.index != 0 && r.index <= g.handed.Index
+		reached := r.index != 0 && r.index <= g.handed.Index && !g.audit.astray
 		if reached {
 			g.endRead(r, nil)
 		}

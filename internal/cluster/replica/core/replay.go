@@ -10,7 +10,7 @@ func Replay(disk *store.Store, group GroupID, saved *store.Saved, machine StateM
 	if err := a.restore(&saved.Checkpoint); err != nil {
 		return nil, err
 	}
-	if err := a.apply(&Task{entries: saved.Entries[saved.Checkpoint.Index-saved.Base.Index:]}); err != nil {
+	if _, err := a.apply(&Task{entries: saved.Entries[saved.Checkpoint.Index-saved.Base.Index:]}); err != nil {
 		return nil, err
 	}
 	if err := a.beginTerm(); err != nil { // as the next leader would

@@ -56,19 +56,24 @@ func (g *group) ship(m *pb.Message) {
 		g.node.ReportSnapshot(to, raft.SnapshotFailure)
 		return
 	}
+	g.queueShipment(SnapshotHeader{To: m.GetTo(), Term: g.term})
+}
+
+func (g *group) queueShipment(header SnapshotHeader) {
+	c := g.core
 	c.shipments++
 	g.shipments++
-	g.queue(Task{shipment: &Shipment{
-		Address: c.peer(m.GetTo()).address,
-		Header:  SnapshotHeader{From: c.self, To: m.GetTo(), Group: g.id, Term: g.term},
-	}})
+	header.From, header.Group = c.self, g.id
+	g.queue(Task{shipment: &Shipment{Address: c.peer(header.To).address, Header: header}})
 }
 
 // Shipped reports the end of a Shipment.
 func (c *Core) Shipped(header SnapshotHeader, delivered bool) {
 	g := c.groups[header.Group]
 	c.shipments--
-	g.shipments--
+	if g.shipments--; header.Reload {
+		return
+	}
 	status := raft.SnapshotFailure
 	if delivered {
 		status = raft.SnapshotFinish
@@ -82,6 +87,9 @@ func (c *Core) Install(header SnapshotHeader, staged *store.Checkpoint) (taken b
 	p, g := c.admit(header.From, header.To, nil), c.group(header.Group)
 	if p == nil || g == nil {
 		return false
+	}
+	if header.Reload {
+		return g.takeImage(p, staged)
 	}
 	g.incoming = staged
 	g.receive(p, &pb.Message{
@@ -97,6 +105,7 @@ func (g *group) adoptIncoming() store.Change {
 	k := g.incoming
 	g.incoming = nil
 	g.last, g.checkpoint, g.configuration = k.Position, k.Position, k.Configuration
+	g.base = k.Index
 	return store.Install(g.id, k)
 }
 
@@ -113,8 +122,8 @@ func (g *group) restore(k *store.Checkpoint) {
 // without a snapshot, which holds every row that the group has ever written.
 // A leader that knows of such an absence keeps more.
 func (g *group) saveCheckpoint(k *store.Checkpoint) {
-	if k.Index <= g.checkpoint.Index {
-		g.discard(k.State) // overtaken by a snapshot
+	if k.Index <= g.checkpoint.Index || g.audit.astray {
+		g.discard(k.State) // overtaken by a snapshot, or about to be
 		return
 	}
 	change := store.Change{Group: g.id, Checkpoint: k}
@@ -126,7 +135,7 @@ func (g *group) saveCheckpoint(k *store.Checkpoint) {
 	}
 	// The receiver of a shipment will need what follows its image.
 	if g.shipments == 0 && (g.spared == 0 || g.spared > maxSpared) {
-		change.Base, g.sparedBytes = new(g.checkpoint), 0
+		change.Base, g.base, g.sparedBytes = new(g.checkpoint), g.checkpoint.Index, 0
 	}
 	g.checkpoint = k.Position
 	g.core.queued.Changes = append(g.core.queued.Changes, change)

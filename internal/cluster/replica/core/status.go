@@ -9,6 +9,10 @@ type Status struct {
 	Ready bool
 	// Waiting names the servers whose word would open the gate if there were no leader. If it is open, they are those that other servers wait for.
 	Waiting []string
+	// Astray means that some replica here differs from a majority, and has yet to be reloaded. The server is not Ready then.
+	Astray bool
+	// Strayed are the groups in which that has been so within an hour. In Disputed, replicas differ and no majority agrees.
+	Strayed, Disputed []GroupID
 	// Established means that the cluster has held an election, so it is too late to found it.
 	Established bool
 	Members     []MemberStatus
@@ -73,8 +77,10 @@ func (c *Core) Status() Status {
 			awaited = append(awaited, p.beacon.Awaited...)
 		}
 	}
+	status.Strayed, status.Disputed = c.differences()
 	var terms uint64
 	for _, g := range c.groups {
+		status.Astray = status.Astray || g.audit.astray
 		terms += g.term
 		if g != roster {
 			status.Groups = append(status.Groups, GroupStatus{

@@ -12,6 +12,7 @@ func WireMessages() []wire.Message {
 		new(Amendment),
 		new(Beacon),
 		new(CommittedChange),
+		new(Digest),
 		new(Envelope),
 		new(Member),
 		new(Roster),
@@ -276,6 +277,46 @@ func (m *CommittedChange) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Digest) WriteWire(w *wire.Writer) {
+	if m.Group != 0 {
+		w.Uint(1, uint64(m.Group))
+	}
+	{
+		at := w.Enter(2)
+		m.At.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.Sum != 0 {
+		w.Uint(3, uint64(m.Sum))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Digest) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Group)
+		case 2:
+			end := r.Enter()
+			m.At.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadUint(r, &m.Sum)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Digest) ClearWire() {
+	wire.Zero(&m.Group)
+	m.At.ClearWire()
+	wire.Zero(&m.Sum)
+}
+
+// WriteWire is for package wire.
 func (m *Envelope) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -318,6 +359,25 @@ func (m *Envelope) WriteWire(w *wire.Writer) {
 	if m.Via != 0 {
 		w.Uint(9, uint64(m.Via))
 	}
+	if w.Has(5) {
+		if len(m.Digests) > 0 {
+			for i := range m.Digests {
+				at := w.Begin(900)
+				m.Digests[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
+		if len(m.Reloads) > 0 {
+			at := w.Begin(901)
+			for i := range m.Reloads {
+				w.PutUint(uint64(m.Reloads[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -354,6 +414,16 @@ func (m *Envelope) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Dismissed)
 		case 9:
 			wire.ReadUint(r, &m.Via)
+		case 900:
+			next := wire.Next(r, &m.Digests)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 901:
+			rows := wire.Extend(&m.Reloads, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -371,6 +441,8 @@ func (m *Envelope) ClearWire() {
 	wire.Zero(&m.Leaving)
 	wire.Zero(&m.Dismissed)
 	wire.Zero(&m.Via)
+	wire.Zero(&m.Digests)
+	wire.Zero(&m.Reloads)
 }
 
 // WriteWire is for package wire.
@@ -523,6 +595,11 @@ func (m *SnapshotHeader) WriteWire(w *wire.Writer) {
 	if m.Term != 0 {
 		w.Uint(4, uint64(m.Term))
 	}
+	if w.Has(5) {
+		if m.Reload {
+			w.Bool(900, bool(m.Reload))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -539,6 +616,8 @@ func (m *SnapshotHeader) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Group)
 		case 4:
 			wire.ReadUint(r, &m.Term)
+		case 900:
+			wire.ReadBool(r, &m.Reload)
 		default:
 			r.Skip()
 		}
@@ -551,6 +630,7 @@ func (m *SnapshotHeader) ClearWire() {
 	wire.Zero(&m.To)
 	wire.Zero(&m.Group)
 	wire.Zero(&m.Term)
+	wire.Zero(&m.Reload)
 }
 
 // WriteWire is for package wire.

@@ -53,6 +53,8 @@ type Result struct {
 	Digest uint64
 	// Counts says how often each kind of thing happened.
 	Counts map[string]int
+	// Logs has what each group applied, in the last history.
+	Logs [][]core.Entry
 }
 
 // violation is the panic with which a check ends a run.
@@ -90,6 +92,9 @@ type simulation struct {
 	alwaysForcing bool
 	// lossy means that the gate is forced over old disks, so that there is more than one history.
 	lossy bool
+	// faulty, if not nil, is a machine whose states get spoiled. auditEvery is zero for the default.
+	faulty     *machine
+	auditEvery time.Duration
 }
 
 // Run simulates one seed, and describes its steps to trace unless that is nil.
@@ -121,15 +126,21 @@ func runOrders(seed uint64, trace io.Writer, rushed bool) (Result, error) {
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
 		f.watch.rushed = rushed
-		if s.assemble(f, pick(s, 3, 3, 5)); s.chance(0.2) {
-			s.storm()
-			return
-		}
-		f.start()
-		s.faults, f.outages = faults{simulation: s}, new(outages)
-		f.outages.start(s, s.now+outagesFor)
-		s.runUntil(func() bool { return s.now >= f.outages.until })
+		f.takeOrders(f)
 	})
+}
+
+// takeOrders runs a workload that is this fleet, under long outages or a storm.
+func (f *fleet) takeOrders(w workload) {
+	s := f.simulation
+	if s.assemble(w, pick(s, 3, 3, 5)); s.chance(0.2) {
+		s.storm()
+		return
+	}
+	f.start()
+	s.faults, f.outages = faults{simulation: s}, new(outages)
+	f.outages.start(s, s.now+outagesFor)
+	s.runUntil(func() bool { return s.now >= f.outages.until })
 }
 
 // storm starts the work, and runs it under faults of every kind.
@@ -148,12 +159,17 @@ func run(seed uint64, trace io.Writer, begin func(*simulation)) (Result, error) 
 		s.demand("recovery", s.recovered)
 		s.demand("the end of the work", s.workload.finished)
 		s.demand("agreement among all replicas", s.monitor.converged)
+		s.checkNoFalseAlarm()
 		s.workload.conclude()
 	})
 	if err != nil {
 		return Result{}, fmt.Errorf("seed %d, %w", seed, err)
 	}
-	return Result{Digest: s.monitor.digest, Counts: s.counts}, nil
+	result := Result{Digest: s.monitor.digest, Counts: s.counts}
+	for _, h := range s.monitor.histories {
+		result.Logs = append(result.Logs, h.log)
+	}
+	return result, nil
 }
 
 func newSimulation(seed uint64, trace io.Writer) *simulation {

@@ -32,6 +32,10 @@ func TestForks(t *testing.T) { runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60))
 
 func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40)) }
 
+func TestUpgrades(t *testing.T) { runSeeds(t, cluster.RunUpgrades, cmp.Or(*seeds, 12)) }
+
+func TestSpoiled(t *testing.T) { runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60)) }
+
 func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
 
 // These seeds once left a home held against a confirmed change, or admitted too much.

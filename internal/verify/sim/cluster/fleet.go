@@ -4,6 +4,7 @@ import (
 	_ "embed"
 	"strings"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
@@ -44,6 +45,8 @@ type fleet struct {
 	// watch is nil unless the office tries every action. outages is nil in a storm of faults.
 	watch   *inForce
 	outages *outages
+	// foundLevel is zero for the latest.
+	foundLevel wire.Level
 
 	// origin is when the homes' time began to run. It is zero while the fleet is being loaded.
 	origin  millis

@@ -31,9 +31,9 @@ func newLogs(s *simulation) *logs {
 
 func (l *logs) groups() int { return l.count }
 
-func (l *logs) stateMachines(*process) (machines []core.StateMachine) {
+func (l *logs) stateMachines(p *process) (machines []core.StateMachine) {
 	for range l.count {
-		machines = append(machines, &tally{logs: l})
+		machines = append(machines, &tally{logs: l, server: p.id})
 	}
 	return machines
 }
@@ -88,6 +88,9 @@ type tally struct {
 	logs  *logs  `wire:"-"`
 	count uint64 `wire:"1"`
 	sum   uint64 `wire:"2"`
+	// spoiledOn is the server whose memory has changed the state, or zero.
+	spoiledOn core.ServerID `wire:"3"`
+	server    core.ServerID `wire:"-"`
 }
 
 func (t *tally) Apply(e core.Entry, rows core.Rows) any {
@@ -106,9 +109,12 @@ func (t *tally) Apply(e core.Entry, rows core.Rows) any {
 func (t *tally) Snapshot(put func([]byte) error) error { return store.Split(t, put) }
 
 func (t *tally) Restore(pieces store.Pieces) error {
-	logs := t.logs
-	defer func() { t.logs = logs }()
-	return store.Join(pieces, t)
+	err := store.Join(pieces, t)
+	// A leader can send its state before any audit. With faults this frequent, a wrong one would soon have no majority against it.
+	if t.spoiledOn != t.server {
+		t.spoiledOn = 0
+	}
+	return err
 }
 
 func (t *tally) Lead(uint64) {}

@@ -80,7 +80,7 @@ func (m *machine) boot() {
 	}
 	p.core, p.appliers, err = core.Start(core.Config{
 		Identity: *identity, Address: m.address, Hints: m.hints, Incarnation: p.incarnation,
-		CheckpointBytes: m.checkpointBytes, Log: slog.New(slog.DiscardHandler),
+		CheckpointBytes: m.checkpointBytes, AuditEvery: m.auditEvery, Log: slog.New(slog.DiscardHandler),
 	}, data, machines)
 	must(err)
 	p.tasks = make([][]core.Task, len(p.appliers))

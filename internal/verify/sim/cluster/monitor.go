@@ -23,6 +23,7 @@ type monitor struct {
 type history struct {
 	// entries is every proposal that any replica has applied, in order.
 	entries []applied
+	log     []core.Entry
 	leaders map[uint64]uint64 // the incarnation that led each term
 	// pressed counts the entries up to the last that is pressing.
 	pressed int
@@ -65,6 +66,7 @@ func (w *watched) Apply(e core.Entry, rows core.Rows) any {
 		if w.entries = append(w.entries, this); pressing(e.Data) {
 			w.pressed = len(w.entries)
 		}
+		w.log = append(w.log, e)
 		w.first = !slices.Contains(w.givenUp, this)
 		m := &w.process.monitor
 		m.digest = m.digest*1099511628211 + this.checksum + uint64(m.now)
@@ -95,7 +97,7 @@ func (w *watched) Restore(pieces store.Pieces) error {
 			return nil
 		})
 	})
-	if w.leading || count < w.count {
+	if w.leading || count < w.count && !w.process.core.Status().Astray {
 		fail("%s restored group %d while leading, or to an earlier state", w.process.name, w.group)
 	}
 	w.count = count

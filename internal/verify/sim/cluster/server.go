@@ -34,6 +34,7 @@ type server struct {
 
 	// status is as old as a real server's may be: it is renewed on each tick, and on each change.
 	status  replica.Status
+	astray  bool
 	changed chan struct{}
 }
 
@@ -49,7 +50,7 @@ func newServer(f *fleet, p *process, amendments ...func(*server, *host.Surroundi
 	}
 	with := host.Surroundings{
 		Shards: shardCount, Scheduler: &s.tasks, Clock: s, Pace: clock.Clock{Speed: speedUp}, Link: link{s}, Log: log,
-		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, ShardApplied: link{s}.applied,
+		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, FoundLevel: f.foundLevel, ShardApplied: link{s}.applied,
 	}
 	for _, amend := range amendments {
 		amend(s, &with)
@@ -82,7 +83,7 @@ func (s *server) publish(changed bool) {
 		close(s.changed)
 		s.changed = make(chan struct{})
 	}
-	s.status = status
+	s.status, s.astray = status, now.Astray
 }
 
 func (s *server) Now() protocol.Instant { return s.fleet.clock() }
@@ -90,6 +91,7 @@ func (s *server) Trusted() bool         { return true }
 
 func (s *server) ID() core.ServerID                       { return s.id }
 func (s *server) Leader(group core.GroupID) core.ServerID { return s.status.Groups[group].Leader }
+func (s *server) Astray() bool                            { return s.astray }
 func (s *server) Changed() <-chan struct{}                { return s.changed }
 func (s *server) Status() replica.Status                  { return s.status }
 

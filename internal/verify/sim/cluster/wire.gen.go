@@ -53,6 +53,9 @@ func (m *tally) WriteWire(w *wire.Writer) {
 	if m.sum != 0 {
 		w.Uint(2, uint64(m.sum))
 	}
+	if m.spoiledOn != 0 {
+		w.Uint(3, uint64(m.spoiledOn))
+	}
 }
 
 // ReadWire is for package wire.
@@ -63,6 +66,8 @@ func (m *tally) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.count)
 		case 2:
 			wire.ReadUint(r, &m.sum)
+		case 3:
+			wire.ReadUint(r, &m.spoiledOn)
 		default:
 			r.Skip()
 		}
@@ -73,4 +78,5 @@ func (m *tally) ReadWire(r *wire.Reader) {
 func (m *tally) ClearWire() {
 	wire.Zero(&m.count)
 	wire.Zero(&m.sum)
+	wire.Zero(&m.spoiledOn)
 }

@@ -27,8 +27,10 @@ type model struct{ *product }
 func (m model) Now() protocol.Instant { return m.now.Add(m.lead.skew) }
 func (m model) Trusted() bool         { return !m.lead.doubted }
 
-func (model) ID() replica.ServerID       { return self }
-func (model) Status() replica.Status     { return alone }
+func (model) ID() replica.ServerID   { return self }
+func (model) Status() replica.Status { return alone }
+func (model) Astray() bool           { return false }
+
 func (m model) Changed() <-chan struct{} { return m.changed }
 
 func (m model) Leader(group replica.GroupID) replica.ServerID {
