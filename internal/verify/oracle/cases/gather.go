@@ -1,0 +1,97 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"go/ast"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/oracle"
+	"northmere.example/rebound/internal/verify/oracle/probe"
+	"northmere.example/rebound/internal/verify/oracle/replay"
+)
+
+// gatheredTests are those of the release that apply most sorts of entry. Its simulations alone miss most refusals.
+var gatheredTests = []string{
+	"./internal/state/...", "./internal/decide/owner", "./internal/decide/coordinator",
+	"./internal/operate/backend", "./internal/operate/openadr", "./internal/operate/cli", "./internal/verify/sim/cluster",
+}
+
+// gather runs the release's own tests and simulations, and saves a sample of what they apply.
+func gather(scratch, to string) error {
+	tree, records := filepath.Join(scratch, "tree"), filepath.Join(scratch, "records")
+	if err := errors.Join(
+		run("sh", "-c", `git archive --prefix tree/ "$0" | tar -x -C "$1"`, oracle.Commit, scratch),
+		os.CopyFS(filepath.Join(tree, home, "probe"), os.DirFS(filepath.Join(home, "probe"))),
+		hookApply(filepath.Join(tree, "internal/state/shard/command.go"), "false, s, command, command.Change, term, index"),
+		hookApply(filepath.Join(tree, "internal/state/control/command.go"), "true, s, c, c.Change, 0, 0"),
+		os.Mkdir(records, 0o700), os.Setenv(probe.RecordsDir, records),
+	); err != nil {
+		return err
+	}
+	if err := run("go", append([]string{"test", "-C", tree, "-count", "1", "-timeout", "1h"}, gatheredTests...)...); err != nil {
+		fmt.Println("What the failed tests applied is gathered too.")
+	}
+	files, err := os.ReadDir(records)
+	var cases []*replay.Case
+	for _, file := range files {
+		var r probe.Recording
+		content, unread := os.ReadFile(filepath.Join(records, file.Name()))
+		if err = errors.Join(err, unread); gob.NewDecoder(bytes.NewReader(content)).Decode(&r) == nil { // or else its writer was killed
+			cases = append(cases, caseOf(r))
+		}
+	}
+	slices.SortStableFunc(cases, func(a, b *replay.Case) int { return cmp.Compare(sizeOf(a), sizeOf(b)) })
+	fmt.Println("Gathered", len(cases), "cases.")
+	return errors.Join(err, oracle.Save(to, cases))
+}
+
+func hookApply(file, arguments string) error {
+	s, err := parse(file)
+	if err != nil {
+		return err
+	}
+	for _, declaration := range s.syntax.Decls {
+		if f, ok := declaration.(*ast.FuncDecl); ok && f.Name.Name == "Apply" {
+			s.insert(f.Body.Lbrace+1, "oracleprobe.Record[wire.Message](wire.Append, %s)", arguments)
+		}
+	}
+	return os.WriteFile(file, s.rewritten(), 0o600)
+}
+
+// caseOf cuts the owners' saves short. They are most of a shard's bytes, and no rule reads them.
+func caseOf(r probe.Recording) *replay.Case {
+	cut := func(saves ...*[]byte) {
+		for _, save := range saves {
+			*save = (*save)[max(0, len(*save)-8):]
+		}
+	}
+	var state shard.State
+	var command shard.Command
+	if !r.Control && errors.Join(wire.Decode(r.State, &state), wire.Decode(r.Command, &command)) == nil {
+		for _, section := range state.Sections {
+			cut(&section.Models, &section.Totals)
+		}
+		if learn, ok := command.Change.(*shard.Learn); ok {
+			cut(&learn.Models, &learn.Totals)
+		}
+		r.State, r.Command = wire.Append(nil, &state), wire.Append(nil, &command)
+	}
+	return &replay.Case{Control: r.Control, State: r.State, Entries: []replica.Entry{{Term: r.Term, Index: r.Index, Data: r.Command}}}
+}
+
+func sizeOf(c *replay.Case) int {
+	size := len(c.State)
+	for _, e := range c.Entries {
+		size += len(e.Data)
+	}
+	return size
+}

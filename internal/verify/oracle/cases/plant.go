@@ -1,0 +1,104 @@
+package main
+
+import (
+	"fmt"
+	"os/exec"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"northmere.example/rebound/internal/verify/oracle"
+	"northmere.example/rebound/internal/verify/oracle/probe"
+	"northmere.example/rebound/internal/verify/oracle/replay"
+)
+
+type line struct {
+	file   string
+	number int
+}
+
+var hunk = regexp.MustCompile(`^@@ \S+ \+(\d+)`)
+
+// changedLines returns those that the release does not have.
+func changedLines() (map[line]bool, error) {
+	diff, err := exec.Command("git", append([]string{"diff", "--unified=0", "--find-renames", oracle.Commit, "--"}, ruleFiles...)...).Output()
+	changed, at := map[line]bool{}, line{}
+	for text := range strings.Lines(string(diff)) {
+		if file, ok := strings.CutPrefix(text, "+++ b/"); ok {
+			at.file = strings.TrimSpace(file)
+		} else if start := hunk.FindStringSubmatch(text); start != nil {
+			at.number, _ = strconv.Atoi(start[1]) // they are digits
+		} else if text[0] == '+' {
+			changed[at] = true
+			at.number++
+		}
+	}
+	return changed, err
+}
+
+// plant reports which planted changes the cases catch. It fails if they would let a rule run below its level.
+func plant(sites []site, cases []*replay.Case, everywhere, verbose bool) error {
+	changed, err := changedLines()
+	if err != nil {
+		return err
+	}
+	s := newSearch(sites)
+	var turns []probe.Turn
+	for i, site := range sites {
+		wanted := everywhere
+		for number := site.line; number <= site.until; number++ {
+			wanted = wanted || changed[line{site.file, number}]
+		}
+		for _, turn := range []probe.Turn{{Site: i}, {Site: i, Taken: true}} {
+			if possible := turn.Taken && !site.gate || !turn.Taken && !site.statement; wanted && possible {
+				turns = append(turns, turn)
+			} else {
+				s.caught[turn] = true // so that it is not tried
+			}
+		}
+	}
+	for _, c := range cases {
+		if s.run(c, nil).Digest != c.Digest {
+			return fmt.Errorf("today's code departs from the release with nothing planted, in %s", oracle.Describe(c))
+		}
+		s.try(c, true)
+	}
+	counts, openGates := map[string]int{}, 0
+	for _, turn := range turns {
+		site, verdict := sites[turn.Site], s.verdict(turn)
+		if counts[verdict]++; verbose || site.gate || verdict == missed {
+			fmt.Printf("%-11s %-12s %v\n", verdict, changeAt(site, turn), site)
+		}
+		if site.gate && verdict == missed {
+			openGates++
+		}
+	}
+	fmt.Printf("Caught %d planted changes, and missed %d. No entry of format %d reaches the other %d.\n", counts[caught], counts[missed], oracle.Level, counts[notReached])
+	if openGates > 0 {
+		return fmt.Errorf("%d checks of the level could go unnoticed; grow the cases", openGates)
+	}
+	return nil
+}
+
+const (
+	caught     = "caught"
+	missed     = "MISSED"
+	notReached = "not reached"
+)
+
+func (s *search) verdict(turn probe.Turn) string {
+	switch {
+	case s.caught[turn]:
+		return caught
+	case s.tries[turn] > 0:
+		return missed
+	}
+	return notReached
+}
+
+func changeAt(site site, denied probe.Turn) string {
+	if site.statement {
+		return "left out"
+	}
+	return fmt.Sprint("always ", !denied.Taken)
+}

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/verify/oracle"
+	"northmere.example/rebound/internal/verify/oracle/probe"
+	"northmere.example/rebound/internal/verify/oracle/replay"
+)
+
+const (
+	// fuel is far more than any sound case of these sizes needs.
+	fuel = 3_000_000
+	// keenTries is how often a change is planted in vain before it is tried ever less often. Many change nothing.
+	keenTries = 30
+)
+
+// search finds out which cases catch which planted changes. It works only in a build that has the probes.
+type search struct {
+	sites  []site
+	today  replay.Replayer
+	random *rand.Rand
+	// tries counts the cases that have taken each turn, until one has caught its denial.
+	tries  map[probe.Turn]int
+	caught map[probe.Turn]bool
+}
+
+func newSearch(sites []site) *search {
+	probe.Reached = make([][2]int, len(sites))
+	return &search{sites: sites, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), tries: map[probe.Turn]int{}, caught: map[probe.Turn]bool{}}
+}
+
+func (s *search) run(c *replay.Case, denied *probe.Turn) replay.Outcome {
+	clear(probe.Reached)
+	probe.Denied, probe.Fuel = denied, fuel
+	defer func() { probe.Denied, probe.Fuel = nil, 1<<62 }()
+	return s.today.Run(c)
+}
+
+// try plants a change at each turn that a case takes. It reports whether the case is the first to take any, and to catch any.
+func (s *search) try(c *replay.Case, thorough bool) (reaches, catches bool) {
+	sound := s.run(c, nil)
+	if sound.Crash != "" {
+		return false, false
+	}
+	var turns []probe.Turn
+	for site, counts := range probe.Reached {
+		for way, count := range counts {
+			if turn := (probe.Turn{Site: site, Taken: way == 1}); count > 0 && !s.caught[turn] {
+				turns = append(turns, turn)
+			}
+		}
+	}
+	for _, turn := range turns {
+		s.tries[turn]++
+		reaches = reaches || s.tries[turn] == 1
+		if thorough || s.random.IntN(s.tries[turn]) < keenTries {
+			if s.run(c, &turn).Digest != sound.Digest || s.sites[turn.Site].gate && oracle.Leak(&s.today, c) != nil {
+				s.caught[turn], catches = true, true
+			}
+		}
+	}
+	return reaches, catches
+}
+
+// grow returns the smallest cases that catch most, out of some that are given and their variations. Each has the release's verdict.
+func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, d time.Duration) ([]*replay.Case, error) {
+	var useful []*replay.Case
+	var departures []error
+	consider := func(c *replay.Case, thorough bool) error {
+		if s.run(c, nil).Crash != "" && !thorough {
+			return nil // the release has no limit of fuel
+		}
+		ruling, err := release.Rule(c)
+		if err != nil || ruling.Outcome.Crash != "" {
+			return err
+		}
+		if c.Entries, c.Digest = ruling.Entries, ruling.Outcome.Digest; s.run(c, nil).Digest != c.Digest {
+			if departures = append(departures, release.Compare(&s.today, c)); len(departures) >= 5 {
+				return errors.Join(departures...)
+			}
+		} else if reaches, catches := s.try(c, thorough); reaches || catches {
+			useful = append(useful, c)
+		}
+		return nil
+	}
+	for i, c := range slices.Concat(stored, gathered) {
+		if err := consider(c, i < len(stored)); err != nil {
+			return nil, err
+		}
+	}
+	fmt.Printf("%d cases take %d turns, and catch a change to %d.\n", len(stored)+len(gathered), len(s.tries), len(s.caught))
+	varied := 0
+	for end := time.Now().Add(d); time.Now().Before(end); varied++ {
+		if err := consider(oracle.Vary(s.random, useful), false); err != nil {
+			return nil, err
+		}
+	}
+	fmt.Printf("With %d random ones they take %d, and catch %d.\n", varied, len(s.tries), len(s.caught))
+	slices.SortStableFunc(useful, func(a, b *replay.Case) int { return cmp.Compare(sizeOf(a), sizeOf(b)) })
+	again := newSearch(s.sites)
+	return slices.DeleteFunc(useful, func(c *replay.Case) bool {
+		reaches, catches := again.try(c, true)
+		return !reaches && !catches
+	}), errors.Join(departures...)
+}

@@ -1,0 +1,108 @@
+// Package replay applies entries to a state, as a server would. It is compiled
+// with today's code and with the last release's, so it may use only what both have.
+package replay
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// Case is some entries of the control group or of a shard, and a snapshot to apply them to.
+type Case struct {
+	Control bool
+	State   []byte
+	Entries []replica.Entry
+	// Digest is that of the release's Outcome.
+	Digest [8]byte
+}
+
+// Blanks returns a state and a command to decode the case's into.
+func (c *Case) Blanks() (state, command wire.Message) {
+	if c.Control {
+		return new(control.State), new(control.Command)
+	}
+	return new(shard.State), new(shard.Command)
+}
+
+// Outcome is what comes of a case.
+type Outcome struct {
+	// Digest covers the snapshot after each entry, and every change to the rows.
+	Digest [8]byte
+	// State is the last snapshot, and Rows describes those changes.
+	State, Rows []byte
+	// Crash, unless empty, is why no server could get through the case.
+	Crash string
+}
+
+// Put implements replica.Rows.
+func (o *Outcome) Put(key, value []byte) { o.Rows = fmt.Appendf(o.Rows, "put %x %q\n", key, value) }
+
+// DeleteRange implements replica.Rows.
+func (o *Outcome) DeleteRange(from, until []byte) {
+	o.Rows = fmt.Appendf(o.Rows, "delete %x %x\n", from, until)
+}
+
+// Replayer runs one case at a time. Its zero value is ready to use.
+type Replayer struct {
+	// Host has the state that the last case left, in its control group or in shard 1.
+	Host *host.Host
+}
+
+// Run applies a case.
+func (r *Replayer) Run(c *Case) (o Outcome) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			r.Host, o = nil, Outcome{Crash: fmt.Sprint(cause)} // it may hold a lock
+		}
+	}()
+	if r.Host == nil {
+		r.Host = host.New(host.Surroundings{Shards: 1, Scheduler: sched.Machine{}, Log: slog.New(slog.DiscardHandler)})
+	}
+	machine := r.Host.Machines()[1]
+	if c.Control {
+		machine = r.Host.Machines()[host.ControlGroup]
+	}
+	if err := machine.Restore(func(put func([]byte) error) error { return put(c.State) }); err != nil {
+		return Outcome{Crash: err.Error()}
+	}
+	sum := sha256.New()
+	for _, e := range c.Entries {
+		machine.Apply(e, &o)
+		o.State = o.State[:0]
+		_ = machine.Snapshot(func(piece []byte) error { // only this could fail
+			o.State = append(o.State, piece...)
+			return nil
+		})
+		sum.Write(o.State)
+	}
+	sum.Write(o.Rows)
+	copy(o.Digest[:], sum.Sum(nil))
+	return o
+}
+
+// Ruling is a release's answer to a case.
+type Ruling struct {
+	// Entries are as the release would have logged them, without whatever it does not know.
+	Entries []replica.Entry
+	Outcome Outcome
+}
+
+// Rule answers a case.
+func (r *Replayer) Rule(c *Case) Ruling {
+	for i, e := range c.Entries {
+		_, command := c.Blanks()
+		if err := wire.Decode(e.Data, command); err != nil {
+			return Ruling{Outcome: Outcome{Crash: err.Error()}}
+		}
+		c.Entries[i].Data = wire.Append(nil, command)
+	}
+	return Ruling{c.Entries, r.Run(c)}
+}
