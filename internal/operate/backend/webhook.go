@@ -17,7 +17,7 @@ func (b *Backend) leadsControl() bool {
 }
 
 // postAlarms empties the webhook's queue whenever this server leads the control group, until ctx ends.
-// Only the post that was under way at a change of leader can be made twice.
+// Only posts that were open at a change of leader can be made twice.
 func (b *Backend) postAlarms(ctx context.Context) {
 	var sender webhook.Sender
 	for wait := queueCheck; clock.Sleep(ctx, wait); {

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,20 +55,25 @@ func TestAnAlarmThatIsRefusedSlowlyHoldsUpNoOtherForLong(t *testing.T) {
 
 // slowPager takes so long to refuse any post with certain alarms, and notes when it took the others.
 type slowPager struct {
-	delay   time.Duration
-	refuses func(alarm uint64) bool
-	taken   []uint64
-	posts   int
-	last    time.Time
+	mu            sync.Mutex
+	delay, always time.Duration
+	refuses       func(alarm uint64) bool
+	taken         []uint64
+	posts         int
+	last          time.Time
 }
 
 func (p *slowPager) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(p.always)
+	p.mu.Lock()
 	p.posts++
 	var body struct{ Alarms []uint64 }
 	if err := json.NewDecoder(r.Body).Decode(&body); err != nil || !slices.ContainsFunc(body.Alarms, p.refuses) {
 		p.taken, p.last = append(p.taken, body.Alarms...), time.Now()
+		p.mu.Unlock()
 		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, err
 	}
+	p.mu.Unlock()
 	time.Sleep(min(p.delay, timeout))
 	return &http.Response{StatusCode: http.StatusBadGateway, Body: http.NoBody}, nil
 }
@@ -179,12 +185,24 @@ func TestOneSlowFailureLeavesTheRestInBatches(t *testing.T) {
 	})
 }
 
-// This one is expected to fail: it shows a fault that is still open.
-func TestEachSlowRefusalStillDelaysTheAlarmsBehindIt(t *testing.T) {
+func TestSlowRefusalsDoNotAddUp(t *testing.T) {
+	for queued, within := range map[uint64]time.Duration{15: time.Minute, 150: 75 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			p, began := slowPager{delay: 8 * time.Second, refuses: func(n uint64) bool { return n%3 != 0 }}, time.Now()
+			p.serve(t, numbered(1, queued), nil, 10*time.Minute)
+			if t.Log(queued, p.last.Sub(began)); len(p.taken) != int(queued/3) || p.last.Sub(began) > within {
+				t.Errorf("%d of %d others arrived, the last after %v", len(p.taken), queued/3, p.last.Sub(began))
+			}
+		})
+	}
+}
+
+func TestAPostThatIsOvertakenAndThenTakenIsNotRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p, began := slowPager{delay: 8 * time.Second, refuses: func(n uint64) bool { return n%3 != 0 }}, time.Now()
-		if p.serve(t, numbered(1, 15), nil, 10*time.Minute); len(p.taken) == 5 && p.last.Sub(began) < time.Minute {
-			t.Error("the others arrived within a minute, so the fault is mended: take it out of the README's known issues")
+		p := slowPager{delay: 6 * time.Second, refuses: func(n uint64) bool { return n%3 != 0 }, always: 2 * time.Second}
+		p.serve(t, numbered(1, 60), nil, 10*time.Minute)
+		if slices.Sort(p.taken); len(p.taken) != 20 || len(slices.Compact(p.taken)) != 20 {
+			t.Errorf("it took %v", p.taken)
 		}
 	})
 }

@@ -3,7 +3,8 @@
 // A post that fails is tried again at half the size, which finds both a limit on bodies and a receiver too slow
 // for a large one. When the head of the queue fails by itself, time after time, a later alarm is tried. No status
 // tells an outage from the refusal of one alarm, so the head is set aside only if it fails again while others are taken.
-// Slow failures would make that a long wait. So once one has been told from an outage, the alarms that have not failed go first.
+// Slow failures would make that a long wait. So once one has been told from an outage, the alarms that have not failed go first,
+// and none waits for the answer to the one before.
 package webhook
 
 import (
@@ -33,7 +34,9 @@ const (
 	slowFailure   = time.Second
 	longestBypass = time.Minute
 	// slowProbes is how many later notices are tried between slow failures of the head.
-	slowProbes = 4
+	slowProbes = 16
+	// overtakeAfter is how long such a try may hold up the next. With the timeout, it bounds the open posts at 50.
+	overtakeAfter = 200 * time.Millisecond
 	// suspicion is how often an alarm must fail between others that are taken, to be set aside. Once is enough if the status blames the body.
 	suspicion    = 3
 	firstWait    = time.Second
@@ -66,18 +69,63 @@ type Sender struct {
 	// slow means that the head was slow to fail, and picky that one has done so just after another notice was taken.
 	slow, picky bool
 	headTried   time.Time
+	// open has the posts that have been overtaken, oldest first.
+	open []*attempt
+}
+
+// attempt is a post of one notice. Its err is set once done is closed.
+type attempt struct {
+	number uint64
+	done   chan struct{}
+	err    error
+}
+
+func (a *attempt) ended() bool {
+	select {
+	case <-a.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// collect forgets the overtaken posts that have ended, until it finds one that was taken after all.
+func (s *Sender) collect() *control.Posted {
+	for {
+		i := slices.IndexFunc(s.open, (*attempt).ended)
+		if i < 0 {
+			return nil
+		}
+		a := s.open[i]
+		if s.open = slices.Delete(s.open, i, i+1); a.err == nil {
+			return s.takenEarly(a.number)
+		}
+	}
+}
+
+func (s *Sender) isOpen(n control.Notice) bool {
+	return slices.ContainsFunc(s.open, func(a *attempt) bool { return a.number == n.Number })
 }
 
 // Send makes one post from a queue, which must not be empty. It returns what became
 // of its notices, or nil if it is to try again, and how long to wait before the next call.
 func (s *Sender) Send(ctx context.Context, address string, queue []control.Notice) (_ *control.Posted, wait time.Duration) {
 	maps.DeleteFunc(s.failed, func(number uint64, _ bool) bool { return number < queue[0].Number })
+	if posted := s.collect(); posted != nil {
+		return posted, 0
+	}
 	passing := firstOfEach(queue)
+	passing = passing[:1+len(slices.DeleteFunc(passing[1:], s.isOpen))]
 	if len(passing) > 1 && (s.probing || s.bypasses(passing)) {
 		return s.probe(ctx, address, passing)
 	}
 	s.size = cmp.Or(s.size, MaxAlarms)
 	batch := queue[:min(s.size, len(queue))]
+	if i := slices.IndexFunc(batch, s.isOpen); i == 0 {
+		return nil, overtakeAfter
+	} else if i > 0 {
+		batch = batch[:i]
+	}
 	last := batch[len(batch)-1]
 	began := time.Now()
 	status, err := post(ctx, address, batch)
@@ -116,7 +164,9 @@ func (s *Sender) Send(ctx context.Context, address string, queue []control.Notic
 		s.strikes, s.failures = 0, 0
 		return &control.Posted{Through: last.Number, Refused: true}, 0
 	}
-	if s.probing = len(passing) > 1; s.probing {
+	if s.probing = len(passing) > 1; s.probing && s.slow { // the probes may be overtaken, and report nothing
+		return &control.Posted{Failure: err.Error()}, 0
+	} else if s.probing {
 		return nil, 0
 	}
 	return s.fail(err, took)
@@ -156,20 +206,41 @@ func (s *Sender) bypasses(queue []control.Notice) bool {
 // An empty list would prove nothing: a receiver may refuse it, or take it while its pager is down.
 func (s *Sender) probe(ctx context.Context, address string, queue []control.Notice) (*control.Posted, time.Duration) {
 	other, began := s.pick(queue[1:]), time.Now()
-	_, err := post(ctx, address, []control.Notice{other})
-	if s.working, s.probing = err == nil, false; err == nil {
-		s.failures, s.misses, s.early = 0, 0, other.Number
-		if s.picky { // the head is spared the tries between
-			s.strikes++
+	a := &attempt{number: other.Number, done: make(chan struct{})}
+	go func() {
+		defer close(a.done)
+		_, a.err = post(ctx, address, []control.Notice{other})
+	}()
+	var overtaken <-chan time.Time
+	if s.slow && !s.suspect(other) {
+		overtaken = time.After(overtakeAfter)
+	}
+	select {
+	case <-a.done:
+		if a.err == nil {
+			return s.takenEarly(a.number), 0
 		}
-		return &control.Posted{Early: other.Number}, 0
+	case <-overtaken:
+		s.open = append(s.open, a)
 	}
 	s.markFailed(other)
-	if s.misses++; s.bypasses(queue) {
-		return &control.Posted{Failure: err.Error()}, firstWait - min(time.Since(began), firstWait)
+	s.working, s.misses = false, s.misses+1
+	s.probing = s.slow && !s.bypasses(queue) && s.misses%slowProbes != 0 && s.anyUntried(queue[1:])
+	switch {
+	case s.isOpen(other):
+		return nil, 0
+	case s.bypasses(queue):
+		return &control.Posted{Failure: a.err.Error()}, firstWait - min(time.Since(began), firstWait)
 	}
-	s.probing = s.slow && s.misses%slowProbes != 0 && s.anyUntried(queue[1:])
-	return s.fail(err, time.Since(began))
+	return s.fail(a.err, time.Since(began))
+}
+
+func (s *Sender) takenEarly(number uint64) *control.Posted {
+	s.working, s.probing, s.failures, s.misses, s.early = true, false, 0, 0, number
+	if s.picky { // the head is spared the tries between
+		s.strikes++
+	}
+	return &control.Posted{Early: number}
 }
 
 // pick chooses the notice that is likeliest to be taken. Those that are refused come in runs, such as
