@@ -22,24 +22,20 @@ type Pebble struct {
 
 // OpenPebble opens or creates the database in dir. One with anything missing is refused, and left as it is.
 // Damage to data at rest shows only when it is read, which may be by a compaction. failed is told then,
-// and of any write that fails in the background. The database must not be used after that.
+// and of writes that keep failing in the background. The database must not be used after that.
 func OpenPebble(fs vfs.FS, dir string, log *slog.Logger, failed func(error)) (*Pebble, error) {
 	if err := checkWhole(fs, dir, pebbleOptions(fs, log, failed)); err != nil {
 		return nil, err
 	}
 	var opened atomic.Bool
 	options := pebbleOptions(fs, log, failed)
-	// Pebble repeats a flush that fails for ever, and opening waits for one.
-	options.EventListener.BackgroundError = func(err error) {
-		switch err = classify(err); {
-		case errors.Is(err, syscall.EMFILE):
-			log.Error("storage", "detail", err) // files are freed again, and nothing was lost
-		case opened.Load() || errors.Is(err, ErrDamaged):
-			failed(fmt.Errorf("the disk failed: %w", err))
-		default:
-			options.Logger.Fatalf("%v", err)
+	work := &background{log: log, stop: func(err error) {
+		if !opened.Load() && !errors.Is(err, ErrDamaged) {
+			options.Logger.Fatalf("%v", err) // opening waits for a flush
 		}
-	}
+		failed(fmt.Errorf("the disk failed: %w", err))
+	}}
+	work.listen(options.EventListener)
 	db, err := pebble.Open(dir, options)
 	if err != nil {
 		return nil, classifyOpening(err)

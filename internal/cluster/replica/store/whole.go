@@ -8,11 +8,13 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 // markFile is the name of the mark, in the database's directory.
@@ -89,6 +91,11 @@ func checkWhole(fs vfs.FS, dir string, options *pebble.Options) error {
 	}
 	if err != nil {
 		return err
+	}
+	// Pebble has no error of its own for this.
+	marker, _ := atomicfs.ReadMarker(fs, dir, "format-version") // opening reports one that cannot be read
+	if format, _ := strconv.ParseUint(marker, 10, 32); format > uint64(pebble.FormatNewest) {
+		return fmt.Errorf("%w: a later release has written it, in storage format %d, and this one reads up to %d; start that release again", ErrFormat, format, uint64(pebble.FormatNewest))
 	}
 	has := func(suffix string) bool {
 		return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, suffix) })

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 )
 
 const lastEntry = 12
@@ -101,6 +102,40 @@ func (fs *failingTables) Create(name string, category vfs.DiskWriteCategory) (vf
 		return nil, syscall.EIO
 	}
 	return fs.FS.Create(name, category)
+}
+
+func TestAStoreOfALaterFormatIsNotCalledDamaged(t *testing.T) {
+	fs := usedDisk(t)
+	marker, _, err := atomicfs.LocateMarker(fs, "data", "format-version")
+	must(t, err)
+	must(t, errors.Join(marker.Move("099"), marker.Close()))
+	if _, err := openIn(fs); !errors.Is(err, ErrFormat) || errors.Is(err, ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// hiccups fails a few tables, and cannot say how full it is.
+type hiccups struct {
+	vfs.FS
+	left atomic.Int32
+}
+
+func (fs *hiccups) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".sst") && fs.left.Add(-1) >= 0 {
+		return nil, syscall.EIO
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (*hiccups) GetDiskUsage(string) (vfs.DiskUsage, error) { return vfs.DiskUsage{}, syscall.ENOSYS }
+
+func TestErrorsThatPassStopNothing(t *testing.T) {
+	fs := &hiccups{FS: vfs.NewMem()}
+	db, err := OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })
+	must(t, err)
+	must(t, New(db).Write([]Change{{Entries: entries(1, 1, 1)}}, true))
+	fs.left.Store(3 * retries)
+	must(t, errors.Join(db.db.Flush(), db.Close()))
 }
 
 func TestAFailedFlushIsReported(t *testing.T) {
