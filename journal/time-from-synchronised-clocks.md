@@ -13,6 +13,7 @@ Nothing asked the host whether its clock was synchronised, which is the one fact
 | A veto takes most of all devices heard, and those with no clock count as heard | One slow clock among 20 kept the cluster unsure for as long as it was watched | Up to 10 of 20 hold nothing up. Alone, this would let slow servers through |
 | Only synchronised clocks count | Servers 30 minutes slow told every device their time | They tell none, whatever devices and meters say, until a majority is synchronised |
 | Releases and unenrolments keep a timer's reading | Released before the clocks' start of the cut, a home got nothing | On clocks 45 minutes behind or 12 hours ahead it gets 0.172 kWh, against 0.172 on a known time. Dated 30 minutes later, 0.639 against 0.625 |
+| A medical or released device gets an answer to its question, with its own time or the one that has surely passed | One that had rebooted could adopt no lift while the time was unknown | It is freed |
 | A cancel needs no known time | 503 | It is taken, and dated as one on an unheard time already was |
 
 ## Choices
@@ -34,7 +35,8 @@ The price is that two cases which mended themselves now need a person: a right c
 
 | Finding | Change |
 |---|---|
-| In 3 seeds of 200, one device with no clock had waited out the hearing, and those that returned after it were told a time 12 hours off at once | Each waits a hearing of its own until three have spoken |
+| In 3 seeds of 200, one device with no clock had waited out the hearing, and those that returned after it were told a time 12 hours off at once | Giving each a hearing of its own left 4 in 2,000, where the lone device itself was misled. Beside plans, none is now told until three have spoken, or one with a clock agrees. That also removed a stage |
 | Our first guess was that their reports were stale. That changed nothing in those seeds | Kept all the same: a stale report does not shorten the hearing, and the first device to disagree is not told before others can join it |
 | In 1 seed of 200 a time was trimmed, 2 s at a time, towards an unsynchronised clock | Only clocks that count trim it |
 | In 4 of 200 a word came out 5 s ahead | The test's mistake: it read the time after the request had arrived. A word now carries the error of its age as well |
+| In 1 of 2,000, two servers stayed unsure, since the third had its time with a margin of nearly 2 s | A sure peer passes on no margin of its own |

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -199,6 +200,7 @@ func (u *utility) record(query schema.RecordQuery) map[schema.EntryKind][]schema
 
 // thermostat is a device that stores and acknowledges whatever it is sent.
 type thermostat struct {
+	told    atomic.Bool // the time
 	mu      sync.Mutex
 	link    *link.Link
 	report  protocol.Report
@@ -250,7 +252,13 @@ func open(dialer *link.Dialer, c schema.Credential) *thermostat {
 		Up: func() { d.send(func() {}) },
 		Receive: func(payload []byte) {
 			if down, err := protocol.DecodeDownlink(payload); err == nil && down.Plan != nil {
-				d.send(func() { d.report.Held = max(d.report.Held, down.Plan.Version) })
+				d.send(func() {
+					if d.report.AskTime == 0 || d.told.Load() { // one that waits for the time adopts nothing
+						d.report.Held = max(d.report.Held, down.Plan.Version)
+					}
+				})
+			} else if err == nil && down.Time != 0 {
+				d.told.Store(true)
 			}
 		},
 		Down: func(cause error) { d.send(func() { d.refused = d.refused || errors.Is(cause, link.ErrRefused) }) },

@@ -12,8 +12,9 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
-	u.connect(u.Servers()...)
+	devices := u.connect(u.Servers()...)
 	event := u.call(u.admin, smallCall("first"))
+	u.awaitArmed(event.ID)
 	late := schema.TimeWord{Now: event.Call.Start.Add(20 * time.Minute)}
 	if err := u.admin.SetTime(u.ctx, late); schema.CodeOf(err) != schema.Conflict {
 		t.Fatalf("a word that moves a known time in an event got %v", err)
@@ -31,6 +32,22 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 		u.check(server.Start())
 	}
 	u.eventually("they wait for their time service", func() bool { return strings.Contains(status().Doubt, "synchronised") })
+	for _, d := range devices {
+		d.send(func() { d.report.AskTime = 1 })
+	}
+	medical := u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan][0]
+	u.check(u.admin.SetMedical(u.ctx, medical.Home, true))
+	u.eventually("a medical home with no clock can adopt its lift", func() bool {
+		for _, d := range devices {
+			d.send(func() {})
+		}
+		return devices[medical.Device].told.Load()
+	})
+	for id, d := range devices {
+		if d.told.Load() && id != medical.Device {
+			t.Errorf("%s is told a time that is not known", id)
+		}
+	}
 	must(u.admin.Change(u.ctx, event.ID, schema.ChangeRequest{RequestID: "cancel", Cancel: true}))(t)
 	u.check(u.admin.SetTime(u.ctx, late))
 	u.eventually("the cancel is dated in the cut", func() bool {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"hash/crc32"
 	"slices"
@@ -29,7 +30,7 @@ const (
 
 var errClockDoubted = schema.Errorf(schema.Unavailable, "the leader is not sure of the time; 'rebound cluster show' says why, and what to do")
 
-var errUnwitnessed = schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted; try again once devices report")
+var errUnwitnessed = schema.Errorf(schema.Unavailable, "plans may be in force, and no device has spoken for the time since the servers restarted; try again once devices report, or give the time with 'rebound cluster set-time'")
 
 // MachineClock is the cluster's time on a real machine.
 type MachineClock struct {
@@ -203,16 +204,33 @@ func (g *Shard) report(now protocol.Instant, slot grid.Slot, report *protocol.Re
 		if sampled {
 			k.HearDevice(who, report.At)
 		}
-		switch {
-		case report.AskTime == 0:
-		case !k.Trusted() || g.jumps != k.Jumps(): // since this turn began
-			g.owner.TrustClock(false)
-		case k.Withholds(who, report.At):
-			unasked := *report // it asks again in its next
-			unasked.AskTime, report = 0, &unasked
+		if report.AskTime != 0 {
+			report = g.screenQuestion(slot, who, report)
 		}
 	}
 	g.owner.Report(now, slot, report)
+}
+
+// screenQuestion keeps the owner from telling a device the time too soon. The device asks again in its next report.
+func (g *Shard) screenQuestion(slot grid.Slot, who uint32, report *protocol.Report) *protocol.Report {
+	k := g.host.with.Keeper
+	doubt := k.Doubt()
+	unsure := doubt != timekeeper.NoDoubt || g.jumps != k.Jumps() // perhaps since this turn began
+	if unsure {
+		g.owner.TrustClock(false)
+	} else if !k.Withholds(report.At) {
+		return report
+	}
+	// A device that has rebooted adopts nothing until it has an answer. A lift names no minute, so any time will do for that.
+	if g.owner.AwaitsLift(slot) && (doubt > timekeeper.Unchecked || k.HasWaited(who)) {
+		g.host.with.Link.Send(grid.Route{Shard: g.id, Slot: slot}, &protocol.Downlink{Time: cmp.Or(report.At, k.Passed()), TimeEcho: report.AskTime})
+		g.host.with.Link.Flush()
+	} else if unsure {
+		return report
+	}
+	unasked := *report
+	unasked.AskTime = 0
+	return &unasked
 }
 
 // hearMeters notes the times of the last of some readings, which are most likely the latest.

@@ -35,8 +35,6 @@ const (
 	guessed stage = iota
 	// unheard is a time from the clocks. Only devices that already have it are told it.
 	unheard
-	// told means that the one or two devices in touch have no clock. They are told, but cannot speak for the plans of the rest.
-	told
 	// unopposed means that the devices had their chance. Those that return later may still veto it.
 	unopposed
 	// firm means that most devices had the same time of their own, or that there was none before it.
@@ -119,15 +117,17 @@ func (k *Keeper) Hearing() bool { return k.found.Load().stage < unopposed }
 
 // Withholds reports whether a device that asks for the time, and reports its own, must wait until others have been heard.
 // While a veto is possible, the first to disagree may be the first of many, and would lose their say by being told.
-func (k *Keeper) Withholds(who uint32, at protocol.Instant) bool {
-	switch f, hearing := k.found.Load(), hearingOn(k.machine.Calendar()); {
-	case f.stage >= firm || agrees(k.Now().Sub(at)):
+func (k *Keeper) Withholds(at protocol.Instant) bool {
+	f := k.found.Load()
+	if f.stage >= firm || agrees(k.Now().Sub(at)) {
 		return false
-	case at != 0 && k.dissent.lasted(k.machine) < hearing, f.stage <= unheard, f.opposed:
-		return true
-	default:
-		return f.stage == told && k.devices.seated(who) < hearing
 	}
+	return at != 0 && k.dissent.lasted(k.machine) < hearingOn(k.machine.Calendar()) || f.stage <= unheard || f.opposed
+}
+
+// HasWaited reports whether a device has been heard for a whole hearing, which only shows while few others are.
+func (k *Keeper) HasWaited(who uint32) bool {
+	return k.devices.seated(who) >= hearingOn(k.machine.Calendar())
 }
 
 // agrees reports whether a device has the time by which its report is so old.
@@ -233,23 +233,24 @@ func (c *check) heardOut(p poll, waited time.Duration) bool {
 // hear moves a time on to the stage that the devices allow.
 func (c *check) hear(t timeline) timeline {
 	p := c.poll(t.epoch)
-	if t.stage >= unopposed || p.heard == 0 || p.against() || t.stage == told && p.heard < p.fewest {
+	// One or two devices with no clock cannot speak for the plans of the rest.
+	if tooFew := p.agree == 0 && p.heard < p.fewest && c.wary(t); t.stage >= unopposed || p.heard == 0 || p.against() || tooFew {
 		c.firstSpoke = 0
 		return t
 	}
 	if c.firstSpoke = cmp.Or(c.firstSpoke, c.timer); !c.heardOut(p, c.timer-c.firstSpoke) {
 		return t
 	}
-	switch {
-	case t.stage == unheard && p.favours() && p.agree >= p.fewest:
+	if t.stage = unopposed; p.favours() && p.agree >= p.fewest {
 		t.stage, t.unproven = firm, t.unproven-t.gap
-	case p.agree > 0 || p.heard >= p.fewest:
-		t.stage = unopposed
-	default:
-		t.stage = told
 	}
-	t.gap, c.firstSpoke = 0, 0
+	t.gap = 0
 	return t
+}
+
+// wary reports whether plans may be in force, and devices have not had their chance to veto a time.
+func (c *check) wary(t timeline) bool {
+	return t.stage < unopposed && t.unproven > 0 && c.read(t.epoch-t.unproven) < c.log.BusyUntil
 }
 
 // metersAhead returns how far the middle one of the meters is ahead of a time, or zero if that is no more than usual.

@@ -207,26 +207,22 @@ func TestServersThatAllStartWrongInAnEventWaitForACorrection(t *testing.T) {
 }
 
 func TestADeviceWithNoClockIsNotToldAnUnprovenTimeBeforeOthersCanSpeak(t *testing.T) {
-	for _, othersSpeak := range []bool{false, true} {
-		r := newRoom(t, 1, true)
+	for _, c := range []struct{ busy, othersSpeak, told bool }{{false, false, true}, {false, true, false}, {true, false, false}, {true, true, false}} {
+		r := newRoom(t, 1, c.busy)
 		r.setAll(year)
 		r.restart()
 		r.run(time.Minute)
-		expectTold := func(who uint32, want bool) {
-			t.Helper()
-			if r.keepers[0].HearDevice(who, 0); r.keepers[0].Withholds(who, 0) == want {
-				t.Errorf("device %d is told: %v", who, !want)
-			}
+		r.keepers[0].HearDevice(1, 0)
+		if r.run(20 * time.Second); !r.keepers[0].Withholds(0) {
+			t.Errorf("%+v: it is told at once", c)
 		}
-		expectTold(1, false)
-		r.run(20 * time.Second)
-		if expectTold(1, false); othersSpeak {
+		if c.othersSpeak {
 			r.devices = new(time.Duration)
 		}
-		r.run(15 * time.Second)
-		expectTold(1, !othersSpeak)
-		expectTold(2, false)
-		r.expect(year, !othersSpeak)
+		if r.run(15 * time.Second); r.keepers[0].Withholds(0) == c.told {
+			t.Errorf("%+v: it is told: %v", c, !c.told)
+		}
+		r.expect(year, !c.othersSpeak)
 	}
 }
 
@@ -322,7 +318,7 @@ func TestAFewDevicesWithTheRightTimeStopNothing(t *testing.T) {
 			r.restart()
 			r.run(65 * time.Second)
 			r.keepers[0].HearDevice(0, protocol.InstantOf(r.now))
-			if k := r.keepers[0]; k.Wary() != (ahead != 0) || k.Withholds(0, protocol.InstantOf(r.now)) != (ahead != 0) {
+			if k := r.keepers[0]; k.Wary() != (ahead != 0) || k.Withholds(protocol.InstantOf(r.now)) != (ahead != 0) {
 				t.Errorf("%v ahead, beside %d right devices, it is wary: %v", ahead, speaking, k.Wary())
 			}
 		}
@@ -435,7 +431,7 @@ func TestDevicesThatReturnAfterADenialGetAHearingOfTheirOwn(t *testing.T) {
 	r.devices = nil
 	r.run(5 * time.Minute)
 	r.keepers[0].HearDevice(1, 0)
-	if r.run(10 * time.Second); !r.keepers[0].Wary() || !r.keepers[0].Withholds(1, 0) {
+	if r.run(10 * time.Second); !r.keepers[0].Wary() || !r.keepers[0].Withholds(0) {
 		t.Error("it goes on")
 	}
 }
@@ -455,11 +451,10 @@ func TestALoneDeviceEndsWarinessOnlyIfItHasAClockOfItsOwn(t *testing.T) {
 		r := newRoom(t, 1, true)
 		r.restart()
 		r.run(time.Minute)
-		if r.speaking = 1; !hasClock {
-			r.keepers[0].HearDevice(0, 0)
-			r.run(40 * time.Second)
+		r.keepers[0].HearDevice(0, 0)
+		if r.run(40 * time.Second); hasClock || !r.keepers[0].Withholds(0) {
+			r.devices, r.speaking = new(time.Duration), 1
 		}
-		r.devices = new(time.Duration)
 		r.run(5 * time.Minute)
 		if r.expect(0, true); r.keepers[0].Wary() == hasClock {
 			t.Errorf("it had a clock: %v; the server is wary: %[1]v", hasClock)

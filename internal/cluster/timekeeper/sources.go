@@ -184,7 +184,7 @@ func (c *check) find() finding {
 
 func (c *check) conclude(t timeline, doubt Doubt) finding {
 	f := finding{timeline: t, doubt: doubt, wall: c.walls[0].epoch, opposed: c.poll(t.epoch).against()}
-	f.wary = t.stage < unopposed && t.unproven > 0 && c.read(t.epoch-t.unproven) < c.log.BusyUntil
+	f.wary = c.wary(t)
 	f.synchronised = doubt == NoDoubt && c.most(c.shownBy(c.synchronised(), t.estimate))
 	if t.stage != firm {
 		f.metersAhead = c.metersAhead(t.epoch)
@@ -301,6 +301,10 @@ func (c *check) trim(e estimate) estimate {
 	for i, t := range c.kept {
 		if drifted := right(c.theirs[i]) && (t.epoch-e.epoch).Abs() > t.margin+e.margin; c.agree(t.estimate, e) && (drifted || t.margin < e.margin) {
 			e = t.estimate
+		}
+		// A peer that is sure has the cluster's time, however it came by it. Margins would otherwise add up until nobody was.
+		if delay := c.theirs[i].margin; c.theirs[i] != c.walls[0] && t.margin-delay <= c.real(protocol.ClockTolerance) {
+			e.margin = min(e.margin, (t.epoch-e.epoch).Abs()+delay)
 		}
 	}
 	return e

@@ -56,7 +56,7 @@ func TestAFewWrongDeviceClocksStopNothingAfterAPowerCut(t *testing.T) {
 		for _, off := range []time.Duration{time.Hour, -10 * time.Minute} {
 			for _, r := range []*room{newRoom(t, 3, true), newSynchronisedRoom(t)} {
 				r.powerCut(30*time.Minute, clocks, off)
-				if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(19, 0) {
+				if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0) {
 					t.Errorf("%d clocks that are %v off hold the others up", clocks, off)
 				}
 			}
@@ -190,8 +190,8 @@ func TestTheFirstDeviceToDisagreeIsNotToldBeforeOthersCanVeto(t *testing.T) {
 			r.keepers[0].HearDevice(20+who, 0)
 		}
 		r.run(time.Second)
-		withheld := func() bool { return r.keepers[0].Withholds(0, protocol.InstantOf(r.now)) }
-		if r.keepers[0].Withholds(20, 0) || !withheld() {
+		withheld := func() bool { return r.keepers[0].Withholds(protocol.InstantOf(r.now)) }
+		if r.keepers[0].Withholds(0) || !withheld() {
 			t.Error("only devices with no clock should be told at once")
 		}
 		if r.devices = new(time.Duration); !othersReturn {
@@ -213,7 +213,23 @@ func TestServersOfFormat4GiveTheTimeToo(t *testing.T) {
 	old := &timekeeper.Reading{Wall: now.Wall, Kept: now.Kept}
 	r.keepers[0].Check([]timekeeper.Peer{{Reading: r.keepers[1].Reading(), Asked: r.timer, Answered: r.timer}, {Reading: old, Asked: r.timer, Answered: r.timer}}, 3, r.log)
 	r.keepers = r.keepers[:1]
-	if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0, 0) {
+	if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0) {
 		t.Error("it waits for devices")
 	}
+}
+
+func TestDelaysDoNotAddUpAsServersPassTheTimeOn(t *testing.T) {
+	r := newRoom(t, 2, true)
+	r.setAll(-day)
+	for i := range 6 {
+		to, from := i%2, 1-i%2
+		r.start(to)
+		peer := timekeeper.Peer{Asked: r.timer}
+		r.now, r.timer = r.now.Add(time.Second), r.timer+time.Second
+		peer.Reading = r.keepers[from].Reading()
+		r.now, r.timer = r.now.Add(time.Second), r.timer+time.Second
+		peer.Answered = r.timer
+		r.keepers[to].Check([]timekeeper.Peer{peer}, 2, r.log)
+	}
+	r.expect(0, true)
 }

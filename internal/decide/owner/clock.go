@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -42,6 +43,14 @@ func (o *Owner) commandTime() protocol.Instant {
 		at = o.now.Add(-min(o.unlogged, o.unproven))
 	}
 	return min(at, o.now, o.now.Add(protocol.Hour-o.unproven))
+}
+
+// AwaitsLift reports whether a device of a medical or released home has yet to adopt the plan that frees it.
+func (o *Owner) AwaitsLift(slot grid.Slot) bool {
+	if int(slot) >= len(o.contacts) || o.contacts[slot].offered == nil || o.contacts[slot].offered.End() != 0 {
+		return false
+	}
+	return o.state.Medical(slot) || o.state.Devices[slot].ReleasedUntil > o.commandTime().Minute()
 }
 
 // SetTimeZone says when the homes' clocks change.

@@ -76,6 +76,9 @@ func (c *clocks) callBeside() {
 		event, err = b.Call(ctx, operatorName, call)
 		return err
 	}, func(err error) {
+		if len(c.harm.sent) == 0 && schema.CodeOf(err) == schema.Invalid {
+			return // the first call was refused, so there are no plans to wait beside, and the clocks are believed
+		}
 		if must(err); strings.Contains(event.Reason, "no offer in time") {
 			fail("a call beside plans was %s with no device to speak for the time: %s", event.Decision, event.Reason)
 		}
