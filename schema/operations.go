@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 )
@@ -54,11 +55,20 @@ type Settings struct {
 
 // Freeze stops or resumes the issuing of new plans. Devices follow the plans that they hold.
 type Freeze struct {
-	Frozen bool   `json:"frozen"`
+	Frozen bool   `json:"frozen" required:"false" doc:"Absent if unknown."`
 	Reason string `json:"reason,omitempty" maxLength:"500"`
 
 	Version Version `json:"version,omitempty" readOnly:"true"`
-	Unknown bool    `json:"unknown,omitempty" readOnly:"true" doc:"This server is out of touch with its cluster, so the rest is only what it last heard. Ask another."`
+	Unknown bool    `json:"unknown,omitempty" readOnly:"true" doc:"This server is out of touch with its cluster, so frozen and reason are left out. Ask another."`
+}
+
+// MarshalJSON leaves out what is Unknown, since a program would take false for an answer.
+func (f Freeze) MarshalJSON() ([]byte, error) {
+	if f.Unknown {
+		return json.Marshal(map[string]any{"unknown": true, "version": f.Version})
+	}
+	type plain Freeze
+	return json.Marshal(plain(f))
 }
 
 // Status is the fleet and the cluster at a glance.
@@ -70,6 +80,8 @@ type Status struct {
 	Health     Health    `json:"health"`
 	Freeze     Freeze    `json:"freeze"`
 
+	ZoneOffsets []ZoneOffset `json:"zone_offsets,omitempty" doc:"The zone by this server's rules, from a year ago to two years ahead. Your own rules may be older."`
+
 	AsOf         time.Time `json:"as_of,omitzero" doc:"The age of the figures below."`
 	Transformers int       `json:"transformers"`
 	Homes        int       `json:"homes"`
@@ -79,6 +91,14 @@ type Status struct {
 	AtRiskKW     float64   `json:"at_risk_kw"`
 
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"What confirmed changes have yet to reach."`
+}
+
+// ZoneOffset is a time zone's offset for a span.
+type ZoneOffset struct {
+	From    time.Time `json:"from"`
+	Until   time.Time `json:"until"`
+	OffsetS int       `json:"offset_s" doc:"Seconds east of UTC."`
+	Name    string    `json:"name" doc:"Such as EST."`
 }
 
 // Severity ranks alarms.

@@ -6,7 +6,6 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
-	_ "time/tzdata" // local times must not depend on the host's zone files
 
 	"northmere.example/rebound/internal/operate/cli"
 )

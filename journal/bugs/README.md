@@ -8,7 +8,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [A derating that leaves little room still takes some homes too far down](derating_with_little_room_chills_homes.md)
-- [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [After a derating in a freeze, turns that passed the limit stayed while nearer ones went](frozen_derating_keeps_far_turns.md)
@@ -116,6 +115,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut that ended during an outage could be marked cancelled](cut_ended_in_outage_marked_cancelled.md)
 - [A console whose server was cut off linked to no other](cut_off_console_links_to_nobody.md)
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
+- [A server that was cut off held a call for a minute](cut_off_server_holds_call.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
 - [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
 - [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)
@@ -138,6 +138,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
+- [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
@@ -279,6 +280,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A medical home stayed held for as long as the servers were unsure of the time](medical_home_waits_for_doubted_clock.md)
 - [A medical list waited for a large import to be carried out](medical_list_waits_for_large_import.md)
 - [A medical home's last plan kept the cut's fallback](medical_plan_keeps_fallback.md)
+- [`GOMEMLIMIT=off` and `memory.high` were ignored](memory_settings_ignored.md)
 - [Correcting the meter's history before the devices' left the wrong loads in use](meter_corrected_first_keeps_wrong_history.md)
 - [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
 - [A small revision of the weather let two mild days replace all that was known of a house](mild_days_replace_a_cold_week.md)
@@ -318,6 +320,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
+- [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
@@ -371,6 +374,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
 - [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
+- [Some of Pebble's errors were taken for worse than they were](pebble_errors_misjudged.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)

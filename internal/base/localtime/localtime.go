@@ -4,32 +4,9 @@ package localtime
 
 import (
 	"fmt"
-	"path"
 	"strings"
 	"time"
-	"unicode"
 )
-
-// Zone loads an IANA zone. It refuses "Local", which would differ from host to host.
-func Zone(name string) (*time.Location, error) {
-	zone, err := time.LoadLocation(name)
-	if err != nil || name == "" || zone == time.Local {
-		return nil, notAZone(name)
-	}
-	return zone, nil
-}
-
-// NewZone is Zone for a name that is to be stored. A host's zone files include some that no browser knows, such as localtime and right/UTC.
-func NewZone(name string) (*time.Location, error) {
-	if name == "" || !unicode.IsUpper(rune(name[0])) || name == "Factory" || name != path.Clean(name) {
-		return nil, notAZone(name)
-	}
-	return Zone(name)
-}
-
-func notAZone(name string) error {
-	return fmt.Errorf("%q is not a time zone; give a name such as America/New_York", name)
-}
 
 // Moments returns, in order, those at which clocks in zone show the date and time that wall has in UTC: none, one or two.
 func Moments(wall time.Time, zone *time.Location) (found []time.Time) {
@@ -66,9 +43,9 @@ func StartOfDay(midnight time.Time, zone *time.Location) time.Time {
 	return change
 }
 
-// Lettered returns the fixed offset that zone means by letters such as CST in the year around a time, or nil. Several zones share most letters.
+// Lettered returns the fixed offset that zone means by letters such as CST in the years around a time, or nil. Several zones share most letters.
 func Lettered(letters string, around time.Time, zone *time.Location) *time.Location {
-	for _, months := range []int{0, -3, 3, -6, 6} {
+	for _, months := range []int{0, -3, 3, -6, 6, -9, 9, -12, 12, -18, 18} { // a country may skip a winter's change
 		if name, offset := around.AddDate(0, months, 0).In(zone).Zone(); strings.EqualFold(name, letters) {
 			return time.FixedZone(name, offset)
 		}

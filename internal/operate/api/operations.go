@@ -14,7 +14,10 @@ type namePath struct {
 
 func (s *service) routeOperations() {
 	answer(s, classed(glance, operation("GET /v1/status", schema.RoleViewer, "status", "Read the fleet and the cluster at a glance")), plain(s.backend.Status))
-	act(s, operation("PUT /v1/freeze", schema.RoleOperator, "freeze", "Stop or resume the issuing of new plans"), onBehalf(s.backend.SetFreeze))
+	act(s, operation("PUT /v1/freeze", schema.RoleOperator, "freeze", "Stop or resume the issuing of new plans"),
+		func(ctx context.Context, in *body[freezeOrder]) error {
+			return s.backend.SetFreeze(ctx, caller(ctx), schema.Freeze(in.Body))
+		})
 	list(s, operation("GET /v1/alarms", schema.RoleViewer, "alarms", "List the present alarms"), s.alarms)
 	answer(s, operation("GET /v1/alarms/summary", schema.RoleViewer, "alarm-summary", "Count the present alarms by feeder"), plain(s.summariseAlarms))
 	act(s, bulky(operation("POST /v1/alarms/acknowledge", schema.RoleOperator, "acknowledge-alarms", "Mark alarms as seen, by id")),
@@ -32,6 +35,15 @@ func (s *service) routeOperations() {
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.RemoveOperator(ctx, caller(ctx), in.Name)
 		})
+}
+
+// freezeOrder is a schema.Freeze that must say which way.
+type freezeOrder struct {
+	Frozen bool   `json:"frozen"`
+	Reason string `json:"reason,omitempty" maxLength:"500"`
+
+	Version schema.Version `json:"version,omitempty" readOnly:"true"`
+	Unknown bool           `json:"unknown,omitempty" readOnly:"true"`
 }
 
 type settingsInput struct {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -73,10 +74,22 @@ func (b *Backend) awaitDelivery(ctx context.Context) error {
 	return b.await(ctx, loadPatience, func(s *control.State) bool { return s.DeliveredThrough(version) })
 }
 
+// await waits for this replica to meet a condition. One that is cut off would never learn of it, so it sends the caller to another server.
 func (b *Backend) await(ctx context.Context, patience time.Duration, done func(*control.State) bool) error {
 	ctx, cancel := b.Host.WithTimeout(ctx, patience)
 	defer cancel()
-	return b.Host.AwaitControl(ctx, done)
+	for {
+		while, stop := b.Host.WithTimeout(ctx, host.Patience)
+		err := b.Host.AwaitControl(while, done)
+		if stop(); err == nil || ctx.Err() != nil {
+			return err
+		}
+		if !b.Host.HasMajority() {
+			if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+				return err
+			}
+		}
+	}
 }
 
 // atHolder asks something of the shard that holds a home. One that does not find it may have yet to get it, or have just

@@ -49,7 +49,7 @@ func (b *Backend) admit(ctx context.Context, command *control.Command) (event sc
 func (b *Backend) awaitDecision(ctx context.Context, outcome control.Outcome) (event schema.Event, err error) {
 	ctx, cancel := b.Host.WithTimeout(ctx, decisionPatience)
 	defer cancel()
-	err = b.Host.AwaitControl(ctx, func(s *control.State) bool {
+	err = b.await(ctx, decisionPatience, func(s *control.State) bool {
 		event, _ = s.Called(outcome, b.Host.Clock.Now()) // this replica may not have it yet
 		return event.ID != 0 && event.Decision != schema.Pending
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -38,6 +39,9 @@ func (b *Backend) Status(ctx context.Context) (status schema.Status, _ error) {
 	})
 	status.TimeUnsure = !b.Host.Ready() || !b.Host.Clock.Trusted()
 	status.Now, status.Speed, status.Health = b.Now(), b.Config.Cluster.Clock.Speed, health
+	for _, offset := range localtime.Offsets(b.zone(), status.Now) {
+		status.ZoneOffsets = append(status.ZoneOffsets, schema.ZoneOffset(offset))
+	}
 	return status, nil
 }
 

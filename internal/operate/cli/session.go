@@ -152,7 +152,11 @@ func (s *session) readClock() (schema.Status, error) {
 	}
 	s.now, s.unsure = status.Now, status.TimeUnsure
 	if status.TimeZone != "" {
-		s.zone, err = localtime.Zone(status.TimeZone)
+		var offsets []localtime.Offset
+		for _, offset := range status.ZoneOffsets {
+			offsets = append(offsets, localtime.Offset(offset))
+		}
+		s.zone, err = localtime.Following(status.TimeZone, offsets)
 	}
 	return status, err
 }

@@ -35,7 +35,8 @@ declare namespace API {
   interface FinishUpgrade { without_absent?: boolean }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
   interface ForceGate { accept_loss?: boolean }
-  interface Freeze { frozen: boolean; reason?: string; unknown?: boolean; version?: number }
+  interface Freeze { frozen?: boolean; reason?: string; unknown?: boolean; version?: number }
+  interface FreezeOrder { frozen: boolean; reason?: string; unknown?: boolean; version?: number }
   interface Gap { from: string; until: string }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
   interface GatewayLinks { format?: number; missing?: string[] | null; name: string; up: boolean; version?: string }
@@ -88,7 +89,7 @@ declare namespace API {
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
-  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number }
+  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; zone_offsets?: ZoneOffset[] | null }
   interface Step { from: number; watts: number }
   interface Story { absent?: string; home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }
@@ -101,4 +102,5 @@ declare namespace API {
   interface Unused { id: string; message: string; readings: number; reason: string }
   interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }
   interface Weather { points: Temperature[] | null; zone: string }
+  interface ZoneOffset { from: string; name: string; offset_s: number; until: string }
 }

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-	_ "time/tzdata" // the test binary stands in for the program, which has it
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/cluster/local"

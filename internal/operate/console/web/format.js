@@ -1,6 +1,6 @@
 // Numbers and times for people. Times are always in the cluster's zone.
 
-import { now, zone } from './session.js';
+import { now, serversOffset, zone } from './session.js';
 
 export const minuteMs = 60_000;
 const dayMs = 24 * 60 * minuteMs;
@@ -52,8 +52,11 @@ export function length(minutes) {
 function timeFormat(options) {
   /** @type {Map<string, Intl.DateTimeFormat>} */
   const byZone = new Map();
+  const inUTC = new Intl.DateTimeFormat('en-US', { timeZone: 'UTC', hourCycle: 'h23', ...options, timeZoneName: undefined });
   return (/** @type {string | number | undefined} */ at) => {
     if (!at) return '–';
+    const given = serversOffset(new Date(at).getTime());
+    if (given) return [inUTC.format(new Date(at).getTime() + given.offset_s * 1000), options.timeZoneName && given.name].filter(Boolean).join(' ');
     const format = byZone.get(zone()) ?? new Intl.DateTimeFormat('en-US', { timeZone: zone(), hourCycle: 'h23', ...options });
     byZone.set(zone(), format);
     return format.format(new Date(at));
@@ -79,6 +82,8 @@ export function age(at) {
 
 /** The zone's offset from UTC at a moment, in milliseconds. @param {number} at */
 export function offsetAt(at) {
+  const given = serversOffset(at);
+  if (given) return given.offset_s * 1000;
   const [, sign = '+', hours = 0, minutes = 0] = /GMT([-+])(\d\d):(\d\d)/.exec(offsetName(at)) ?? [];
   return (sign === '-' ? -1 : 1) * (Number(hours) * 60 + Number(minutes)) * minuteMs;
 }

@@ -25,6 +25,11 @@ export function zone() {
   return session.status?.time_zone || 'UTC';
 }
 
+/** The zone's offset at a moment by the server's rules, where it has given that. The browser's own may be old. @param {number} at */
+export function serversOffset(at) {
+  return session.status?.zone_offsets?.find(span => Date.parse(span.from) <= at && at < Date.parse(span.until));
+}
+
 export function mayOperate() {
   return session.operator !== undefined && session.operator.role !== 'viewer';
 }

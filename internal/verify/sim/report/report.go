@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
@@ -33,7 +34,7 @@ func Write(dir string, run *judge.Run, result *judge.Result, yardsticks ...Yards
 	if err := judge.WriteJSON(filepath.Join(dir, "result.json"), result); err != nil {
 		return err
 	}
-	zone, err := time.LoadLocation(run.TimeZone)
+	zone, err := localtime.NewZone(run.TimeZone)
 	if err != nil {
 		return err
 	}

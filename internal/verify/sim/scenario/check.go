@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/protocol"
 )
 
@@ -39,7 +39,7 @@ func nextWholeMinute(at protocol.Instant) protocol.Instant {
 }
 
 func (c checker) checkRun() (err error) {
-	if c.Location, err = time.LoadLocation(c.Run.TimeZone); err != nil || c.Run.TimeZone == "Local" {
+	if c.Location, err = localtime.NewZone(c.Run.TimeZone); err != nil {
 		return c.errorAt("run.time_zone", "%q is not a time zone such as America/New_York", c.Run.TimeZone)
 	}
 	c.Start, c.End = c.Instant(c.Run.Start).Minute().Start(), nextWholeMinute(c.Instant(c.Run.End))

@@ -6,7 +6,6 @@ import (
 	"regexp"
 	"strconv"
 	"time"
-	_ "time/tzdata" // a scenario names its time zone, and must mean the same on every machine
 
 	"northmere.example/rebound/protocol"
 )
