@@ -26,3 +26,8 @@ func (c *Client) ExportHomes(ctx context.Context, format Format, w io.Writer) er
 func (c *Client) ExportDevices(ctx context.Context, format Format, w io.Writer) error {
 	return c.copyTo(ctx, get(pathOf("fleet", "devices"), parameters("format", format)).within(slowAttempt), w)
 }
+
+// Search finds the homes and transformers whose ids contain some text, in any case.
+func (c *Client) Search(ctx context.Context, text string) (schema.Matches, error) {
+	return fetch[schema.Matches](ctx, c, get(pathOf("search"), parameters("text", text)))
+}

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"fmt"
+	"strings"
+
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 )
@@ -11,4 +14,13 @@ func Count(n int, noun string) string {
 		noun += "s"
 	}
 	return message.NewPrinter(language.English).Sprintf("%d %s", n, noun)
+}
+
+// Some lists names for people, and counts those beyond the first ten.
+func Some(names []string) string {
+	const most = 10
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
 }

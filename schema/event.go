@@ -102,6 +102,7 @@ type Promise struct {
 	From       time.Time `json:"from"`
 	Until      time.Time `json:"until"`
 	AdmittedKW float64   `json:"admitted_kw"`
+	Pending    bool      `json:"pending,omitempty" doc:"Some shards have yet to plan an extension, so admitted_kw is only what the others give."`
 }
 
 // MovedMin returns the minutes by which Changes[i] moved the end. A shortening takes off less than it asked for if less was left.
@@ -208,6 +209,7 @@ type Change struct {
 	Cancel     bool      `json:"cancel,omitempty"`
 	End        time.Time `json:"end"`
 	AdmittedKW float64   `json:"admitted_kw,omitempty" doc:"Promised for the minutes that an extension adds."`
+	Pending    bool      `json:"pending,omitempty" doc:"Some shards have yet to plan them, so admitted_kw is only what the others give."`
 }
 
 // ChangeResult gives the consequences of a change, made or only considered.

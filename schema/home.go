@@ -22,9 +22,23 @@ type Home struct {
 
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"Whether a confirmed change has yet to reach it."`
 
+	Ahead []EventAhead `json:"ahead,omitempty" doc:"The events that have it in scope, and have yet to start."`
+
 	OptOuts     []OptOut        `json:"opt_outs,omitempty" doc:"All of them, in order of time."`
 	Corrections HomeCorrections `json:"corrections,omitzero"`
 	Version     Version         `json:"version,omitempty"`
+}
+
+// EventAhead is what a booked event means for one home.
+type EventAhead struct {
+	Event   protocol.EventID `json:"event"`
+	Summary string           `json:"summary"`
+}
+
+// Matches answers a search for ids. Each list has the closest first.
+type Matches struct {
+	Homes        []string `json:"homes"`
+	Transformers []string `json:"transformers"`
 }
 
 // HomeCorrections says where operators have overruled a home's imported row.
@@ -41,7 +55,7 @@ type DeviceState struct {
 	RatedKW float64 `json:"rated_kw"`
 
 	LastReport time.Time     `json:"last_report,omitzero"`
-	Silent     bool          `json:"silent,omitempty"`
+	Silent     bool          `json:"silent,omitempty" doc:"Its mode and readings are then those of its last report."`
 	Mode       protocol.Mode `json:"mode" doc:"0 normal, 1 under a plan, 2 at the comfort floor, 3 overridden, 4 without a clock."`
 	PowerKW    float64       `json:"power_kw"`
 	IndoorC    float64       `json:"indoor_c,omitempty"`
@@ -51,6 +65,7 @@ type DeviceState struct {
 	Held        protocol.Version `json:"held,omitempty" doc:"The last version acknowledged."`
 	Plans       []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
 	PlanUnknown bool             `json:"plan_unknown,omitempty" doc:"After a restore: it may hold a plan that the backup never saw, so the backup's are not shown."`
+	Outstanding bool             `json:"outstanding,omitempty" doc:"It may hold a plan that a confirmed change has ruled out."`
 
 	Course  Course `json:"course,omitzero" doc:"What the plan that it has acknowledged does from now on. Absent if it is under none."`
 	Summary string `json:"summary,omitempty" doc:"Whether it is held and when that ends, in words. Given when one home is read."`

@@ -88,6 +88,7 @@ type Status struct {
 	Devices      int       `json:"devices"`
 	Reporting    int       `json:"reporting" doc:"Devices that are not silent."`
 	LoadKW       float64   `json:"load_kw"`
+	Unheard      int       `json:"unheard,omitempty" doc:"Transformers whose part of load_kw is only forecast, since neither a meter nor a device is heard there."`
 	AtRiskKW     float64   `json:"at_risk_kw"`
 
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"What confirmed changes have yet to reach."`

@@ -35,7 +35,7 @@ const (
 )
 
 // Entry is one fact in the append-only record. Entries about one transformer
-// come in the order committed; there is no order across transformers.
+// come in the order committed, and so do all those in an event's export.
 type Entry struct {
 	Kind   EntryKind          `json:"kind"`
 	At     time.Time          `json:"at" doc:"When it was committed. A note also has the time that it happened."`
@@ -44,6 +44,8 @@ type Entry struct {
 	Transformer string `json:"transformer,omitempty"`
 	Home        string `json:"home,omitempty"`
 	Device      string `json:"device,omitempty"`
+
+	Echo bool `json:"echo,omitempty" doc:"A note of an override that an earlier entry has, from another device of the home."`
 
 	Action   *Action           `json:"action,omitempty"`
 	Plan     *protocol.Plan    `json:"plan,omitempty"`

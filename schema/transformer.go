@@ -25,13 +25,17 @@ type Transformer struct {
 	NameplateKW float64 `json:"nameplate_kw"`
 	LimitKW     float64 `json:"limit_kw"`
 
-	LoadKW     float64   `json:"load_kw" doc:"The last meter reading, or an estimate without one."`
-	MeterAt    time.Time `json:"meter_at,omitzero"`
-	MeterStale bool      `json:"meter_stale,omitempty" doc:"Old, frozen or missing."`
+	LoadKW     float64    `json:"load_kw" doc:"See load_source."`
+	LoadSource LoadSource `json:"load_source,omitempty" enum:"meter,estimate,forecast" doc:"An estimate adds devices' reports to the forecast of other load. With forecast, neither a meter nor a device is heard, and the load is not known."`
+	MeterAt    time.Time  `json:"meter_at,omitzero"`
+	MeterStale bool       `json:"meter_stale,omitempty" doc:"Its readings are not used. meter_state says why."`
+	MeterState string     `json:"meter_state,omitempty" enum:"missing,live,stale,frozen,dark,unconfirmed,faulty" doc:"Dark means a power cut."`
 
-	PeakKW    float64 `json:"peak_kw" doc:"The highest load expected until the last plan ends."`
-	AtRiskKW  float64 `json:"at_risk_kw" doc:"The most by which grants that cannot be withdrawn exceed the headroom."`
-	AtRiskMin int     `json:"at_risk_min"`
+	PeakKW     float64   `json:"peak_kw" doc:"The highest load booked until the last plan ends, or forecast after that and within 12 hours. In a power cut, what may be picked up when it ends."`
+	PeakAt     time.Time `json:"peak_at,omitzero" doc:"Absent in a power cut."`
+	PeakHighKW float64   `json:"peak_high_kw,omitempty" doc:"What a quarter hour with nothing booked may reach, by the forecast's error and heaters that run together."`
+	AtRiskKW   float64   `json:"at_risk_kw" doc:"The most by which grants that cannot be withdrawn exceed the headroom."`
+	AtRiskMin  int       `json:"at_risk_min"`
 
 	OverWithoutEvent bool `json:"over_without_event,omitempty" doc:"Forecast to pass its limit with no event at all."`
 
@@ -39,6 +43,19 @@ type Transformer struct {
 	Derated         bool    `json:"derated,omitempty" doc:"An operator has set a limit, which imports do not undo."`
 	Version         Version `json:"version,omitempty"`
 }
+
+// LoadSource says what a transformer's present load rests on.
+type LoadSource string
+
+// The sources, from the best.
+const (
+	LoadMetered   LoadSource = "meter"
+	LoadEstimated LoadSource = "estimate"
+	LoadForecast  LoadSource = "forecast"
+)
+
+// Dark reports whether a transformer is in a power cut.
+func (t Transformer) Dark() bool { return t.MeterState == "dark" }
 
 // Stress orders transformers: those at risk first, then by load against the limit. Higher is worse.
 func (t Transformer) Stress() float64 {
@@ -56,7 +73,7 @@ type Span struct {
 	Until time.Time `query:"until"`
 }
 
-// Ledger is a transformer's bookings, at any time within retention. By default it runs from an hour ago until its last plan ends.
+// Ledger is a transformer's bookings, at any time within retention. By default it runs from an hour ago until its last plan ends, or with none for 12 hours.
 type Ledger struct {
 	Transformer Transformer    `json:"transformer"`
 	AsOf        time.Time      `json:"as_of"`
@@ -67,6 +84,16 @@ type Ledger struct {
 	Until   time.Time     `json:"until"`
 	Limits  []LedgerLimit `json:"limits,omitempty" doc:"The first limit that is known in this time, and each change."`
 	NotKept []Gap         `json:"not_kept,omitempty" doc:"What was booked then is not known: it is beyond retention, or a server failed before it had filed those minutes."`
+
+	Forecast []LedgerForecast `json:"forecast,omitempty" doc:"Its whole load with no event, for up to 12 hours from now."`
+	Events   []Event          `json:"events,omitempty" doc:"The events and sheds that have it in scope, and have yet to end or had a cut in this time."`
+}
+
+// LedgerForecast is the load expected in a stretch of time.
+type LedgerForecast struct {
+	From   time.Time `json:"from"`
+	Until  time.Time `json:"until"`
+	LoadKW float64   `json:"load_kw"`
 }
 
 // LedgerLimit is a transformer's limit from some minute on.
@@ -116,8 +143,9 @@ type Heating struct {
 	From        time.Time `json:"from,omitzero"`
 	Until       time.Time `json:"until,omitzero"`
 
-	PeakHotSpotC  float64 `json:"peak_hot_spot_c"`
-	LossOfLifeMin float64 `json:"loss_of_life_min" doc:"Minutes of rated life used."`
+	PeakHotSpotC  float64 `json:"peak_hot_spot_c,omitzero" doc:"Absent if it is not known."`
+	LossOfLifeMin float64 `json:"loss_of_life_min,omitzero" doc:"Minutes of rated life used between from and until. Absent if it is not known."`
+	Note          string  `json:"note,omitempty" doc:"Why a figure is absent, or what it lacks."`
 
 	NameplateKW     float64 `json:"nameplate_kw"`
 	LimitKW         float64 `json:"limit_kw"`

@@ -8,8 +8,8 @@ import (
 const (
 	// fewestWatched is the minutes of a quarter hour over which readings must be spread, to stand for it.
 	fewestWatched = 10
-	// An overload ends when the load is under clearsAt of the limit.
-	clearsAt = 0.95
+	// OverloadClearsAt is the share of the limit under which an overload ends.
+	OverloadClearsAt = 0.95
 )
 
 // watchOverload goes by the meter's readings, whether or not anything can be learned from them. Without
@@ -29,7 +29,7 @@ func (t *transformer) watchOverload(now protocol.Instant) {
 	}
 	switch limit := float32(t.limit); {
 	case !known && m.watched < BlockMinutes: // a new owner goes by what the last one saw
-	case known && (load > limit || m.overload != 0 && load > clearsAt*limit):
+	case known && (load > limit || m.overload != 0 && load > OverloadClearsAt*limit):
 		m.overload = protocol.Watts(load)
 	default:
 		m.overload = 0

@@ -88,6 +88,8 @@ type PastBlock struct {
 	Start   protocol.Minute
 	Load    protocol.Watts
 	Outdoor protocol.CentiC
+	// Unread marks a load that is repeated, and NoWeather a temperature that is only a default.
+	Unread, NoWeather bool
 }
 
 // Day returns what a transformer has carried in the last 24 hours.
@@ -102,11 +104,12 @@ func (m *Models) Day(id string, now protocol.Instant) (day Day) {
 	for start := present - protocol.Horizon; start <= present+protocol.Horizon; start += BlockMinutes {
 		outdoor := protocol.CentiC(100 * t.zone.forecastAt(start+BlockMinutes/2))
 		day.Warmest = max(day.Warmest, outdoor)
+		_, hasWeather := t.zone.checks.At(t.zone.weather, start+BlockMinutes/2)
 		if load, known := t.meter.day.at(start); known {
-			day.Blocks = append(day.Blocks, PastBlock{start, load, outdoor})
+			day.Blocks = append(day.Blocks, PastBlock{start, load, outdoor, false, !hasWeather})
 			read = len(day.Blocks)
 		} else if read > 0 {
-			day.Blocks = append(day.Blocks, PastBlock{start, day.Blocks[read-1].Load, outdoor})
+			day.Blocks = append(day.Blocks, PastBlock{start, day.Blocks[read-1].Load, outdoor, true, !hasWeather})
 		}
 	}
 	day.Blocks = day.Blocks[:read]

@@ -1,7 +1,9 @@
 package hotspot
 
 import (
+	"encoding/json"
 	"math"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -45,5 +47,24 @@ func TestADayAtRatedLoadUsesADayOfLife(t *testing.T) {
 	}
 	if report.ProposedLimitKW != 50 {
 		t.Errorf("with no weather it proposed %v kW, want the nameplate", report.ProposedLimitKW)
+	}
+}
+
+func TestAReportSaysWhatItLacks(t *testing.T) {
+	read, unread, noWeather := forecast.PastBlock{Load: 60_000}, forecast.PastBlock{Load: 60_000, Unread: true}, forecast.PastBlock{Load: 60_000, NoWeather: true}
+	for note, blocks := range map[string][]forecast.PastBlock{
+		"not known: the last 24 hours have no meter reading": nil,
+		"not known: there is no weather":                     {noWeather},
+		"only 0.5 of the last 24 hours":                      {read, read},
+		"0.25 h with no reading":                             {read, unread, read},
+		"0.25 h with no weather":                             {read, noWeather},
+	} {
+		report := Report(grid.Transformer{ID: "t", Nameplate: 50_000}, forecast.Day{Blocks: blocks})
+		text, _ := json.Marshal(report)
+		for _, figure := range []string{"peak_hot_spot_c", "loss_of_life_min"} {
+			if !strings.Contains(report.Note, note) || strings.Contains(string(text), figure) == strings.HasPrefix(note, "not known") {
+				t.Errorf("want %q, and got %s", note, text)
+			}
+		}
 	}
 }

@@ -1,10 +1,13 @@
 package hotspot
 
 import (
+	"fmt"
 	"math"
+	"strings"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -13,11 +16,16 @@ import (
 func Report(t grid.Transformer, day forecast.Day) schema.Heating {
 	report := schema.Heating{Transformer: t.ID, NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(), ProposedLimitKW: t.Nameplate.KW()}
 	if t.Nameplate <= 0 {
+		report.Note = "It has no nameplate rating."
 		return report
 	}
 	design := Distribution()
 	if day.WeatherKnown {
 		report.ProposedLimitKW = math.Floor(10*t.Nameplate.KW()*design.Rating(day.Warmest.C())) / 10
+	}
+	var known bool
+	if report.Note, known = lacks(day); !known {
+		return report
 	}
 	var state State
 	for i, block := range day.Blocks {
@@ -35,4 +43,39 @@ func Report(t grid.Transformer, day forecast.Day) schema.Heating {
 		report.Until = (block.Start + forecast.BlockMinutes).Start().Time()
 	}
 	return report
+}
+
+// lacks says what is missing from a day, and whether enough is left to work out the heating.
+func lacks(day forecast.Day) (note string, known bool) {
+	var read, withWeather int
+	for _, block := range day.Blocks {
+		if !block.Unread {
+			read++
+		}
+		if !block.NoWeather {
+			withWeather++
+		}
+	}
+	hours := func(blocks int) float64 { return float64(blocks) * float64(forecast.BlockMinutes) / 60 }
+	var notes []string
+	switch all := len(day.Blocks); {
+	case read == 0:
+		notes = append(notes, "Its heating is not known: the last 24 hours have no meter reading, or none that is believed.")
+	case withWeather == 0:
+		notes = append(notes, "Its heating is not known: there is no weather for its readings.")
+	default:
+		if all < int(protocol.Horizon/forecast.BlockMinutes) {
+			notes = append(notes, fmt.Sprintf("The figures cover only %g of the last 24 hours.", hours(all)))
+		}
+		if read < all {
+			notes = append(notes, fmt.Sprintf("For %g h with no reading, the load before is assumed.", hours(all-read)))
+		}
+		if withWeather < all {
+			notes = append(notes, fmt.Sprintf("For %g h with no weather, the temperature is assumed.", hours(all-withWeather)))
+		}
+	}
+	if !day.WeatherKnown {
+		notes = append(notes, "The nameplate is proposed, since the weather does not cover the last day and the next.")
+	}
+	return strings.Join(notes, " "), read > 0 && withWeather > 0
 }

@@ -31,13 +31,13 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 		reachable, silent := o.markedHomes(t, func(m mark) bool {
 			return (q.Event == 0 || slices.Contains(m.Events, q.Event)) && (q.Home == "" || o.state.Devices[m.Slot].Home == q.Home)
 		})
-		count.Reachable, count.Silent = count.Reachable+reachable, count.Silent+silent
+		count.Reachable, count.Silent = count.Reachable+len(reachable), count.Silent+silent
 	}
 	return count
 }
 
-// markedHomes counts a transformer's homes that have a mark which passes a test. One is silent if all such devices in it are.
-func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable, silent int) {
+// markedHomes finds a transformer's homes that have a mark which passes a test. One is silent if all such devices in it are.
+func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable []string, silent int) {
 	var inTouch, all []string
 	for _, m := range o.possibleMarks(index) {
 		if home := o.state.Devices[m.Slot].Home; test(m) {
@@ -46,12 +46,12 @@ func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable, silen
 			}
 		}
 	}
-	distinct := func(homes []string) int {
+	distinct := func(homes []string) []string {
 		slices.Sort(homes)
-		return len(slices.Compact(homes))
+		return slices.Compact(homes)
 	}
 	reachable = distinct(inTouch)
-	return reachable, distinct(all) - reachable
+	return reachable, len(distinct(all)) - len(reachable)
 }
 
 // possibleMarks is marksOf, but counts the plans that only an unwitnessed time has ended too.
@@ -70,12 +70,12 @@ func (o *Owner) possibleMarks(index int32) (marks []mark) {
 // overdueAlarms raises one for each transformer on which a change has not taken effect in time, in homes that are in touch.
 func (o *Owner) overdueAlarms() (alarms []schema.Alarm) {
 	for _, index := range o.backlog {
-		if overdue, _ := o.markedHomes(index, func(m mark) bool { return o.now.Sub(m.since) >= InForceWithin }); overdue > 0 {
+		if overdue, _ := o.markedHomes(index, func(m mark) bool { return o.now.Sub(m.since) >= InForceWithin }); len(overdue) > 0 {
 			t := o.state.Transformers[index]
 			alarms = append(alarms, schema.Alarm{
 				ID: "not_in_force:" + t.ID, Code: "not_in_force", Severity: schema.Critical, Feeder: t.Feeder, Transformer: t.ID,
-				Message: fmt.Sprintf("A confirmed change has not taken effect after %d minutes, in %d homes that are in touch. "+
-					"Either their devices take no new plans, or the transformer or the feeder's ceiling has no room to let them go.", InForceWithin/protocol.OneMinute, overdue),
+				Message: fmt.Sprintf("A confirmed change has not taken effect after %d minutes, in %s in touch: %s. "+
+					"Either their devices take no new plans, or the transformer or the feeder's ceiling has no room to let them go.", InForceWithin/protocol.OneMinute, schema.Count(len(overdue), "home"), schema.Some(overdue)),
 			})
 		}
 	}

@@ -78,6 +78,13 @@ func (v viewed) Progress(e *shard.Event) *commitment.Offer                { retu
 func (v viewed) Outstanding(q schema.OutstandingQuery) schema.Outstanding { return v.outstanding(q) }
 func (v viewed) OverdueAlarms() []schema.Alarm                            { return v.overdueAlarms() }
 
+func (v viewed) Unmet(transformer int32) (slots []grid.Slot) {
+	for _, m := range v.possibleMarks(transformer) {
+		slots = append(slots, m.Slot)
+	}
+	return slots
+}
+
 func (v viewed) Unfiled(index int32, from, until protocol.Minute) (page record.Page) {
 	t, now := v.state.Transformers[index], v.now.Minute()
 	unfiled := v.unfiled()

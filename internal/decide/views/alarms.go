@@ -2,6 +2,7 @@ package views
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -28,10 +29,10 @@ func (r *Reader) alarms() []schema.Alarm {
 			alarms[len(alarms)-1].KW = byKW
 		}
 		if t.AtRiskKW > 0 {
-			exceed("at_risk", t.AtRiskKW, "Up to %.1f kW already granted no longer fits, for %d minutes in all, and has not been withdrawn.", t.AtRiskKW, t.AtRiskMin)
+			exceed("at_risk", t.AtRiskKW, "Up to %.1f kW already granted no longer fits, for %s in all, and has not been withdrawn.", t.AtRiskKW, schema.Count(t.AtRiskMin, "minute"))
 		}
 		if load := r.models.Overload(t.ID).KW(); load > 0 {
-			exceed("overload", max(load-t.LimitKW, 0), "It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", load, t.LimitKW)
+			exceed("overload", max(load-t.LimitKW, 0), "%s", overloadMessage(load, t.LimitKW))
 		}
 		if t.OverWithoutEvent {
 			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
@@ -43,7 +44,7 @@ func (r *Reader) alarms() []schema.Alarm {
 		case forecast.MeterStale, forecast.MeterFrozen:
 			raise("meter_stale", schema.Warning, "Its meter is %s, so its headroom rests on the forecast alone.", s.meters[i])
 		case forecast.MeterDark:
-			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent.")
+			raise("power_cut", schema.Warning, "Its meter reads nothing and its devices are silent. Once its houses are cold, it may pick up %.0f kW as the power returns, against a limit of %.1f kW.", t.PeakKW, t.LimitKW)
 		}
 		if r.state.Barred(r.state.Transformers[i], r.owner.Now().Minute()) {
 			raise("restore_pending", schema.Warning, "No new cut is planned here until each device has sent back its plan, or has run it to its end. A silent device holds that up for 48 hours.")
@@ -75,6 +76,15 @@ func (r *Reader) alarms() []schema.Alarm {
 		})
 	}
 	return alarms
+}
+
+// overloadMessage allows for an alarm that outlasts the excess, so that a load near the limit does not raise it again and again.
+func overloadMessage(loadKW, limitKW float64) string {
+	if math.Round(10*loadKW) > math.Round(10*limitKW) {
+		return fmt.Sprintf("It has carried %.1f kW over the last quarter hour, against a limit of %.1f kW.", loadKW, limitKW)
+	}
+	return fmt.Sprintf("It has been over its limit of %.1f kW, and still carried %.1f kW over the last quarter hour. This alarm ends below %.1f kW.",
+		limitKW, loadKW, forecast.OverloadClearsAt*limitKW)
 }
 
 func storageAlarm(device string, t *grid.Transformer, fault protocol.Fault) schema.Alarm {

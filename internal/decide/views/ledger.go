@@ -36,7 +36,10 @@ func (r *Reader) Ledger(q *LedgerQuery) (*Ledger, error) {
 		return nil, schema.Errorf(schema.NotFound, "no transformer is named %q", q.Transformer)
 	}
 	t, now := r.state.Transformers[index], r.owner.Now().Minute()
-	view := &Ledger{Number: index, From: now - shownBehind, Until: max(t.Ledger.End(), now+1)}
+	view := &Ledger{Number: index, From: now - shownBehind, Until: t.Ledger.End()}
+	if view.Until <= now {
+		view.Until = stepStart(now, len(loadAhead{}))
+	}
 	view.Ledger = schema.Ledger{Transformer: r.surveyed().transformers[index], AsOf: r.owner.Now().Time(), Devices: []schema.DeviceState{}}
 	view.Ledger.Transformer.LimitKW = t.Limit.KW() // the survey may be older than a derating
 	if !q.Span.From.IsZero() {
@@ -48,9 +51,11 @@ func (r *Reader) Ledger(q *LedgerQuery) (*Ledger, error) {
 	view.Until = max(view.From, min(view.Until, now+ledger.Reach))
 
 	view.Page = r.owner.Unfiled(index, view.From, view.Until)
+	view.Ledger.Forecast = r.forecastDuring(index, view.From, view.Until)
+	unmet := r.owner.Unmet(index)
 	for i := range t.Ledger.Accounts {
 		if account := &t.Ledger.Accounts[i]; !account.Departed || account.End() > now {
-			view.Ledger.Devices = append(view.Ledger.Devices, r.deviceView(account))
+			view.Ledger.Devices = append(view.Ledger.Devices, r.deviceView(account, unmet))
 		}
 	}
 	return view, nil

@@ -56,6 +56,8 @@ type Owner interface {
 	// Outstanding counts the homes in which some change is not in force, and OverdueAlarms says where that has taken too long.
 	Outstanding(q schema.OutstandingQuery) schema.Outstanding
 	OverdueAlarms() []schema.Alarm
+	// Unmet lists a transformer's devices in which some change is not in force.
+	Unmet(transformer int32) []grid.Slot
 	// Unfiled returns those minutes of a transformer's ledger that are not in the record: the latest, and all to come.
 	Unfiled(transformer int32, from, until protocol.Minute) record.Page
 }

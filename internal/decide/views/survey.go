@@ -1,8 +1,9 @@
 package views
 
 import (
+	"time"
+
 	"northmere.example/rebound/internal/decide/forecast"
-	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -11,8 +12,6 @@ const (
 	surveyLife = 30 * protocol.Second
 	// surveyGrace is how much older it may be while a call is armed.
 	surveyGrace = 5 * protocol.Second
-	// surveyAhead is how far a transformer is checked for passing its limit with no event.
-	surveyAhead protocol.Minute = 12 * 60
 )
 
 // survey is the state of every transformer. It is made only when somebody asks, and shared by those who ask soon after.
@@ -21,6 +20,7 @@ type survey struct {
 	changed      bool
 	transformers []schema.Transformer
 	meters       []forecast.MeterState
+	ahead        []loadAhead
 	// unruly is the load that no plan can lower: other load, and devices under an override.
 	unruly []protocol.Watts
 }
@@ -54,12 +54,13 @@ func (r *Reader) surveyed() *survey {
 	}
 	n := len(r.state.Transformers)
 	*s = survey{at: r.owner.Now(), transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
+	s.ahead = make([]loadAhead, n)
 	for _, section := range r.state.Sections {
 		outlook := r.models.Survey(section.Feeder, r.owner.Now())
 		for i := range outlook.Transformers {
 			expected := &outlook.Transformers[i]
 			if t, ok := r.state.FindTransformer(expected.ID); ok {
-				s.transformers[t], s.meters[t] = r.describe(t, outlook, expected), expected.Meter
+				s.transformers[t], s.meters[t] = r.describe(t, outlook, expected, &s.ahead[t]), expected.Meter
 				s.unruly[t] = expected.Other[outlook.Block(r.owner.Now().Minute())] + r.overridingDraw(t)
 			}
 		}
@@ -67,30 +68,17 @@ func (r *Reader) surveyed() *survey {
 	return s
 }
 
-func (r *Reader) describe(index int32, outlook *forecast.Outlook, expected *forecast.Transformer) schema.Transformer {
-	t, now := r.state.Transformers[index], r.owner.Now().Minute()
+func (r *Reader) describe(index int32, outlook *forecast.Outlook, expected *forecast.Transformer, ahead *loadAhead) schema.Transformer {
+	t := r.state.Transformers[index]
 	view := schema.Transformer{
 		ID: t.ID, Feeder: t.Feeder, Region: t.Region, WeatherZone: t.WeatherZone, Homes: r.owner.Enrolled(index),
 		NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(),
-		LoadKW: expected.Metered.KW(), MeterStale: expected.Meter != forecast.MeterLive,
 	}
-	if expected.MeteredAt != 0 {
-		view.MeterAt = expected.MeteredAt.Time()
-	}
-	if view.MeterStale {
-		view.LoadKW = estimatedLoad(outlook, expected, now).KW()
-	}
-	var noEventPeak protocol.Watts
-	for m := now; m < now+surveyAhead; m += 30 {
-		load := expected.Other[outlook.Block(m)]
-		for i := range expected.Heaters {
-			load += expected.Heaters[i].NoEvent(m)
-		}
-		noEventPeak = max(noEventPeak, load)
-	}
-	view.PeakKW, view.OverWithoutEvent = noEventPeak.KW(), noEventPeak > t.Limit
-	if end := t.Ledger.End(); end > now {
-		r.describeLedger(&t.Ledger, end, &view)
+	r.describeLoad(outlook, expected, &view)
+	r.describeLedger(&t.Ledger, &view)
+	r.describeForecast(t, outlook, expected, ahead, &view)
+	if view.Dark() {
+		view.PeakKW, view.PeakAt, view.PeakHighKW = max(view.PeakKW, r.pickup(outlook, expected).KW()), time.Time{}, 0
 	}
 	return view
 }
@@ -104,35 +92,4 @@ func (r *Reader) overridingDraw(transformer int32) (draw protocol.Watts) {
 		}
 	}
 	return draw
-}
-
-// estimatedLoad stands in for a meter: the forecast of other load, and what the devices last reported.
-func estimatedLoad(outlook *forecast.Outlook, t *forecast.Transformer, now protocol.Minute) protocol.Watts {
-	load := t.Other[outlook.Block(now)]
-	for i := range t.Heaters {
-		if h := &t.Heaters[i]; h.Heard == 0 {
-			load += h.Normal(now)
-		} else {
-			load += h.Power
-		}
-	}
-	for i := range t.Batteries {
-		load += t.Batteries[i].Power
-	}
-	return load
-}
-
-func (r *Reader) describeLedger(l *ledger.Ledger, end protocol.Minute, view *schema.Transformer) {
-	d := &r.draft
-	d.Open(l, l.Headroom, nil, r.owner.Now().Minute(), min(end, r.owner.Now().Minute()+ledger.Reach))
-	var peak, atRisk protocol.Watts
-	for m := d.From; m < d.Until(); m++ {
-		other, _, _ := l.Headroom.Parts(m)
-		peak = max(peak, other+d.Allowance(m)+d.Granted[m-d.From])
-		if excess := d.AtRisk(m); excess > 0 {
-			atRisk = max(atRisk, excess)
-			view.AtRiskMin++
-		}
-	}
-	view.PeakKW, view.AtRiskKW = peak.KW(), atRisk.KW()
 }

@@ -19,7 +19,9 @@ func (r *Reader) Status() *schema.Status {
 	status := &schema.Status{AsOf: s.at.Time(), Transformers: len(s.transformers), Outstanding: r.owner.Outstanding(schema.OutstandingQuery{})}
 	for _, t := range s.transformers {
 		status.Homes += t.Homes
-		status.LoadKW += t.LoadKW
+		if status.LoadKW += t.LoadKW; t.LoadSource == schema.LoadForecast {
+			status.Unheard++
+		}
 		status.AtRiskKW += t.AtRiskKW
 	}
 	for slot := range r.state.Devices {
@@ -135,16 +137,16 @@ func (r *Reader) Home(id string) (*schema.Home, error) {
 	view := &schema.Home{ID: id, Devices: []schema.DeviceState{}, Outstanding: r.owner.Outstanding(schema.OutstandingQuery{Home: id})}
 	for _, slot := range home.Devices {
 		if account := r.state.Account(slot); account != nil {
-			view.Devices = append(view.Devices, r.deviceView(account))
+			view.Devices = append(view.Devices, r.deviceView(account, r.owner.Unmet(r.state.Devices[slot].Transformer)))
 		}
 	}
 	return view, nil
 }
 
-func (r *Reader) deviceView(account *ledger.Account) schema.DeviceState {
+func (r *Reader) deviceView(account *ledger.Account, unmet []grid.Slot) schema.DeviceState {
 	d, latest := &r.state.Devices[account.Slot], r.models.Latest(account.Slot)
 	view := schema.DeviceState{
-		ID: d.ID, Home: d.Home, Kind: d.Kind.String(), RatedKW: d.Rated.KW(), Held: account.Held,
+		ID: d.ID, Home: d.Home, Kind: d.Kind.String(), RatedKW: d.Rated.KW(), Held: account.Held, Outstanding: slices.Contains(unmet, account.Slot),
 		Silent: r.owner.Silent(account.Slot), Mode: latest.Mode, PowerKW: latest.Power.KW(), Course: r.course(account),
 	}
 	if latest.Heard != 0 {

@@ -52,6 +52,8 @@ const (
 	// LeavingTime is the least over which a transformer's homes are let go. It is about a
 	// thermostat's cycle, so that they leave in different phases and make no echo.
 	LeavingTime protocol.Minute = 4 * 60
+	// leastRecovery is the time in which a few of them can be let go, while their neighbours wait.
+	leastRecovery protocol.Minute = 60
 	// holdPerMinute is the minutes for which each minute of a cut lets its homes be kept, before they must begin to leave.
 	holdPerMinute = 5
 	// LongestHold bounds that. After an evening cut it outlasts the morning peak, into which homes that still owe must not be let go.
@@ -59,10 +61,12 @@ const (
 )
 
 // Held returns the time in which a cut's plans may apply, from any preheating until the last home is free.
-// A home that opts out of any of it takes no part.
 func Held(cut Span) Span {
 	return Span{cut.From - Preheat, cut.Until + min(LongestHold, holdPerMinute*(cut.Until-cut.From)) + LeavingTime}
 }
+
+// Needed returns the least time for which a home must be free to serve a cut: the cut, and then long enough to be let go in its turn.
+func Needed(cut Span) Span { return Span{cut.From, cut.Until + leastRecovery} }
 
 // Touch reports whether two cuts in the same homes spend the same heat, and so must be planned together.
 // Cuts at 02:00 and 06:00 do, although they do not overlap.

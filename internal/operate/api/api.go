@@ -73,6 +73,8 @@ func config() huma.Config {
 	config.DocsPath = "" // that page loads scripts from outside
 	config.SchemasPath = ""
 	config.CreateHooks = nil
+	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: decodeJSON}
+	config.Formats = map[string]huma.Format{typeJSON: format, "json": format}
 	// A misspelt dry_run must not become a real run.
 	config.RejectUnknownQueryParameters = true
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}

@@ -110,6 +110,18 @@ func TestALongAnswerIsCompressed(t *testing.T) {
 	}
 }
 
+func TestAWholeNumberMayBeWrittenWithAFraction(t *testing.T) {
+	r := newRig(t)
+	r.call = func(_ string, call schema.Call) (schema.Event, error) { return schema.Event{Call: call}, nil }
+	for _, thirty := range []string{"30.0", "3e1", "30.000"} {
+		call := `{"request_id":"r","name":"30.0","start":"2027-01-18T17:30:00-05:00","duration_min":` + thirty + `,"ask_kw_per_home":0.35}`
+		status, answer := r.send("POST /v1/events", schema.RoleOperator, call)
+		if status != http.StatusOK || !strings.Contains(answer, `"duration_min":30,"ask_kw_per_home":0.35`) || !strings.Contains(answer, `"name":"30.0"`) {
+			t.Errorf("%s got %d: %s", thirty, status, answer)
+		}
+	}
+}
+
 func TestBadInputSaysWhatToChange(t *testing.T) {
 	const call = `{"request_id":"r","start":"2027-01-18T17:30:00-05:00","duration_min":60,"ask_kw_per_home":1}`
 	r := newRig(t)
@@ -118,7 +130,11 @@ func TestBadInputSaysWhatToChange(t *testing.T) {
 		status      int
 		says        string
 	}{
-		{"POST /v1/events", strings.Replace(call, ":60", ":0", 1), 400, "duration_min: expected number >= 1"},
+		{"POST /v1/events", strings.Replace(call, ":60", ":0", 1), 400, "duration_min must be at least 1"},
+		{"POST /v1/events", strings.Replace(call, ":60", ":60.5", 1), 400, "duration_min: expected integer"},
+		{"POST /v1/events", strings.Replace(call, ":60", ":1e999", 1), 400, "duration_min must be at most 720"},
+		{"POST /v1/events", strings.Replace(call, `_per_home":1`, `":2e9`, 1), 400, "ask_kw must be at most 1000000000"},
+		{"POST /v1/previews", `{"start":"2027-01-18T17:30:00Z","durations_min":[1e30]}`, 400, "is out of range for durations_min"},
 		{"POST /v1/events", strings.Replace(call, "-05:00", "", 1), 400, "start"},
 		{"POST /v1/events", strings.Replace(call, "{", `{"called_by":"someone",`, 1), 400, "called_by: unexpected property"},
 		{"POST /v1/events", "{", 400, "unexpected end"},

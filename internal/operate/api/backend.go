@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/openadr"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -40,6 +41,8 @@ type Fleet interface {
 	// Homes and Devices list every row that has been imported.
 	Homes(ctx context.Context, yield func(schema.HomeRow) error) error
 	Devices(ctx context.Context, yield func(schema.DeviceRow) error) error
+	// Search finds the homes and transformers whose ids contain some text, in any case.
+	Search(ctx context.Context, text string) (schema.Matches, error)
 	// Knows reports whether an id is enrolled in a column such as home_id, as of the last read.
 	Knows(column, id string) bool
 	// TransformersOf returns each device's transformer, or "" for an unknown device.
@@ -72,12 +75,16 @@ type Events interface {
 	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
 	// Events lists all events, newest first, without their Limits.
 	Events(ctx context.Context) ([]schema.Event, error)
+	// ScopedEvents lists them oldest first, with their feeders.
+	ScopedEvents(ctx context.Context) ([]control.ScopedEvent, error)
 	EventStatus(ctx context.Context, id protocol.EventID) (schema.EventStatus, error)
 	EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
 	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
 	SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error)
 	Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
+	// RecordInOrder is Record for a query that names only an event. It yields in the order committed, which is slower.
+	RecordInOrder(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
 }
 
 // Grid reads and acts on single transformers and homes.

@@ -56,7 +56,7 @@ func init() {
 // describe names a fault's place and leaves out the value, which may be the whole body.
 func describe(fault error) string {
 	if detail, ok := errors.AsType[*huma.ErrorDetail](fault); ok {
-		return strings.TrimPrefix(detail.Location, "body.") + ": " + detail.Message
+		return strings.TrimPrefix(detail.Location, "body.") + reword(detail.Message)
 	}
 	return fault.Error()
 }

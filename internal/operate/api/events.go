@@ -82,7 +82,10 @@ func (s *service) routeEvents() {
 	answer(s, classed(scan, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened")), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
-			return s.selectRecord(ctx, in.RecordQuery, yield)
+			if in.Event != 0 && in.Home == "" {
+				return selectRecord(ctx, s.backend.RecordInOrder, in.RecordQuery, yield)
+			}
+			return selectRecord(ctx, s.backend.Record, in.RecordQuery, yield)
 		})
 }
 
@@ -95,16 +98,21 @@ func explained(limits []schema.Limit) []schema.Limit {
 	return limits
 }
 
-func (s *service) selectRecord(ctx context.Context, in schema.RecordQuery, yield func(schema.Entry) error) error {
+// recordReader is one of the backend's ways to read the record.
+type recordReader func(context.Context, schema.RecordQuery, func(schema.Entry) error) error
+
+// selectRecord counts a home's override once, however many devices it freed. The whole record keeps the others' notes, marked as echoes.
+func selectRecord(ctx context.Context, read recordReader, in schema.RecordQuery, yield func(schema.Entry) error) error {
 	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
 		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
 	}
-	if in.Kind == schema.AllKinds {
-		return s.backend.Record(ctx, in, func(entry schema.Entry) error { return cmp.Or(ctx.Err(), yield(entry)) })
-	}
-	seen := overrides{}
-	return s.backend.Record(ctx, in, func(entry schema.Entry) error {
-		if kind := story.KindOf(entry); in.Kind != "" && (in.Kind != string(entry.Kind) && in.Kind != kind || kind == "override" && seen.echoes(&entry)) {
+	seen, whole := overrides{}, in.Kind == "" || in.Kind == schema.AllKinds
+	return read(ctx, in, func(entry schema.Entry) error {
+		kind := story.KindOf(entry)
+		if !whole && in.Kind != string(entry.Kind) && in.Kind != kind {
+			return ctx.Err()
+		}
+		if entry.Echo = kind == "override" && seen.echoes(&entry); entry.Echo && (!whole || entry.Note == nil) {
 			return ctx.Err()
 		}
 		return cmp.Or(ctx.Err(), yield(entry))

@@ -17,7 +17,15 @@ type credentialsInput struct {
 	Body schema.CredentialsRequest
 }
 
+type searchInput struct {
+	Text string `query:"text" maxLength:"128"`
+}
+
 func (s *service) routeFleet() {
+	answer(s, classed(scan, operation("GET /v1/search", schema.RoleViewer, "search", "Find homes and transformers by part of an id, in any case")),
+		func(ctx context.Context, in *searchInput) (schema.Matches, error) {
+			return s.backend.Search(ctx, in.Text)
+		})
 	answer(s, operation("GET /v1/fleet", schema.RoleViewer, "fleet", "Sum up what is enrolled"), plain(s.backend.Fleet))
 	answer(s, bulky(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings")), s.feedMeters)
 	acknowledge(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)

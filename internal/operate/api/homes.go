@@ -73,7 +73,18 @@ func (s *service) home(ctx context.Context, id string) (schema.Home, story.Telle
 		return home, story.Teller{}, err
 	}
 	zone, err := s.zone(ctx)
+	if err != nil {
+		return home, story.Teller{}, err
+	}
+	events, err := s.backend.ScopedEvents(ctx)
 	teller := story.Teller{Zone: zone, Devices: home.Devices}
+	for _, e := range events {
+		if e.Phase == schema.Scheduled && e.Covers(home.Transformer, home.Feeder) {
+			teller.Booked = append(teller.Booked, e.Event)
+		}
+	}
+	slices.SortStableFunc(teller.Booked, func(a, b schema.Event) int { return a.Call.Start.Compare(b.Call.Start) })
+	home.Ahead = teller.Ahead(home, s.backend.Now())
 	for i, device := range home.Devices {
 		home.Devices[i].Summary = teller.Summary(device, s.backend.Now())
 	}
@@ -101,9 +112,12 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 	if in.Event == 0 || len(events) == 0 {
 		return told, err
 	}
-	shelf, err := s.backend.Shelf(ctx)
-	if i := slices.IndexFunc(shelf.Events, func(e control.ScopedEvent) bool { return e.ID == in.Event }); i >= 0 {
-		told.Absent = story.Absence(entries, events[0], home, shelf.Events[i].Feeders)
+	scoped, err := s.backend.ScopedEvents(ctx)
+	if i := slices.IndexFunc(scoped, func(e control.ScopedEvent) bool { return e.ID == in.Event }); i >= 0 {
+		told.Absent = teller.Absence(entries, events[0], home, scoped[i].Feeders)
+	}
+	if told.Absent != "" { // plans that only name the event are part of another's story
+		told.Lines = slices.DeleteFunc(told.Lines, func(line schema.StoryLine) bool { return line.Kind != schema.EntryAction })
 	}
 	return told, err
 }

@@ -73,7 +73,7 @@ func (s *service) selectInWords(ctx context.Context, query schema.RecordQuery, y
 	if err != nil {
 		return err
 	}
-	return s.selectRecord(ctx, query, func(entry schema.Entry) error {
+	return selectRecord(ctx, s.backend.Record, query, func(entry schema.Entry) error {
 		if entry.Action != nil {
 			entry.Action = new(*entry.Action)
 			entry.Action.Detail = localtime.Reword(entry.Action.Detail, zone)

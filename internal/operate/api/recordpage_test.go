@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -50,10 +51,13 @@ func TestAnOverrideIsListedOnceForItsHome(t *testing.T) {
 		release := &schema.Action{Verb: schema.VerbRelease, RequestID: "r1"}
 		r.record = append(r.record, schema.Entry{Kind: schema.EntryAction, At: evening.Start, Home: "h2", Device: device, Action: release})
 	}
-	for kind, want := range map[string]int{"override": 3, "action": 1, "": 5} {
+	for kind, want := range map[string]int{"override": 3, "action": 1, "": 4} {
 		if page, err := r.client(schema.RoleViewer).RecordPage(t.Context(), schema.RecordQuery{Event: 1, Kind: kind}, ""); err != nil || page.Total != want {
 			t.Errorf("kind %q has %d entries, want %d (error: %v)", kind, page.Total, want, err)
 		}
+	}
+	if _, file := r.send("GET /v1/record?event=1&kind=all&format=csv", schema.RoleViewer, ""); strings.Count(file, ",override,") != 3 || strings.Count(file, ",also_freed,") != 1 {
+		t.Errorf("the whole record is\n%s", file)
 	}
 }
 

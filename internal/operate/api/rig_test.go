@@ -77,6 +77,10 @@ func (b *backend) Record(_ context.Context, _ schema.RecordQuery, yield func(sch
 	return nil
 }
 
+func (b *backend) RecordInOrder(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	return b.Record(ctx, query, yield)
+}
+
 type rig struct {
 	*backend
 	t      *testing.T

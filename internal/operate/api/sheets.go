@@ -50,11 +50,15 @@ var recordSheet = sheet[schema.Entry]{
 }
 
 var heatingSheet = sheet[schema.Heating]{
-	header: []string{"transformer_id", "from", "until", "peak_hot_spot_c", "loss_of_life_min", "nameplate_kw", "limit_kw", "proposed_limit_kw"},
+	header: []string{"transformer_id", "from", "until", "peak_hot_spot_c", "loss_of_life_min", "nameplate_kw", "limit_kw", "proposed_limit_kw", "note"},
 	cells: func(h schema.Heating) []string {
+		var hotSpot, lossOfLife string
+		if !h.From.IsZero() {
+			hotSpot, lossOfLife = number(h.PeakHotSpotC), number(h.LossOfLifeMin)
+		}
 		return []string{
-			fleetcsv.Text(h.Transformer), stamp(h.From), stamp(h.Until), number(h.PeakHotSpotC), number(h.LossOfLifeMin),
-			number(h.NameplateKW), number(h.LimitKW), number(h.ProposedLimitKW),
+			fleetcsv.Text(h.Transformer), stamp(h.From), stamp(h.Until), hotSpot, lossOfLife,
+			number(h.NameplateKW), number(h.LimitKW), number(h.ProposedLimitKW), h.Note,
 		}
 	},
 }

@@ -44,7 +44,7 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 	alarms = append(alarms, b.deliveryAlarms(ctx, reach.Shards)...)
 	if missing > 0 {
 		alarms = append(alarms, schema.Alarm{ID: "shards_silent", Code: "shards_silent", Severity: schema.Critical,
-			Message: fmt.Sprintf("%d shards did not answer, so their alarms are not shown.", missing)})
+			Message: fmt.Sprintf("%s did not answer, so some alarms may not be shown.", schema.Count(missing, "shard"))})
 	}
 	for _, r := range replies {
 		b.Host.PeekControl(func(s *control.State) { alarms = append(append(alarms, r.View.Alarms...), s.Begun(r.View.Unsure)...) })

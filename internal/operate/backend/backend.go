@@ -126,7 +126,7 @@ func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner
 func (b *Backend) gatherAll(ctx context.Context, shards []grid.Shard, request owner.Request) ([]shardReply, error) {
 	replies, missing, err := b.gather(ctx, shards, request)
 	if err == nil && missing > 0 {
-		err = schema.Errorf(schema.Unavailable, "%d shards did not answer; try again", missing)
+		err = schema.Errorf(schema.Unavailable, "%s did not answer; try again", schema.Count(missing, "shard"))
 	}
 	return replies, err
 }

@@ -171,6 +171,11 @@ func (b *Backend) Events(ctx context.Context) ([]schema.Event, error) {
 	return events, err
 }
 
+// ScopedEvents implements api.Events.
+func (b *Backend) ScopedEvents(ctx context.Context) ([]control.ScopedEvent, error) {
+	return read(ctx, b, surely(func(s *control.State) []control.ScopedEvent { return s.ScopedEvents(b.Host.Clock.Now()) }))
+}
+
 // followRecovery sets the phase of an event whose cut is over from the plans in this server's replicas,
 // since later events and replanning move its end. It asks no owner, so it waits for none.
 func (b *Backend) followRecovery(event *schema.Event) {

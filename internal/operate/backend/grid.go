@@ -68,7 +68,15 @@ func (b *Backend) Ledger(ctx context.Context, transformer string, span schema.Sp
 	}
 	ledger, err := view.Ledger.Join(b.Host.Record(id))
 	ledger.Transformer.Shard = int(id)
-	b.Host.PeekControl(func(s *control.State) { s.DescribeTransformer(&ledger.Transformer) })
+	b.Host.PeekControl(func(s *control.State) {
+		s.DescribeTransformer(&ledger.Transformer)
+		for _, e := range s.ScopedEvents(b.Host.Clock.Now()) {
+			ahead := e.Phase != schema.Ended && ledger.Until.After(ledger.AsOf)
+			if e.Covers(transformer, ledger.Transformer.Feeder) && (ahead || len(e.Promises) > 0 && e.End.After(ledger.From) && e.Call.Start.Before(ledger.Until)) {
+				ledger.Events = append(ledger.Events, e.Event)
+			}
+		}
+	})
 	return ledger, err
 }
 

@@ -116,6 +116,22 @@ func (b *Backend) Record(ctx context.Context, query schema.RecordQuery, yield fu
 	return b.shardRecords(shards, query, yield)
 }
 
+// RecordInOrder implements api.Events.
+func (b *Backend) RecordInOrder(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	shards, err := read(ctx, b, func(s *control.State) ([]grid.Shard, error) { return recordHolders(s, query) })
+	if err == nil {
+		err = b.syncShards(ctx, shards)
+	}
+	if err != nil {
+		return err
+	}
+	sources := make([]record.Source, len(shards))
+	for i, id := range shards {
+		sources[i] = record.Source{Selection: b.selection(id, query), Scan: b.Host.Record(id)}
+	}
+	return record.Merge(b.actions(query, nil), sources, yield)
+}
+
 // imported yields what imports have changed, if a query is for a transformer or for the whole record.
 func (b *Backend) imported(shards []grid.Shard, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	var homes []string
@@ -163,11 +179,6 @@ func (b *Backend) everHolding(ctx context.Context, shards []grid.Shard, home str
 		b.Host.PeekShard(id, func(s *shard.State) { unknown = s.FindHome(home) == nil })
 		return unknown
 	}), err
-}
-
-func (b *Backend) actions(query schema.RecordQuery, served []protocol.EventID) (actions []schema.Entry) {
-	b.Host.PeekControl(func(s *control.State) { actions = s.Actions(query, served) })
-	return actions
 }
 
 func (b *Backend) shardRecords(shards []grid.Shard, query schema.RecordQuery, yield func(schema.Entry) error) error {

@@ -233,6 +233,10 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 		p.line("Event %s %s changed to end at %s, not %s.", eventTitle(result.Event), verb, s.local(result.Event.End), s.local(result.FormerEnd))
 	}
 	if change.ByMin > 0 {
+		if changes := result.Event.Changes; changes[len(changes)-1].Pending {
+			p.line("The added minutes are still being planned. 'rebound event show' will say what is admitted for them.")
+			return
+		}
 		p.row("In the added minutes", power(result.BookedKW+result.MovingKW)+" admitted")
 	}
 	if change.ByMin > 0 && !change.DryRun {

@@ -127,9 +127,12 @@ func (s *session) writeEvent(p page, event schema.Event) {
 	}
 	for i, change := range event.Changes {
 		what := fmt.Sprintf("%+d min", event.MovedMin(i))
-		if change.Cancel {
+		switch {
+		case change.Cancel:
 			what = "cancelled"
-		} else if change.ByMin > 0 {
+		case change.Pending:
+			what += ", which are still being planned"
+		case change.ByMin > 0:
 			what += ", with " + power(change.AdmittedKW) + " admitted for those minutes"
 		}
 		p.row("Changed", fmt.Sprintf("%s by %s: %s", s.local(change.At), change.By, what))
@@ -138,15 +141,24 @@ func (s *session) writeEvent(p page, event schema.Event) {
 
 func (s *session) writePromises(p page, label string, promises []schema.Promise) {
 	for _, promise := range promises {
-		p.row(label, fmt.Sprintf("%s from %s to %s", power(promise.AdmittedKW), s.local(promise.From), s.local(promise.Until)))
+		p.row(label, fmt.Sprintf("%s from %s to %s", promised(promise.AdmittedKW, promise.Pending), s.local(promise.From), s.local(promise.Until)))
 	}
+}
+
+func promised(kw float64, pending bool) string {
+	if pending {
+		return "not yet known"
+	}
+	return power(kw)
 }
 
 // admitted gives what is admitted for the cut, as a range if an extension got less.
 func admitted(event schema.Event) string {
 	least := event.AdmittedKW
 	for _, promise := range event.Promises {
-		least = min(least, promise.AdmittedKW)
+		if !promise.Pending {
+			least = min(least, promise.AdmittedKW)
+		}
 	}
 	switch {
 	case len(event.Promises) == 0:

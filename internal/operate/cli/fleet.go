@@ -39,7 +39,7 @@ func newCredentialCommand() *cobra.Command {
 func showFleet(s *session, _ []string) error {
 	fleet, err := s.Fleet(s.ctx)
 	return s.show(fleet, err, func(p page) {
-		p.line("%d transformers, %d homes and %d devices are enrolled.", fleet.Transformers, fleet.Homes, fleet.Devices)
+		p.line("%s, %s and %s are enrolled.", schema.Count(fleet.Transformers, "transformer"), schema.Count(fleet.Homes, "home"), schema.Count(fleet.Devices, "device"))
 		p.heading("FEEDER", "REGION", "TRANSFORMERS", "HOMES")
 		for _, feeder := range fleet.Feeders {
 			p.row(feeder.Name, cmp.Or(feeder.Region, "-"), feeder.Transformers, feeder.Homes)

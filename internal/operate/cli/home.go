@@ -26,6 +26,9 @@ func (s *session) writeHome(p page, home schema.Home) {
 	for _, device := range home.Devices {
 		p.line("%s", device.Summary)
 	}
+	for _, event := range home.Ahead {
+		p.line("%s", event.Summary)
+	}
 	p.gap()
 	s.writeDevices(p, home.Devices)
 }

@@ -20,6 +20,7 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/schema"
 )
 
 // grouped prints numbers with thousands marks.
@@ -58,7 +59,7 @@ func (p page) gap() { fmt.Fprintln(p.columns) }
 // missing warns that figures leave out some shards.
 func (p page) missing(shards int) {
 	if shards > 0 {
-		p.line("Incomplete: %d shards did not answer.", shards)
+		p.line("Incomplete: %s did not answer.", schema.Count(shards, "shard"))
 	}
 }
 

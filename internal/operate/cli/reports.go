@@ -64,6 +64,15 @@ func showSettled(s *session, id protocol.EventID, _ []string) error {
 }
 
 func exportSettlement(s *session, id protocol.EventID, _ []string) error {
+	events, err := s.Events(s.ctx)
+	if err != nil {
+		return err
+	}
+	for _, event := range events {
+		if event.ID == id && event.Phase == schema.Scheduled {
+			return fmt.Errorf("event %d has no settlement yet; its cut starts %s", id, s.local(event.Call.Start))
+		}
+	}
 	return s.export(func(format client.Format, w io.Writer) error { return s.ExportSettlement(s.ctx, id, format, w) })
 }
 

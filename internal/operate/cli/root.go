@@ -53,6 +53,9 @@ func newRoot() *cobra.Command {
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		return exitError{2, fmt.Errorf("%w; see '%s --help'", err, command.CommandPath())}
 	})
+	// A script need not know which commands ask. Those that do have a flag of their own by this name, and list it.
+	root.PersistentFlags().BoolP("yes", "y", false, "go ahead without asking")
+	root.PersistentFlags().Lookup("yes").Hidden = true
 	addGroup(root, "Control room:",
 		newAlarmCommand(), newConsoleCommand(), newEventCommand(), newFreezeCommand(), newHomeCommand(),
 		newPreviewCommand(), newQualityCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),

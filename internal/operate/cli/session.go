@@ -68,9 +68,28 @@ func remote(command *cobra.Command, run func(s *session, args []string) error) *
 			return err
 		}
 		defer s.Close()
-		return run(s, args)
+		err = run(s, args)
+		if len(args) > 0 && schema.CodeOf(err) == schema.NotFound {
+			return s.suggest(err, names[0], args[0])
+		}
+		return err
 	}
 	return command
+}
+
+// suggest adds to a failure the ids that are like an unknown HOME or TRANSFORMER. It never acts on a guess.
+func (s *session) suggest(failure error, kind, id string) error {
+	var alike []string
+	if kind == "HOME" || kind == "TRANSFORMER" {
+		found, _ := s.Search(s.ctx, id) // without them, the failure stands as it is
+		if alike = found.Homes; kind == "TRANSFORMER" {
+			alike = found.Transformers
+		}
+	}
+	if len(alike) == 0 || slices.Contains(alike, id) {
+		return failure
+	}
+	return fmt.Errorf("%w; ids like it: %s", failure, schema.Some(alike))
 }
 
 // mayBeBlank are the flags for which an empty text means just that.

@@ -44,7 +44,7 @@ func showStatus(s *session, _ []string) error {
 		}
 		p.row("Time", now)
 		writeHealth(p, status.Health)
-		p.row("Fleet", grouped.Sprintf("%d homes behind %d transformers", status.Homes, status.Transformers))
+		p.row("Fleet", schema.Count(status.Homes, "home")+" behind "+schema.Count(status.Transformers, "transformer"))
 		if status.Freeze.Unknown {
 			p.row("Frozen", "unknown, since no server that answers is in touch with the cluster")
 		} else if status.Freeze.Frozen {
@@ -56,9 +56,20 @@ func showStatus(s *session, _ []string) error {
 			return
 		}
 		p.row("Devices", grouped.Sprintf("%d of %d reporting", status.Reporting, status.Devices))
-		p.row("Load", power(status.LoadKW)+", "+s.age(status.AsOf))
+		p.row("Load", s.fleetLoad(status))
 		p.row("At risk", power(status.AtRiskKW))
 	})
+}
+
+func (s *session) fleetLoad(status schema.Status) string {
+	load := power(status.LoadKW) + ", " + s.age(status.AsOf)
+	switch {
+	case status.Unheard == 0:
+		return load
+	case status.Unheard >= status.Transformers:
+		return "unknown, since no meter or device is heard"
+	}
+	return load + "; only forecast for " + schema.Count(status.Unheard, "transformer")
 }
 
 func writeHealth(p page, health schema.Health) {

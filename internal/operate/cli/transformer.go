@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,14 +40,25 @@ func newTransformerListCommand() *cobra.Command {
 }
 
 func (s *session) writeTransformers(p page, transformers ...schema.Transformer) {
-	p.heading("TRANSFORMER", "FEEDER", "HOMES", "LIMIT KW", "LOAD KW", "PEAK AHEAD", "METER", "NOTES")
+	p.heading("TRANSFORMER", "FEEDER", "HOMES", "LIMIT KW", "LOAD KW", "PEAK AHEAD", "AT", "METER", "NOTES")
 	for _, t := range transformers {
-		p.row(t.ID, t.Feeder, t.Homes, t.LimitKW, t.LoadKW, t.PeakKW, s.age(t.MeterAt), marks(map[string]bool{
+		var load any = t.LoadKW
+		if t.LoadSource == schema.LoadForecast {
+			load = "unknown"
+		}
+		peakAt := s.format(t.PeakAt, "Mon 15:04")
+		if t.Dark() {
+			peakAt = "power's return"
+		}
+		p.row(t.ID, t.Feeder, t.Homes, t.LimitKW, load, t.PeakKW, peakAt, s.age(t.MeterAt), marks(map[string]bool{
 			fmt.Sprintf("at risk by %.1f kW for %d min", t.AtRiskKW, t.AtRiskMin):           t.AtRiskKW > 0,
 			"over its limit with no event":                                                  t.OverWithoutEvent,
 			fmt.Sprintf("limit set by an operator, imported as %.1f kW", t.ImportedLimitKW): t.Derated,
-			"stale meter": t.MeterStale && !t.MeterAt.IsZero(),
-			"no meter":    t.MeterAt.IsZero(),
+			fmt.Sprintf("may reach %.1f kW", t.PeakHighKW):                                  t.PeakHighKW > t.LimitKW && !t.OverWithoutEvent,
+			cmp.Or(t.MeterState, "stale") + " meter":                                        t.MeterStale && t.MeterState != "missing",
+			"no meter":                                                                      t.MeterState == "missing",
+			"load estimated":                                                                t.LoadSource == schema.LoadEstimated,
+			"power cut":                                                                     t.Dark(),
 		}))
 	}
 }
@@ -79,6 +91,13 @@ func (s *session) writeLedger(p page, ledger schema.Ledger) {
 	for _, limit := range ledger.Limits {
 		p.line("The limit is %g kW from %s.", limit.LimitKW, s.local(limit.From))
 	}
+	for _, event := range ledger.Events {
+		part := "is in"
+		if event.Shed != "" {
+			part = "is shed as"
+		}
+		p.line("It %s event %s, from %s to %s.", part, eventTitle(event), s.local(event.Call.Start), s.local(event.End))
+	}
 	for _, gap := range ledger.NotKept {
 		p.line("What was booked from %s until %s is not kept.", s.local(gap.From), s.local(gap.Until))
 	}
@@ -86,6 +105,13 @@ func (s *session) writeLedger(p page, ledger schema.Ledger) {
 		s.writeMinutes(p, ledger.Minutes)
 	} else if len(ledger.NotKept) == 0 {
 		p.line("Nothing is booked or metered in that time.")
+	}
+	if len(ledger.Forecast) > 0 {
+		p.gap()
+		p.heading("FROM", "FORECAST KW, WITH NO EVENT")
+	}
+	for _, step := range ledger.Forecast {
+		p.row(s.local(step.From), step.LoadKW)
 	}
 	if ledger.Until.After(ledger.AsOf) {
 		p.gap()
@@ -127,6 +153,8 @@ func (s *session) writeDevices(p page, devices []schema.DeviceState) {
 		var mode, draw any = modeNames[d.Mode], d.PowerKW
 		if d.LastReport.IsZero() {
 			mode, draw = "-", "-"
+		} else if d.Silent {
+			mode, draw, indoor = "silent", "-", "-"
 		}
 		p.row(d.ID, d.Home, d.Kind, s.age(d.LastReport), mode, draw, indoor, s.turns(d))
 	}
@@ -140,7 +168,7 @@ func (s *session) turns(device schema.DeviceState) string {
 	var turns []string
 	for _, plan := range device.Plans {
 		for i, step := range plan.Caps {
-			if plan.Version == device.Held && step.Watts > 0 && plan.Caps[i+1].From.Start().Time().After(s.now) {
+			if plan.Version == device.Held && step.Watts != 0 && i+1 < len(plan.Caps) && plan.Caps[i+1].From.Start().Time().After(s.now) {
 				turns = append(turns, clock(step.From)+"-"+clock(plan.Caps[i+1].From))
 			}
 		}
@@ -152,6 +180,9 @@ func (s *session) turns(device schema.DeviceState) string {
 	}
 	if n := len(device.Plans); n > 0 && device.Plans[n-1].Version != device.Held {
 		turns = append(turns, "(a newer plan is not acknowledged)")
+	}
+	if device.Outstanding {
+		turns = append(turns, "(a change is not in force)")
 	}
 	return strings.Join(turns, " ")
 }
@@ -172,8 +203,12 @@ func newDerateCommand() *cobra.Command {
 			derate.Confirm = true
 			err = s.change().Derate(s.ctx, args[0], derate)
 		}
+		var warning string
+		if err == nil {
+			warning = s.overLimit(args[0])
+		}
 		return s.restricted(err, schema.OutstandingQuery{Transformer: args[0]},
-			"The limit of %s is changed. Its ledger shows anything that is now at risk.", args[0])
+			"The limit of %s is changed.%s Its ledger shows anything that is now at risk.", args[0], warning)
 	})
 	command.Flags().Float64Var(&derate.LimitKW, "limit-kw", 0, "the new limit")
 	command.Flags().Float64Var(&derate.PctOfBefore, "pct", 0, "the new limit, as a percentage of the present one")
@@ -181,6 +216,15 @@ func newDerateCommand() *cobra.Command {
 	command.MarkFlagsOneRequired("limit-kw", "pct", "imported")
 	command.MarkFlagsMutuallyExclusive("limit-kw", "pct", "imported")
 	return confirming(command)
+}
+
+// overLimit returns a warning if a transformer carries more than its limit. A failure to look must not hide that the limit has changed.
+func (s *session) overLimit(transformer string) string {
+	ledger, err := s.Ledger(s.ctx, transformer, schema.Span{})
+	if t := ledger.Transformer; err == nil && t.LoadSource != schema.LoadForecast && t.LoadKW > t.LimitKW {
+		return fmt.Sprintf(" It carries %s now, which is more. A limit holds back only homes that are in an event; to lower the load now, shed it.", power(t.LoadKW))
+	}
+	return ""
 }
 
 func newShedCommand() *cobra.Command {
@@ -191,7 +235,7 @@ func newShedCommand() *cobra.Command {
 			if shed.DurationMin, err = parseMinutes(length); err != nil {
 				return err
 			}
-			consequences := fmt.Sprintf("Every home on %s that can be held back will be, for %d minutes from now.", args[0], shed.DurationMin)
+			consequences := fmt.Sprintf("Every home on %s that can be held back will be, for %s from now.", args[0], schema.Count(shed.DurationMin, "minute"))
 			status, err := s.readClock()
 			if err != nil {
 				return err

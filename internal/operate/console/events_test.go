@@ -173,10 +173,13 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 			choice.value = 3;
 			choice.dispatchEvent(new Event('change', {bubbles: true}))`)
 		b.await("h2", "Event 3")
-		b.click("form button", "CSV")
-		b.await("title", "settlement-event-3.csv")
+		b.await("form", "Settlement of event 3: none")
 		b.click(".panel-title button", "CSV")
 		b.await("title", "record-event-3.csv")
+		b.find("[name=event]", "", "(found.value = 1, found.dispatchEvent(new Event('change', {bubbles: true})))")
+		b.await("h2", "Event 1")
+		b.click("form button", "CSV")
+		b.await("title", "settlement-event-1.csv")
 
 		b.fill("[name=home]", "no such home")
 		b.click("button", "Search")

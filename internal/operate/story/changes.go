@@ -33,11 +33,16 @@ func (t Teller) describeChanges(entry schema.Entry) string {
 	return strings.Join(parts, "; ")
 }
 
-// optOuts words, in local time, those spans of a schema.FieldChange that are not among others.
+// optOuts words, in local time, those spans of a schema.FieldChange that lie within none of the others.
 func (t Teller) optOuts(words string, spans, others []string) (parts []string) {
 	local := func(text string) string { return localtime.Reword(text, t.Zone) }
 	for _, span := range spans {
-		if from, until, _ := strings.Cut(span, "/"); !slices.Contains(others, span) {
+		from, until, _ := strings.Cut(span, "/")
+		covers := func(other string) bool {
+			first, last, _ := strings.Cut(other, "/")
+			return first <= from && until <= last // they are all in UTC
+		}
+		if !slices.ContainsFunc(others, covers) {
 			parts = append(parts, fmt.Sprintf("%s from %s until %s", words, local(from), local(until)))
 		}
 	}

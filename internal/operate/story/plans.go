@@ -20,8 +20,8 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 	if plan.Boost > 0 && plan.BoostUntil > issued {
 		parts = append(parts, fmt.Sprintf("preheat by %.1f °C until %s", plan.Boost.C(), t.minute(plan.BoostUntil)))
 	}
-	if peak := plan.Discharge.Peak(); peak > 0 && plan.CutEnd > issued {
-		parts = append(parts, fmt.Sprintf("supply the home with up to %.1f kW until %s", peak.KW(), t.minute(plan.CutEnd)))
+	if supply := t.describeSupply(plan.Discharge, issued); supply != "" {
+		parts = append(parts, supply)
 	}
 	caps := plan.Caps[max(0, plan.Caps.Index(issued)):]
 	from := func(step protocol.Step, begun, ahead string) string {
@@ -43,14 +43,53 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 	if held >= 0 {
 		parts = append(parts, from(after[0], "go on holding back", "hold back"))
 	}
-	if i := slices.IndexFunc(after, func(step protocol.Step) bool { return step.Watts > 0 }); i >= 0 {
+	if i := slices.IndexFunc(after, func(step protocol.Step) bool { return step.Watts != 0 }); i >= 0 && i < len(after)-1 {
 		verb := "recover"
 		if after[i].From < plan.CutEnd {
 			verb = "take turns"
 		}
-		parts = append(parts, fmt.Sprintf("%s at up to %.1f kW", from(after[i], "", verb), after.Peak().KW()))
+		turns := from(after[i], "", verb)
+		if uncapped := func(step protocol.Step) bool { return step.Watts == protocol.Free }; !slices.ContainsFunc(after[:len(after)-1], uncapped) {
+			turns += fmt.Sprintf(" at up to %.1f kW", after.Peak().KW())
+		}
+		parts = append(parts, turns)
 	}
 	return strings.Join(append(parts, "run normally from "+t.minute(plan.End())), ", ")
+}
+
+// shortPause is the longest break in a battery's supply that is not worth telling.
+const shortPause protocol.Minute = 30
+
+// describeSupply words each period in which a battery is still to supply its home.
+func (t Teller) describeSupply(discharge protocol.Schedule, issued protocol.Minute) string {
+	type period struct {
+		from, until protocol.Minute
+		peak        protocol.Watts
+	}
+	var periods []period
+	for i, step := range discharge {
+		if step.Watts <= 0 || discharge[i+1].From <= issued {
+			continue
+		}
+		if n := len(periods); n == 0 || step.From > periods[n-1].until+shortPause {
+			periods = append(periods, period{from: step.From})
+		}
+		last := &periods[len(periods)-1]
+		last.until, last.peak = discharge[i+1].From, max(last.peak, step.Watts)
+	}
+	var text strings.Builder
+	for i, p := range periods {
+		if i == 0 {
+			text.WriteString("supply the home")
+		} else {
+			text.WriteString(" and")
+		}
+		if fmt.Fprintf(&text, " with up to %.1f kW", p.peak.KW()); p.from > issued {
+			text.WriteString(" from " + t.minute(p.from))
+		}
+		text.WriteString(" until " + t.minute(p.until))
+	}
+	return text.String()
 }
 
 // planKey names one plan of one device.
@@ -112,62 +151,6 @@ func holdsBack(plan *protocol.Plan, from, until time.Time) bool {
 	return false
 }
 
-// describeEvents names the events that a device's acknowledged plan serves, while it runs.
-func describeEvents(d schema.DeviceState) []string {
-	i := slices.IndexFunc(d.Plans, func(plan protocol.Plan) bool { return plan.Version == d.Held })
-	if i < 0 || len(d.Plans[i].Events) == 0 || d.Course == (schema.Course{}) {
-		return nil
-	}
-	var names []string
-	for _, id := range d.Plans[i].Events {
-		names = append(names, fmt.Sprintf("event %d", id))
-	}
-	return []string{fmt.Sprintf("It holds plan %s, for %s.", version(d.Held), strings.Join(names, " and "))}
-}
-
-// tookPart reports whether anything of an event reached the home whose entries these are.
-func tookPart(entries []schema.Entry, event protocol.EventID) bool {
-	return slices.ContainsFunc(entries, func(e schema.Entry) bool { return e.Home+e.Device != "" && slices.Contains(e.Events, event) })
-}
-
-// Absence says why a home has no story in an event, or is empty if it has one.
-// scope lists the feeders that the event's transformers are on, and is empty for the whole fleet.
-func Absence(entries []schema.Entry, event schema.Event, home schema.Home, scope []string) string {
-	switch {
-	case tookPart(entries, event.ID):
-		return ""
-	case event.Decision == schema.Refused:
-		return "It was not in this event, which was refused."
-	case event.Phase == schema.Recovering || event.Phase == schema.Ended:
-		return "It was not in this event: it was given no plan for it." + obstacle(event, home, scope)
-	}
-	return "It is not in this event: it has been given no plan for it so far." + obstacle(event, home, scope)
-}
-
-// obstacle names what keeps a home out of an event, if anything does. It speaks in the present, since the home may have changed.
-func obstacle(event schema.Event, home schema.Home, scope []string) string {
-	inCut := func(o schema.OptOut) bool {
-		return o.From.Before(event.End) && (o.Until.IsZero() || o.Until.After(event.Call.Start))
-	}
-	var found string
-	for _, o := range []struct {
-		applies bool
-		words   string
-	}{
-		{event.Shed != "" && event.Shed != home.Transformer, fmt.Sprintf("The event sheds only transformer %s, and the home is on %s.", event.Shed, home.Transformer)},
-		{event.Shed == "" && len(scope) > 0 && !slices.Contains(scope, home.Feeder), fmt.Sprintf("It is now on feeder %s, which was outside the scope.", home.Feeder)},
-		{home.Unenrolled, "It is unenrolled."},
-		{home.Medical, "It is excluded as a medical home."},
-		{slices.ContainsFunc(home.OptOuts, inCut), "It is opted out for the time of the cut."},
-		{len(home.Devices) == 0, "It has no device."},
-	} {
-		if o.applies {
-			found += " " + o.words
-		}
-	}
-	return found
-}
-
 // Summary says whether a device is held at a moment and when that ends, by the plan that it has acknowledged, and what has yet to reach it.
 func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 	t.told = now
@@ -176,7 +159,7 @@ func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 	if d.PlanUnknown {
 		return name + " has not said which plan it holds since the restore."
 	}
-	sentences := append([]string{name + t.describeCourse(d)}, describeEvents(d)...)
+	sentences := append([]string{name + t.describeCourse(d)}, t.describeEvents(d)...)
 	switch {
 	case d.Silent && d.LastReport.IsZero():
 		sentences = append(sentences, "It has not been heard from.")

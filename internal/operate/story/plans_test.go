@@ -32,10 +32,13 @@ func TestAnAbsenceSaysWhatKeepsTheHomeOut(t *testing.T) {
 	event := schema.Event{ID: 1, Call: schema.Call{Start: start}, End: start.Add(time.Hour), Decision: schema.Admitted, Phase: schema.Ended}
 	for want, arrange := range map[string]func(*schema.Home, *schema.Event){
 		"given no plan for it.": func(h *schema.Home, e *schema.Event) {
-			h.OptOuts, e.Call.Scope = []schema.OptOut{{Until: start}, {From: e.End}}, schema.Scope{"its former name"}
+			h.OptOuts, e.Call.Scope = []schema.OptOut{{Until: start}, {From: e.End.Add(24 * time.Hour)}}, schema.Scope{"its former name"}
 		},
-		"medical":           func(h *schema.Home, _ *schema.Event) { h.Medical = true },
-		"opted out":         func(h *schema.Home, _ *schema.Event) { h.OptOuts = []schema.OptOut{{From: start.Add(time.Minute)}} },
+		"medical":   func(h *schema.Home, _ *schema.Event) { h.Medical = true },
+		"opted out": func(h *schema.Home, _ *schema.Event) { h.OptOuts = []schema.OptOut{{From: start.Add(time.Minute)}} },
+		"opted out from Mon 18:30 UTC, and a home in this cut must be free": func(h *schema.Home, e *schema.Event) {
+			h.OptOuts = []schema.OptOut{{From: e.End.Add(30 * time.Minute)}}
+		},
 		"unenrolled":        func(h *schema.Home, _ *schema.Event) { h.Unenrolled = true },
 		"no device":         func(h *schema.Home, _ *schema.Event) { h.Devices = nil },
 		"outside the scope": func(h *schema.Home, _ *schema.Event) { h.Feeder = "G" },
@@ -43,7 +46,7 @@ func TestAnAbsenceSaysWhatKeepsTheHomeOut(t *testing.T) {
 	} {
 		home, event := schema.Home{Transformer: "T", Feeder: "F", Devices: make([]schema.DeviceState, 1)}, event
 		arrange(&home, &event)
-		if got := Absence(nil, event, home, []string{"E", "F"}); !strings.Contains(got, want) || strings.HasSuffix(want, ".") != strings.HasSuffix(got, "plan for it.") {
+		if got := (Teller{Zone: time.UTC}).Absence(nil, event, home, []string{"E", "F"}); !strings.Contains(got, want) || strings.HasSuffix(want, ".") != strings.HasSuffix(got, "plan for it.") {
 			t.Errorf("want %q: %s", want, got)
 		}
 	}

@@ -16,6 +16,8 @@ import (
 type Teller struct {
 	Zone    *time.Location
 	Devices []schema.DeviceState
+	// Booked has the events that have the home in scope, and have yet to start.
+	Booked []schema.Event
 
 	// told is the time of the line being worded. A time on another day is given with its day.
 	told time.Time
@@ -26,7 +28,7 @@ type Teller struct {
 func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.StoryLine {
 	lines := []schema.StoryLine{}
 	for _, event := range events {
-		if tookPart(entries, event.ID) {
+		if tookPart(entries, event) {
 			lines = append(lines, t.eventLines(event)...)
 		}
 	}
@@ -36,6 +38,9 @@ func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.Sto
 		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryAction || entry.Home != "") {
 			line := t.Line(entry)
 			line.Replaced = replaced[planOf(entry)]
+			if a := entry.Action; a != nil && len(a.Changes) == 0 && (a.Verb == schema.VerbOptOut || a.Verb == schema.VerbMedical) {
+				line.Text += " That was so already, and nothing changed."
+			}
 			// A release is recorded for each device that it frees, and told once.
 			if entry.Action == nil || entry.Action.Verb != schema.VerbRelease || !slices.Contains(lines, line) {
 				lines = append(lines, line)
@@ -47,10 +52,7 @@ func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.Sto
 }
 
 func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
-	name := fmt.Sprintf("event %d", event.ID)
-	if event.Call.Name != "" {
-		name += " (" + event.Call.Name + ")"
-	}
+	name := title(event)
 	t.told = event.CalledAt
 	end := event.Call.Start.Add(time.Duration(event.Call.DurationMin) * time.Minute)
 	lines := []schema.StoryLine{{
@@ -62,12 +64,12 @@ func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
 	}
 	for i, change := range event.Changes {
 		t.told = change.At
-		text := fmt.Sprintf("%s extended %s by %d minutes, to %s.", change.By, name, change.ByMin, t.clock(change.End))
+		text := fmt.Sprintf("%s extended %s by %s, to %s.", change.By, name, schema.Count(change.ByMin, "minute"), t.clock(change.End))
 		switch {
 		case change.Cancel:
 			text = fmt.Sprintf("%s cancelled %s.", change.By, name)
 		case change.ByMin < 0:
-			text = fmt.Sprintf("%s shortened %s by %d minutes, to %s.", change.By, name, -event.MovedMin(i), t.clock(change.End))
+			text = fmt.Sprintf("%s shortened %s by %s, to %s.", change.By, name, schema.Count(-event.MovedMin(i), "minute"), t.clock(change.End))
 		}
 		lines = append(lines, schema.StoryLine{At: change.At, Kind: schema.EntryAction, Text: text})
 	}
@@ -89,6 +91,8 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 		line.Text = describeAction(action)
 	case entry.Plan != nil:
 		line.Text = fmt.Sprintf("Plan %s was issued to %s: %s.", version(entry.Plan.Version), device, t.describePlan(entry.Plan, protocol.InstantOf(entry.At).Minute()))
+	case entry.Echo:
+		line.At, line.Text = entry.HappenedAt(), fmt.Sprintf("The same override freed %s.", device)
 	case entry.Note != nil && (entry.Note.At <= 0 || entry.Note.At > protocol.InstantOf(entry.At).Add(24*protocol.Hour)):
 		line.Text = t.describeNote(*entry.Note, device) + " The device had no clock; this is when it was recorded."
 	case entry.Note != nil:
@@ -114,6 +118,8 @@ var noteKinds = map[protocol.NoteKind]string{
 // KindOf names an entry more closely than its kind does: by its note's kind or its action's verb.
 func KindOf(entry schema.Entry) string {
 	switch {
+	case entry.Echo:
+		return "also_freed"
 	case entry.Action != nil && entry.Action.Verb == schema.VerbRelease:
 		return kindOverride
 	case entry.Action != nil:
@@ -152,7 +158,10 @@ func describeAction(action schema.Action) string {
 	if !known {
 		deed = "made a change"
 	}
-	if action.Detail != "" {
+	switch {
+	case action.Verb == schema.VerbOptOut && strings.HasPrefix(action.Detail, "from "):
+		deed = "opted the home out " + action.Detail // which is what was added, and not all that it has
+	case action.Detail != "":
 		deed += ": " + strings.TrimSuffix(action.Detail, ".")
 	}
 	return action.Operator + " " + deed + "."

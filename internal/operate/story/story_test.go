@@ -86,6 +86,10 @@ func TestAPlanIsToldFromWhenItWasIssued(t *testing.T) {
 		"go on recovering at up to 3.0 kW, hold back from 00:20 EST, run normally from 01:12 EST":                                      {Restart: midnight, Caps: caps(0, 3000, 20, 0, 72, free)},
 		"go on running at up to 4.0 kW, hold back from 00:30 EST, recover from 01:00 EST at up to 3.0 kW, run normally from 01:12 EST": {CutEnd: midnight + 50, Caps: caps(0, 4000, 30, 0, 60, 3000, 72, free)},
 		"hold back from 00:12 EST, take turns from 00:30 EST at up to 3.0 kW, run normally from 01:12 EST":                             {CutEnd: midnight + 50, Caps: caps(12, 0, 30, 3000, 40, 0, 72, free)},
+		"hold back from 00:12 EST, take turns from 00:30 EST, run normally from 01:12 EST":                                             {CutEnd: midnight + 50, Caps: caps(12, 0, 30, free, 40, 0, 72, free)},
+		"supply the home with up to 3.0 kW until 01:00 EST and with up to 1.0 kW from 07:00 EST until 08:00 EST, run normally from 08:00 EST": {
+			CutEnd: midnight + 480, Discharge: caps(-90, 5000, -60, free, 0, 2000, 30, 3000, 60, free, 420, 1000, 480, free),
+		},
 		"run normally": {Caps: caps(-60, 0, 5, free)},
 	} {
 		plan.Version = 7
@@ -133,5 +137,34 @@ func TestAnOfflineDeviceIsToldByThePlanThatItHolds(t *testing.T) {
 		if want := held + " It has not acknowledged plan 2, which may not have reached it: " + change + "."; got != want {
 			t.Errorf("got\n%s\nwant\n%s", got, want)
 		}
+	}
+}
+
+func TestAHomeIsInAnEventOnlyIfAPlanReachesItsCut(t *testing.T) {
+	morning := schema.Event{ID: 2, CalledBy: "ana", Call: schema.Call{Start: timeAt(420), DurationMin: 60}, End: timeAt(480), Phase: schema.Ended}
+	for name, c := range map[string]struct {
+		issued, adoptBy protocol.Minute
+		caps            protocol.Schedule
+		in              bool
+	}{
+		"it ends the night before":         {-300, -295, caps(-360, 0, -30, free), false},
+		"it was made after the cut":        {500, 505, caps(400, 0, 600, free), false},
+		"it holds the home in the cut":     {-300, -295, caps(420, 0, 600, free), true},
+		"it was sent back after a restore": {500, 400, caps(420, 0, 600, free), true},
+	} {
+		plan, teller := &protocol.Plan{Version: 1, AdoptBy: midnight + c.adoptBy, Caps: c.caps}, story.Teller{Zone: eastern}
+		entries := []schema.Entry{{Kind: schema.EntryPlan, At: timeAt(c.issued), Events: []protocol.EventID{1, 2}, Device: "d", Plan: plan}}
+		named := len(teller.Tell(entries, []schema.Event{morning})) > 1
+		if absence := teller.Absence(entries, morning, schema.Home{}, nil); named != c.in || (absence == "") != c.in {
+			t.Errorf("%s: the event is named: %v, and the absence is %q", name, named, absence)
+		}
+	}
+}
+
+func TestALongerOptOutIsNotToldAsTheEndOfOne(t *testing.T) {
+	change := schema.FieldChange{Field: "opt_outs", Old: "2027-01-25T05:00:00Z/2027-01-26T05:00:00Z", New: "2027-01-25T05:00:00Z/2027-01-28T05:00:00Z"}
+	line := story.Teller{Zone: eastern}.Line(schema.Entry{Action: &schema.Action{Operator: "ana", Verb: schema.VerbOptOut, Changes: []schema.FieldChange{change}}})
+	if line.Text != "ana changed the home's opt-outs: opted out from 25 Jan 2027 00:00 EST until 28 Jan 2027 00:00 EST." {
+		t.Error(line.Text)
 	}
 }

@@ -2,10 +2,13 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -126,6 +129,8 @@ type Document struct {
 type ScopedEvent struct {
 	schema.Event
 	Feeders []string
+	// UnderWay is from when homes may be warmed for it until their recovery was foreseen to end. It is empty unless it was admitted.
+	UnderWay commitment.Span
 }
 
 // Shelf returns the documents and events.
@@ -138,8 +143,32 @@ func (s *State) Shelf(now protocol.Instant) Shelf {
 		}
 		shelf.Documents[d.name] = view
 	}
-	for _, e := range s.events {
-		shelf.Events = append(shelf.Events, ScopedEvent{e.view(now), e.feeders()})
-	}
+	shelf.Events = s.ScopedEvents(now)
 	return shelf
+}
+
+// ScopedEvents returns every event, oldest first.
+func (s *State) ScopedEvents(now protocol.Instant) (events []ScopedEvent) {
+	for _, e := range s.events {
+		scoped := ScopedEvent{Event: s.describe(e, now), Feeders: e.feeders()}
+		if e.verdict().Stage == shard.Admitted {
+			scoped.UnderWay = commitment.Span{From: e.order.Start - commitment.Preheat, Until: e.latest().end}
+			if e.latest().end > e.order.Start {
+				scoped.UnderWay.Until = max(e.latest().end, cmp.Or(e.latest().offer.RecoveredBy, e.revision(1).offer.RecoveredBy))
+			}
+		}
+		events = append(events, scoped)
+	}
+	return events
+}
+
+// Covers reports whether an event was admitted with a transformer in its scope.
+func (e *ScopedEvent) Covers(transformer, feeder string) bool {
+	switch {
+	case e.Decision == schema.Refused || e.Decision == schema.Pending:
+		return false
+	case e.Shed != "":
+		return e.Shed == transformer
+	}
+	return len(e.Feeders) == 0 || slices.Contains(e.Feeders, feeder)
 }

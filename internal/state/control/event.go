@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -114,14 +115,14 @@ func (s *State) Event(id protocol.EventID, now protocol.Instant) (schema.Event, 
 	if err != nil {
 		return schema.Event{}, err
 	}
-	return e.view(now), nil
+	return s.describe(e, now), nil
 }
 
 // Events describes every event, newest first.
 func (s *State) Events(now protocol.Instant) []schema.Event {
 	views := make([]schema.Event, 0, len(s.events))
 	for _, e := range slices.Backward(s.events) {
-		views = append(views, e.view(now))
+		views = append(views, s.describe(e, now))
 	}
 	return views
 }
@@ -161,6 +162,32 @@ func (s *State) followTransformer(from, to string) {
 		}
 		if feeders := e.feeders(); slices.Contains(feeders, from) && !slices.Contains(feeders, to) {
 			e.carriedTo = append(e.carriedTo, to)
+		}
+	}
+}
+
+func (s *State) describe(e *event, now protocol.Instant) schema.Event {
+	view := e.view(now)
+	s.markPending(&view)
+	return view
+}
+
+// markPending marks what an extension is admitted with, for as long as that is the sum of only some of its shards' answers.
+func (s *State) markPending(view *schema.Event) {
+	for _, wanted := range s.desired.yields {
+		i := int(wanted.Revision) - 2
+		if wanted.Event != view.ID || i < 0 || i >= len(view.Changes) {
+			continue
+		}
+		change := &view.Changes[i]
+		if change.Pending = change.ByMin > 0 && change.AdmittedKW < view.AdmittedKW; !change.Pending {
+			continue
+		}
+		added := change.End.Add(-time.Duration(change.ByMin) * time.Minute)
+		for k := range view.Promises {
+			if p := &view.Promises[k]; p.Until.After(added) && p.From.Before(change.End) {
+				p.Pending = true
+			}
 		}
 	}
 }

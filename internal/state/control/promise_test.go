@@ -150,3 +150,22 @@ func TestAFeederThatWasMadeUpForIsSparedMostOfTheAsk(t *testing.T) {
 		t.Errorf("%s, with the order %+v", called.Decision, order)
 	}
 }
+
+func TestAnExtensionIsPendingUntilEveryShardHasPlannedIt(t *testing.T) {
+	c := loaded(t)
+	called, partial := c.call(smallCall("first")), 0
+	c.submit(&control.Revise{Event: 1, ByMin: 20})
+	for range 50 {
+		e := c.event(1)
+		short := admittedAtEnd(e) < called.AdmittedKW
+		if short != e.Promises[len(e.Promises)-1].Pending || short != e.Changes[0].Pending {
+			t.Fatalf("of %g kW it lists %+v and %+v", called.AdmittedKW, e.Promises, e.Changes)
+		}
+		if c.step(); short {
+			partial++
+		}
+	}
+	if c.settle(); partial == 0 || c.event(1).Changes[0].Pending {
+		t.Errorf("it was partial for %d steps, and ends as %+v", partial, c.event(1).Changes)
+	}
+}

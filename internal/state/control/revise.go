@@ -148,7 +148,9 @@ func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.Chan
 	if outcome.At != 0 {
 		e, now = e.asAnswered(outcome.Revision), outcome.At
 	}
-	return e.changeResult(outcome.Revision, now), nil
+	result := e.changeResult(outcome.Revision, now)
+	s.markPending(&result.Event)
+	return result, nil
 }
 
 func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeResult {

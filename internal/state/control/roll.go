@@ -43,3 +43,19 @@ func (d *Directory) ListDevices(from int) (devices []schema.DeviceRow, next int)
 	}
 	return devices, next
 }
+
+// HomeIDs is ListHomes for their ids alone.
+func (d *Directory) HomeIDs(from int) (ids []string, next int) {
+	for next = from; next < min(from+SliceRows, len(d.homes.rows)); next++ {
+		ids = append(ids, d.homes.rows[next].ID)
+	}
+	return ids, next
+}
+
+// TransformerIDs is HomeIDs for transformers.
+func (d *Directory) TransformerIDs(from int) (ids []string, next int) {
+	for next = from; next < min(from+SliceRows, len(d.transformers.rows)); next++ {
+		ids = append(ids, d.transformers.rows[next].ID)
+	}
+	return ids, next
+}

@@ -2,6 +2,7 @@ package record_test
 
 import (
 	"maps"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -91,5 +92,27 @@ func TestRetentionDropsWholeDays(t *testing.T) {
 	(&record.Writes{KeepFrom: firstDay + 2}).WriteTo(s)
 	if entries := s.read(t, record.Selection{First: firstDay, Last: firstDay + 2}); len(entries) != 900 || entries[1].Version != 3 {
 		t.Errorf("%d entries are left", len(entries))
+	}
+}
+
+func TestSeveralShardsRecordsAreMergedInOrderOfTime(t *testing.T) {
+	random, start := rand.New(rand.NewPCG(1, 2)), (protocol.Minute(firstDay) * protocol.Horizon).Start()
+	others := []schema.Entry{{At: start.Add(100 * protocol.Hour).Time()}, {At: start.Add(protocol.Hour).Time()}}
+	want := slices.Clone(others)
+	var sources []record.Source
+	for range 3 {
+		s, at := &store{rows: map[string][]byte{}}, start
+		for index := range uint64(100) {
+			at = at.Add(protocol.Millis(1 + random.IntN(int(protocol.Hour))))
+			entry := record.Entry{Kind: record.Acknowledged, Events: []protocol.EventID{protocol.EventID(1 + random.IntN(2))}}
+			(&record.Writes{Blocks: []record.Block{{Number: random.Uint32N(5), Index: index, At: at, Entries: []record.Entry{entry}}}}).WriteTo(s)
+		}
+		selection := record.Selection{First: firstDay, Last: record.DayOf(at), Event: 1}
+		sources, want = append(sources, record.Source{Selection: selection, Scan: s.scan}), append(want, s.read(t, selection)...)
+	}
+	var got []schema.Entry
+	err := record.Merge(others, append(sources, record.Source{}), func(e schema.Entry) error { got = append(got, e); return nil })
+	if slices.SortFunc(want, func(a, b schema.Entry) int { return a.At.Compare(b.At) }); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("the %d entries are not the %d in order (error: %v)", len(got), len(want), err)
 	}
 }

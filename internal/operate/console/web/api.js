@@ -124,6 +124,8 @@ export const useImportedLimit = (id, conditions) => change('DELETE', path`/trans
 /** @type {(id: string, shed: API.Shed) => Promise<API.Event>} */
 export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, shed);
 
+/** @type {(text: string) => Promise<API.Matches>} */
+export const search = text => call('GET', path`/search?text=${text}`);
 /** @type {(id: string) => Promise<API.Home>} */
 export const home = id => call('GET', path`/homes/${id}`);
 /** @type {(home: string, event: string) => Promise<API.Story>} */

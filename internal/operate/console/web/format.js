@@ -17,9 +17,11 @@ export function number(value, digits = 0) {
 export const count = (n, noun) => `${number(n)} ${noun}${n === 1 ? '' : 's'}`;
 
 /** Writes kW as MW, to about three figures, unless that would leave only one. @param {number} kw */
-export function mw(kw) {
+export const mw = kw => (kw !== 0 && Math.abs(kw) < 10 ? `${number(kw, 1)} kW` : alwaysMW(kw));
+
+/** @param {number} kw */
+export function alwaysMW(kw) {
   const size = Math.abs(kw);
-  if (size > 0 && size < 10) return `${number(kw, 1)} kW`;
   return `${number(kw / 1000, size >= 10_000 ? 1 : size >= 1000 ? 2 : size === 0 ? 0 : 3)} MW`;
 }
 
@@ -28,6 +30,9 @@ export function asWritten(kw) {
   const watts = kw >= 10_000 ? 100_000 : kw >= 1000 ? 10_000 : kw >= 10 ? 1000 : 100;
   return (Math.floor(Math.round(1000 * kw) / watts) * watts) / 1000;
 }
+
+/** @param {API.Status} status */
+export const fleetLoad = ({ as_of, load_kw, unheard, transformers }) => (!as_of || (unheard && unheard >= transformers) ? 'unknown' : mw(load_kw));
 
 /** @param {number} value */
 export const kw = value => `${number(value, 1)} kW`;

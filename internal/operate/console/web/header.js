@@ -2,7 +2,7 @@
 
 import { token } from './api.js';
 import { h } from './dom.js';
-import { age, clockToSecond, day, mw } from './format.js';
+import { age, clockToSecond, day, fleetLoad } from './format.js';
 import { now, session } from './session.js';
 
 const tabs = /** @type {const} */ ([
@@ -42,7 +42,7 @@ export function header() {
   return [
     brand,
     h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
-    readout('Fleet load', status.as_of && !lostContact() ? mw(status.load_kw) : 'unknown'),
+    readout('Fleet load', lostContact() ? 'unknown' : fleetLoad(status)),
     readout(`${day(now())}${status.speed ? ` · simulated ×${status.speed}` : ''}`, clockToSecond(now())),
     readout('Data from', status.as_of ? age(status.as_of) : 'none',
       status.as_of && now() - Date.parse(status.as_of) > staleDataMs ? 'warning' : ''),

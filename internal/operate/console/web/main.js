@@ -93,7 +93,7 @@ async function drawScreen() {
   const mine = ++drawing;
   const [route, query] = location.hash.slice(1).split('?');
   const [pattern, screen, live] = routes.find(([pattern]) => pattern.test(route)) ?? [/^/, overview, 'live'];
-  let again = Boolean(live);
+  let again = Boolean(live) && !new URLSearchParams(query).has('id'); // a search is costly too
   try {
     const content = await screen(new URLSearchParams(query), decodeURIComponent(pattern.exec(route)?.[1] ?? ''));
     if (mine !== drawing) return;

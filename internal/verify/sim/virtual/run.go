@@ -78,17 +78,25 @@ type simulation struct {
 }
 
 // Run simulates a scenario to its end, and judges it.
-func Run(ctx context.Context, w *world.World, options Options) (_ *judge.Run, _ *judge.Result, err error) {
+func Run(ctx context.Context, w *world.World, options Options) (*judge.Run, *judge.Result, error) {
+	return newSimulation(w, options).run(ctx)
+}
+
+func newSimulation(w *world.World, options Options) *simulation {
 	s := &simulation{now: w.Start, world: w, options: options, agenda: scenario.NewAgenda(w.Scenario)}
 	s.tasks.Timer = func() time.Duration { return s.now.Sub(w.Start).Duration() + s.stood }
 	s.operator = operator.New(w, s)
-	switch options.Strategy {
+	return s
+}
+
+func (s *simulation) run(ctx context.Context) (_ *judge.Run, _ *judge.Result, err error) {
+	switch s.options.Strategy {
 	case judge.StrategyLedger:
 		s.strategy = newProduct(s)
 	case AllAtOnce, RandomDelay:
-		s.strategy, w.Version1 = &yardstick{simulation: s}, true // abilities are part of the product, and not of its rivals
+		s.strategy, s.world.Version1 = &yardstick{simulation: s}, true // abilities are part of the product, and not of its rivals
 	default:
-		return nil, nil, fmt.Errorf("there is no strategy %q; use %s, %s or %s", options.Strategy, judge.StrategyLedger, AllAtOnce, RandomDelay)
+		return nil, nil, fmt.Errorf("there is no strategy %q; use %s, %s or %s", s.options.Strategy, judge.StrategyLedger, AllAtOnce, RandomDelay)
 	}
 	defer func() {
 		s.tasks.Stop()

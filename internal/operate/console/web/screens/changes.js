@@ -3,9 +3,9 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, length, minuteMs, moment, mw, number } from '../format.js';
+import { clock, length, minuteMs, moment, number } from '../format.js';
 import { facts, field, select } from '../widgets.js';
-import { promiseText } from './promises.js';
+import { promiseText, unitOf } from './promises.js';
 import { eventName } from './shared.js';
 
 const lengthsOfChange = [15, 30, 60, 90, 120];
@@ -20,6 +20,7 @@ async function prepareChange({ id, revision }, change) {
   const { event, former_revision = revision } = result;
   if (result.unchanged) return { consequences: h('p', {}, `There is nothing to cancel: ${event.cancelled ? 'it has been cancelled' : 'the cut is over'}.`), verb: 'Cancel the event', act: false };
   const [extending, uncut] = [(change.by_min ?? 0) > 0, !event.promises?.length];
+  const { write } = unitOf(event);
   const addedKW = result.booked_kw + result.moving_kw;
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   return {
@@ -27,8 +28,8 @@ async function prepareChange({ id, revision }, change) {
       meanwhile.map(other => h('p.problem', {}, `${other.by} has changed this event meanwhile. ${changeName(event, other)}, at ${clock(other.at)}.`)),
       facts({
         'Cut ends': uncut ? 'no cut is left, so the event is cancelled' : `${moment(event.end)}, not ${clock(result.former_end)}`,
-        'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(promise))),
-        'In the added minutes': extending && `${mw(addedKW)} admitted, against ${mw(event.admitted_kw)} at the call`,
+        'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(event, promise))),
+        'In the added minutes': extending && `${write(addedKW)} admitted, against ${write(event.admitted_kw)} at the call`,
         'Homes replanned': number(result.homes),
         'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}`,
       }),
@@ -76,7 +77,7 @@ export function confirmEvent(event) {
     title: `Confirm ${eventName(event)}`,
     prepare: async (_, requestID) => ({
       consequences: [
-        facts({ 'Cut ends': moment(event.unconfirmed_end), Asked: event.shed ? 'all that can be shed' : mw(event.asked_kw) }),
+        facts({ 'Cut ends': moment(event.unconfirmed_end), Asked: event.shed ? 'all that can be shed' : unitOf(event).write(event.asked_kw) }),
         h('p.muted', {}, 'What is left of it is called as a new event, which may be scaled down or refused. Check first that nobody cancelled it after the backup.')],
       verb: 'Confirm the event',
       act: async () => {

@@ -3,11 +3,11 @@
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { clock, count, inOneUnit, length, minuteMs, moment, mw, number, percent, perHome, power } from '../format.js';
+import { clock, count, inOneUnit, length, minuteMs, moment, number, percent, perHome, power } from '../format.js';
 import { now } from '../session.js';
 import { ago, control, empty, heading, link, panel, table, tile } from '../widgets.js';
 import { cancel, changeName, confirmEvent, move } from './changes.js';
-import { admittedBetween, promises, promiseText } from './promises.js';
+import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
 import { settlementPanel } from './settlement.js';
 import { alarmPanel, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
 
@@ -40,7 +40,7 @@ export async function event(_, id) {
     outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction)),
     h('div.tiles', {}, homeTiles(status)),
-    sharing(reduction),
+    sharing(event, reduction),
     charts(status, reduction),
     h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
@@ -66,19 +66,19 @@ function powerTiles({ event, as_of, at_risk_kw }, reduction) {
   const [cutting, at, measuredAt] = [event.phase === 'cutting', Date.parse(as_of), Date.parse(reduction.as_of)];
   /** @param {number} kw @param {number} from */
   const toneOf = (kw, from) => (kw < promisedShare * admittedBetween(event, from, measuredAt) ? 'warning' : 'active');
-  const parts = event.promises ?? [];
+  const [parts, { write }] = [event.promises ?? [], unitOf(event)];
   const admitted = cutting ? admittedBetween(event, at, at + 1) : admittedBetween(event, 0, Infinity);
   return [
-    event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', mw(event.asked_kw), perHome(event.call.ask_kw_per_home ?? 0)),
+    event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', write(event.asked_kw), perHome(event.call.ask_kw_per_home ?? 0)),
     parts.length === 0
-      ? tile('Admitted', '–', event.admitted_kw > 0 ? `no cut is left; it was ${mw(event.admitted_kw)}` : 'there is no cut')
-      : tile(cutting ? 'Admitted now' : parts.length > 1 ? 'Admitted, mean' : 'Admitted', mw(admitted),
-        parts.length > 1 ? parts.map(part => h('div', {}, promiseText(part))) : perHome(admitted / event.homes)),
-    event.shortfall && tile('Expected', mw(event.shortfall.expected_kw), `at ${clock(event.shortfall.at)}, its worst`, 'critical'),
+      ? tile('Admitted', '–', event.admitted_kw > 0 ? `no cut is left; it was ${write(event.admitted_kw)}` : 'there is no cut')
+      : tile(cutting ? 'Admitted now' : parts.length > 1 ? 'Admitted, mean' : 'Admitted', write(admitted),
+        parts.length > 1 ? parts.map(part => h('div', {}, promiseText(event, part))) : perHome(admitted / event.homes)),
+    event.shortfall && tile('Expected', write(event.shortfall.expected_kw), `at ${clock(event.shortfall.at)}, its worst`, 'critical'),
     cutting && isMeasured(event, reduction)
-      && tile('Delivered now', mw(reduction.latest_kw), [`last ${latestMin} minutes, `, ago(reduction.as_of)], toneOf(reduction.latest_kw, measuredAt - latestMin * minuteMs)),
+      && tile('Delivered now', write(reduction.latest_kw), [`last ${latestMin} minutes, `, ago(reduction.as_of)], toneOf(reduction.latest_kw, measuredAt - latestMin * minuteMs)),
     isMeasured(event, reduction)
-      ? tile(cutting ? 'Delivered, mean so far' : 'Delivered, mean', mw(reduction.mean_kw), `worst 15 minutes ${mw(reduction.firm_kw)}`, toneOf(reduction.mean_kw, 0))
+      ? tile(cutting ? 'Delivered, mean so far' : 'Delivered, mean', write(reduction.mean_kw), `worst 15 minutes ${write(reduction.firm_kw)}`, toneOf(reduction.mean_kw, 0))
       : tile('Delivered', '–', parts.length ? 'not measured yet' : 'there is no cut'),
     tile('At risk', power(at_risk_kw), 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
   ].filter(Boolean);
@@ -98,18 +98,20 @@ function homeTiles({ event, homes, missing_shards }) {
   ];
 }
 
-/** Explains why the gap between baseline and actual is more than is delivered. @param {API.Reduction} reduction */
-function sharing({ points }) {
+/** Explains why the gap between baseline and actual is more than is delivered. @param {API.Event} event @param {API.Reduction} reduction */
+function sharing(event, { points }) {
+  const { write } = unitOf(event);
   const last = points?.filter(point => point.other_events_kw).at(-1);
   return h('p.muted.sharing', {}, last && `Other events draw on the same homes, and each kW counts for only one. At ${clock(last.at)} the baseline less the actual load was `
-    + `${mw(last.baseline_kw - last.actual_kw)}: ${mw(last.reduction_kw)} for this event, and ${mw(last.other_events_kw ?? 0)} for the others.`);
+    + `${write(last.baseline_kw - last.actual_kw)}: ${write(last.reduction_kw)} for this event, and ${write(last.other_events_kw ?? 0)} for the others.`);
 }
 
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */
 function charts({ event, recovered_by }, reduction) {
+  const unit = unitOf(event);
   /** @param {(point: API.ReductionPoint) => number} high @param {(point: API.ReductionPoint) => number} [low] */
   const steps = (high, low) => (reduction.points ?? []).map(point => ({
-    from: Date.parse(point.at), until: Date.parse(point.at) + point.minutes * minuteMs, value: high(point) / 1000, low: low && low(point) / 1000,
+    from: Date.parse(point.at), until: Date.parse(point.at) + point.minutes * minuteMs, value: high(point) / unit.kw, low: low && low(point) / unit.kw,
   }));
   const load = [
     { name: 'Baseline', look: 'baseline', smooth: true, steps: steps(p => p.baseline_kw) },
@@ -118,7 +120,7 @@ function charts({ event, recovered_by }, reduction) {
   const cut = [
     { name: 'Error band', look: 'band', area: true, steps: steps(p => p.reduction_kw + p.error_kw, p => p.reduction_kw - p.error_kw) },
     { name: 'Unconfirmed', look: 'reserve', area: true, steps: steps(p => Math.max(0, p.unconfirmed_kw)) },
-    { name: 'Admitted', look: 'headroom', steps: promises(event) },
+    { name: 'Admitted', look: 'headroom', steps: promises(event).map(step => ({ ...step, value: step.value / unit.kw })) },
     { name: 'Delivered', look: 'actual', steps: steps(p => p.reduction_kw) },
   ];
   const shaded = { from: Date.parse(event.call.start), until: Date.parse(event.end) };
@@ -130,13 +132,13 @@ function charts({ event, recovered_by }, reduction) {
   };
   return h('div.columns.even', {},
     panel('Enrolled devices against their baseline', legend(load),
-      measuredUntil ? timeChart({ unit: 'MW', span, shaded, series: load, share: 0.5, height: 240 }) : empty('Nothing is measured yet.')),
-    panel('Reduction and rebound', legend(cut), timeChart({ unit: 'MW', span, shaded, series: cut, share: 0.5, height: 240 })));
+      measuredUntil ? timeChart({ unit: unit.name, span, shaded, series: load, share: 0.5, height: 240 }) : empty('Nothing is measured yet.')),
+    panel('Reduction and rebound', legend(cut), timeChart({ unit: unit.name, span, shaded, series: cut, share: 0.5, height: 240 })));
 }
 
 /** @param {API.Event} event @param {API.Reduction} reduction */
 function feederPanel(event, reduction) {
-  const write = inOneUnit((reduction.parts ?? []).map(part => part.mean_kw));
+  const write = event.shed ? unitOf(event).write : inOneUnit((reduction.parts ?? []).map(part => part.mean_kw));
   return panel('By feeder', isMeasured(event, reduction) && h('span', {}, 'measured ', ago(reduction.as_of)), h('div.scroll.short', {}, table(isMeasured(event, reduction) ? reduction.parts : [], {
     Feeder: part => link(api.path`/transformers?feeder=${part.name}`, part.name),
     '#Homes': part => number(part.homes),

@@ -30,10 +30,12 @@ export async function home(query, id) {
     panel('Devices', '', table(home.devices, {
       Device: device => device.id,
       Kind: device => words(device.kind),
-      State: device => [badge(...(device.last_report && modes[device.mode]) || ['unknown', '']), device.silent && badge('silent', 'warning')],
+      State: device => [
+        device.silent ? badge('silent', 'warning') : badge(...(device.last_report && modes[device.mode]) || ['unknown', '']),
+        device.outstanding && badge('a change is not in force', 'critical')],
       Heard: device => ago(device.last_report),
-      '#Power': device => (device.last_report ? kw(device.power_kw) : '–'),
-      '#Reading': reading,
+      '#Power': device => (device.last_report && !device.silent ? kw(device.power_kw) : '–'),
+      '#Reading': device => (device.silent && reading(device) !== '–' ? `was ${reading(device)}` : reading(device)),
     }, 'No devices are enrolled.')),
     enrolment(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
@@ -43,7 +45,7 @@ export async function home(query, id) {
 }
 
 /** Whether each device is held, and when that ends. @param {API.Home} home */
-const summary = home => h('div.now-of-home', {}, home.devices?.map(device => h('p', {}, device.summary)));
+const summary = home => h('div.now-of-home', {}, [...home.devices ?? [], ...home.ahead ?? []].map(each => h('p', {}, each.summary)));
 
 /** @param {API.StoryLine[]} lines @param {string | undefined} absent @param {boolean} all whether replaced plans are told too @param {string} route */
 function story(lines, absent, all, route) {

@@ -7,7 +7,7 @@ import { h } from '../dom.js';
 import { clock, count, kw, length, minuteMs, moment, number, offsetAt, parseLocal, percent } from '../format.js';
 import { now } from '../session.js';
 import { ago, control, empty, explain, field, heading, homeLink, inZone, link, panel, search, select, table, tile } from '../widgets.js';
-import { transformerBadges } from './shared.js';
+import { eventName, transformerBadges } from './shared.js';
 
 const overridden = 3;
 
@@ -28,9 +28,12 @@ export async function ledger(query, id) {
       control('button', 'Change limit…', () => derate(t)), control('button.grave', 'Shed now…', () => shed(t))),
     h('div.tiles', {},
       tile('Limit now', kw(t.limit_kw), `nameplate ${kw(t.nameplate_kw)}`),
-      tile('Load now', kw(t.load_kw), loadSource(t), t.load_kw > t.limit_kw ? 'warning' : ''),
-      tile('Peak ahead', kw(t.peak_kw), `${percent(t.peak_kw, t.limit_kw)} of the limit`, t.peak_kw > t.limit_kw ? 'warning' : ''),
+      t.load_source === 'forecast'
+        ? tile('Load now', 'unknown', 'neither a meter nor a device is heard')
+        : tile('Load now', kw(t.load_kw), loadSource(t), t.load_kw > t.limit_kw ? 'warning' : ''),
+      tile('Peak ahead', kw(t.peak_kw), `${percent(t.peak_kw, t.limit_kw)} of the limit, ${t.meter_state === 'dark' ? 'when the power returns' : `at ${clock(t.peak_at)}`}`, t.peak_kw > t.limit_kw ? 'warning' : ''),
       tile('At risk ahead', kw(t.at_risk_kw), `for ${length(t.at_risk_min)}`, t.at_risk_kw > 0 ? 'critical' : '')),
+    remarks(ledger),
     spanForm(t.id, typed),
     problem ? h('p.problem', {}, problem) : bookings(ledger),
   ];
@@ -40,9 +43,17 @@ export async function ledger(query, id) {
 const read = async (id, { from, until }) => api.ledger(id, ...[from, until].map(text => text && new Date(parseLocal(text)).toISOString()));
 
 /** @param {API.Transformer} t */
-function loadSource({ meter_at, meter_stale }) {
-  if (!meter_at) return 'estimated, with no meter';
-  return meter_stale ? ['estimated; the meter was last read ', ago(meter_at)] : ['metered ', ago(meter_at)];
+function loadSource({ meter_at, meter_stale, meter_state }) {
+  if (!meter_at) return meter_state === 'missing' ? 'estimated, with no meter' : 'estimated; the meter is not believed';
+  return [meter_stale ? 'estimated; the last reading used was ' : 'metered ', ago(meter_at)];
+}
+
+/** Its events and sheds, and the homes that a change has yet to reach. @param {API.Ledger} ledger */
+function remarks({ events, devices }) {
+  const unreached = [...new Set(devices?.filter(device => device.outstanding).map(device => device.home))];
+  return h('div.remarks', {},
+    events?.map(event => h('p', {}, event.shed ? 'It is shed as ' : 'It is in ', link(`/events/${event.id}`, eventName(event)), `, from ${moment(event.call.start)} to ${clock(event.end)}.`)),
+    unreached.length > 0 && h('p.problem', {}, 'A confirmed change is not yet in force in ', unreached.flatMap((home, i) => [i > 0 && ', ', homeLink(home)]), '.'));
 }
 
 /** @param {string} id @param {{from: string, until: string}} typed */
@@ -60,7 +71,8 @@ function spanForm(id, typed) {
 function bookings(ledger) {
   const [minutes, limits, gaps] = [ledger.minutes ?? [], ledger.limits ?? [], ledger.not_kept ?? []];
   const span = { from: Date.parse(ledger.from), until: Date.parse(ledger.until) };
-  const series = seriesOf(minutes, limits, span.until);
+  const forecast = (ledger.forecast ?? []).map(step => ({ from: Date.parse(step.from), until: Date.parse(step.until), value: step.load_kw }));
+  const series = [...seriesOf(minutes, limits, span.until), { name: 'Forecast with no event', look: 'baseline', steps: forecast }];
   const turnKeys = [
     { name: 'Held', look: 'other' }, { name: 'Turn', look: 'granted' }, { name: 'Battery supplies', look: 'supply' },
     { name: 'Not yet acknowledged', look: 'pending' }];
@@ -69,10 +81,10 @@ function bookings(ledger) {
   const notes = [
     h('p.muted.limits', {}, `${moment(span.from)} to ${moment(span.until)}.`, limits.map(({ from, limit_kw }) => ` Limit ${exactKW(limit_kw)} from ${moment(from)}.`)),
     h('p.problem', {}, gaps.map(gap => `What was booked from ${moment(gap.from)} until ${moment(gap.until)} is not kept. `))];
-  if (minutes.length === 0) return panel('Ledger', '', notes, gaps.length === 0 && empty('Nothing is booked or metered in that time.'));
+  if (minutes.length + forecast.length === 0) return panel('Ledger', '', notes, gaps.length === 0 && empty('Nothing is booked or metered in that time.'));
   return [
     panel('Ledger by minute', legend(series), notes, timeChart({ unit: 'kW', span, series, share: 1, left: laneMargin })),
-    span.until > now()
+    span.until > now() && ledger.devices?.some(device => device.plans?.length)
       ? panel('Turns ahead', legend(turnKeys), lanes(span, (ledger.devices ?? []).map(laneOf)))
       : panel('Homes', 'Each one’s story has its plans', h('div.actions', {}, [...new Set(ledger.devices?.map(device => device.home))].map(homeLink))),
     h('details.panel', {}, h('summary', {}, h('h2', {}, 'The ledger in figures, kW')), h('div.scroll.short', {}, table(minutes, {
@@ -99,13 +111,15 @@ function seriesOf(minutes, limits, until) {
     const [from, value] = [Date.parse(m.at), size(m)];
     return value === undefined ? [] : { from, until: from + minuteMs, low: base(m), value: base(m) + value };
   });
+  /** @type {typeof steps} */
+  const booked = (size, base) => steps(m => (m.booked ? size(m) : undefined), base);
   const unplanned = (/** @type {API.LedgerMinute} */ m) => m.other_kw + m.allowance_kw;
   return [
-    { name: 'Other load', look: 'other', area: true, steps: steps(m => m.other_kw) },
-    { name: 'Without a plan', look: 'allowance', area: true, steps: steps(m => m.allowance_kw, m => m.other_kw) },
-    { name: 'Granted', look: 'granted', area: true, steps: steps(m => m.granted_kw, unplanned) },
-    { name: 'Reserve', look: 'reserve', area: true, steps: steps(m => m.reserve_kw, m => m.limit_kw - m.reserve_kw) },
-    { name: 'At risk', look: 'risk', area: true, steps: steps(m => m.at_risk_kw, m => unplanned(m) + m.granted_kw - (m.at_risk_kw ?? 0)) },
+    { name: 'Other load', look: 'other', area: true, steps: booked(m => m.other_kw) },
+    { name: 'Without a plan', look: 'allowance', area: true, steps: booked(m => m.allowance_kw, m => m.other_kw) },
+    { name: 'Granted', look: 'granted', area: true, steps: booked(m => m.granted_kw, unplanned) },
+    { name: 'Reserve', look: 'reserve', area: true, steps: booked(m => m.reserve_kw, m => m.limit_kw - m.reserve_kw) },
+    { name: 'At risk', look: 'risk', area: true, steps: booked(m => m.at_risk_kw, m => unplanned(m) + m.granted_kw - (m.at_risk_kw ?? 0)) },
     { name: 'Limit', look: 'limit', steps: limits.map((limit, i) => ({ from: Date.parse(limit.from), until: i + 1 < limits.length ? Date.parse(limits[i + 1].from) : until, value: limit.limit_kw })) },
     { name: 'Meter', look: 'meter', smooth: true, steps: steps(m => m.meter_kw) },
   ];
@@ -121,21 +135,22 @@ function laneOf(device, _index, all) {
   const bars = (device.plans ?? []).flatMap(plan => {
     const held = plan.version === device.held;
     return [
-      ...barsOf(plan.caps, after, watts => (watts > 0 ? (held ? 'granted' : 'pending') : held && 'other')),
+      ...barsOf(plan.caps, after, watts => (watts !== 0 ? (held ? 'granted' : 'pending') : held && 'other')),
       ...barsOf(plan.discharge, after, watts => held && watts > 0 && 'supply')];
   });
-  const note = device.mode === overridden ? 'override' : device.silent ? 'silent' : battery ? 'battery' : '';
+  const note = device.outstanding ? 'outstanding' : device.mode === overridden ? 'override' : device.silent ? 'silent' : battery ? 'battery' : '';
   return { label: alike.length > 1 ? device.id : device.home, href: api.path`#/homes/${device.home}`, note, bars };
 }
 
 /** @param {API.Step[] | null | undefined} schedule @param {number} after @param {(watts: number) => string | false} lookOf */
 function barsOf(schedule, after, lookOf) {
   return (schedule ?? []).flatMap(({ from, watts }, i, all) => {
-    const look = watts >= 0 && lookOf(watts);
+    // A step below zero has no cap. It is a turn, unless it is the plan's end.
+    const look = i + 1 < all.length && lookOf(watts);
     // A plan need not say what earlier ones did before it.
     if (!look || all[i + 1].from * minuteMs <= after) return [];
     const span = { from: from * minuteMs, until: all[i + 1].from * minuteMs };
-    return { ...span, from: Math.max(span.from, after), look, title: `${clock(span.from)} to ${clock(span.until)}: up to ${kw(watts / 1000)}` };
+    return { ...span, from: Math.max(span.from, after), look, title: `${clock(span.from)} to ${clock(span.until)}: ${watts < 0 ? 'no cap' : `up to ${kw(watts / 1000)}`}` };
   });
 }
 
@@ -157,9 +172,12 @@ function derate(shown) {
         throw error;
       });
       return {
-        consequences: h('p', {}, `The limit is ${exactKW(t.limit_kw)} now, and the nameplate ${exactKW(t.nameplate_kw)}. `, Number(limit) > t.limit_kw
+        consequences: [h('p', {}, `The limit is ${exactKW(t.limit_kw)} now, and the nameplate ${exactKW(t.nameplate_kw)}. `, Number(limit) > t.limit_kw
           ? 'Homes are then planned up to the higher limit.'
           : 'Under a lower one, homes that can be reached are replanned, and what cannot be withdrawn shows as at risk.'),
+        // It gives no figure, which would move while the dialog is read.
+        t.load_source !== 'forecast' && t.load_kw > Number(limit)
+          && h('p.problem', {}, 'That is below its present load. A limit holds back only homes that are in an event; to lower the load now, shed it.')],
         verb: `Set ${exactKW(Number(limit))}`,
         act: (limit !== doubted || confirm) && act,
       };

@@ -3,10 +3,10 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, count, moment, mw, number, percent, power } from '../format.js';
+import { clock, count, fleetLoad, moment, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { control, field, heading, link, panel, table, tile } from '../widgets.js';
-import { admittedRange, promises } from './promises.js';
+import { admittedRange, promises, unitOf } from './promises.js';
 import { alarmPanel, eventBadges, eventName, outstanding, scopeName, transformerTable } from './shared.js';
 
 const mostEvents = 50;
@@ -22,8 +22,8 @@ export async function overview() {
       control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen)),
       h('a.button.primary', { href: '#/plan' }, 'Plan an event')),
     h('div.tiles', {},
-      tile('Fleet load', status.as_of ? mw(status.load_kw) : 'unknown', 'at the transformers'),
-      tile('Admitted now', mw(promised.reduce((sum, step) => sum + 1000 * step.value, 0)), 'over all events'),
+      tile('Fleet load', fleetLoad(status), status.unheard ? `nothing is heard from ${count(status.unheard, 'transformer')}` : 'at the transformers'),
+      tile('Admitted now', mw(promised.reduce((sum, step) => sum + step.value, 0)), 'over all events'),
       surveyTiles(status)),
     outstanding(status.outstanding),
     panel('Latest events', '', table(events.slice(0, mostEvents), {
@@ -32,9 +32,9 @@ export async function overview() {
       Scope: event => h('span.prose', {}, event.shed ?? scopeName(event.call.scope)),
       Cut: event => `${moment(event.call.start)} to ${clock(event.end)}`,
       '#Homes': event => number(event.homes),
-      '#Asked': event => (event.shed ? 'all' : mw(event.asked_kw)),
+      '#Asked': event => (event.shed ? 'all' : unitOf(event).write(event.asked_kw)),
       '#Admitted': event => h('span.wraps', {}, admittedRange(event)),
-      '#Expected now': event => (event.phase === 'scheduled' || event.phase === 'cutting' ? mw(event.expected_kw) : '–'),
+      '#Expected now': event => (event.phase === 'scheduled' || event.phase === 'cutting' ? unitOf(event).write(event.expected_kw) : '–'),
       'Called by': event => h('span.wraps', {}, event.called_by),
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
     h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),

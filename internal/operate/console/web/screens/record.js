@@ -4,7 +4,7 @@ import * as api from '../api.js';
 import { h } from '../dom.js';
 import { clock, kw, minuteMs, moment, number, words } from '../format.js';
 import { explain, exportButtons, field, heading, homeLink, link, panel, search, select, table, transformerLink } from '../widgets.js';
-import { eventName } from './shared.js';
+import { eventName, find } from './shared.js';
 
 /** @type {[string, string][]} */
 const kinds = [
@@ -19,7 +19,7 @@ export async function record(query) {
   const [home, event] = ['home', 'event'].map(name => query.get(name) ?? '');
   // The whole record is costly to read, so it is shown only when it is chosen.
   const kind = query.get('kind') ?? (event ? 'all' : 'action');
-  const [events, found] = await Promise.all([api.events(), (home ? openHome(home, event) : entryPanel(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
+  const [events, found] = await Promise.all([api.events(), (home ? find('home', home, id => api.path`/homes/${id}?event=${event}`) : entryPanel(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
   const choices = events.map(each => /** @type {[number, string]} */ ([each.id, `${eventName(each)}, ${moment(each.call.start)}`]));
   const chosen = events.find(each => String(each.id) === event);
   const form = /** @type {HTMLFormElement} */ (search('form.panel.row', '/record',
@@ -28,18 +28,16 @@ export async function record(query) {
     field('Show', select('kind', kinds, kind)),
     h('button.primary', {}, 'Search'),
     h('span.grow'),
-    chosen && h('div.actions', {}, h('span.muted', {}, `Settlement of event ${event}`), exportButtons(api.path`/events/${event}/settlement?`, `settlement-event-${event}`))));
+    chosen && settlement(chosen)));
   // A choice takes effect at once, so that no list or export is of another event than the form names.
   form.onchange = ({ target }) => target instanceof HTMLSelectElement && target.form?.requestSubmit();
   return [heading('Record', 'Who called what, what changed in each home, and every override.'), form, found];
 }
 
-/** Leaves for a home's screen, but only if there is such a home. @param {string} home @param {string} event */
-async function openHome(home, event) {
-  const asked = location.hash;
-  await api.home(home);
-  if (location.hash === asked) location.replace(api.path`#/homes/${home}?event=${event}`);
-  return null;
+/** @param {API.Event} event */
+function settlement({ id, phase, promises }) {
+  if (phase === 'scheduled' || !promises?.length) return h('span.muted', {}, `Settlement of event ${id}: none, since ${promises?.length ? 'its cut has not begun' : 'it has no cut'}`);
+  return h('div.actions', {}, h('span.muted', {}, `Settlement of event ${id}`), exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`));
 }
 
 /** @param {URLSearchParams} query its afters are those of every page up to this one @param {string} event @param {string} kind */
@@ -70,12 +68,12 @@ function happenedAt({ at, note }) {
 }
 
 /** @param {API.Entry} entry */
-function summary({ kind, action, plan, note, headroom }) {
+function summary({ kind, action, plan, note, headroom, echo }) {
   if (action) {
     const detail = action.detail || action.changes?.map(change => `${change.field} ${change.old ? `from ${change.old} to` : 'is'} ${change.new || 'none'}`).join('; ');
     return `${words(action.verb)}${detail ? `: ${detail}` : ''}`;
   }
-  if (note) return notes[note.kind];
+  if (note) return echo ? 'Freed by the same override' : notes[note.kind];
   if (plan) return plan.caps?.length ? `Plan issued, with its restart slot at ${clock(plan.restart * minuteMs)}` : 'Plan issued, to run normally';
   if (kind === 'headroom') return `Headroom of up to ${kw(Math.max(0, ...(headroom ?? []).map(step => step.watts)) / 1000)} committed`;
   return kind === 'ack' ? 'Plan stored and acknowledged' : 'Plan came too late, and was declined';

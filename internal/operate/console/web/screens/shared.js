@@ -48,7 +48,9 @@ export function transformerBadges(t) {
     t.at_risk_kw > 0 && badge(`at risk: ${kw(t.at_risk_kw)}, ${t.at_risk_min} min`, 'critical'),
     t.derated && badge(`limit set by an operator; imported as ${kw(t.imported_limit_kw ?? 0)}`, 'warning'),
     t.over_without_event && badge('over with no event', 'warning'),
-    t.meter_stale && (t.meter_at ? badge('stale meter', 'warning') : badge('no meter', '')),
+    !t.over_without_event && (t.peak_high_kw ?? 0) > t.limit_kw && badge(`may reach ${kw(t.peak_high_kw ?? 0)}`),
+    t.meter_state === 'dark' && badge('power cut', 'critical'),
+    t.meter_stale && (t.meter_state === 'missing' ? badge('no meter', '') : badge(`${t.meter_state ?? 'stale'} meter`, 'warning')),
   ];
 }
 
@@ -64,8 +66,9 @@ export function transformerTable(transformers, detailed = false) {
     Feeder: t => t.feeder,
     ...(detailed && { '#Homes': t => t.homes, Meter: t => ago(t.meter_at) }),
     '#Limit': t => kw(t.limit_kw),
-    '#Load now': t => loading(t.load_kw, t.limit_kw),
+    '#Load now': t => (t.load_source === 'forecast' ? 'unknown' : loading(t.load_kw, t.limit_kw)),
     '#Peak ahead': t => loading(t.peak_kw, t.limit_kw),
+    At: t => (t.meter_state === 'dark' ? 'return' : clock(t.peak_at)),
     Notes: t => h('span.prose', {}, transformerBadges(t)),
   }, 'No transformers.');
 }
@@ -112,4 +115,17 @@ export function alarmPanel(summary) {
     h('div', {}, groups.map(alarmGroup),
       groups.length === 0 && empty('No alarms.'),
       summary.feeders > groups.length && empty(`And ${count(summary.feeders - groups.length, 'more feeder')}.`)));
+}
+
+/**
+ * Leaves for the home or transformer whose id was typed, in any case. Otherwise it lists those whose ids contain the text.
+ * @param {'home' | 'transformer'} kind @param {string} typed @param {(id: string) => string} routeOf
+ */
+export async function find(kind, typed, routeOf) {
+  const asked = location.hash;
+  const ids = (await api.search(typed))[/** @type {const} */ (`${kind}s`)] ?? [];
+  const same = ids.includes(typed) ? [typed] : ids.filter(id => id.toLowerCase() === typed.toLowerCase());
+  if (same.length === 1 && location.hash === asked) location.replace(`#${routeOf(same[0])}`);
+  if (ids.length === 0) return h('p.problem', {}, `No ${kind} is named "${typed}", or has that in its id.`);
+  return panel(`Ids with “${typed}” in them`, 'the closest first', h('div.actions.matches', {}, ids.map(id => link(routeOf(id), id))));
 }
