@@ -39,9 +39,11 @@ func (s served) under(home *grid.Home, d *Device) served {
 // within leaves out the orders that a home has opted out of, so that it still serves the others. One plan cannot
 // span an opt-out, so of orders on both sides of one it keeps the earlier. If none would be left, it leaves out none.
 func (s served) within(home *grid.Home) served {
-	optedOut := func(part served) bool { return home.OptOuts.Overlaps(part.claim.From, part.claim.Until) }
+	optedOut := func(part served) bool {
+		return home.OptOuts.Overlaps(part.claim.From, part.before(home, s.street).claim.Until)
+	}
 	if !optedOut(s) {
-		return s
+		return s.before(home, s.street)
 	}
 	orders := slices.DeleteFunc(slices.Clone(s.orders), func(o Order) bool {
 		return o.End <= o.Start || !o.covers(s.position) || optedOut(servedBy([]Order{o}, s.position, s.now))
@@ -49,9 +51,48 @@ func (s served) within(home *grid.Home) served {
 	slices.SortStableFunc(orders, func(a, b Order) int { return int(a.End - b.End) })
 	for ; len(orders) > 0; orders = orders[:len(orders)-1] {
 		if part := servedBy(orders, s.position, s.now); !optedOut(part) {
-			return part
+			return part.before(home, s.street)
 		}
 	}
+	return s
+}
+
+// before ends the claim on a home where an opt-out begins in the recovery, if its street has room for it to leave early.
+// Such a home catches up uncapped, so it needs three neighbours that can wait for it. With the whole of the
+// leaving time, one home in three can go whatever the others do. See journal/opt-outs-beside-events.md.
+func (s served) before(home *grid.Home, street []Home) served {
+	leaves, early := s.cutShort(home)
+	if !early {
+		return s
+	}
+	var staying, leaving, rank int
+	for i := range street {
+		other := street[i].Enrolment
+		if _, too := s.cutShort(other); too && !other.Medical {
+			leaving++
+		} else if !other.Medical && !other.OptOuts.Overlaps(s.claim.From, s.claim.Until) {
+			staying++
+		}
+		if other.ID == home.ID {
+			rank = leaving
+		}
+	}
+	// The third is rounded by position, so that small streets add up to it too.
+	if rank <= staying/3 || leaves >= s.cutEnd+constraint.LeavingTime && rank <= (len(street)+s.position%3)/3 {
+		s.claim.Until = leaves
+	}
+	return s
+}
+
+// cutShort returns when a home's next opt-out begins, and whether that is within the claim but after the time that the cuts need.
+func (s *served) cutShort(home *grid.Home) (protocol.Minute, bool) {
+	next, found := home.OptOuts.Next(s.claim.From)
+	return next.From, found && next.From < s.claim.Until && next.From >= max(s.now+1, commitment.Needed(commitment.Span{Until: s.cutEnd}).Until)
+}
+
+// on returns s for a transformer's homes.
+func (s served) on(street []Home) served {
+	s.street = street
 	return s
 }
 
@@ -75,7 +116,7 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		m.own = new(own)
 		u.MayCut = slices.Collect(m.own.cuts)
 		// Neighbours that must all be free by then leave at different times.
-		u.FreeBy = own.claim.Until - constraint.LeavingTime*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
+		u.FreeBy = own.claim.Until - min(constraint.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 	}
 	if u.Dismissed = s.dismissed; m.own != nil {
 		u.Dismissed = r.unclaimed(m.own)

@@ -206,7 +206,7 @@ func TestAPromiseGoesByTheWarmerOfTwoForecasts(t *testing.T) {
 func TestAnOptOutTakesAHomeOnlyOutOfTheEventsThatItTouches(t *testing.T) {
 	s := newStreet(t, 5, roomy, 0)
 	tonight, later := s.order(15, 30, 900), s.order(11*60, 60, 200)
-	away := grid.Span{From: later.Start + 120, Until: later.Start + protocol.Horizon}
+	away := grid.Span{From: later.End + 30, Until: later.Start + protocol.Horizon}
 	for _, tr := range s.transformers {
 		for _, home := range tr.homes[:10] {
 			home.enrolment.OptOuts = append(home.enrolment.OptOuts, away)

@@ -62,6 +62,7 @@ type served struct {
 	// The rest is what it was made from.
 	orders   []Order
 	position int
+	street   []Home
 	now      protocol.Minute
 }
 
@@ -110,7 +111,7 @@ func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin
 	if d.RecoverOnly {
 		return plan != nil && plan.CutEnd > s.cutEnd
 	}
-	return plan == nil || plan.CutEnd != s.cutEnd ||
+	return plan == nil || plan.CutEnd != s.cutEnd || home.OptOuts.Overlaps(s.claim.From, plan.End()) ||
 		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(s.standing, id) }) ||
 		slices.ContainsFunc(s.due, func(id protocol.EventID) bool { return !slices.Contains(plan.Events, id) })
 }
@@ -129,7 +130,7 @@ func (s served) lot(slot grid.Slot) float32 {
 }
 
 func (s *site) applyOrders(r *round) {
-	s.served, s.InScope, s.Shed = servedBy(r.orders, s.position, r.now.Minute()), allocate.Steps{}, allocate.Steps{}
+	s.served, s.InScope, s.Shed = servedBy(r.orders, s.position, r.now.Minute()).on(s.view.Homes), allocate.Steps{}, allocate.Steps{}
 	s.dismissed = r.unclaimed(&s.served)
 	for i := range r.orders {
 		o := &r.orders[i]

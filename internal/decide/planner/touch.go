@@ -103,7 +103,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 // sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
 // must wait. It drops any whose device has gone, or whose home has been excluded or released since.
 func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []compile.Wish) {
-	left, served := bySlot(p.notes[position].left), servedBy(p.orders, position, now)
+	left, served := bySlot(p.notes[position].left), servedBy(p.orders, position, now).on(p.view.Homes)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
 		wish := left[account.Slot]
@@ -122,7 +122,7 @@ func (p *Planner) sortLeft(now protocol.Minute, position int) (ready, waiting []
 
 // newcomers counts the devices in reach at the transformer in p.view whose plans are stale, and that no round has passed over.
 func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
-	served := servedBy(p.orders, position, now)
+	served := servedBy(p.orders, position, now).on(p.view.Homes)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
 		if d.reachable(account, now) && served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead) &&
