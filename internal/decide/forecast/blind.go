@@ -24,11 +24,15 @@ func (d *device) takeBlindLesson(a thermal.Air) {
 		return
 	}
 	b, hours := &d.blind, hours(during)
+	if !d.thermometer.Blind() {
+		b.rise += celsius(d.indoor - d.lesson.indoor)
+	}
 	if b.add(hours, hours*d.plant.Heat(float32(energy)/hours, a), hours*(celsius(d.setpoint)-a.Balance)); b.hours < blindHours {
 		return
 	}
 	keep := math.Pow(lessonKeep, float64(60*b.hours)/float64(lessonMinutes))
 	d.upkeep.fade(float32(keep))
+	d.upkeep.rise += b.rise
 	if d.upkeep.add(b.hours, b.heat, b.lift); !d.upkeep.used {
 		d.evidence.Fade(keep)
 		d.evidence.Add(b.heat, b.lift, 0, 0, d.transformer.zone.deadband()/2+weekError*d.house.Warming*b.heat)

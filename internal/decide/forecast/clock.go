@@ -37,6 +37,11 @@ func (k *timekeeping) watch(r *protocol.Report, now protocol.Instant) {
 func (m *Models) TrustClock(trusted bool) { m.clockInDoubt = !trusted }
 
 // Wayward reports whether a device draws when its plan says not to: it ignores its caps, or keeps them by a wrong clock.
+// It gets no more turns, so one whose room has since gone without heat is not.
 func (m *Models) Wayward(slot grid.Slot) bool {
-	return int(slot) < len(m.devices) && (m.devices[slot].conduct.defiedAt != 0 && m.devices[slot].plant.Heats() || m.devices[slot].clock.off != 0)
+	if int(slot) >= len(m.devices) {
+		return false
+	}
+	d := &m.devices[slot]
+	return d.conduct.defiedAt != 0 && !d.conduct.wentWithout && d.plant.Heats() || d.clock.off != 0
 }

@@ -36,6 +36,8 @@ type conduct struct {
 	lull     lull    `wire:"490"`
 	// besideAt is when it last drew defiance above its cap while its room went without, or zero.
 	besideAt protocol.Minute `wire:"760,since5"`
+	// wentWithout says that a plan has held it off in a room that called for heat, since it last ignored one.
+	wentWithout bool `wire:"761,since5"`
 
 	// Each counts the minutes running for which something has been so.
 	defiantFor, obedientFor, unusedFor, idleFor, coldFor, lateFor, mutedFor protocol.Minute `wire:"-"`
@@ -59,11 +61,15 @@ func count(run *protocol.Minute, goesOn bool) protocol.Minute {
 // judge takes a minute in which the device defied its plan, plainly obeyed it, or neither.
 func (c *conduct) judge(now protocol.Minute, defies, obeys bool, power, allowed float32) {
 	if count(&c.defiantFor, defies) >= defiantMinutes {
-		c.defiedAt, c.defiance, c.allowed = now, power, allowed
+		c.defy(now, power, allowed)
 	}
 	if count(&c.obedientFor, obeys) >= obedientMinutes || now-c.defiedAt > retryAfter {
 		c.defiedAt = 0
 	}
+}
+
+func (c *conduct) defy(now protocol.Minute, power, allowed float32) {
+	c.defiedAt, c.defiance, c.allowed, c.wentWithout = now, power, allowed, false
 }
 
 // binding returns the cap that a device should have been keeping to in the last minute, or Free.
@@ -88,6 +94,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 		c.besideAt = 0
 	}
 	c.judge(now.Minute(), over && c.besideAt == 0 || over && d.seenWarming(), limit == 0 && off && cold, power, float32(limit))
+	c.wentWithout = c.defiedAt != 0 && (c.wentWithout || limit == 0 && off && c.idleFor >= coldMinutes && offset < -z.deadband()/2-offsetStep)
 	unseen := limit > 0 && off && (cold || d.Drawn == 0) && d.seenWarming()
 	if count(&c.mutedFor, unseen) >= defiantMinutes && c.idleFor >= coldMinutes && d.seesFinely() && !d.inferred() {
 		d.infer(intake.DeviceNoMeter, now.Minute())
@@ -111,7 +118,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	neglects := count(&c.coldFor, free && off && offset < d.neglectedAt() && d.normal > 0) >= coldMinutes
 	otherwise := d.heatedOtherwise(usual.Loss, limit == 0)
 	c.stopped = off && (c.stopped || skips || otherwise || neglects && !d.thermometer.Blind())
-	late := free && off && offset < min(c.startsAt, -z.deadband()/2)-d.step() && !d.thermometer.Blind()
+	late := free && off && offset < min(c.startsAt, -z.deadband()/2)-d.step() && d.thermometer.Step != 0 && !d.thermometer.Blind()
 	c.lull.overdue = count(&c.lateFor, late) >= coldMinutes || c.lull.overdue
 	// With no total at all, it is likelier to lack a meter than to burn gas. If its past had no draw either, other load has it already.
 	if otherwise && off && d.energy.Drawn.Total == 0 && !d.inferred() && (d.upkeep.heat > 0 || d.upkeep.hours < hoursPerDay) {

@@ -8,7 +8,7 @@ func (t *transformer) allowForDoubted(view *Transformer) {
 	var beside, variance, most float32
 	for _, slot := range t.slots {
 		d := &t.section.models.devices[slot]
-		if d.conduct.besideAt != 0 {
+		if t.section.models.swept-d.conduct.besideAt <= apartMinutes {
 			beside += d.conduct.defiance
 		} else if d.plant.Heats() && !d.conduct.leftAlone() && d.energy.Unmeasured() {
 			spare := d.scale() * max(d.plant.Rated-d.normal, 0)

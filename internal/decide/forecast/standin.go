@@ -116,7 +116,7 @@ func (d *device) squareWithTotal(now protocol.Minute) {
 	s, shown := &d.standIn, d.energy.Drawn.Shown()
 	rise, unheard := float32(shown-s.counted), d.At.Sub(d.sweptAt) > SilentAfter
 	switch {
-	case s.counted == 0 || rise < 0 || d.energy.Estimated():
+	case s.counted == 0 || rise < 0 || !unheard && rise > intake.LargestStep(d.most()) || d.energy.Estimated():
 		s.counted, s.supposed, s.allowed = shown, 0, unlimited
 		return
 	case rise == 0 && unheard:
@@ -133,8 +133,8 @@ func (d *device) squareWithTotal(now protocol.Minute) {
 		s.excess = max(s.excess+rise-overstated*s.allowed, 0)
 	}
 	if s.excess > d.plant.Rated*defiantMinutes/60 {
-		if c := &d.conduct; !d.chilled() {
-			c.defiedAt, c.defiance, c.allowed = now, rise, s.allowed
+		if !d.chilled() {
+			d.conduct.defy(now, rise, s.allowed)
 		}
 		s.excess = 0
 	}

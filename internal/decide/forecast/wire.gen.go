@@ -309,6 +309,11 @@ func (m *conduct) WriteWire(w *wire.Writer) {
 			w.Int(760, int64(m.besideAt))
 		}
 	}
+	if w.Has(5) {
+		if m.wentWithout {
+			w.Bool(761, bool(m.wentWithout))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -333,6 +338,8 @@ func (m *conduct) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 760:
 			wire.ReadInt(r, &m.besideAt)
+		case 761:
+			wire.ReadBool(r, &m.wentWithout)
 		default:
 			r.Skip()
 		}
@@ -349,6 +356,7 @@ func (m *conduct) ClearWire() {
 	wire.Zero(&m.startsAt)
 	m.lull.ClearWire()
 	wire.Zero(&m.besideAt)
+	wire.Zero(&m.wentWithout)
 }
 
 // WriteWire is for package wire.

@@ -31,7 +31,11 @@ type Energy struct {
 	totals   streak         `wire:"121"`
 	reported protocol.Watts `wire:"-"`
 	// steady is for how long its watts and its total have both stood still.
-	steady   protocol.Millis `wire:"-"`
+	steady protocol.Millis `wire:"-"`
+	// Its total alone has stood still for this long, while its watts claimed so much. belied counts how often running it then showed otherwise.
+	still    protocol.Millis `wire:"-"`
+	claimed  float32         `wire:"-"`
+	belied   uint8           `wire:"-"`
 	averaged bool            `wire:"-"`
 }
 
@@ -121,6 +125,7 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 
 	counted := float32(e.Drawn.shown - e.Supplied.shown - before)
 	e.watchAveraging(float32(r.Power), float32(was), counted, during)
+	e.watchPauses(float32(r.Power+was)/2, counted, during, counted >= 0 && counted <= LargestStep(rating.Most) && possible && !rating.Supplies)
 	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0 && during <= longestStep
 	// A battery follows its home's load, which does leap about.
 	leaps := !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
@@ -148,8 +153,28 @@ func (e *Energy) watchAveraging(power, was, rise float32, during protocol.Millis
 	e.steady = 0
 }
 
-// Averaged reports whether its watts, when they last changed, became the mean of the hour before.
-func (e *Energy) Averaged() bool { return e.averaged }
+// timesBelied is how many pauses running it takes to disbelieve a device's watts.
+const timesBelied = 2
+
+// watchPauses compares a total that moves after a pause with what the watts have claimed meanwhile.
+func (e *Energy) watchPauses(power, rise float32, during protocol.Millis, sound bool) {
+	const shortest, least, apart = 4 * protocol.OneMinute, 100, 3 // watt-hours; times
+	e.still, e.claimed = e.still+during, e.claimed+power*hours(during)
+	switch more := max(rise, e.claimed); {
+	case !sound || during > longestStep || e.Drawn.adrift > 0:
+	case rise == 0:
+		return
+	case e.still < shortest || more < least:
+	case more > apart*min(rise, e.claimed):
+		e.belied = min(e.belied+1, timesBelied)
+	default:
+		e.belied = 0
+	}
+	e.still, e.claimed = 0, 0
+}
+
+// Averaged reports whether its total shows that its watts are not its present draw.
+func (e *Energy) Averaged() bool { return (e.averaged || e.belied == timesBelied) && !e.Estimated() }
 
 // Counted reports whether its total is moving, finely enough to bear out its watts.
 func (e *Energy) Counted() bool {
@@ -162,10 +187,14 @@ func (c *Counter) Shown() protocol.WattHours { return c.shown }
 
 func (c *Counter) restart(shown protocol.WattHours) { c.Total, c.shown, c.ahead = shown, shown, 0 }
 
+const slowestMove = 65 * protocol.OneMinute
+
+// LargestStep returns the most watt-hours by which the total of a device that draws so much may move at once.
+func LargestStep(most float32) float32 { return max(most*hours(slowestMove), 1100) }
+
 // loseTrack follows a silence, in which a coarse counter may have left up to a step uncounted. One that never moves is not waited for.
 func (c *Counter) loseTrack(most float32) {
-	const slowestMove, largestStep = 65 * protocol.OneMinute, 1100
-	if c.adrift = 0; c.Step > 0 && c.Step <= max(most*hours(slowestMove), largestStep) {
+	if c.adrift = 0; c.Step > 0 && c.Step <= LargestStep(most) {
 		c.adrift = slowestMove
 	}
 }

@@ -32,7 +32,9 @@ func oddEvening(t *testing.T, minutes int, paired bool, prepare func(*rig)) (o o
 	}
 	r.run(minutes)
 	r.admit(1, 10, 120, 1500)
-	r.run(130)
+	r.run(70)
+	r.failOver()
+	r.run(60)
 	o.peakKW = r.peakQuarterHour(240).KW()
 	o.coldest, o.named = 99, map[string]int{}
 	odd := map[string]bool{}
@@ -113,6 +115,7 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 	}{
 		"hourly watts":         {flawed: eachOdd(hourlyWatts), named: "averaged_power"},
 		"late watts":           {flawed: eachOdd(lateWatts), named: "averaged_power"},
+		"only kilowatt-hours":  {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 5000+r.Drawn/1000*1000 }), named: "averaged_power"},
 		"both report for both": {flawed: inPairs(func(int) bool { return true }), named: "shared_meter", paired: true},
 		"one reports for both": {flawed: inPairs(func(i int) bool { return i%4 == 0 || i%4 == 3 }), named: "shared_meter", paired: true},
 		"no watts or total":    {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 }), named: "no_meter", unpaid: true},
