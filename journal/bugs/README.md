@@ -12,7 +12,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [After a derating in a freeze, turns that passed the limit stayed while nearer ones went](frozen_derating_keeps_far_turns.md)
 - [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
-- [A transformer with a doubted heater can reach its limit in recovery](garbage_devices.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
@@ -47,6 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
 - [An event showed more kW booked than were admitted](booked_more_than_admitted.md)
 - [Under a boost, a minimum run could heat a house over 1.5 °C above its setpoint](boosted_run_passes_ceiling.md)
+- [Heaters whose breakers had been off for hours were credited](breaker_off_heaters_credited.md)
 - [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
@@ -148,6 +148,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One error code had a whole history refused](error_code_refuses_history.md)
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
+- [Exact meter histories were set aside as unrelated](exact_histories_set_aside.md)
 - [The example device stopped heating if its certificate file could not be read](example_device_stops_without_authority.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
@@ -213,9 +214,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
+- [A transformer with a doubted heater could reach its limit in recovery](garbage_devices.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
 - [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
 - [`Release` ignored `WithRequestID`](go_release_ignores_request_id.md)
+- [Batteries that gave the grid's flow as their home's load were underpaid](grid_flow_underpays_batteries.md)
 - [Habits were an hour out for some days after the clocks changed](habits_lag_clock_change.md)
 - [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
 - [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
@@ -233,6 +236,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
+- [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
 - [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)
 - [One hung disk held up another server's removal](hung_disk_blocks_removal.md)
 - [A follower with a hung disk made its leader's log grow without end](hung_follower_pins_leaders_log.md)
@@ -240,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A leader whose disk hung as it was elected kept its shard](hung_new_leader_keeps_shard.md)
 - [A server with a hung disk grew by 21 MiB a minute](hung_server_memory_grows.md)
 - [One operator's request id swallowed another's change](id_shared_between_operators.md)
+- [A history with no rows for idle times doubled the forecast](idle_rows_left_out_double_forecast.md)
 - [Repeating an import after a restore revived a revoked password](import_after_restore_revives_password.md)
 - [Imports could take 1 GiB on a host that has no more](import_budget_ignores_host.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
@@ -282,6 +287,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A medical home's last plan kept the cut's fallback](medical_plan_keeps_fallback.md)
 - [`GOMEMLIMIT=off` and `memory.high` were ignored](memory_settings_ignored.md)
 - [Correcting the meter's history before the devices' left the wrong loads in use](meter_corrected_first_keeps_wrong_history.md)
+- [A meter history with no devices' had every call refused](meter_history_alone_refuses_calls.md)
 - [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
 - [A small revision of the weather let two mild days replace all that was known of a house](mild_days_replace_a_cold_week.md)
 - [A mild derating turned heaters on in mid-cut](mild_derating_turns_heat_on_in_cut.md)
@@ -299,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
+- [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
@@ -598,7 +605,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an upgrade, a vendor's correction changed nothing](upgrade_voids_vendors_correction.md)
 - [A backup could not be verified from a pipe](verify_cannot_read_pipe.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
+- [Units that read warm were taken to have heat to spare](warm_sensor_chills_and_underpays.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
+- [A water setpoint was read as a frost setting](water_setpoint_overloads_transformer.md)
 - [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
 - [After the weather was corrected, only the first vendor's houses were learned afresh](weather_correction_skips_second_vendor.md)
 - [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
@@ -616,4 +625,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heaters stayed set aside after a rating that was far too low had been corrected](wrong_rating_leaves_doubts.md)
 - [A meter's history at 2.5 times the true load was accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
+- [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)

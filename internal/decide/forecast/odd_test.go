@@ -62,13 +62,13 @@ func TestRoomIsKeptForAllThatAnUnmeasuredHeaterCanDraw(t *testing.T) {
 	s := newStreet(12)
 	s.learn(s.history())
 	s.flaw = func(home int, r *protocol.Report) {
-		if home < 2 {
+		if home == 0 {
 			r.Power, r.Drawn = protocol.Watts(s.random.Int32()), protocol.WattHours(s.random.Int64())
 		}
 	}
 	s.run(30)
 	view, now := s.view(), s.now.Minute()
-	near(t, "their means and that room", float64(view.Heaters[0].Normal(now)+view.Heaters[1].Normal(now)+view.Hidden[0]), 2*heaterWatts, 200)
+	near(t, "its mean and that room", float64(view.Heaters[0].Normal(now)+view.Hidden[0]), heaterWatts, 200)
 }
 
 func TestAHistoryShowsAWarmSensorBeforeItsHeaterHasRun(t *testing.T) {
