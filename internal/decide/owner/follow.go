@@ -92,7 +92,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 		o.transformers[t].changed()
 		// Both ends of a move are saved soon, so that a new owner finds the home's stays joined up.
 		section := o.sections[s.Transformers[t].Section]
-		section.urgent, section.totalledAt = true, 0
+		section.urgent, section.totalledAt, section.plansEnd = true, 0, max(section.plansEnd, s.Transformers[t].Ledger.End())
 		section.modelsDue, section.joined = section.modelsDue || moved, section.joined || moved
 	}
 	for _, slot := range result.Devices {
@@ -151,7 +151,11 @@ func (o *Owner) listHomes(result *shard.Result) {
 func (o *Owner) followDevices(slots []grid.Slot) {
 	for _, slot := range slots {
 		o.offer(slot)
-		o.transformers[o.state.Devices[slot].Transformer].changed()
+		t := o.state.Devices[slot].Transformer
+		o.transformers[t].changed()
+		if s, account := o.sections[o.state.Transformers[t].Section], o.state.Account(slot); account != nil {
+			s.plansEnd = max(s.plansEnd, account.End())
+		}
 	}
 }
 
@@ -174,7 +178,7 @@ func (o *Owner) followEvents() {
 // touch asks the planner to look at a transformer again.
 func (o *Owner) touch(transformer int32) {
 	switch s := o.sections[o.state.Transformers[transformer].Section]; {
-	case len(o.active) == 0:
+	case !s.live():
 	case !s.replanning.open():
 		s.planner.Touch(o.transformers[transformer].position)
 	case !slices.Contains(s.touched, transformer):

@@ -63,7 +63,6 @@ type Owner struct {
 	// backlog lists the transformers on which some change may not be in force.
 	backlog    []int32
 	reviewedIn protocol.Minute
-	frozen     bool // as last seen
 	reconciler reconcile.Reconciler
 
 	ahead generationsAhead

@@ -8,9 +8,9 @@ import (
 
 // derateToOneHeater freezes a small street during a cut, and leaves it a limit that one heater fills.
 // It returns in how many minutes the turns that are still to come pass that limit.
-func derateToOneHeater(t *testing.T, length protocol.Minute) (r *rig, minutes int) {
+func derateToOneHeater(t *testing.T, length protocol.Minute) (minutes int) {
 	const limit, other = 5000, 2000
-	r = newRig(t, 1, 4)
+	r := newRig(t, 1, 4)
 	r.addBatteries(r.homes[:2])
 	r.setLimit(18_000)
 	r.metered(120, other)
@@ -31,21 +31,13 @@ func derateToOneHeater(t *testing.T, length protocol.Minute) (r *rig, minutes in
 			minutes++
 		}
 	}
-	return r, minutes
+	return minutes
 }
 
-func TestTurnsPastTheLimitGoBeforeNearerOnesInAFreeze(t *testing.T) {
-	if _, minutes := derateToOneHeater(t, 150); minutes > 0 {
-		t.Errorf("turns pass the limit in %d minutes", minutes)
-	}
-}
-
-// Expected to fail: the fault is still open. Once it is mended, assert the opposite.
-func TestTurnsStillPassTheLimitInAFreezeWithNoRoomToCatchUp(t *testing.T) {
-	r, minutes := derateToOneHeater(t, 90)
-	if minutes == 0 {
-		t.Error("no turns pass the limit,", mended)
-	} else if !r.alarmed("not_in_force", "t0") {
-		t.Errorf("turns pass the limit in %d minutes, with no alarm", minutes)
+func TestNoTurnStaysPastTheLimitInAFreeze(t *testing.T) {
+	for _, length := range []protocol.Minute{90, 150} {
+		if minutes := derateToOneHeater(t, length); minutes > 0 {
+			t.Errorf("after a cut of %d minutes, turns pass the limit in %d", length, minutes)
+		}
 	}
 }

@@ -24,24 +24,31 @@ const (
 	loweringEvery = 10 * protocol.OneMinute
 )
 
-// barred reports whether a section cannot be planned until something outside this owner changes.
+// barred reports whether no cut can be planned or promised in a section until something outside this owner changes.
 func (s *section) barred() bool {
 	return s.owner.timeInDoubt() || s.owner.state.Frozen || s.owner.state.ReservedFor(s.index) != 0
 }
 
-// ready reports whether a section can be planned now.
-func (s *section) ready() bool {
-	return !s.booking && s.owner.elapsed(s.failedAt, protocol.Second) && !s.barred()
+// idle reports whether a section can take a booking now, and ready whether that may have a new cut.
+func (s *section) idle() bool {
+	return !s.booking && s.owner.elapsed(s.failedAt, protocol.Second) && !s.owner.timeInDoubt()
+}
+
+func (s *section) ready() bool { return s.idle() && !s.barred() }
+
+// owed returns an event that the section owes an answer and can give it, or nil.
+func (s *section) owed() *shard.Event {
+	if e := s.outdated(); e != nil && !s.barred() {
+		return e
+	}
+	return nil
 }
 
 // replan gives a turn to one section that is due, and reports whether there was one.
 func (o *Owner) replan() bool {
-	if len(o.active) == 0 {
-		return false
-	}
 	for _, s := range o.sections {
 		routine := o.elapsed(s.plannedAt, s.pause) && !s.offering.open() // it would only change the ledgers under the offer
-		if !s.replanning.open() && (s.urgent || routine || s.outdated() != nil) && s.ready() {
+		if s.live() && !s.replanning.open() && (s.urgent || routine || s.owed() != nil) && s.idle() {
 			s.plan()
 			return true
 		}
@@ -56,17 +63,21 @@ func (s *section) plan() {
 		s.replanning.hasten(rank)
 		return
 	}
-	if s.outdated() == nil && s.nextAnswer() == nil && !s.due(s.admitted(0)).Any() {
+	if s.wasFrozen && !s.owner.state.Frozen {
+		s.planner.Retry()
+	}
+	s.wasFrozen = s.owner.state.Frozen
+	if s.owed() == nil && (s.barred() || s.nextAnswer() == nil) && !s.due(s.replanOrders(s.admitted(0))).Any() {
 		s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
 		return
 	}
-	s.replanning = &Errand{books: s, wanted: func() bool { return !s.barred() }, begin: s.beginTurn, dropped: s.passOnTouches}
+	s.replanning = &Errand{books: s, wanted: func() bool { return !s.owner.timeInDoubt() }, begin: s.beginTurn, dropped: s.passOnTouches}
 	s.owner.start(rank, s.replanning)
 }
 
 // rank says how pressing the planner's next turn is.
 func (s *section) rank() Rank {
-	e := s.outdated()
+	e := s.owed()
 	switch {
 	case e != nil && !s.reconcileDue && !s.owner.state.Unanswered(&e.Order, s.index).Empty():
 		return Call
@@ -78,7 +89,9 @@ func (s *section) rank() Rank {
 
 // due returns what the planner would read, to carry out some orders now.
 func (s *section) due(orders []planner.Order) planner.Reading {
-	if len(orders) == 0 {
+	// A reservation is decided within seconds, and only what an operator has changed cannot wait for that.
+	listed := func(t int32) bool { return s.owner.transformers[t].listed }
+	if len(orders) == 0 || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
 		return planner.Reading{}
 	}
 	return s.planner.Due(s.problem(nil, orders))
@@ -86,18 +99,18 @@ func (s *section) due(orders []planner.Order) planner.Reading {
 
 func (s *section) beginTurn(errand *Errand) (work, then func()) {
 	s.passOnTouches()
-	from := s.footing()
+	from, barred := s.footing(), s.barred()
 	s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
-	errand.wanted = func() bool { return !s.barred() && s.standsOn(from) }
+	errand.wanted = func() bool { return !s.owner.timeInDoubt() && s.barred() == barred && s.standsOn(from) }
 	errand.dropped = func() {
 		s.passOnTouches()
 		s.planner.Retry()
 		s.urgent = true
 	}
 	var book func()
-	if e := s.outdated(); e != nil {
+	if e := s.owed(); e != nil {
 		work, book = s.catchUp(errand, from, e)
-	} else if promise := s.nextAnswer(); promise != nil {
+	} else if promise := s.nextAnswer(); promise != nil && !barred {
 		work, book = s.answerAgain(errand, from, promise)
 	} else {
 		work, book = s.replan(errand, from, nil)
@@ -121,11 +134,11 @@ func (s *section) passOnTouches() {
 
 // replan has the planner carry out the admitted orders. The promise may be nil.
 func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) (work, then func()) {
-	orders, crew := s.admitted(0), s.planner
+	orders, crew := s.replanOrders(s.admitted(0)), s.planner
 	var proposals []planner.Proposal
 	if due := s.due(orders); due.Any() {
 		problem := s.problem(errand, orders)
-		problem.Section = due.Snapshot(problem.Section)
+		problem.Section = due.Snapshot(mandated{onErrand: onErrand{s, errand}, orders: orders})
 		work = func() { proposals = planner.Solve(problem, crew).Proposals }
 	}
 	return work, func() { s.book(from, orders, proposals, promise, nil) }
@@ -136,10 +149,13 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 	if len(proposals) == 0 && promise == nil {
 		return
 	}
-	book := &shard.Book{Section: s.index, Basis: from.basis, Promise: promise, Parts: make([]shard.Part, len(proposals))}
+	book := &shard.Book{Section: s.index, Basis: from.basis, Promise: promise, Parts: make([]shard.Part, 0, len(proposals))}
+	recovery := &shard.Book{Section: s.index, Withdrawal: true, Planned: true}
 	var cutEnd protocol.Minute
 	for _, order := range orders {
-		book.Events, cutEnd = append(book.Events, order.Event), max(cutEnd, order.End)
+		if cutEnd = max(cutEnd, order.End); order.Event != 0 {
+			book.Events = append(book.Events, order.Event)
+		}
 	}
 	offered := make([]planner.Share, len(s.members))
 	for _, share := range shares {
@@ -147,15 +163,26 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 	}
 	urgent := s.urgent
 	s.urgent = from.urgent // for mayIssue
-	for i, p := range proposals {
-		part := &book.Parts[i]
-		*part = shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
+	for _, p := range proposals {
+		into := book
+		if p.Booking.SpendsReserve {
+			into = recovery
+		}
+		part := shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
 		if part.Basis, part.Booking.Grants = from.transformers[p.Transformer].basis, nil; part.Basis == s.owner.state.Transformers[part.Transformer].Basis {
-			part.Booking.Grants = s.issue(book, part.Transformer, p.Booking.Grants, cutEnd)
+			part.Booking.Grants = s.issue(into, part.Transformer, p.Booking.Grants, cutEnd)
 		} // or else its accounts may have moved, and the log will refuse the part
+		if into.Parts = append(into.Parts, part); into == recovery {
+			recovery.Events = appendEvents(recovery.Events, part.Booking.Grants)
+		}
 	}
 	s.urgent = urgent
-	s.propose(book)
+	if len(book.Parts) > 0 || promise != nil {
+		s.propose(book)
+	}
+	if len(recovery.Parts) > 0 {
+		s.propose(recovery)
+	}
 }
 
 // submit proposes a booking that was made on the state as it is now.
@@ -166,10 +193,10 @@ func (s *section) submit(book *shard.Book) {
 	s.propose(book)
 }
 
-// propose puts a booking to the log. The planner's and the reconciler's both pass here, one at a time.
+// propose puts a booking to the log. The planner's and the reconciler's both pass here.
 func (s *section) propose(book *shard.Book) {
 	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return cmp.Compare(a.Transformer, b.Transformer) })
-	s.booking = true
+	s.booking, s.lastBook = true, book
 	s.owner.propose(book, func(result *shard.Result) { s.booked(book, result) })
 }
 
@@ -221,7 +248,9 @@ func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, withdra
 // booked takes a booking's result. Whatever was not entered is planned again.
 func (s *section) booked(book *shard.Book, result *shard.Result) {
 	o := s.owner
-	s.booking = false
+	if book == s.lastBook {
+		s.booking, s.lastBook = false, nil
+	}
 	o.stats.BookingsRefused += uint64(len(result.Refused))
 	for _, refusal := range result.Refused {
 		if o.touch(refusal.Transformer); book.Withdrawal && errors.Is(refusal.Err, shard.ErrStale) {

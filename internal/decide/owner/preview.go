@@ -2,7 +2,6 @@ package owner
 
 import (
 	"slices"
-	"sync"
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -28,7 +27,6 @@ func (o *Owner) preview(r *Request) *job {
 	j, sections := &job{id: r.ID}, o.covered(order)
 	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
 	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
-	withdrawal := sync.OnceValue(func() *rehearsal { return o.newRehearsal(order) })
 	j.step = func() (bool, *Reply) {
 		if next := len(j.errands); next < len(sections) {
 			s, part := sections[next], &parts[next]
@@ -36,7 +34,7 @@ func (o *Owner) preview(r *Request) *job {
 				return false, nil
 			}
 			part.Offer = new(commitment.Offer)
-			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(e *Errand) (work, then func()) { return s.preview(e, r, withdrawal, part) }}))
+			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(e *Errand) (work, then func()) { return s.preview(e, r, part) }}))
 			return true, nil
 		}
 		if slices.ContainsFunc(j.errands, (*Errand).open) {
@@ -64,13 +62,11 @@ func (r *Reply) Add(other *Reply) {
 	}
 }
 
-func (s *section) preview(errand *Errand, r *Request, withdrawal func() *rehearsal, total *Reply) (work, then func()) {
+func (s *section) preview(errand *Errand, r *Request, total *Reply) (work, then func()) {
 	o, order := s.owner, r.Preview
 	switch e := o.state.Event(order.Event); {
 	case len(s.members) == 0 || !o.state.Covers(order, s.index):
 		return nil, nil
-	case e != nil && e.Stage == shard.Admitted && order.End < e.End && (o.state.Frozen || order.Cut().Empty()):
-		return s.previewWithdrawal(new(*withdrawal()), total) // each copy decodes a state of its own
 	case e != nil && e.Stage == shard.Admitted:
 		return s.previewRevision(errand, order, total)
 	}

@@ -54,7 +54,7 @@ func (r *rig) plansSent() (n int) {
 }
 
 func frozenOrNot(t *testing.T, test func(t *testing.T, r *rig, obstruct func())) {
-	for _, name := range []string{"healthy", "frozen"} {
+	for _, name := range []string{"healthy", "frozen", "frozen at format 4"} {
 		t.Run(name, func(t *testing.T) {
 			r := newTown(t)
 			test(t, r, func() { obstacles[name](r) })
@@ -170,7 +170,7 @@ func TestCancelFollowsAHomeOutOfItsEventsScope(t *testing.T) {
 	r.run(5)
 	r.endCut(order)
 	r.run(15)
-	if off := moved.heldOff(r.minute(0), order.End); off > (order.End-r.minute(0))*7/10 || moved.heater.Plan().End() > r.minute(6*60) {
+	if off := moved.heldOff(r.minute(0), order.End); off > (order.End-r.minute(0))*7/10 || moved.heater.Plan() != nil && moved.heater.Plan().End() > r.minute(6*60) {
 		t.Errorf("it is held off for %d minutes of the cancelled cut: %v", off, moved.heater.Plan())
 	}
 }

@@ -24,6 +24,8 @@ const (
 type backlog struct {
 	// listed means that it is in its section's list, and due that something has happened since its last wave.
 	listed, due bool
+	// deferred means that its last wave left something to the planner, and another is due once that has had its turn.
+	deferred bool
 	// marked says that marks is up to date.
 	marked bool
 	marks  []mark
@@ -33,9 +35,6 @@ type backlog struct {
 	// lostTurns is the most that releases have seen drawn under plans that a restore lost, since lostTurnsAt.
 	lostTurns   protocol.Watts
 	lostTurnsAt protocol.Instant
-	// forecastAt is when it was last given a forecast that no planner made, and forecastBasis its basis then.
-	forecastAt    protocol.Instant
-	forecastBasis uint64
 }
 
 // mark is a device in which some change is not in force.
@@ -55,23 +54,19 @@ func (o *Owner) followBacklog(result *shard.Result) {
 	for _, slot := range result.Devices {
 		if t := o.state.Devices[slot].Transformer; o.transformers[t].listed || o.unsettled(slot) {
 			o.list(t, ordered)
-		}
-		if d := &o.state.Devices[slot]; o.state.Frozen && d.OverriddenUntil > o.now.Minute() {
-			o.list(d.Transformer, false)
+			if s := o.sections[o.state.Transformers[t].Section]; !s.urgent && o.recalled(slot) {
+				s.urgent = true
+			}
 		}
 	}
 	for _, t := range result.Transformers {
 		o.sections[o.state.Transformers[t].Section].surveyed = nil
 		o.listIfBehind(t)
 	}
-	if o.state.Frozen != o.frozen {
-		o.listAll() // the planner may have been halfway through ending a cut
-	}
 }
 
 // listAll looks at every transformer once.
 func (o *Owner) listAll() {
-	o.frozen = o.state.Frozen
 	for t := range o.transformers {
 		o.listIfBehind(int32(t))
 	}
@@ -97,10 +92,16 @@ func (o *Owner) anyUnsettled(t *shard.Transformer) bool {
 	return slices.ContainsFunc(t.Ledger.Accounts, func(a ledger.Account) bool { return !a.Departed && o.unsettled(a.Slot) })
 }
 
-// unsettled reports whether the reconciler has anything to do for a device.
-func (o *Owner) unsettled(slot grid.Slot) bool {
-	now, account := o.now.Minute(), o.state.Account(slot)
-	return o.state.Unmet(slot, now).Any() || account != nil && account.Newest() != nil && len(o.state.Hastened(nil, slot, account.Newest(), now)) > 0
+// unsettled reports whether some change has yet to reach a device's plans.
+func (o *Owner) unsettled(slot grid.Slot) bool { return o.state.Unmet(slot, o.now.Minute()).Any() }
+
+// recalled reports whether a device in touch has settled on a plan that still holds it for a cut which was taken back.
+func (o *Owner) recalled(slot grid.Slot) bool {
+	account, now := o.state.Account(slot), o.now.Minute()
+	if account == nil || account.Pending() > 0 || account.Newest() == nil || o.silent(slot) {
+		return false
+	}
+	return o.state.Recalled(slot, account.Newest(), now)
 }
 
 // list makes a transformer due. What an operator has ordered does not wait for the answers to an earlier wave.
@@ -109,10 +110,11 @@ func (o *Owner) list(index int32, ordered bool) {
 	if !t.listed {
 		o.backlog = append(o.backlog, index)
 	}
-	if t.listed, t.due, t.marked = true, true, false; ordered {
-		t.wavedAt, t.waves = 0, 0
+	s := o.sections[o.state.Transformers[index].Section]
+	if t.listed, t.due, t.marked, s.reconcileDue = true, true, false, true; ordered {
+		t.wavedAt, t.waves, s.urgent = 0, 0, true
+		o.touch(index)
 	}
-	o.sections[o.state.Transformers[index].Section].reconcileDue = true
 }
 
 // reviewBacklog runs once a second. Plans lapse and devices return with no command to say so. So a transformer
@@ -125,8 +127,8 @@ func (o *Owner) reviewBacklog() {
 		if again {
 			s.surveyed = nil
 		}
-		if again && (now+protocol.Minute(s.index))%headroomReview == 0 {
-			s.watchHeadroom()
+		if again && (now+protocol.Minute(s.index))%(idleReview/2) == 0 && s.plansEnd > now {
+			s.watchFixed()
 		}
 	}
 	for _, index := range o.backlog {
@@ -153,56 +155,40 @@ func (o *Owner) reviewBacklog() {
 // reconcile books the next wave of withdrawals in one section, and reports whether any was due.
 func (o *Owner) reconcile() bool {
 	for _, s := range o.sections {
-		if !s.reconcileDue || s.booking || o.timeInDoubt() || !o.elapsed(s.failedAt, protocol.Second) {
+		planning := s.replanning.open() || s.live() && (s.urgent || s.planner.Deferring(o.now))
+		if !s.reconcileDue && (!s.deferred || planning) || !s.idle() {
 			continue
 		}
-		if s.replanning.open() {
+		if s.reconcileDue, s.deferred = false, planning; s.replanning.open() {
 			s.replanning.hasten(Safety)
-			continue
 		}
-		// A planner knows the houses and the feeder, and so brings homes back better. It gets one try, if it can run at all.
-		if s.yielded = !s.yielded && s.ready() && len(o.active) > 0 && (s.urgent || s.outdated() != nil); s.yielded {
-			s.plan()
-		} else {
-			s.reconcileDue = false
-			s.withdraw()
-		}
+		s.withdraw(planning)
 		return true
 	}
 	return false
 }
 
 // withdraw books a wave on each of the section's transformers that is due.
-func (s *section) withdraw() {
+func (s *section) withdraw(planning bool) {
 	o := s.owner
 	book := &shard.Book{Section: s.index, Withdrawal: true}
 	for _, index := range s.members {
 		t := &o.transformers[index]
-		if !t.due || o.awaitsAnswers(index) {
+		if t.due = t.due || t.deferred && !planning; !t.due || o.awaitsAnswers(index) {
 			continue
 		}
-		t.due = false
 		street := o.street(index)
-		work, bare := o.review(index), o.lacksForecast(street.Transformer) || s.forecastIsOld(index) || s.headroomFell(index)
-		if work || s.unwatched(index) {
-			street.Forecast.Running, street.Cramped = s.needs(index)
-			street.Stopped = s.stopped(index)
-		}
-		if len(street.Cramped)+len(street.Stopped) > 0 {
-			work, t.listed = true, true
-		}
+		t.due, t.deferred, street.Planning, street.Forecast.Running = false, planning, planning, s.needs(index)
+		work, bare := o.review(index), o.lacksForecast(street.Transformer)
 		if !work && !bare && street.Forecast.Running == nil {
 			continue
 		}
 		if l := &street.Transformer.Ledger; bare || l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
 			street.Forecast = o.plainForecast(street.Transformer)
-			t.forecastAt, t.forecastBasis = o.now, street.Transformer.Basis
 		}
-		street.Feeder = s.feederRoom
 		part := shard.Part{Transformer: index, Booking: street.Forecast}
 		if part.Booking.SpendsReserve = true; work {
 			part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0)
-			book.Needed = appendNewest(book.Needed, &street.Transformer.Ledger, part.Booking.Grants, o.reconciler.Needed())
 		}
 		if len(part.Booking.Grants) > 0 || bare && part.Booking.Normal != nil || part.Booking.Normal == nil && part.Booking.Running != nil {
 			book.Parts, t.wavedAt, t.waves = append(book.Parts, part), o.now, t.waves+1
@@ -210,7 +196,7 @@ func (s *section) withdraw() {
 		}
 	}
 	o.backlog = slices.DeleteFunc(o.backlog, func(index int32) bool { return !o.transformers[index].listed })
-	if len(book.Parts) > 0 || len(book.Needed) > 0 {
+	if len(book.Parts) > 0 {
 		s.submit(book)
 	}
 }
@@ -221,29 +207,6 @@ func (s *section) survey() *forecast.Outlook {
 		s.surveyed = s.owner.models.Survey(s.stored().Feeder, s.owner.now)
 	}
 	return s.surveyed
-}
-
-// planned reports whether a planner keeps the section's forecasts up to date.
-func (s *section) planned() bool { return !s.owner.state.Frozen && len(s.admitted(0)) > 0 }
-
-// feederRoom returns the room under the feeder's ceiling. It is worked out once a minute, and after the planner has used some.
-func (s *section) feederRoom() *reconcile.Feeder {
-	if now := s.owner.now; s.roomAt.Minute() != now.Minute() || s.roomAt <= s.plannedAt {
-		s.room, s.roomAt = reconcile.NewFeeder(s.owner.state, s.index, s.owner.models.Outlook(s.stored().Feeder, now), now.Minute()), now
-	}
-	return s.room
-}
-
-// appendNewest appends the newest plan that each of some accounts will have, once some grants are booked.
-func appendNewest(newest []shard.Seen, l *ledger.Ledger, grants []ledger.Grant, accounts []int) []shard.Seen {
-	for _, account := range accounts {
-		plan := l.Accounts[account].Newest()
-		if i := slices.IndexFunc(grants, func(g ledger.Grant) bool { return g.Account == account }); i >= 0 {
-			plan = grants[i].Plan
-		}
-		newest = append(newest, shard.Seen{Slot: l.Accounts[account].Slot, Version: plan.Version})
-	}
-	return newest
 }
 
 func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.EventID {
@@ -274,9 +237,8 @@ func (o *Owner) awaitsAnswers(index int32) bool {
 func (o *Owner) review(index int32) bool {
 	t, stored := &o.transformers[index], o.state.Transformers[index]
 	work := len(o.marksOf(index)) > 0 || o.anyUnsettled(stored)
-	squeezed := o.state.Squeezed(stored, o.now.Minute())
-	t.listed = work || squeezed || awaitsEmigrant(stored, o.now.Minute())
-	return work || squeezed && o.state.Frozen
+	t.listed = work || o.state.Squeezed(stored, o.now.Minute()) || awaitsEmigrant(stored, o.now.Minute())
+	return work
 }
 
 // marksOf returns a transformer's marks, working them out again if anything has changed.

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -67,6 +68,10 @@ func (r *rig) outstanding(query schema.OutstandingQuery) schema.Outstanding {
 var obstacles = map[string]func(*rig){
 	"healthy": func(*rig) {},
 	"frozen":  func(r *rig) { r.change(&shard.Freeze{Frozen: true}) },
+	"frozen at format 4": func(r *rig) {
+		r.state.Level, r.follower.Level = wire.Format4, wire.Format4
+		r.change(&shard.Freeze{Frozen: true})
+	},
 	"reserving": func(r *rig) {
 		next := r.order(2)
 		next.Start, next.End = r.minute(10*60), r.minute(11*60)
@@ -202,7 +207,8 @@ func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
 		if full := room < 16*pump; waiting > 0 && !full || waiting > len(r.homes)/4 {
 			t.Errorf("after an hour, %d cold homes have had no heat", waiting)
 		}
-		if r.alarmed("not_in_force", "t0") {
+		// Format 4 cannot tell the planner's plans in a freeze from others, and counts a warm home that waits for over an hour.
+		if r.alarmed("not_in_force", "t0") && r.state.Level.Has(wire.Format5) {
 			t.Error("the alarm is raised")
 		}
 	})

@@ -13,46 +13,33 @@ import (
 // previewRevision works out what catchUp would do if an admitted event were changed to order.
 func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Reply) (work, then func()) {
 	o, members := s.owner, slices.Clone(s.members)
-	now, before, others := o.now, s.admitted(0), s.admitted(order.Event)
+	now, orders := o.now, s.admitted(order.Event)
 	revised, _ := s.order(order)
-	problem, extends := s.problemFor(errand, revised), !o.state.Unanswered(order, s.index).Empty()
+	problem, extends := s.problem(errand, s.admitted(order.Event)), !o.state.Unanswered(order, s.index).Empty()
+	if order.Start < order.End {
+		orders = append(orders, revised)
+	}
+	if !extends {
+		orders = s.replanOrders(orders)
+		problem.Section = mandated{onErrand{s, errand}, orders, order}
+	}
+	problem = problem.Snapshot(revised)
 	var offer planner.Offer
-	var proposals []planner.Proposal
+	var plans map[grid.Slot]*protocol.Plan
 	work = func() {
 		if extends {
 			offer = planner.Propose(problem, revised)
-			if revised.Promised = offer.Firm; offer.Capped {
-				revised.Ask = offer.Firm
+			last := &orders[len(orders)-1]
+			if last.Promised = offer.Firm; offer.Capped {
+				last.Ask = offer.Firm
 			}
 		}
-		if order.Start < order.End {
-			// A planner plans afresh when the orders that it knows have changed.
-			p := new(planner.Crew)
-			problem.Asks = before
-			planner.Solve(problem, p)
-			problem.Asks = append(slices.Clip(others), revised)
-			proposals = planner.Solve(problem, p).Proposals
-		}
+		problem.Asks = orders
+		plans = planner.Rehearse(problem)
 	}
 	return work, func() {
 		total.Offer.Add(commitment.Offer{Moving: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice})
-		plans := map[grid.Slot]*protocol.Plan{}
-		for _, p := range proposals {
-			for _, g := range p.Booking.Grants {
-				plans[problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Ledger.Accounts[g.Account].Slot] = g.Plan
-			}
-		}
 		o.addReplanned(total.Offer, order, members, plans)
-	}
-}
-
-// previewWithdrawal is previewRevision for what no planner carries out: a change in a freeze, or a cancel before the start.
-func (s *section) previewWithdrawal(r *rehearsal, total *Reply) (work, then func()) {
-	o, members, outlook := s.owner, slices.Clone(s.members), s.Outlook()
-	var plans map[grid.Slot]*protocol.Plan
-	return func() { plans = r.run(s.index, outlook) }, func() {
-		total.Offer.Add(commitment.Offer{From: r.now.Minute() + shard.Notice})
-		o.addReplanned(total.Offer, &r.order, members, plans)
 	}
 }
 
@@ -79,7 +66,7 @@ func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[
 	for i := range accounts {
 		if a, plan := &accounts[i], replaced[accounts[i].Slot]; plan != nil {
 			last = max(last, o.state.HeldUntil(order, a.Slot, plan, plan.Events, now))
-		} else if !a.Departed {
+		} else if !a.Departed && (order.Start < order.End || o.silent(a.Slot)) { // the rest have not been held, and are let go
 			last = max(last, o.state.IssuedUntil(order, a.Slot, a.Newest(), now))
 		}
 	}

@@ -238,7 +238,7 @@ func (r *rig) deliver(d owner.Downlink) {
 // commit applies the oldest proposal on both replicas.
 func (r *rig) commit() {
 	command := r.log[0]
-	r.log, r.index = r.log[1:], r.index+1
+	r.log, r.index, command.Level = r.log[1:], r.index+1, r.state.Level
 	r.follower.Apply(roundTrip(r, command), r.term, r.index).Record.WriteTo(r.record)
 	result := r.state.Apply(command, r.term, r.index)
 	r.refused = append(r.refused, result.Refused...)

@@ -5,7 +5,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
-	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -28,19 +27,21 @@ type section struct {
 	redone protocol.EventID
 	quotes []*quote // oldest first
 
-	// booking is true while one is in flight. Plans are issued only on applied state.
-	booking bool
+	// booking is true until lastBook is no longer in flight. Plans are issued only on applied state.
+	booking  bool
+	lastBook *shard.Book
 	// urgent asks for a replan without waiting for its turn.
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant
 	modelsDue, totalsDue           bool
 	// joined says that it has a transformer whose models are saved only with another section's.
 	joined bool
-	// reconcileDue says that some transformer's backlog is due, and yielded that the planner has had its try at it.
-	reconcileDue, yielded bool
-	// room is what the reconciler may add under the feeder's ceiling, as worked out at roomAt.
-	room   *reconcile.Feeder
-	roomAt protocol.Instant
+	// reconcileDue says that some transformer's backlog is due, and deferred that one will be once the planner has had its turn.
+	reconcileDue, deferred bool
+	// plansEnd is no earlier than the end of its last plan.
+	plansEnd protocol.Minute
+	// wasFrozen says that the planner's last turn was in a freeze.
+	wasFrozen bool
 	// surveyed is the forecast that survey has made in this minute, or nil.
 	surveyed *forecast.Outlook
 	// pause is how long after plannedAt its turn comes.
@@ -90,7 +91,7 @@ func (s *section) Read(position int, into *planner.Transformer) {
 	o, index := s.owner, s.members[position]
 	t := o.state.Transformers[index]
 	into.ID, into.Limit, into.Ledger, into.Homes = t.ID, t.Limit, &t.Ledger, into.Homes[:0]
-	// Nothing can be granted where a restore has left doubt, which to a planner is as if nobody answered.
+	// No cut can be granted where a restore has left doubt.
 	barred := o.state.Barred(t, o.now.Minute())
 	if !barred && o.state.Unsure(t, o.now.Minute()) {
 		into.Ledger = new(ledger.Ledger)
@@ -105,7 +106,7 @@ func (s *section) Read(position int, into *planner.Transformer) {
 		}
 		for _, slot := range stored.Devices {
 			if o.state.Devices[slot].Transformer == index && o.state.Account(slot) != nil {
-				home.Devices = append(home.Devices, o.readDevice(slot, barred || o.state.Devices[slot].UnsureUntil > o.now.Minute()))
+				home.Devices = append(home.Devices, o.readDevice(slot, barred))
 			}
 		}
 	}
@@ -113,12 +114,8 @@ func (s *section) Read(position int, into *planner.Transformer) {
 
 func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 	d, latest := &o.state.Devices[slot], o.models.Latest(slot)
-	// An excluded home's way out is the reconciler's, so the planner must take its plan as given.
-	if plan, now := o.state.Account(slot).Newest(), o.now.Minute(); plan != nil && plan.End() > now {
-		barred = barred || o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
-	}
 	return planner.Device{
-		Nameplate: &d.Device, Account: int(d.Account), Silent: barred || o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
+		Nameplate: &d.Device, Account: int(d.Account), Mandate: planner.Mandate{Fixed: barred || o.fixed(slot)}, Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad, Abilities: o.contacts[slot].abilities,
 		Indoor: latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
 	}

@@ -12,7 +12,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// These tests are about transformers that lose room in a freeze, when no planner looks after them.
+// These tests are about transformers that lose room in a freeze, when only their recovery may be planned.
 
 // usualOther is the other load of a metered street. With no event, its homes take that to 57 kW.
 const usualOther protocol.Watts = 20_000
@@ -107,7 +107,7 @@ func TestNeighboursMakeRoomForOverridesInAFreeze(t *testing.T) {
 	for _, h := range r.homes[:8] {
 		h.heater.Override(r.timer(), 0)
 	}
-	if n := r.metered(4*60, usualOther); len(n.atFloor) > 0 || n.peak > limit {
+	if n := r.metered(14*60, usualOther); len(n.atFloor) > 0 || n.peak > limit {
 		t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
 	}
 }
@@ -318,7 +318,7 @@ func floorsAfterDerating(t *testing.T, limit protocol.Watts, after int) int {
 }
 
 func TestDeratingToJustAboveTheNormalDrawInAFreezeTakesNoHomeToItsFloor(t *testing.T) {
-	for _, limit := range []protocol.Watts{48_000, 49_000, 54_000} {
+	for _, limit := range []protocol.Watts{48_000, 49_000, 50_000, 54_000} {
 		for _, after := range []int{10, 70, 140} {
 			t.Run(fmt.Sprint(limit, " ", after), func(t *testing.T) {
 				t.Parallel()

@@ -21,6 +21,30 @@ func Aftermath(end protocol.Minute, ceilingPct int32) Order {
 	return Order{Start: end - commitment.Preheat, End: end, CeilingPct: ceilingPct, Only: []int{}}
 }
 
+func (o Order) isAftermath() bool {
+	return o.Event == 0 && o.Only != nil && len(o.Only) == 0 && !o.Shed
+}
+
+// Rehearse returns the plans that a whole round would wish for now, however many waves they would take.
+func Rehearse(problem Problem) map[grid.Slot]*protocol.Plan {
+	plans := map[grid.Slot]*protocol.Plan{}
+	new(Crew).each(problem, func(p *Planner, part part, own Problem) {
+		if own = own.with(inReach(own.Now.Minute(), own.Asks)); len(own.Asks) == 0 {
+			return
+		}
+		r := newRound(own, part.Outlook())
+		defer r.close()
+		r.addAll()
+		p.steer(r, true)
+		for i := range r.sites {
+			for _, w := range r.wishes(&r.sites[i], true) {
+				plans[w.Slot] = w.Plan
+			}
+		}
+	})
+	return plans
+}
+
 // under leaves out the orders that a device may not be cut for.
 func (s served) under(home *grid.Home, d *Device) served {
 	if !d.RecoverOnly {
@@ -118,8 +142,20 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		// Neighbours that must all be free by then leave at different times.
 		u.FreeBy = own.claim.Until - min(constraint.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 	}
+	if d.Borne {
+		return
+	}
 	if u.Dismissed = s.dismissed; m.own != nil {
 		u.Dismissed = r.unclaimed(m.own)
+	}
+	// A plan that cannot be made afresh has no other use for the minutes that were given up.
+	for k := 0; d.RecoverOnly && d.GivenUp != nil && k < len(r.Steps); k++ {
+		within := func(span commitment.Span) bool {
+			return span.Overlaps(commitment.Span{From: r.Steps[k].From, Until: r.Steps[k].Until})
+		}
+		if slices.ContainsFunc(d.GivenUp, within) && !slices.ContainsFunc(d.MayCut, within) && r.Steps[k].Ahead() {
+			u.Dismissed.Add(k)
+		}
 	}
 }
 
@@ -138,18 +174,31 @@ func (r *round) unclaimed(s *served) (steps allocate.Steps) {
 }
 
 // confine keeps a wish within what may be added to an old plan for recovery alone. The simulation has done that only to the nearest step.
-func confine(w *compile.Wish, old *protocol.Plan, freeBy, now protocol.Minute) {
+func confine(w *compile.Wish, old *protocol.Plan, m *Mandate, now protocol.Minute) {
+	w.Again = m.Recalled && slices.ContainsFunc(m.MayCut, func(cut commitment.Span) bool { return slices.ContainsFunc(m.GivenUp, cut.Overlaps) })
 	plan := w.Plan
 	plan.Events, plan.CutEnd = old.Events, min(plan.CutEnd, old.CutEnd)
-	if next := old.Caps.Index(now) + 1; old.Caps.At(now) == protocol.Free && next < len(old.Caps) {
+	if next := old.Caps.Index(now) + 1; old.CutEnd > now && old.Caps.At(now) == protocol.Free && next < len(old.Caps) {
 		w.From = max(w.From, old.Caps[next].From)
 	}
-	if freeBy != 0 {
-		plan.Caps = ledger.Map(plan.Caps, freeBy, ledger.Never, func(protocol.Watts) protocol.Watts { return protocol.Free })
+	if m.FreeBy != 0 {
+		plan.Caps = ledger.Map(plan.Caps, m.FreeBy, ledger.Never, func(protocol.Watts) protocol.Watts { return protocol.Free })
 	}
 	if len(plan.Discharge) > 0 {
-		plan.Discharge = ledger.Rewrite(plan.Discharge, plan.Discharge[0].From, plan.Discharge.End(), func(m protocol.Minute, supply protocol.Watts) protocol.Watts {
-			return min(supply, old.Discharge.At(m))
+		plan.Discharge = ledger.Rewrite(plan.Discharge, plan.Discharge[0].From, plan.Discharge.End(), func(minute protocol.Minute, supply protocol.Watts) protocol.Watts {
+			return min(supply, old.Discharge.At(minute))
 		})
+	}
+}
+
+// guardPromises deepens what is promised by any lull that thermostats would have had together, where plans are for recovery alone.
+// Turns that are given back in a cut then stay given, since no later round may cut afresh.
+func (r *round) guardPromises() {
+	if !slices.ContainsFunc(r.sites, func(s site) bool { return !s.view.Recovering }) {
+		for k := range r.Steps {
+			if step := &r.Steps[k]; step.Promised > 0 {
+				step.Promised += max(0, r.Feeder.Baseline[k]-r.Mean(&r.Outlook.Load, k))
+			}
+		}
 	}
 }

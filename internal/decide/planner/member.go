@@ -75,14 +75,14 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	acknowledged := account.Acknowledged()
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
 	r.applyMandate(s, u, &m, enrolment, d)
-	m.stale = d.Recalled || s.outdates(m.plan, enrolment, d, r.Origin())
-	// A resident may turn the heat down so far that the plan's floor is too low.
-	m.stale = m.stale || m.plan != nil && m.plan.FloorBelow > u.FloorBelow
-	// It may have shown since that it needs more than its turns give.
-	m.stale = m.stale || m.plan != nil && u.Felt && !u.Divisible() && ledger.HasShortTurn(m.plan.Caps, r.Origin(), measure.Watts(u.Turn))
-	// Or that it uses none, while neighbours wait for them.
-	const soon = 30 // minutes
-	m.stale = m.stale || m.plan != nil && u.Stopped && u.KeptUntil == 0 && m.plan.End() > r.Origin()+soon
+	if m.plan != nil {
+		// A resident may turn the heat down so far that the plan's floor is too low. A heater may have
+		// shown since that it needs more than its turns give, or that it uses none while neighbours wait for them.
+		u.Outgrown = m.plan.FloorBelow > u.FloorBelow ||
+			u.Felt && !u.Divisible() && ledger.HasShortTurn(m.plan.Caps, r.Origin(), measure.Watts(u.Turn)) ||
+			u.Stopped && u.KeptUntil == 0 && m.plan.End() > r.Origin()+2*constraint.FineStep
+	}
+	m.stale = d.Recalled || u.Outgrown || s.outdates(m.plan, enrolment, d, r.Origin())
 	s.members = append(s.members, m)
 	last := len(s.members) - 1
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())

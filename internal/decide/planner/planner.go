@@ -53,6 +53,8 @@ type Planner struct {
 	overrides, homes int
 	// arrivals counts the devices that have since been found with no plan for a cut to come.
 	arrivals int
+	// returningUntil is until when homes that have missed a cancel are left to whole rounds.
+	returningUntil protocol.Instant
 	// deferred means that a local round has since left it to a whole one to move turns into promised minutes.
 	deferred bool
 	// outlook and guide are from the last whole round.
@@ -74,9 +76,9 @@ type notes struct {
 	waves int
 	// passedOver lists the devices that the last round could have given a plan, and had no use for, in rising order.
 	passedOver []grid.Slot
-	// limit and overrides are as they were when it was last simulated.
-	limit     protocol.Watts
-	overrides int
+	// The rest is as it was when it was last simulated.
+	limit               protocol.Watts
+	overrides, accounts int
 }
 
 func (n *notes) passOver(slot grid.Slot) {
@@ -147,9 +149,17 @@ func (p *Planner) Retry() {
 	}
 }
 
+// Deferring reports whether homes that have missed a cancel wait for a whole round, which comes within half a minute.
+func (p *Planner) Deferring(now protocol.Instant) bool { return p.deferred && now < p.returningUntil }
+
 // alarmed reports whether so many residents have overridden that the section cannot wait for its next round.
 func (p *Planner) alarmed() bool {
-	return p.outlook != nil && p.overrides > alarmOverrides+int(alarmShare*float32(p.homes))
+	return p.outlook != nil && p.many(p.overrides)
+}
+
+// many reports whether so many homes matter to the whole section.
+func (p *Planner) many(homes int) bool {
+	return homes > alarmOverrides+int(alarmShare*float32(p.homes))
 }
 
 // crowded reports whether so many devices have returned that the cut should be sized again.
@@ -162,6 +172,9 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
 	for _, o := range orders {
 		var pause protocol.Millis
 		switch i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event }); {
+		case o.isAftermath() && i >= 0:
+			continue
+		case o.isAftermath():
 		case i < 0 && o.Start+constraint.Lead < now.Minute():
 			pause = listening
 		case i < 0:
@@ -195,6 +208,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	r := newRound(problem.with(p.orders), p.outlook)
 	defer r.close()
 	r.addAll()
+	r.guardPromises()
 	r.simulate(allocate.AsPlanned)
 	p.steer(r, changed)
 	p.homes = r.Feeder.Homes
@@ -248,11 +262,11 @@ func (p *Planner) steer(r *round, changed bool) {
 // propose books a site's ideal: for all its devices, or only for those whose plans are stale.
 func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []Proposal {
 	n := &p.notes[s.position]
-	n.limit, n.overrides = s.view.Limit, countOverrides(&s.view, r.now.Minute())
+	n.limit, n.overrides, n.accounts = s.view.Limit, countOverrides(&s.view, r.now.Minute()), len(s.view.Ledger.Accounts)
 	wishes := r.wishes(s, all)
 	n.passedOver, n.crowded = n.passedOver[:0], false
 	for i, m := range s.members {
-		if u := &s.Units[i]; u.Spared() || u.Movable && (!s.planned(i) || m.stale && r.harms(u)) {
+		if u := &s.Units[i]; u.Spared() || u.Movable && (!s.planned(i) || u.Recalled || m.stale && r.harms(u)) {
 			n.passOver(s.view.Ledger.Accounts[m.account].Slot)
 		}
 	}

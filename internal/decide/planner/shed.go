@@ -117,7 +117,7 @@ func (p part) Read(position int, into *Transformer) {
 
 // of returns the part's own problem, in which the sheds of other transformers are set apart.
 func (p part) of(whole Problem) Problem {
-	orders := slices.Clone(whole.Asks)
+	orders := slices.DeleteFunc(slices.Clone(whole.Asks), func(o Order) bool { return !p.rest && o.isAftermath() })
 	for i := range orders {
 		if o := &orders[i]; o.Shed && !slices.ContainsFunc(o.Only, p.has) {
 			o.apart, o.Only = true, []int{}

@@ -195,13 +195,15 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			if !u.Excluded {
 				plan.Events, plan.CutEnd = s.servedBy(i).events, s.servedBy(i).cutEnd
 			}
-			compile.Render(plan, m.plan, &r.Timeline, s.Site, u)
+			if compile.Render(plan, m.plan, &r.Timeline, s.Site, u); u.Recalled && plan.End() == 0 && m.plan != nil && m.plan.Start() > r.now.Minute() {
+				continue // a withdrawal lets it go, and adds no hold where there is no room for that yet
+			}
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: r.slack(u), First: r.First}
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}
 			if u.RecoverOnly {
-				confine(&wish, m.plan, u.FreeBy, r.now.Minute())
+				confine(&wish, m.plan, &u.Mandate, r.now.Minute())
 			}
 			wishes = append(wishes, wish)
 		}
@@ -211,7 +213,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 
 // book fits the wishes for a site into its ledger.
 func (r *round) book(s *site, wishes []compile.Wish) (proposal Proposal, left []compile.Wish) {
-	booking := ledger.Booking{Headroom: s.Headroom, Normal: s.normal(), Running: s.running()}
+	booking := ledger.Booking{Headroom: s.Headroom, Normal: s.normal(), Running: s.running(), SpendsReserve: s.view.Recovering}
 	booking.Headroom.Other, booking.Headroom.Reserve = slices.Clone(s.Headroom.Other), slices.Clone(s.Headroom.Reserve)
 	// Fitting can put a plan's end, and so its slot, past the timeline. Moving that slot back needs headroom all the way.
 	for h := &booking.Headroom; h.Until() <= s.view.Ledger.End() && len(h.Other) <= int(ledger.Reach/ledger.Block); {

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -21,15 +23,26 @@ func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []
 	problem.Section.Read(position, &p.view)
 	n, before := &p.notes[position], len(proposals)
 	overrides := countOverrides(&p.view, now.Minute()) - n.overrides
-	rested := now.Sub(n.waved) >= waveInterval
+	if accounts := len(p.view.Ledger.Accounts); accounts > n.accounts {
+		n.accounts, p.nextRound = accounts, min(p.nextRound, now.Add(settling)) // the last forecast lacks the new ones
+	}
+	rested := now.Sub(n.waved) >= waveInterval || len(n.left) > 0 && p.view.recalled() && p.view.answered()
 	upset := p.view.Limit != n.limit || overrides > 0
 	newcomers := p.newcomers(now.Minute(), position)
 	if n.crowded && p.view.unsettled() {
 		newcomers = 0
 	}
-	if upset && rested || newcomers > 0 {
+	if upset && rested || p.view.Limit != n.limit || newcomers > 0 {
 		if p.overrides += max(0, overrides); !n.crowded {
 			p.arrivals += newcomers
+		}
+		// A local round cannot see the feeder's room, and homes that have missed a cancel all want it at once.
+		if p.view.recalled() && (p.many(p.arrivals) || now < p.returningUntil) {
+			if p.many(p.arrivals) {
+				p.returningUntil = now.Add(alarmInterval)
+			}
+			p.nextRound, p.deferred = min(p.nextRound, p.lastRound.Add(settling)), true
+			return proposals
 		}
 		proposals = p.replanSite(proposals, problem, position, upset)
 	}
@@ -51,12 +64,15 @@ func (p *Planner) replanSite(proposals []Proposal, problem Problem, position int
 		return proposals
 	}
 	s := &r.sites[0]
-	if upset {
+	// A home that has missed a cancel is colder than its neighbours, who have had its room meanwhile.
+	all := slices.ContainsFunc(s.Units, func(u allocate.Unit) bool { return u.Recalled && u.Movable })
+	if upset && !all {
 		r.simulate(allocate.AsPlanned)
-		if s.overloaded() || s.view.Limit > p.notes[position].limit {
-			r.simulate(allocate.Afresh)
-			return p.proposeLocal(proposals, r, true)
-		}
+		all = s.overloaded() || s.view.Limit > p.notes[position].limit
+	}
+	if all {
+		r.simulate(allocate.Afresh)
+		return p.proposeLocal(proposals, r, true)
 	}
 	s.fixAllButStale()
 	if r.First = p.notes[position].crowded; r.First {
@@ -91,7 +107,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 	}
 	r := rounds.Get().(*round)
 	defer r.close()
-	var booking ledger.Booking
+	booking := ledger.Booking{SpendsReserve: p.view.Recovering}
 	booking.Grants, ready = compile.NextWave(&r.draft, l, &booking, ready, now.Minute())
 	if n.left = append(n.left, ready...); len(booking.Grants) == 0 {
 		return Proposal{}, false
@@ -125,7 +141,7 @@ func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
 	served := servedBy(p.orders, position, now).on(p.view.Homes)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead) &&
+		if d.reachable(account, now) && (d.Recalled || served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead)) &&
 			!p.notes[position].hasPassedOver(account.Slot) {
 			count++
 		}
@@ -133,10 +149,10 @@ func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
 	return count
 }
 
-// countOverrides counts the devices that residents have overridden, or whose reserve they have raised.
+// countOverrides counts the devices that residents have overridden or taken out, or whose reserve they have raised.
 func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 	for _, d := range t.devices {
-		if d.overriding(now) || d.Reserve > d.Nameplate.Reserve {
+		if d.overriding(now) || d.Fixed || d.Reserve > d.Nameplate.Reserve {
 			count++
 		}
 	}
@@ -153,6 +169,25 @@ func (t *Transformer) unsettled() bool {
 		}
 	}
 	return pending > 1 && pending*oneIn > planned
+}
+
+// recalled reports whether a cancel has yet to reach some device in touch in full.
+func (t *Transformer) recalled() bool {
+	return t.some(func(d *Device) bool { return d.Recalled && !d.Silent })
+}
+
+// answered reports whether no device in touch has a plan to answer.
+func (t *Transformer) answered() bool {
+	return !t.some(func(d *Device) bool { return !d.Silent && t.Ledger.Accounts[d.Account].Pending() > 0 })
+}
+
+func (t *Transformer) some(test func(*Device) bool) bool {
+	for _, d := range t.devices {
+		if test(d) {
+			return true
+		}
+	}
+	return false
 }
 
 // devices yields every device of the transformer's homes.

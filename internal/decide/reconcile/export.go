@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
@@ -35,13 +36,16 @@ func (r *Reconciler) lowerExports() {
 				continue
 			}
 			start, until := max(step.From, from), e.plan.Discharge[i+1].From
-			if during := shares.span(start, until); len(during) > 0 && slices.Min(during) < min(step.Watts, e.Nameplate.Rated) {
-				discharge = fill(discharge, start, until, slices.Min(during))
+			if start >= until {
+				continue
+			}
+			if share := slices.Min(shares[start-r.origin() : until-r.origin()]); share < min(step.Watts, e.Nameplate.Rated) {
+				discharge = fill(discharge, start, until, share)
 			}
 		}
 		if !slices.Equal(discharge, e.plan.Discharge) {
 			plan := *cmp.Or(r.draft.Tried(e.index), r.successor(e.index, e.plan, e.plan.Caps))
-			plan.Discharge = since(discharge, r.Now)
+			plan.Discharge = fill(discharge, 0, r.Now, protocol.Free)
 			r.try(e.index, &plan)
 		}
 	}
@@ -58,12 +62,11 @@ func (r *Reconciler) exporters() (exporters []exporter) {
 	return exporters
 }
 
-// exportShares returns the most that any one battery may supply in each minute. Those that supply most give way first.
-func (r *Reconciler) exportShares(exporters []exporter) allotment {
-	shares := allotment{from: r.origin()}
+// exportShares returns the most that any one battery may supply in each minute from the origin on. Those that supply most give way first.
+func (r *Reconciler) exportShares(exporters []exporter) (shares []protocol.Watts) {
 	var wanted []protocol.Watts
 	for m, end := r.origin(), r.ledger.End(); m < end && len(exporters) > 0; m++ {
-		left, share := r.ledger.Headroom.ExportRoom(m), protocol.Watts(maxAim)
+		left, share := r.ledger.Headroom.ExportRoom(m), protocol.Watts(math.MaxInt32)
 		wanted = wanted[:0]
 		for _, e := range exporters {
 			if e.plan == nil || e.silent {
@@ -83,7 +86,7 @@ func (r *Reconciler) exportShares(exporters []exporter) allotment {
 		if len(wanted) == 0 && left < 0 {
 			share = 0
 		}
-		shares.left = append(shares.left, share)
+		shares = append(shares, share)
 	}
 	return shares
 }

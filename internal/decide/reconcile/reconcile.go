@@ -1,20 +1,16 @@
-// Package reconcile makes confirmed changes take effect in homes.
+// Package reconcile checks that confirmed changes are in force in homes, and withdraws what need not wait for a planner.
 //
-// The replicated state says what each device may be held for (shard.State.Excesses). This package compares that with
-// every plan that the device may hold, and works out plans that withdraw the rest:
+// The replicated state says what each device may be held for (shard.State.Excesses). Outstanding compares that with
+// every plan that a device may hold. Withdraw reads only the ledger, and makes only the changes that call for no judgement:
 //
-//   - A home that has not been held yet is simply let go.
-//   - One that is cold gets an earlier restart slot, and turns until it has caught up.
-//   - Where a derating, a release or an excluded home needs room, the neighbours give up turns.
-//   - In a freeze, warm homes give up turns to cold ones.
-//   - Batteries export no more than the limit that is left.
+//   - A home that has not been held yet is let go, and an excluded one is brought out.
+//   - A cut that the planner could not end is ended where the plan stands.
+//   - Turns and exports that have lost their room are taken back.
 //
-// A device is charged for its old plan until it acknowledges the new one, so a full ledger cannot take all of that at
-// once. Each call returns one wave, which fits now and is safe if it turns out to be the last. Its acknowledgements
-// make room for the next.
+// Who recovers when is the planner's to say. A device is charged for its old plan until it acknowledges the new one, so
+// each call returns one wave, which fits now and is safe if it turns out to be the last.
 //
-// It needs no event or planner, and remembers nothing, so a new owner carries on from the state
-// alone. docs/ledger.md has the rules.
+// It remembers nothing, so a new owner carries on from the state alone. docs/ledger.md has the rules.
 package reconcile
 
 import (
@@ -36,12 +32,8 @@ type Street struct {
 	Silent func(grid.Slot) bool
 	// Forecast, if it has one, takes the place of the forecast last committed.
 	Forecast ledger.Booking
-	// Feeder returns the room on its feeder. Only Withdraw asks, and only to end a cut early.
-	Feeder func() *Feeder
-	// Cramped lists the accounts whose turns are too small for their heaters, if no planner will replace those.
-	Cramped []int
-	// Stopped lists those whose heaters use no turn, if no planner will let them go.
-	Stopped []int
+	// Planning means that the planner is about to look at it, so cuts under way and turns at risk are left to that.
+	Planning bool
 }
 
 // Mark names a device in which some change is not yet in force.
@@ -57,20 +49,11 @@ type Mark struct {
 // The zero value is ready to use.
 type Reconciler struct {
 	Street
-	ledger       ledger.Ledger // as State.Cautious gives it
+	ledger       ledger.Ledger // as State.Withdrawable gives it
 	draft, hoped ledger.Draft
-	spans        []ledger.Span
-	feeder       *Feeder   // nil until it is needed
-	allotted     allotment // of its room
-	// starved means that the transformer has too little room for turns to warm its homes.
-	starved bool
-	// unattended means that it has lost room, and no planner will fit its plans to what is left.
-	unattended bool
-	needed     []int
-	missed     []missedTurn
 }
 
-// Outstanding appends a mark for each device that may hold more than the state allows, or a turn, refill or export that an operator's change has left no room for.
+// Outstanding appends a mark for each device that may hold more than the state allows, or a turn or export that an operator's change has left no room for.
 func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	squeezed := street.State.Squeezed(street.Transformer, street.Now)
 	var exporting []int
@@ -80,112 +63,35 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	}
 	for i := range r.Transformer.Ledger.Accounts {
 		a := &r.Transformer.Ledger.Accounts[i]
-		if a.Departed {
+		if a.Departed || r.overridden(a) {
 			continue
 		}
-		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && (r.turnAtRisk(a) || r.refillAtRisk(i)) || slices.Contains(exporting, i) {
+		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
 			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded})
 		}
 	}
 	return marks
 }
 
-// Withdraw returns the next wave, in rising order of account. Its plans have no version or adopt-by time yet.
-func (r *Reconciler) Withdraw(street Street) []ledger.Grant {
-	r.Street, r.needed, r.missed = street, r.needed[:0], r.missed[:0]
+// overridden reports whether a device's resident has freed it until every cut that it may hold is over. No withdrawal would change what it draws.
+func (r *Reconciler) overridden(a *ledger.Account) bool {
+	d := &r.State.Devices[a.Slot]
+	outlasts := func(plan *protocol.Plan) bool { return min(plan.CutEnd, plan.End()) > d.FreedUntil() }
+	return d.FreedUntil() > r.Now && max(d.ReleasedUntil, d.UnsureUntil) <= r.Now && !r.State.Medical(a.Slot) && !slices.ContainsFunc(a.Plans, outlasts)
+}
+
+// Withdraw returns the next wave, in rising order of account. Its plans have no version yet.
+func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
+	r.Street = street
 	r.open()
-	defer r.returnFeeder()
-	r.unattended = r.State.Frozen && r.State.Squeezed(r.Transformer, r.Now)
-	if r.starved = r.isStarved(); r.starved || r.unattended {
-		r.borrowFeeder()
+	reachable, silent := r.leavers()
+	waiting := r.letGo(reachable)
+	if !slices.ContainsFunc(reachable, r.served) {
+		r.letGo(silent) // a plan that is never answered takes room for good, so the silent go last
 	}
-	if r.starved && r.State.Squeezed(r.Transformer, r.Now) {
-		// Turns above the no-event peak must go before their homes are freed, or the same load would come with no cap.
-		if r.takeTurns(nil, true, lacksSpare); len(r.wave()) > 0 {
-			r.lowerExports()
-			return r.wave()
-		}
-	}
-	parts := r.parts()
-	var all, waiting []*leaver
-	// A plan may have several parts to withdraw. Each device gives up the first in which it can make any progress.
-	for k := 0; slices.ContainsFunc(parts, func(own []part) bool { return k < len(own) }); k++ {
-		reachable, silent := r.leavers(parts, k)
-		all, waiting = append(all, reachable...), append(waiting, r.letGo(reachable)...)
-		if !slices.ContainsFunc(all, r.served) {
-			// A plan that is never answered takes room for good, so the silent go last.
-			r.letGo(silent)
-		}
-	}
-	r.letStoppedGo()
-	r.repeatHeldPlans()
-	r.raiseFloors()
-	r.makeRoom(all, waiting, r.widenTurns())
+	r.repeatPlans()
+	r.makeRoom(waiting)
 	r.lowerExports()
-	r.tradeTurns()
-	return r.wave()
-}
-
-// Needed lists the accounts that, after the last wave, are held beside a cut that stands only because its promise needs them.
-func (r *Reconciler) Needed() []int { return r.needed }
-
-// borrowFeeder allots the transformer its part of the feeder's room, unless it has that already.
-func (r *Reconciler) borrowFeeder() *Feeder {
-	if r.feeder == nil {
-		r.feeder = r.Feeder()
-		heaters, turn := r.heaters()
-		r.feeder.lend(&r.allotted, r.Transformer.ID, heaters, turn)
-	}
-	return r.feeder
-}
-
-func (r *Reconciler) returnFeeder() {
-	if r.feeder != nil {
-		r.feeder.takeBack(&r.allotted)
-		r.feeder = nil
-	}
-}
-
-// repeatHeldPlans gives a device the plan that it holds again, if its newest is not being sent and nothing better fits.
-// That needs no room, and its answer rules the other out, so that the next wave can build on what it has.
-func (r *Reconciler) repeatHeldPlans() {
-	for i := range r.ledger.Accounts {
-		if a := &r.ledger.Accounts[i]; r.changeable(i) != nil && r.draft.Tried(i) == nil && r.State.TakenBack(a, r.Now) {
-			held := cmp.Or(a.Acknowledged(), new(protocol.Plan))
-			r.try(i, r.successor(i, held, held.Caps))
-		}
-	}
-}
-
-// raiseFloors gives a new plan to each home whose resident no longer allows its floor. In a freeze no planner
-// will fit its cut to the new one, so it is brought out if there is room.
-func (r *Reconciler) raiseFloors() {
-	for i := range r.ledger.Accounts {
-		old := r.changeable(i)
-		if old == nil || r.draft.Tried(i) != nil || !r.State.TooDeep(r.ledger.Accounts[i].Slot, old, r.Now) {
-			continue
-		}
-		if r.State.Frozen {
-			l := r.leaver(i, part{Excess: shard.Excess{Until: ledger.Never, Excluded: true}})
-			if _, fits := r.try(i, r.whole(l, l.From)); fits {
-				continue
-			}
-		}
-		r.try(i, r.successor(i, old, old.Caps))
-	}
-}
-
-// heaters returns how many the transformer has, and the largest turn of any.
-func (r *Reconciler) heaters() (n int, turn protocol.Watts) {
-	for i := range r.ledger.Accounts {
-		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
-			n, turn = n+1, max(turn, a.Draws())
-		}
-	}
-	return n, turn
-}
-
-func (r *Reconciler) wave() (grants []ledger.Grant) {
 	for i := range r.ledger.Accounts {
 		if plan := r.draft.Tried(i); plan != nil {
 			grants = append(grants, ledger.Grant{Account: i, Plan: plan})
@@ -194,41 +100,26 @@ func (r *Reconciler) wave() (grants []ledger.Grant) {
 	return grants
 }
 
-func (r *Reconciler) open() {
-	r.State.Cautious(&r.ledger, r.Transformer, &r.Forecast, r.Now)
-	// A withdrawal drops its device's reserved plan, so what that is charged cannot pay for the withdrawal.
+// repeatPlans gives a device the caps that it has again, which needs no room. That raises a floor which its resident
+// no longer allows. And where its newest plan is not being sent, the answer rules that one out.
+func (r *Reconciler) repeatPlans() {
 	for i := range r.ledger.Accounts {
-		if a := &r.ledger.Accounts[i]; r.State.Overtaken(a, r.Now) {
-			a.Abort()
+		switch a, old := &r.ledger.Accounts[i], r.changeable(i); {
+		case old == nil || r.draft.Tried(i) != nil:
+		case r.State.TakenBack(a, r.Now):
+			held := cmp.Or(a.Acknowledged(), new(protocol.Plan))
+			r.try(i, r.successor(i, held, held.Caps))
+		case r.State.TooDeep(a.Slot, old, r.Now):
+			r.try(i, r.successor(i, old, old.Caps))
 		}
 	}
-	// A neighbour that gives up turns may have to end later.
-	const postponement = 4 * 60
-	r.draft.Open(&r.ledger, r.ledger.Headroom, nil, r.Now, max(r.ledger.End(), r.Now)+postponement+ledger.LongestCatchUp)
-	r.draft.SpendsReserve = true
 }
 
-// isStarved reports whether, over the next hours, the homes' normal draw passes the limit, or hardly a turn fits.
-// The ledger then lets them go a few at a time, up to the load that the transformer would carry with no event.
-func (r *Reconciler) isStarved() bool {
-	blocks := protocol.Watts(8)
-	if r.unattended {
-		blocks = 12 // its homes can be given turns once the evening's peak is over
-	}
-	var normal, room, available protocol.Watts
-	for i := range r.ledger.Accounts {
-		if a := &r.ledger.Accounts[i]; !a.Departed && !a.Nameplate.Battery {
-			normal += r.draft.Normal(i)
-		}
-	}
-	h := &r.ledger.Headroom
-	for i := range protocol.Minute(blocks) {
-		other, reserve, _ := h.Parts(r.Now + i*ledger.Block)
-		room, available = room+(h.Limit-other)/blocks, available+(h.Limit-other-reserve)/blocks
-	}
-	_, turn := r.heaters()
-	// Where no plan can end later, turns that only match the normal draw would keep cold homes at their floors for hours.
-	return room < normal || available < turn || r.unattended && room < normal+turn
+func (r *Reconciler) open() {
+	r.State.Withdrawable(&r.ledger, r.Transformer, &r.Forecast, r.Now)
+	// A neighbour that gives up turns may have to end later.
+	r.draft.Open(&r.ledger, r.ledger.Headroom, nil, r.Now, max(r.ledger.End(), r.Now)+2*ledger.LongestCatchUp)
+	r.draft.SpendsReserve = true
 }
 
 // origin returns the first minute that a plan in force may be changed in.
@@ -236,12 +127,7 @@ func (r *Reconciler) origin() protocol.Minute { return r.Now + shard.Notice }
 
 // originFor is origin for one device. One that keeps declining plans as late has a slow link, and gets longer notice.
 func (r *Reconciler) originFor(a *ledger.Account) protocol.Minute {
-	const perDecline, mostDeclines = 3, 3
-	newest := a.Newest().Version
-	if a.Issued.Generation() != newest.Generation() || a.Issued <= newest+1 {
-		return r.origin()
-	}
-	return r.origin() + perDecline*protocol.Minute(min(a.Issued-newest-1, mostDeclines))
+	return r.origin() + shard.Notice*protocol.Minute(a.Declines())
 }
 
 // changeable returns the plan that an account's device is expected to follow, if a new one can be built on it.
@@ -264,28 +150,16 @@ func (r *Reconciler) successor(account int, old *protocol.Plan, caps protocol.Sc
 		next.FloorBelow = min(next.FloorBelow, floor)
 	}
 	next.Version, next.AdoptBy, next.Events = 0, ledger.Never, r.State.EventsToKeep(old)
-	next.Caps, next.Discharge = since(caps, r.Now), since(old.Discharge, r.Now)
+	next.Caps, next.Discharge = fill(caps, 0, r.Now, protocol.Free), fill(old.Discharge, 0, r.Now, protocol.Free)
 	return &next
-}
-
-// since returns the part of a schedule from minute m on.
-func since(s protocol.Schedule, m protocol.Minute) protocol.Schedule {
-	return append(protocol.Schedule(nil).Then(m, s.At(m)), s[s.Index(m)+1:]...)
 }
 
 // fill returns a copy of a schedule with one value in a range of minutes.
 func fill(s protocol.Schedule, from, until protocol.Minute, w protocol.Watts) protocol.Schedule {
-	if from >= until {
-		return s
-	}
-	result := slices.Clone(s[:s.Index(from-1)+1]).Then(from, w)
-	if until == ledger.Never {
-		return result
-	}
-	return append(result.Then(until, s.At(until)), s[s.Index(until)+1:]...)
+	return ledger.Map(s, from, until, func(protocol.Watts) protocol.Watts { return w })
 }
 
-// try adds a plan to the wave, if the device could take it and it fits.
+// try adds a plan to the wave, if the device could take it and it fits. If not, it returns the minute that is full, or ledger.Never.
 func (r *Reconciler) try(account int, plan *protocol.Plan) (full protocol.Minute, fits bool) {
 	if !r.admits(account, plan) {
 		return ledger.Never, false
@@ -301,5 +175,5 @@ func (r *Reconciler) admits(account int, plan *protocol.Plan) bool {
 		issued.AdoptBy = r.origin()
 	}
 	plan.AdoptBy = issued.AdoptBy
-	return a.Admits(&issued, r.Now) == nil
+	return a.Admits(&issued, r.Now) == nil && r.State.Forbids(&a, &issued, true, r.Now) == nil
 }

@@ -92,6 +92,15 @@ func (a *Account) Pending() int {
 	return len(a.Plans)
 }
 
+// Declines counts the plans after the first that the device has declined since its newest, up to three.
+func (a *Account) Declines() int {
+	newest := a.Newest()
+	if newest == nil || a.Issued.Generation() != newest.Version.Generation() || a.Issued <= newest.Version+1 {
+		return 0
+	}
+	return int(min(a.Issued-newest.Version-1, 3))
+}
+
 // End returns the minute from which no plan that may be held applies.
 func (a *Account) End() protocol.Minute {
 	var end protocol.Minute

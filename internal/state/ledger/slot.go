@@ -26,3 +26,19 @@ func (a *Account) EarliestSlot(p *protocol.Plan, now protocol.Minute) protocol.M
 	}
 	return earliest
 }
+
+// KeepingSlot adds one minute of an old plan to some caps, if they would otherwise end before its restart slot.
+// A slot needs room to move while its plan has turns, and none once they are gone, so the next wave can drop that minute.
+func KeepingSlot(old *protocol.Plan, caps protocol.Schedule, now protocol.Minute) protocol.Schedule {
+	if old.RestartLoad() == 0 || caps.End() <= now || caps.End() >= old.Restart {
+		return caps
+	}
+	m := min(old.Restart, old.Caps.End()-1)
+	switch {
+	case old.Caps.At(old.Restart-1) == 0:
+		m = old.Restart - 1 // an excluded home may get no hold that it did not have
+	case old.Caps.At(m) == protocol.Free:
+		m = old.Caps[old.Caps.Index(m)+1].From
+	}
+	return Map(caps, m, m+1, func(protocol.Watts) protocol.Watts { return 0 })
+}

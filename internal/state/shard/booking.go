@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
@@ -28,6 +29,8 @@ type Book struct {
 	Withdrawal bool `wire:"6"`
 	// Needed names the plans, old or new, that a withdrawal can give no more turns without breaking the promise of a cut that stands.
 	Needed []Seen `wire:"300"`
+	// Planned says that a withdrawal's plans are the planner's, and so meet recalls as its others do.
+	Planned bool `wire:"720,since5"`
 }
 
 func (b *Book) reserves() bool { return b.Promise != nil && b.Promise.Reserve }
@@ -121,7 +124,8 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if cautious != nil {
 		committed = cautious
 	}
-	if b.Withdrawal && len(booking.Normal)+len(booking.Running) > 0 && a.Frozen {
+	unplanned := b.Withdrawal && (!b.Planned || !a.Level.Has(wire.Format5))
+	if unplanned && len(booking.Normal)+len(booking.Running) > 0 && a.Frozen {
 		t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // its turns were fitted to another forecast
 	}
 	if !inForce && !a.Unsure(t, a.now) || t.Limit > t.BookedLimit {
@@ -136,7 +140,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
 	for _, g := range booking.Grants {
 		account := &t.Ledger.Accounts[g.Account]
-		a.answerRecalls(account, g.Plan, b.Withdrawal)
+		a.answerRecalls(account, g.Plan, unplanned)
 		a.issue(account.Slot, g.Plan)
 	}
 	return nil

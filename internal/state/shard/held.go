@@ -29,7 +29,7 @@ func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, ser
 func (s *State) heldOnlyForOthers(cancelled protocol.EventID, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) bool {
 	stands := func(id protocol.EventID) bool { return id != cancelled && s.Event(id) != nil && s.Event(id).cuts() }
 	return slices.ContainsFunc(serves, stands) &&
-		!slices.ContainsFunc(s.Devices[slot].Recalls, func(r Recall) bool { return r.Event == cancelled && r.borne(s.Account(slot), now) }) &&
+		!slices.ContainsFunc(s.Devices[slot].Recalls, func(r Recall) bool { return r.Event == cancelled && r.BorneBy(s.Account(slot), now) }) &&
 		!slices.ContainsFunc(s.Excesses(nil, slot, plan, now), func(e Excess) bool { return e.Event == cancelled })
 }
 

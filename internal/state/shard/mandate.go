@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -119,7 +121,7 @@ func (s *State) pastItsCuts(account *ledger.Account, plan *protocol.Plan, now pr
 		if r.From < plan.CutEnd && plan.CutEnd <= r.Until {
 			excess.Event = r.Event
 		}
-		if slices.Contains(plan.Events, r.Event) && r.borne(account, now) {
+		if slices.Contains(plan.Events, r.Event) && r.BorneBy(account, now) {
 			excess.From = max(excess.From, r.From)
 		}
 	}
@@ -132,6 +134,32 @@ func (s *State) pastItsCuts(account *ledger.Account, plan *protocol.Plan, now pr
 		return excess, 0
 	}
 	return excess, plan.CutEnd
+}
+
+// StandingCuts returns what stands of the cuts that a plan was made for. All of one stands whose event a restore has lost.
+func (s *State) StandingCuts(slot grid.Slot, plan *protocol.Plan) (cuts []commitment.Span) {
+	for _, e := range s.cutsOf(&s.Devices[slot], plan) {
+		if e.Start < plan.CutEnd {
+			cuts = append(cuts, commitment.Span{From: e.Start, Until: min(e.End, plan.CutEnd)})
+		}
+	}
+	if s.Lost(plan) {
+		cuts = append(cuts, commitment.Span{From: plan.Start(), Until: plan.CutEnd})
+	}
+	return cuts
+}
+
+// Lost reports whether a plan serves an event that a restore has lost.
+func (s *State) Lost(plan *protocol.Plan) bool {
+	return slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !s.knowsEventOf(plan, id) })
+}
+
+// LatestEnd returns when a plan that takes the place of another for its recovery alone must end, or zero if it may end later.
+func (s *State) LatestEnd(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) protocol.Minute {
+	if _, unjustified := s.pastItsCuts(account, plan, now); unjustified == ledger.Never || !s.MayEndLater(account) {
+		return plan.End()
+	}
+	return 0
 }
 
 // Unmet is the changes that may not be in force in a device.
@@ -201,19 +229,33 @@ func (s *State) Overtaken(account *ledger.Account, now protocol.Minute) bool {
 	return account.Reserved && !account.Departed && s.Unmet(account.Slot, now).Any()
 }
 
+// Withdrawable is Cautious for a withdrawal. That drops the reserved plans which it overtakes, so what they are charged cannot pay for it.
+func (s *State) Withdrawable(l *ledger.Ledger, t *Transformer, forecast *ledger.Booking, now protocol.Minute) {
+	if s.Cautious(l, t, forecast, now); s.Unsure(t, now) {
+		l.PassedPeak = 0
+	} else {
+		l.PassedPeak = t.Ledger.PassedPeak
+	}
+	for i := range l.Accounts {
+		if a := &l.Accounts[i]; s.Overtaken(a, now) {
+			a.Abort()
+		}
+	}
+}
+
 // Squeezed reports whether room has been taken from under a transformer's plans, by a derating or by load that came with no booking.
 func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
 	released := func(a ledger.Account) bool { return !a.Departed && s.Devices[a.Slot].ReleasedUntil > now }
 	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released))
 }
 
-// MayEndLater reports whether a withdrawal may put off the end of a device's plan. In a freeze only a battery's may, since that keeps heat from nobody.
+// MayEndLater reports whether a withdrawal may put off the end of a device's plan. In a freeze under format 4, only a battery's may.
 func (s *State) MayEndLater(account *ledger.Account) bool {
-	return !s.Frozen || account.Nameplate.Battery
+	return !s.Frozen || account.Nameplate.Battery || s.Level.Has(wire.Format5)
 }
 
 // Forbids says why a device must not be given a plan, whatever room there is.
-// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home, or a heater in a freeze, it must end no later too.
+// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home it must end no later too.
 // No other plan may add a hold to a part that does not meet a recall.
 func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal bool, now protocol.Minute) error {
 	d, held := &s.Devices[account.Slot], *account
@@ -239,6 +281,8 @@ func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal
 	switch {
 	case later && !mayPutOff:
 		return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
+	case mayPutOff && s.Level.Has(wire.Format5):
+		until = min(until, nextHeld(&held, now)) // a free home stays so until then, and from then on a cap only paces its recovery
 	case mayPutOff && s.Frozen:
 		until = min(until, begins(&held)) // from then on, a cap only puts off a battery's refill
 	case later:
@@ -255,6 +299,20 @@ func begins(account *ledger.Account) protocol.Minute {
 	first := ledger.Never
 	for _, plan := range account.Plans {
 		first = min(first, cmp.Or(plan.Start(), ledger.Never))
+	}
+	return first
+}
+
+// nextHeld returns the first minute from now on in which any plan that a device may hold has a cap, or ledger.Never.
+// A home that is let go for a while in its recovery has not been freed, so for that it is now.
+func nextHeld(account *ledger.Account, now protocol.Minute) protocol.Minute {
+	first := ledger.Never
+	for _, plan := range account.Plans {
+		m := now
+		for recovering := plan.CutEnd <= now && now < plan.End(); !recovering && m < first && plan.Caps.At(m) == protocol.Free; {
+			m = nextStep(plan, m)
+		}
+		first = min(first, m)
 	}
 	return first
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -39,25 +40,36 @@ func TestReplicasRefuseAPlanThatARestrictionForbids(t *testing.T) {
 	}
 }
 
-func TestFreezeAllowsOnlyPlansThatStartNoCutAndEndNoLater(t *testing.T) {
+func TestFreezeAllowsOnlyPlansThatStartNoCutAndHoldNoFreedHome(t *testing.T) {
 	for name, c := range map[string]struct {
-		caps    protocol.Schedule
-		allowed bool
+		caps protocol.Schedule
+		// after is how long after the first booking it comes.
+		after    protocol.Minute
+		at4, at5 bool
 	}{
-		"sooner end":     {protocol.Schedule{{From: now + 10}, {From: turn, Watts: pump}, {From: turn + 50, Watts: protocol.Free}}, true},
-		"later end":      {protocol.Schedule{{From: now + 10}, {From: turn, Watts: pump}, {From: turn + 70, Watts: protocol.Free}}, false},
-		"an earlier cut": {protocol.Schedule{{From: now + 5}, {From: turn, Watts: pump}, {From: turn + 60, Watts: protocol.Free}}, false},
+		"sooner end":     {protocol.Schedule{{From: now + 10}, {From: turn, Watts: pump}, {From: turn + 50, Watts: protocol.Free}}, 0, true, true},
+		"later end":      {protocol.Schedule{{From: now + 10}, {From: turn, Watts: pump}, {From: turn + 70, Watts: protocol.Free}}, 0, false, true},
+		"an earlier cut": {protocol.Schedule{{From: now + 5}, {From: turn, Watts: pump}, {From: turn + 60, Watts: protocol.Free}}, 0, false, false},
+		"both":           {protocol.Schedule{{From: now + 5}, {From: turn, Watts: pump}, {From: turn + 70, Watts: protocol.Free}}, 0, false, false},
+		"a freed home":   {protocol.Schedule{{From: turn + 70}, {From: turn + 90, Watts: protocol.Free}}, turn + 65 - now, false, false},
 	} {
-		r := newReplica(t)
-		r.must(r.booking("a", turn))
-		r.acknowledge("a")
-		r.must(&shard.Freeze{Frozen: true})
-		book := r.booking("a", turn)
-		plan := book.Parts[0].Booking.Grants[0].Plan
-		book.Withdrawal, plan.Caps, plan.AdoptBy = true, c.caps, now+1
-		result := r.try(book)
-		if booked := slices.Contains(r.account("a").Plans, plan); booked != c.allowed {
-			t.Errorf("%s: booked: %v; %v %v", name, booked, result.Err, result.Refused)
+		for level, allowed := range map[wire.Level]bool{wire.Format4: c.at4, wire.Format5: c.at5} {
+			r := newReplica(t)
+			r.must(r.booking("a", turn))
+			r.acknowledge("a")
+			r.must(&shard.Freeze{Frozen: true})
+			state := new(shard.State)
+			if err := wire.Decode(wire.Append(nil, r.State), state); err != nil {
+				t.Fatal(err)
+			}
+			state.Level = level
+			book := r.booking("a", turn)
+			plan := book.Parts[0].Booking.Grants[0].Plan
+			book.Withdrawal, plan.Caps, plan.AdoptBy = true, c.caps, now+c.after+1
+			result := state.Apply(&shard.Command{Level: level, Epoch: term, At: (now + c.after).Start(), Change: book}, term, 100)
+			if booked := slices.Contains(state.Account(r.account("a").Slot).Plans, plan); booked != allowed {
+				t.Errorf("%s at level %v: booked: %v; %v %v", name, level, booked, result.Err, result.Refused)
+			}
 		}
 	}
 }

@@ -38,8 +38,8 @@ type Recall struct {
 	Needed protocol.Version `wire:"300"`
 }
 
-// borne reports whether the device has made some of the cut all the same, as one does that is out of reach.
-func (r Recall) borne(account *ledger.Account, now protocol.Minute) bool {
+// BorneBy reports whether the device has made some of the cut all the same, as one does that is out of reach.
+func (r Recall) BorneBy(account *ledger.Account, now protocol.Minute) bool {
 	return r.Borne || account.Held <= r.Made && account.Held != 0 && now >= r.From+ledger.Block
 }
 
@@ -98,7 +98,7 @@ func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, wi
 	d := &a.Devices[account.Slot]
 	d.Recalls = slices.DeleteFunc(slices.Clone(d.Recalls), func(r Recall) bool { return r.lapsed(a.now) })
 	for i, r := range d.Recalls {
-		if d.Recalls[i].Borne = r.borne(account, a.now); !withdrawal {
+		if d.Recalls[i].Borne = r.BorneBy(account, a.now); !withdrawal {
 			d.Recalls[i].Replanned = true
 		} else if len(a.appendRecalled(nil, account, r, plan, true, a.now)) > 0 {
 			d.Recalls[i].Through = plan.Version
@@ -238,7 +238,7 @@ func predecessor(account *ledger.Account, plan *protocol.Plan) *protocol.Plan {
 
 // uncut reports whether a device has no cut to recover from as minute m begins.
 func (s *State) uncut(account *ledger.Account, r Recall, plan *protocol.Plan, m, now protocol.Minute) bool {
-	cut := r.borne(account, now) || slices.ContainsFunc(s.Events, func(e *Event) bool {
+	cut := r.BorneBy(account, now) || slices.ContainsFunc(s.Events, func(e *Event) bool {
 		return e.cuts() && e.Start < m && m < e.End+protocol.Horizon && (e.Planned.Has(account.Slot) || slices.Contains(plan.Events, e.Event))
 	})
 	return !cut || m < r.Until && Untouched(account, plan, m, now)
@@ -266,22 +266,13 @@ func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Exces
 	return false
 }
 
-// Hastened appends the parts of a plan in which its home could recover sooner than it does, now that a cut has ended early.
-// Pacing a recovery is the planner's work, so there are none once it has given the home a plan, unless it is shut out.
-func (s *State) Hastened(found []Excess, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []Excess {
+// Recalled reports whether a plan holds its device in minutes that were given up, and no planner has seen to that.
+func (s *State) Recalled(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
 	d := &s.Devices[slot]
-	for _, r := range d.Recalls {
-		if r.Until <= now {
-			continue
-		}
-		if r.Replanned && !s.Frozen && !s.Barred(s.Transformers[d.Transformer], now) {
-			continue
-		}
-		for _, part := range s.recalledParts(d, r, plan, now+Notice) {
-			if (!part.Shared || !r.Replanned) && withholds(s.Account(slot), plan, part.From, min(part.Until, r.Until)) {
-				found = append(found, part)
-			}
-		}
-	}
-	return found
+	return slices.ContainsFunc(d.Recalls, func(r Recall) bool {
+		return len(s.appendRecalled(nil, s.Account(slot), r, plan, false, now)) > 0 ||
+			!r.Replanned && slices.ContainsFunc(s.recalledParts(d, r, plan, now+Notice), func(part Excess) bool {
+				return withholds(s.Account(slot), plan, part.From, min(part.Until, r.Until))
+			})
+	})
 }

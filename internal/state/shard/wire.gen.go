@@ -490,6 +490,11 @@ func (m *Book) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(5) {
+		if m.Planned {
+			w.Bool(720, bool(m.Planned))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -522,6 +527,8 @@ func (m *Book) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 720:
+			wire.ReadBool(r, &m.Planned)
 		default:
 			r.Skip()
 		}
@@ -537,6 +544,7 @@ func (m *Book) ClearWire() {
 	wire.Zero(&m.Parts)
 	wire.Zero(&m.Withdrawal)
 	wire.Zero(&m.Needed)
+	wire.Zero(&m.Planned)
 }
 
 // WriteWire is for package wire.

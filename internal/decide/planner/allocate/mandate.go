@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
@@ -21,6 +22,8 @@ type Mandate struct {
 	// GivenUp has the minutes that cancels and shortenings have taken from its cuts. Recalled means that its plan has yet to be made again for that.
 	GivenUp  []commitment.Span
 	Recalled bool
+	// Borne means that it was out of reach, and was cut in such minutes all the same. It recovers in turns, as from any cut.
+	Borne bool
 }
 
 func anyHas(spans []commitment.Span, m protocol.Minute) bool {
@@ -35,7 +38,8 @@ func (m *Mandate) OptsOut(c *constraint.Cut) bool {
 // obey applies a movable unit's mandate as step k begins, and reports whether its cap may then be decided.
 func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	step := &x.Steps[k]
-	if u.held && u.FreeBy != 0 && step.Until+constraint.Phases > u.FreeBy {
+	// A plan that ends in time already is not brought forward again by each round.
+	if u.held && u.FreeBy != 0 && step.Until+constraint.Phases > u.FreeBy && (!u.RecoverOnly || !u.Following.Holds(k)) {
 		u.release()
 	}
 	if !u.RecoverOnly {
@@ -45,7 +49,8 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 		return false
 	}
 	// The transformer and comfort come before a cut, once it is too near for them to mend in time.
-	unbearable := step.Cut == x.Steps[1].Cut && step.Cutting && step.Cut.Start-commitment.Preheat <= x.Origin() && (!s.repays || x.nearsFloor(u, k))
+	unbearable := step.Cut == x.Steps[1].Cut && step.Cutting && step.Cut.Start-commitment.Preheat <= x.Origin() &&
+		(!s.repays || x.nearsFloor(u, k) || u.Unfit != resource.Fit || u.Outgrown)
 	if unbearable || !anyHas(u.MayCut, step.From) || anyHas(u.GivenUp, step.From) {
 		return true
 	}
@@ -55,18 +60,19 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	return false
 }
 
-// bidToLeave enters the claim of a unit that no cut gives any reason to hold, and that has nothing to make up. It reports whether the unit is such a one.
+// bidToLeave enters the claim of a unit that uses no turn, or that no cut gives any reason to hold and has little to make up.
+// It reports whether the unit is such a one.
 // A thermostat that has been held runs to the top of its swing, so even it must wait for room.
 func (x *Section) bidToLeave(s *Site, i, k int) bool {
 	u := &s.Units[i]
-	if !u.Dismissed.Has(k) || u.Debt(k) > max(u.Band, caughtUp) {
+	if !u.Stopped && (!u.Dismissed.Has(k) || u.Debt(k) > max(u.Band, recovered)+caughtUp) {
 		return false
 	}
 	b := bid{
 		claim: min(u.Lack, strongest), unit: int32(i), mayLeave: true, leaves: true, cap: u.Turn, booked: max(u.Turn, u.FreeDraw()),
 		expected: min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours)), drawn: u.FreeDraw(),
 	}
-	if u.Satisfied {
+	if u.Satisfied || u.Stopped {
 		b.expected, b.drawn = 0, 0
 	}
 	// The peak of a few dozen homes is a matter of which happen to be on together, with no event too.

@@ -94,7 +94,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
 	movable = movable && x.obey(s, u, k)
-	warming := u.enlisted && u.Felt && x.preheats(s, k)
+	warming := u.enlisted && u.Felt && x.preheats(s, k) && !u.Dismissed.Has(k)
 	u.deciding = movable && k >= u.heldFrom && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
@@ -147,6 +147,9 @@ func (x *Section) openSupply(s *Site, i, k int) float32 {
 	case named:
 		if u.limit = u.ration(k, hours); pledged {
 			x.keepSupply(u, k)
+		}
+		if u.RecoverOnly {
+			u.limit = min(u.limit, max(0, u.Following.Supply[k]))
 		}
 	case !u.deciding && u.held && u.Following.Supply[k] != Free:
 		u.limit = u.Following.Supply[k]

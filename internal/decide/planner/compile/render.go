@@ -37,6 +37,8 @@ type Wish struct {
 	Slack Course
 	// First means that it comes from a round of first plans, which no wave may follow.
 	First bool
+	// Again means that it is worth sending even if it changes nothing, since only a new version meets a recall.
+	Again bool
 	// Follows means that it must wait until most of its neighbours have answered their plans.
 	Follows bool
 }

@@ -55,6 +55,7 @@ func NextWave(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes [
 // fit is NextWave, with or without room kept for slots that are waiting to move. It also reports whether any is waiting.
 func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute, keepRoom bool) (grants []ledger.Grant, left []Wish, kept bool) {
 	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
+	draft.SpendsReserve = b.SpendsReserve
 	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + constraint.Lead, keptFrom: ledger.Never}
 	attempts := make([]attempt, len(wishes))
 	for i, w := range wishes {
@@ -80,6 +81,7 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 			grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
 		}
 		if !a.whole {
+			a.Again = a.Again && a.next == nil
 			left = append(left, a.Wish)
 		}
 	}
@@ -171,6 +173,11 @@ func (f *fitter) fitTurns(a *attempt) {
 		plan.Restart = min(plan.Restart, f.now)
 	} else if a.old != nil && plan.Caps.Peak() == 0 {
 		plan.Restart = min(a.old.Restart, plan.End())
+		if _, fits := f.Try(a.Account, plan); !fits && plan.Restart < a.old.Restart {
+			plan.Caps, a.whole = ledger.KeepingSlot(a.old, plan.Caps, f.now), false
+			plan.Restart = min(a.old.Restart, plan.End())
+		}
+		f.Undo(a.Account)
 	}
 	wished := plan.Caps
 	if !f.Fit(a.Account, plan, a.old, f.origin) || !f.keepWarm(a) {
@@ -196,7 +203,7 @@ func (f *fitter) finish(a *attempt) bool {
 	account := &f.accounts[a.Account]
 	a.next.AdoptBy = account.AdoptBy(a.next, f.now)
 	if a.next.AdoptBy == ledger.Never {
-		if a.old == nil || a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && a.old.FloorBelow <= a.next.FloorBelow && slices.Equal(a.old.Events, a.next.Events) {
+		if a.old == nil || !a.Again && a.old.Restart == a.next.Restart && a.old.CutEnd == a.next.CutEnd && a.old.FloorBelow <= a.next.FloorBelow && slices.Equal(a.old.Events, a.next.Events) {
 			return false
 		}
 		a.next.AdoptBy = f.origin

@@ -1,0 +1,123 @@
+package owner
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// This file puts cancels, freezes, restores and reservations in the planner's terms. None of them stops it: it runs while any plan is live.
+
+// live reports whether the section may have anything to plan.
+func (s *section) live() bool { return len(s.owner.active) > 0 || s.plansEnd > s.owner.now.Minute() }
+
+// replanOrders returns what the planner must carry out, given the orders that are admitted.
+func (s *section) replanOrders(orders []planner.Order) []planner.Order {
+	o, now := s.owner, s.owner.now.Minute()
+	claims := func(order planner.Order) bool {
+		return !order.Shed && commitment.Held(commitment.Span{From: order.Start, Until: order.End}).Has(now+shard.Notice)
+	}
+	if !o.state.Frozen && slices.ContainsFunc(orders, claims) {
+		return orders
+	}
+	var cutEnd, madeUntil protocol.Minute
+	for position, t := range s.members {
+		shed := slices.ContainsFunc(orders, func(order planner.Order) bool { return order.Shed && slices.Contains(order.Only, position) })
+		for _, a := range o.state.Transformers[t].Ledger.Accounts {
+			if plan := a.Newest(); !a.Departed && plan != nil && plan.End() > now {
+				if cutEnd = max(cutEnd, plan.CutEnd); !shed && plan.Start() <= now+shard.Notice {
+					madeUntil = max(madeUntil, min(now, cmp.Or(plan.CutEnd, now)))
+				}
+			}
+		}
+	}
+	if o.state.Frozen { // only the cuts that plans already have will be made
+		for i := range orders {
+			orders[i].End = min(orders[i].End, cutEnd)
+		}
+		orders = slices.DeleteFunc(orders, func(order planner.Order) bool { return order.End <= order.Start })
+	}
+	if madeUntil == 0 || slices.ContainsFunc(orders, claims) {
+		return orders
+	}
+	ceilingPct := int32(100) // a lower one would make a second cut of a cancelled one
+	for _, e := range o.active {
+		if e.Cut().Empty() && o.state.Covers(&e.Order, s.index) {
+			ceilingPct = max(ceilingPct, e.CeilingPct)
+		}
+	}
+	return append(orders, planner.Aftermath(madeUntil, ceilingPct))
+}
+
+// mandated is a section whose devices each carry their mandate. An offer needs none of that, since it takes the devices that they concern as fixed.
+type mandated struct {
+	onErrand
+	orders []planner.Order
+	// revised, if not nil, is a cancel or a shortening to take as made.
+	revised *shard.Order
+}
+
+// Read implements planner.Section.
+func (s mandated) Read(position int, into *planner.Transformer) {
+	s.onErrand.Read(position, into)
+	state, now := s.owner.state, s.owner.now.Minute()
+	t := state.Transformers[s.members[position]]
+	ordered := slices.ContainsFunc(s.orders, func(o planner.Order) bool { return o.Only == nil || slices.Contains(o.Only, position) })
+	if into.Recovering = !ordered || s.barred() || state.Barred(t, now); into.Recovering {
+		into.Ledger = new(ledger.Ledger)
+		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)
+	}
+	for i := range into.Homes {
+		for j := range into.Homes[i].Devices {
+			d := &into.Homes[i].Devices[j]
+			d.Mandate = s.mandate(t.Ledger.Accounts[d.Account].Slot, into.Recovering, ordered)
+		}
+	}
+}
+
+func (s mandated) mandate(slot grid.Slot, recovering, ordered bool) planner.Mandate {
+	state, now := s.owner.state, s.owner.now.Minute()
+	account := state.Account(slot)
+	m, plan := planner.Mandate{RecoverOnly: recovering, Fixed: s.owner.fixed(slot)}, account.Newest()
+	if plan == nil || plan.End() <= now || m.Fixed {
+		return m
+	}
+	for _, r := range state.Devices[slot].Recalls {
+		m.GivenUp = append(m.GivenUp, commitment.Span{From: r.From, Until: r.Until})
+		m.Borne = m.Borne || r.BorneBy(account, now)
+	}
+	if m.Recalled = m.GivenUp != nil && state.Recalled(slot, plan, now); recovering {
+		m.MayCut, m.FreeBy = state.StandingCuts(slot, plan), state.LatestEnd(account, plan, now)
+		// A plan whose event is another feeder's, or was lost to a restore, runs its course while it can.
+		m.Fixed = (state.Lost(plan) || !ordered && len(m.MayCut) > 0) && m.GivenUp == nil && s.owner.stillFits(account, plan)
+	}
+	if s.revised != nil && slices.Contains(plan.Events, s.revised.Event) {
+		m.GivenUp, m.Recalled = append(m.GivenUp, commitment.Span{From: s.revised.End, Until: state.Event(s.revised.Event).End}), true
+		if i := slices.IndexFunc(m.MayCut, func(cut commitment.Span) bool { return cut.From == s.revised.Start && cut.Until > s.revised.End }); i >= 0 {
+			m.MayCut[i].Until = s.revised.End
+			if m.MayCut = slices.DeleteFunc(m.MayCut, commitment.Span.Empty); len(m.MayCut) == 0 {
+				m.FreeBy = plan.End()
+			}
+		}
+	}
+	return m
+}
+
+// stillFits reports whether a plan suits its heater and its transformer as it did when it was made.
+func (o *Owner) stillFits(account *ledger.Account, plan *protocol.Plan) bool {
+	index := o.state.Devices[account.Slot].Transformer
+	t := o.state.Transformers[index]
+	return t.Limit >= t.BookedLimit && len(o.marksOf(index)) == 0 && !ledger.HasShortTurn(plan.Caps, o.now.Minute(), account.Running)
+}
+
+// fixed reports whether a planner must take a device's plan as given: it is not known, or its home is excluded, and so is on its way out.
+func (o *Owner) fixed(slot grid.Slot) bool {
+	plan, now := o.state.Account(slot).Newest(), o.now.Minute()
+	return o.state.Devices[slot].UnsureUntil > now || plan != nil && plan.End() > now && o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
+}
