@@ -41,7 +41,8 @@ type ReductionPoint struct {
 	ActualKW      float64   `json:"actual_kw"`
 	ReductionKW   float64   `json:"reduction_kw"`
 	OtherEventsKW float64   `json:"other_events_kw,omitempty" doc:"The part of baseline_kw less actual_kw that overlapping events count, and reduction_kw leaves out."`
-	ErrorKW       float64   `json:"error_kw" doc:"Half the width of the error band."`
+	ErrorKW       float64   `json:"error_kw" doc:"Half the width of the error band of a quarter hour's mean."`
+	CommonErrorKW float64   `json:"common_error_kw" doc:"The part of error_kw that homes have in common. Over several reports it adds up, and the rest adds in squares."`
 	UnconfirmedKW float64   `json:"unconfirmed_kw" doc:"The part of the reduction that silent devices have yet to confirm."`
 }
 

@@ -19,12 +19,12 @@ const (
 )
 
 const (
-	// compareMinutes is how far apart two readings are. Nearer ones would catch reports on their way.
-	compareMinutes = 3
+	// compareMinutes is how far apart two readings are. Nearer ones would see only the ends of runs, which have more than their share of defrosts.
+	compareMinutes = 10
 	// calibrationKeep fades what each minute has shown over about a day, since draws change with the weather.
 	calibrationKeep = 1 - 1.0/(24*60)
 	// scaleFloor is the error that timing leaves in a scale, however many switches are seen.
-	scaleFloor = 0.015
+	scaleFloor = 0.01
 )
 
 // termSpread is how far each term may be out, before any meter has been heard.
@@ -96,6 +96,16 @@ type calibration struct {
 	errors   [terms]float32         `wire:"5"`
 	// usual is the mean error of the heaters that have been seen to run, by kind.
 	usual [grid.Battery]float32 `wire:"6"`
+	// doubts is how far each error may be out, once it seems to be more than chance. Until then watts are taken as reported.
+	doubts [terms]float32 `wire:"-"`
+
+	// together sums the present minute's pairs.
+	together pairSum `wire:"-"`
+}
+
+type pairSum struct {
+	changes           [terms]float64
+	miss, size, pairs float64
 }
 
 // compare takes a transformer's newest believed reading, if it has a new one.
@@ -121,15 +131,17 @@ func (c *calibration) compare(t *transformer) {
 	for _, then := range l.earlier {
 		if then.until <= back && then.until > back-(until-from) && then.until > l.since {
 			// Noise grows with the number of homes, and each switch comes into several pairs.
-			c.add(&now, &then, float64(until-from)/float64(until-back)/float64(max(t.size(), 1)))
+			c.add(&now, &then, float64(until-from)/float64(until-back), float64(max(t.size(), 1)))
 		}
 	}
 	l.earlier[until/(until-from)%compareMinutes] = now
 }
 
-func (c *calibration) add(now, then *comparison, weight float64) {
-	miss := float64(now.rest - then.rest)
+func (c *calibration) add(now, then *comparison, share, size float64) {
+	miss, weight, sum := float64(now.rest-then.rest), share/size, &c.together
+	sum.miss, sum.size, sum.pairs = sum.miss+share*miss, sum.size+share*size, sum.pairs+1
 	for i := range terms {
+		sum.changes[i] += share * float64(now.switching[i]-then.switching[i])
 		change := float64(now.switching[i]-then.switching[i]) * weight
 		c.misses[i] += change * miss
 		for j := range terms {
@@ -139,10 +151,26 @@ func (c *calibration) add(now, then *comparison, weight float64) {
 	c.squares, c.pairs = c.squares+miss*miss*weight, c.pairs+1
 }
 
+// dropCommon takes out what all the minute's pairs did together. Unenrolled neighbours follow the same weather and clock.
+func (c *calibration) dropCommon() {
+	const fewestMeters = 5
+	sum := c.together
+	if c.together = (pairSum{}); sum.pairs < fewestMeters {
+		return
+	}
+	for i, change := range sum.changes {
+		c.misses[i] -= change * sum.miss / sum.size
+		for j, other := range sum.changes {
+			c.products[i*terms+j] -= change * other / sum.size
+		}
+	}
+	c.squares -= sum.miss * sum.miss / sum.size
+}
+
 // solve fades the evidence by a minute, and finds each term's error. One that could be chance counts for nothing.
 func (c *calibration) solve() {
 	const fewestPairs, rounds, sigmas = 30, 8, 2
-	if c.pairs < fewestPairs {
+	if c.dropCommon(); c.pairs < fewestPairs {
 		return
 	}
 	for i := range c.products {
@@ -169,6 +197,8 @@ func (c *calibration) solve() {
 	for i, e := range errors {
 		chance := sigmas * sigmas * (1/precision[i] + scaleFloor*scaleFloor)
 		c.errors[i] = float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1))
+		left := e - float64(c.errors[i])
+		c.doubts[i] = sqrt(float32((left*left + 1/precision[i]) * min(max(2*e*e/chance-1, 0), 1)))
 	}
 	// Where report and nameplate disagree, neither has the benefit of the doubt.
 	c.errors[byNameplate] = float32(min(max(errors[byNameplate], 0), 1))
@@ -190,6 +220,15 @@ func (d *device) scale() float32 {
 		off = c.errors[byOthers] + c.errors[byNameplate]*min(max(d.nameplate.Rated/u.running.value-1, -0.5), 0.5)
 	}
 	return 1 + min(max(off, -0.5), 0.5)
+}
+
+// scaleDoubt returns one standard deviation of scale.
+func (d *device) scaleDoubt() float32 {
+	c := &d.transformer.section.calibration
+	if d.nameplate.Kind == grid.HeatPump && d.relay() && !d.unit.stripsOnly {
+		return c.doubts[byRelay]
+	}
+	return c.doubts[byOthers]
 }
 
 // calibrate brings the section's scales up to date.

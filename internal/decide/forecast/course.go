@@ -9,6 +9,8 @@ import (
 type Course struct {
 	device *device
 	own    twin // a copy of its twin, made when it is first run
+	// unpowered says that it has been through a power cut that the device has not told of.
+	unpowered bool
 	// air is that of the block that it was last asked about.
 	block protocol.Minute
 	air   thermal.Air
@@ -39,6 +41,7 @@ func (c *Course) PowerCut(from, until protocol.Minute) {
 	if d := c.device; d != nil && d.plant.Heats() && from >= d.poweredSince {
 		c.own = d.twinAt(from, celsius(d.setpoint))
 		c.own.powerCut(until)
+		c.unpowered = true
 	}
 }
 
@@ -51,6 +54,8 @@ func (c *Course) Draw(m protocol.Minute, normal float32) float32 {
 		if m < d.transformer.section.sweptAt.Add(-SilentAfter).Minute() {
 			return d.pastUse(m, c.LoadShare(m))
 		}
+	case d.mirrored() && !c.unpowered && m >= d.transformer.section.sweptAt.Add(-SilentAfter).Minute():
+		return normal // which has been through the same upsets
 	case c.own.at == 0 && d.twin != nil:
 		c.own = *d.twin
 	}

@@ -67,7 +67,6 @@ type device struct {
 	lesson                     checkpoint      // where its next lesson begins
 	stalled                    bool            // its reading should have moved, and has not
 	blind                      upkeep          // its last hours, while it has no temperatures
-	steady                     steadyRun
 	trend                      trend
 	rest, run                  float32 // its compressor's shortest, in minutes
 	house                      thermal.House
@@ -128,7 +127,7 @@ type deviceMemory struct {
 	called protocol.CentiC `wire:"30"`
 	upkeep upkeep          `wire:"31"`
 	crest  crest           `wire:"220"`
-	loop   loop            `wire:"340"`
+	_      struct{}        `wire:"340"`
 	// lessons counts those that it has studied, up to the first few.
 	lessons uint8        `wire:"341"`
 	clock   timekeeping  `wire:"200"`
@@ -136,6 +135,8 @@ type deviceMemory struct {
 	sharing sharing      `wire:"761,since5"`
 	rests   restingPoint `wire:"762,since5"`
 	flow    gridFlow     `wire:"763,since5"`
+	// mirror is nil unless its house has walls or its heater modulates.
+	mirror *mirror `wire:"840,since5"`
 }
 
 // Observe stores a report, unless a newer one has been seen.

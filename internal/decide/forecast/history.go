@@ -265,6 +265,10 @@ func (d *device) learnHistory(f historyFit, drift float32) {
 
 // addGains adds what each hour needed beyond the fitted house.
 func (f historyFit) addGains(gains []survey) {
+	weight := float32(1)
+	if f.setsBack() {
+		weight = 0.1
+	}
 	for i := 1; i < len(f.heat)-1; i++ {
 		if !f.power.knownAround(i) {
 			continue
@@ -275,8 +279,18 @@ func (f historyFit) addGains(gains []survey) {
 			excess = surplus - rise/f.Warming
 		}
 		output := f.plant.Output(f.past.air[i])
-		gains[i].add(excess/output, f.Loss/output)
+		gains[i].add(weight*excess/output, weight*f.Loss/output)
+		gains[i].homes -= 1 - weight
 	}
+}
+
+// setsBack reports whether the house is kept at two levels. The heat that its walls then give and take would pass for every house's free heat.
+func (f historyFit) setsBack() bool {
+	if f.indoor.count() < hoursPerDay {
+		return false
+	}
+	_, _, found := twoLevels(f.indoor)
+	return found
 }
 
 // aroundHour returns the spare heat and the rise in temperature, each per hour,

@@ -11,10 +11,6 @@ const (
 	gustDrift = 0.2
 	// fewestHeld is the number of homes below which their own errors would pass for weather.
 	fewestHeld = 100
-	// mostSunshine is the degrees that a sunny day leaves in heavy walls by the evening, and sunshineHours how long they last.
-	mostSunshine, sunshineHours = 2, 1.25
-	// A front is a change of at least leastFront degrees. Heavy houses are followed for frontMinutes after they have shown one.
-	leastFront, frontMinutes = 2, 45
 )
 
 // heldLessons counts the surveys of the present event.
@@ -43,33 +39,24 @@ func (z *zone) correctInEvent(s survey, now protocol.Minute) {
 	z.colderVariance *= 1 - trust
 }
 
-// correctOverWalls takes a survey of heavy houses, whether or not plans have disturbed them. The heat that their
-// walls give or take is known only roughly, so it follows a miss only once that is plainly more than they explain.
-func (z *zone) correctOverWalls(s survey, now protocol.Minute) {
-	// The shares of the stored heat by which it may be out, at worst and usually, and of a miss that one lesson takes.
-	const worstError, usualError, share = 0.5, 0.3, 0.5
-	if s.homes < fewestHeld {
-		return
+// followCrowd takes the weather from the mirrored houses while an event hides the given share of the zone's from its surveys.
+// It reports whether there are enough of them for that. If not, only the sunshine is taken to fade.
+func (z *zone) followCrowd(hidden float32, now protocol.Minute) bool {
+	const fairShare, share = 0.1, 0.5
+	all := &z.mirrors
+	warmer := z.forecastAir(now).Balance + all.crowd.Warmth - z.air(now).Balance
+	enough := all.crowd.Witnesses() >= fewestHeld
+	if !enough || hidden < fairShare {
+		all.beside = warmer
 	}
-	miss, stored := s.excess/s.perDraught, max(s.stored, -s.stored)/s.perDraught
-	noise := (s.scatter() + s.rounding) / (s.perDraught * s.perDraught)
-	if max(miss, -miss) > leastFront+worstError*stored+2*sqrt(noise) {
-		z.frontAt = now
+	if !enough {
+		z.colder += hidden * z.faded(now, lessonMinutes)
 	}
-	if now-z.frontAt <= frontMinutes {
-		explained := min(max(miss, -usualError*stored), usualError*stored)
-		z.blow(share * (miss - explained) / (1 + noise))
-	}
+	z.blow(share * (all.beside - warmer))
+	return enough
 }
 
 // blow adds to the draught.
 func (z *zone) blow(degrees float32) {
 	z.draught, z.gust = min(max(z.draught+degrees, -mostColder), mostColder), z.gust+degrees
-}
-
-// forgetSunshine lets a little unforecast warmth fade, while an event hides the given share of heavy houses from view.
-func (z *zone) forgetSunshine(hidden float32) {
-	if z.colder < 0 && z.colder > -mostSunshine {
-		z.colder *= exp(-hidden * float32(lessonMinutes) / 60 / sunshineHours)
-	}
 }

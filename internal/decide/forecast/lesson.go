@@ -87,7 +87,6 @@ func (d *device) surveyInto(s *survey, l lesson, a thermal.Air, typical thermal.
 		s.anchored++
 	}
 	s.perDraught += l.hours * d.house.Warming * d.house.Loss / fullRise
-	s.stored += (l.rise + l.hours*d.house.Exchange*l.aboveWalls) / fullRise
 	if !d.seesFinely() {
 		s.rounding += excess * excess
 	}
@@ -157,8 +156,8 @@ func (d *device) takeLesson(a thermal.Air) {
 }
 
 // coolsAsKnown reports whether the house's model is good enough for it to show the weather while a plan holds it.
-func (d *device) coolsAsKnown(walled bool) bool {
-	return (walled && !d.modulates() || !d.upkeep.used) && d.normalError < wellKnown && d.lesson.at >= d.PowerBackAt.Start()
+func (d *device) coolsAsKnown() bool {
+	return !d.upkeep.used && d.mirror == nil && d.normalError < wellKnown && d.lesson.at >= d.PowerBackAt.Start()
 }
 
 // learn gives each house its lesson. The weather is corrected first, from the
@@ -168,20 +167,20 @@ func (s *section) learn(now protocol.Instant) {
 	for _, z := range s.zones {
 		var ordinary, disturbed surveys
 		var inEvent wallSurvey
-		var steady gustSurvey
+		var houses, hidden float32
 		var paces [grid.Battery]paceSurvey
 		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h thermal.House) bool { return h.Exchange > 0 })
 		s.eachHeater(z, func(d *device) {
+			if houses++; (walled || d.mirror != nil) && (!d.undisturbed(now) || d.inStep(now)) {
+				hidden++
+			}
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
 				d.surveyInto(ordinary.of(d), l, a, z.typical[d.plant.Kind])
 				if d.paced() {
 					paces[d.plant.Kind].add(d, l, a)
 				}
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
-				if walled && d.seesFinely() && d.twin == nil {
-					steady.add(d, l, a)
-				}
-				if inEvent.add(d, l, a); d.coolsAsKnown(walled) {
+				if inEvent.add(d, l, a); d.coolsAsKnown() {
 					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.Kind])
 				}
 			}
@@ -192,27 +191,19 @@ func (s *section) learn(now protocol.Instant) {
 			held.join(seen)
 			seen = survey{}
 		}
-		if z.seeGust(steady, now.Minute()) {
-			seen, held, inEvent = survey{}, survey{}, wallSurvey{homes: inEvent.homes} // their misses are explained
-		}
 		z.correct(seen, inEvent.homes, middle)
 		for kind := range paces {
 			z.paces[kind].correct(paces[kind])
 		}
-		if !walled {
+		if followed := z.followCrowd(hidden/max(houses, 1), middle); !followed && !walled {
 			z.correctInEvent(held, middle)
-		} else {
-			if z.surveys > earlySurveys {
-				held.join(seen)
-			}
-			z.correctOverWalls(held, middle)
-			z.forgetSunshine(inEvent.homes / max(inEvent.homes+seen.homes, 1))
 		}
+		z.noteNight(middle)
 		slower := z.walls.correct(inEvent)
 		a = z.air(middle)
 		wallHours := z.walls.hours()
 		s.eachHeater(z, func(d *device) {
-			d.warmWalls(slower * d.walls.ifSlower)
+			d.walls.temperature += slower * d.walls.ifSlower
 			d.takeLesson(a)
 			if l, ok := d.sinceCheckpoint(); ok {
 				d.followWalls(l, wallHours)

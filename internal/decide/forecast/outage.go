@@ -58,6 +58,7 @@ func (d *device) followOutage(now protocol.Minute) bool {
 	d.twin, d.poweredSince = new(t), d.PowerBackAt
 	d.foreseen = nil
 	t.catchUp(d, now)
+	d.mirrorPowerCut(now)
 	d.shadow = shadow{offset: t.phases[0].indoor - t.setpoint, on: t.phases[0].on, known: true}
 	return true
 }

@@ -148,7 +148,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	o.Transformers = make([]Transformer, len(s.transformers))
 	climates := make([]climate, len(s.zones))
 	for i, z := range s.zones {
-		climates[i] = z.climate(o.Start)
+		climates[i] = z.climate(now.Minute(), o.Start)
 		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))
 	}
 	for i, t := range s.transformers {

@@ -21,6 +21,8 @@ type Sample struct {
 	Running float32
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
 	Normal, NormalError float32
+	// Doubt is how far Normal and the reduction may be out.
+	Doubt Doubt
 	// Luck is the part of Normal that comes of where its thermostat would be in its cycle just now.
 	Luck    float32
 	NoEvent Course
@@ -67,7 +69,7 @@ type Partner struct {
 // drawsItsOwn reports whether a device's own draw is the best baseline for it. That of a heater with a slow cycle
 // is not, though it has no plan: the planner may have passed it over because it was off.
 func (d *device) drawsItsOwn(now protocol.Instant) bool {
-	return d.use.own || (d.upkeep.used || d.ungoverned() || d.conduct.lull.overdue) && d.undisturbed(now)
+	return d.use.own || d.mirrored() && d.mirror.same || (d.upkeep.used && !d.mirrored() || d.ungoverned() || d.conduct.lull.overdue) && d.undisturbed(now)
 }
 
 // raised reports whether its setpoint is above what it was when an event was called.
@@ -88,6 +90,9 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	if !d.plant.Heats() {
 		return d.shadowed, 0
 	}
+	if d.mirrored() {
+		return d.mirror.watts, d.mirror.watts - d.normal
+	}
 	if d.normal >= d.plant.Rated && d.undisturbed(now) {
 		// It has no cycle to average over, and takes hours to sag as far as its strips.
 		return d.shadowed, 0
@@ -95,7 +100,7 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	// The mean misses the swings that a street's cycles make together. The shadow has them,
 	// but also the luck of each home's phase, so it counts for less than half.
 	const shadowWeight = 1.0 / 3
-	mean := d.meanDraw()
+	mean := d.normal + d.inertia.on*d.plant.Rated
 	if !d.shadow.moved && !d.house.Heavy() && !d.modulates() { // theirs have no shadow
 		luck = shadowWeight * (d.shadowed - mean)
 	}
@@ -168,7 +173,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	}
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
 	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.conduct.besideAt != 0)
-	sample.NormalError = d.normal * d.normalError
+	sample.NormalError, sample.Doubt = d.normal*d.normalError, d.doubt()
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError
 	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {

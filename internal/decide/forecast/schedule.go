@@ -93,7 +93,7 @@ type prospect struct {
 // foresee makes the prospects that scheduled heaters lack. Each costs several times the rest of a home's outlook, which a call has to wait for.
 func (s *section) foresee(now protocol.Minute) {
 	for _, z := range s.zones {
-		c := z.climate(now - now%BlockMinutes)
+		c := z.climate(now, now-now%BlockMinutes)
 		s.eachHeater(z, func(d *device) {
 			if d.habit != nil {
 				d.foreseen = d.prospect(&c, now)

@@ -96,10 +96,11 @@ func (s *section) prepare(now protocol.Instant) {
 	s.gains = intake.SoundGains(gains)
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
+		z.sun = sunOf(&z.gains)
 	}
+	s.forward = int(protocol.Minute(s.models.wall(now.Minute()))-now.Minute()) / 60
 	n := s.fitNeighbourhood()
 	s.weekdays.fit()
-	s.forward = int(protocol.Minute(s.models.wall(now.Minute()))-now.Minute()) / 60
 	for _, z := range s.zones {
 		z.fitGains(turned(n.day(), s.forward))
 		z.outdoorNow = z.outdoor(now.Minute())
@@ -166,9 +167,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		other += t.otherNow(now)
 	}
 	for _, z := range s.zones {
-		for i := range z.surpluses {
-			z.surpluses[i].endSweep(elapsed)
-		}
+		s.followMirrors(z, now, elapsed)
 	}
 	s.calibration.solve()
 	s.perHome = other / max(s.size(), 1)
@@ -251,16 +250,13 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	duty := d.normal / d.plant.Rated
 	rise := (duty - d.plant.Normal(d.house, d.noEventSetpoint(), z.minuteAgo)/d.plant.Rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.Warming*d.plant.Output(z.now)/z.deadband())
-	d.followLoop(now, elapsed, rise)
-	d.addToSurplus(now, rise)
 	s.scheduled = s.scheduled || d.habit != nil
 	if d.followOutage(now.Minute() - 1) {
 		s.outages++
 	}
 	if d.At == d.sweptAt || !d.undisturbed(now) || d.energy.Unmeasured() {
-		// After a front the surplus can make the day's peak. Otherwise it is small, and a peak had better err low.
-		if d.surplus() != nil && now.Minute()-z.frontAt < SettleMinutes {
-			return d.meanDraw()
+		if d.mirrored() {
+			return d.mirror.watts
 		}
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}

@@ -18,8 +18,6 @@ const (
 	topShare = 0.9
 	// flatOutSag is the degrees under its setpoint from which an inverter holds nothing back.
 	flatOutSag = 1
-	// partLoadGain is how much more heat each watt would give near no load than flat out, from RESNET's mean inverter.
-	partLoadGain = 0.25
 	// holdingMinutes is longer than a unit that is on or off can run without leaving its setpoint.
 	holdingMinutes = 60
 	// fewestMinutes of steady running show what a unit draws.
@@ -127,7 +125,7 @@ func (d *device) relay() bool {
 func (d *device) learnedPlant() thermal.Plant {
 	u, p := &d.unit, d.nameplate
 	if d.modulates() && p.Kind == grid.HeatPump {
-		p.Bend = partLoadGain
+		p.Bend = thermal.UsualBend
 	}
 	// A nameplate is in true watts, and a plant in those that the device reports.
 	plate := p.Rated / max(1, d.scale())

@@ -42,12 +42,12 @@ func (s *section) fitNeighbourhood() *neighbourhood {
 	n := new(neighbourhood)
 	var sum scatter
 	for _, t := range s.transformers {
-		own := t.other.pooled()
+		own := t.zone.sun.afterDark(&t.other, s.forward)
 		sum.add(scatter{outdoorValue: own.outdoorValue, outdoorOutdoor: own.outdoorOutdoor * t.size()}, 1)
 	}
 	n.slope = sum.slope(0, slopeStrength*max(s.size(), 1)/10)
 	for _, t := range s.transformers {
-		t.slope = t.other.pooled().slope(n.slope*t.size(), slopeStrength)
+		t.slope = t.zone.sun.afterDark(&t.other, s.forward).slope(n.slope*t.size(), slopeStrength)
 		for hour := range hoursPerDay {
 			if load, seen := t.other.atFreezing(hour, t.slope); seen {
 				variance := t.other[hour].variance(t.slope)

@@ -17,6 +17,7 @@ func WireMessages() []wire.Message {
 		new(conduct),
 		new(crest),
 		new(deviceMemory),
+		new(frost),
 		new(gainsPart),
 		new(gridFlow),
 		new(heldLessons),
@@ -25,10 +26,11 @@ func WireMessages() []wire.Message {
 		new(kept),
 		new(keptHour),
 		new(leaver),
-		new(loop),
 		new(lull),
 		new(mean),
 		new(meter),
+		new(mirror),
+		new(mirrors),
 		new(overrides),
 		new(pace),
 		new(pastCut),
@@ -46,7 +48,6 @@ func WireMessages() []wire.Message {
 		new(sharing),
 		new(soundState),
 		new(standIn),
-		new(surplus),
 		new(tally),
 		new(taughtDay),
 		new(timekeeping),
@@ -523,11 +524,6 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		m.crest.WriteWire(w)
 		w.Leave(220, at)
 	}
-	{
-		at := w.Enter(340)
-		m.loop.WriteWire(w)
-		w.Leave(340, at)
-	}
 	if m.lessons != 0 {
 		w.Uint(341, uint64(m.lessons))
 	}
@@ -579,6 +575,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			at := w.Enter(763)
 			m.flow.WriteWire(w)
 			w.Leave(763, at)
+		}
+	}
+	if w.Has(5) {
+		if m.mirror != nil {
+			at := w.Begin(840)
+			m.mirror.WriteWire(w)
+			w.End(at)
 		}
 	}
 }
@@ -689,10 +692,6 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.crest.ReadWire(r)
 			r.Leave(end)
-		case 340:
-			end := r.Enter()
-			m.loop.ReadWire(r)
-			r.Leave(end)
 		case 341:
 			wire.ReadUint(r, &m.lessons)
 		case 400:
@@ -728,6 +727,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 		case 763:
 			end := r.Enter()
 			m.flow.ReadWire(r)
+			r.Leave(end)
+		case 840:
+			wire.New(&m.mirror)
+			end := r.Enter()
+			m.mirror.ReadWire(r)
 			r.Leave(end)
 		default:
 			r.Skip()
@@ -769,7 +773,6 @@ func (m *deviceMemory) ClearWire() {
 	m.upkeep.ClearWire()
 	m.clock.ClearWire()
 	m.crest.ClearWire()
-	m.loop.ClearWire()
 	wire.Zero(&m.lessons)
 	m.given.ClearWire()
 	wire.Zero(&m.typicalWatts)
@@ -781,6 +784,47 @@ func (m *deviceMemory) ClearWire() {
 	m.sharing.ClearWire()
 	m.rests.ClearWire()
 	m.flow.ClearWire()
+	wire.Zero(&m.mirror)
+}
+
+// WriteWire is for package wire.
+func (m *frost) WriteWire(w *wire.Writer) {
+	if m.given != 0 {
+		w.Float32(1, float32(m.given))
+	}
+	if m.lost != 0 {
+		w.Float32(2, float32(m.lost))
+	}
+	{
+		at := w.Enter(3)
+		m.thaw.WriteWire(w)
+		w.Leave(3, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *frost) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.given)
+		case 2:
+			wire.ReadFloat32(r, &m.lost)
+		case 3:
+			end := r.Enter()
+			m.thaw.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *frost) ClearWire() {
+	wire.Zero(&m.given)
+	wire.Zero(&m.lost)
+	m.thaw.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -1469,36 +1513,6 @@ func (m *leaver) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *loop) WriteWire(w *wire.Writer) {
-	if m.above != 0 {
-		w.Float32(1, float32(m.above))
-	}
-	if m.warmth != 0 {
-		w.Float32(2, float32(m.warmth))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *loop) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadFloat32(r, &m.above)
-		case 2:
-			wire.ReadFloat32(r, &m.warmth)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *loop) ClearWire() {
-	wire.Zero(&m.above)
-	wire.Zero(&m.warmth)
-}
-
-// WriteWire is for package wire.
 func (m *lull) WriteWire(w *wire.Writer) {
 	if m.from != 0 {
 		w.Int(1, int64(m.from))
@@ -1716,6 +1730,207 @@ func (m *meter) ClearWire() {
 	m.checks.ClearWire()
 	wire.Zero(&m.use)
 	wire.Zero(&m.overload)
+}
+
+// WriteWire is for package wire.
+func (m *mirror) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.tracker.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if !wire.IsZero(&m.phases) {
+		at := w.Begin(2)
+		{
+			at := w.Begin(1)
+			for i := range m.phases {
+				w.PutFloat32(float32(m.phases[i].Air))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.phases {
+				w.PutFloat32(float32(m.phases[i].Walls))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.phases {
+				w.PutBool(bool(m.phases[i].On))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.phases {
+				w.PutFloat32(float32(m.phases[i].Integral))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if m.spreadAt != 0 {
+		w.Int(3, int64(m.spreadAt))
+	}
+	if m.watts != 0 {
+		w.Float32(4, float32(m.watts))
+	}
+	if m.same {
+		w.Bool(5, bool(m.same))
+	}
+	if m.warmth != 0 {
+		w.Float32(6, float32(m.warmth))
+	}
+	if m.chill != 0 {
+		w.Float32(7, float32(m.chill))
+	}
+	{
+		at := w.Enter(8)
+		m.sag.WriteWire(w)
+		w.Leave(8, at)
+	}
+	if m.top != 0 {
+		w.Float32(9, float32(m.top))
+	}
+	if m.at != 0 {
+		w.Int(10, int64(m.at))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *mirror) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.tracker.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Fill(r, m.phases[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Air)
+					}
+				case 2:
+					rows := wire.Fill(r, m.phases[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Walls)
+					}
+				case 3:
+					rows := wire.Fill(r, m.phases[:], new(int), r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].On)
+					}
+				case 4:
+					rows := wire.Fill(r, m.phases[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Integral)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 3:
+			wire.ReadInt(r, &m.spreadAt)
+		case 4:
+			wire.ReadFloat32(r, &m.watts)
+		case 5:
+			wire.ReadBool(r, &m.same)
+		case 6:
+			wire.ReadFloat32(r, &m.warmth)
+		case 7:
+			wire.ReadFloat32(r, &m.chill)
+		case 8:
+			end := r.Enter()
+			m.sag.ReadWire(r)
+			r.Leave(end)
+		case 9:
+			wire.ReadFloat32(r, &m.top)
+		case 10:
+			wire.ReadInt(r, &m.at)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *mirror) ClearWire() {
+	m.tracker.ClearWire()
+	wire.Zero(&m.phases)
+	wire.Zero(&m.spreadAt)
+	wire.Zero(&m.watts)
+	wire.Zero(&m.same)
+	wire.Zero(&m.warmth)
+	wire.Zero(&m.chill)
+	m.sag.ClearWire()
+	wire.Zero(&m.top)
+	wire.Zero(&m.at)
+}
+
+// WriteWire is for package wire.
+func (m *mirrors) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.crowd.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.sag.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if !wire.IsZero(&m.frosts) {
+		for i := range m.frosts {
+			at := w.Begin(3)
+			m.frosts[i].WriteWire(w)
+			w.End(at)
+		}
+	}
+	if m.beside != 0 {
+		w.Float32(4, float32(m.beside))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *mirrors) ReadWire(r *wire.Reader) {
+	var used3 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.crowd.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.sag.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			if next := wire.Fill(r, m.frosts[:], &used3, 1); next != nil {
+				end := r.Enter()
+				next[0].ReadWire(r)
+				r.Leave(end)
+			}
+		case 4:
+			wire.ReadFloat32(r, &m.beside)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *mirrors) ClearWire() {
+	m.crowd.ClearWire()
+	m.sag.ClearWire()
+	wire.Zero(&m.frosts)
+	wire.Zero(&m.beside)
 }
 
 // WriteWire is for package wire.
@@ -2779,30 +2994,6 @@ func (m *standIn) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *surplus) WriteWire(w *wire.Writer) {
-	if m.share != 0 {
-		w.Float32(1, float32(m.share))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *surplus) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadFloat32(r, &m.share)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *surplus) ClearWire() {
-	wire.Zero(&m.share)
-}
-
-// WriteWire is for package wire.
 func (m *tally) WriteWire(w *wire.Writer) {
 	if m.first != 0 {
 		w.Int(1, int64(m.first))
@@ -3800,13 +3991,6 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 		m.lag.WriteWire(w)
 		w.Leave(11, at)
 	}
-	if !wire.IsZero(&m.surpluses) {
-		for i := range m.surpluses {
-			at := w.Begin(340)
-			m.surpluses[i].WriteWire(w)
-			w.End(at)
-		}
-	}
 	if !wire.IsZero(&m.paces) {
 		for i := range m.paces {
 			at := w.Begin(341)
@@ -3817,20 +4001,28 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 	if m.draught != 0 {
 		w.Float32(342, float32(m.draught))
 	}
-	if m.frontAt != 0 {
-		w.Int(343, int64(m.frontAt))
-	}
 	if m.restOfGains != nil {
 		at := w.Begin(530)
 		m.restOfGains.WriteWire(w)
 		w.End(at)
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(840)
+			m.mirrors.WriteWire(w)
+			w.Leave(840, at)
+		}
+	}
+	if w.Has(5) {
+		if m.nightColder != 0 {
+			w.Float32(841, float32(m.nightColder))
+		}
 	}
 }
 
 // ReadWire is for package wire.
 func (m *zoneMemory) ReadWire(r *wire.Reader) {
 	var used7 int
-	var used340 int
 	var used341 int
 	for r.More() {
 		switch r.Field() {
@@ -3923,12 +4115,6 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.lag.ReadWire(r)
 			r.Leave(end)
-		case 340:
-			if next := wire.Fill(r, m.surpluses[:], &used340, 1); next != nil {
-				end := r.Enter()
-				next[0].ReadWire(r)
-				r.Leave(end)
-			}
 		case 341:
 			if next := wire.Fill(r, m.paces[:], &used341, 1); next != nil {
 				end := r.Enter()
@@ -3937,13 +4123,17 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			}
 		case 342:
 			wire.ReadFloat32(r, &m.draught)
-		case 343:
-			wire.ReadInt(r, &m.frontAt)
 		case 530:
 			wire.New(&m.restOfGains)
 			end := r.Enter()
 			m.restOfGains.ReadWire(r)
 			r.Leave(end)
+		case 840:
+			end := r.Enter()
+			m.mirrors.ReadWire(r)
+			r.Leave(end)
+		case 841:
+			wire.ReadFloat32(r, &m.nightColder)
 		default:
 			r.Skip()
 		}
@@ -3963,9 +4153,9 @@ func (m *zoneMemory) ClearWire() {
 	m.checks.ClearWire()
 	m.held.ClearWire()
 	m.lag.ClearWire()
-	wire.Zero(&m.surpluses)
 	wire.Zero(&m.paces)
 	wire.Zero(&m.draught)
-	wire.Zero(&m.frontAt)
 	wire.Zero(&m.restOfGains)
+	m.mirrors.ClearWire()
+	wire.Zero(&m.nightColder)
 }

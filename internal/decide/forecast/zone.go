@@ -30,6 +30,7 @@ type zone struct {
 
 	gainCurve curve
 	gainSlope float32
+	sun       sun
 
 	// heavy means that most houses have walls.
 	heavy bool
@@ -39,10 +40,6 @@ type zone struct {
 
 	// gust is what the draught has risen by since the last sweep. Thermostats trail it as they do any other change.
 	gust float32
-	// gustAt is when held houses last showed a sudden change.
-	gustAt protocol.Minute
-	// feltBefore is what colder and draught came to at the last two lessons, newest first.
-	feltBefore [2]float32
 
 	// As of the last sweep:
 	now, minuteAgo thermal.Air
@@ -63,17 +60,19 @@ type zoneMemory struct {
 	// switches is how far from their setpoints thermostats switch.
 	switches mean `wire:"6"`
 	// typical is the mean house of each kind of heater.
-	typical   [grid.Battery]thermal.House `wire:"7"`
-	walls     wallFit                     `wire:"8"`
-	checks    intake.Weather              `wire:"9"`
-	held      heldLessons                 `wire:"10"`
-	surpluses [grid.Battery]surplus       `wire:"340"`
-	paces     [grid.Battery]pace          `wire:"341"`
-	// frontAt is when heavy houses last showed a plain change in the weather.
-	frontAt protocol.Minute `wire:"343"`
+	typical [grid.Battery]thermal.House `wire:"7"`
+	walls   wallFit                     `wire:"8"`
+	checks  intake.Weather              `wire:"9"`
+	held    heldLessons                 `wire:"10"`
+	_       struct{}                    `wire:"340"`
+	paces   [grid.Battery]pace          `wire:"341"`
+	_       struct{}                    `wire:"343"`
 	// draught is the degrees by which held homes have shown that they lose heat faster. Wind does that, and leaves heat pumps as they were.
 	draught float32 `wire:"342"`
 	lag     mean    `wire:"11"` // the last few surveys' misses
+	mirrors mirrors `wire:"840,since5"`
+	// nightColder is what colder and draught came to when it was last dark.
+	nightColder float32 `wire:"841,since5"`
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
@@ -110,11 +109,12 @@ func (z *zone) gain(m protocol.Minute, outdoor float32) float32 {
 	return usualGain + z.gainCurve.at(m) + z.gainSlope*outdoor
 }
 
-func (z *zone) climate(start protocol.Minute) climate {
+func (z *zone) climate(now, start protocol.Minute) climate {
 	c := climate{start: start}
 	for block := range c.air {
 		middle := middleOf(start, block)
-		c.air[block], c.outdoor[block] = z.air(middle), z.outdoor(middle)
+		outdoor := z.outdoor(middle) - z.faded(now, middle-now)
+		c.air[block], c.outdoor[block] = thermal.NewAir(outdoor, z.gain(middle, outdoor)-z.draught), outdoor
 	}
 	return c
 }
@@ -140,7 +140,7 @@ func (z *zone) noteSwitch(offset float32) {
 func (z *zone) fitGains(other *[hoursPerDay]float32) {
 	// Weights are in homes. It takes a few thousand home-hours a few degrees apart to move the slope.
 	const slopeStrength = 20_000
-	z.gainSlope = min(max(z.gains.pooled().slope(0, slopeStrength), -0.5), 0.5)
+	z.gainSlope = min(max(z.sun.afterDark(&z.gains, 0).slope(0, slopeStrength), -0.5), 0.5)
 	var means [hoursPerDay]float32
 	for hour, seen := range z.gains {
 		// An hour seen in few homes says little, as each home is either on or off.
@@ -177,8 +177,8 @@ type survey struct {
 	anchored float32
 	// rounding is the part of excessSquared that comes from coarse sensors.
 	rounding float32
-	// perDraught is perDegree if heat pumps lose no efficiency, and stored the heat that their air and walls took.
-	perDraught, stored float32
+	// perDraught is perDegree if heat pumps lose no efficiency.
+	perDraught float32
 }
 
 func (s *survey) add(excess, perDegree float32) {
@@ -191,7 +191,7 @@ func (s *survey) add(excess, perDegree float32) {
 func (s *survey) join(other survey) {
 	s.homes, s.excess, s.excessSquared = s.homes+other.homes, s.excess+other.excess, s.excessSquared+other.excessSquared
 	s.perDegree, s.rounding = s.perDegree+other.perDegree, s.rounding+other.rounding
-	s.perDraught, s.stored = s.perDraught+other.perDraught, s.stored+other.stored
+	s.perDraught += other.perDraught
 }
 
 // scatter returns the variance of excess. Most of a coarse sensor's miss is rounding, which the next lessons undo.

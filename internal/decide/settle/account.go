@@ -24,6 +24,8 @@ type account struct {
 	refed  []refed `wire:"202"`
 	// missed is for how long after its end no owner listened.
 	missed protocol.Minute `wire:"203"`
+	// doubt is what its devices' errors have in common, as of the cut. It is zero in the accounts of earlier releases.
+	doubt doubt `wire:"840,since5"`
 	// confirmed is how far all of its devices had reported, when it was last booked.
 	confirmed   protocol.Minute `wire:"-"`
 	uncommitted bool            `wire:"-"`
@@ -72,7 +74,7 @@ func (a *account) covers(transformer string) bool {
 
 // clone copies the totals, so that estimates can be added to them.
 func (a *account) clone() *account {
-	c := &account{Event: a.Event, load: a.load, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
+	c := &account{Event: a.Event, load: a.load, doubt: a.doubt, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
 	for _, t := range a.transformers {
 		own := *t
 		own.blocks = slices.Clone(t.blocks)
@@ -139,8 +141,7 @@ type target struct {
 
 // begin turns to the next device.
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
-	// With no event a heater would have been on or off, not at its mean.
-	p.entry, p.variance = e, max(sample.Normal*(float32(sample.Rated)-sample.Normal), 0)+sample.NormalError*sample.NormalError
+	p.entry, p.variance = e, sample.Doubt.Own*sample.Doubt.Own
 	if p.scale = sample.Scale; e.transformer != p.transformer || !slices.Equal(e.guestIn, p.guestIn) {
 		p.aim(e)
 	}

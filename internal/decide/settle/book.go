@@ -223,7 +223,7 @@ func (b *Book) Anchor(held forecast.Held) (feeder string, found bool) {
 }
 
 func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
-	p, opening, loads := poster{sheet: s}, s.opening(), make([]float32, len(s.accounts))
+	p, opening, loads := poster{sheet: s}, s.opening(), make([]loadSum, len(s.accounts))
 	for _, a := range s.accounts {
 		a.confirmed = s.through
 		if absence := s.through - max(since, a.until()); absence > briefAbsence && !a.final {
@@ -258,14 +258,14 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			if !a.measures(e) {
 				continue
 			}
-			loads[i] += sample.Scale * max(sample.Normal, 0)
+			loads[i].add(sample)
 			if e.at.Minute() < a.confirmed && (e.counted || b.roll.Role(e.slot, a.ID).Planned) {
 				a.confirmed = e.at.Minute()
 			}
 		}
 	})
 	for i, a := range s.accounts {
-		a.load = loads[i]
+		a.takeLoad(loads[i], s.through)
 	}
 }
 

@@ -12,12 +12,6 @@ import (
 )
 
 const (
-	// The error band is two standard deviations. Besides what differs from home to
-	// home, the whole baseline may be out by commonError, and an estimate by estimateError.
-	bandWidth     = 2
-	commonError   = 0.02
-	estimateError = 0.1
-
 	firmMinutes = 15
 	// Watt-minutes in a kilowatt-hour.
 	perKWh = 60_000
@@ -120,7 +114,7 @@ func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf f
 		r.Parts = []schema.ReductionPart{{Name: a.Feeder}}
 	}
 	r.Homes, r.MeanKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.ReboundKWh
-	r.Points = points(series, a.Start, step, elapsed)
+	r.Points = points(series, a.Start, step, elapsed, a.doubt)
 	return r
 }
 
@@ -139,7 +133,7 @@ func spread(transformers []*transformerTotals, elapsed float64) (minutes []total
 func inMinutes(d protocol.Millis) float64 { return float64(d) / float64(protocol.OneMinute) }
 
 // points returns a point for each step that has begun. The last may cover only a part of its step.
-func points(series []totals, start, step protocol.Minute, elapsed protocol.Millis) []schema.ReductionPoint {
+func points(series []totals, start, step protocol.Minute, elapsed protocol.Millis, d doubt) []schema.ReductionPoint {
 	length := protocol.Millis(step) * protocol.OneMinute
 	all := make([]schema.ReductionPoint, (elapsed+length-1)/length)
 	for i := range all {
@@ -147,34 +141,21 @@ func points(series []totals, start, step protocol.Minute, elapsed protocol.Milli
 		if i < len(series) {
 			sum = series[i]
 		}
-		all[i] = sum.point(start+protocol.Minute(i)*step, inMinutes(min(length, elapsed-protocol.Millis(i)*length)))
+		all[i] = sum.point(start+protocol.Minute(i)*step, inMinutes(min(length, elapsed-protocol.Millis(i)*length)), d)
 	}
 	return all
 }
 
-func (t totals) point(at protocol.Minute, minutes float64) schema.ReductionPoint {
+func (t totals) point(at protocol.Minute, minutes float64, d doubt) schema.ReductionPoint {
 	perKW := 1000 * minutes
 	p := schema.ReductionPoint{
 		At: at.Start().Time(), Minutes: int(math.Ceil(minutes)),
 		BaselineKW: t.baseline / perKW, ActualKW: t.actual / perKW,
 		ReductionKW: t.reduction() / perKW, OtherEventsKW: t.elsewhere / perKW, UnconfirmedKW: t.unconfirmed / perKW,
 	}
+	p.CommonErrorKW = d.of(p)
 	p.ErrorKW = band(p, t.variance/perKW/1000)
 	return p
-}
-
-// sharedVariance is the part of a point's variance that does not average out over homes.
-func sharedVariance(p schema.ReductionPoint) float64 {
-	common, estimate := commonError*p.BaselineKW, estimateError*p.UnconfirmedKW
-	return common*common + estimate*estimate
-}
-
-func band(p schema.ReductionPoint, ownVariance float64) float64 {
-	return bandWidth * math.Sqrt(max(ownVariance, 0)+sharedVariance(p))
-}
-
-func ownVariance(p schema.ReductionPoint) float64 {
-	return p.ErrorKW*p.ErrorKW/(bandWidth*bandWidth) - sharedVariance(p)
 }
 
 // Merge adds up reports of one event and query from different shards. The
@@ -217,6 +198,7 @@ func addPoints(a, b schema.ReductionPoint) schema.ReductionPoint {
 	a.ReductionKW += b.ReductionKW
 	a.OtherEventsKW += b.OtherEventsKW
 	a.UnconfirmedKW += b.UnconfirmedKW
+	a.CommonErrorKW += b.CommonErrorKW
 	a.ErrorKW = band(a, variance)
 	return a
 }

@@ -11,6 +11,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Event),
 		new(account),
+		new(doubt),
 		new(entry),
 		new(house),
 		new(mark),
@@ -186,6 +187,13 @@ func (m *account) WriteWire(w *wire.Writer) {
 	if m.missed != 0 {
 		w.Int(203, int64(m.missed))
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(840)
+			m.doubt.WriteWire(w)
+			w.Leave(840, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -253,6 +261,10 @@ func (m *account) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 203:
 			wire.ReadInt(r, &m.missed)
+		case 840:
+			end := r.Enter()
+			m.doubt.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -271,6 +283,7 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.share)
 	wire.Zero(&m.refed)
 	wire.Zero(&m.missed)
+	m.doubt.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -278,6 +291,36 @@ func (m *account) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.afterDecode()
 	}
+}
+
+// WriteWire is for package wire.
+func (m *doubt) WriteWire(w *wire.Writer) {
+	if m.baseline != 0 {
+		w.Float32(1, float32(m.baseline))
+	}
+	if m.reduction != 0 {
+		w.Float32(2, float32(m.reduction))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *doubt) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.baseline)
+		case 2:
+			wire.ReadFloat32(r, &m.reduction)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *doubt) ClearWire() {
+	wire.Zero(&m.baseline)
+	wire.Zero(&m.reduction)
 }
 
 // WriteWire is for package wire.

@@ -78,7 +78,7 @@ declare namespace API {
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
   interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
-  interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; error_kw: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
+  interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; common_error_kw: number; error_kw: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
   interface Release { force?: boolean; reason?: string; request_id: string }
   interface ReleaseResult { outstanding: Outstanding; released: boolean }
   interface RowChange { change: string; id: string; table: string }

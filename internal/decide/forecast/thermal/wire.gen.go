@@ -9,10 +9,100 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Build),
+		new(Crowd),
 		new(Evidence),
 		new(House),
+		new(Phase),
 		new(Plant),
+		new(Tracker),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Build) WriteWire(w *wire.Writer) {
+	if m.Warming != 0 {
+		w.Float32(1, float32(m.Warming))
+	}
+	if m.Loss != 0 {
+		w.Float32(2, float32(m.Loss))
+	}
+	if m.Exchange != 0 {
+		w.Float32(3, float32(m.Exchange))
+	}
+	if m.Faster != 0 {
+		w.Float32(4, float32(m.Faster))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Build) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.Warming)
+		case 2:
+			wire.ReadFloat32(r, &m.Loss)
+		case 3:
+			wire.ReadFloat32(r, &m.Exchange)
+		case 4:
+			wire.ReadFloat32(r, &m.Faster)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Build) ClearWire() {
+	wire.Zero(&m.Warming)
+	wire.Zero(&m.Loss)
+	wire.Zero(&m.Exchange)
+	wire.Zero(&m.Faster)
+}
+
+// WriteWire is for package wire.
+func (m *Crowd) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.Values) {
+		at := w.Begin(1)
+		for i := range m.Values {
+			w.PutFloat32(float32(m.Values[i]))
+		}
+		w.End(at)
+	}
+	if m.Warmth != 0 {
+		w.Float32(2, float32(m.Warmth))
+	}
+	if m.Known {
+		w.Bool(3, bool(m.Known))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Crowd) ReadWire(r *wire.Reader) {
+	var used1 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Fill(r, m.Values[:], &used1, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 2:
+			wire.ReadFloat32(r, &m.Warmth)
+		case 3:
+			wire.ReadBool(r, &m.Known)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Crowd) ClearWire() {
+	wire.Zero(&m.Values)
+	wire.Zero(&m.Warmth)
+	wire.Zero(&m.Known)
 }
 
 // WriteWire is for package wire.
@@ -124,6 +214,48 @@ func (m *House) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Phase) WriteWire(w *wire.Writer) {
+	if m.Air != 0 {
+		w.Float32(1, float32(m.Air))
+	}
+	if m.Walls != 0 {
+		w.Float32(2, float32(m.Walls))
+	}
+	if m.On {
+		w.Bool(3, bool(m.On))
+	}
+	if m.Integral != 0 {
+		w.Float32(4, float32(m.Integral))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Phase) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.Air)
+		case 2:
+			wire.ReadFloat32(r, &m.Walls)
+		case 3:
+			wire.ReadBool(r, &m.On)
+		case 4:
+			wire.ReadFloat32(r, &m.Integral)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Phase) ClearWire() {
+	wire.Zero(&m.Air)
+	wire.Zero(&m.Walls)
+	wire.Zero(&m.On)
+	wire.Zero(&m.Integral)
+}
+
+// WriteWire is for package wire.
 func (m *Plant) WriteWire(w *wire.Writer) {
 	if m.Kind != 0 {
 		w.Uint(1, uint64(m.Kind))
@@ -163,4 +295,98 @@ func (m *Plant) ClearWire() {
 	wire.Zero(&m.Rated)
 	wire.Zero(&m.Strips)
 	wire.Zero(&m.Bend)
+}
+
+// WriteWire is for package wire.
+func (m *Tracker) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Build.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Air != 0 {
+		w.Float32(2, float32(m.Air))
+	}
+	if !wire.IsZero(&m.Walls) {
+		at := w.Begin(3)
+		for i := range m.Walls {
+			w.PutFloat32(float32(m.Walls[i]))
+		}
+		w.End(at)
+	}
+	if !wire.IsZero(&m.Slow) {
+		at := w.Begin(4)
+		for i := range m.Slow {
+			w.PutFloat32(float32(m.Slow[i]))
+		}
+		w.End(at)
+	}
+	if m.Seen != 0 {
+		w.Float32(5, float32(m.Seen))
+	}
+	if !wire.IsZero(&m.Sums) {
+		at := w.Begin(6)
+		for i := range m.Sums {
+			w.PutFloat32(float32(m.Sums[i]))
+		}
+		w.End(at)
+	}
+	if m.Hours != 0 {
+		w.Float32(7, float32(m.Hours))
+	}
+	if m.Misfit != 0 {
+		w.Float32(8, float32(m.Misfit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Tracker) ReadWire(r *wire.Reader) {
+	var used3 int
+	var used4 int
+	var used6 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Build.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadFloat32(r, &m.Air)
+		case 3:
+			rows := wire.Fill(r, m.Walls[:], &used3, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 4:
+			rows := wire.Fill(r, m.Slow[:], &used4, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 5:
+			wire.ReadFloat32(r, &m.Seen)
+		case 6:
+			rows := wire.Fill(r, m.Sums[:], &used6, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 7:
+			wire.ReadFloat32(r, &m.Hours)
+		case 8:
+			wire.ReadFloat32(r, &m.Misfit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Tracker) ClearWire() {
+	m.Build.ClearWire()
+	wire.Zero(&m.Air)
+	wire.Zero(&m.Walls)
+	wire.Zero(&m.Slow)
+	wire.Zero(&m.Seen)
+	wire.Zero(&m.Sums)
+	wire.Zero(&m.Hours)
+	wire.Zero(&m.Misfit)
 }

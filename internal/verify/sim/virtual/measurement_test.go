@@ -44,8 +44,7 @@ func TestTheReportOfASecondCutThatNoServerSawIsTrue(t *testing.T) {
 	}
 }
 
-// See cold_heavy_houses_underreported.md and report_off_on_some_seeds.md in journal/bugs.
-func TestTheReportIsKnownToBeOffOnSomeSeeds(t *testing.T) {
+func TestTheReportIsTrueOfRelaysAndOfStrips(t *testing.T) {
 	for name, options := range map[string]scenario.Options{
 		"real-homes-cold": {Scale: 0.4, Seed: new(int64(9)), Until: "d1 20:12"},
 		"all-strips":      {Seed: new(int64(11)), Until: "d1 20:12"},
@@ -53,8 +52,8 @@ func TestTheReportIsKnownToBeOffOnSomeSeeds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			_, result := simulate(t, load(t, name, options), ledger)
-			if got := badness("reported", result); got <= 0.07 || got > 0.16 {
-				t.Errorf("the report was off by %.3f kW a home, and is known to be by 0.07 to 0.16. If it is mended, require that here", got)
+			if got := badness("reported", result); got > 0.07 {
+				t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
 			}
 		})
 	}

@@ -161,6 +161,13 @@ func (p *product) finish(ctx context.Context, run *judge.Run) error {
 		if err == nil {
 			run.Final, err = operator.Account(ctx, p.client(operator.Name, "any"), actions)
 		}
+		for i := 0; i < len(run.Final) && p.options.Reported != nil && err == nil; i++ {
+			if e := &run.Final[i]; len(e.ReportedKW) > 0 {
+				var report schema.Reduction
+				report, err = p.backend.Reduction(ctx, e.ID, schema.ReductionQuery{})
+				p.options.Reported(report)
+			}
+		}
 		return err
 	})
 }

@@ -23,6 +23,7 @@ import (
 	"northmere.example/rebound/internal/verify/sim/tasks"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // Mode is how result.json names this kind of run.
@@ -43,6 +44,8 @@ type Options struct {
 	Record func(grid.Shard, *record.Writes)
 	// Simulated, if not nil, is told in the same way of each simulation that a planner runs.
 	Simulated func(rank owner.Rank, devices int)
+	// Reported, if not nil, is given each event's reduction report as the run ends.
+	Reported func(schema.Reduction)
 }
 
 // strategy is whatever answers the operator and talks to the devices.

@@ -1,0 +1,49 @@
+package forecast
+
+// Doubt is a model of the errors in one device's measured reduction. Each part is one standard deviation.
+type Doubt struct {
+	// Own is in watts, over a quarter hour. It differs from home to home, and so averages out.
+	Own float32
+	// Baseline and Reduction are shares of those. Neighbours are out by them together.
+	Baseline, Reduction float32
+}
+
+// The sizes are those of journal/an-honest-band.md, which gives each one's measurement.
+const (
+	// A heater is on or off, and not at its mean. This much of that is left against the mean over where its cycle might have been.
+	cycleShare = 0.42
+	// A unit that modulates only swings with its defrosts.
+	steeredShare = 0.15
+
+	// The weather that houses feel is known to this share of their draw from fine sensors, and from coarse or dead ones.
+	fineWeather, coarseWeather = 0.005, 0.016
+	// Houses with walls that have no mirror hide the weather in a cut.
+	hiddenWeather = 0.025
+
+	// A reduction is out by this share for the timing of reports, and for the heat that a mirrored house stores.
+	timingDoubt, storageDoubt = 0.005, 0.025
+)
+
+func (d *device) doubt() Doubt {
+	if !d.plant.Heats() {
+		return Doubt{Own: steeredShare * max(d.shadowed, -d.shadowed), Reduction: timingDoubt}
+	}
+	share, doubt := float32(cycleShare), Doubt{Baseline: fineWeather, Reduction: timingDoubt}
+	if d.steers() {
+		share = steeredShare
+	}
+	if !d.seesFinely() {
+		doubt.Baseline = coarseWeather
+	}
+	if d.mirrored() {
+		doubt.Reduction = storageDoubt
+	} else if d.upkeep.used {
+		doubt.Baseline = hiddenWeather
+	}
+	// Until a house is known it has its neighbours' model, and so a part of their error.
+	doubt.Baseline += max(d.normalError-wellKnown, 0) / 4
+	model, scale := d.normal*d.normalError, d.scaleDoubt()
+	doubt.Own = sqrt(share*share*max(d.normal*(d.plant.Rated-d.normal), 0) + model*model)
+	doubt.Reduction = sqrt(doubt.Reduction*doubt.Reduction + scale*scale)
+	return doubt
+}

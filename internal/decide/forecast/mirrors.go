@@ -1,0 +1,184 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// mirrors is what the mirrored houses of a zone have shown together.
+type mirrors struct {
+	crowd thermal.Crowd `wire:"1"`
+	sag   mean          `wire:"2"`
+	// frosts is by the sort of heat pump: whether it modulates, and whether it reports its strips.
+	frosts [4]frost `wire:"3"`
+	// beside is how much warmer they felt it to be than the zone did, before an event hid the weather from the zone.
+	beside float32 `wire:"4"`
+	// forecast is the last sweep's balance temperature by the forecast alone, and forecastAt its minute.
+	forecast   float32         `wire:"-"`
+	forecastAt protocol.Minute `wire:"-"`
+}
+
+// frost is what defrosts cost one sort of heat pump.
+type frost struct {
+	// given is the heat that compressors should lately have given, and lost the part that they did not, in kWh.
+	given float32 `wire:"1"`
+	lost  float32 `wire:"2"`
+	// thaw is the share of their running time in which strips run though the house is warm.
+	thaw mean `wire:"3"`
+}
+
+func (f *frost) share() float32 { return min(max(f.lost/(f.given+1), 0), 0.5) }
+
+func (f *frost) add(o thermal.Outcome) {
+	const memory = 5000 // kWh: an hour or two of a feeder
+	keep := 1 - min(o.Given/memory, 1)
+	f.given, f.lost = keep*f.given+o.Given, keep*f.lost+o.Lost
+}
+
+func (d *device) frost() *frost {
+	var sort int
+	if d.steers() {
+		sort = 1
+	}
+	if d.plant.Strips > 0 && !d.relay() {
+		sort += 2
+	}
+	return &d.transformer.zone.mirrors.frosts[sort]
+}
+
+func (d *device) pumps() bool { return d.plant.Kind == grid.HeatPump }
+
+// forecastAir returns the air by the forecast alone. Mirrors make their own correction to it.
+func (z *zone) forecastAir(m protocol.Minute) thermal.Air {
+	outdoor := z.forecastAt(m)
+	return thermal.NewAir(outdoor, z.gain(m, outdoor))
+}
+
+// followMirrors takes in the minute's reports, and runs each mirror.
+func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
+	all, a := &z.mirrors, z.forecastAir(now.Minute()-1)
+	if all.forecastAt != 0 { // the houses do not feel a new forecast
+		all.crowd.Warmth -= z.forecastAir(all.forecastAt).Balance - all.forecast
+	}
+	all.forecast, all.forecastAt = a.Balance, now.Minute()-1
+	var houses []*device
+	s.eachHeater(z, func(d *device) {
+		if d.track(now, a); d.mirror != nil {
+			houses = append(houses, d)
+		}
+	})
+	all.crowd.EndMinute()
+	var rounds int
+	if !all.crowd.Known {
+		rounds = 3 // the first cut may be under way
+	} else if now.Minute()%lessonMinutes == 0 {
+		rounds = 1
+	}
+	for range rounds {
+		for _, d := range houses {
+			all.crowd.Fit(&d.mirror.tracker)
+		}
+		all.crowd.Settle()
+	}
+	for _, d := range houses {
+		d.runMirror(now, hours, a)
+	}
+}
+
+// mirroredReport is what a mirror keeps of the last report.
+type mirroredReport struct {
+	said          protocol.Instant // by the device's clock, which the link's delays do not shake
+	drawn         protocol.WattHours
+	power, indoor float32
+	kind          grid.Kind
+}
+
+// track gives the device's newest report to its mirror, if it needs one.
+func (d *device) track(now protocol.Instant, a thermal.Air) {
+	if !d.needsMirror() || d.mirror == nil && d.silent(now) {
+		d.mirror = nil
+		return
+	}
+	if d.mirror == nil {
+		d.mirror = &mirror{tracker: thermal.NewTracker(d.house, d.plant, d.temperature(), d.wallTemperature()), at: d.At - 1}
+	}
+	m := d.mirror
+	if d.At == m.at || d.At == 0 {
+		return
+	}
+	last, next := m.last, mirroredReport{d.said, d.Drawn, max(float32(d.lastPower()), 0), celsius(d.indoor), d.plant.Kind}
+	if last.kind != next.kind {
+		m.top = 0
+	}
+	m.tracker.SetLoss(&d.transformer.zone.mirrors.crowd, d.house.Loss*d.plant.Rated/1000, a)
+	const fastestRise = 30 // degrees an hour; beyond it the sensor is at fault
+	during, drawn, rise := next.said.Sub(last.said), next.drawn-last.drawn, next.indoor-last.indoor
+	unbroken := last.said != 0 && during > 0 && during <= longestStep && last.kind == next.kind && d.PowerBackAt < m.at.Minute()
+	sound := !d.thermometer.Blind() && intake.PossibleEnergy(drawn, protocol.Watts(d.most()), during) && max(rise, -rise) <= fastestRise*hours(during)+d.step()
+	if unbroken && sound {
+		d.followStep(a, d.undisturbed(now), thermal.Step{
+			Hours: hours(during), Watts: float32(drawn) / hours(during), First: last.power, Last: next.power, Before: last.indoor, Indoor: next.indoor, Grain: d.step(),
+		})
+	} else {
+		m.tracker.Bridge(hours(max(d.At.Sub(m.at), 0)), d.temperature())
+	}
+	m.at, m.last = d.At, next
+}
+
+// longestStep is the most time between reports in which a heater does not switch twice.
+const longestStep = 6 * protocol.OneMinute
+
+func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
+	m, all, f := d.mirror, &d.transformer.zone.mirrors, d.frost()
+	sag := celsius(d.setpoint) - s.Indoor
+	d.watchTop(s, sag)
+	u := d.mirroredUnit()
+	if s.Steered = alone && d.steers(); u.Pumps {
+		s.Frost = f.share()
+	}
+	o := m.tracker.Follow(&all.crowd, u, a, s)
+	if m.surprise = o.Surprise; !u.Pumps || o.Given <= 0 {
+		return
+	}
+	if all.crowd.Known {
+		f.add(o)
+	}
+	const thawMemory, ownMemory, zoneMemory = 50_000, 100, 1000 // steps
+	switch {
+	case !alone || u.Strips == 0:
+	case o.Sliding && sag > flatOutSag:
+		m.sag.add(sag, ownMemory)
+		all.sag.add(sag, zoneMemory)
+	case sag < flatOutSag && s.Last > max(u.Strips, u.Top+u.Strips/2):
+		f.thaw.add(1, thawMemory)
+	case sag < flatOutSag && !d.off(s.Last):
+		f.thaw.add(0, thawMemory)
+	}
+}
+
+// watchTop follows the main stage's draw flat out, which changes with the weather.
+func (d *device) watchTop(s thermal.Step, sag float32) {
+	m, steers := d.mirror, d.steers()
+	steady := max(s.Last-s.First, s.First-s.Last) < sameLevel*s.Last && !d.off(s.Last) && s.Last < (1+4*sameLevel)*d.plant.Rated
+	flatOut := !steers || sag > flatOutSag && d.Mode == protocol.ModeNormal || m.top > 0 && s.Last > m.top
+	if steers && !d.unit.flatOut {
+		m.top = 0
+	} else if steady && flatOut {
+		m.top = s.Last
+	}
+}
+
+func (d *device) mirroredUnit() thermal.Unit {
+	const usualLeast = 0.3 // of its nameplate
+	u := thermal.Unit{Top: d.plant.Rated, Strips: d.plant.Strips, Pumps: d.pumps()}
+	if d.steers() {
+		u.Top, u.Least = max(d.unit.most, topShare*d.nameplate.Rated), min(d.unit.least, usualLeast*d.nameplate.Rated)
+	}
+	if d.mirror.top > 0 {
+		u.Top = d.mirror.top
+	}
+	u.Plate = max(u.Top, d.nameplate.Rated)
+	return u
+}
