@@ -40,3 +40,5 @@ The price is that two cases which mended themselves now need a person: a right c
 | In 1 seed of 200 a time was trimmed, 2 s at a time, towards an unsynchronised clock | Only clocks that count trim it |
 | In 4 of 200 a word came out 5 s ahead | The test's mistake: it read the time after the request had arrived. A word now carries the error of its age as well |
 | In 1 of 2,000, two servers stayed unsure, since the third had its time with a margin of nearly 2 s | A sure peer passes on no margin of its own |
+| In 1 of 2,000, reports that had waited for a paused server agreed with its slow clock, and were answered | Beside plans, even a device that agrees waits for the hearing |
+| Released devices were given a makeshift time seconds before the right one came | It waits until the doubt has lasted a minute |

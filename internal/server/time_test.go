@@ -5,12 +5,15 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 	t.Parallel()
-	u := simulated(t, 3)
+	u := start(t, local.Options{Servers: 3, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})
 	u.load()
 	devices := u.connect(u.Servers()...)
 	event := u.call(u.admin, smallCall("first"))
@@ -35,16 +38,16 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 	for _, d := range devices {
 		d.send(func() { d.report.AskTime = 1 })
 	}
-	medical := u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan][0]
-	u.check(u.admin.SetMedical(u.ctx, medical.Home, true))
-	u.eventually("a medical home with no clock can adopt its lift", func() bool {
+	released := u.record(schema.RecordQuery{Event: event.ID})[schema.EntryPlan][0]
+	must(u.admin.Release(u.ctx, released.Home, schema.Release{RequestID: "release", Force: true}))(t)
+	u.eventually("a released home with no clock can adopt its lift", func() bool {
 		for _, d := range devices {
 			d.send(func() {})
 		}
-		return devices[medical.Device].told.Load()
+		return devices[released.Device].told.Load()
 	})
 	for id, d := range devices {
-		if d.told.Load() && id != medical.Device {
+		if d.told.Load() && id != released.Device {
 			t.Errorf("%s is told a time that is not known", id)
 		}
 	}

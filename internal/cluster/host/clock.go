@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"hash/crc32"
 	"slices"
@@ -214,16 +213,15 @@ func (g *Shard) report(now protocol.Instant, slot grid.Slot, report *protocol.Re
 // screenQuestion keeps the owner from telling a device the time too soon. The device asks again in its next report.
 func (g *Shard) screenQuestion(slot grid.Slot, who uint32, report *protocol.Report) *protocol.Report {
 	k := g.host.with.Keeper
-	doubt := k.Doubt()
-	unsure := doubt != timekeeper.NoDoubt || g.jumps != k.Jumps() // perhaps since this turn began
+	unsure := !k.Trusted() || g.jumps != k.Jumps() // perhaps since this turn began
 	if unsure {
 		g.owner.TrustClock(false)
 	} else if !k.Withholds(report.At) {
 		return report
 	}
 	// A device that has rebooted adopts nothing until it has an answer. A lift names no minute, so any time will do for that.
-	if g.owner.AwaitsLift(slot) && (doubt > timekeeper.Unchecked || k.HasWaited(who)) {
-		g.host.with.Link.Send(grid.Route{Shard: g.id, Slot: slot}, &protocol.Downlink{Time: cmp.Or(report.At, k.Passed()), TimeEcho: report.AskTime})
+	if at, due := k.Makeshift(who, report.At); due && g.owner.AwaitsLift(slot) {
+		g.host.with.Link.Send(grid.Route{Shard: g.id, Slot: slot}, &protocol.Downlink{Time: at, TimeEcho: report.AskTime})
 		g.host.with.Link.Flush()
 	} else if unsure {
 		return report

@@ -33,7 +33,7 @@ type stage uint8
 
 const (
 	guessed stage = iota
-	// unheard is a time from the clocks. Only devices that already have it are told it.
+	// unheard is a time from the clocks. At most, devices that already have it are told it.
 	unheard
 	// unopposed means that the devices had their chance. Those that return later may still veto it.
 	unopposed
@@ -119,15 +119,20 @@ func (k *Keeper) Hearing() bool { return k.found.Load().stage < unopposed }
 // While a veto is possible, the first to disagree may be the first of many, and would lose their say by being told.
 func (k *Keeper) Withholds(at protocol.Instant) bool {
 	f := k.found.Load()
-	if f.stage >= firm || agrees(k.Now().Sub(at)) {
+	if f.stage >= firm || !f.wary && agrees(k.Now().Sub(at)) { // a report that was held up agrees with a slow clock
 		return false
 	}
 	return at != 0 && k.dissent.lasted(k.machine) < hearingOn(k.machine.Calendar()) || f.stage <= unheard || f.opposed
 }
 
-// HasWaited reports whether a device has been heard for a whole hearing, which only shows while few others are.
-func (k *Keeper) HasWaited(who uint32) bool {
-	return k.devices.seated(who) >= hearingOn(k.machine.Calendar())
+// Makeshift returns a time for a device that needs an answer more than a right one, once it is plain that no better is about to come.
+// That is the device's own if it has one, and otherwise one that makes no plan seem to be over.
+func (k *Keeper) Makeshift(who uint32, at protocol.Instant) (_ protocol.Instant, due bool) {
+	f, patience := k.found.Load(), 2*hearingOn(k.machine.Calendar())
+	if f.doubt == NoDoubt {
+		return cmp.Or(at, k.Now()), k.devices.seated(who) >= patience
+	}
+	return cmp.Or(at, k.Passed()), f.doubt != Unchecked && k.machine.Timer()-f.doubtedAt >= patience
 }
 
 // agrees reports whether a device has the time by which its report is so old.

@@ -74,7 +74,9 @@ type timeline struct {
 // finding is the outcome of a Check.
 type finding struct {
 	timeline
-	doubt Doubt
+	// doubt, or some other, has lasted since the timer read doubtedAt.
+	doubt     Doubt
+	doubtedAt time.Duration
 	// wary means that plans may be in force, and devices have not had their chance to veto the time.
 	wary bool
 	// opposed means that most of the devices heard disagree, however few they are.
@@ -111,7 +113,7 @@ type Keeper struct {
 func New(machine Machine) *Keeper {
 	k := &Keeper{machine: machine}
 	wall := k.wall()
-	k.found.Store(&finding{timeline: timeline{estimate: estimate{epoch: wall}, unproven: wall}, doubt: Unchecked, wall: wall})
+	k.found.Store(&finding{timeline: timeline{estimate: estimate{epoch: wall}, unproven: wall}, doubt: Unchecked, doubtedAt: machine.Timer(), wall: wall})
 	return k
 }
 

@@ -184,7 +184,9 @@ func (c *check) find() finding {
 
 func (c *check) conclude(t timeline, doubt Doubt) finding {
 	f := finding{timeline: t, doubt: doubt, wall: c.walls[0].epoch, opposed: c.poll(t.epoch).against()}
-	f.wary = c.wary(t)
+	if f.wary, f.doubtedAt = c.wary(t), c.last.doubtedAt; c.last.doubt == NoDoubt {
+		f.doubtedAt = c.timer
+	}
 	f.synchronised = doubt == NoDoubt && c.most(c.shownBy(c.synchronised(), t.estimate))
 	if t.stage != firm {
 		f.metersAhead = c.metersAhead(t.epoch)
