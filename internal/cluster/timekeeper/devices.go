@@ -73,20 +73,21 @@ type seat struct {
 	since, heard time.Duration
 }
 
-func (s *sample) hear(who uint32, at protocol.Instant, timer time.Duration) {
+func (s *sample) hear(who uint32, at protocol.Instant, machine Machine) {
+	timer := machine.Timer()
 	if at < 0 || at > farFuture {
 		at = 0
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	its := &s.seats[who%seats]
-	if !its.taken || its.who != who {
+	if !its.taken || its.who != who || timer-its.heard > 3*hearingOn(machine.Calendar()) {
 		*its = seat{taken: true, who: who, since: timer}
 	}
 	its.at, its.heard = at, timer
 }
 
-// seated returns for how long one has been heard.
+// seated returns for how long one has been heard, with no long break.
 func (s *sample) seated(who uint32) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -104,12 +105,12 @@ func (s *sample) forget() {
 
 // HearDevice takes the time in a report, which is zero if the device has no clock. who is a number that is the device's alone, on every server.
 func (k *Keeper) HearDevice(who uint32, at protocol.Instant) {
-	k.devices.hear(who, at, k.machine.Timer())
+	k.devices.hear(who, at, k.machine)
 }
 
 // HearMeter takes the time at which a meter's reading ended.
 func (k *Keeper) HearMeter(who uint32, at protocol.Instant) {
-	k.meters.hear(who, at, k.machine.Timer())
+	k.meters.hear(who, at, k.machine)
 }
 
 // Hearing reports whether devices are waiting for the next Check.
@@ -130,7 +131,7 @@ func (k *Keeper) Withholds(at protocol.Instant) bool {
 func (k *Keeper) Makeshift(who uint32, at protocol.Instant) (_ protocol.Instant, due bool) {
 	f, patience := k.found.Load(), 2*hearingOn(k.machine.Calendar())
 	if f.doubt == NoDoubt {
-		return cmp.Or(at, k.Now()), k.devices.seated(who) >= patience
+		return cmp.Or(at, k.Now()), k.Trusted() && k.devices.seated(who) >= patience
 	}
 	return cmp.Or(at, k.Passed()), f.doubt != Unchecked && k.machine.Timer()-f.doubtedAt >= patience
 }

@@ -249,7 +249,12 @@ func (c *check) afresh(e estimate) timeline {
 	}
 	// Clocks that stopped in an outage show no gap, so there is always some.
 	unproven := max(c.real(protocol.ClockTolerance), e.epoch-c.floor)
-	return timeline{e, unheard, unproven, max(0, unproven-c.real(c.log.At.Sub(c.log.Passed))), c.log.Word}
+	gap := unproven
+	// Devices may be repeating what the log left unproven, unless they have an earlier time.
+	if recorded, _ := c.showing(c.log.At); e.epoch > recorded-c.real(slack) {
+		gap = max(0, gap-c.real(c.log.At.Sub(c.log.Passed)))
+	}
+	return timeline{e, unheard, unproven, gap, c.log.Word}
 }
 
 // guess is what a server goes on measuring by: the commonest clock, unless that has surely passed.

@@ -233,3 +233,14 @@ func TestDelaysDoNotAddUpAsServersPassTheTimeOn(t *testing.T) {
 	}
 	r.expect(0, true)
 }
+
+func TestDevicesProveAllOfAGapThatNoneWasTold(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.setAll(year)
+	r.powerCut(time.Hour, 0, 0)
+	r.record()
+	r.setAll(0)
+	r.powerCut(time.Minute, 20, 0)
+	r.expect(0, true)
+	r.expectProven(true)
+}
