@@ -36,6 +36,7 @@ A room that rests low is given with a sag, not warmed on paper, since its device
 - Leaving a new, warm-reading device out of the promise did not protect it. The planner still held it to make room, down to 19.0 °C. It is now taken to rest where it reads.
 - One device's switch, 9 °C from its setpoint, made its zone's deadband 11 °C. Only the reading after the switch had been bounded.
 - Starting walls from the room, wherever that was 1.2 °C from the setpoint, gave false walls to houses that began in a setback.
+- Counting on no overdue heater, while still forecasting its draw, left the six sound ones beside fourteen with nothing to be paid for. After an hour it is now taken to have stopped.
 - Paying nothing for a lifetime total of zero left new devices that moved in a cut unpaid.
 
 ## Cost to sound devices

@@ -195,7 +195,7 @@ func (d *device) runFitted(plan *protocol.Plan, ago protocol.Minute) bool {
 
 // disobeys reports whether a plan cannot be counted on to change the device's draw.
 func (d *device) disobeys() bool {
-	return d.conduct.defiedAt != 0 || d.conduct.besideAt != 0 || d.conduct.stopped || d.conduct.lull.overdue || d.unmeasured() || d.ungoverned() || d.oddlyWarm() || d.clock.off != 0
+	return d.conduct.defiedAt != 0 || d.conduct.besideAt != 0 || d.conduct.stopped || d.unmeasured() || d.ungoverned() || d.oddlyWarm() || d.clock.off != 0
 }
 
 // finding returns the worst that is wrong with a device.

@@ -4,7 +4,7 @@ import "northmere.example/rebound/protocol"
 
 // gridFlow tells whether a battery gives the flow at its home's grid connection as its home's load. Its own power is in that.
 type gridFlow struct {
-	// votes is positive if the load has lately moved with the battery's own changes of power.
+	// votes counts the minutes, less those against, in which the load has moved with the battery's own changes of power.
 	votes int8 `wire:"1"`
 	// power and rest, which is the load as given less the heaters, are as of the last two sweeps, newest first.
 	power, rest [2]float32      `wire:"-"`
@@ -12,7 +12,7 @@ type gridFlow struct {
 }
 
 // givesGridFlow reports whether a battery's own power must be taken out of the load that it reports.
-func (d *device) givesGridFlow() bool { return d.flow.votes > 0 }
+func (d *device) givesGridFlow() bool { return d.flow.votes > 1 }
 
 // watchGridFlow takes a battery's new report. Changes are over two minutes, since its heater's report may be a sweep behind.
 func (d *device) watchGridFlow(now protocol.Instant) {

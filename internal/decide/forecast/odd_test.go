@@ -100,10 +100,13 @@ func TestAHeaterThatIsOverdueIsNeitherPromisedNorPaidUntilItRuns(t *testing.T) {
 			r.Power, r.Drawn, r.Indoor = 0, 5000, 1950-protocol.CentiC(r.Sequence)
 		}
 	}
-	if s.run(40); !s.view().Heaters[0].Disobeys || s.sample(0).UnprovenAt == 0 {
+	if s.run(30); s.sample(0).UnprovenAt == 0 {
+		t.Error("it would be paid")
+	}
+	if s.run(45); !s.view().Heaters[0].Disobeys {
 		t.Error("it is counted on")
 	}
-	s.flaw, s.homes[0].indoor = nil, 19.1
+	s.flaw, s.homes[0].indoor = nil, 18.75
 	if s.run(3); s.view().Heaters[0].Disobeys || s.sample(0).UnprovenAt != 0 {
 		t.Error("it is not counted on again")
 	}

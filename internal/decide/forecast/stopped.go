@@ -68,7 +68,8 @@ func (d *device) livesOnWalls() bool {
 func (d *device) neglectedAt() float32 {
 	const margin = 0.4
 	half := d.transformer.zone.deadband() / 2
-	if d.conduct.startsAt == 0 || d.nameplate.Strips > 0 { // in a lockout it may wait for its strips
+	// One that has never been seen to start may have a wide deadband, but that is soon crossed.
+	if d.conduct.startsAt == 0 && d.conduct.lateFor < 2*coldMinutes || d.nameplate.Strips > 0 { // in a lockout it may wait for its strips
 		return -thermal.StripsSag - half
 	}
 	return max(min(d.conduct.startsAt, -half)-margin, -thermal.StripsSag-half)
