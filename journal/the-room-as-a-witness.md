@@ -51,7 +51,7 @@ Each pair differs only by this work, on one seed. kW are for each home.
 | untidy, 0.01 | 0.758, 0.760 | 0.740, 0.726 | 370, 371 |
 | real-homes, 0.3 | 0.268, 0.265 | 0.310, 0.306 | 183, 180 |
 
-Of 9,400 devices in seven scenarios, none got a stand-in or an offset. Seven batteries of about 900 were taken at some time to give the grid's flow.
+Of 34,000 simulated devices in five scenarios, two were wrongly given a stand-in, and none an offset. Four batteries were at some time taken to give the grid's flow; on one minute's evidence, not two, it was 43.
 
 ## Still wrong
 
