@@ -352,3 +352,17 @@ func TestCancelWithdrawsAPlanThatIsOneLongTurn(t *testing.T) {
 		t.Errorf("it holds %v", h.heater.Plan())
 	}
 }
+
+func TestHomesThatHaveOverriddenAreNotOutstandingAfterACancel(t *testing.T) {
+	r, order := newStreet(t, 66_000)
+	r.run(70)
+	for _, h := range r.homes[:6] {
+		h.heater.Override(r.timer(), 0)
+		h.deaf = true
+	}
+	r.run(1)
+	r.endCut(order)
+	if r.run(7); !r.outstanding(schema.OutstandingQuery{}).InForce() || r.alarmed("not_in_force", "t0") {
+		t.Errorf("outstanding: %+v", r.outstanding(schema.OutstandingQuery{}))
+	}
+}

@@ -110,3 +110,23 @@ func TestAHomeReleasedInTheCutIsMarkedInSettlement(t *testing.T) {
 		t.Errorf("%v are marked, and only %s was released in the cut", marked, inCut.id)
 	}
 }
+
+// The homes catch up for hours, and their neighbours' plans end meanwhile on a transformer that their normal draw all but fills.
+func TestAReleaseIsNotRefusedForLoadThatCanStillBePutOff(t *testing.T) {
+	r := newMeteredStreet(t, 90_000, 180)
+	r.metered(60, usualOther)
+	for _, h := range r.homes[:3] {
+		h.heater.Override(r.timer(), 0)
+	}
+	r.metered(320, usualOther)
+	r.setLimit(50_000)
+	r.metered(10, usualOther)
+	for _, h := range r.homes[16:] {
+		if err := r.replies[r.send(owner.Request{Change: &shard.FreeHome{Home: h.id}})].Err; err != nil && err.Code != shard.NoPlan {
+			t.Fatal(err.Message)
+		}
+	}
+	if n := r.metered(3*60, usualOther); len(n.atFloor) > 0 || n.peak > 57_000+pump { // it reaches 57 kW with no event
+		t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
+	}
+}

@@ -177,6 +177,14 @@ func (a *Account) Lift(p *protocol.Plan, now protocol.Minute) {
 	}
 }
 
+// Suppose gives a copy of an account one cap from a minute on, in place of its plans. With Never it changes nothing.
+func (a *Account) Suppose(from protocol.Minute, limit protocol.Watts, now protocol.Minute) {
+	if from != Never {
+		a.advance(now)
+		a.Plans, a.Reserved = []*protocol.Plan{{Version: a.Held, Caps: protocol.Schedule{{From: from, Watts: limit}, {From: from + Reach, Watts: protocol.Free}}}}, false
+	}
+}
+
 // Issue lets the reserved plan be served, and returns it, or nil if there is none.
 func (a *Account) Issue() *protocol.Plan {
 	if !a.Reserved {

@@ -2,9 +2,9 @@ package shard
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -123,15 +123,33 @@ func (a *applier) lifted(slot grid.Slot) bool {
 	return a.Devices[slot].ReleasedUntil > a.now && newest != nil && newest.End() == 0 && newest.Version.Generation() >= a.Generation
 }
 
-// check refuses a release whose catching up would pass the limit, even if every reachable neighbour gave up its turns.
+// check refuses a release whose catching up has no room in the ledger, even with every reachable neighbour held off until it is over.
 // Earlier releases are in the ledger by now, so no two count the same room.
 func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
-	var trial ledger.Ledger
-	forecast := f.Forecast
+	if !a.Level.Has(wire.Format5) {
+		return f.checkAtFormat4(a, t, slots)
+	}
+	var drafts [2]ledger.Draft
+	for i, lifted := range [...][]grid.Slot{nil, slots} {
+		trial := f.trial(a, t, lifted)
+		f.holdNeighbours(a, trial, slots, lifted != nil)
+		drafts[i].Open(trial, trial.Headroom, nil, a.now, a.now+Notice+ledger.LongestCatchUp)
+	}
+	if full := drafts[1].Outgrows(&drafts[0], t.Limit, a.now+Notice); full != nil {
+		return schema.Errorf(schema.Conflict, "releasing home %s would take %.1f kW on transformer %s in %d minutes, with homes that are free or silent, "+
+			"where its limit of %.1f kW leaves %.1f kW even with every reachable neighbour held off; wait for earlier releases to catch up, or force it",
+			f.Home, full.Load.KW(), t.ID, full.Minute-a.now, t.Limit.KW(), max(0, full.Room).KW())
+	}
+	return nil
+}
+
+// trial returns a copy of a transformer's ledger under the release's forecast, in which some devices and all overridden ones have been lifted.
+func (f *FreeHome) trial(a *applier, t *Transformer, slots []grid.Slot) *ledger.Ledger {
+	trial, forecast := new(ledger.Ledger), f.Forecast
 	if len(forecast.Normal) != len(t.Ledger.Accounts) || len(forecast.Running) != len(t.Ledger.Accounts) { // its homes have changed since
 		forecast.Normal, forecast.Running = forecast.Normal[:0], nil
 	}
-	a.Cautious(&trial, t, &forecast, a.now)
+	a.Cautious(trial, t, &forecast, a.now)
 	for i := range trial.Accounts {
 		account := &trial.Accounts[i]
 		switch account.Abort(); {
@@ -140,52 +158,30 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 			a.addLift(account, new(protocol.Plan))
 		}
 	}
-	var draft ledger.Draft
-	draft.Open(&trial, ledger.Headroom{}, nil, a.now, a.now+Notice+ledger.LongestCatchUp)
-	own, unyielding := make([]protocol.Watts, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
-	swings, lost := make([]swing, len(draft.Room)), make([]protocol.Watts, len(draft.Room))
+	return trial
+}
+
+// holdNeighbours takes from a trial all that can be taken for the sake of some devices, which it has lifted or not.
+func (f *FreeHome) holdNeighbours(a *applier, trial *ledger.Ledger, slots []grid.Slot, lifted bool) {
+	lostTurns := f.LostTurns
 	for i := range trial.Accounts {
-		account, plan := &trial.Accounts[i], t.Ledger.Accounts[i].Newest()
-		d := &a.Devices[account.Slot]
-		releasing := slices.Contains(slots, account.Slot) && !account.Departed && d.OverriddenUntil <= a.now
-		yields := a.Yields(account, a.now) && !slices.Contains(f.Silent, d.ID)
-		for _, span := range draft.AppendCharge(nil, i) {
-			for m := span.From; m < span.Until; m++ {
-				load := max(span.Load, span.CatchUp)
-				switch {
-				case releasing:
-					// One that owes nothing still goes back to its thermostat, in the minutes that its plan would have held it.
-					if load = span.CatchUp; load == 0 && plan != nil && plan.Caps.At(m) != protocol.Free {
-						load = span.Load
-					}
-					own[m-a.now] += load
-				case a.UnsureUntil(account) > a.now && d.OverriddenUntil <= a.now:
-					// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
-					// So they count as they have drawn together: one's turn begins about as another's ends.
-					if slices.Contains(f.Lost, d.ID) {
-						lost[m-a.now] += load
-						continue
-					}
-					unyielding[m-a.now] += load
-				case yields && account.Newest().Caps.At(m) != protocol.Free:
-					continue
-				default:
-					unyielding[m-a.now] += load
-				}
-				swings[m-a.now].add(load, account.Draws())
+		account := &trial.Accounts[i]
+		switch d := &a.Devices[account.Slot]; {
+		case account.Departed:
+		case slices.Contains(slots, account.Slot):
+			if !lifted && d.UnsureUntil > a.now && d.OverriddenUntil <= a.now {
+				account.Suppose(a.now, 0, a.now) // what it is charged for a lost plan is no room of its own
 			}
+		case a.Yields(account, a.now) && !slices.Contains(f.Silent, d.ID):
+			account.Suppose(nextHeld(account, a.now), 0, a.now)
+		case d.UnsureUntil > a.now && d.OverriddenUntil <= a.now && slices.Contains(f.Lost, d.ID):
+			// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
+			// So they count as they have drawn together: one's turn begins about as another's ends.
+			turn := min(lostTurns, account.Draws())
+			account.Suppose(a.now, turn, a.now)
+			lostTurns -= turn
 		}
 	}
-	for i := Notice; int(i) < len(own); i++ {
-		other, _, _ := trial.Headroom.Parts(a.now + i)
-		unyielding[i] += swings[i].margin() + min(lost[i], f.LostTurns)
-		if total := own[i] + unyielding[i] + other; own[i] > 0 && total > t.Limit {
-			return schema.Errorf(schema.Conflict, "releasing home %s would bring transformer %s to %.1f kW in %d minutes, against a limit of %.1f kW, "+
-				"even with every reachable neighbour held off: %.1f kW for this home, %.1f kW for homes that are free or silent, and %.1f kW of other load; "+
-				"wait for earlier releases to catch up, or force it", f.Home, t.ID, total.KW(), i, t.Limit.KW(), own[i].KW(), unyielding[i].KW(), other.KW())
-		}
-	}
-	return nil
 }
 
 // Yields reports whether a device has a known plan whose turns may be taken for a neighbour.
@@ -193,24 +189,6 @@ func (s *State) Yields(account *ledger.Account, now protocol.Minute) bool {
 	plan := account.Newest()
 	return !account.Departed && plan != nil && s.Devices[account.Slot].UnsureUntil <= now && s.Devices[account.Slot].OverriddenUntil <= now &&
 		!s.Excluded(account.Slot, plan.Events, now, plan.End())
-}
-
-// swing is how far some free thermostats may be above their mean. Each is on or off, and may stay on for an hour.
-type swing struct {
-	variance int64
-	most     protocol.Watts
-}
-
-func (s *swing) add(mean, rated protocol.Watts) {
-	if 0 < mean && mean < rated {
-		s.variance, s.most = s.variance+int64(mean)*int64(rated-mean), s.most+rated-mean
-	}
-}
-
-// margin holds nine times in ten. A wider one would refuse releases on a street that is only doing what it does with no event.
-func (s *swing) margin() protocol.Watts {
-	const sigmas = 1.3
-	return min(s.most, protocol.Watts(sigmas*math.Sqrt(float64(s.variance))))
 }
 
 // lift gives a device a plan with no caps, and books nothing. Its catching up is charged all the same.
