@@ -24,6 +24,8 @@ type account struct {
 	refed  []refed `wire:"202"`
 	// missed is for how long after its end no owner listened.
 	missed protocol.Minute `wire:"203"`
+	// byCut says that it was concluded with its homes where they were in the cut, and not where they went afterwards.
+	byCut bool `wire:"841,since5"`
 	// doubt is what its devices' errors have in common, as of the cut. It is zero in the accounts of earlier releases.
 	doubt doubt `wire:"840,since5"`
 	// confirmed is how far all of its devices had reported, when it was last booked.
@@ -83,29 +85,6 @@ func (a *account) clone() *account {
 	return c
 }
 
-// leastShed is the weight that a shed keeps, however much other events have promised.
-const leastShed = 0.1
-
-// depth returns the share of its devices' draw that an event promised to cut. A shed's is what the others leave.
-func (a *account) depth(others float32) float32 {
-	if a.Shed {
-		return max(1-others, leastShed)
-	}
-	promised := float32(max(a.Admitted, 1))
-	return promised / max(a.load, promised/2)
-}
-
-// claim returns the event's weight in minute m, and whether it is cutting then.
-func (t *target) claim(m protocol.Minute) (weight float32, cutting bool) {
-	switch e := t.event; {
-	case m < e.Start || m >= e.until():
-		return 0, false
-	case m < e.End:
-		return t.depth * e.promisedIn(m), true
-	}
-	return t.depth * t.event.length(), false
-}
-
 // certainty says whether a device has reported the energy that is posted.
 type certainty bool
 
@@ -130,13 +109,15 @@ type poster struct {
 }
 
 type target struct {
-	event       *Event
-	depth       float32
-	account     *account // nil for an event that takes a share but is not being posted to
-	transformer *transformerTotals
-	// Of the present device: an earlier stay booked it until from, and gave is as in its row.
-	from protocol.Minute
-	gave bool
+	event *Event
+	depth float32
+	// ownFrom is its start, or the end of an earlier shed that it repeats. nextCut is when the first later event starts.
+	ownFrom, nextCut protocol.Minute
+	account          *account // nil for an event that takes a share but is not being posted to
+	transformer      *transformerTotals
+	// Of the present device: an earlier stay booked it until from, gave is as in its row, and served says that its recovery counts.
+	from         protocol.Minute
+	gave, served bool
 }
 
 // begin turns to the next device.
@@ -149,6 +130,7 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 		t := &p.targets[i]
 		r := e.findRow(t.event.ID)
 		t.from, t.gave = e.bookedUntil(t.event.ID), r != nil && r.gave
+		t.served = e.servedBy(r, sample.Battery)
 	}
 }
 
@@ -159,7 +141,7 @@ func (p *poster) aim(e *entry) {
 		if !a.includes(e) {
 			continue
 		}
-		t := target{event: &a.Event, depth: a.depth(p.sheet.depthBeside(a, e))}
+		t := p.sheet.beside(a, e)
 		if a == p.only {
 			t.account = p.into
 		} else if p.only == nil && !a.final {
@@ -172,30 +154,8 @@ func (p *poster) aim(e *entry) {
 	}
 }
 
-// depthBeside returns the depth of the events, other than sheds, that cut a device at some time when one does.
-func (s *sheet) depthBeside(one *account, e *entry) (depth float32) {
-	for _, a := range s.accounts {
-		if !a.Shed && a.Start < one.End && one.Start < a.End && a.includes(e) {
-			depth += a.depth(0)
-		}
-	}
-	return depth
-}
-
-// rank orders the events that have a claim on a device's minute. Only those of the highest rank share it.
-// Those that are cutting come before those in recovery, and those that held the device before those that pay it nothing.
-func (t *target) rank(cutting bool) (rank int) {
-	if cutting {
-		rank = 2
-	}
-	if t.gave {
-		rank++
-	}
-	return rank
-}
-
 // post books part of minute m. Each event gets the true baseline and draw. Those that are cutting share the difference
-// by their depths. If none is, those in recovery share it by depth and length. So no watt is counted twice.
+// by their depths. If none is, those in recovery share it by what each is owed. Warming a home for its next cut is no rebound.
 func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certainty) {
 	if p.entry.isOut(m) {
 		return
@@ -203,22 +163,26 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
 		baseline = actual
 	}
-	var weights [4]float32
-	var highest int
-	for _, t := range p.targets {
-		if weight, cutting := t.claim(m); weight > 0 {
-			weights[t.rank(cutting)] += weight
-			highest = max(highest, t.rank(cutting))
-		}
+	var weights [ranks]float32
+	var highest rank
+	for i := range p.targets {
+		weight, rank := p.targets[i].claim(m)
+		weights[rank], highest = weights[rank]+weight, max(highest, rank)
+	}
+	if highest == rankNone {
+		baseline = actual
 	}
 	for _, t := range p.targets {
-		weight, cutting := t.claim(m)
+		weight, rank := t.claim(m)
 		if t.account == nil || weight == 0 || m < t.from {
 			continue
 		}
 		var share float32
-		if t.rank(cutting) == highest {
+		if rank == highest && rank != rankNone {
 			share = weight / weights[highest]
+		}
+		if m >= t.event.End && p.entry.warming.Has(m) {
+			share *= t.owing(m)
 		}
 		sum := totals{
 			baseline: float64(baseline * part), actual: float64(actual * part),

@@ -138,6 +138,8 @@ type sheet struct {
 	opened bool `wire:"-"`
 	// unsaved says that some device has been found to give, or to have retired, since the last Save. The state will not always show that.
 	unsaved bool `wire:"-"`
+	// byHome is made when it is needed, and lasts until the entries may change.
+	byHome map[string][]*entry `wire:"-"`
 }
 
 func (b *Book) sheet(feeder string) *sheet {
@@ -223,6 +225,7 @@ func (b *Book) Anchor(held forecast.Held) (feeder string, found bool) {
 }
 
 func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
+	s.byHome = nil
 	p, opening, loads := poster{sheet: s}, s.opening(), make([]loadSum, len(s.accounts))
 	for _, a := range s.accounts {
 		a.confirmed = s.through

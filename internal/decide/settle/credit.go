@@ -3,6 +3,8 @@ package settle
 import (
 	"cmp"
 	"slices"
+
+	"northmere.example/rebound/protocol"
 )
 
 // A home's baseline is its mean, so its figure is out by wherever its thermostat was in its cycle, and may be negative though it did
@@ -17,6 +19,8 @@ type Terms struct {
 	Void, Freed bool `json:",omitempty"`
 	// Gave says that a plan restrained the device, and Chose that its figure is not just luck, and so is not pooled.
 	Gave, Chose bool `json:",omitempty"`
+	// Idle says that the stay has none of the cut, so that the home is not pooled in its section.
+	Idle bool `json:",omitempty"`
 	// Share is what a pooled home keeps of its figure, in the part's section.
 	Share float64
 }
@@ -30,20 +34,26 @@ type claim struct {
 
 // figure is what a home's devices did together, in all their stays.
 type figure struct {
-	kWh, share            float64
-	gave, chose, overrode bool
+	kWh      float64 `wire:"1"`
+	gave     bool    `wire:"2"`
+	chose    bool    `wire:"3"`
+	overrode bool    `wire:"4"`
+	share    float64 `wire:"-"`
 }
 
 // figureOf takes one home's parts, in order of time.
 func figureOf(parts []Part) (f figure) {
-	for _, p := range parts {
+	for i, p := range parts {
 		if p.Terms == nil {
 			continue
 		}
 		voids := func(other Part) bool {
 			return other.Terms != nil && (other.Terms.Freed || other.Terms.Void && other.Terms.Device == p.Terms.Device && p.Terms.Device != "")
 		}
-		if f.share = p.Terms.Share; !p.Terms.Void && !slices.ContainsFunc(parts, voids) {
+		if !p.Terms.Idle || i == 0 {
+			f.share = p.Terms.Share
+		}
+		if !p.Terms.Void && !slices.ContainsFunc(parts, voids) {
 			f.kWh, f.gave = f.kWh+p.ReductionKWh, f.gave || p.Terms.Gave
 			f.chose, f.overrode = f.chose || p.Terms.Chose, f.overrode || p.Overrode
 		}
@@ -71,23 +81,51 @@ func (p pool) share() float64 {
 	return max(1-p.lost/p.gained, 0)
 }
 
-// poolsOf pools each home in the section of its last stay. It reorders the claims.
+// poolsOf pools each home in the section of its last stay in the cut. It reorders the claims.
 func poolsOf(claims []claim) map[*account]pool {
-	slices.SortStableFunc(claims, func(a, b claim) int { return comparePart(&a.Part, &b.Part) })
+	slices.SortStableFunc(claims, compareClaim)
 	pools := map[*account]pool{}
-	for parts := []Part(nil); len(claims) > 0; parts = parts[:0] {
-		var last *account
-		for id := claims[0].Home; len(claims) > 0 && claims[0].Home == id; claims = claims[1:] {
-			if claims[0].Terms != nil {
-				parts, last = append(parts, claims[0].Part), claims[0].account
-			}
+	for len(claims) > 0 {
+		n := 1
+		for n < len(claims) && claims[n].Home == claims[0].Home {
+			n++
 		}
-		if home, p := figureOf(parts), pools[last]; home.gave && !home.chose {
-			pools[last] = pool{p.gained + max(home.kWh, 0), p.lost + max(-home.kWh, 0)}
+		if home, in := wholeOf(claims[:n]); home.gave && !home.chose && in != nil {
+			pools[in] = pool{pools[in].gained + max(home.kWh, 0), pools[in].lost + max(-home.kWh, 0)}
 		}
+		claims = claims[n:]
 	}
 	return pools
 }
+
+// wholeOf takes one home's claims in this shard, in order of time. It returns the home's figure in all shards so far,
+// and the account that pools it, or nil if another shard's does.
+func wholeOf(claims []claim) (whole figure, in *account) {
+	var parts []Part
+	var arrived protocol.Instant
+	for _, c := range claims {
+		if f := c.row.brought; f != nil {
+			before := Part{Terms: &Terms{Gave: f.gave, Chose: f.chose}}
+			before.ReductionKWh, before.Overrode = f.kWh, f.overrode
+			parts, arrived = []Part{before}, c.Since
+		}
+	}
+	var gone bool
+	for _, c := range claims {
+		if c.Terms == nil || c.Since < arrived {
+			continue
+		}
+		if parts, gone = append(parts, c.Part), gone || c.row.handedOn; !c.Terms.Idle {
+			in = c.account
+		}
+	}
+	if gone {
+		in = nil
+	}
+	return figureOf(parts), in
+}
+
+func compareClaim(a, b claim) int { return comparePart(&a.Part, &b.Part) }
 
 func comparePart(a, b *Part) int {
 	return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.Since, b.Since))

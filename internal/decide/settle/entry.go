@@ -60,6 +60,7 @@ type entry struct {
 	sent                   []*protocol.Plan `wire:"-"` // since, and unanswered
 	episodes               []grid.Episode   `wire:"-"`
 	untold                 bool             `wire:"-"`
+	warming                commitment.Span  `wire:"-"`
 	// kept is earlier, saved while the device is silent.
 	kept *protocol.Plan `wire:"203"`
 

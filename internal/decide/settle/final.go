@@ -60,7 +60,7 @@ func (b *Book) conclude(s *sheet, a *account, held forecast.Held) {
 			a.refed = append(a.refed, now)
 		}
 	}
-	a.final, a.pooled, a.uncommitted = true, true, true
+	a.final, a.pooled, a.byCut, a.uncommitted = true, true, true, true
 }
 
 // feederOf returns the feeder under which a concluded account settled a transformer's homes, or nothing if it did not keep that.

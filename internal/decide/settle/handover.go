@@ -31,7 +31,11 @@ func (b *Book) Hand(slot grid.Slot, now protocol.Instant) []byte {
 	for _, a := range e.sheet.accounts {
 		if !a.final && a.measures(e) && now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
 			r := e.row(a.ID)
-			open.rows = append(open.rows, row{event: a.ID, gave: r.gave, excused: r.excused, awaited: r.awaited})
+			handed := row{event: a.ID, gave: r.gave, excused: r.excused, awaited: r.awaited, late: r.late}
+			if r.handedOn = e.at < a.End.Start(); r.handedOn {
+				handed.brought = b.bookedFigure(a.ID, e.home)
+			}
+			open.rows = append(open.rows, handed)
 			e.handed, e.handedAt = append(e.handed, a.ID), max(b.now, now)
 		}
 	}
@@ -39,6 +43,32 @@ func (b *Book) Hand(slot grid.Slot, now protocol.Instant) []byte {
 		return nil
 	}
 	return wire.Append(nil, &sheet{entries: []*entry{open}})
+}
+
+// bookedFigure returns what a home has done in an event so far, here and before it came here.
+func (b *Book) bookedFigure(id protocol.EventID, home string) *figure {
+	var claims []claim
+	for _, s := range b.sheets {
+		for _, e := range s.staysOf(home) {
+			if r, a := e.findRow(id), s.account(id); r != nil && a != nil {
+				claims = append(claims, claim{Part: r.part(e, a), row: *r, account: a})
+			}
+		}
+	}
+	slices.SortStableFunc(claims, compareClaim)
+	whole, _ := wholeOf(claims)
+	return &whole
+}
+
+// staysOf returns a home's entries. A whole feeder may move at once, so they are indexed.
+func (s *sheet) staysOf(home string) []*entry {
+	if s.byHome == nil {
+		s.byHome = make(map[string][]*entry, len(s.entries))
+		for _, e := range s.entries {
+			s.byHome[e.home] = append(s.byHome[e.home], e)
+		}
+	}
+	return s.byHome[home]
 }
 
 // handing reports whether the entry must stay as Hand described it.

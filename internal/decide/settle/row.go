@@ -34,6 +34,12 @@ type row struct {
 	lingers bool `wire:"204"`
 	// distrusted says that it has ignored some plan, and had not won trust back when it was last seen in the cut.
 	distrusted bool `wire:"540"`
+	// late says that its home came into the event's scope only after the cut.
+	late bool `wire:"840,since5"`
+	// handedOn says that its home has left for another shard with some of the cut still to book, and is pooled there.
+	// brought is what the home had then, in the stay that took it up.
+	handedOn bool    `wire:"841,since5"`
+	brought  *figure `wire:"842,since5"`
 	// unproven says that it was overdue to start before the cut, and has drawn nothing since.
 	unproven bool `wire:"760,since5"`
 }
@@ -64,11 +70,13 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		}
 		e.darkUntil = s.through
 	}
+	e.noteWarming(held(e.slot), s.through)
 	for _, a := range s.accounts {
 		if a.final || s.through <= a.Start || a.End <= a.Start || !a.measures(e) {
 			continue
 		}
 		r := e.row(a.ID)
+		r.handedOn = r.handedOn && e.handing(s.through.Start())
 		if e.at.Minute() <= a.End {
 			e.watchCut(r, &a.Event, sample, roll, held(e.slot))
 		}

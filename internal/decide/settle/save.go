@@ -51,7 +51,7 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 			rows := slices.DeleteFunc(slices.Clone(e.rows), func(r row) bool { return r.event != id })
 			part.entries = append(part.entries, &entry{
 				device: e.device, home: e.home, transformer: e.transformer, first: e.first,
-				since: e.since, left: e.left, roams: e.roams, passedOn: e.passedOn, guestIn: e.guestIn, rows: rows,
+				since: e.since, from: e.from, left: e.left, roams: e.roams, passedOn: e.passedOn, guestIn: e.guestIn, rows: rows,
 			})
 		}
 	}

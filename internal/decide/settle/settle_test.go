@@ -36,6 +36,9 @@ type homes struct {
 	excused      []grid.Slot
 	feeders      map[string]string // where that is not F
 	episodes     map[grid.Slot][]grid.Episode
+	// facts are those beside the episodes, and absent the homes that are in another shard.
+	facts  map[grid.Slot]Facts
+	absent []grid.Slot
 	// draw, if not nil, changes what a home would draw in the present minute.
 	draw func(home int, planned protocol.Watts) protocol.Watts
 }
@@ -58,7 +61,9 @@ func newHomes() *homes {
 
 func (h *homes) Samples(_ string, visit func(*forecast.Sample)) {
 	for _, sample := range h.samples {
-		visit(&sample)
+		if !slices.Contains(h.absent, sample.Slot) {
+			visit(&sample)
+		}
 	}
 }
 
@@ -68,7 +73,11 @@ func (h *homes) Unanswered(grid.Slot) []*protocol.Plan { return h.sent }
 func (h *homes) Excused(slot grid.Slot, _ protocol.EventID, _ protocol.Minute) bool {
 	return slices.Contains(h.excused, slot)
 }
-func (h *homes) Facts(slot grid.Slot) Facts       { return Facts{Episodes: h.episodes[slot]} }
+func (h *homes) Facts(slot grid.Slot) Facts {
+	facts := h.facts[slot]
+	facts.Episodes = h.episodes[slot]
+	return facts
+}
 func (h *homes) Feeder(transformer string) string { return cmp.Or(h.feeders[transformer], "F") }
 func (h *homes) Role(slot grid.Slot, event protocol.EventID) Role {
 	serves := h.Serves(slot, h.held(slot), event)

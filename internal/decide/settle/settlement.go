@@ -15,6 +15,8 @@ type Part struct {
 	Served bool
 	// Since is when it moved there, or zero.
 	Since protocol.Instant
+	// After means that this was after the cut. The home's row stays where it was.
+	After bool `json:",omitempty"`
 	// Terms is nil if its reduction is a credit already. Otherwise that is as measured, and Join credits the home as a whole.
 	Terms *Terms `json:",omitempty"`
 }
@@ -97,7 +99,9 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 
 func (r *row) part(e *entry, a *account) Part {
 	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted || r.unproven, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
-	return Part{Served: r.served, Since: e.since, Terms: terms, Settlement: schema.Settlement{
+	byCut := a.byCut || !a.final
+	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil
+	return Part{Served: r.served && !r.late, Since: e.since, After: byCut && e.since >= a.End.Start(), Terms: terms, Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh,
 		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
@@ -106,7 +110,7 @@ func (r *row) part(e *entry, a *account) Part {
 }
 
 // Join returns one row for each home in which some device served, in order of home. It is the whole
-// home's, as the event's report counts it, under the transformer that it was last behind. Join reorders the parts.
+// home's, as the event's report counts it, under the transformer that it was last behind in the cut. Join reorders the parts.
 func Join(parts []Part) (homes []schema.Settlement) {
 	slices.SortStableFunc(parts, func(a, b Part) int { return comparePart(&a, &b) })
 	for len(parts) > 0 {
@@ -129,7 +133,9 @@ func Join(parts []Part) (homes []schema.Settlement) {
 }
 
 func (p *Part) add(later *Part) {
-	p.Transformer, p.Feeder = later.Transformer, later.Feeder
+	if !later.After || p.Transformer == "" {
+		p.Transformer, p.Feeder = later.Transformer, later.Feeder
+	}
 	p.BaselineKWh += later.BaselineKWh
 	p.ActualKWh += later.ActualKWh
 	p.ReboundKWh += later.ReboundKWh

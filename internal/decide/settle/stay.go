@@ -64,27 +64,43 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		}
 		e.normal = sample.Normal - sample.Luck + sample.NoEvent.Steady(e.at.Minute()) - sample.NoEvent.Steady(s.through)
 	}
-	switch silent := b.now.Sub(sample.At) > forecast.SilentAfter; {
-	case e.counted || sample.At == 0 || sample.At > e.at:
-	case silent && here && last.closed: // its last report is from its time out of the programme
-		e.unheard = true
-	default:
+	from := e.at
+	if !e.counted && sample.At != 0 && sample.At <= e.at {
+		silent := b.now.Sub(sample.At) > forecast.SilentAfter
 		if e.moveTo(sample); silent {
 			e.house = house{} // the models have it as it probably is now
 		}
+		if silent && here && last.closed {
+			// Its last report is from its time out of the programme. Those totals bound what it draws, but those minutes are no part of the stay.
+			e.out = append(e.out, commitment.Span{From: e.at.Minute(), Until: from.Minute()})
+		} else {
+			from = e.at
+		}
 	}
 	e.slot, e.device, e.home, e.transformer, e.first = sample.Slot, sample.Device, sample.Home, sample.Transformer, sample.First
-	if e.from = e.at; here {
+	if e.from = from; here {
 		e.inheritMarks(last)
 	}
 	for _, a := range s.accounts {
 		if !a.covers(e.transformer) && b.roll.Role(e.slot, a.ID).Planned {
 			e.guestIn = append(e.guestIn, a.ID)
 		}
+		if !a.final && a.measures(e) && e.since >= a.End.Start() && e.findRow(a.ID) == nil && !last.tookPart(a.ID, here, b.roll.Role(e.slot, a.ID)) {
+			e.row(a.ID).late = true
+		}
 	}
 	b.index(s, e)
 	s.entries = append(s.entries, e)
 	return e
+}
+
+// tookPart reports whether a device that has just moved was in an event before. The stay is its last, if that was here.
+func (e *entry) tookPart(event protocol.EventID, here bool, role Role) bool {
+	if !here {
+		return role.Planned
+	}
+	r := e.findRow(event)
+	return r != nil && !r.late || r == nil && role.Armed && e.sheet.account(event) != nil && e.sheet.account(event).includes(e)
 }
 
 // isLatest reports whether there is such a stay, and its device has not been in another shard since.

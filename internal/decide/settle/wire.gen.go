@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(account),
 		new(doubt),
 		new(entry),
+		new(figure),
 		new(house),
 		new(mark),
 		new(refed),
@@ -194,6 +195,11 @@ func (m *account) WriteWire(w *wire.Writer) {
 			w.Leave(840, at)
 		}
 	}
+	if w.Has(5) {
+		if m.byCut {
+			w.Bool(841, bool(m.byCut))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -265,6 +271,8 @@ func (m *account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.doubt.ReadWire(r)
 			r.Leave(end)
+		case 841:
+			wire.ReadBool(r, &m.byCut)
 		default:
 			r.Skip()
 		}
@@ -284,6 +292,7 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.refed)
 	wire.Zero(&m.missed)
 	m.doubt.ClearWire()
+	wire.Zero(&m.byCut)
 }
 
 // FinishWire is for package wire.
@@ -540,6 +549,48 @@ func (m *entry) FinishWire(r *wire.Reader) {
 }
 
 // WriteWire is for package wire.
+func (m *figure) WriteWire(w *wire.Writer) {
+	if m.kWh != 0 {
+		w.Float64(1, float64(m.kWh))
+	}
+	if m.gave {
+		w.Bool(2, bool(m.gave))
+	}
+	if m.chose {
+		w.Bool(3, bool(m.chose))
+	}
+	if m.overrode {
+		w.Bool(4, bool(m.overrode))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *figure) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat64(r, &m.kWh)
+		case 2:
+			wire.ReadBool(r, &m.gave)
+		case 3:
+			wire.ReadBool(r, &m.chose)
+		case 4:
+			wire.ReadBool(r, &m.overrode)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *figure) ClearWire() {
+	wire.Zero(&m.kWh)
+	wire.Zero(&m.gave)
+	wire.Zero(&m.chose)
+	wire.Zero(&m.overrode)
+}
+
+// WriteWire is for package wire.
 func (m *house) WriteWire(w *wire.Writer) {
 	if m.Known {
 		w.Bool(1, bool(m.Known))
@@ -693,6 +744,23 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Bool(760, bool(m.unproven))
 		}
 	}
+	if w.Has(5) {
+		if m.late {
+			w.Bool(840, bool(m.late))
+		}
+	}
+	if w.Has(5) {
+		if m.handedOn {
+			w.Bool(841, bool(m.handedOn))
+		}
+	}
+	if w.Has(5) {
+		if m.brought != nil {
+			at := w.Begin(842)
+			m.brought.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -735,6 +803,15 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.distrusted)
 		case 760:
 			wire.ReadBool(r, &m.unproven)
+		case 840:
+			wire.ReadBool(r, &m.late)
+		case 841:
+			wire.ReadBool(r, &m.handedOn)
+		case 842:
+			wire.New(&m.brought)
+			end := r.Enter()
+			m.brought.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -761,6 +838,9 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.lingers)
 	wire.Zero(&m.distrusted)
 	wire.Zero(&m.unproven)
+	wire.Zero(&m.late)
+	wire.Zero(&m.handedOn)
+	wire.Zero(&m.brought)
 }
 
 // WriteWire is for package wire.

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -87,7 +88,11 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 		return
 	}
 	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held && s.Held != d.HeldOnLeaving {
-		a.mention(events, func(e *Event) { e.Armed.add(s.Slot) })
+		a.mention(events, func(e *Event) {
+			if e.Planned.Has(s.Slot) || !a.Level.Has(wire.Format5) {
+				e.Armed.add(s.Slot)
+			}
+		})
 		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: s.Held})
 	}
 	if s.Declined > s.Held && declinedAny(&before, s) {

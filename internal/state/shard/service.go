@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
@@ -18,7 +19,9 @@ func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 	events := a.servedBy(d, plan)
 	d.serve(plan.Version, events)
 	a.mention(events, func(e *Event) {
-		e.Planned.add(slot)
+		if !a.endsBefore(plan, slot, e) {
+			e.Planned.add(slot)
+		}
 		e.PlansEnd = max(e.PlansEnd, plan.End())
 	})
 	a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
@@ -53,7 +56,17 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 			return e != nil && e.End <= from && !e.Planned.Has(a.slots[d.ID])
 		})
 	}
+	// Nor has one whose plan ends before a later cut begins.
+	beyond := func(id protocol.EventID) bool { return a.endsBefore(plan, a.slots[d.ID], a.Event(id)) }
+	if reached := without(events, beyond); len(reached) > 0 {
+		return reached
+	}
 	return events
+}
+
+// endsBefore reports whether a plan ends before the cut of an event that its device has no part in so far.
+func (a *applier) endsBefore(plan *protocol.Plan, slot grid.Slot, e *Event) bool {
+	return a.Level.Has(wire.Format5) && e != nil && e.Start >= max(plan.End(), a.now) && !e.Planned.Has(slot)
 }
 
 // EventsOf returns the events that one of a device's recent plans served.

@@ -143,7 +143,7 @@ function feederPanel(event, reduction) {
     Feeder: part => link(api.path`/transformers?feeder=${part.name}`, part.name),
     '#Homes': part => number(part.homes),
     '#Delivered, mean': part => write(part.mean_kw),
-    '#kW a home': part => number(part.mean_kw / Math.max(part.homes, 1), 2),
+    '#kW a home': part => (part.homes ? number(part.mean_kw / part.homes, 2) : '–'),
     '#Rebound': part => `${number(part.rebound_kwh, 1)} kWh`,
   }, 'Nothing is measured yet.')));
 }

@@ -1,0 +1,116 @@
+package settle
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+// Events that overlap on a device, in their cuts or their recoveries, divide each of its minutes. So no watt is counted twice.
+
+const (
+	// leastShed is the weight that a shed keeps, however much other events have promised.
+	leastShed = 0.1
+	// repayMinutes is the time in which homes make up a cut, if no other comes.
+	repayMinutes = 6 * 60
+)
+
+// depth returns the share of its devices' draw that an event promised to cut. A shed's is what the others leave.
+func (a *account) depth(others float32) float32 {
+	if a.Shed {
+		return max(1-others, leastShed)
+	}
+	promised := float32(max(a.Admitted, 1))
+	return promised / max(a.load, promised/2)
+}
+
+// beside works out how an event stands to the others that have a device in their scope.
+func (s *sheet) beside(one *account, e *entry) target {
+	t := target{event: &one.Event, ownFrom: one.Start, nextCut: one.until()}
+	var others float32
+	for _, a := range s.accounts {
+		switch overlaps := a.Start < one.End && one.Start < a.End; {
+		case a.End <= a.Start || !a.includes(e):
+		case overlaps && !a.Shed:
+			others += a.depth(0)
+		case overlaps && one.Shed && a.ID < one.ID:
+			t.ownFrom = max(t.ownFrom, min(a.End, one.End))
+		case a.Start >= one.End:
+			t.nextCut = min(t.nextCut, a.Start)
+		}
+	}
+	t.depth = one.depth(others)
+	return t
+}
+
+// rank orders the events that have a claim on a device's minute. Only those of the highest rank share it.
+type rank int
+
+const (
+	// It has no claim: it never held the device, or is a shed of what an earlier one has taken already.
+	rankNone rank = iota
+	// It had been made up for before a later cut began.
+	rankRepaid
+	// Of those that recover, and of those that cut, one that held the device comes before one that pays it nothing.
+	rankRecovering
+	rankRecoveringGave
+	rankCutting
+	rankCuttingGave
+	ranks
+)
+
+// claim returns the event's weight and rank in minute m. The weight is zero if it does not measure that minute.
+func (t *target) claim(m protocol.Minute) (weight float32, r rank) {
+	e := t.event
+	switch {
+	case m < e.Start || m >= e.until():
+		return 0, rankNone
+	case m < t.ownFrom || t.ownFrom == e.End || m >= e.End && !t.served:
+		return 1, rankNone
+	case m < e.End:
+		weight, r = t.depth*e.promisedIn(m), rankCutting
+	case m < t.nextCut:
+		weight, r = t.size(), rankRecovering
+	case t.owing(t.nextCut) == 0:
+		return t.size(), rankRepaid
+	default:
+		weight, r = t.size()*t.owing(t.nextCut), rankRecovering
+	}
+	if t.gave {
+		r++
+	}
+	return weight, r
+}
+
+// size returns the depth of the event's cut times the minutes that were its own.
+func (t *target) size() float32 {
+	return t.depth * (t.event.length() - float32(t.ownFrom-t.event.Start))
+}
+
+// owing returns the share of the cut that homes have yet to make up in a later minute.
+func (t *target) owing(m protocol.Minute) float32 {
+	left := max(1-float32(m-t.event.End)/repayMinutes, 0)
+	return left * left
+}
+
+// noteWarming keeps the minutes in which a plan warms the home ahead of a cut, since the next plan may not show them.
+func (e *entry) noteWarming(plan *protocol.Plan, now protocol.Minute) {
+	switch warms := plan != nil && plan.Boost > 0 && plan.BoostUntil > now; {
+	case !warms:
+		e.warming.Until = min(e.warming.Until, now)
+	case e.warming.Has(now - 1):
+		e.warming.Until = plan.BoostUntil
+	default:
+		e.warming = commitment.Span{From: max(plan.Start(), now), Until: plan.BoostUntil}
+	}
+}
+
+// servedBy reports whether an event's recovery counts the device. One that had no plan has nothing to make up, and no row to show
+// it in. But a battery covers its home's heater, and so has a part in that one's recovery.
+func (e *entry) servedBy(r *row, battery bool) bool {
+	if r != nil && (r.served || r.gave || r.awaited) {
+		return !r.late
+	}
+	return battery && !slices.ContainsFunc(e.rows, func(r row) bool { return r.served })
+}
