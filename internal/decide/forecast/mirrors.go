@@ -145,6 +145,7 @@ func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
 	if all.crowd.Known {
 		f.add(o)
 	}
+	d.plant.Thaw = f.thaw.value * u.Strips
 	const thawMemory, ownMemory, zoneMemory = 50_000, 100, 1000 // steps
 	switch {
 	case !alone || u.Strips == 0:

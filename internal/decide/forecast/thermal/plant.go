@@ -13,6 +13,9 @@ type Plant struct {
 	Strips float32   `wire:"3"`
 	// Bend is how much more heat each watt would give near no load than flat out.
 	Bend float32 `wire:"4"`
+	// Thaw is the mean draw of strips in the defrosts of a compressor that runs flat out. Below the rating it cannot
+	// be told from the compressor's, so the house is learned as if it were, and it must count so above the rating too.
+	Thaw float32 `wire:"840,since5"`
 }
 
 // Heats reports whether it is a heater.
@@ -23,7 +26,7 @@ func (p Plant) Most() float32 { return p.Rated + p.Strips }
 
 // Times returns the plant with its watts multiplied.
 func (p Plant) Times(scale float32) Plant {
-	return Plant{p.Kind, scale * p.Rated, scale * p.Strips, p.Bend}
+	return Plant{p.Kind, scale * p.Rated, scale * p.Strips, p.Bend, scale * p.Thaw}
 }
 
 // Least returns its lowest draw, which is negative if it can supply.
@@ -45,7 +48,8 @@ func (p Plant) Output(a Air) float32 {
 // Heat returns the heat per hour at a mean draw. What exceeds the rating went to strips.
 func (p Plant) Heat(watts float32, a Air) float32 {
 	if p.Strips > 0 && watts > p.Rated {
-		return p.Output(a) + (watts-p.Rated)/p.Rated
+		thaw := min(watts-p.Rated, p.Thaw)
+		return p.Output(a) + (thaw*p.Output(a)+watts-p.Rated-thaw)/p.Rated
 	}
 	return watts / p.Rated * p.PartGain(watts/p.Rated) * p.Output(a)
 }
@@ -74,5 +78,6 @@ func (p Plant) Normal(h House, setpoint float32, a Air) float32 {
 		return duty * p.Rated
 	}
 	short := (h.Loss*(setpoint-StripsSag-a.Balance) - p.Output(a)) * p.Rated
-	return p.Rated + min(max(short, 0), p.Strips)
+	thaw := min((duty-1)*p.Rated, p.Thaw)
+	return p.Rated + min(thaw+max(short-thaw*p.Output(a), 0), p.Strips)
 }

@@ -269,6 +269,11 @@ func (m *Plant) WriteWire(w *wire.Writer) {
 	if m.Bend != 0 {
 		w.Float32(4, float32(m.Bend))
 	}
+	if w.Has(5) {
+		if m.Thaw != 0 {
+			w.Float32(840, float32(m.Thaw))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -283,6 +288,8 @@ func (m *Plant) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.Strips)
 		case 4:
 			wire.ReadFloat32(r, &m.Bend)
+		case 840:
+			wire.ReadFloat32(r, &m.Thaw)
 		default:
 			r.Skip()
 		}
@@ -295,6 +302,7 @@ func (m *Plant) ClearWire() {
 	wire.Zero(&m.Rated)
 	wire.Zero(&m.Strips)
 	wire.Zero(&m.Bend)
+	wire.Zero(&m.Thaw)
 }
 
 // WriteWire is for package wire.
