@@ -113,3 +113,13 @@ func TestAHomeThatIsEnrolledAgainWhileSilentIsPaidByItsTotals(t *testing.T) {
 		t.Error("it is unconfirmed")
 	}
 }
+
+func TestAHeaterThatWasOffAnywayIsNoReduction(t *testing.T) {
+	h := newHomes()
+	h.samples[0].UnprovenAt = start - 30
+	for _, until := range []protocol.Minute{end, end + Recovery + 1} {
+		h.runUntil(until)
+		near(t, "firm kW", h.report(1).FirmKW, 3)
+		near(t, "cut kWh", h.report(1).CutKWh, 3)
+	}
+}

@@ -35,6 +35,7 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, rows map[*entry]r
 			d.rows[e] = *spare.row(a.ID)
 		}
 	})
+	s.discountIdle(d.account, until)
 	return d
 }
 

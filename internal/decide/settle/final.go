@@ -60,6 +60,7 @@ func (b *Book) conclude(s *sheet, a *account, held forecast.Held) {
 			a.refed = append(a.refed, now)
 		}
 	}
+	s.discountIdle(a, a.End.Start())
 	a.final, a.pooled, a.byCut, a.uncommitted = true, true, true, true
 }
 
