@@ -228,7 +228,9 @@ func (d *device) scaleDoubt() float32 {
 	if d.nameplate.Kind == grid.HeatPump && d.relay() && !d.unit.stripsOnly {
 		return c.doubts[byRelay]
 	}
-	return c.doubts[byOthers]
+	const nameplateDoubt = 0.06 // of the correction that it gives
+	off := d.scale() - 1
+	return max(c.doubts[byOthers], nameplateDoubt*max(off, -off))
 }
 
 // calibrate brings the section's scales up to date.

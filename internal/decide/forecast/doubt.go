@@ -17,8 +17,10 @@ const (
 
 	// The weather that houses feel is known to this share of their draw from fine sensors, and from coarse or dead ones.
 	fineWeather, coarseWeather = 0.005, 0.016
-	// Houses with walls that have no mirror hide the weather in a cut.
-	hiddenWeather = 0.025
+	// Houses with walls and no fine sensor hide the weather in a cut.
+	hiddenWeather = 0.02
+	// Thermostats that a power cut has brought into step swing together for hours, a little earlier or later than their models.
+	pickUpDoubt = 0.015
 
 	// A reduction is out by this share for the timing of reports, and for the heat that a mirrored house stores.
 	timingDoubt, storageDoubt = 0.005, 0.025
@@ -33,12 +35,15 @@ func (d *device) doubt() Doubt {
 		share = steeredShare
 	}
 	if !d.seesFinely() {
-		doubt.Baseline = coarseWeather
+		doubt.Baseline, doubt.Reduction = coarseWeather, storageDoubt/2 // it sways what held houses say of the weather
 	}
-	if d.mirrored() {
+	if d.mirrored() && d.seesFinely() {
 		doubt.Reduction = storageDoubt
 	} else if d.upkeep.used {
 		doubt.Baseline = hiddenWeather
+	}
+	if d.twin != nil && d.twin.at < d.twin.darkUntil+SettleMinutes && d.PowerBackAt-d.PowerCutAt > lessonMinutes {
+		doubt.Baseline += pickUpDoubt
 	}
 	// Until a house is known it has its neighbours' model, and so a part of their error.
 	doubt.Baseline += max(d.normalError-wellKnown, 0) / 4

@@ -44,7 +44,7 @@ func (z *zone) correctInEvent(s survey, now protocol.Minute) {
 func (z *zone) followCrowd(hidden float32, now protocol.Minute) bool {
 	const fairShare, share = 0.1, 0.5
 	all := &z.mirrors
-	warmer := z.forecastAir(now).Balance + all.crowd.Warmth - z.air(now).Balance
+	warmer := z.forecastAir(now).Balance + all.crowd.Warmth + all.crowd.Absorbed - z.air(now).Balance
 	enough := all.crowd.Witnesses() >= fewestHeld
 	if !enough || hidden < fairShare {
 		all.beside = warmer
@@ -53,6 +53,10 @@ func (z *zone) followCrowd(hidden float32, now protocol.Minute) bool {
 		z.colder += hidden * z.faded(now, lessonMinutes)
 	}
 	z.blow(share * (all.beside - warmer))
+	// A change that undoes the forecast's error gives heat pumps back the forecast's efficiency too.
+	if undone := min(max(z.draught, min(-z.colder, 0)), max(-z.colder, 0)); enough {
+		z.draught, z.colder = z.draught-undone, z.colder+undone
+	}
 	return enough
 }
 

@@ -33,9 +33,8 @@ type mirror struct {
 
 // needsMirror reports whether the device should have a mirror. It keeps one until that shows it to be a plain house after all.
 func (d *device) needsMirror() bool {
-	// Through a sensor in whole Fahrenheit, the heat that a house stores comes out a fifth wrong, and its normal draw does better.
-	const fewestLessons, coarsestStep = 4, 0.3
-	if d.conduct.leftAlone() || d.energy.Unmeasured() || d.inferred() || d.step() > coarsestStep {
+	const fewestLessons = 4
+	if d.conduct.leftAlone() || d.energy.Unmeasured() || d.inferred() {
 		return false
 	}
 	m := d.mirror
@@ -63,14 +62,17 @@ func (d *device) steers() bool {
 	return d.modulates() || d.pumps() && d.unit.least < (1-sameLevel)*d.unit.most
 }
 
-// control returns the house and its thermostat, in the given forecast.
+// control returns the house and its thermostat, in the given forecast. Through a coarse sensor the heat that a house
+// stores comes out a tenth or two wrong, so such a mirror takes nothing from the house, and goes by its zone's weather.
 func (d *device) control(a thermal.Air) thermal.Control {
 	m, z := d.mirror, d.transformer.zone
 	c := thermal.Control{
 		Body: m.tracker.Body(&z.mirrors.crowd, a), Unit: d.mirroredUnit(), Setpoint: d.noEventSetpoint(), Band: z.deadband(),
 		Sag: m.sag.or(z.mirrors.sag.or(thermal.StripsSag)),
 	}
-	if f := d.frost(); d.pumps() {
+	if f := d.frost(); !d.seesFinely() {
+		c.Balance, c.COP = z.now.Balance-z.mirrors.behind, z.now.COP
+	} else if d.pumps() {
 		c.Frost, c.Thaw = f.share(), f.thaw.value*d.plant.Strips
 	}
 	return c
@@ -85,7 +87,7 @@ func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 			m.watts = d.recentPower()
 		}
 	}
-	if m.spreadAt == 0 && !d.transformer.zone.mirrors.crowd.Known {
+	if m.spreadAt == 0 && !d.transformer.zone.mirrors.crowd.Known && (!d.tooCoarse() || d.thermometer.Step == 0) {
 		m.watts += (d.normal - m.watts) * min(hours, 1)
 		return
 	}
@@ -93,13 +95,15 @@ func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 		d.spreadPhases(&c, now.Minute())
 	}
 	m.run(d.unlessResting(&c, now.Minute()-1), hours)
-	d.passOnSurprise(&c, hours, alone)
+	if d.seesFinely() {
+		d.passOnSurprise(&c, hours, alone)
+	}
 
 	const caughtUp = 0.03 // degrees
 	_, walls := m.tracker.Temperatures()
 	debt := m.phases[0].Walls - walls
 	m.same = alone && d.steers() && (m.same || max(debt, -debt) < caughtUp || now.Sub(d.disturbed) > echoLasts)
-	if m.same && now.Sub(d.At) < protocol.OneMinute && !d.thermometer.Blind() {
+	if m.same && now.Sub(d.At) < protocol.OneMinute && d.seesFinely() {
 		seen := d.seenPhase(&c)
 		for i := range m.phases {
 			m.phases[i] = seen
@@ -132,7 +136,7 @@ func (d *device) passOnSurprise(c *thermal.Control, hours float32, alone bool) {
 	} else {
 		m.chill = max(m.chill+(m.warmth-warmth-mostDegrees)*hours-m.surprise/leak, 0)
 	}
-	withheld := max(m.chill-mostChill-d.step()/leak, 0)
+	withheld := max(m.chill-mostChill, 0)
 	for i := range m.phases {
 		m.phases[i].Air += m.surprise + withheld*leak
 	}

@@ -15,6 +15,8 @@ type mirrors struct {
 	frosts [4]frost `wire:"3"`
 	// beside is how much warmer they felt it to be than the zone did, before an event hid the weather from the zone.
 	beside float32 `wire:"4"`
+	// behind is the degrees by which houses with coarse sensors have lately drawn more than the zone's weather explains, as at sunset.
+	behind float32 `wire:"5"`
 	// forecast is the last sweep's balance temperature by the forecast alone, and forecastAt its minute.
 	forecast   float32         `wire:"-"`
 	forecastAt protocol.Minute `wire:"-"`
@@ -78,12 +80,34 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 	}
 	for range rounds {
 		for _, d := range houses {
-			all.crowd.Fit(&d.mirror.tracker)
+			if !d.tooCoarse() {
+				all.crowd.Fit(&d.mirror.tracker)
+			}
 		}
 		all.crowd.Settle()
 	}
 	for _, d := range houses {
 		d.runMirror(now, hours, a)
+	}
+	all.catchUp(houses, now, hours)
+}
+
+// catchUp brings the mirrors that take nothing from their sensors to what their houses draw, while nearly all are left alone.
+// Those that an event leaves are no fair sample, and what was learned then dies away.
+func (all *mirrors) catchUp(houses []*device, now protocol.Instant, hours float32) {
+	const fairShare, fewWatts, followHours, fadeHours = 0.9, 10_000, 0.4, 1.5
+	var above, perDegree, heard, seen float32
+	for _, d := range houses {
+		if d.seesFinely() || d.mirror.spreadAt == 0 || d.silent(now) {
+			continue
+		}
+		if heard++; d.undisturbed(now) {
+			seen, above = seen+1, above+d.shadowed-d.mirror.watts
+			perDegree += d.house.Loss * d.plant.Rated / d.plant.Output(d.transformer.zone.now)
+		}
+	}
+	if all.behind *= exp(-hours / fadeHours); seen > fairShare*heard {
+		all.behind += above / (perDegree + fewWatts) * hours / (hours + followHours)
 	}
 }
 
@@ -117,7 +141,9 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 	during, drawn, rise := next.said.Sub(last.said), next.drawn-last.drawn, next.indoor-last.indoor
 	unbroken := last.said != 0 && during > 0 && during <= longestStep && last.kind == next.kind && d.PowerBackAt < m.at.Minute()
 	sound := !d.thermometer.Blind() && intake.PossibleEnergy(drawn, protocol.Watts(d.most()), during) && max(rise, -rise) <= fastestRise*hours(during)+d.step()
-	if unbroken && sound {
+	if d.tooCoarse() {
+		m.tracker = thermal.NewTracker(d.house, d.plant, d.temperature(), d.wallTemperature())
+	} else if unbroken && sound {
 		d.followStep(a, d.undisturbed(now), thermal.Step{
 			Hours: hours(during), Watts: float32(drawn) / hours(during), First: last.power, Last: next.power, Before: last.indoor, Indoor: next.indoor, Grain: d.step(),
 		})
@@ -126,6 +152,9 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 	}
 	m.at, m.last = d.At, next
 }
+
+// tooCoarse reports whether its sensor would mislead a tracker, as one in whole Fahrenheit does. Its house is then what lessons have made of it.
+func (d *device) tooCoarse() bool { return d.step() > 0.3 }
 
 // longestStep is the most time between reports in which a heater does not switch twice.
 const longestStep = 6 * protocol.OneMinute

@@ -1896,6 +1896,9 @@ func (m *mirrors) WriteWire(w *wire.Writer) {
 	if m.beside != 0 {
 		w.Float32(4, float32(m.beside))
 	}
+	if m.behind != 0 {
+		w.Float32(5, float32(m.behind))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1919,6 +1922,8 @@ func (m *mirrors) ReadWire(r *wire.Reader) {
 			}
 		case 4:
 			wire.ReadFloat32(r, &m.beside)
+		case 5:
+			wire.ReadFloat32(r, &m.behind)
 		default:
 			r.Skip()
 		}
@@ -1931,6 +1936,7 @@ func (m *mirrors) ClearWire() {
 	m.sag.ClearWire()
 	wire.Zero(&m.frosts)
 	wire.Zero(&m.beside)
+	wire.Zero(&m.behind)
 }
 
 // WriteWire is for package wire.

@@ -33,6 +33,8 @@ type Crowd struct {
 	Values [commons]float32 `wire:"1"`
 	// Warmth is the degrees by which sun and wind have made it feel warmer, since the houses were first followed.
 	Warmth float32 `wire:"2"`
+	// Absorbed is the rest of those changes, which the houses' own slow means took up first.
+	Absorbed float32 `wire:"4"`
 	// Known says that enough houses have shown how they warm for Values to stand for the rest.
 	Known bool `wire:"3"`
 
@@ -82,23 +84,26 @@ func (c *Crowd) feel(miss, perDegree, grain float32, walls [wallKinds]float32) {
 // A miss that creeps up is left for the next fit. Were it taken at once, a wrong guess at the walls would confirm itself.
 func (c *Crowd) EndMinute() {
 	const share, overMinutes, lastsMinutes, halfWeight = 0.5, 3, 10, 100
-	const sudden, still = 0.5, 0.1 // degrees
+	const sudden, still, coarseBlur = 0.5, 0.1, 1.8 // degrees
+	const coarseWorth = 8                           // their rounding cancels within minutes
 	f := c.felt
 	if c.felt, c.witnesses = (feeling{}), 0; f.houses == 0 || !c.Known {
 		return
 	}
 	miss, trust := f.miss/f.perDegree, f.weight/(f.weight+halfWeight)
 	c.lately += (miss*trust - c.lately) / overMinutes
+	// Coarse sensors also miss together when their houses are held together.
+	blur := coarseBlur * trust * max(1-2*f.weight/f.houses, 0)
 	size := max(c.lately, -c.lately)
-	if c.changing = max(c.changing-1, 0); size > sudden || c.changing > 0 && size > still {
-		c.changing = lastsMinutes
+	if c.changing = max(c.changing-1, 0); size > sudden+blur || c.changing > 0 && size > still+blur {
+		c.changing = lastsMinutes / max(trust, 0.4)
 	}
 	clear(c.masked[:])
-	if c.witnesses = f.houses; c.changing > 0 {
+	if c.witnesses = min(f.houses, coarseWorth*f.weight); c.changing > 0 {
 		for i, sum := range f.walls {
 			c.masked[i] = sum / f.weight
 		}
-		c.Warmth += share * trust * miss
+		c.Warmth, c.Absorbed = c.Warmth+share*trust*miss, c.Absorbed+miss/(60*slowHours)
 	}
 }
 
