@@ -54,7 +54,7 @@ func (r *Reader) EventStatus(id protocol.EventID) *schema.EventStatus {
 	live := r.owner.Active(e) && (r.owner.Now().Minute() < e.End || status.RecoveredBy.After(status.AsOf) || r.anyPlanUnknown(e))
 	// Its homes may have moved to any transformer.
 	for t := range int32(len(r.state.Transformers)) {
-		if r.countEvent(e, t, live, status); live && r.state.InScope(&e.Order, t) {
+		if r.countEvent(e, t, live, status); live && tally.Planned > 0 && r.state.InScope(&e.Order, t) {
 			status.AtRiskKW += r.surveyed().transformers[t].AtRiskKW
 		}
 	}

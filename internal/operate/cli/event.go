@@ -182,6 +182,10 @@ func showEvent(s *session, id protocol.EventID, _ []string) error {
 	return s.show(status, err, func(p page) {
 		homes := status.Homes
 		s.writeEvent(p, status.Event)
+		if status.Event.Phase == schema.Scheduled && homes.Planned == 0 && status.Outstanding.InForce() {
+			p.row("Homes", "chosen, and sent their plans, nearer the time")
+			return
+		}
 		if expected(status.Event) != "-" {
 			p.row("Booked", power(status.BookedKW)+" for the end of the cut, and "+power(status.MovingKW)+" still moving")
 		}

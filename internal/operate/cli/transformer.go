@@ -167,10 +167,17 @@ func (s *session) turns(device schema.DeviceState) string {
 	clock := func(m protocol.Minute) string { return s.format(m.Start().Time(), "15:04") }
 	var turns []string
 	for _, plan := range device.Plans {
+		// A turn lasts until the next hold, whatever caps it has, or none.
+		var from protocol.Minute
 		for i, step := range plan.Caps {
-			if plan.Version == device.Held && step.Watts != 0 && i+1 < len(plan.Caps) && plan.Caps[i+1].From.Start().Time().After(s.now) {
-				turns = append(turns, clock(step.From)+"-"+clock(plan.Caps[i+1].From))
+			if step.Watts != 0 && i+1 < len(plan.Caps) {
+				from = cmp.Or(from, step.From)
+				continue
 			}
+			if plan.Version == device.Held && from != 0 && step.From.Start().Time().After(s.now) {
+				turns = append(turns, clock(from)+"-"+clock(step.From))
+			}
+			from = 0
 		}
 	}
 	if device.Course == (schema.Course{}) {

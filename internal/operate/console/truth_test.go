@@ -46,6 +46,8 @@ func TestScreensTellWhatWasDone(t *testing.T) {
 		must(t, err)
 		b.visit("/events/3")
 		b.await(".tile", "Armed homesnot yet")
+		b.await(".tile", "At risk0.0 kW")
+		says(t, town, "event show 3", "nearer the time")
 		b.visit("/record?event=3")
 		b.await("form:not(:has(.small))", "its cut has not begun")
 		says(t, town, "event settlement 3", "has no settlement yet")
@@ -102,6 +104,18 @@ func TestScreensTellWhatWasDone(t *testing.T) {
 			t.Errorf("the export has these actions: %v", verbs)
 		}
 	})
+	b.step("a new transformer's load and ageing are not known", func(t *testing.T, b browser) {
+		_, err := town.Admin.ImportFleet(t.Context(), map[string][]byte{
+			schema.TableTransformers: []byte("transformer_id,feeder,weather_zone,nameplate_kw\nnew,oak,default,25\n"),
+			schema.TableHomes:        []byte("home_id,transformer_id,medical\nlone,new,no\n"),
+		}, schema.ImportOptions{})
+		must(t, err)
+		b.visit("/transformers/new")
+		b.await(".heading", "1 enrolled home ·")
+		b.await(".tile", "Load nowunknown")
+		says(t, town, "transformer heating new", "new,,,,,25.000,", "Its heating is not known")
+		says(t, town, "status", "only forecast for 1 transformer\n")
+	})
 
 	// The rest last a few seconds, or need a rare plan, so their answers are staged.
 	b.step("a turn with no cap is drawn, and an outstanding home is named", func(_ *testing.T, b browser) {
@@ -110,6 +124,13 @@ func TestScreensTellWhatWasDone(t *testing.T) {
 		b.visit("/transformers/t0")
 		b.await("rect.granted:nth-of-type(2) title", "no cap")
 		b.await(".remarks .problem", "not yet in force in h0")
+	})
+	b.step("a dark transformer, and one from which nothing is heard", func(_ *testing.T, b browser) {
+		b.alter("^/v1/transformers[?]", `Object.assign(answer[0], {meter_state: 'dark', load_kw: 0, peak_at: undefined});
+			Object.assign(answer[1], {meter_state: 'frozen', meter_stale: true, load_source: 'forecast'})`)
+		b.visit("/transformers")
+		b.find("tr", "power cut", "found.cells[5].textContent === '0%' && found.cells[7].textContent === 'return'")
+		b.find("tr", "frozen meter", "found.cells[5].textContent === 'unknown'")
 	})
 	b.step("part of an extension is not shown for the whole", func(_ *testing.T, b browser) {
 		b.alter("^/v1/events/1$", "answer.event.promises.push({from: answer.event.end, until: '2027-01-19T01:00:00Z', admitted_kw: 1, pending: true})")

@@ -144,7 +144,7 @@ function feederPanel(event, reduction) {
     '#Homes': part => number(part.homes),
     '#Delivered, mean': part => write(part.mean_kw),
     '#kW a home': part => (part.homes ? number(part.mean_kw / part.homes, 2) : '–'),
-    '#Rebound': part => `${number(part.rebound_kwh, 1)} kWh`,
+    '#Rebound': part => (event.phase === 'cutting' ? 'not yet' : `${number(part.rebound_kwh, 1)} kWh`),
   }, 'Nothing is measured yet.')));
 }
 
