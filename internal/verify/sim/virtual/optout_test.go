@@ -66,3 +66,35 @@ func TestAHomeServesTheCutBeforeItsOptOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeServesTheCutAfterItsOptOut(t *testing.T) {
+	t.Parallel()
+	served := 0
+	watch(t, `
+run: {start: d1 14:00, end: d1 17:30}
+grid:
+  feeders: [{name: oak, home_mix: typical, transformers: [{count: 3, kva: 50, homes_each: 15}]}]
+timeline:
+- {at: d1 14:30, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 1.5}
+`, func(minutes protocol.Minute, b *backend.Backend) {
+		for i := 0; i < 45; i += 5 {
+			var home schema.Home
+			var err error
+			switch id := fmt.Sprint("h", i); minutes {
+			case 5:
+				err = b.OptOut(t.Context(), "ana", id, schema.OptOut{Until: b.Now().Add(145 * time.Minute)})
+			case 190:
+				home, err = b.Home(t.Context(), id)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+			if slices.ContainsFunc(home.Devices, func(d schema.DeviceState) bool { return d.Course != schema.Course{} }) {
+				served++
+			}
+		}
+	})
+	if served < 6 {
+		t.Errorf("of 9 homes whose opt-outs ended half an hour before the cut, %d have a plan", served)
+	}
+}
