@@ -106,14 +106,14 @@ func TestScreensTellWhatWasDone(t *testing.T) {
 	})
 	b.step("a new transformer's load and ageing are not known", func(t *testing.T, b browser) {
 		_, err := town.Admin.ImportFleet(t.Context(), map[string][]byte{
-			schema.TableTransformers: []byte("transformer_id,feeder,weather_zone,nameplate_kw\nnew,oak,default,25\n"),
+			schema.TableTransformers: []byte("transformer_id,feeder,weather_zone,kva\nnew,oak,default,25\n"),
 			schema.TableHomes:        []byte("home_id,transformer_id,medical\nlone,new,no\n"),
 		}, schema.ImportOptions{})
 		must(t, err)
 		b.visit("/transformers/new")
 		b.await(".heading", "1 enrolled home ·")
 		b.await(".tile", "Load nowunknown")
-		says(t, town, "transformer heating new", "new,,,,,25.000,", "Its heating is not known")
+		says(t, town, "transformer heating new", "new,,,,,24.500,", "Its heating is not known")
 		says(t, town, "status", "only forecast for 1 transformer\n")
 	})
 
