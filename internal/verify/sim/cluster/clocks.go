@@ -60,7 +60,7 @@ func RunClocks(seed uint64, trace io.Writer) (Result, error) {
 
 func newClocks(s *simulation, file []byte) *clocks {
 	c := &clocks{fleet: newFleet(s, file), ahead: map[*machine]millis{}, unmetered: s.chance(0.4)}
-	c.harm = newHarm(c)
+	c.harm, c.serversKeepTime = newHarm(c), true
 	c.homes = c.world.NewPartition(c.world.TransformersIn(nil), world.Host{Network: field{&c.gateway, c}, Log: c.harm.see, Grain: protocol.Second})
 	s.assemble(c, pick(s, 1, 3, 3, 3, 5))
 	s.faults = faults{simulation: s}

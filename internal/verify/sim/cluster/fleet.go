@@ -49,8 +49,9 @@ type fleet struct {
 	foundLevel wire.Level
 
 	// origin is when the homes' time began to run. It is zero while the fleet is being loaded.
-	origin  millis
-	audited protocol.Minute
+	origin          millis
+	audited         protocol.Minute
+	serversKeepTime bool
 	// steady means that the cluster has recovered, so a report that an owner takes must reach the record.
 	steady     bool
 	steadyFrom millis
@@ -94,12 +95,22 @@ func (f *fleet) stateMachines(p *process) []core.StateMachine {
 	return p.server.host.Machines()
 }
 
-// clock reads the homes' time.
-func (f *fleet) clock() protocol.Instant {
+// clock reads the homes' time, which stops at the end of their evening.
+func (f *fleet) clock() protocol.Instant { return min(f.elapsed(), f.world.End) }
+
+// trueTime is clock, unless the servers keep their own time. Theirs goes on, so a plan that they send later is not judged on minutes that are over.
+func (f *fleet) trueTime() protocol.Instant {
+	if f.serversKeepTime {
+		return f.elapsed()
+	}
+	return f.clock()
+}
+
+func (f *fleet) elapsed() protocol.Instant {
 	if f.origin == 0 {
 		return f.world.Start
 	}
-	return min(f.world.Start.Add((f.now-f.origin)*speedUp), f.world.End)
+	return f.world.Start.Add((f.now - f.origin) * speedUp)
 }
 
 func (f *fleet) start() millis {

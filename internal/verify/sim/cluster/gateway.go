@@ -102,7 +102,7 @@ func (l link) Send(to grid.Route, downlink *protocol.Downlink) {
 		must(plan.Validate())
 		l.host.PeekShard(to.Shard, func(state *shard.State) {
 			device := &state.Devices[to.Slot]
-			f.log(judge.Entry{At: f.clock(), Kind: judge.Sent, Device: device.ID, Transformer: state.Transformers[device.Transformer].ID, Plan: plan})
+			f.log(judge.Entry{At: f.trueTime(), Kind: judge.Sent, Device: device.ID, Transformer: state.Transformers[device.Transformer].ID, Plan: plan})
 		})
 	}
 	if port := slices.IndexFunc(f.gateway.sessions, func(session relay.Grant) bool { return session.Route == to }); port >= 0 && l.host.Gateways().Valid(f.gateway.sessions[port]) {
@@ -117,7 +117,7 @@ func (l link) applied(number grid.Shard, _ *shard.State, result *shard.Result) {
 	}
 	operator.EachEvidence(&result.Record, func(evidence judge.Entry) {
 		if evidence.Kind == judge.Headroom {
-			evidence.At = l.fleet.clock()
+			evidence.At = l.fleet.trueTime()
 			l.fleet.log(evidence)
 		}
 	})
