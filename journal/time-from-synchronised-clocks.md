@@ -42,3 +42,4 @@ The price is that two cases which mended themselves now need a person: a right c
 | In 1 of 2,000, two servers stayed unsure, since the third had its time with a margin of nearly 2 s | A sure peer passes on no margin of its own |
 | In 1 of 2,000, reports that had waited for a paused server agreed with its slow clock, and were answered | Beside plans, even a device that agrees waits for the hearing |
 | Released devices were given a makeshift time seconds before the right one came | It waits until the doubt has lasted a minute |
+| In 1 of 2,000, a wrong time passed its hearing among devices with no clocks, after the servers' clocks had been corrected | A time on which nothing has been done yields to the clocks, if more devices side with them |

@@ -240,7 +240,7 @@ func (c *check) heardOut(p poll, waited time.Duration) bool {
 func (c *check) hear(t timeline) timeline {
 	p := c.poll(t.epoch)
 	// One or two devices with no clock cannot speak for the plans of the rest.
-	if tooFew := p.agree == 0 && p.heard < p.fewest && c.wary(t); t.stage >= unopposed || p.heard == 0 || p.against() || tooFew {
+	if tooFew := p.agree == 0 && p.heard < p.fewest && c.wary(t); t.stage >= unopposed || p.heard == 0 || p.against() || tooFew || c.forsaken(t) {
 		c.firstSpoke = 0
 		return t
 	}

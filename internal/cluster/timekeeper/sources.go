@@ -282,9 +282,16 @@ func (c *check) givesWay(t timeline, clocks estimate) bool {
 		return false
 	case c.poll(t.epoch).vetoes(): // the timers stood still
 		return true
+	case c.forsaken(t):
+		return c.heardOut(devices, stood)
 	}
 	// Plans in force were written in the running time, whether or not it is right.
 	return !c.log.Busy(c.read(t.epoch)) && c.shownBy(c.counting(), t.estimate) == 0 && c.heardOut(devices, stood)
+}
+
+// forsaken reports whether a time on which nothing has been done has lost the clocks that gave it, and more devices side with them.
+func (c *check) forsaken(t timeline) bool {
+	return c.rival != 0 && c.wary(t) && c.poll(t.epoch).agree < c.poll(c.rival).agree
 }
 
 // moved returns the time after a leap to another.

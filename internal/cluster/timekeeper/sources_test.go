@@ -244,3 +244,17 @@ func TestDevicesProveAllOfAGapThatNoneWasTold(t *testing.T) {
 	r.expect(0, true)
 	r.expectProven(true)
 }
+
+func TestATimeThatTheClocksTakeBackBeforeTheHearingIsNotTold(t *testing.T) {
+	r := newRoom(t, 1, true)
+	r.setAll(time.Hour)
+	r.restart()
+	r.run(time.Minute)
+	r.setAll(0)
+	r.run(time.Second)
+	for who, at := range []protocol.Instant{0, 0, protocol.InstantOf(r.now)} {
+		r.keepers[0].HearDevice(uint32(who), at)
+	}
+	r.run(time.Minute)
+	r.expect(0, true)
+}
