@@ -43,3 +43,5 @@ The price is that two cases which mended themselves now need a person: a right c
 | In 1 of 2,000, reports that had waited for a paused server agreed with its slow clock, and were answered | Beside plans, even a device that agrees waits for the hearing |
 | Released devices were given a makeshift time seconds before the right one came | It waits until the doubt has lasted a minute |
 | In 1 of 2,000, a wrong time passed its hearing among devices with no clocks, after the servers' clocks had been corrected | A time on which nothing has been done yields to the clocks, if more devices side with them |
+
+After those changes, each of the three clock simulations passed 2,000 fresh seeds, from 9,000,000.
