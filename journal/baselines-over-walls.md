@@ -1,5 +1,7 @@
 # Baselines over walls, and through coarse sensors
 
+The surplus, the loop and the fronts below have since given way to [mirrors](mirrors.md).
+
 ## The problem
 
 Six scenarios failed `reported`, one by more than its whole cut. Each cause was found by running a seed with and without its event, and setting each class of device's baseline against what it drew with none.
@@ -13,7 +15,7 @@ Figures are the worst 15 minutes' error over what the guard allows, so under 1 p
 | `all-inverters` | 1.2 to 1.4 | 0.7 | The inverter's loop; sunshine fading in 75 minutes, not 120 |
 | `morning-and-evening` | 1.0 to 1.4 | 0.4 to 0.6 | A cut no longer measures capacities |
 | `untidy` at 0.01 | 1.2 to 1.6 | 0.6 to 0.7 | A common pace for coarse sensors; a draught that thermostats trail |
-| `real-homes-cold` at 0.4 | 1.4 to 2.0 | 0.9 to 1.4 | [Still open](bugs/cold_heavy_houses_underreported.md) |
+| `real-homes-cold` at 0.4 | 1.4 to 2.0 | 0.9 to 1.4 | [Mended later](mirrors.md) |
 
 ## Options
 

@@ -6,7 +6,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [A derating that leaves little room still takes some homes too far down](derating_with_little_room_chills_homes.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
@@ -15,10 +14,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [A wind that rose in a deep cut was only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 
 ## Fixed
 
@@ -78,6 +75,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The client went on past its patience](client_outlasts_its_patience.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
+- [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
@@ -232,6 +230,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A devices' history without temperatures erased those that an earlier one gave](history_without_rooms_erases_them.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
+- [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)
 - [After a derating below their normal draw, homes came back in step](homes_return_in_step_after_deep_derating.md)
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
@@ -300,6 +299,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A corrected history did not reach homes that had moved](move_voids_correction.md)
 - [A cancel did little for homes that had moved out of scope](moved_home_cancel_does_little.md)
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
+- [A home that changed shards was pooled in both](moved_home_pooled_in_halves.md)
 - [Homes that moved to a renamed feeder were listed as a new promise](moved_home_promised_twice_after_rename.md)
 - [A moved home was unpaid beside another event](moved_home_unpaid_beside_other_event.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
@@ -403,6 +403,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
 - [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
+- [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
+- [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
 - [A transformer's record had nothing that imports changed](record_lacks_imports.md)
 - [Record pages held up a cancel](record_pages_delay_cancel.md)
@@ -453,6 +455,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
 - [With no server up through two cuts, the second is reported 0.15 kW a home low](report_guesses_across_long_outage.md)
 - [The report was about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
+- [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
 - [A device whose sequence started again was unheard for ten minutes](reports_dropped_after_memory_loss.md)
 - [Resetting a device's credential ended its resident's override](reset_ends_override.md)
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
@@ -508,6 +511,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
+- [A second shed was credited with half of the first's cut](second_shed_takes_half.md)
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
@@ -525,6 +529,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A silent home that was unenrolled and enrolled again was paid nothing until it next reported](silent_home_unenrolled_by_mistake_loses_pay.md)
 - [A silent home was unpaid after a restart](silent_home_unpaid_after_restart.md)
 - [A home that was enrolled again while out of touch was settled for its time out](silent_reenrolled_home_settled_for_time_out.md)
+- [A home that was enrolled again while silent lost its earlier pay](silent_returner_loses_earlier_pay.md)
 - [A silent home that was unenrolled in a cut, and never reported again, was paid for all of it](silent_unenrolled_home_paid_for_whole_cut.md)
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
@@ -616,6 +621,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A 503 for one alarm held up all the others](webhook_one_alarm_holds_up_all.md)
 - [A receiver that answered 400 to everything lost alarms](webhook_outage_loses_alarms.md)
 - [A history with a wide, unused column passed the budget for imports](wide_history_passes_import_budget.md)
+- [A wind that rose in a deep cut was only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
 - [Weather from six weeks ago proposed a winter rating](winter_rating_from_stale_weather.md)
 - [A home that opted out got a turn too small for its heater, and counted as done](withdrawal_gives_turns_too_small.md)
 - [A thermostat that took a withdrawal straight after a reset was held in its override](withdrawal_overtakes_news_of_reset.md)

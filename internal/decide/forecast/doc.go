@@ -15,6 +15,7 @@
 // A house learns its normal draw only while no plan has touched it for some
 // hours, so an event never teaches the baseline that it is measured against.
 // After a power cut or a change of setpoint, a twin stands in for that draw (twin.go).
+// A house with walls, or whose heater modulates, is measured against a mirror instead (mirror.go).
 //
 // The package is pure: it has no clock, I/O or goroutine. A Models is not safe
 // for concurrent use. Observe only stores a report; Tick does the learning.

@@ -141,13 +141,14 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 	during, drawn, rise := next.said.Sub(last.said), next.drawn-last.drawn, next.indoor-last.indoor
 	unbroken := last.said != 0 && during > 0 && during <= longestStep && last.kind == next.kind && d.PowerBackAt < m.at.Minute()
 	sound := !d.thermometer.Blind() && intake.PossibleEnergy(drawn, protocol.Watts(d.most()), during) && max(rise, -rise) <= fastestRise*hours(during)+d.step()
-	if d.tooCoarse() {
+	switch {
+	case d.tooCoarse():
 		m.tracker = thermal.NewTracker(d.house, d.plant, d.temperature(), d.wallTemperature())
-	} else if unbroken && sound {
+	case unbroken && sound:
 		d.followStep(a, d.undisturbed(now), thermal.Step{
 			Hours: hours(during), Watts: float32(drawn) / hours(during), First: last.power, Last: next.power, Before: last.indoor, Indoor: next.indoor, Grain: d.step(),
 		})
-	} else {
+	default:
 		m.tracker.Bridge(hours(max(d.At.Sub(m.at), 0)), d.temperature())
 	}
 	m.at, m.last = d.At, next

@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// Another seed is known to be off: see journal/bugs/cold_heavy_houses_underreported.md.
 func TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []int64{1, 2} {

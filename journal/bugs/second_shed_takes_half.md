@@ -1,0 +1,8 @@
+# A second shed was credited with half of the first's cut
+
+- **Status:** fixed
+- **Found by:** a trial of the console of 982751f3
+- **How it showed:** The first shed's delivery halved.
+- **Cause:** Each shed took what events left, and they did not count each other.
+- **Fix:** A shed has no claim while an earlier one of its transformer lasts.
+- **Test:** `TestASecondShedTakesNothingFromTheFirst` in internal/decide/settle
