@@ -88,7 +88,7 @@ func measure(path string, options scenario.Options) (tally, *judge.Result, error
 	if err != nil {
 		return tally{}, nil, err
 	}
-	t := cover(bands(reports, run.Start, len(result.Charts.Load)), &result.Charts, result.Homes)
+	t := cover(byMinute(reports, run.Start, len(result.Charts.Load)), &result.Charts, result.Homes)
 	if t.runs = 1; !slices.Contains(result.GuardsFailed, "reported") {
 		t.reported = 1
 	}
@@ -98,13 +98,15 @@ func measure(path string, options scenario.Options) (tally, *judge.Result, error
 	return t, result, nil
 }
 
-// bands returns the band in each minute of the run, in kW, summed over the events that are cutting. It is zero where none is.
-func bands(reports []schema.Reduction, start protocol.Minute, minutes int) []float64 {
-	kW := make([]float64, minutes)
+// said is what the reports of the events that are cutting give for one minute, in kW.
+type said struct{ reduction, band float64 }
+
+func byMinute(reports []schema.Reduction, start protocol.Minute, minutes int) []said {
+	kW := make([]said, minutes)
 	for _, r := range reports {
 		for _, p := range r.Points {
 			if i := int(protocol.InstantOf(p.At).Minute() - start); p.At.Before(r.End) && i >= 0 && i < minutes {
-				kW[i] += p.ErrorKW
+				kW[i] = said{kW[i].reduction + p.ReductionKW, kW[i].band + p.ErrorKW}
 			}
 		}
 	}
@@ -112,18 +114,18 @@ func bands(reports []schema.Reduction, start protocol.Minute, minutes int) []flo
 }
 
 // cover takes the whole quarter hours of each stretch of cutting.
-func cover(bands []float64, c *judge.Charts, homes int) (t tally) {
+func cover(reported []said, c *judge.Charts, homes int) (t tally) {
 	var minutes int
 	var miss, band float64
-	for i, kW := range bands {
-		minutes, miss, band = minutes+1, miss+(c.Reported[i]-c.Twin[i]+c.Load[i])/quarter, band+kW/float64(homes)/quarter
-		if kW > 0 && minutes == quarter {
+	for i, kW := range reported {
+		minutes, miss, band = minutes+1, miss+(kW.reduction/float64(homes)-c.Twin[i]+c.Load[i])/quarter, band+kW.band/float64(homes)/quarter
+		if kW.band > 0 && minutes == quarter {
 			t.add(tally{quarters: 1, errors: miss, squares: miss * miss, bands: band})
 			if math.Abs(miss) <= band {
 				t.inside++
 			}
 		}
-		if kW == 0 || minutes == quarter {
+		if kW.band == 0 || minutes == quarter {
 			minutes, miss, band = 0, 0, 0
 		}
 	}

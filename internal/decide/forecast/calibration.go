@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -169,17 +171,21 @@ func (c *calibration) dropCommon() {
 
 // solve fades the evidence by a minute, and finds each term's error. One that could be chance counts for nothing.
 func (c *calibration) solve() {
-	const fewestPairs, rounds, sigmas = 30, 8, 2
+	const fewestPairs, rounds = 30, 8
+	keep := 1.0
+	if c.together.pairs > 0 { // an event, which brings no new evidence, takes none away
+		keep = calibrationKeep
+	}
 	if c.dropCommon(); c.pairs < fewestPairs {
 		return
 	}
 	for i := range c.products {
-		c.products[i] *= calibrationKeep
+		c.products[i] *= keep
 	}
 	for i := range c.misses {
-		c.misses[i] *= calibrationKeep
+		c.misses[i] *= keep
 	}
-	c.squares, c.pairs = c.squares*calibrationKeep, c.pairs*calibrationKeep
+	c.squares, c.pairs = c.squares*keep, c.pairs*keep
 	noise := compareMinutes*c.squares/c.pairs + 1
 	var errors, precision [terms]float64
 	for range rounds {
@@ -195,13 +201,24 @@ func (c *calibration) solve() {
 		}
 	}
 	for i, e := range errors {
+		// The surer a relay's figure, the less a correction can cost, and few compressors draw just their nameplate.
+		sigmas := 2.0
+		if i == byRelay {
+			const sure = 0.02
+			sigmas = min(max(1/math.Sqrt(precision[i])/sure, 1), sigmas)
+		}
 		chance := sigmas * sigmas * (1/precision[i] + scaleFloor*scaleFloor)
 		c.errors[i] = float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1))
 		left := e - float64(c.errors[i])
 		c.doubts[i] = sqrt(float32((left*left + 1/precision[i]) * min(max(2*e*e/chance-1, 0), 1)))
 	}
 	// Where report and nameplate disagree, neither has the benefit of the doubt.
-	c.errors[byNameplate] = float32(min(max(errors[byNameplate], 0), 1))
+	// It takes up what has been left out of the others, which are much like it.
+	left := errors[byNameplate]
+	for i := range byNameplate {
+		left += c.products[byNameplate*terms+i] * (errors[i] - float64(c.errors[i])) / noise / precision[byNameplate]
+	}
+	c.errors[byNameplate] = float32(min(max(left, 0), 1))
 }
 
 // scale returns a heater's true watts for each that it reports.
