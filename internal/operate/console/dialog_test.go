@@ -11,13 +11,13 @@ import (
 )
 
 // atTheConsole starts the town, and signs the operator ana in to it.
-func atTheConsole(t *testing.T) (apitest.Town, browser) {
+func atTheConsole(t *testing.T, scenario ...string) (apitest.Town, browser) {
 	t.Helper()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
-	town, b := apitest.Start(t), openBrowser(t, chromium)
+	town, b := apitest.Start(t, scenario...), openBrowser(t, chromium)
 	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "ana", schema.RoleOperator)))
 	b.await("h1", "Events")
 	return town, b

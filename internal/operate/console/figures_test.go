@@ -234,7 +234,8 @@ func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
 }
 
 func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
-	town, b := atTheConsole(t)
+	// A device that is out of reach keeps its plan's end, until it returns.
+	town, b := atTheConsole(t, "links: {unreachable_pct_at_any_time: 0}")
 	// The town's overrides have all been made by then.
 	awaitTime(t, town, newestEvent(t, town).Call.Start.Add(4*time.Minute))
 	freeze(t, town, true)

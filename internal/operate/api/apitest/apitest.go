@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -44,9 +45,10 @@ type Town struct {
 }
 
 // Start runs the town until the test ends. It returns once the scenario's own event has been called.
-func Start(t *testing.T) Town {
+// Each of more is another line of its scenario.
+func Start(t *testing.T, more ...string) Town {
 	t.Helper()
-	s, err := scenario.Parse(town, "", scenario.Options{})
+	s, err := scenario.Parse([]byte(string(town)+strings.Join(more, "\n")), "", scenario.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -137,12 +137,16 @@ func (w *inForce) see(entry judge.Entry) {
 }
 
 // fixedUntil returns until when a device's next plan cannot end the cut that its last has under way. That plan has answered for those minutes.
-func (w *inForce) fixedUntil(d *device) protocol.Minute {
+// Its last is the one that it was last sent, or the one that it holds, if it was away for that.
+func (w *inForce) fixedUntil(d *device) (until protocol.Minute) {
 	const notice = 3
-	if now := w.clock().Minute(); len(d.sent) > 0 && d.sent[len(d.sent)-1].Start() <= now {
-		return min(now+notice, d.sent[len(d.sent)-1].CutEnd)
+	now := w.clock().Minute()
+	for i, plan := range d.sent {
+		if last := i == len(d.sent)-1 || d.holds != nil && plan.Version == d.holds.Version; last && plan.Start() <= now {
+			until = max(until, min(now+notice, plan.CutEnd))
+		}
 	}
-	return 0
+	return until
 }
 
 func (d *device) plan(version protocol.Version) *sentPlan {
