@@ -242,6 +242,9 @@ type EventStatus struct {
 	AtRiskKW    float64   `json:"at_risk_kw"`
 	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When it lets go of its last home, or a later cut takes over."`
 
+	LateHomes    int    `json:"late_homes,omitempty" doc:"Homes expected to be over 1 °C colder than with no event, six hours or more after the cut."`
+	LateRecovery string `json:"late_recovery,omitempty" doc:"A warning, if that is over 5% of its homes."`
+
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"What its cancelling or shortening has yet to reach."`
 
 	MissingShards int `json:"missing_shards,omitempty" doc:"Shards that did not answer, and are left out."`

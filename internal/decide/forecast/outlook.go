@@ -161,7 +161,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 			o.Other[block] += other
 		}
 	}
-	heaters, size := make([]Heater, 0, s.deviceCount()), max(s.size(), 1)
+	heaters, size, running := make([]Heater, 0, s.deviceCount()), max(s.size(), 1), m.runningShare(s)
 	for i, t := range s.transformers {
 		view, climate, first := &o.Transformers[i], &climates[t.zone.index], len(heaters)
 		for _, slot := range t.slots {
@@ -171,6 +171,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 				continue
 			}
 			heaters = append(heaters, d.heater(slot, t.zone, climate, later.Minute()))
+			d.assumeRunning(&heaters[len(heaters)-1], running)
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
 	}

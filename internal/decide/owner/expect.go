@@ -26,6 +26,8 @@ type expectation struct {
 	// revision is that of the commitment that it was worked out for, or zero until it has been.
 	revision int32
 	gives    commitment.Profile
+	// late is as in planner.Expectation.
+	late int
 	// changes says what has changed since the promise, and causes why gives is less than that, if it is.
 	changes, causes []string
 }
@@ -58,13 +60,14 @@ func (o *Owner) expect() {
 		return
 	}
 	now := o.now.Minute()
+	over := func(e *shard.Event) bool { return e.End <= max(e.Start, now-commitment.Recovery) }
 	for _, s := range o.sections {
 		s.expected = slices.DeleteFunc(s.expected, func(x expectation) bool {
 			e := o.state.Event(x.event)
-			return e == nil || e.End <= max(e.Start, now)
+			return e == nil || over(e)
 		})
 		for _, e := range o.active {
-			if e.End <= max(e.Start, now) || e.Commitment(s.index) == nil {
+			if over(e) || e.Commitment(s.index) == nil {
 				continue
 			}
 			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > expectEvery {
@@ -87,9 +90,9 @@ func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 		order := orders[i]
 		problem := s.problemFor(errand, order)
 		work = func() {
-			gives, seen, _ := planner.Expect(problem, order, frozen)
+			expected := planner.Expect(problem, order, frozen)
 			// Where the planner cannot see, nothing speaks against the promise.
-			x.gives = promised.Over(promised.Within(seen)).Plus(gives)
+			x.gives, x.late = promised.Over(promised.Within(expected.Seen)).Plus(expected.Gives), expected.Late
 		}
 	}
 	return work, func() {
@@ -100,6 +103,18 @@ func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 		x.due = kept.due // which a change meanwhile has brought forward
 		*kept = x
 	}
+}
+
+// late counts the homes that are expected to recover late from an event.
+func (o *Owner) late(id protocol.EventID) (homes int) {
+	for _, s := range o.sections {
+		for _, x := range s.expected {
+			if x.event == id {
+				homes += x.late
+			}
+		}
+	}
+	return homes
 }
 
 // Blame returns the causes of a shortfall. With no change to blame, it is the forecast.

@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -43,6 +44,8 @@ func TestMedicalHomeGetsNoCapAndNoFallback(t *testing.T) {
 		r.flagMedical(homes...)
 		r.run(2)
 		r.requireUncapped(homes...)
+		// A lift waits for nothing, so it may overtake a wave.
+		r.refused = slices.DeleteFunc(r.refused, func(refusal shard.Refusal) bool { return errors.Is(refusal.Err, shard.ErrStale) })
 	})
 }
 

@@ -74,6 +74,7 @@ func (v viewed) CountHomes(transformer int32, test func(grid.Slot) bool) int {
 	return v.countHomes(transformer, test)
 }
 func (v viewed) Active(e *shard.Event) bool                               { return slices.Contains(v.active, e) }
+func (v viewed) Late(id protocol.EventID) int                             { return v.late(id) }
 func (v viewed) Progress(e *shard.Event) *commitment.Offer                { return v.progress(e) }
 func (v viewed) Outstanding(q schema.OutstandingQuery) schema.Outstanding { return v.outstanding(q) }
 func (v viewed) OverdueAlarms() []schema.Alarm                            { return v.overdueAlarms() }

@@ -13,11 +13,8 @@ const (
 	// materialOverload is the overload that calls for new plans at once, in hours at the limit.
 	materialOverload = 0.01
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
-	// before plans are replaced. Too little cut and too much rebound matter most.
-	overTolerance  = 0.007
-	underTolerance = 0.015
-	// Tolerances grow by as much again for every toleranceHours ahead, because forecasts will change before then.
-	toleranceHours = 2
+	// before plans are replaced. It grows with the hours ahead, because forecasts will change before then.
+	tolerance = 0.006
 )
 
 func (r *round) gainsMaterially(s *site) bool {
@@ -87,11 +84,11 @@ func (r *round) choose(rested func(*site) bool) []bool {
 func (r *round) band(ideal []float32) (low, high []float32) {
 	low, high = r.Series(), r.Series()
 	for k, step := range r.Steps {
-		scale := r.Feeder.Baseline[k] * (1 + step.Elapsed/toleranceHours)
-		high[k] = max(ideal[k], r.Ceiling[k]) + overTolerance*scale
+		scale := r.Feeder.Baseline[k] * (1 + step.Elapsed)
+		high[k] = max(ideal[k], r.Ceiling[k]) + tolerance*scale
 		// Where the ceiling does not bind, drawing less costs nothing but what harm counts.
-		if low[k] = -scale; ideal[k] > r.Ceiling[k]-overTolerance*scale {
-			low[k] = r.Ceiling[k] - underTolerance*scale
+		if low[k] = -scale; ideal[k] > r.Ceiling[k]-tolerance*scale {
+			low[k] = r.Ceiling[k] - tolerance*scale
 		}
 	}
 	return low, high

@@ -5,7 +5,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
-	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -102,7 +101,7 @@ func (s served) before(home *grid.Home, street []Home) served {
 		}
 	}
 	// The third is rounded by position, so that small streets add up to it too.
-	if rank <= staying/3 || leaves >= s.cutEnd+constraint.LeavingTime && rank <= (len(street)+s.position%3)/3 {
+	if rank <= staying/3 || leaves >= s.cutEnd+commitment.LeavingTime && rank <= (len(street)+s.position%3)/3 {
 		s.claim.Until = leaves
 	}
 	return s
@@ -140,7 +139,7 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		m.own = new(own)
 		u.MayCut = slices.Collect(m.own.cuts)
 		// Neighbours that must all be free by then leave at different times.
-		u.FreeBy = own.claim.Until - min(constraint.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
+		u.FreeBy = own.claim.Until - min(commitment.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 	}
 	if d.Borne {
 		return

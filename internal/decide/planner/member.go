@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
-	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
@@ -39,22 +38,17 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent || d.Fixed})
 	u := &s.Units[len(s.Units)-1]
 	reading := resource.Reading{
-		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < recent, Overriding: u.Overriding,
+		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < protocol.Millis(constraint.Lead)*protocol.OneMinute, Overriding: u.Overriding,
 		Power: d.Power, Indoor: d.Indoor, Setpoint: d.Setpoint, Stored: d.Stored, Reserve: d.Reserve,
 	}
 	if m.plan != nil {
-		u.Following.Caps, u.FollowingLift = compile.Sample(&r.Frame, m.plan.Caps, s.Phase), measure.Degrees(m.plan.Boost)
-		for u.LiftUntil < len(r.Steps) && r.Steps[u.LiftUntil].From < m.plan.BoostUntil {
-			u.LiftUntil++
-		}
+		u.Following, u.Capped = r.sample(s, m.plan), m.plan.Caps.At(now) != protocol.Free
 		reading.Held, reading.InTurn = u.Following.Holds(0) && !u.Overriding, u.Following.Caps[0] > 0
 		reading.Withheld = float32(account.Owes(now)) / 60_000
 	}
 	u.Store, u.Ideal.Caps = describe(reading), r.Series()
 	if u.Supply != nil {
-		if u.Ideal.Supply = r.Series(); m.plan != nil {
-			u.Following.Supply = compile.Sample(&r.Frame, m.plan.Discharge, s.Phase)
-		}
+		u.Ideal.Supply = r.Series()
 	}
 	var drain float32
 	for k, hours := range r.times.Hours {

@@ -148,7 +148,7 @@ func TestAShedIsPromisedAndExpectedWhatItsOwnHomesGive(t *testing.T) {
 		}
 		s.runUntil(s.now + 5)
 		for _, frozen := range []bool{false, true} {
-			expected, _, _ := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, s.orders[0], frozen)
+			expected := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, s.orders[0], frozen).Gives
 			for m := s.now + 3; m < s.orders[0].End; m++ {
 				if protocol.Watts(expected.At(m)) < promised*99/100 {
 					t.Fatalf("frozen %v: %d of %d W are expected in %d minutes", frozen, expected.At(m), promised, m-s.now)
@@ -198,7 +198,7 @@ func TestAPromiseGoesByTheWarmerOfTwoForecasts(t *testing.T) {
 	if firm := s.planner.Offer(s.now.Start(), s, nil, s.order(4*60, 60, 1000)).Firm; firm > drawn {
 		t.Errorf("%d W are offered of homes that will draw %.0f W", firm, drawn)
 	}
-	if expected, _, _ := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, s.orders[0], false); expected.At(earlier.Start) > drawn {
+	if expected := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, s.orders[0], false).Gives; expected.At(earlier.Start) > drawn {
 		t.Errorf("%d W are expected of homes that will draw %.0f W", expected.At(earlier.Start), drawn)
 	}
 }

@@ -31,8 +31,14 @@ func (o *Order) PromisedAt(m protocol.Minute) protocol.Watts {
 	return o.Promised
 }
 
+// aimed returns the most that a simulation aims at for the order.
+func (o *Order) aimed() protocol.Watts { return *cmp.Or(o.aim, &o.Ask) }
+
 // wantedAt returns the reduction to aim at in a minute of the cut.
 func (o *Order) wantedAt(m protocol.Minute) protocol.Watts {
+	if earlier := o.Earlier.At(m); o.aim != nil && earlier != protocol.Free {
+		return earlier
+	}
 	if shaped := o.Shape.At(m); shaped != protocol.Free {
 		return min(shaped, o.aimed())
 	}

@@ -31,11 +31,9 @@ const (
 	settling = 30 * protocol.Second
 	// listening is the pause of a new owner that finds a cut under way, in which every device reports.
 	listening = 12 * protocol.Second
-	// A cut is sized every sizingInterval, and in every round of the last sizingMargin before it.
-	sizingInterval                 = protocol.Hour
-	sizingMargin   protocol.Minute = 20
-	// In its lastHours, making it shallower would spare homes little and cost all its firm power.
-	lastHours = 0.5
+	// A cut is sized in every round of the last brink before it. In the last before its end, making it
+	// shallower would spare homes little and cost all its firm power.
+	brink protocol.Minute = 30
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
 	restInterval = 19 * protocol.OneMinute
 )
@@ -235,9 +233,9 @@ func (p *Planner) steer(r *round, changed bool) {
 	begun := next == nil || next.Start < r.Steps[0].From
 	// Only a change to the cut itself may deepen it once it has begun.
 	flat := begun && next != nil && p.guide.Level > 0 && p.cutEnd == next.End && p.ask == r.Steps[1].Ask
-	if !changed && (begun || next.Start-r.now.Minute() > sizingMargin && r.now.Sub(p.sized) < sizingInterval) {
-		r.Guide.Keep, r.Guide.Level = p.guide.Keep, p.guide.Level
-		if next == nil || next.Last <= 0 || !begun || r.Remaining(next) < lastHours || !r.AtRisk() {
+	if !changed && (begun || next.Start-r.Origin() > brink && p.sized != 0) {
+		r.Guide.Keep(&p.guide)
+		if next == nil || next.Last <= 0 || next.End-r.Origin() < brink || !r.AtRisk() {
 			r.simulate(allocate.Afresh)
 			p.guide = r.Guide
 			return

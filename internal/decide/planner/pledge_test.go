@@ -127,11 +127,11 @@ func TestADeratingCallsOffACutThatCannotBeRepaid(t *testing.T) {
 	}
 }
 
-// This is expected to fail: it shows a fault that is still open. Once that is mended, assert the opposite.
-func TestADeratingThatLeavesLittleRoomStillChillsHomes(t *testing.T) {
-	fall := fallAfterDerating(t, 120, -5, 46_000)
-	if t.Logf("a home fell by %.2f °C", fall); fall <= 1.95 {
-		t.Error("that is within the guard, so the fault is mended: take it out of the README's known issues")
+func TestComfortComesBeforeThePromiseWhereADeratingLeavesLittleRoom(t *testing.T) {
+	for _, limit := range []protocol.Watts{46_000, 47_000, 48_000} {
+		if fall := fallAfterDerating(t, 120, -5, limit); fall > 1.95 {
+			t.Errorf("under a limit of %d W, a home fell by %.2f °C", limit, fall)
+		}
 	}
 }
 

@@ -85,7 +85,7 @@ func (r *round) close() {
 // add brings the transformer at a position into the round, if there is a forecast for it.
 func (r *round) add(position int) {
 	if r.overriding == nil {
-		r.overriding = r.Overriding(r.First)
+		r.overriding = r.Overriding()
 	}
 	n := len(r.sites)
 	r.sites, r.Sites = slices.Grow(r.sites, 1)[:n+1], slices.Grow(r.Sites, 1)[:n+1]

@@ -25,7 +25,7 @@ func TestAPromiseIsExpectedInEveryMinuteOfPreheating(t *testing.T) {
 				s.call(s.order(notice, 60, 1000))
 				order := s.orders[0]
 				for ; s.now < order.Start-2; s.runUntil(s.now + 1) {
-					if expected, _, _ := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, order, false); protocol.Watts(expected.At(order.Start)) < order.Promised {
+					if expected := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, order, false).Gives; protocol.Watts(expected.At(order.Start)) < order.Promised {
 						t.Errorf("%d minutes ahead, %d W are expected of %d W", order.Start-s.now, expected.At(order.Start), order.Promised)
 					}
 				}
@@ -57,7 +57,7 @@ func TestACancelJustBeforeAnOverlappingCutTakesNothingFromThat(t *testing.T) {
 	second := s.orders[1]
 	s.runUntil(second.Start - 5)
 	s.orders[0].End = s.now + 3
-	if expected, _, _ := Expect(Problem{Now: s.now.Start(), Section: s, Asks: s.orders[:1]}, second, false); protocol.Watts(expected.At(second.Start)) < second.Promised {
+	if expected := Expect(Problem{Now: s.now.Start(), Section: s, Asks: s.orders[:1]}, second, false).Gives; protocol.Watts(expected.At(second.Start)) < second.Promised {
 		t.Errorf("%d W are expected of %d W", expected.At(second.Start), second.Promised)
 	}
 	s.wantGiven(second)

@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// recent is the age up to which a report is used as it stands.
-	recent = 2 * protocol.OneMinute
 	// A home that has borne fullBurden minutes more than its neighbours is kept fullFavour degrees warmer.
 	fullBurden, fullFavour = 180, 0.45
 	// slackTurns is the number of slots that can move in one wave on a full transformer.

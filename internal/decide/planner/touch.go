@@ -68,7 +68,7 @@ func (p *Planner) replanSite(proposals []Proposal, problem Problem, position int
 	all := slices.ContainsFunc(s.Units, func(u allocate.Unit) bool { return u.Recalled && u.Movable })
 	if upset && !all {
 		r.simulate(allocate.AsPlanned)
-		all = s.overloaded() || s.view.Limit > p.notes[position].limit
+		all = s.overloaded() || s.view.Limit != p.notes[position].limit
 	}
 	if all {
 		r.simulate(allocate.Afresh)

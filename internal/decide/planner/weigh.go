@@ -7,21 +7,14 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
 const (
-	// vantageLead is how long before the first cut that matters a later simulation begins.
-	vantageLead protocol.Minute = 4 * 60
 	// weighingLength is the most that it looks ahead. It makes no plans, so it may pass a day.
 	weighingLength = 3 * protocol.Horizon
-	// halvings is how many times the range of a capped offer is halved.
-	halvings = 5
-	// jitter is the share by which two simulations of one promise may differ for no reason.
-	jitter = 0.005
-	// Other orders are named as the limit if they take more than one part in materialPart of an offer, or of what it lacks.
-	materialPart = 10
 )
 
 // neighbourhood is the orders that compete with one order for heat, and the time from which to simulate them.
@@ -34,15 +27,11 @@ type neighbourhood struct {
 	lastEnd protocol.Minute
 }
 
-// around returns an order's neighbourhood. One that the forecast does not cover is simulated as on its own day, for that day's weather.
+// around returns an order's neighbourhood.
 func around(p Problem, order Order) *neighbourhood {
-	now, section, admitted := p.Now, p.Section, p.Asks
+	admitted := p.Asks
 	n := &neighbourhood{problem: p}
-	if n.at, n.lastEnd = vantage(now, admitted, order); n.at > now {
-		n.outlook = section.LaterOutlook(n.at)
-	} else {
-		n.outlook = section.Outlook()
-	}
+	n.at, n.lastEnd = vantage(p.Now, admitted, order)
 	// What those orders touch in turn decides how warm their homes begin. Any other is left
 	// out, or its day's peak would raise the ceiling under which this one has to recover.
 	touched := slices.DeleteFunc(slices.Clone(admitted), func(o Order) bool { return !order.touches(o) })
@@ -65,12 +54,21 @@ func vantage(now protocol.Instant, admitted []Order, order Order) (at protocol.I
 	if lastEnd <= now.Minute()+protocol.Horizon {
 		return now, lastEnd
 	}
-	return max(now, (first - vantageLead).Start()), lastEnd
+	return max(now, (first - commitment.Preheat - constraint.FineMargin).Start()), lastEnd
 }
 
-// round returns a round of the neighbourhood with one more order, which comes last.
-func (n *neighbourhood) round(order Order) *round {
-	p := n.problem.with(append(slices.Clip(n.others), order))
+// with returns the neighbourhood's problem with one more order, which comes last.
+func (n *neighbourhood) with(order Order) Problem {
+	return n.problem.with(append(slices.Clip(n.others), order))
+}
+
+// round returns a round of such a problem. One that the forecast does not cover is simulated as on its own day, for that day's weather.
+func (n *neighbourhood) round(p Problem) *round {
+	if n.outlook == nil && n.at > p.Now {
+		n.outlook = p.Section.LaterOutlook(n.at)
+	} else if n.outlook == nil {
+		n.outlook = p.Section.Outlook()
+	}
 	p.Now = n.at
 	r := newRoundOver(weighingLength, p, n.outlook)
 	r.wary = true
@@ -82,25 +80,16 @@ func (n *neighbourhood) reaches(r *round) bool { return r.End() >= n.lastEnd+con
 
 // weigh returns the most that an order can have without lowering any promise, with no plans.
 // A shed saves a transformer, so it takes what it needs, and the other events show the loss.
-func (n *neighbourhood) weigh(order Order) Offer {
-	first := n.try(order, order.Ask)
-	first.could = first.most // cuts share their homes' heat, so what it allows depends on the aim too
-	try := func(aim protocol.Watts) Offer { return n.try(order, aim) }
-	offer := bestAim(&order, first, try)
-	if len(n.others) > 0 {
-		offer = bestOfLittle(&order, offer, try)
-	}
-	if offer.Firm > 0 && !order.Shed && slices.ContainsFunc(offer.kept, func(share float32) bool { return share < 1 }) {
+func (n *neighbourhood) weigh(order Order, at pitch) Offer {
+	offer := n.try(order, at)
+	if offer.Capacity > 0 && !order.Shed && slices.Min(offer.kept) < 1 {
 		offer = n.yield(order, offer)
 	}
-	// It was weighed only at its aim.
-	offer.Capped = offer.Capped || len(n.others) > 0 && offer.aim < min(order.Ask, offer.most)
 	// What gets nothing must not be planned for later either, out of what the others were promised.
-	offer.Capped = offer.Capped || offer.Firm == 0 && !order.Shed && len(n.others) > 0
+	offer.Capped = offer.yielded && offer.Firm < order.Ask || offer.Firm == 0 && !order.Shed && len(n.others) > 0
 	for _, o := range n.others {
 		offer.Beside = append(offer.Beside, o.Event)
 	}
-	n.blamePromises(&offer, order)
 	return offer
 }
 
@@ -108,10 +97,10 @@ func (n *neighbourhood) weigh(order Order) Offer {
 func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 	without := order
 	without.Ask, without.End = 0, max(order.Start, order.Earlier.End())
-	nothing := n.try(without, 0)
+	nothing := n.try(without, pitch{ease: whole.pitch.ease, sized: true})
 	lowers := func(offer Offer) bool {
 		for i := range offer.kept {
-			if offer.kept[i] < min(1, nothing.kept[i]-jitter) {
+			if offer.kept[i] < min(1, nothing.kept[i]-tolerance) {
 				return true
 			}
 		}
@@ -124,32 +113,33 @@ func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 	for i := range best.Shares {
 		best.Shares[i].Firm = 0
 	}
-	low, high, aim := protocol.Watts(0), whole.Firm, whole.Firm
-	for range 1 + halvings {
-		if offer := n.try(order, aim); lowers(offer) {
-			high = aim
-		} else if low = aim; offer.Firm >= best.Firm {
-			best = offer
+	at := whole.pitch
+	at.aim = whole.Capacity
+	for low, high, i := protocol.Watts(0), at.aim, 0; i <= allocate.Tries && low < high; i++ {
+		if offer := n.try(order, at); lowers(offer) {
+			high = at.aim
+		} else {
+			low, best = at.aim, offer
 		}
-		if aim = low + (high-low)/2; aim == low {
-			break
-		}
+		at.aim = low + (high-low)/2
 	}
-	best.Capped, best.yielded = true, true
+	best.yielded = true
 	return best
 }
 
-// try simulates an order with an aim.
-func (n *neighbourhood) try(order Order, aim protocol.Watts) Offer {
-	order.aim = aim
-	r := n.round(order)
+// try simulates an order. What the others want beyond their promises gives way to it.
+func (n *neighbourhood) try(order Order, at pitch) Offer {
+	p := n.with(order).pitched(at)
+	aimAtPromises(p.Asks[:len(n.others)])
+	r := n.round(p)
 	defer r.close()
-	offer := r.offer(&order)
+	r.simulateFirst(at)
+	offer := r.offer(at)
 	for i := range r.orders {
-		offer.kept = append(offer.kept, r.kept(&r.orders[i]))
+		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.Start-commitment.Preheat))
 	}
 	if !n.reaches(r) && !order.Shed {
-		offer.Firm, offer.could, offer.most = 0, 0, 0
+		offer.Firm, offer.Capacity = 0, 0
 		for i := range offer.Shares {
 			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
 		}
@@ -160,6 +150,12 @@ func (n *neighbourhood) try(order Order, aim protocol.Watts) Offer {
 		offer.Load = r.loadAsPlanned()
 	}
 	return offer
+}
+
+func aimAtPromises(orders []Order) {
+	for i, o := range orders {
+		orders[i].aim = new(min(o.Ask, max(o.Promised, o.Earlier.Peak())))
+	}
 }
 
 // sketch describes the plans that the last simulation gave for an order.
@@ -197,11 +193,11 @@ func (r *round) reduction(order *Order, k int) (given, promised float32) {
 	return given, r.Steps[k].Promised
 }
 
-// kept returns the share of an order's promise that can be given, and repaid, in its worst step. It is at most 1.
-func (r *round) kept(order *Order) float32 {
+// kept returns the share of an order's promise that can be given, and repaid, in its worst step from a minute on. It is at most 1.
+func (r *round) kept(order *Order, from protocol.Minute) float32 {
 	share := float32(1)
 	for k := 1; k < len(r.Steps) && !order.apart; k++ {
-		if step := &r.Steps[k]; order.cut().Has(step.From) && order.PromisedAt(step.From) > 0 {
+		if step := &r.Steps[k]; step.From >= from && order.cut().Has(step.From) && order.PromisedAt(step.From) > 0 {
 			if given, promised := r.reduction(order, k); order.Shed {
 				share = min(share, given/promised)
 			} else {
@@ -214,32 +210,54 @@ func (r *round) kept(order *Order) float32 {
 
 // blamePromises names the other orders as the limit, where they and not a transformer's own troubles keep an offer down.
 func (n *neighbourhood) blamePromises(offer *Offer, order Order) {
-	overlaps := func(other Order) bool { return other.Promised > 0 && other.cut().Overlaps(order.cut()) }
-	if offer.Firm >= order.Ask || !offer.yielded && !slices.ContainsFunc(n.others, overlaps) {
-		return
+	var taken protocol.Watts
+	for _, o := range n.others {
+		if o.cut().Overlaps(order.cut()) {
+			taken += o.Promised
+		}
 	}
-	alone := *n
-	alone.others, alone.lastEnd = nil, order.End
-	if could := alone.try(order, order.Ask); !offer.yielded && could.Firm-offer.Firm <= (order.Ask-offer.Firm)/materialPart && could.Firm <= offer.Firm+offer.Firm/materialPart {
+	// They are no reason if they take only a sliver of what there is, and of what is lacking.
+	if offer.Firm >= order.Ask || !offer.yielded && float32(taken) <= resource.LeastShare*float32(min(order.Ask-offer.Firm, offer.most)) {
 		return
 	}
 	for i := range offer.Shares {
-		if share := &offer.Shares[i]; share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundReach {
+		share := &offer.Shares[i]
+		if slices.ContainsFunc(n.others, func(o Order) bool { return o.covers(share.Transformer) }) && share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundReach {
 			share.Bound = BoundPromised
 		}
 	}
 }
 
-// Expect returns what an admitted order is now expected to get in the rest of its cut, and the minutes that it could see.
+// Expectation is how an admitted order is now expected to fare.
+type Expectation struct {
+	// Gives is its reduction in the rest of its cut, as far as the minutes that were Seen.
+	Gives commitment.Profile
+	Seen  commitment.Span
+	// Late is the number of homes that will be a degree colder than with no event, six hours or more after the cut.
+	Late int
+	Work Work
+}
+
+// Expect returns how an admitted order is now expected to fare.
 // The problem has the other orders. Those that overlap share a loss by what each was promised. If frozen, no plan can be changed.
-func Expect(p Problem, order Ask, frozen bool) (commitment.Profile, commitment.Span, Work) {
+func Expect(p Problem, order Ask, frozen bool) Expectation {
 	part := partFor(p.Section, p.Asks, &order, max(p.Now.Minute(), order.Start))
-	r := around(part.of(p), order).round(order)
+	n := around(part.of(p), order)
+	// Should the guards be at risk, a cut falls back to its promise.
+	p = n.with(order)
+	aimAtPromises(p.Asks)
+	r := n.round(p)
 	defer r.close()
 	r.addAll()
-	if frozen {
+	if r.Size(allocate.Alarming); r.Simulations == 0 {
+		r.simulate(allocate.Sizing)
+	}
+	late := int(r.Verdict.Late*float32(r.Feeder.Homes) + 0.5)
+	switch {
+	case order.End <= r.Origin():
+	case frozen:
 		r.simulate(allocate.AsPlanned)
-	} else {
+	default:
 		r.simulate(allocate.Afresh)
 	}
 	var expected commitment.Profile
@@ -247,9 +265,9 @@ func Expect(p Problem, order Ask, frozen bool) (commitment.Profile, commitment.S
 		if step := &r.Steps[k]; order.cut().Has(step.From) {
 			given, promised := r.reduction(&order, k)
 			own := measure.KW(order.PromisedAt(step.From)) * measure.Clamp(given/max(promised, 1e-3), 0, 1)
-			own += max(0, given-promised) * measure.KW(order.Ask) / max(step.Ask, 1e-3)
+			own += max(0, given-promised) * measure.KW(order.Ask) / max(step.Ask, measure.KW(order.Ask), 1e-3)
 			expected = expected.Plus(commitment.Flat(commitment.Span{From: step.From, Until: step.Until}, commitment.Watts(measure.Watts(own))))
 		}
 	}
-	return expected, commitment.Span{From: r.Origin(), Until: r.End()}, Work{Simulations: r.Simulations, Steps: r.UnitSteps}
+	return Expectation{Gives: expected, Seen: commitment.Span{From: r.Origin(), Until: r.End()}, Late: late, Work: Work{Simulations: r.Simulations, Steps: r.UnitSteps}}
 }

@@ -89,7 +89,8 @@ func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
 	offer := s.call(s.order(5*60, 120, 900))
 	s.runUntil(evening + 30)
 	expect := func() protocol.Watts {
-		profile, seen, _ := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, s.orders[0], false)
+		x := Expect(Problem{Now: s.now.Start(), Section: s, Asks: nil}, s.orders[0], false)
+		profile, seen := x.Gives, x.Seen
 		if !seen.Has(s.orders[0].End) {
 			t.Fatal("nothing is expected")
 		}

@@ -53,6 +53,8 @@ type Owner interface {
 	// Active reports whether an event's cut or plans have yet to end, and Progress how much of its promise is booked.
 	Active(e *shard.Event) bool
 	Progress(e *shard.Event) *commitment.Offer
+	// Late counts the homes that are expected to recover late from an event.
+	Late(id protocol.EventID) int
 	// Outstanding counts the homes in which some change is not in force, and OverdueAlarms says where that has taken too long.
 	Outstanding(q schema.OutstandingQuery) schema.Outstanding
 	OverdueAlarms() []schema.Alarm

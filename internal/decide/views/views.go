@@ -44,7 +44,7 @@ func (r *Reader) EventStatus(id protocol.EventID) *schema.EventStatus {
 	status.Outstanding = r.owner.Outstanding(schema.OutstandingQuery{Event: id})
 	progress := r.owner.Progress(e)
 	status.BookedKW, status.MovingKW = progress.Firm.KW(), progress.Moving.KW()
-	status.RecoveredBy = timeOf(r.lastHold(e))
+	status.RecoveredBy, status.LateHomes = timeOf(r.lastHold(e)), r.owner.Late(id)
 	tally := r.state.Tally(e)
 	status.Homes.Planned, status.Homes.Armed, status.Homes.Overriding = int(tally.Planned), int(tally.Armed), int(tally.Overriding)
 	status.Devices = schema.DeviceCounts{Planned: int(tally.DevicesPlanned), Armed: int(tally.DevicesArmed)}

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -237,6 +238,7 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 			}
 		})
 	}
+	status.LateRecovery = lateRecovery(&status)
 	// Feeders promise a little more between them than is admitted, and go on promising what a shortfall has taken away.
 	firm := event.AdmittedAt(event.End.Add(-time.Minute))
 	if short := event.Shortfall; short != nil && short.At.After(status.AsOf) {
@@ -246,6 +248,19 @@ func (b *Backend) EventStatus(ctx context.Context, id protocol.EventID) (schema.
 	status.MovingKW = min(status.MovingKW, firm-status.BookedKW)
 	b.followRecovery(&status.Event)
 	return status, nil
+}
+
+// lateRecovery warns if more of an event's homes will recover late than the guard allows.
+func lateRecovery(status *schema.EventStatus) string {
+	const allowedOneIn = 20
+	if status.LateHomes*allowedOneIn <= status.Event.Homes {
+		return ""
+	}
+	warning := fmt.Sprintf("About %d of %d homes will still be cold six hours after the cut, since there is no room to warm them sooner.", status.LateHomes, status.Event.Homes)
+	if status.AsOf.Before(status.Event.End) {
+		warning += " A shorter cut would leave fewer."
+	}
+	return warning
 }
 
 func addStatus(sum, part *schema.EventStatus) {
@@ -258,6 +273,7 @@ func addStatus(sum, part *schema.EventStatus) {
 	sum.Devices.Planned += part.Devices.Planned
 	sum.Devices.Armed += part.Devices.Armed
 	sum.Devices.Current += part.Devices.Current
+	sum.LateHomes += part.LateHomes
 	sum.BookedKW += part.BookedKW
 	sum.MovingKW += part.MovingKW
 	sum.AtRiskKW += part.AtRiskKW

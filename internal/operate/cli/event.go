@@ -193,6 +193,9 @@ func showEvent(s *session, id protocol.EventID, _ []string) error {
 		p.row("Homes", grouped.Sprintf("%d planned, %d armed, %d silent, %d overrode, %d at the floor, %d still held",
 			homes.Planned, homes.Armed, homes.Silent, homes.Overriding, homes.AtFloor, homes.Held))
 		p.row("Last plan ends", s.local(status.RecoveredBy))
+		if status.LateRecovery != "" {
+			p.row("Recovery", status.LateRecovery)
+		}
 		p.outstanding(status.Outstanding)
 		p.missing(status.MissingShards)
 	})

@@ -27,7 +27,7 @@ declare namespace API {
   interface Entry { action?: Action; at: string; device?: string; echo?: boolean; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventAhead { event: number; summary: string }
-  interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
+  interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; late_homes?: number; late_recovery?: string; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }

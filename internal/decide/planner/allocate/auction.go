@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// Claims are told apart to one part in claimGrades of the range from lowestClaim to mustRun.
-	lowestClaim, mustRun = -8, 8
-	claimGrades          = 1024
+	// Claims are told apart to one part in claimGrades of the range from -mustRun to mustRun.
+	mustRun     = 8
+	claimGrades = 1024
 	// strongest is the highest claim that still yields to the section's ceiling.
 	strongest = mustRun - 0.1
 )
@@ -33,7 +33,7 @@ type bid struct {
 }
 
 func (b *bid) grade() int {
-	return int(measure.Clamp((b.claim-lowestClaim)*(claimGrades/(mustRun-lowestClaim)), 0, claimGrades))
+	return int(measure.Clamp((b.claim+mustRun)*(claimGrades/(2*mustRun)), 0, claimGrades))
 }
 
 // auction shares what the section may draw in one step among the strongest
@@ -61,7 +61,7 @@ func (a *auction) clear(room float32) {
 }
 
 func (a *auction) claimAtBar() float32 {
-	return lowestClaim + float32(a.bar)*(mustRun-lowestClaim)/claimGrades
+	return float32(a.bar)*2*mustRun/claimGrades - mustRun
 }
 
 func (a *auction) wins(b *bid) bool {
@@ -87,6 +87,7 @@ func (x *Section) clearAuction(k int, firm float32) {
 	step := &x.Steps[k]
 	if !x.Local {
 		x.auction.clear(x.Ceiling[k] - firm - x.blindness(k)*x.Feeder.Swing())
+		x.judgeCut(k, -x.auction.left)
 		x.Guide.bars = append(x.Guide.bars, bar{step.From, x.auction.bar})
 		return
 	}
@@ -120,7 +121,7 @@ func (x *Section) admitBids(s *Site, k int) {
 	for i := range s.bids {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
 	}
-	if s.refused = lowestClaim; drawn <= s.room-s.doubt && booked <= min(s.bookable, s.underCeiling) {
+	if s.refused = -mustRun; drawn <= s.room-s.doubt && booked <= min(s.bookable, s.underCeiling) {
 		return
 	}
 	sortBids(s.bids)
@@ -129,27 +130,30 @@ func (x *Section) admitBids(s *Site, k int) {
 	kept := s.bids[:0]
 	for _, b := range s.bids {
 		u, room, leeway := &s.Units[b.unit], s.room, s.leeway
+		if !u.Felt {
+			room = s.unfelt
+		}
 		if b.rescue {
 			room, leeway = s.lifeline, s.lifeline
 		}
 		if b.leaves {
 			leeway = max(leeway, s.Ceiling-s.Other[k]-s.drawn)
 		}
-		if b.claim < patientClaim {
+		if b.claim < recovered {
 			room -= s.doubt
 		}
 		switch {
 		case b.forgoes:
 		case u.refused:
 			continue
-		case drawn+b.drawn <= room && (b.booked == 0 || booked+b.booked <= min(s.bookable, s.underCeiling-leaving)):
+		case drawn+b.drawn <= room && booked+b.booked <= min(s.bookable, s.underCeiling-leaving):
 			drawn, booked = drawn+b.drawn, booked+b.booked
 		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling) &&
-			(!u.held || b.rescue || b.leaves || !x.fallsInStep(s, s.circleOf(int(b.unit)), u, k, elapsed)):
+			(!u.held || b.rescue || b.leaves || s.starved && !x.First && u.Debt(k) > veryCold || !x.fallsInStep(s, s.circleOf(int(b.unit)), u, k, elapsed)):
 			if u.held {
 				leaving, u.rhythm = leaving+u.charged(&b), u.rhythmFrom(k, elapsed)
 			}
-			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.Lack*u.Mass/s.hours)-u.idle), true
+			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours))-u.idle), true
 			drawn += u.FreeDraw() - u.idle
 		default:
 			u.refused, s.refused = true, max(s.refused, b.claim)

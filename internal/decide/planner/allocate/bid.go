@@ -3,6 +3,8 @@ package allocate
 import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 )
 
 // A claim is in levels: the less slack a store has, the higher it is. Ahead of a cut's end, slack is the time for which
@@ -10,28 +12,14 @@ import (
 const (
 	// levelsAnHour converts the first to the second. It is about how fast a house cools.
 	levelsAnHour = 0.5
-	// keepRunning favours a turn in progress, for fewer and longer turns, and keepBooked one that is already booked, so that replans change little.
-	keepRunning = 0.2
-	keepBooked  = 0.2
-	// A store that cannot make up a level in outlookHours claims up to urgency more. In deep cold such houses need nearly every turn.
+	// habit favours a turn in progress, for fewer and longer turns, and one that is already booked, so that replans change little.
+	habit = 0.2
+	// A store that cannot make up a level in outlookHours claims up to a level more. In deep cold such houses need nearly every turn.
 	outlookHours = 3
-	urgency      = 1.0
 	// steepness is how much faster claims rise once a home would count as cold.
 	steepness = 1.5
-	// lastingCold is the debt at which a home no longer yields to the section's ceiling, once recovery is due.
-	lastingCold = 0.8
 	// laterShare is the share of its turn that a store with time in hand counts on getting later.
 	laterShare = 0.5
-	// yielding is how long after homes are due a store that nobody feels still comes after the cold ones.
-	yielding = 60
-	// patientClaim is the claim below which a turn can wait for a safer moment.
-	patientClaim = 0.55
-	// holdSwing is the levels by which a recovered home drifts either way while it waits to leave.
-	holdSwing = 0.2
-	// leastDraw is the share of a turn that a store must be able to use, to be worth giving it.
-	leastDraw = 0.1
-	// loadMargin is how much more than forecast a home may draw before its battery runs out early.
-	loadMargin = 1.1
 	// supplyGrain is the least change of supply that is worth a step in a plan, in kW.
 	supplyGrain = 0.25
 )
@@ -63,9 +51,11 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		}
 		if claim < mustRun {
 			if b.claim -= slope * from; from < booked {
-				b.claim += keepBooked
+				b.claim += habit
 			}
 			b.claim = min(b.claim, strongest)
+		} else {
+			b.claim += u.precedence(k)
 		}
 		if pledged && from > booked-supplyGrain/100 {
 			x.Deferred = x.Deferred || b.grade() > x.lastBar(k)
@@ -76,9 +66,19 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		if home.cover -= covered; covered > 0.75*b.expected {
 			b.claim = mustRun
 		}
-		b.expected = (1 - u.Overridden) * (b.expected - covered)
+		if b.expected = (1 - u.Overridden) * (b.expected - covered); claim == mustRun && x.overspent(u, k) {
+			x.forced += b.expected
+		}
 		s.bids = append(s.bids, b)
 	}
+}
+
+// precedence orders the units that must run, since their transformer may not have room for all: those nearest to their floors go first.
+func (u *Unit) precedence(k int) float32 {
+	if u.Excluded || u.On && u.Settles > 0 {
+		return mustRun / 2
+	}
+	return measure.Clamp(u.Debt(k)/max(u.Floor, recovered), 0, mustRun/2)
 }
 
 // claim returns how much a held unit needs power in step k, and how much less for each kW that it has already.
@@ -94,26 +94,24 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
-	case x.outranksCeiling(u, k):
+	case x.outranksCeiling(u, k) || x.overspent(u, k):
 		return mustRun, 0, true
 	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(s, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it
-	case wanted+max(0, u.Unsure)/step.Hours < leastDraw*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
+	case wanted+max(0, u.Unsure)/step.Hours < resource.LeastShare*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false
 	case u.enlisted && u.Felt && (s.InScope.Has(k) || x.preheats(s, k)):
 		claim, slope = u.claimAhead(step, drain)
 		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !s.InScope.Has(k) {
-			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -holdSwing)
+			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -caughtUp)
 		}
 	case s.InScope.Has(k):
 		return mustRun, 0, true // it is still recovering from an earlier cut, and unfit for this one
-	case u.Felt && !step.Ahead() && step.Cut != nil && step.From >= step.Cut.Due && u.Debt(k) > lastingCold && x.mode != Sizing:
-		return mustRun, 0, true // the ceiling is only an estimate, and this home has waited long enough
 	default:
 		claim, slope, wants = x.claimAfter(s, u, k)
 	}
 	if u.On && !u.Divisible() {
-		claim += keepRunning
+		claim += habit
 	}
 	return min(claim, strongest), slope, wants
 }
@@ -140,22 +138,22 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 		}
 		claim = u.Lack - laterShare*u.Full*later/u.Mass
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
-		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+yielding {
+		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance {
 			claim = min(claim, recovered)
 		}
 		return claim, 1 / u.Mass, true
 	}
 	ahead := u.Drain[min(k+outlookHours, len(u.Drain)-1)]
-	slow := urgency * (1 - measure.Clamp(outlookHours*(u.Full-ahead)/u.Mass, 0, 1))
+	slow := 1 - measure.Clamp(outlookHours*(u.Full-ahead)/u.Mass, 0, 1)
 	if k < u.setBack {
-		slow = urgency + steepness*recovered
+		slow = 1 + steepness*recovered
 	}
 	if u.Divisible() {
 		// It bids by where each cap would leave it in an hour.
 		return s.worth(u, u.Lack) + u.Favour + slow + (u.Steadying(drain, step.Hours)-u.Least/2)/u.Mass, 1 / u.Mass, true
 	}
 	lack := u.Lack + u.Dip(drain, step.Hours)
-	return s.worth(u, lack) + u.Favour + slow, 0, lack+slow >= holdSwing || lack >= -holdSwing && (u.On || s.releases >= 1)
+	return s.worth(u, lack) + u.Favour + slow, 0, lack+slow >= caughtUp || lack >= -caughtUp && (u.On || s.releases >= 1)
 }
 
 // worth returns the claim of a felt lack. A kWh does most good in a light house, and in one that is about to count as cold.
@@ -172,7 +170,7 @@ func (x *Section) untilDue(u *Unit, step *constraint.Step) float32 {
 	if step.Ahead() {
 		return measure.Hours(c.Start - step.From)
 	}
-	return min(u.Grace, measure.Hours(c.Settled()+constraint.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End)
+	return min(u.Grace, measure.Hours(c.Settled()+commitment.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End)
 }
 
 // ration returns the most that a unit should supply in step k of a cut.
@@ -186,18 +184,17 @@ func (u *Unit) ration(k int, hours float32) float32 {
 	if u.Supply.Exports {
 		return most
 	}
-	return min(most, max(load, (spendable-u.ahead*loadMargin)/hours))
+	return min(most, max(load, (spendable-u.ahead*overshoot)/hours))
 }
 
 // bidToForgo enters a unit's claims to supply less than it could, in step k of a cut. Each goes by how long it could keep up that supply.
 func (x *Section) bidToForgo(s *Site, i, k int, supply float32) {
-	const parts = 4
 	u, step := &s.Units[i], &x.Steps[k]
 	if s.Shed.Has(k) {
 		return
 	}
 	left, spendable := measure.Hours(step.Cut.End-step.From), u.Spendable(u.allowed, u.ownAhead+u.OwnSupply(k)*step.Hours)
-	grain := max(supplyGrain, supply/parts)
+	grain := max(supplyGrain, supply/resource.Parts)
 	for power := supply; power > supplyGrain/2; power -= grain {
 		slack := left + (spendable-power*left)/supply
 		s.bids = append(s.bids, bid{

@@ -8,19 +8,16 @@ import (
 // Choosing who leaves next weighs each unit against each of its neighbours. So a transformer with hundreds
 // of homes lets them go as several small ones would, and the work grows only in step with their number.
 
-// A site of up to largestWhole units is one circle. The circles of a larger one have up to largestPart.
-const largestWhole, largestPart = 256, 64
+// largestCircle is the most units in one.
+const largestCircle = 256
 
 // circle is some units of one site that are weighed against each other.
 type circle []Unit
 
 // circleSize divides a site's units evenly.
 func (s *Site) circleSize() int {
-	last := len(s.Units) - 1
-	if last < largestWhole {
-		return largestWhole
-	}
-	return last/(last/largestPart+1) + 1
+	last := max(0, len(s.Units)-1)
+	return last/(last/largestCircle+1) + 1
 }
 
 func (s *Site) circles() iter.Seq[circle] { return slices.Chunk(circle(s.Units), s.circleSize()) }

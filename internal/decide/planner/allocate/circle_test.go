@@ -3,11 +3,11 @@ package allocate
 import "testing"
 
 func TestNoUnitIsWeighedAgainstMoreThanAFewHundredOthers(t *testing.T) {
-	for _, units := range []int{0, 1, 20, largestWhole, largestWhole + 1, 1000, 5000} {
+	for _, units := range []int{0, 1, 20, largestCircle, largestCircle + 1, 1000, 5000} {
 		s := Site{Units: make([]Unit, units)}
 		var seen int
 		for c := range s.circles() {
-			if len(c) > largestWhole || len(c) < units && units <= largestWhole {
+			if len(c) > largestCircle || len(c) < units && units <= largestCircle {
 				t.Errorf("of %d units, a circle has %d", units, len(c))
 			}
 			for range c {

@@ -3,9 +3,6 @@ package allocate
 // A freed thermostat runs to the top of its swing, rests, and runs again. Neighbours that reach the top together come back
 // together, hours later, when no plan holds them. So a home waits to leave until its next run falls where few others do.
 
-// heardHours is how long the rhythms of a whole section's homes stay near enough together to matter.
-const heardHours = 8
-
 // rhythm is when a free thermostat runs. The zero value is a device with none, or one whose timing is unknown.
 type rhythm struct {
 	// middle is that of one run, in hours from the start of the timeline. Pace is its cycles an hour, and swell how far its draw swings either way.
@@ -36,7 +33,7 @@ func (r rhythm) at(elapsed float32) float32 {
 // noteRhythm sets the rhythm of a unit that is free from so many hours on, in step k. After the last cut it adds that to the section's echo.
 func (x *Section) noteRhythm(u *Unit, k int, elapsed float32) {
 	u.rhythm, u.echoes = u.rhythmFrom(k, elapsed), !x.Steps[k].Ahead()
-	for j := k; u.echoes && !x.Local && u.rhythm.pace > 0 && j < len(x.Steps) && x.Steps[j].Elapsed < elapsed+heardHours; j++ {
+	for j := k; u.echoes && !x.Local && u.rhythm.pace > 0 && j < len(x.Steps) && x.Steps[j].Elapsed < elapsed+echoHours; j++ {
 		x.echo[j] += u.rhythm.at(x.Steps[j].Elapsed + x.Steps[j].Hours/2)
 	}
 }

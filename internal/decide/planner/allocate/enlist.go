@@ -2,10 +2,12 @@ package allocate
 
 import (
 	"iter"
+	"math"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
@@ -14,10 +16,6 @@ const (
 	coldestKept = 0.65
 	// leastAllowed is the shallowest cut, in levels, that is worth a plan.
 	leastAllowed = 0.1
-	// firstCall is how many times its share of the room a home can count on, if it has less time than the rest.
-	firstCall = 1
-	// steadyKeep is the levels by which the objective may tighten before fewer units take part.
-	steadyKeep = 0.45
 	// forgivingHours is how long a debt lasts, on average, while it leaks away.
 	forgivingHours = 4
 )
@@ -50,7 +48,7 @@ func (x *Section) roomAfter(c *constraint.Cut, power func(k int) float32) (byDue
 
 // settled returns when a cut's debts are judged: once half the time for leaving has passed, or sooner after a long cut.
 func (x *Section) settled(c *constraint.Cut) protocol.Minute {
-	return min(c.Settled()+constraint.LeavingTime/2, c.End+debtTime)
+	return min(c.Settled()+commitment.LeavingTime/2, c.End+commitment.Recovery)
 }
 
 // share divides some room among units. Felt ones are due first, so the others get what comes too late for them, or what they cannot use.
@@ -72,10 +70,9 @@ func share(units iter.Seq[*Unit], byDue, settled, crumbs float32) repayable {
 
 // depth returns the levels that each felt unit can make up from so many kWh, if none makes up more than it could alone.
 func depth(units iter.Seq[*Unit], energy float32) float32 {
-	const deepest, passes = 3, 4
 	var level float32
 	// The sum is concave in the level, so Newton's steps approach it from below.
-	for range passes {
+	for range Tries + 1 {
 		var sum, mass float32
 		for u := range units {
 			if u.Felt {
@@ -85,11 +82,11 @@ func depth(units iter.Seq[*Unit], energy float32) float32 {
 			}
 		}
 		if mass == 0 {
-			return deepest
+			return math.MaxInt16
 		}
 		level += (energy - sum) / mass
 	}
-	return min(level, deepest)
+	return level
 }
 
 // prepare works out what each unit, each transformer and the feeder can repay of a cut.
@@ -134,12 +131,12 @@ func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
 		} else if k >= u.setBack {
 			return 0
 		}
-		// It must find its room early, when there is least. It has first call on that.
+		// It must find its room early, when there is least.
 		room := s.Spare[k] / float32(s.Homes)
 		if !x.Local {
 			room = min(room, (x.Recovery[k]-x.Feeder.Baseline[k])/float32(x.Feeder.Homes))
 		}
-		return measure.Clamp(firstCall*room/u.Mass, 0, own)
+		return measure.Clamp(room/u.Mass, 0, own)
 	})
 }
 
@@ -147,6 +144,8 @@ func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
 type capacity struct {
 	// energy is in kWh. Last is the reduction that they could hold in the last step, and rebound what it would turn into if all overrode.
 	energy, last, rebound float32
+	// felt counts the felt ones, and fall sums the levels by which they would fall.
+	felt, fall float32
 	// drained is the kWh that those which supply would give. One that is overridden takes its part back at once.
 	drained float32
 	// rationed means that some felt unit would pass its allowance if it had no turn.
@@ -158,7 +157,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 	x.prepare(c)
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		joins := x.allow(s, c)
+		s.joins = x.allow(s, c)
 		clear(x.homes[:s.Homes])
 		var available, idle, limited int
 		var spared bool
@@ -170,9 +169,12 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 			case u.spared && !u.available(c):
 				available, spared = available+1, true
 			case u.available(c):
-				available, spared = available+1, spared || u.heldFrom > 0
-				worth := max(u.allowed, u.worth) >= leastAllowed
-				if u.enlisted = joins && worth && x.calledOn(s, u, c); !worth {
+				available++
+				worth := u.allowed >= leastAllowed
+				if u.Felt && !u.held && !s.Shed.Has(c.First) {
+					worth = u.allowed-x.Guide.unspent >= leastAllowed
+				}
+				if u.enlisted = s.joins && worth && x.calledOn(s, u, c); !worth {
 					limited++
 				}
 			}
@@ -185,7 +187,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 			s.Limited = ByNotHeating
 		case 2*available < len(s.Units):
 			s.Limited = ByDevices
-		case !joins || spared || 2*limited > available && s.bearable.depth < min(x.Guide.bearable.depth, 1):
+		case !s.joins || spared || 2*limited > available && s.bearable.depth < min(x.Guide.bearable.depth, 1):
 			s.Limited = ByRoom
 		case 2*limited > available:
 			s.Limited = ByComfort
@@ -199,19 +201,24 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 // allow sets the lack that each of a site's units may end a cut with, and reports whether the site should take part.
 // It should not if holding its homes under its limit would deny them more than that.
 func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
-	own, feeder, keep := &s.bearable, &x.Guide.bearable, x.Guide.Keep
+	own, feeder := &s.bearable, &x.Guide.bearable
+	keep := float32(coldestKept)
+	// Where the promises alone are too much for the guards, a site keeps no more than it can repay.
+	if x.Guide.strained || x.Local && !s.repays {
+		keep = min(keep, own.depth)
+	}
 	var spendable float32
 	var holds bool
 	for u := range s.units {
-		switch u.worth = 0; {
+		switch {
 		case s.Shed.Has(c.First):
 			u.allowed = u.Deepest
 		case u.Felt:
-			// Who takes part does not change as the search tightens a little, or homes would be drawn in and dropped from round to round.
-			u.allowed, u.worth = u.allowance(own, feeder, keep), u.allowance(own, feeder, max(keep, min(0, keep+steadyKeep)))
-			spendable += max(0, u.worth-min(u.Lack, 0)) * u.Mass
+			u.repayable = u.allowance(own, feeder, keep)
+			u.allowed = min(u.Deepest, u.repayable) - max(0, u.Favour)
+			spendable += max(0, u.allowed-x.Guide.unspent-min(u.Lack, 0)) * u.Mass
 		default:
-			u.allowed = u.Deepest * min(own.share, feeder.share+max(0, keep)) * measure.Clamp(1+keep, 0, 1)
+			u.allowed = u.Deepest * min(own.share, feeder.share+max(0, coldestKept-x.Guide.unspent))
 		}
 		holds = holds || u.held
 	}
@@ -222,20 +229,20 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 	for k := c.First; k <= c.Last; k++ {
 		denied = max(0, denied-s.Spare[k]*x.Steps[k].Hours)
 	}
-	return holds || s.Shed.Has(c.First) || own.any && denied <= spendable
+	return holds && s.repays || s.Shed.Has(c.First) || own.any && denied <= spendable
 }
 
 // allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.
 func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
 	if u.Surge > 0 && u.gain < 1 {
-		keep = min(keep, 0) // its surge would make up the rest, unbooked
+		keep = 0 // its surge would make up the rest, unbooked
 	}
 	kept := float32(coldestKept)
 	if u.setBack > 0 {
 		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks
 	}
 	repaid, byDue := min(u.gain, own.depth, feeder.depth), min(u.gainByDue, own.depthByDue)
-	return min(u.Deepest, u.beforeLeaking(min(repaid+keep, byDue+kept))) - max(0, u.Favour)
+	return u.beforeLeaking(min(repaid+keep, byDue+kept))
 }
 
 // beforeLeaking returns the lack at the end of a cut of which so many levels do not leak away by themselves.
@@ -285,12 +292,9 @@ func (x *Section) addCapacity(sum *capacity, u *Unit, c *constraint.Cut) (whole 
 	if coasted > u.allowed {
 		given, sum.rationed = drain*max(0, u.allowed-u.Lack)/max(coasted-u.Lack, 1e-3), true
 	}
-	for k := c.First; k < u.heldFrom; k++ {
-		drain -= u.Drain[k] * x.Steps[k].Hours
-		given = min(given, drain)
-	}
 	home.draw -= given
 	sum.energy, sum.last = sum.energy+given, sum.last+u.Drain[c.Last]
+	sum.felt, sum.fall = sum.felt+1, sum.fall+max(0, min(coasted, u.allowed)-u.Lack)
 	// A home that overrides while it is still warm draws nothing extra.
 	sum.rebound += max(0, u.Full-u.Drain[c.Last]) * measure.Clamp((u.Lack+min(coasted, u.allowed))/2+u.Band, 0, 1)
 	return coasted <= u.allowed

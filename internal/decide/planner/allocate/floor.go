@@ -3,49 +3,69 @@ package allocate
 import (
 	"iter"
 
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
 )
 
 // A home that falls to its comfort floor runs there whatever its plan says, and the ledger has booked no room for that.
 
 const (
 	// A home counts as chilled once it has used up floorShare of the way from the deepest that a plan aims for to its floor.
-	// From rescueShare of the way on, it comes before most of its transformer's margins.
-	rescueShare, floorShare = 0.1, 0.6
-	// It comes before the feeder's ceiling only within lastResort levels of its floor, or from lastResortShare of the way on.
+	// All the way, it comes before most of its transformer's margins.
+	floorShare = 0.6
+	// It comes before the feeder's ceiling only within lastResort levels of its floor, or from half of the way on.
 	// Plans aim to keep some homes far above their floors, for the sake of their strips.
-	lastResort, lastResortShare = 0.5, 0.5
-	// First plans may run blind all night. They keep this share more in hand for each hour after the cut, up to mostDrift.
-	drift, mostDrift = 0.025, 0.3
+	lastResort = 0.55
+	// Any plan may run blind all night. It keeps this share more in hand for each hour of recovery that it looks ahead.
+	drift = 0.025
 )
 
 // towardsFloor returns the debt that is so large a share of that way in step k, less the wary part of what is kept for drift.
 func (x *Section) towardsFloor(u *Unit, share, wary float32, k int) float32 {
 	debt := u.Deepest + share*(u.Floor-u.Deepest)
-	if step := &x.Steps[k]; x.First && step.Cut != nil {
-		debt *= 1 - wary*measure.Clamp(drift*measure.Hours(step.From-step.Cut.End), 0, mostDrift)
+	if step := &x.Steps[k]; step.Cut != nil {
+		debt *= 1 - wary*drift*measure.Clamp(measure.Hours(min(step.From-step.Cut.End, commitment.Recovery)), 0, step.Elapsed)
 	}
 	return debt
 }
 
-// needsRescue reports whether a held home would come near its floor if it got no heat in step k. In a cut the promise comes first.
+// needsRescue reports whether a held home would come near its floor if it got no heat in step k, or is very cold and overspent.
+// One that serves a cut has turns to ask for instead.
 func (x *Section) needsRescue(u *Unit, k int) bool {
-	return !x.Steps[k].Cutting && x.wouldPass(u, rescueShare, k)
+	return (!x.Steps[k].Cutting || !u.enlisted) && (x.wouldPass(u, 0, k) || u.Debt(k) > veryCold && x.overspent(u, k))
 }
 
 // outranksCeiling reports whether it would come so near that it must run, whatever the section draws.
 func (x *Section) outranksCeiling(u *Unit, k int) bool {
-	return !x.Steps[k].Cutting && x.nearsFloor(u, k)
+	if x.Steps[k].Cutting {
+		return x.wouldPass(u, floorShare, k)
+	}
+	return x.nearsFloor(u, k)
+}
+
+// overspent reports whether a step with no heat would take a home past what comfort allows: in a cut, what can be
+// made up afterwards, and once recovery is due, what it may keep. It then comes before the promise and the ceiling.
+func (x *Section) overspent(u *Unit, k int) bool {
+	step := &x.Steps[k]
+	if !u.Felt || step.Cut == nil {
+		return false
+	}
+	debt := u.WholeDebt(k) + u.Drain[k]*step.Hours/u.Mass
+	if step.Cutting {
+		return u.held && debt > max(u.allowed, u.repayable)+warmEnough
+	}
+	return step.From >= step.Cut.Due && debt > coldestKept
 }
 
 // nearsFloor reports whether it would come that near, in a cut or not.
 func (x *Section) nearsFloor(u *Unit, k int) bool {
-	return x.wouldPass(u, measure.Clamp(1-lastResort/max(u.Floor-u.Deepest, lastResort), rescueShare, lastResortShare), k)
+	return x.wouldPass(u, min(1-lastResort/max(u.Floor-u.Deepest, lastResort), 0.5), k)
 }
 
 // wouldPass reports whether a held home would use up more than a share of the way to its floor, with no heat in step k.
 func (x *Section) wouldPass(u *Unit, share float32, k int) bool {
-	return u.Felt && u.held && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours)-u.Lack > x.towardsFloor(u, share, 1, k)
+	return u.Felt && u.held && u.Debt(k)+u.Coasted(u.Drain[k], x.Steps[k].Hours+measure.Hours(constraint.Phases))-u.Lack > x.towardsFloor(u, share, 1, k)
 }
 
 // Chill returns the levels by which some caps would take a home nearer to its floor than it may come, or than it is already.
@@ -107,6 +127,16 @@ func (u *Unit) capIn(caps []float32, k int) float32 {
 	return caps[k]
 }
 
+// BookIdeal takes a unit's ideal as booked, from when it may replace the plan that it follows.
+func (u *Unit) BookIdeal() {
+	u.Booked = u.Ideal
+	for k := range max(1, u.KeptUntil) {
+		if u.Booked.Caps[k] = u.Following.Caps[k]; u.Supply != nil {
+			u.Booked.Supply[k] = u.Following.Supply[k]
+		}
+	}
+}
+
 // Chills reports whether some caps would take a home near its floor, and nearer than the plan that it follows does.
 func (x *Section) Chills(u *Unit, caps []float32) bool {
 	chill := x.Chill(u, caps)
@@ -116,14 +146,14 @@ func (x *Section) Chills(u *Unit, caps []float32) bool {
 // Spare leaves a unit out of this round's plans, for lack of room to warm it again.
 func (u *Unit) Spare() { u.Movable, u.spared = false, true }
 
-// LeaveOut spares a unit after a simulation, and takes what it was to give out of the site's ideal.
-func (s *Site) LeaveOut(u *Unit) {
-	for k, limit := range u.Ideal.Caps {
-		if limit == 0 && !u.Following.Holds(k) {
-			s.Ideal.Load[k] += u.Drain[k]
+// CentreFree takes the homes that stay free at their mean. They would swing just the same
+// with no event, and where few homes can be held, those cannot make up for the swings of all the others.
+func (x *Section) CentreFree() {
+	for u := range x.units {
+		if u.Felt && u.Following.Caps == nil && !u.Overriding && (!u.enlisted || u.spared) {
+			u.Centre()
 		}
 	}
-	u.Spare()
 }
 
 // Spared reports whether the unit has been left out so.

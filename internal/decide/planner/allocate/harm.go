@@ -8,8 +8,6 @@ import (
 const (
 	// recovered is the levels of debt that do no harm.
 	recovered = 0.5
-	// earlyEndHarm is the level-hours of harm in a plan that ends with a level or more still owed.
-	earlyEndHarm = 3
 	// overloadTolerance is how far booked turns may stray into the reserve, as a share of the limit, before it counts.
 	overloadTolerance = 0.03
 )
@@ -28,7 +26,7 @@ func (x *Section) tolerated(u *Unit, step *constraint.Step) float32 {
 // noteEarlyEnd counts the harm of a plan that ends in step k with a debt, unless the deadline would end any other too.
 func (x *Section) noteEarlyEnd(s *Site, u *Unit, k int) {
 	if x.left(k) >= 1 {
-		s.result.Harm += earlyEndHarm * measure.Clamp(u.Debt(k)-recovered, 0, 1)
+		s.result.Harm += outlookHours * measure.Clamp(u.Debt(k)-recovered, 0, 1)
 	}
 }
 

@@ -3,33 +3,28 @@ package allocate
 import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 )
 
 // A unit leaves its plan when no limit needs it any more, when none can help it, or when its time is up.
 
 const (
-	// caughtUp is the levels of lack below which a home may leave, and refilled the same for a store that nobody feels.
+	// caughtUp is the levels of lack below which a home may leave.
 	caughtUp = 0.2
-	refilled = 0.02
-	// releaseClaim is the unmet claim above which nobody leaves for having caught up. A freed
-	// home heats to the top of its swing, which must not come before a colder one.
-	releaseClaim = 0.3
+	// warmEnough is the lack at which a home can wait. While a colder one does, nobody leaves for having
+	// caught up, since a freed home heats to the top of its swing.
+	warmEnough = 0.3
 	// Homes are overdue shortestHold after a cut, plus twice its length. Both figures above then ease by lateEasing levels an hour.
 	shortestHold = 60
 	lateEasing   = 0.25
-	// starvedShare is the share of what its homes must have by the due time, below which a site's turns are given up on.
-	starvedShare = 0.8
 	// veryCold is the levels of debt from which a home cannot afford an error in that.
 	veryCold = 1.2
 	// lostTurns is the share of their usual draw that a full ledger's homes miss, as turns pass between them and silent ones keep theirs.
 	lostTurns = 0.08
-	// A section is pressed if over pressedShare of its homes are cold on starving sites, within lastChance of the due time.
+	// A section is chilly if over pressedShare of its homes are cold on starving sites, and pressed if that is within lastChance of the due time.
 	pressedShare = 0.05
 	lastChance   = 60
-	// It is chilly then, and whenever over chillyShare are.
-	chillyShare = 2 * pressedShare
-	// nextOffset is how far apart the offsets of a site's circles are.
-	nextOffset = 0.618
 )
 
 // releaseUnits ends, with step k, the plans of a few units that have caught up.
@@ -44,19 +39,19 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		}
 	}
 	// A home that left just before a cut would only be held again.
-	soon := step.Ahead() && (step.Cut.Start-step.From < constraint.LeavingTime || x.preheats(s, k))
+	soon := step.Ahead() && (step.Cut.Start-step.From < commitment.LeavingTime || x.preheats(s, k))
 	overdue := lateEasing * s.overdue
-	if soon || max(x.auction.claimAtBar(), s.refused)-overdue > releaseClaim {
+	if soon || max(x.auction.claimAtBar(), s.refused)-overdue > warmEnough {
 		return
 	}
 	// One that has just had a turn is known to fit.
 	end := step.Elapsed + step.Hours
-	s.releases += float32(felt) * step.Hours / measure.Hours(constraint.LeavingTime)
+	s.releases += float32(felt) * step.Hours / measure.Hours(commitment.LeavingTime)
 	for before := s.releases + 1; 1 <= s.releases && s.releases < before; {
 		before = s.releases
 		for c := range s.circles() {
 			fullest := c.fullest(true, func(u *Unit) bool {
-				return s.releases >= 1 && u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -holdSwing) && !x.fallsInStep(s, c, u, k, end)
+				return s.releases >= 1 && u.deciding && u.Lack < caughtUp+overdue && (u.On || u.Lack < -caughtUp) && !x.fallsInStep(s, c, u, k, end)
 			})
 			if fullest != nil {
 				x.noteRhythm(fullest, k, end)
@@ -81,12 +76,17 @@ func (u *Unit) done(k int, cutting, ahead bool) bool {
 		// Holding the reluctant would keep them cold for next to no power.
 		return u.NeedsSurge(k) || u.Reluctance > 0 && !ahead
 	}
-	return u.Lack < refilled && u.Unsure <= 0
+	return u.refilled() && u.Unsure <= 0
+}
+
+// refilled reports whether a unit lacks too little for a turn.
+func (u *Unit) refilled() bool {
+	return u.Lack*u.Mass < resource.LeastShare*u.Least*measure.Hours(constraint.FineStep)
 }
 
 // left returns the share of the time for leaving that remains in step k. It is above 1 before that time.
 func (x *Section) left(k int) float32 {
-	return float32(x.Deadline-x.Steps[k].Middle()) / float32(constraint.LeavingTime)
+	return float32(x.Deadline-x.Steps[k].Middle()) / float32(commitment.LeavingTime)
 }
 
 // meetDeadline frees units as step k begins, caught up or not, so that the share still held falls evenly to
@@ -96,18 +96,14 @@ func (x *Section) meetDeadline(s *Site, k int) {
 	if left >= 1 || x.Steps[k].Ahead() {
 		return
 	}
-	offset := s.Offset
 	for c := range s.circles() {
-		x.keepOnly(s, c, k, true, left, offset)
-		x.keepOnly(s, c, k, false, 2*left, offset) // batteries charge at full power once they are free, so they wait as long as they can
-		if offset += nextOffset; offset >= 1 {
-			offset--
-		}
+		x.keepOnly(s, c, k, true, left)
+		x.keepOnly(s, c, k, false, 2*left) // batteries charge at full power once they are free, so they wait as long as they can
 	}
 }
 
-// keepOnly frees a circle's units, felt or not, as step k begins, until no more than a share of them is held. The offset rounds that.
-func (x *Section) keepOnly(s *Site, c circle, k int, felt bool, share, offset float32) {
+// keepOnly frees a circle's units, felt or not, as step k begins, until no more than a share of them is held.
+func (x *Section) keepOnly(s *Site, c circle, k int, felt bool, share float32) {
 	var all, held int
 	for i := range c {
 		if u := &c[i]; u.Felt == felt {
@@ -117,7 +113,7 @@ func (x *Section) keepOnly(s *Site, c circle, k int, felt bool, share, offset fl
 		}
 	}
 	elapsed := x.Steps[k].Elapsed
-	for kept := int(float32(all)*max(0, share) + offset); held > kept; held-- {
+	for kept := int(float32(all)*max(0, share) + s.Offset); held > kept; held-- {
 		next := c.fullest(felt, func(u *Unit) bool { return u.Movable && !x.fallsInStep(s, c, u, k, elapsed) })
 		if next == nil {
 			next = c.fullest(felt, func(u *Unit) bool { return u.Movable })
@@ -153,7 +149,7 @@ func (x *Section) judgePressure(k int) (chilly, pressed bool) {
 		}
 	}
 	pressed = late && (cold > pressedShare*float32(x.Feeder.Homes) || drained > pressedShare*others && step.From >= step.Cut.Due)
-	if chilly = pressed || cold > chillyShare*float32(x.Feeder.Homes); chilly {
+	if chilly = pressed || cold > pressedShare*float32(x.Feeder.Homes); chilly {
 		x.Guide.chillyUntil = step.Until
 	}
 	x.Guide.pressed = x.Guide.pressed || pressed
@@ -171,18 +167,18 @@ func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 		return 0
 	}
 	hold := shortestHold + 2*(c.End-c.Start)
-	if s.holds(false, func(u *Unit) bool { return u.Lack > refilled }) {
+	if s.holds(false, func(u *Unit) bool { return !u.refilled() }) {
 		hold *= 2
 	}
-	return max(0, measure.Hours(step.From-c.End-min(hold, debtTime)))
+	return max(0, measure.Hours(step.From-c.End-min(hold, commitment.Recovery)))
 }
 
 // starves reports whether a site's turns, from step k on, would fall well short of repaying what its held units owe in time.
 func (x *Section) starves(s *Site, k int) bool {
-	if s.Relief[k] == 0 {
+	step := &x.Steps[k]
+	if s.Relief[k] == 0 || step.Cutting && (s.repays || s.joins) {
 		return false
 	}
-	step := &x.Steps[k]
 	var owed, variance float32
 	// Where a home is very cold or time is short, turns must be sure to repay them. A cut is sized without counting on that, which leaves room for error.
 	kept, lost := float32(coldestKept), float32(0)
@@ -200,12 +196,12 @@ func (x *Section) starves(s *Site, k int) bool {
 	// Turns must leave a margin for the homes that are free, so the last to be held may find none.
 	var room, margin float32
 	if step.From >= step.Cut.Due-lastChance {
-		margin = freeSigmas * measure.Sqrt(variance)
+		margin = measure.Sqrt(variance)
 	}
 	for until := max(step.Cut.Due, step.From+60); k < len(x.Steps) && x.Steps[k].From < until; k++ {
 		room += (s.Spare[k] - margin - lost*(s.Baseline[k]-s.Other[k])) * x.Steps[k].HoursBefore(until)
 	}
-	return room < starvedShare*owed
+	return room < owed
 }
 
 // mayLeave reports whether a unit's plan may leave it free in step k, in place of a turn that finds no room.
@@ -225,5 +221,5 @@ func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	case step.Ahead():
 		return k < step.Cut.Last && !u.held
 	}
-	return claim >= patientClaim
+	return claim >= recovered
 }

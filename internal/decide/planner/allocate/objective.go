@@ -9,39 +9,54 @@ import (
 )
 
 // The objective is the deepest flat cut for which the simulation expects every guard to hold.
-// One number sets the depth: the debt that a home may keep beyond what there is room to repay.
+// One number sets the depth: how far it stays short of all that its homes are allowed to give.
 
 const (
 	// The guards allow 5% of homes to be a degree colder than with no event from six hours after a cut, and a mean debt
-	// of 0.25 °C and 5% of battery after debtTime. The simulation must stay under these lower figures, which allow for its errors.
-	mostCold  = 0.024
-	mostDebt  = 0.15
+	// of 0.25 °C and 5% of battery after nine hours. The simulation must stay under these lower figures, which allow for its errors.
+	MostCold  = 0.024
+	mostDebt  = 0.2
 	mostDrain = 0.8
-	debtTime  = commitment.Recovery
 	// modelError is how far out a simulated lack may be by then, in levels, for a heater that runs flat out. One with power to spare mends most errors.
 	modelError = 0.17
-	// widestKeep bounds the search, in levels either way, and halvings is how often that range is halved.
-	widestKeep = 1.2
-	halvings   = 5
-	// slight is how many times its bound a figure may be, if a shallower cut would not lower it. That is still within the guards.
-	slight = 1.3
-	// Alarming is how many times its bound a figure may become during a cut, before the cut is made shallower.
-	Alarming = 1.12
+	// Tries bounds a search, and nearEnough is the difference in strain that ends it sooner.
+	Tries      = 3
+	nearEnough = 0.05
+	// Alarming is how many times its bound a figure may be once a cut has begun, or if no shallower one would lower it. That is still within the guards.
+	Alarming = 1.2
 )
 
 // Verdict is what a simulation expects of the guards.
 type Verdict struct {
-	// Cold is the greatest share of homes that is too cold once recovery is due.
-	Cold float32
+	// Cold is the greatest share of homes that is too cold once recovery is due. Late is the same, counting earlier cuts too.
+	Cold, Late float32
 	// Debt and Drain are the mean levels still owed by felt stores and by the others, when debts are judged.
 	Debt, Drain float32
+	// Sag is the greatest share by which a cut misses a promise, or falls short because it has spent its homes.
+	Sag float32
 
 	done bool
 }
 
 // Strain returns the worst of the figures, as a share of its bound. The cold share grows about as the square of the others.
 func (v Verdict) Strain() float32 {
-	return max(measure.Sqrt(v.Cold/mostCold), v.Debt/mostDebt, v.Drain/mostDrain)
+	strain := max(measure.Sqrt(v.Cold/MostCold), v.Debt/mostDebt, v.Drain/mostDrain)
+	if v.Sag > 0 {
+		return max(strain, 1+measure.Sqrt(v.Sag))
+	}
+	return strain
+}
+
+// judgeCut notes by how many kW the section passes its ceiling in step k, if that is in a cut.
+func (x *Section) judgeCut(k int, over float32) {
+	forced := x.forced
+	x.forced = 0
+	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Cutting && aimed > 0 {
+		size := max(aimed, x.Feeder.Swing())
+		if x.Verdict.Sag = max(x.Verdict.Sag, min(over, forced)/size-nearEnough); x.Steps[k].Promised > 0 && !x.offering {
+			x.Verdict.Sag = max(x.Verdict.Sag, (over-aimed+x.aim(k, 0))/size)
+		}
+	}
 }
 
 // AtRisk reports whether the guards are so much at risk under the present guide that a cut under way should be sized again.
@@ -65,7 +80,7 @@ func (x *Section) judge(k int) bool {
 	for u := range x.units {
 		var owed float32
 		if u.touched && !u.Overriding {
-			owed = u.Debt(k - 1)
+			owed = (u.Debt(k-1) + u.WholeDebt(k-1)) / 2 // light air is at its coldest or its warmest as a step ends
 		}
 		if !u.held && u.Lack > -u.Band-caughtUp && u.Lack < u.Band && u.Drain[k] < u.Full {
 			owed = 0 // it is back in its swing
@@ -86,49 +101,85 @@ func (x *Section) judge(k int) bool {
 		debt, felt = debt+part*owed*(1-u.Overridden), felt+part
 	}
 	felt = max(felt, float32(x.Feeder.Homes), 1)
-	v.Cold = max(v.Cold, cold/felt)
-	if i == len(x.Cuts)-1 && (step.From >= x.Cuts[i].End+debtTime || k == len(x.Steps)-1) {
+	if v.Late = max(v.Late, cold/felt); x.Cuts[i].Last > 0 || i == len(x.Cuts)-1 { // or nothing that is sized now could mend it
+		v.Cold = max(v.Cold, cold/felt)
+	}
+	if i == len(x.Cuts)-1 && (step.From >= x.Cuts[i].End+commitment.Recovery || k == len(x.Steps)-1) {
 		v.Debt, v.Drain, v.done = debt/felt, drain/max(others, 1), true
 	}
 	return v.done
 }
 
-// Size sets Guide.Keep as high as the orders need, and as keeps the verdict within the given strain. It simulates as a later round would, which is what homes will get.
-func (x *Section) Size(strain float32) {
+// Size sets Guide.Ease as low as keeps the verdict within the given strain. It simulates as a later round would, which is what homes will get.
+func (x *Section) Size(bound float32) {
 	if !slices.ContainsFunc(x.Cuts, func(c constraint.Cut) bool { return c.Last > 0 }) {
 		return
 	}
-	first := x.First
-	x.First, x.Guide.Level = false, 0
-	defer func() { x.First = first }()
-
-	low, high := probe{keep: -widestKeep}, probe{keep: widestKeep}
-	for range halvings {
-		x.Guide.Keep = (low.keep + high.keep) / 2
-		x.Simulate(Sizing, x.Overrides.Rate)
-		switch tried := (probe{keep: x.Guide.Keep, strain: x.Verdict.Strain() / strain}); {
-		case slices.ContainsFunc(x.Depths, func(d Depth) bool { return d.Owing }):
-			low, low.owing = tried, true // a promise outranks the guards
-		case tried.strain > 1 && tried.strain > high.strain-0.05 && 0 < high.strain && high.strain <= slight:
-			x.Guide.Keep = high.keep // the strain is slight, and a shallower cut does not ease it
-			return
-		case tried.strain > 1:
-			high = tried
-		case slices.ContainsFunc(x.Depths, func(d Depth) bool { return d.Short }):
-			low = tried
-		default:
-			return
-		}
-	}
-	// A little more may draw in every home at once. An old promise can call for that, but it makes no room for a new one.
-	overdrawn := first && low.owing && high.strain > slight
-	if x.Guide.Keep = low.keep; low.strain < 1 && high.strain > 1 && !overdrawn {
-		x.Guide.Keep += (high.keep - low.keep) * (1 - low.strain) / (high.strain - low.strain)
-	}
+	x.First, x.offering, x.Guide.Level, x.Guide.strained = false, x.First, 0, false
+	x.Guide.Ease = 1 - x.deepestShare(bound)
+	x.First = x.offering
 }
 
-// probe is a value of Guide.Keep, and the strain that it was found to cause. Owing means that it does not give what is promised.
-type probe struct {
-	keep, strain float32
-	owing        bool
+// probe is a share of what the allowances give, and the strain that so deep a cut was found to cause.
+type probe struct{ share, strain float32 }
+
+func (x *Section) probe(share, bound float32) probe {
+	x.Guide.Ease = 1 - share
+	x.Simulate(Sizing, x.Overrides.Rate)
+	p := probe{strain: x.Verdict.Strain() / bound}
+	for _, d := range x.Depths {
+		p.share = max(p.share, min(share, d.Used))
+	}
+	return p
+}
+
+func (x *Section) deepestShare(bound float32) float32 {
+	whole := x.probe(1, bound)
+	if whole.strain <= 1 {
+		return 1
+	}
+	low, high, most, bracketed := probe{}, whole, float32(1), false
+	bearable := whole.strain <= Alarming && x.Verdict.Sag == 0
+	next := low.towards(high, most)
+	for range Tries + 1 {
+		tried, last := x.probe(next, bound), high
+		if bearable && !bracketed && tried.strain >= whole.strain {
+			return 1 // a shallower cut does not ease it
+		}
+		if next == 0 {
+			// Strain that there is with only the promises is no reason to give nothing, unless it is alarming.
+			if most = max(1, tried.strain+nearEnough); most > Alarming {
+				x.Guide.strained = x.Verdict.Cold > MostCold
+				return 0
+			} else if whole.strain <= most {
+				return 1
+			} else if high.strain <= most {
+				tried, high = high, whole
+			}
+		}
+		if tried.strain > most {
+			high = tried
+		} else {
+			low, bracketed = tried, true
+		}
+		if next = low.towards(high, most); bracketed && min(most-low.strain, high.share-low.share) < nearEnough {
+			break
+		}
+		// Each try is on the far side of the estimate, so that the two come to lie close around it.
+		if step := nearEnough * high.share / 2; !bracketed {
+			next = max(0, min(next, tried.towards(last, most))-step)
+		} else if tried.strain > most {
+			next = min(next-step, (low.share+2*high.share)/3)
+		}
+	}
+	return low.towards(high, most)
+}
+
+// towards returns the share at which a strain would be reached, going by this probe and a deeper one. Strain grows about as the square of the depth.
+func (p probe) towards(deeper probe, strain float32) float32 {
+	if deeper.strain <= p.strain {
+		return 0
+	}
+	part := (strain - p.strain) / (deeper.strain - p.strain)
+	return measure.Sqrt(p.share*p.share*(1-part) + deeper.share*deeper.share*part)
 }

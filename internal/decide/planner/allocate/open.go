@@ -55,11 +55,11 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 		grantable = max(grantable, available)
 	}
 	// Where the transformer passes its limit anyway, free thermostats may take it a little way past.
-	free, play := freeSigmas*measure.Sqrt(use.free), playShare*max(0, min(s.Harmless[k], s.Baseline[k])-s.Limit)
+	free, play := measure.Sqrt(use.free), reliefSigmas*max(0, min(s.Harmless[k], s.Baseline[k])-s.Limit)
 	if x.pressed {
-		play = playShare * max(0, s.Harmless[k]-s.Limit)
+		play = reliefSigmas * max(0, s.Harmless[k]-s.Limit)
 	}
-	margin := freeSigmas*measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
+	margin := measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
 	// Free thermostats swing as much with no event. If their margins took all that it has to spare, the last held homes would never recover.
 	most := s.Limit
 	if !x.Steps[k].Ahead() {
@@ -67,7 +67,11 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	}
 	kept := max(0, margin-play)
 	s.room, s.doubt = available-use.drawn-min(kept, most), min(max(0, free-max(0, play-margin))+max(0, kept-most), most)
-	s.drawn = use.drawn
+	// Hours ahead there is no telling which of them are on. A store that nobody feels can wait for a plan that knows.
+	s.drawn, s.unfelt = use.drawn, s.room
+	if x.mode != Sizing {
+		s.unfelt -= min(1, x.Steps[k].Elapsed/outlookHours) * max(0, s.room-(available-use.lasting-risk.Quantile*free+play))
+	}
 	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
 	underLimit := min(s.Harmless[k], s.Limit) - s.Withheld[k] - s.Other[k] - max(use.drawn, use.lasting)
 	s.lifeline = max(s.room, underLimit-risk.Likely*min(free, most))
@@ -80,7 +84,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 		step := &x.Steps[k]
 		last := step.From >= step.Cut.Due && !s.holds(true, func(u *Unit) bool { return u.Movable })
 		if margin = risk.Quantile*free + risk.Likely*s.Swing(); x.pressed || last {
-			margin = pressedSigmas * s.Swing()
+			margin = reliefSigmas * s.Swing()
 		}
 		s.leeway = max(s.leeway, s.Relief[k]-s.Surges[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
 		if s.lifeline = s.Ceiling; s.budget > 0 {
@@ -95,10 +99,10 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	u.Begin(k)
 	movable = movable && x.obey(s, u, k)
 	warming := u.enlisted && u.Felt && x.preheats(s, k) && !u.Dismissed.Has(k)
-	u.deciding = movable && k >= u.heldFrom && (u.held || warming || u.enlisted && s.InScope.Has(k))
+	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
-	u.heldEarly = u.heldEarly || held && k > 0 && step.Cut != nil && k < step.Cut.Warming
+	u.heldEarly = u.heldEarly || (held || k == 0 && u.Capped) && step.Cut != nil && max(k, 1) < step.Cut.Warming
 	var rate float32
 	if use.held = use.held || held; held && s.InScope.Has(k) {
 		rate = x.rate
@@ -110,15 +114,15 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	case u.deciding:
 		// A plan has one boost, which applies from now on.
 		if warming && u.Boost > 0 && step.Cut == x.Steps[1].Cut && !u.heldEarly {
-			u.Lift, u.Boosted = u.Boost, step.Cut.First
+			u.Lift, u.Ideal.LiftUntil = u.Boost, step.Cut.First
 		}
 		u.idle = u.AtFloor(u.Drain[k], step.Hours)
 		if use.drawn, use.lasting = use.drawn+u.idle, use.lasting+u.idle; u.Unplanned && x.First {
 			use.booked += u.Allowance
 		}
 	case held:
-		if k < u.LiftUntil {
-			u.Lift = u.FollowingLift
+		if k < u.Following.LiftUntil {
+			u.Lift = u.Following.Lift
 		}
 		limit := u.Following.cap(k)
 		u.idle = x.hold(s, u, k, limit)

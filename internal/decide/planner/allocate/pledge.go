@@ -8,9 +8,6 @@ import (
 // A local round cannot see the section's load, and its bars were set for other bids than those it judges. So it cannot tell
 // whether a promise has anything to spare. What a plan gives to a promise is pledged, and only a whole round may take it back.
 
-// pledgedKeep is the levels that a promise may leave a site's homes lacking, on average, once its room is used up.
-const pledgedKeep = 0.3
-
 // pledged reports whether a new plan for a unit must give at least as much in step k as the one that it follows.
 func (x *Section) pledged(s *Site, u *Unit, k int) bool {
 	return x.Local && u.enlisted && x.servesPromise(s, u, k)
@@ -23,7 +20,7 @@ func (x *Section) servesPromise(s *Site, u *Unit, k int) bool {
 	return step.Promised > 0 && s.repays && s.InScope.Has(k) && u.Following.Holds(k) && u.available(step.Cut) && !x.nearsFloor(u, k)
 }
 
-// repays reports whether a site's room after a cut makes up what its homes' plans will have taken from them, but for pledgedKeep.
+// repays reports whether a site's room after a cut makes up what its homes' plans will have taken from them, but for warmEnough.
 func (x *Section) repays(s *Site, c *constraint.Cut) bool {
 	var owed, borne float32
 	for u := range s.units {
@@ -36,7 +33,7 @@ func (x *Section) repays(s *Site, c *constraint.Cut) bool {
 				break
 			}
 		}
-		borne += u.Mass * u.beforeLeaking(min(s.bearable.depth+pledgedKeep, s.bearable.depthByDue+coldestKept))
+		borne += u.Mass * u.beforeLeaking(min(s.bearable.depth+warmEnough, s.bearable.depthByDue+coldestKept))
 	}
 	return s.bearable.any && owed <= borne
 }

@@ -13,10 +13,6 @@ import (
 // catching up. So homes are let go for a while, and held again when their room is needed.
 
 const (
-	// A home that lacks less than warmEnough levels makes room for those that lack muchColder more.
-	warmEnough, muchColder = 0.3, 1.0
-	// rotatingSigmas is the swings kept in hand under a site's relief, which is only an estimate of its peak with no event.
-	rotatingSigmas = 0.5
 	// slightSurge is the share of a turn below which surges of other load do not matter.
 	slightSurge = 0.125
 )
@@ -25,7 +21,7 @@ const (
 func (x *Section) rotates(s *Site, k int) bool {
 	// A site whose turns give its homes their normal draw is better off under its limit, if the section can wait or its other load surges.
 	worth := s.Spare[k] < 0 || x.chilly && s.Surges[k] < slightSurge*s.MeanTurn()
-	return s.starved && worth && x.mode != Sizing && !x.First && x.left(k) >= 1
+	return s.starved && !x.Steps[k].Cutting && worth && x.mode != Sizing && !x.First && x.left(k) >= 1
 }
 
 // canBeHeldAgain reports whether a unit that is free in step k could be held again, and it is known when that would help.
@@ -65,12 +61,12 @@ func (x *Section) holdAgain(s *Site, k int) (budget float32) {
 			running = append(running, u)
 		}
 	}
-	budget = s.Relief[k] - s.Surges[k] - s.Other[k] - rotatingSigmas*s.Swing() - risk.Likely*measure.Sqrt(variance)
+	budget = s.Relief[k] - s.Surges[k] - s.Other[k] - reliefSigmas*s.Swing() - risk.Likely*measure.Sqrt(variance)
 	warmestFirst := func(a, b *Unit) int { return cmp.Compare(a.Lack, b.Lack) }
 	slices.SortStableFunc(running, warmestFirst)
 	slices.SortStableFunc(waiting, warmestFirst)
 	for _, u := range running {
-		for ; len(waiting) > 0 && (u.Lack >= warmEnough || waiting[0].Lack <= u.Lack+muchColder); waiting = waiting[1:] {
+		for ; len(waiting) > 0 && (u.Lack >= warmEnough || waiting[0].Lack <= u.Lack+veryCold-caughtUp); waiting = waiting[1:] {
 			wanted -= waiting[0].Full
 		}
 		if drawn+wanted <= budget {

@@ -7,17 +7,13 @@ import (
 )
 
 const (
-	// echoHours is how long after its last plan a transformer's load is back to its usual mean.
-	echoHours = 5
-	// freeSigmas is the margin kept for free thermostats whose phase is unknown, in standard deviations.
-	// Turns that can wait leave as much again for all the free ones, whose timing may be misjudged.
-	freeSigmas = 1.0
+	// echoHours is how long the rhythms of freed homes stay near enough together to matter.
+	echoHours = 8
+	// Turns leave room for the swing of the free thermostats whose phase is unknown, and those that can wait for that of all.
 	// marginShare is the most of what a transformer has to spare in recovery that either margin may take.
 	marginShare = 0.2
-	// pressedSigmas is the swings kept in hand as homes are let go, when the section is pressed.
-	pressedSigmas = 0.3
-	// playShare is the part of a load over the limit, which a transformer would carry anyway, that may stand in for that margin.
-	playShare = 0.5
+	// reliefSigmas is the fewest swings kept in hand under a site's relief, which is only an estimate of its peak with no event.
+	reliefSigmas = 0.4
 )
 
 // Mode says what a simulation may decide.
@@ -26,6 +22,7 @@ type Mode uint8
 // The modes.
 const (
 	AsPlanned Mode = iota // every device follows the plan it has; the result is each site's Following
+	asBooked              // the same, until the last cut ends; the result replaces that much of each site's Ideal
 	Afresh                // movable devices get new turns; the result is each site's Ideal
 	Sizing                // the same, with the room that later rounds will have, and only until the verdict is known
 )
@@ -50,7 +47,8 @@ type progress struct {
 	// overdue is the hours for which they should have been on their way out.
 	overdue float32
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
-	room, bookable float32
+	// Unfelt is the room for the turns of stores that nobody feels.
+	room, bookable, unfelt float32
 	// drawn is what its devices draw before any of those.
 	drawn float32
 	// leeway is what is left for devices that leave, and underCeiling for both under the ledger's ceiling.
@@ -93,8 +91,8 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 	x.begin(mode, rate)
 	x.Simulations++
 	for k := range x.Steps {
-		step, deciding := &x.Steps[k], mode != AsPlanned && k > 0
-		if mode == Sizing && x.judge(k) {
+		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
+		if mode == Sizing && x.judge(k) || mode == asBooked && !step.Ahead() {
 			return
 		}
 		if c := step.Cut; deciding && c != nil && c.Last > 0 && (k == c.First || k == c.Warming) {
@@ -114,7 +112,7 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 			}
 		}
 		if mode == Sizing && !step.Ahead() {
-			firm += x.Feeder.Doubt[k]
+			firm += x.Feeder.Doubted(k)
 		}
 		if deciding {
 			x.clearAuction(k, firm)
@@ -127,13 +125,31 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 	}
 }
 
+// SimulateBooked simulates the cuts again, with overrides as feared. Each device follows what was booked for it, or else the plan that it had.
+func (x *Section) SimulateBooked() {
+	var booked []*Unit
+	for u := range x.units {
+		if u.Booked.Caps != nil {
+			booked = append(booked, u)
+		}
+	}
+	swap := func() {
+		for _, u := range booked {
+			u.Following, u.Booked = u.Booked, u.Following
+		}
+	}
+	swap()
+	x.Simulate(asBooked, x.Overrides.Feared())
+	swap()
+}
+
 func (x *Section) begin(mode Mode, rate float32) {
 	x.mode, x.rate, x.Verdict, x.Deferred = mode, rate, Verdict{}, false
 	if x.echo == nil {
 		x.echo = x.Series()
 	}
 	clear(x.echo)
-	if mode != AsPlanned && !x.Local {
+	if mode >= Afresh && !x.Local {
 		copy(x.Ceiling, x.Recovery)
 		x.Guide.bars, x.Guide.pressed, x.Guide.chillyUntil, x.Depths = nil, false, 0, make([]Depth, len(x.Cuts))
 	}
@@ -152,8 +168,8 @@ func (x *Section) begin(mode Mode, rate float32) {
 		for u := range s.units {
 			held := u.Following.Holds(0) && !u.Overriding
 			u.State, u.course = u.Initial, course{debt: u.FirstDebt, held: held, touched: held}
-			if mode != AsPlanned {
-				u.Boosted = 0
+			if mode >= Afresh {
+				u.Ideal.LiftUntil = 0
 				unlimit(u.Ideal.Caps)
 				unlimit(u.Ideal.Supply)
 			}

@@ -6,13 +6,6 @@ import "northmere.example/rebound/internal/decide/planner/constraint"
 // For an ask that is smaller than those swings, that would take many times the homes that it needs. They would swing just the
 // same with no event, so they are taken at their mean, and the cut is what the few that are held give up.
 
-const (
-	// smallNoise bounds the allowance for noise, as a share of a small ask.
-	smallNoise = 0.5
-	// widening is how much further down the ranks each try for enough homes reaches.
-	widening = 1.25
-)
-
 // SpareSmallAsk prepares the section for its deepest ask, in kW, once it has all its sites.
 func (x *Section) SpareSmallAsk(ask float32) {
 	if ask <= 0 || ask >= x.Feeder.Swing() {
@@ -28,15 +21,11 @@ func (x *Section) SpareSmallAsk(ask float32) {
 
 // recruitFew enlists the fewest units that allow the wanted depth, of all that together allow the whole one.
 func (x *Section) recruitFew(c *constraint.Cut, wanted, whole float32) (depth Depth) {
-	var turn float32
-	for i := range x.Sites {
-		turn = max(turn, x.Sites[i].MeanTurn())
-	}
-	for x.Guide.reach = wanted / whole; ; x.Guide.reach = min(1, widening*x.Guide.reach) {
+	for x.Guide.reach = wanted / whole; ; x.Guide.reach = min(1, laterMargin*x.Guide.reach) {
 		given, needed := x.enlist(c), wanted
 		// If some cannot stay off throughout, the rest must cover a whole turn of theirs.
 		if given.rationed {
-			needed += firstMargin * turn
+			needed += firstMargin * x.Feeder.LargestTurn
 		}
 		if depth = x.depth(c, given); depth.Level >= needed || x.Guide.reach >= 1 {
 			return depth

@@ -82,7 +82,7 @@ func Render(plan, old *protocol.Plan, t *constraint.Timeline, s *allocate.Site, 
 		}
 		plan.Discharge = plan.Discharge.Then(t.Boundary(k, s.Phase), limit)
 	}
-	if k := u.Boosted; k > 0 {
+	if k := u.Ideal.LiftUntil; k > 0 {
 		plan.Boost, plan.BoostUntil = protocol.CentiC(100*u.Boost+0.5), t.Steps[k].From
 	}
 	index, homes := protocol.Minute(u.Home), protocol.Minute(s.Homes)

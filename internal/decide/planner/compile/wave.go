@@ -66,10 +66,9 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	if kept = f.keptFrom < f.keptUntil; !keepRoom {
 		f.keptUntil = 0
 	}
-	// Those with no old turns to fall back on go first.
-	for _, bare := range [...]bool{true, false} {
+	for _, first := range [...]bool{true, false} {
 		for i := range attempts {
-			if a := &attempts[i]; a.next != nil && a.bare == bare {
+			if a := &attempts[i]; a.next != nil && f.goesFirst(a) == first {
 				f.fitTurns(a)
 			}
 		}
@@ -87,6 +86,11 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	}
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	return grants, left, kept
+}
+
+// goesFirst reports whether a device has no old turns to fall back on, or gives up turns in a cut, which keep its neighbours from being freed of it.
+func (f *fitter) goesFirst(a *attempt) bool {
+	return a.bare || !f.SpendsReserve && a.next.End() <= f.origin && ledger.FirstTurn(a.old, f.origin) < a.old.CutEnd
 }
 
 // begin joins a wish to the plan that its device follows until the origin.

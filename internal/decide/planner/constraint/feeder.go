@@ -1,8 +1,6 @@
 package constraint
 
 import (
-	"slices"
-
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
 	"northmere.example/rebound/protocol"
@@ -15,19 +13,12 @@ const (
 	ceilingPlay = 0.02
 	// peakLuck is the standard deviations by which the true peak is counted on to pass that of the forecast.
 	peakLuck = 0.5
-	// Devices that need more than is forecast do so at the peak too. It is raised by doubtInPeak of their doubt, and by no more than the share mostDoubt.
-	doubtInPeak = 0.42
-	mostDoubt   = 0.028
-	// ceilingSigmas is those kept under it.
-	ceilingSigmas = risk.Quantile
 	// SmallFeeder is the number of homes below which the peak with no event is set by thermostats that happen to be on together.
 	// It lies about coincidentTurns heaters above the peak of the mean.
 	SmallFeeder, coincidentTurns = 800, 2
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter
 	// the present one, or until the step in question if that is later.
 	peakBefore, peakAfter protocol.Minute = 60, 8 * 60
-	// A recovery that lasts longer than that looks peakAhead further. Held under a rising load, it could only end in the next peak, on top of it.
-	peakAhead protocol.Minute = 6 * 60
 )
 
 // Feeder describes a whole section.
@@ -38,12 +29,15 @@ type Feeder struct {
 	// Doubt is how much more its devices may turn out to need, by step.
 	Doubt []float32
 
-	variance, largestTurn float32
+	// LargestTurn is the step in which its load can be steered.
+	LargestTurn float32
+
+	variance float32
 }
 
 // Add counts a transformer in.
 func (d *Feeder) Add(t *Transformer, homes int) {
-	d.Homes, d.variance, d.largestTurn = d.Homes+homes, d.variance+t.Swing()*t.Swing(), max(d.largestTurn, t.MeanTurn())
+	d.Homes, d.variance, d.LargestTurn = d.Homes+homes, d.variance+t.Swing()*t.Swing(), max(d.LargestTurn, t.MeanTurn())
 	for k, load := range t.Baseline {
 		d.Baseline[k] += load
 	}
@@ -52,12 +46,17 @@ func (d *Feeder) Add(t *Transformer, homes int) {
 // Swing returns one standard deviation of its load with no event, from thermostats being on or off.
 func (d *Feeder) Swing() float32 { return measure.Sqrt(d.variance) }
 
+// Doubted returns how much less room than forecast there may be under its ceiling in step k.
+// Devices that need more than is forecast do so at the peak too, which gives some of it back.
+func (d *Feeder) Doubted(k int) float32 {
+	return max(d.Doubt[k]-risk.Quantile*ceilingPlay*d.Baseline[k], ceilingPlay/2*d.Baseline[k])
+}
+
 // Ceiling returns the most that the section should draw in each step outside a cut, given the percentage of its no-event peak that is allowed in a minute.
 //
 // The margin follows other load, which is what comes in bursts. So it is widest near the peak, and leaves most of the night's room.
 func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 {
 	ceiling, share := f.Series(), burstiness*f.roughness()
-	doubt := slices.Max(d.Doubt)
 	sigma := func(other float32) float32 { return measure.Sqrt(share*other*share*other + d.variance) }
 	for k, step := range f.Steps {
 		from, until := f.Steps[0].From, step.Until
@@ -65,21 +64,33 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			from, until = f.Cuts[0].Start-peakBefore, max(until, step.Cut.End+peakAfter)
 		}
 		pct := pctAt(step.From)
-		if step.Cut != nil && step.From >= step.Cut.End+peakAfter && pct >= 100 {
-			until += peakAhead
-		}
 		peak := measure.KW(f.Outlook.Peak(from, until))
-		peak += min(doubtInPeak*doubt, mostDoubt*peak)
 		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {
-			ceiling[k] += coincidentTurns * d.largestTurn
+			ceiling[k] += coincidentTurns * d.LargestTurn
 		} else {
-			margin := ceilingSigmas*sigma(f.Mean(&f.Outlook.Other, k)) - peakLuck*measure.Sqrt(d.variance) - ceilingPlay*peak
+			margin := risk.Quantile*sigma(f.Mean(&f.Outlook.Other, k)) - peakLuck*measure.Sqrt(d.variance) - ceilingPlay*peak
 			ceiling[k] -= max(0, margin)
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.Baseline[k])
+			lift := max(0, d.coming(f, k)-ceiling[k])
+			ceiling[k], d.Doubt[k] = ceiling[k]+lift, d.Doubt[k]+lift // it is a last resort, and no reason for a deeper cut
 		}
 	}
 	return ceiling
+}
+
+// coming returns the mean no-event load of the next hours, if recovery is overdue in step k.
+// Held under a rising load, it could only end in the next peak, on top of it.
+func (d *Feeder) coming(f *Frame, k int) float32 {
+	step := &f.Steps[k]
+	if step.Cut == nil || step.From < step.Cut.Due {
+		return 0
+	}
+	var sum, hours float32
+	for ; k < len(f.Steps) && f.Steps[k].From < step.From+peakAfter; k++ {
+		sum, hours = sum+d.Baseline[k]*f.Steps[k].Hours, hours+f.Steps[k].Hours
+	}
+	return sum / hours
 }

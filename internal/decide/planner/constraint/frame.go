@@ -12,9 +12,7 @@ import (
 
 const (
 	// OverrideHours is how long an overriding home goes on drawing more than its turns.
-	OverrideHours = 4
-	// First plans reckon with less, since they are replaced long before, unless links fail and every turn is needed.
-	firstOverrideHours = 2.5
+	OverrideHours = 3
 )
 
 // Frame is what all the limits of one round rest on: its steps, and the forecast for them.
@@ -31,7 +29,7 @@ type Frame struct {
 // Open starts a round. It reuses the memory of the last, whose series must no longer be in use.
 func (f *Frame) Open(now, length protocol.Minute, asks []Ask, outlook *forecast.Outlook) {
 	*f = Frame{
-		Timeline: NewTimeline(now, length, asks, LightAir(outlook)), Outlook: outlook, floats: f.floats[:0],
+		Timeline: NewTimeline(now, length, asks), Outlook: outlook, floats: f.floats[:0],
 		Overrides: risk.Overrides{Rate: float32(outlook.OverrideRate), Error: float32(outlook.OverrideError)},
 	}
 }
@@ -71,17 +69,6 @@ func (f *Frame) Sure(k int) float32 {
 	return max(1-f.Outlook.Unsure[f.block(f.Steps[k].Middle())], least)
 }
 
-// LightAir reports whether many houses have air that cools much faster than their walls. It goes by one on each transformer.
-func LightAir(o *forecast.Outlook) bool {
-	var light int
-	for i := range o.Transformers {
-		if heaters := o.Transformers[i].Heaters; len(heaters) > 0 && heaters[0].Walls.Exchange > 0 {
-			light++
-		}
-	}
-	return 4*light > len(o.Transformers)
-}
-
 // roughness returns how far an hour's other load typically lies from the mean of the hours on either side, as a share of it.
 // History comes by the hour, so this is the only sign of peaks that are shorter than that.
 func (f *Frame) roughness() float32 {
@@ -113,13 +100,10 @@ func (f *Frame) SetRise() {
 }
 
 // Overriding returns, for each block of headroom, the share of homes that will have overridden from now on and still be making up their heat.
-func (f *Frame) Overriding(first bool) []float32 {
+func (f *Frame) Overriding() []float32 {
 	var shares []float32
 	var share, peak float32
-	lasting, now := float32(OverrideHours), f.Steps[0].From
-	if first {
-		lasting = firstOverrideHours
-	}
+	now := f.Steps[0].From
 	for m := now / ledger.Block * ledger.Block; m <= f.End() && len(shares) <= int(ledger.Reach/ledger.Block); m += ledger.Block {
 		var cutting protocol.Minute
 		for _, c := range f.Cuts {
@@ -129,7 +113,7 @@ func (f *Frame) Overriding(first bool) []float32 {
 			share += (1 - share) * f.Overrides.Rate * measure.Hours(cutting)
 			peak = share
 		} else {
-			share = max(0, share-peak*measure.Hours(ledger.Block)/lasting)
+			share = max(0, share-peak*measure.Hours(ledger.Block)/OverrideHours)
 		}
 		shares = append(shares, share)
 	}

@@ -14,26 +14,18 @@ const (
 	// Lead is the time allowed for a new plan to reach its device. Delays of two minutes are normal.
 	Lead protocol.Minute = 3
 	// A turn is a whole number of steps. Steps are longer where nothing needs fine control.
-	FineStep, coarseStep, idleStep protocol.Minute = 15, 30, 120
-	// FineMargin is how far fine steps reach from the present, and on either side of a cut.
+	FineStep, coarseStep protocol.Minute = 15, 30
+	// FineMargin is how far fine steps reach from the present, and ahead of a cut. The idle time before that passes in steps as long.
 	FineMargin protocol.Minute = 120
-	// fineRecovery is how far they reach after a cut.
-	fineRecovery protocol.Minute = 7 * 60
 	// Phases is the number of minutes over which transformers spread their changes of turn.
 	Phases = 5
 	// MaxSteps bounds a timeline.
 	MaxSteps = 128
 	// PlanLength is the longest time that one plan covers.
-	PlanLength = protocol.Horizon - idleStep
+	PlanLength = protocol.Horizon - FineMargin
 
 	// RecoveryTime is how long after a cut its homes should be warm again. The guard allows half an hour more.
 	RecoveryTime protocol.Minute = 330
-	// shortestRecovery is the least that a cut gets, where it overlaps an earlier one.
-	shortestRecovery protocol.Minute = 2 * 60
-	// LeavingTime is the least over which a transformer's homes are let go.
-	LeavingTime = commitment.LeavingTime
-	// leastPreheat is the shortest time for which it is worth warming homes ahead of a cut.
-	leastPreheat protocol.Minute = 15
 )
 
 // Ask is one order's part in a timeline.
@@ -61,7 +53,7 @@ type Step struct {
 // Cut is an unbroken period in which some order is in force.
 type Cut struct {
 	Start, End protocol.Minute
-	// Due is when homes should have recovered. It counts from the end of the first order in the cut.
+	// Due is when homes should have recovered.
 	Due protocol.Minute
 	// First and Last are the steps that remain of it. If it is over, Last is below First.
 	First, Last int
@@ -70,7 +62,7 @@ type Cut struct {
 }
 
 // Settled returns when a cut's debts should be repaid, and the last homes begin to leave.
-func (c *Cut) Settled() protocol.Minute { return c.Deadline() - LeavingTime }
+func (c *Cut) Settled() protocol.Minute { return c.Deadline() - commitment.LeavingTime }
 
 // Deadline returns when every device must be free of a cut, caught up or not.
 func (c *Cut) Deadline() protocol.Minute {
@@ -84,17 +76,11 @@ type Timeline struct {
 	Cuts  []Cut
 	// Deadline is when the last plan must end.
 	Deadline protocol.Minute
-	// fineAfter is how long after a cut its steps stay fine.
-	fineAfter protocol.Minute
 }
 
 // NewTimeline looks up to the given length beyond the preheating of the first cut.
-// Houses with light air would grow cold in a coarse step, so theirs stay fine throughout recovery.
-func NewTimeline(now, length protocol.Minute, asks []Ask, lightAir bool) Timeline {
-	t := Timeline{Cuts: mergeCuts(asks), fineAfter: fineRecovery}
-	if lightAir {
-		t.fineAfter = commitment.Recovery
-	}
+func NewTimeline(now, length protocol.Minute, asks []Ask) Timeline {
+	t := Timeline{Cuts: mergeCuts(asks)}
 	origin := now + Lead
 	edges := []protocol.Minute{origin}
 	for _, a := range asks {
@@ -142,8 +128,7 @@ func mergeCuts(asks []Ask) []Cut {
 	for _, c := range cuts {
 		if n := len(merged); n > 0 && c.Start <= merged[n-1].End {
 			last := &merged[n-1]
-			last.End = max(last.End, c.End)
-			last.Due = max(min(last.Due, c.Due), last.End+shortestRecovery)
+			last.End, last.Due = max(last.End, c.End), max(last.Due, c.Due)
 		} else {
 			merged = append(merged, c)
 		}
@@ -157,19 +142,19 @@ func (t *Timeline) horizon(origin, length protocol.Minute) protocol.Minute {
 	if len(t.Cuts) > 0 {
 		begins = max(origin, t.Cuts[0].Start-commitment.Preheat)
 	}
-	end := max(t.CutEnd()+commitment.LongestHold+LeavingTime, origin+idleStep)
+	end := max(t.CutEnd()+commitment.LongestHold+commitment.LeavingTime, origin+FineMargin)
 	return min(end, begins+length, origin+2*length)
 }
 
 func (t *Timeline) stride(now, from protocol.Minute) protocol.Minute {
 	for _, c := range t.Cuts {
-		if c.Start-FineMargin <= from && from < c.End+t.fineAfter {
+		if c.Start-FineMargin <= from && from < c.End+commitment.Recovery {
 			return FineStep
 		}
 	}
 	switch {
-	case len(t.Cuts) > 0 && from+idleStep+commitment.Preheat < t.Cuts[0].Start:
-		return idleStep
+	case len(t.Cuts) > 0 && from+FineMargin+commitment.Preheat < t.Cuts[0].Start:
+		return FineMargin
 	case from < now+FineMargin:
 		return FineStep
 	}
@@ -185,7 +170,7 @@ func (t *Timeline) add(from, until protocol.Minute, sharp bool) {
 	}
 	if c := s.Cut; c != nil {
 		s.Cutting = c.Start <= from && from < c.End
-		if k > 0 && c.Warming == 0 && c.Start-commitment.Preheat <= from && from <= c.Start-leastPreheat {
+		if k > 0 && c.Warming == 0 && c.Start-commitment.Preheat <= from && from <= c.Start-FineStep {
 			c.Warming = k
 		}
 	}

@@ -125,7 +125,7 @@ func (t *Transformer) setRoom(f *Frame, k int, l risk.Load) {
 	// No turn is granted past the limit, and the forecast may yet turn for the worse.
 	t.Calm[k], _ = t.Room(l, 0)
 	t.Calm[k] = min(t.Calm[k], l.Limit-l.Other-l.Withheld-risk.Likely*l.Error-l.Surges())
-	t.Spare[k] = t.inTurns(t.Calm[k]) - l.Normal
+	t.Spare[k] = t.Calm[k] - t.MeanTurn()/2 - l.Normal // on average, half a turn is too little to use
 
 	room := &t.Headroom
 	t.Available[k], t.Grantable[k] = math.MaxFloat32, math.MaxFloat32
@@ -145,22 +145,11 @@ func (t *Transformer) setRelief(step *Step, k int, l risk.Load) {
 	surePeak, swing := max(l.Limit, l.UsualPeak)-l.Error, t.swingIn(k)
 	// However poor the forecast of other load, they may draw a little more than they usually do.
 	t.Harmless[k] = max(surePeak, t.Baseline[k]+risk.Quantile*swing)
-	if step.Cut == nil || step.Ahead() {
+	if step.Cut == nil || step.Ahead() && !step.Cutting {
 		return
 	}
 	late := step.From >= step.Cut.Due-60
-	if surePeak-risk.Likely*swing > l.Limit || late && t.Baseline[k]+swing > l.Limit {
+	if t.Spare[k] < 0 || surePeak-risk.Likely*swing > l.Limit || late && t.Baseline[k]+swing > l.Limit {
 		t.Relief[k] = max(surePeak, t.Baseline[k]+(1+risk.Quantile)*swing)
 	}
-}
-
-// inTurns returns how much of some room whole turns can use.
-func (t *Transformer) inTurns(room float32) float32 {
-	const fewTurns = 3
-	turn := t.MeanTurn()
-	usable := room - turn/2 // on average, half a turn is too little to use
-	if room < fewTurns*turn && turn > 0 {
-		return min(usable, turn*float32(int(room/turn)))
-	}
-	return usable
 }

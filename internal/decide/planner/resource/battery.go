@@ -11,17 +11,14 @@ import (
 const (
 	// batteryLevel is the share of its capacity in one of a battery's levels.
 	batteryLevel = 0.05
-	// refillHours sets a battery's highest charging cap, which is given in so many parts: small turns fit the gaps that heaters leave.
+	// refillHours sets a battery's highest charging cap, which is given in parts: small turns fit the gaps that heaters leave.
 	refillHours = 4
-	refillParts = 4
 	// batteryGrace is the hours after a cut by which a battery should be full.
 	batteryGrace = 8.5
 	// homeLoadError is the share by which one home's load may differ from its forecast for the length of a cut.
 	homeLoadError = 0.3
 	// guessError is the like for a load that has never been read: homes differ that much from each other.
 	guessError = 0.7
-	// unknownCharge is the share of its capacity that a battery is taken to hold if it has never said.
-	unknownCharge = 0.5
 )
 
 // Battery describes a home battery, and adds what it draws with no event to baseline.
@@ -33,7 +30,7 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 		HomeLoad: times.Series(), own: times.Series(),
 	}
 	s := Store{
-		Turn: turn, Full: turn, Unbounded: rated, Least: turn / refillParts, Grain: turn / refillParts,
+		Turn: turn, Full: turn, Unbounded: rated, Least: turn / Parts, Grain: turn / Parts,
 		Mass: max(batteryLevel*capacity, 0.01), Floor: math.MaxInt16, Grace: batteryGrace, Reserve: nameplate.Reserve,
 		Lottery: 0.5, // nobody feels a battery, so it is asked first
 		Drain:   times.Series(), Supply: supply, Error: homeLoadError,
@@ -51,7 +48,7 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 	case reading.Fresh:
 		stored = measure.KWh(reading.Stored)
 	case model.Heard == 0:
-		stored, resting = unknownCharge*capacity, unknownCharge*capacity
+		stored, resting = measure.KWh(nameplate.Reserve), measure.KWh(nameplate.Reserve) // it has never said that it holds more
 	}
 	reserve := measure.KWh(min(nameplate.Capacity, max(nameplate.Reserve, model.Reserve, reading.Reserve)))
 	levels := func(kWh float32) float32 { return max(0, kWh) / supply.efficiency / s.Mass }

@@ -22,13 +22,10 @@ const (
 	// preheat is the degrees by which a setpoint is raised ahead of a cut. With the swing, a home stays within highestPeak of it.
 	preheat     = 0.9
 	highestPeak = 1.4
-	// modulatingParts is the number of caps that a unit which modulates can be given.
-	modulatingParts = 4
 	// Such a unit gets less heat from each watt as it speeds up, in colder hours and to make up a debt, and
-	// its reports show little of that beforehand. A cut is sized as if it would need modulatingDoubt more, by doubtHours ahead.
+	// its reports show little of that beforehand. A cut is sized as if it would need modulatingDoubt more.
 	// The same goes for a heat pump on its strips alone, whose house was learned in terms of its compressor.
-	modulatingDoubt = 0.215
-	doubtHours      = 5
+	modulatingDoubt = 0.14
 )
 
 // Heater describes a heating device and its house, and adds what it draws with no event to baseline.
@@ -47,7 +44,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	s.LightAir = s.exchange > 0
 	s.Boost = measure.Clamp(highestPeak-max(s.Band, model.Crest), 0, preheat)
 	if least := measure.KW(model.Least(after)); least > 0 && least < s.Turn {
-		s.Least, s.Grain, s.Band = least, (s.Turn-least)/(modulatingParts-1), 0
+		s.Least, s.Grain, s.Band = least, (s.Turn-least)/(Parts-1), 0
 	}
 	if model.StripsOnly(after) {
 		s.Surge = 0
@@ -70,11 +67,9 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	}
 
 	if s.Divisible() || model.StripsOnly(after) {
-		var hours float32
 		s.Doubt = times.Series()
 		for k, drain := range s.Drain {
-			s.Doubt[k] = drain * modulatingDoubt * min(1, hours/doubtHours)
-			hours += times.Hours[k]
+			s.Doubt[k] = drain * modulatingDoubt
 		}
 	}
 	if model.Cooling {
@@ -125,9 +120,9 @@ func (s *Store) followSchedule(model *forecast.Heater, reading Reading, times *T
 		return lowest
 	}
 	s.Raised, s.Excused = times.Series(), times.Series()
-	last, excused := model.SetpointAt(0), float32(0)
-	if !reading.Held {
-		excused = s.Initial.Lack
+	last, excused := model.SetpointAt(0), s.Initial.Lack
+	if reading.Held {
+		excused = max(0, excused-s.Band-reading.Withheld/s.Mass) // its plans cannot have caused more than they withheld
 	}
 	for k, m := range times.Middles {
 		setpoint := model.SetpointAt(m)

@@ -11,12 +11,16 @@ import (
 )
 
 const (
+	// Parts is the number of levels of power that a store with a choice of them is given.
+	Parts = 4
+	// LeastShare is the smallest part of a turn that matters.
+	LeastShare = 0.1
 	// lostSwitches is the number of changes after which a free thermostat can no longer be foreseen.
 	lostSwitches = 2
 	// settleHours is how fast such a thermostat is taken to reach its setpoint, over all its possible phases.
 	settleHours = 1.5
-	// surgeLag is the levels by which a store that runs flat out is out by chance, which its surge does not answer.
-	surgeLag = 0.3
+	// stray is the levels by which a store may lie outside its swing by chance.
+	stray = 0.3
 	// unaided is the share of its full draw that does any good, in a store whose surge a turn keeps off. Strips also make up for a heat pump's defrosts.
 	unaided = 0.88
 	// surgeEfficiency is the heat from a watt of strips, against a watt of compressor.
@@ -176,8 +180,7 @@ func (s *Store) Blur() {
 
 // Centre is Blur for a unit that modulates too.
 func (s *Store) Centre() {
-	const overshoot = 0.2 // levels
-	if lack := s.Initial.Lack; s.Raised == nil && max(lack, -lack) <= s.Band+overshoot {
+	if lack := s.Initial.Lack; s.Raised == nil && max(lack, -lack) <= s.Band+stray {
 		// A home that was cooler than that is as much nearer to its bounds.
 		s.Initial, s.Deepest, s.Floor = State{switches: lostSwitches}, s.Deepest-max(0, lack), s.Floor-max(0, lack)
 	}
@@ -193,8 +196,7 @@ func (s *Store) Variance(drain float32) float32 {
 
 // Cycle returns the hours for which a free thermostat rests and runs. They are zero if it has no such rhythm, or one too quick or too slow to matter.
 func (s *Store) Cycle(drain float32) (rest, run float32) {
-	const leastShare = 0.1
-	if s.Band == 0 || s.exchange > 0 || min(drain, s.Full-drain) < leastShare*s.Full {
+	if s.Band == 0 || s.exchange > 0 || min(drain, s.Full-drain) < LeastShare*s.Full {
 		return 0, 0
 	}
 	swing := 2 * s.Band * s.Mass
@@ -279,7 +281,7 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 	switch {
 	case drain >= s.Unbounded:
 		// It runs flat out either way, so only its surge or the leak can make up a lack.
-		if draw = drain; s.Lack > s.Band+surgeLag {
+		if draw = drain; s.Lack > s.Band+stray {
 			surge = min(s.surge(hours), s.Unbounded+s.Surge-drain)
 		}
 	case s.Band == 0:

@@ -24,6 +24,14 @@ func (s *Store) felt(drain, hours float32) (need, mass float32) {
 	return drain + coupling*(s.wallLack-s.Lack), s.air + lateInStep*coupling*hours
 }
 
+// WholeDebt is Debt for all of its mass, and not only the part that is sensed.
+func (s *Store) WholeDebt(k int) float32 {
+	if s.exchange == 0 {
+		return s.Debt(k)
+	}
+	return s.Debt(k) - (s.Lack-s.wallLack)*(1-s.air/s.Mass)
+}
+
 // Steadying returns the draw that would hold its lack steady in a step.
 func (s *Store) Steadying(drain, hours float32) float32 {
 	need, _ := s.felt(drain, hours)

@@ -33,7 +33,8 @@ timeline:
 		w := world.New(s)
 		devices := int64(len(w.Fleet(w.TransformersIn(nil)).Devices))
 		answer, withNextRound := calling.Load()/devices, all.Load()/devices
-		if answer == 0 || answer > 40 || withNextRound > 50 || result.Events[0].Admitted < 0.29 {
+		t.Logf("asked for %s: %d simulations, and %d with the next round", ask, answer, withNextRound)
+		if answer == 0 || answer > 16 || withNextRound > 24 || result.Events[0].Admitted < 0.29 {
 			t.Errorf("asked for %s kW a home, it admitted %.2f after %d simulations, and took %d with its next round", ask, result.Events[0].Admitted, answer, withNextRound)
 		}
 	}

@@ -36,6 +36,7 @@ export async function event(_, id) {
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
     h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, event.reason),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
+    status.late_recovery && h('p.problem', {}, status.late_recovery),
     incomplete(status.missing_shards || reduction.missing_shards),
     outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction)),

@@ -1,0 +1,98 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/protocol"
+)
+
+// A section has one capacity: what its first plans give when they aim at all that the guards allow. An ask gets the lesser of the two.
+
+// pitch is how a round for a new order is aimed.
+type pitch struct {
+	aim protocol.Watts
+	// ease is as in allocate.Guide. Unless it is sized, the round works it out.
+	ease  float32
+	sized bool
+	// afresh means that what is planned for earlier cuts may change too.
+	afresh bool
+}
+
+func offerIn(p Problem, order Order) Offer {
+	near := inReach(p.Now.Minute(), append(slices.Clip(p.Asks), order))
+	n, plan := around(p, order), func(at pitch) Offer { return firstPlans(p.with(near), at) }
+	var whole Offer
+	switch all := (pitch{aim: everything}); {
+	case len(near) == 0 || near[len(near)-1].Event != order.Event:
+		// Solve makes the plans of an order that is out of reach, when its time comes.
+		whole, plan = n.weigh(order, all), func(at pitch) Offer { return n.try(order, at) }
+	case slices.ContainsFunc(p.Asks, order.touches):
+		beside := func(at pitch) Offer {
+			weighed := n.weigh(order, at)
+			if weighed.Firm == 0 && !order.Shed {
+				return weighed
+			}
+			return weighed.within(plan(weighed.pitch))
+		}
+		// Plans for earlier cuts are changed only if they would leave this one nothing.
+		if whole = beside(all); whole.Capacity == 0 && whole.pitch.ease < 1 && !whole.yielded {
+			whole.pitch.afresh = true
+			whole = beside(whole.pitch)
+		}
+	default:
+		whole = plan(all)
+	}
+	offer := lighten(whole, &order, plan)
+	n.blamePromises(&offer, order)
+	return offer
+}
+
+// lighten gives an ask that is under the capacity plans which aim no deeper than it needs. The capacity's own are the last resort.
+func lighten(whole Offer, order *Order, plan func(pitch) Offer) Offer {
+	for i := 0; i < allocate.Tries && !order.Shed && 0 < order.Ask && order.Ask < whole.Capacity; i++ {
+		at := whole.pitch
+		at.aim = protocol.Watts(float64(order.Ask) * math.Pow(float64(whole.Capacity)/float64(order.Ask), float64(i*i)/(allocate.Tries*allocate.Tries)))
+		if light := plan(at); light.Firm == order.Ask {
+			light.Capacity = whole.Capacity
+			return whole.within(light)
+		}
+	}
+	return whole
+}
+
+// within returns an offer with other plans, which promises no more than either does.
+func (o Offer) within(plans Offer) Offer {
+	if plans.Firm > o.Firm {
+		plans.Firm, plans.Shares = o.Firm, o.Shares
+	}
+	plans.Capacity, plans.Capped, plans.Beside, plans.yielded = min(plans.Capacity, o.Capacity), o.Capped || plans.Firm == 0 && o.Firm > 0, o.Beside, o.yielded
+	return plans
+}
+
+// mostToCut returns the kW that the devices which can be counted on surely draw or can supply in step k, on average.
+func (r *round) mostToCut(k int) (most float32) {
+	var variance float32
+	for i := range r.sites {
+		s := &r.sites[i]
+		most += s.Baseline[k] - s.Other[k]
+		for j := range s.Units {
+			u := &s.Units[j]
+			given := u.Drain[k]
+			switch {
+			case u.Silent || u.Excluded || u.Overriding || u.OptsOut(r.Steps[k].Cut) || u.Unfit != resource.Fit:
+				most -= given - u.OwnSupply(k)
+				continue
+			case u.Supply != nil:
+				given = u.Supply.Within(u.Supply.Most, k)
+				most += given
+			}
+			variance += given * u.Error * given * u.Error
+		}
+	}
+	return most - risk.Quantile*measure.Sqrt(variance)
+}

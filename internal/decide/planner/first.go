@@ -1,0 +1,151 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// Any plan may be a device's last, so none is sent that would take its home to the floor. Until a device has
+// answered, the ledger allows it its normal draw even while it is off, which on a tight transformer leaves
+// first plans too few turns for all. They then take fewer homes, or take them later, and promise less.
+
+// fewHomes is the share of a transformer's homes that can join its plans without upsetting the others'.
+const fewHomes = 0.3
+
+// simulateWarm simulates first plans, with no more homes than they can keep off their floors.
+func (r *round) simulateWarm() {
+	for try, before := 1, math.MaxInt; ; try++ {
+		r.Simulate(allocate.Afresh, r.Overrides.Feared())
+		spent := r.Steady()
+		if spent && try == 1 {
+			continue
+		}
+		chilled, count, homes := r.chilled()
+		last := try == 2*allocate.Tries || float32(count) <= max(1, allocate.MostCold*float32(homes)) && (!spent || try >= allocate.Tries)
+		// Where leaving homes out has only chilled others, more of it would too.
+		if !last && count > 0 && count >= before && !r.Local {
+			r.Shallower()
+			before = math.MaxInt
+			continue
+		}
+		before = count
+		for _, units := range chilled {
+			for i, u := range units {
+				if last || i*allocate.Tries < len(units) { // the rest may do with the turns that these leave
+					u.Spare()
+				}
+			}
+		}
+		if count > 0 {
+			r.CentreFree()
+		}
+		if last {
+			return
+		}
+	}
+}
+
+// chilled lists, by site and with those that cool fastest first, the homes that the ideal would take near their floors. It counts those, and all.
+func (r *round) chilled() (bySite [][]*allocate.Unit, count, homes int) {
+	for i := range r.Sites {
+		s := &r.Sites[i]
+		var units []*allocate.Unit
+		for j := range s.Units {
+			if u := &s.Units[j]; u.Movable && r.Chills(u, u.Ideal.Caps) {
+				units = append(units, u)
+			}
+		}
+		slices.SortStableFunc(units, func(a, b *allocate.Unit) int { return cmp.Compare(b.Drain[0]/b.Mass, a.Drain[0]/a.Mass) })
+		bySite, count, homes = append(bySite, units), count+len(units), homes+s.Homes
+	}
+	return bySite, count, homes
+}
+
+// unbooked returns those of some wishes that are newcomers', and got none of some grants, which are in order of account.
+func (s *site) unbooked(grants []ledger.Grant, wishes []compile.Wish) []compile.Wish {
+	return slices.DeleteFunc(s.newcomers(wishes), func(w compile.Wish) bool {
+		_, granted := slices.BinarySearchFunc(grants, w.Account, func(g ledger.Grant, account int) int { return g.Account - account })
+		return granted
+	})
+}
+
+// harms reports whether a unit is better off with the plan that it has, or with none, than with its ideal.
+func (r *round) harms(u *allocate.Unit) bool { return !u.Excluded && r.Chills(u, u.Ideal.Caps) }
+
+// isNewcomer reports whether a wish is for a heater that has no plan.
+func (s *site) isNewcomer(w compile.Wish) bool {
+	i := s.unitOf[w.Account]
+	return s.members[i].plan == nil && s.Units[i].Felt
+}
+
+// crowded reports whether more than a few of some wishes are newcomers'.
+func (s *site) crowded(wishes []compile.Wish) bool {
+	return float32(len(s.newcomers(wishes))) > max(1, fewHomes*float32(s.Homes))
+}
+
+// newcomers returns those of some wishes that are newcomers'.
+func (s *site) newcomers(wishes []compile.Wish) []compile.Wish {
+	return slices.DeleteFunc(slices.Clone(wishes), func(w compile.Wish) bool { return !s.isNewcomer(w) })
+}
+
+// slack returns how much more a unit's home could go without than it does under its ideal, and stay off its floor.
+func (r *round) slack(u *allocate.Unit) compile.Course {
+	if !u.Felt {
+		return nil
+	}
+	const trusted = 0.75 // the ledger's debt is on the low side in the coldest hours
+	slack := make(compile.Course, len(r.Steps))
+	for k, levels := range r.Clearances(u, u.Ideal.Caps) {
+		slack[k] = compile.Point{At: r.Steps[k].Until, Energy: ledger.WattMinutes(measure.Watts(trusted * max(0, levels) * u.Mass / measure.Hours(1)))}
+	}
+	return slack
+}
+
+// firstPlans makes the offer to the last of a problem's orders, which are all in reach. It promises what the plans give as the ledger takes them.
+func firstPlans(p Problem, at pitch) Offer {
+	r := newRound(p.pitched(at), p.Section.Outlook())
+	defer r.close()
+	r.simulateFirst(at)
+	var proposals []Proposal
+	for i := range r.sites {
+		s := &r.sites[i]
+		if !r.newOrder().covers(s.position) {
+			continue
+		}
+		proposal, left := r.book(s, r.wishes(s, true))
+		for _, g := range proposal.Booking.Grants {
+			s.Units[s.unitOf[g.Account]].Booked = r.sample(s, g.Plan)
+		}
+		// A plan that replaces another gets the rest of its turns in waves.
+		for _, w := range left {
+			if i := s.unitOf[w.Account]; s.members[i].plan != nil {
+				s.Units[i].BookIdeal()
+			}
+		}
+		if len(proposal.Booking.Grants) > 0 {
+			proposals = append(proposals, proposal)
+		}
+	}
+	r.SimulateBooked()
+	offer := r.offer(at)
+	if offer.Proposals = proposals; offer.Firm == 0 && !r.newOrder().Shed {
+		offer.Proposals, offer.Load = nil, r.loadAsPlanned()
+	}
+	return offer
+}
+
+// sample returns a plan by step.
+func (r *round) sample(s *site, plan *protocol.Plan) allocate.Schedule {
+	sampled := allocate.Schedule{Caps: compile.Sample(&r.Frame, plan.Caps, s.Phase), Supply: compile.Sample(&r.Frame, plan.Discharge, s.Phase), Lift: measure.Degrees(plan.Boost)}
+	for sampled.LiftUntil < len(r.Steps) && r.Steps[sampled.LiftUntil].From < plan.BoostUntil {
+		sampled.LiftUntil++
+	}
+	return sampled
+}
