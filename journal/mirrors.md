@@ -51,6 +51,8 @@ My wrong guess was that hours of fine readings from a thousand houses would show
 | Space the phases out again after each fit, until the house is known | Light air, an hour after the first report: 0.56 to 0.26 |
 | Study nothing for 84 minutes after a long silence | A power cut at sunset: 2.3 to 1.05 |
 | Rest the mirror's compressor after a power cut | The worst quarter hour from 0.23 to under 0.1 kW a home |
+| A plain house leans a fifth of the way to its shadow, not a third | `weak-heat-pumps` from 0.75 to 0.50; others within 0.06 |
+| A calibration does not fade in an event; a sure one is used sooner; the nameplate takes up what others leave | One seed of `all-strips` from 1.30 to 0.78; `low-watts` from 0.70 to 0.41 |
 | Homes with setbacks count a tenth in the free heat | `thin-morning`'s forecast from +0.19 to +0.08 kW a home |
 | Sunshine fades in the forecast | `real-homes` from -0.03 to +0.02, `all-strips` from -0.22 to -0.16, but `real-homes-cold` from +0.13 to +0.21 |
 | Count a defrost's strips alike above and below the rating | `real-homes-cold`'s forecast by -0.05 |

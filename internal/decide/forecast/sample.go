@@ -98,8 +98,8 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 		return d.shadowed, 0
 	}
 	// The mean misses the swings that a street's cycles make together. The shadow has them,
-	// but also the luck of each home's phase, so it counts for less than half.
-	const shadowWeight = 1.0 / 3
+	// but also the luck of each home's phase, and of its model, so it counts for little.
+	const shadowWeight = 0.2
 	mean := d.normal + d.inertia.on*d.plant.Rated
 	if !d.shadow.moved && !d.house.Heavy() && !d.modulates() { // theirs have no shadow
 		luck = shadowWeight * (d.shadowed - mean)
