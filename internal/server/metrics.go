@@ -89,6 +89,7 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("groups_without_leader", "Shards with no owner, and the control group if it has no leader.", float64(backend.Leaderless(status)))
 	s.gauge("clock_agrees", "Whether this server is sure of the time, and its wall clock agrees.", oneIf(c.Host.Clock.Trusted() && c.Host.WallError() == 0))
 	s.gauge("clock_unproven_seconds", "How much of the cluster's time rests on wall clocks alone. Settlement and retention wait for it.", c.Host.Unproven().Duration().Seconds())
+	s.gauge("format_level", "The format that the cluster works at.", float64(c.Host.Level()))
 	s.gauge("disk_free_bytes", "Room left for the store.", float64(status.DiskFree))
 	c.Host.PeekControl(func(state *control.State) {
 		s.gauge("backup_age_seconds", "Time since the last backup, or since the cluster was first used if there has been none.", state.Unsaved(c.Host.Clock.Now()).Duration().Seconds())

@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -87,7 +90,16 @@ func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	if _, err := u.once(upgraded[0], u.Profile.Token).FinishUpgrade(u.ctx, schema.FinishUpgrade{}); err == nil || !strings.Contains(err.Error(), absent.Name) {
 		t.Fatalf("got %v, want a refusal that names %s", err, absent.Name)
 	}
+	newFeature := func() error { return u.admin.TrustClocks(u.ctx, schema.TimeTrust{Trust: "hosts"}) }
+	if err := newFeature(); schema.CodeOf(err) != schema.Conflict || !strings.Contains(err.Error(), "finish-upgrade") {
+		t.Errorf("a new feature got %v, want a refusal with the reason", err)
+	}
+	if verdict := u.verifyBackupWith(released); !strings.Contains(verdict, "whole") {
+		t.Errorf("before the level rose, the earlier release said of a backup: %s", verdict)
+	}
 	must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{WithoutAbsent: true}))(t)
+	u.check(newFeature())
+	u.eventually("the earlier release refuses a backup by its version", func() bool { return strings.Contains(u.verifyBackupWith(released), "it is version 5") })
 	must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleViewer}))(t)
 
 	u.check(absent.Start())
@@ -97,6 +109,13 @@ func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	if operators := must(u.via(absent).Operators(u.ctx))(t); len(operators) != 2 {
 		t.Errorf("the last server to be upgraded has the operators %+v", operators)
 	}
+}
+
+func (u *utility) verifyBackupWith(program string) string {
+	backup := must(os.Create(filepath.Join(u.TempDir(), "backup")))(u)
+	u.check(errors.Join(u.admin.Backup(u.ctx, backup), backup.Close()))
+	verdict, _ := exec.Command(program, "backup", "verify", backup.Name()).CombinedOutput() // a refusal is a verdict too
+	return string(verdict)
 }
 
 // extendPatience is for a test with many restarts.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
-	"northmere.example/rebound/internal/cluster/replica/frame"
 	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
@@ -31,7 +30,7 @@ func (n *Node) Backup(ctx context.Context, w io.Writer) error {
 	if err := cut.fix(ctx); err != nil {
 		return err
 	}
-	if err := frame.WriteBytes(w, appendBackupHeader(nil, len(cut.images))); err != nil {
+	if err := n.writeBackupHeader(w, len(cut.images)); err != nil {
 		return err
 	}
 	for _, image := range cut.images {

@@ -20,8 +20,13 @@ const backupMagic = "\x1crebound backup"
 
 var errNotABackup = errors.New("the backup is damaged or incomplete where its data begins")
 
-func appendBackupHeader(b []byte, groups int) []byte {
-	return binary.AppendVarint(binary.AppendVarint(append(b, backupMagic...), store.FormatVersion), int64(groups))
+// writeBackupHeader gives a backup its disk's version, so that a release can restore it only if it could run on that disk.
+func (n *Node) writeBackupHeader(w io.Writer, groups int) error {
+	version, err := n.disk.Version()
+	if err != nil {
+		return err
+	}
+	return frame.WriteBytes(w, binary.AppendVarint(binary.AppendVarint([]byte(backupMagic), version), int64(groups)))
 }
 
 func readBackupHeader(r io.Reader) (version, groups int64, err error) {
@@ -91,7 +96,7 @@ func ReadBackup(backup io.Reader, groups int, converter Converter, visit func(Gr
 }
 
 func readImage(converter Converter, version int64, group GroupID, backup io.Reader) (*store.Image, error) {
-	if version != store.FormatVersion && converter != nil {
+	if version < store.FormatVersion && converter != nil {
 		return converter.Image(version, group, backup)
 	}
 	if err := store.CheckFormat(version); err != nil {

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
-	"northmere.example/rebound/internal/cluster/replica/frame"
 	"northmere.example/rebound/internal/cluster/replica/store"
 )
 
@@ -43,7 +42,7 @@ func Salvage(config Config, scratch string, w io.Writer) (err error) {
 	}
 	all, err := n.disk.Load(identity.Groups)
 	if err == nil {
-		err = frame.WriteBytes(w, appendBackupHeader(nil, len(all)))
+		err = n.writeBackupHeader(w, len(all))
 	}
 	for group := 0; group < len(all) && err == nil; group++ {
 		err = n.salvageGroup(GroupID(group), &all[group], w)
