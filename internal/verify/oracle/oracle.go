@@ -116,10 +116,7 @@ func Leak(today *replay.Replayer, c *replay.Case) (err error) {
 		if wire.Decode(wire.Append(nil, live), reread) != nil {
 			return // a random entry has left an invalid plan, as it does in the release
 		}
-		for _, state := range []wire.Message{live, reread} {
-			reflect.ValueOf(state).Elem().FieldByName("Level").SetUint(uint64(wire.CurrentFormat))
-		}
-		if !bytes.Equal(wire.Append(nil, live), wire.Append(nil, reread)) {
+		if !bytes.Equal(EncodeAt(wire.CurrentFormat, live), EncodeAt(wire.CurrentFormat, reread)) {
 			err = fmt.Errorf("%s\nleaves more in the state than a snapshot of level %d holds:\n%s", Describe(c), Level, contrastFields(live, reread))
 		}
 	}
@@ -131,4 +128,10 @@ func Leak(today *replay.Replayer, c *replay.Case) (err error) {
 		today.Host.PeekShard(1, func(s *shard.State) { check(s) })
 	}
 	return err
+}
+
+// EncodeAt gives a state or a command a level, and encodes it.
+func EncodeAt(level wire.Level, m wire.Message) []byte {
+	reflect.ValueOf(m).Elem().FieldByName("Level").SetUint(uint64(level))
+	return wire.Append(nil, m)
 }

@@ -84,9 +84,9 @@ func TestRandomEntriesAreAppliedAsTheReleaseAppliesThem(t *testing.T) {
 	for seed := *first; seed < *first+*varied; seed++ {
 		c := oracle.Vary(rand.New(rand.NewPCG(seed, 0)), cases)
 		ruling, err := r.Rule(c)
-		if c.Entries = ruling.Entries; err == nil && ruling.Outcome.Crash == "" {
+		if err == nil && ruling.Outcome.Crash == "" {
 			compared++
-			err = r.Compare(&today, c)
+			err = r.Compare(&today, &ruling.Case)
 		}
 		report(fmt.Sprint("seed ", seed), err)
 	}

@@ -167,6 +167,8 @@ func (v *variation) alter(value reflect.Value, at place) {
 		at.name = ""
 	}
 	switch known, kind := v.seen[at], value.Kind(); {
+	case value.Type() == reflect.TypeFor[protocol.Schedule]() && value.Len() > 0 && v.IntN(4) > 0:
+		value.Set(reflect.ValueOf(v.reshape(value.Interface().(protocol.Schedule))))
 	case kind == reflect.Interface:
 		v.changeKind(value)
 	case len(known) > 0 && kind != reflect.Bool && v.IntN(2) == 0:
@@ -190,6 +192,23 @@ func (v *variation) alter(value reflect.Value, at place) {
 	case kind == reflect.Slice:
 		v.resize(value)
 	}
+}
+
+// reshape moves the later steps of a schedule, and may change one. Other changes seldom leave it valid.
+func (v *variation) reshape(old protocol.Schedule) (s protocol.Schedule) {
+	from, by := v.IntN(len(old)), protocol.Minute(v.step()%300)
+	for i, step := range old {
+		if i >= from {
+			step.From += by
+		}
+		if i == from && i < len(old)-1 {
+			step.Watts = pick(v.Rand, old).Watts
+		}
+		if len(s) == 0 || step.From > s[len(s)-1].From {
+			s = s.Then(step.From, step.Watts)
+		}
+	}
+	return s
 }
 
 func (v *variation) resize(list reflect.Value) {

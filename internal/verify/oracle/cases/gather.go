@@ -19,17 +19,22 @@ import (
 	"northmere.example/rebound/internal/verify/oracle/replay"
 )
 
-// gatheredTests are those of the release that apply most sorts of entry. Its simulations alone miss most refusals.
+// gatheredTests are those that apply most sorts of entry. Its simulations alone miss most refusals.
 var gatheredTests = []string{
 	"./internal/state/...", "./internal/decide/owner", "./internal/decide/coordinator",
 	"./internal/operate/backend", "./internal/operate/openadr", "./internal/operate/cli", "./internal/verify/sim/cluster",
 }
 
-// gather runs the release's own tests and simulations, and saves a sample of what they apply.
-func gather(scratch, to string) error {
+// gather runs a commit's tests and simulations, and saves a sample of what they apply. Today's tests of a new
+// rule are the best cases for the old one too, once they are lowered to its level: they lie where the two differ.
+func gather(scratch, to, commit string, tests []string) error {
+	if len(tests) == 0 {
+		tests = gatheredTests
+	}
 	tree, records := filepath.Join(scratch, "tree"), filepath.Join(scratch, "records")
 	if err := errors.Join(
-		run("sh", "-c", `git archive --prefix tree/ "$0" | tar -x -C "$1"`, oracle.Commit, scratch),
+		run("sh", "-c", `git archive --prefix tree/ "$0" | tar -x -C "$1"`, commit, scratch),
+		os.RemoveAll(filepath.Join(tree, home)),
 		os.CopyFS(filepath.Join(tree, home, "probe"), os.DirFS(filepath.Join(home, "probe"))),
 		hookApply(filepath.Join(tree, "internal/state/shard/command.go"), "false, s, command, command.Change, term, index"),
 		hookApply(filepath.Join(tree, "internal/state/control/command.go"), "true, s, c, c.Change, 0, 0"),
@@ -37,7 +42,7 @@ func gather(scratch, to string) error {
 	); err != nil {
 		return err
 	}
-	if err := run("go", append([]string{"test", "-C", tree, "-count", "1", "-timeout", "1h"}, gatheredTests...)...); err != nil {
+	if err := run("go", append([]string{"test", "-C", tree, "-count", "1", "-timeout", "1h"}, tests...)...); err != nil {
 		fmt.Println("What the failed tests applied is gathered too.")
 	}
 	files, err := os.ReadDir(records)
@@ -74,18 +79,20 @@ func caseOf(r probe.Recording) *replay.Case {
 			*save = (*save)[max(0, len(*save)-8):]
 		}
 	}
-	var state shard.State
-	var command shard.Command
-	if !r.Control && errors.Join(wire.Decode(r.State, &state), wire.Decode(r.Command, &command)) == nil {
-		for _, section := range state.Sections {
+	c := &replay.Case{Control: r.Control}
+	state, command := c.Blanks()
+	_, _ = wire.Decode(r.State, state), wire.Decode(r.Command, command) // a part will do
+	if s, ok := state.(*shard.State); ok {
+		for _, section := range s.Sections {
 			cut(&section.Models, &section.Totals)
 		}
-		if learn, ok := command.Change.(*shard.Learn); ok {
+		if learn, ok := command.(*shard.Command).Change.(*shard.Learn); ok {
 			cut(&learn.Models, &learn.Totals)
 		}
-		r.State, r.Command = wire.Append(nil, &state), wire.Append(nil, &command)
 	}
-	return &replay.Case{Control: r.Control, State: r.State, Entries: []replica.Entry{{Term: r.Term, Index: r.Index, Data: r.Command}}}
+	c.State = oracle.EncodeAt(oracle.Level, state)
+	c.Entries = []replica.Entry{{Term: r.Term, Index: r.Index, Data: oracle.EncodeAt(oracle.Level, command)}}
+	return c
 }
 
 func sizeOf(c *replay.Case) int {

@@ -1,11 +1,11 @@
 // Cases keeps the stored cases of package oracle, and shows what they catch. From the repository's root:
 //
 //	go run ./internal/verify/oracle/cases [-all] [-v] plant
-//	go run ./internal/verify/oracle/cases gather FILE
+//	go run ./internal/verify/oracle/cases [-from COMMIT] gather FILE [PACKAGE...]
 //	go run ./internal/verify/oracle/cases [-for 2m] grow [FILE]
 //
 // Plant forces each condition that has changed since the release, each way in turn, and leaves out each changed statement.
-// Gather samples what the release's own tests and simulations apply. Grow tries those and random variations,
+// Gather samples what a commit's tests and simulations apply. Grow tries those and random variations,
 // and stores the ones that catch a planted change, with the release's verdict.
 package main
 
@@ -29,6 +29,7 @@ var (
 	everywhere = flag.Bool("all", false, "plant changes in unchanged lines too")
 	verbose    = flag.Bool("v", false, "list every planted change")
 	growFor    = flag.Duration("for", 2*time.Minute, "how long to try variations")
+	from       = flag.String("from", oracle.Commit, "the commit to gather from")
 	probed     = flag.Bool("probed", false, "this build has the probes; the program sets this itself")
 )
 
@@ -52,7 +53,7 @@ func carryOut(verb, file string) error {
 	defer os.RemoveAll(scratch)
 	switch {
 	case verb == "gather" && file != "":
-		return gather(scratch, file)
+		return gather(scratch, file, *from, flag.Args()[2:])
 	case verb != "plant" && verb != "grow":
 		return errors.New("say plant, gather FILE, or grow")
 	case !*probed:
@@ -61,6 +62,9 @@ func carryOut(verb, file string) error {
 			return err
 		}
 		return run("go", append([]string{"run", "-overlay", overlay, "./" + home + "/cases", "-probed"}, os.Args[1:]...)...)
+	}
+	if err := markChanged(sites); err != nil {
+		return err
 	}
 	stored, err := oracle.Load(filepath.Join(home, oracle.StoredCases))
 	switch {

@@ -19,8 +19,7 @@ type line struct {
 
 var hunk = regexp.MustCompile(`^@@ \S+ \+(\d+)`)
 
-// changedLines returns those that the release does not have.
-func changedLines() (map[line]bool, error) {
+func markChanged(sites []site) error {
 	diff, err := exec.Command("git", append([]string{"diff", "--unified=0", "--find-renames", oracle.Commit, "--"}, ruleFiles...)...).Output()
 	changed, at := map[line]bool{}, line{}
 	for text := range strings.Lines(string(diff)) {
@@ -33,24 +32,21 @@ func changedLines() (map[line]bool, error) {
 			at.number++
 		}
 	}
-	return changed, err
+	for i, s := range sites {
+		for number := s.line; number <= s.until; number++ {
+			sites[i].changed = sites[i].changed || changed[line{s.file, number}]
+		}
+	}
+	return err
 }
 
 // plant reports which planted changes the cases catch. It fails if they would let a rule run below its level.
 func plant(sites []site, cases []*replay.Case, everywhere, verbose bool) error {
-	changed, err := changedLines()
-	if err != nil {
-		return err
-	}
 	s := newSearch(sites)
 	var turns []probe.Turn
 	for i, site := range sites {
-		wanted := everywhere
-		for number := site.line; number <= site.until; number++ {
-			wanted = wanted || changed[line{site.file, number}]
-		}
 		for _, turn := range []probe.Turn{{Site: i}, {Site: i, Taken: true}} {
-			if possible := turn.Taken && !site.gate || !turn.Taken && !site.statement; wanted && possible {
+			if possible := turn.Taken && !site.gate || !turn.Taken && !site.statement; possible && (everywhere || site.changed) {
 				turns = append(turns, turn)
 			} else {
 				s.caught[turn] = true // so that it is not tried

@@ -27,6 +27,8 @@ type site struct {
 	statement   bool
 	// gate means that it asks the format level.
 	gate bool
+	// changed means that the release lacks one of its lines.
+	changed bool
 }
 
 func (s site) String() string {
@@ -103,7 +105,7 @@ func (s *source) addProbes(sites []site) []site {
 		from, until := s.files.Position(n.Pos()), s.files.Position(n.End())
 		s.insertions = slices.Insert(s.insertions, 0, insertion{until.Offset, after}) // what was opened last is closed first
 		_, statement := n.(ast.Stmt)
-		sites = append(sites, site{s.name, from.Line, until.Line, string(s.text[from.Offset:until.Offset]), statement, isGate(n)})
+		sites = append(sites, site{s.name, from.Line, until.Line, string(s.text[from.Offset:until.Offset]), statement, isGate(n), false})
 	}
 	for node := range ast.Preorder(s.syntax) {
 		for _, statement := range statementsIn(node) {

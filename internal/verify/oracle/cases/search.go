@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,11 +29,13 @@ type search struct {
 	// tries counts the cases that have taken each turn, until one has caught its denial.
 	tries  map[probe.Turn]int
 	caught map[probe.Turn]bool
+	// near has some cases for each turn in a changed line, which take it and yet miss its denial.
+	near map[probe.Turn][]*replay.Case
 }
 
 func newSearch(sites []site) *search {
 	probe.Reached = make([][2]int, len(sites))
-	return &search{sites: sites, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), tries: map[probe.Turn]int{}, caught: map[probe.Turn]bool{}}
+	return &search{sites: sites, random: rand.New(rand.NewPCG(rand.Uint64(), 0)), tries: map[probe.Turn]int{}, caught: map[probe.Turn]bool{}, near: map[probe.Turn][]*replay.Case{}}
 }
 
 func (s *search) run(c *replay.Case, denied *probe.Turn) replay.Outcome {
@@ -59,10 +62,13 @@ func (s *search) try(c *replay.Case, thorough bool) (reaches, catches bool) {
 	for _, turn := range turns {
 		s.tries[turn]++
 		reaches = reaches || s.tries[turn] == 1
-		if thorough || s.random.IntN(s.tries[turn]) < keenTries {
-			if s.run(c, &turn).Digest != sound.Digest || s.sites[turn.Site].gate && oracle.Leak(&s.today, c) != nil {
-				s.caught[turn], catches = true, true
-			}
+		switch site := s.sites[turn.Site]; {
+		case !thorough && !site.changed && s.random.IntN(s.tries[turn]) >= keenTries:
+		case s.run(c, &turn).Digest != sound.Digest || site.changed && oracle.Leak(&s.today, c) != nil:
+			s.caught[turn], catches = true, true
+			delete(s.near, turn)
+		case site.changed && s.random.IntN(s.tries[turn]) < keenTries:
+			s.near[turn] = append(s.near[turn], c)
 		}
 	}
 	return reaches, catches
@@ -80,7 +86,7 @@ func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, 
 		if err != nil || ruling.Outcome.Crash != "" {
 			return err
 		}
-		if c.Entries, c.Digest = ruling.Entries, ruling.Outcome.Digest; s.run(c, nil).Digest != c.Digest {
+		if c = &ruling.Case; s.run(c, nil).Digest != c.Digest {
 			if departures = append(departures, release.Compare(&s.today, c)); len(departures) >= 5 {
 				return errors.Join(departures...)
 			}
@@ -97,7 +103,11 @@ func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, 
 	fmt.Printf("%d cases take %d turns, and catch a change to %d.\n", len(stored)+len(gathered), len(s.tries), len(s.caught))
 	varied := 0
 	for end := time.Now().Add(d); time.Now().Before(end); varied++ {
-		if err := consider(oracle.Vary(s.random, useful), false); err != nil {
+		from := useful
+		if missed := slices.Collect(maps.Values(s.near)); len(missed) > 0 && varied%2 == 0 {
+			from = missed[s.random.IntN(len(missed))]
+		}
+		if err := consider(oracle.Vary(s.random, from), false); err != nil {
 			return nil, err
 		}
 	}

@@ -4,6 +4,7 @@ package replay
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -90,19 +91,28 @@ func (r *Replayer) Run(c *Case) (o Outcome) {
 
 // Ruling is a release's answer to a case.
 type Ruling struct {
-	// Entries are as the release would have logged them, without whatever it does not know.
-	Entries []replica.Entry
+	// Case is as the release would have stored it, without whatever that does not know.
+	Case    Case
 	Outcome Outcome
 }
 
 // Rule answers a case.
 func (r *Replayer) Rule(c *Case) Ruling {
-	for i, e := range c.Entries {
-		_, command := c.Blanks()
-		if err := wire.Decode(e.Data, command); err != nil {
-			return Ruling{Outcome: Outcome{Crash: err.Error()}}
+	var err error
+	rewrite := func(data *[]byte, m wire.Message) {
+		if err = errors.Join(err, wire.Decode(*data, m)); err == nil {
+			*data = wire.Append(nil, m)
 		}
-		c.Entries[i].Data = wire.Append(nil, command)
 	}
-	return Ruling{c.Entries, r.Run(c)}
+	state, command := c.Blanks()
+	rewrite(&c.State, state)
+	for i := range c.Entries {
+		rewrite(&c.Entries[i].Data, command)
+	}
+	if err != nil {
+		return Ruling{Outcome: Outcome{Crash: err.Error()}}
+	}
+	outcome := r.Run(c)
+	c.Digest = outcome.Digest
+	return Ruling{*c, outcome}
 }
