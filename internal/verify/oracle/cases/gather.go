@@ -45,9 +45,9 @@ func gather(scratch, to, commit string, tests []string) error {
 	if err := run("go", append([]string{"test", "-C", tree, "-count", "1", "-timeout", "1h"}, tests...)...); err != nil {
 		fmt.Println("What the failed tests applied is gathered too.")
 	}
-	files, err := os.ReadDir(records)
+	recorded, err := os.ReadDir(records)
 	var cases []*replay.Case
-	for _, file := range files {
+	for _, file := range recorded {
 		var r probe.Recording
 		content, unread := os.ReadFile(filepath.Join(records, file.Name()))
 		if err = errors.Join(err, unread); gob.NewDecoder(bytes.NewReader(content)).Decode(&r) == nil { // or else its writer was killed
@@ -86,8 +86,15 @@ func caseOf(r probe.Recording) *replay.Case {
 		for _, section := range s.Sections {
 			cut(&section.Models, &section.Totals)
 		}
-		if learn, ok := command.(*shard.Command).Change.(*shard.Learn); ok {
-			cut(&learn.Models, &learn.Totals)
+		switch change := command.(*shard.Command).Change.(type) {
+		case *shard.Learn:
+			cut(&change.Models, &change.Totals)
+		case *shard.Update:
+			for i, home := range change.Homes {
+				if handover := new(shard.Handover); wire.Decode(home.Handover, handover) == nil {
+					change.Homes[i].Handover = oracle.EncodeAt(oracle.Level, handover)
+				}
+			}
 		}
 	}
 	c.State = oracle.EncodeAt(oracle.Level, state)

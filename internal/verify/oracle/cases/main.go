@@ -4,7 +4,8 @@
 //	go run ./internal/verify/oracle/cases [-from COMMIT] gather FILE [PACKAGE...]
 //	go run ./internal/verify/oracle/cases [-for 2m] grow [FILE]
 //
-// Plant forces each condition that has changed since the release, each way in turn, and leaves out each changed statement.
+// Plant forces each condition that has changed since the release, each way in turn. It leaves
+// out each changed statement, and raises and lowers each constant where a changed line uses it.
 // Gather samples what a commit's tests and simulations apply. Grow tries those and random variations,
 // and stores the ones that catch a planted change, with the release's verdict.
 package main

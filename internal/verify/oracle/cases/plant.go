@@ -45,8 +45,8 @@ func plant(sites []site, cases []*replay.Case, everywhere, verbose bool) error {
 	s := newSearch(sites)
 	var turns []probe.Turn
 	for i, site := range sites {
-		for _, turn := range []probe.Turn{{Site: i}, {Site: i, Taken: true}} {
-			if possible := turn.Taken && !site.gate || !turn.Taken && !site.statement; possible && (everywhere || site.changed) {
+		for way, change := range site.sort {
+			if turn := (probe.Turn{Site: i, Way: way}); change != "" && (everywhere || site.changed) {
 				turns = append(turns, turn)
 			} else {
 				s.caught[turn] = true // so that it is not tried
@@ -62,10 +62,10 @@ func plant(sites []site, cases []*replay.Case, everywhere, verbose bool) error {
 	counts, openGates := map[string]int{}, 0
 	for _, turn := range turns {
 		site, verdict := sites[turn.Site], s.verdict(turn)
-		if counts[verdict]++; verbose || site.gate || verdict == missed {
-			fmt.Printf("%-11s %-12s %v\n", verdict, changeAt(site, turn), site)
+		if counts[verdict]++; verbose || site.sort == gate || verdict == missed {
+			fmt.Printf("%-11s %-12s %v\n", verdict, site.sort[turn.Way], site)
 		}
-		if site.gate && verdict == missed {
+		if site.sort == gate && verdict == missed {
 			openGates++
 		}
 	}
@@ -90,11 +90,4 @@ func (s *search) verdict(turn probe.Turn) string {
 		return missed
 	}
 	return notReached
-}
-
-func changeAt(site site, denied probe.Turn) string {
-	if site.statement {
-		return "left out"
-	}
-	return fmt.Sprint("always ", !denied.Taken)
 }

@@ -8,28 +8,41 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 )
 
-const probePath = "northmere.example/rebound/internal/verify/oracle/probe"
+const probePath = module + home + "/probe"
+
+// files has every source's positions.
+var files = token.NewFileSet()
 
 // ruleFiles hold all that applying an entry may run.
 var ruleFiles = []string{"internal/state/*/*.go", "internal/model/*/*.go", "protocol/*.go", "schema/*.go"}
 
-// site is a condition that can be forced either way, or a statement that can be left out.
+// site is a condition that can be forced either way, a statement that can be left out, or a constant that can be raised and lowered.
 type site struct {
 	file        string
 	line, until int
 	text        string
-	statement   bool
-	// gate means that it asks the format level.
-	gate bool
+	sort        siteSort
 	// changed means that the release lacks one of its lines.
 	changed bool
 }
+
+// siteSort names the changes that deny a site its two turns. A statement has only one.
+type siteSort [2]string
+
+var (
+	condition = siteSort{"always true", "always false"}
+	statement = siteSort{"", "left out"}
+	constant  = siteSort{"raised", "lowered"}
+	// A gate asks the format level, so it is always false for the release's entries.
+	gate = siteSort{"always true", ""}
+)
 
 func (s site) String() string {
 	return fmt.Sprintf("%s:%d: %.100s", s.file, s.line, strings.Join(strings.Fields(s.text), " "))
@@ -39,7 +52,7 @@ func (s site) String() string {
 type source struct {
 	name       string
 	text       []byte
-	files      *token.FileSet
+	info       *types.Info
 	syntax     *ast.File
 	insertions []insertion
 }
@@ -50,15 +63,15 @@ type insertion struct {
 }
 
 func parse(name string) (s *source, err error) {
-	s = &source{name: name, files: token.NewFileSet()}
+	s = &source{name: name}
 	if s.text, err = os.ReadFile(name); err == nil {
-		s.syntax, err = parser.ParseFile(s.files, name, s.text, parser.SkipObjectResolution)
+		s.syntax, err = parser.ParseFile(files, name, s.text, parser.ParseComments|parser.SkipObjectResolution)
 	}
 	return s, err
 }
 
 func (s *source) insert(at token.Pos, format string, args ...any) {
-	s.insertions = append(s.insertions, insertion{s.files.Position(at).Offset, fmt.Sprintf(format, args...)})
+	s.insertions = append(s.insertions, insertion{files.Position(at).Offset, fmt.Sprintf(format, args...)})
 }
 
 func (s *source) rewritten() (text []byte) {
@@ -76,45 +89,59 @@ func findSites() (sites []site, sources []*source, err error) {
 	for _, pattern := range ruleFiles {
 		names, _ := filepath.Glob(pattern) // the patterns are well formed
 		for _, name := range names {
-			if strings.HasSuffix(name, "_test.go") || strings.HasSuffix(name, ".gen.go") {
+			if strings.HasSuffix(name, "_test.go") {
 				continue
 			}
 			s, err := parse(name)
 			if err != nil {
 				return nil, nil, err
 			}
-			if sites = s.addProbes(sites); len(s.insertions) > 0 {
-				sources = append(sources, s)
-			}
+			sources = append(sources, s)
 		}
 	}
-	if len(sites) == 0 {
+	if len(sources) == 0 {
 		return nil, nil, errors.New("run this from the repository's root")
 	}
-	return sites, sources, nil
+	if err := checkTypes(sources); err != nil {
+		return nil, nil, err
+	}
+	for _, s := range sources {
+		if !ast.IsGenerated(s.syntax) {
+			sites = s.addProbes(sites)
+		}
+	}
+	return sites, slices.DeleteFunc(sources, func(s *source) bool { return len(s.insertions) == 0 }), nil
 }
 
 func (s *source) addProbes(sites []site) []site {
 	probed := map[ast.Node]bool{}
-	add := func(n ast.Node, before, after string) {
+	add := func(n ast.Node, sort siteSort, before, after string) {
 		if probed[n] {
 			return
 		}
 		probed[n] = true
 		s.insert(n.Pos(), before, len(sites))
-		from, until := s.files.Position(n.Pos()), s.files.Position(n.End())
+		from, until := files.Position(n.Pos()), files.Position(n.End())
 		s.insertions = slices.Insert(s.insertions, 0, insertion{until.Offset, after}) // what was opened last is closed first
-		_, statement := n.(ast.Stmt)
-		sites = append(sites, site{s.name, from.Line, until.Line, string(s.text[from.Offset:until.Offset]), statement, isGate(n), false})
+		if isGate(n) {
+			sort = gate
+		}
+		sites = append(sites, site{s.name, from.Line, until.Line, string(s.text[from.Offset:until.Offset]), sort, false})
 	}
 	for node := range ast.Preorder(s.syntax) {
-		for _, statement := range statementsIn(node) {
-			add(statement, "if oracleprobe.If(%d, true) { ", " }")
+		for _, n := range statementsIn(node) {
+			add(n, statement, "if oracleprobe.If(%d, true) { ", " }")
 		}
-		for _, condition := range conditionsIn(node) {
-			if !isLogical(ast.Unparen(condition)) { // its terms are probed instead
-				add(condition, "oracleprobe.If(%d, ", ")")
+		for _, n := range conditionsIn(node) {
+			if !isLogical(ast.Unparen(n)) && s.info.Types[n].Value == nil { // the terms of a logical one are probed instead
+				add(n, condition, "oracleprobe.If(%d, ", ")")
 			}
+		}
+	}
+	for _, n := range s.constants() {
+		if !strings.HasSuffix(s.info.TypeOf(n).String(), "wire.Level") {
+			s.insert(s.syntax.FileEnd, "\ntype oracleType%d = %s\n", len(sites), s.typeOf(n)) // a variable may hide the type's own name
+			add(n, constant, "oracleprobe.Number[oracleType%d](%[1]d, ", ")")
 		}
 	}
 	return sites
@@ -164,8 +191,8 @@ func statementsIn(node ast.Node) (statements []ast.Stmt) {
 	case *ast.CaseClause:
 		statements = n.Body
 	}
-	return slices.DeleteFunc(slices.Clone(statements), func(statement ast.Stmt) bool {
-		switch s := statement.(type) {
+	return slices.DeleteFunc(slices.Clone(statements), func(n ast.Stmt) bool {
+		switch s := n.(type) {
 		case *ast.AssignStmt:
 			return s.Tok == token.DEFINE
 		case *ast.ExprStmt:

@@ -54,7 +54,7 @@ func (s *search) try(c *replay.Case, thorough bool) (reaches, catches bool) {
 	var turns []probe.Turn
 	for site, counts := range probe.Reached {
 		for way, count := range counts {
-			if turn := (probe.Turn{Site: site, Taken: way == 1}); count > 0 && !s.caught[turn] {
+			if turn := (probe.Turn{Site: site, Way: way}); count > 0 && !s.caught[turn] {
 				turns = append(turns, turn)
 			}
 		}
