@@ -163,6 +163,7 @@ const ReasonRestorePending = "restore_pending"
 // ReasonUnplanned is the Reason of a transformer whose feeder was still being planned when the call had to be decided.
 const ReasonUnplanned = "not_planned_in_time"
 
+// Logs of formats 3 and 4 put these words into the state, so those that have been released must stay as they are.
 var reasonWords = map[string]string{
 	ReasonUnplanned:        "the servers were still planning, and will add what they can to the event",
 	"load":                 "all the load that can be cut is being cut",

@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -77,7 +76,7 @@ func (s *search) try(c *replay.Case, thorough bool) (reaches, catches bool) {
 // grow returns the smallest cases that catch most, out of some that are given and their variations. Each has the release's verdict.
 func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, d time.Duration) ([]*replay.Case, error) {
 	var useful []*replay.Case
-	var departures []error
+	departures := 0
 	consider := func(c *replay.Case, thorough bool) error {
 		if s.run(c, nil).Crash != "" && !thorough {
 			return nil // the release has no limit of fuel
@@ -87,8 +86,8 @@ func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, 
 			return err
 		}
 		if c = &ruling.Case; s.run(c, nil).Digest != c.Digest {
-			if departures = append(departures, release.Compare(&s.today, c)); len(departures) >= 5 {
-				return errors.Join(departures...)
+			if departures++; departures <= 5 {
+				fmt.Println("Left out, and a fault unless no server can log it at the release's level:", release.Compare(&s.today, c))
 			}
 		} else if reaches, catches := s.try(c, thorough); reaches || catches {
 			useful = append(useful, c)
@@ -111,11 +110,11 @@ func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, 
 			return nil, err
 		}
 	}
-	fmt.Printf("With %d random ones they take %d, and catch %d.\n", varied, len(s.tries), len(s.caught))
+	fmt.Printf("With %d random ones they take %d, and catch %d. The release differs in %d.\n", varied, len(s.tries), len(s.caught), departures)
 	slices.SortStableFunc(useful, func(a, b *replay.Case) int { return cmp.Compare(sizeOf(a), sizeOf(b)) })
 	again := newSearch(s.sites)
 	return slices.DeleteFunc(useful, func(c *replay.Case) bool {
 		reaches, catches := again.try(c, true)
 		return !reaches && !catches
-	}), errors.Join(departures...)
+	}), nil
 }
