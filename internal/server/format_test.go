@@ -115,8 +115,14 @@ func (u *utility) answers() (a answers) {
 // compare lets the record grow, since the new owner may replan.
 func (u *utility) compare(got, want answers) {
 	for _, entry := range want.Record {
-		if !slices.ContainsFunc(got.Record, func(e schema.Entry) bool { return reflect.DeepEqual(e, entry) }) {
-			u.Fatalf("the record has lost %+v", entry)
+		same := func(e schema.Entry) bool {
+			if entry.Action != nil && entry.Action.Verb == schema.VerbFreeze && entry.Events == nil {
+				e.Events = nil // releases up to 982751f3 did not say which events a freeze bears on
+			}
+			return reflect.DeepEqual(e, entry)
+		}
+		if !slices.ContainsFunc(got.Record, same) {
+			u.Fatalf("the record has lost %s", must(json.Marshal(entry))(u))
 		}
 	}
 	got.dropLaterFields(want)

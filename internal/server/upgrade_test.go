@@ -416,7 +416,7 @@ func (u *upgrade) expectKept(want kept) {
 func (u *upgrade) expectRecorded(got, want []schema.Entry) {
 	for _, entry := range want {
 		if !slices.ContainsFunc(got, func(e schema.Entry) bool { return lacks(e, entry) == "" }) {
-			u.Fatalf("the record has lost %+v", entry)
+			u.Fatalf("the record has lost %s", must(json.Marshal(entry))(u))
 		}
 	}
 }
