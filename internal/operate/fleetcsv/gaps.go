@@ -64,8 +64,9 @@ func blankPlaceholders(samples []sample) (n int) {
 	const mostCodes = 2
 	distinct := slices.Compact(values)
 	negatives, _ := slices.BinarySearch(distinct, 0)
+	fades := fadesToZero(samples)
 	suspect := func(power int32) bool {
-		return power == 0 || power < 0 && power != grid.Missing && (negatives <= mostCodes || power == distinct[0] && power/2 < distinct[1])
+		return power == 0 && !fades || power < 0 && power != grid.Missing && (negatives <= mostCodes || power == distinct[0] && power/2 < distinct[1])
 	}
 	loaded := func(i int) bool { return i >= 0 && i < len(samples) && samples[i].power > ordinary }
 	for from := 0; from < len(samples); from++ {
@@ -73,8 +74,8 @@ func blankPlaceholders(samples []sample) (n int) {
 		for until < len(samples) && suspect(samples[until].power) {
 			until++
 		}
-		// Whole hours of zero may be a power cut, which the forecast knows of.
-		cut := until > from && samples[until-1].at-samples[max(from-1, 0)].at >= 2*hour
+		// A whole hour of the clock with no load may be a power cut, which the forecast knows of.
+		cut := until > from && samples[until-1].at/hour*hour-samples[max(from-1, 0)].at >= hour
 		zeros := !cut && (loaded(from-1) || loaded(until))
 		for ; from < until; from++ {
 			if samples[from].power < 0 || zeros {
@@ -155,8 +156,23 @@ func gapsAreRests(samples []sample, edges []int32, overdrawn bool) bool {
 	if values[len(values)/10] < standby && values[len(values)/2] > 4*standby {
 		return false // it has rows for its rests
 	}
+	if areLow(edges, samples) {
+		return true
+	}
+	if idles(samples, values[len(values)*9/10]/10) {
+		return false
+	}
+	mostlyGaps := float64(len(values)) < 0.75*float64((samples[len(samples)-1].at-samples[0].at)/shortestGap(samples))
+	// One that comes near zero again and again must sometimes reach it.
+	fades := float64(values[len(values)/40]) < meanPower(samples)/5
+	flatOut := 10*values[len(values)/4] > 9*values[len(values)-1] && len(edges) < len(values)*2/3
+	return fades || mostlyGaps && (overdrawn || flatOut)
+}
+
+// areLow reports whether some of a series' powers are lower than chance would make them.
+func areLow(edges []int32, samples []sample) bool {
 	var beside, square float64
-	mean := meanPower(samples)
+	mean, values := meanPower(samples), powers(samples)
 	for _, power := range edges {
 		beside += float64(power) / float64(len(edges))
 	}
@@ -164,10 +180,32 @@ func gapsAreRests(samples []sample, edges []int32, overdrawn bool) bool {
 		square += (float64(power) - mean) * (float64(power) - mean) / float64(len(values))
 	}
 	const sigmas = 5 // the two sides of one gap are much alike
-	lower := (mean - beside) / math.Sqrt(square/float64(len(edges))+1)
-	mostlyGaps := float64(len(values)) < 0.75*float64((samples[len(samples)-1].at-samples[0].at)/shortestGap(samples))
-	// One that comes near zero again and again must sometimes reach it.
-	fades := float64(values[len(values)/40]) < mean/5
-	flatOut := 10*values[len(values)/4] > 9*values[len(values)-1] && len(edges) < len(values)*2/3
-	return lower > sigmas || fades || mostlyGaps && (overdrawn || flatOut)
+	return len(edges) > 0 && mean-beside > sigmas*math.Sqrt(square/float64(len(edges))+1)
+}
+
+// idles reports whether a series often stays under a low power from one row to the next, as on standby.
+func idles(samples []sample, low int32) bool {
+	interval, stays := shortestGap(samples), 0
+	for i := 1; i < len(samples); i++ {
+		a, b := samples[i-1], samples[i]
+		if b.at-a.at == interval && a.power != grid.Missing && b.power != grid.Missing && max(a.power, b.power) < low {
+			stays++
+		}
+	}
+	return 30*stays > len(samples)
+}
+
+// fadesToZero reports whether a meter's load dies away before its zeros, as in an empty home. Placeholders come at any load.
+func fadesToZero(samples []sample) bool {
+	var loaded []sample
+	var edges []int32
+	for i, s := range samples {
+		if s.power <= 0 {
+			continue
+		}
+		if loaded = append(loaded, s); i > 0 && samples[i-1].power == 0 || i+1 < len(samples) && samples[i+1].power == 0 {
+			edges = append(edges, s.power)
+		}
+	}
+	return areLow(edges, loaded)
 }

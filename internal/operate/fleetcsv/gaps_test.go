@@ -76,3 +76,33 @@ func TestAMetersPlaceholdersAreBlankedAndItsExportsAreNot(t *testing.T) {
 		}
 	}
 }
+
+func TestLostRowsOfADeviceThatRestsAboveZeroAreNotFilled(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 100 {
+		interval, period, duty := []protocol.Minute{5, 15, 30}[random.IntN(3)], 150+150*random.Float64(), 0.2+0.4*random.Float64()
+		standby := 5 + 145*random.Float64()
+		rows := week(interval, func(m protocol.Minute) float64 {
+			return standby*(0.9+0.2*random.Float64()) + 3000*math.Ceil(duty-math.Mod(float64(m)/period, 1))
+		})
+		if notes := mended(nil, slices.DeleteFunc(rows, func(sample) bool { return random.IntN(8) == 0 })).Notes(); len(notes) > 0 {
+			t.Errorf("every %d minutes, with a standby of %.0f W and a duty of %.2f: %s", interval, standby, duty, notes)
+		}
+	}
+}
+
+func TestAMetersTrueZerosAreKept(t *testing.T) {
+	for name, whole := range map[string][]sample{
+		"an empty home with one heater": week(15, func(m protocol.Minute) float64 { return 3000 * math.Ceil(0.4-math.Mod(float64(m)/97, 1)) }),
+		"a power cut of two hours": week(60, func(m protocol.Minute) float64 {
+			if m >= 2000 && m < 2120 {
+				return 0
+			}
+			return 30_000
+		}),
+	} {
+		if got := mended(whole, nil).meters.samples["T"].unpack(); !slices.Equal(got, whole) {
+			t.Errorf("%s: the mean is %.2f of the truth", name, meanPower(got)/meanPower(whole))
+		}
+	}
+}

@@ -31,8 +31,8 @@ type row struct {
 	timeColumn string
 	starts     bool
 	times      timeParser
-	// zoned says that the file names the zone of all its times.
-	zoned bool
+	// zoned says that the file names the zone of all its times, and zoneNoted that a row's has been seen to differ from the option.
+	zoned, zoneNoted bool
 	// measured says that a power or an energy has been read, and energy which.
 	measured, energy bool
 	lastUnit         struct{ cell, name string }
@@ -289,11 +289,7 @@ func (r *row) moment() (moment, error) {
 	if text == "" {
 		return moment{}, errNoTime
 	}
-	zoned := zonedText{time: text}
-	if !r.zoned { // beside a header in UTC, that column says where the meter is
-		zoned.zone = r.text("time_zone")
-	}
-	when, err := r.times.parse(zoned)
+	when, err := r.inRowsZone(text)
 	if when.dayEnd != 0 && text == r.text(r.timeColumn) {
 		when.dayEnd = 0 // only a date in its own column can be that of the interval's start
 	}

@@ -17,6 +17,10 @@ func (r *row) ownUnit(column, text string) (string, unit, error) {
 	digits, name := text, ""
 	if s.unitAt >= 0 && s.unitAt < len(r.cells) {
 		name = r.unitWord(r.cells[s.unitAt])
+		// Beside a load, C or F is the room's unit, or a flat's letter.
+		if _, degrees := temperatureUnits[name]; degrees && quantities[column].metered {
+			name = ""
+		}
 	}
 	if text[len(text)-1] > '9' {
 		bare := strings.TrimRightFunc(text, func(c rune) bool { return unicode.IsLetter(c) || unicode.IsSpace(c) || c == '°' })

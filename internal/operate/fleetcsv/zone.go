@@ -2,10 +2,12 @@ package fleetcsv
 
 import (
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
 	"northmere.example/rebound/internal/base/localtime"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -19,6 +21,8 @@ var (
 	offsetPattern = regexp.MustCompile(`(?i)^(?:UTC|GMT)? ?([-+])([01]?\d|2[0-3])(?::?([0-5]\d))?$`)
 	// zoneWord finds what could be a zone in a header: UTC with any offset, an IANA name, or a word.
 	zoneWord = regexp.MustCompile(`(?i:utc|gmt)(?: ?[-+]\d{1,2}(?::?\d\d)?)?|[A-Z][a-z]{3,}(?:/[A-Z][A-Za-z_-]+){1,2}\b|[A-Z]{3,}|[A-Z]?[a-z]+`)
+	// windowsZone is how Windows names a place's zone: by its offset in winter, though its times follow daylight saving.
+	windowsZone = regexp.MustCompile(`\(((?:UTC|GMT)[-+][\d:]+)\) *[A-Z]|(GMT) Standard Time`)
 	// zoneTitle tells a title that gives the rows' zone from one that says when the report was made.
 	zoneTitle = regexp.MustCompile(`(?i)time[ _]?zone|times(tamps)? (are|in)\b`)
 )
@@ -60,6 +64,12 @@ func (p timeParser) zoneOf(mark string, day time.Time) (*time.Location, error) {
 // zoneNamedIn returns the zone that a header or a title names, or nil.
 // Letters such as EST often stand for a zone's summer time too, so they only correct an option that never uses them.
 func (r *Reader) zoneNamedIn(text string) *time.Location {
+	if place := windowsZone.FindStringSubmatch(text); place != nil {
+		winter, _ := parseZone(place[1] + place[2])
+		if r.times.zone == nil || winter == nil || r.sometimesAgree(winter, r.times.zone) {
+			return nil
+		}
+	}
 	for _, word := range zoneWord.FindAllString(strings.ReplaceAll(text, "Date/", "Date "), -1) {
 		if hours, lettered := zoneOffsets[word]; lettered {
 			if r.times.zone == nil || localtime.Lettered(word, r.now.Start().Time(), r.times.zone) != nil {
@@ -74,6 +84,38 @@ func (r *Reader) zoneNamedIn(text string) *time.Location {
 		}
 	}
 	return nil
+}
+
+// sometimesAgree reports whether two zones' clocks show the same in January or in July.
+func (r *Reader) sometimesAgree(a, b *time.Location) bool {
+	return slices.ContainsFunc([]time.Month{time.January, time.July}, func(month time.Month) bool {
+		at := protocol.InstantOf(time.Date(max(r.now.Start().Time().Year(), 2000), month, 15, 0, 0, 0, 0, time.UTC)).Minute()
+		return offsetAt(at, a) == offsetAt(at, b)
+	})
+}
+
+// inRowsZone reads a time in the zone that its row names, and says once if the option would have given another.
+// That column may only say where the meter is. It does so beside a header that names a zone, and where the option is UTC.
+func (r *row) inRowsZone(text string) (moment, error) {
+	zone := r.text("time_zone")
+	if r.zoned || zone == "" {
+		return r.times.parse(zonedText{time: text})
+	}
+	when, err := r.times.parse(zonedText{text, zone})
+	option := r.times.zone
+	if option == nil || r.zoneNoted && option != time.UTC {
+		return when, err
+	}
+	plain, plainErr := r.times.parse(zonedText{time: text})
+	used, unused, differ := zone, option.String(), err == nil && plainErr == nil && plain.at != when.at
+	if option == time.UTC {
+		when, err, used, unused = plain, plainErr, unused, used
+	}
+	if differ && !r.zoneNoted {
+		r.zoneNoted = true
+		r.reader.note("In %s, times are read in %.60s and not in %.60s. The option time_zone and the file's column for it differ.", r.table, used, unused)
+	}
+	return when, err
 }
 
 // takeZone reads a table's times in the zone that its own file names. The option serves every file of an import, so it gives way.

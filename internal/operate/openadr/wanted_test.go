@@ -55,6 +55,9 @@ func TestWhatTheStandardAllowsIsKeptAndTheRestRefused(t *testing.T) {
 	if e := d.expect(200, "GET /events/1", ""); e.Name != name || e.PayloadDescriptors[0].Currency != "CAD" {
 		t.Errorf("it is served as %+v", e)
 	}
+	if e := d.expect(200, "PUT /events/1", d.part(`"eventName": "`+name+`s"`)); e.Name != name+"s" {
+		t.Errorf("it is renamed as %q", e.Name)
+	}
 	d.expect(400, "POST /programs", `{"programName": "a", "programDescriptions": [{"URL": "not a link"}]}`)
 	d.expect(400, "POST /programs", `{"programName": "a", "payloadDescriptors": [{"payloadType": "SIMPLE", "units": ""}]}`)
 	d.expect(201, "POST /programs", `{"programName": "a", "programDescriptions": [{"URL": "https://utility.example/winter"}]}`)
