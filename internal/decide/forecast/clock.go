@@ -43,5 +43,5 @@ func (m *Models) Wayward(slot grid.Slot) bool {
 		return false
 	}
 	d := &m.devices[slot]
-	return d.conduct.defiedAt != 0 && !d.conduct.wentWithout && d.plant.Heats() || d.clock.off != 0
+	return d.conduct.defiedAt != 0 && !d.conduct.wentWithout && d.conduct.tardyAt == 0 && d.plant.Heats() || d.clock.off != 0
 }

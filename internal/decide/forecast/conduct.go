@@ -38,6 +38,9 @@ type conduct struct {
 	besideAt protocol.Minute `wire:"760,since5"`
 	// wentWithout says that a plan has held it off in a room that called for heat, since it last ignored one.
 	wentWithout bool `wire:"761,since5"`
+	// lingered says that its draws above its caps have all come soon after those began, and tardyAt is when it then last went without.
+	lingered bool            `wire:"770,since5"`
+	tardyAt  protocol.Minute `wire:"771,since5"`
 
 	// Each counts the minutes running for which something has been so.
 	defiantFor, obedientFor, unusedFor, idleFor, coldFor, lateFor, mutedFor protocol.Minute `wire:"-"`
@@ -49,6 +52,9 @@ type conduct struct {
 
 // leftAlone reports whether its draw is not that of heating.
 func (c *conduct) leftAlone() bool { return c.stopped || c.cooling }
+
+// overdraws reports whether it draws above its caps. A draw that heats nothing and soon ends is only an old figure.
+func (c *conduct) overdraws() bool { return c.defiedAt != 0 || c.besideAt != 0 && !c.lingered }
 
 // count adds a minute to a run, or ends it.
 func count(run *protocol.Minute, goesOn bool) protocol.Minute {
@@ -86,6 +92,9 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	off, capped, offset := d.off(power), limit != protocol.Free, d.temperature()-celsius(d.setpoint)
 	cold := offset < -z.deadband()
 	over := capped && !off && power > overstated*float32(limit)
+	if over {
+		c.lingered = d.lateness.lingers() && (c.lingered || c.defiedAt == 0 && c.besideAt == 0)
+	}
 	if over && d.hasAlibi() {
 		d.clear(now.Minute(), power, float32(limit))
 		return
@@ -95,6 +104,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	}
 	c.judge(now.Minute(), over && c.besideAt == 0 || over && d.seenWarming(), limit == 0 && off && cold, power, float32(limit))
 	c.wentWithout = c.defiedAt != 0 && (c.wentWithout || limit == 0 && off && c.idleFor >= coldMinutes && offset < -z.deadband()/2-offsetStep)
+	d.watchTardiness(now.Minute())
 	unseen := limit > 0 && off && (cold || d.Drawn == 0) && d.seenWarming()
 	if count(&c.mutedFor, unseen) >= defiantMinutes && c.idleFor >= coldMinutes && d.seesFinely() && !d.inferred() {
 		d.infer(intake.DeviceNoMeter, now.Minute())
@@ -195,7 +205,7 @@ func (d *device) runFitted(plan *protocol.Plan, ago protocol.Minute) bool {
 
 // disobeys reports whether a plan cannot be counted on to change the device's draw.
 func (d *device) disobeys() bool {
-	return d.conduct.defiedAt != 0 || d.conduct.besideAt != 0 || d.conduct.stopped || d.unmeasured() || d.ungoverned() || d.oddlyWarm() || d.clock.off != 0
+	return d.conduct.overdraws() || d.conduct.stopped || d.unmeasured() || d.ungoverned() || d.oddlyWarm() || d.clock.off != 0
 }
 
 // finding returns the worst that is wrong with a device.
@@ -207,7 +217,7 @@ func (d *device) finding() intake.Finding {
 			worst = intake.Finding{Reason: reason, Seen: seen, Expected: expected}
 		}
 	}
-	found(c.defiedAt != 0 || c.besideAt != 0, intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
+	found(c.overdraws(), intake.DeviceIgnoresPlans, c.defiance/kW, c.allowed/kW)
 	found(d.clock.off != 0, intake.DeviceWrongClock, 60*hours(max(d.clock.off, -d.clock.off)), 0)
 	if !d.plant.Heats() {
 		found(d.givesGridFlow(), intake.DeviceGridFlow, 0, 0)

@@ -68,6 +68,7 @@ type device struct {
 	stalled                    bool            // its reading should have moved, and has not
 	blind                      upkeep          // its last hours, while it has no temperatures
 	trend                      trend
+	lateness                   lateness
 	rest, run                  float32 // its compressor's shortest, in minutes
 	house                      thermal.House
 	normalError, capacityError float32
@@ -155,11 +156,14 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	if d.clock.off != 0 {
 		at = now
 	}
-	during := max(at.Sub(cmp.Or(d.At, d.heard)), 0)
+	during, late := max(at.Sub(cmp.Or(d.At, d.heard)), 0), d.energy.Late()
 	if rating := (intake.Rating{Most: d.most(), Supplies: !d.plant.Heats()}); d.At == 0 {
 		d.energy.Start(r, rating)
 	} else {
 		d.energy.Read(r, during, rating)
+	}
+	if d.energy.Late() && !late {
+		d.goByTotal()
 	}
 	restarted := d.restarted(r, during)
 	if restarted {

@@ -8,7 +8,11 @@ func (t *transformer) allowForDoubted(view *Transformer) {
 	var beside, unseen float32
 	for _, slot := range t.slots {
 		d := &t.section.models.devices[slot]
-		if at := d.conduct.besideAt; at != 0 && t.section.models.swept-at <= apartMinutes {
+		at := d.conduct.besideAt
+		if d.conduct.tardyAt != 0 {
+			at = max(at, d.conduct.defiedAt)
+		}
+		if at != 0 && t.section.models.swept-at <= apartMinutes {
 			beside += d.conduct.defiance
 		} else if d.plant.Heats() && !d.conduct.leftAlone() && d.energy.Unmeasured() {
 			unseen = max(unseen, d.scale()*(d.plant.Rated-d.normal))

@@ -150,7 +150,7 @@ func (d *device) takeLesson(a thermal.Air) {
 		l, ordinary = d.sinceCheckpoint()
 		ordinary = ordinary && d.Mode == protocol.ModePlan && l.hours < 0.25 && l.watts < d.unit.least/2 && d.lesson.at >= d.PowerBackAt.Start()
 	}
-	if ordinary && (d.lesson.alive || d.seesFinely()) {
+	if ordinary && (d.lesson.alive || d.seesFinely()) && !d.belies(l) {
 		d.study(l, a)
 	}
 }

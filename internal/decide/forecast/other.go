@@ -157,7 +157,7 @@ func (t *transformer) addToHour(m protocol.Minute, other, minutes float32) {
 			outdoor, load := t.zone.outdoor(h.start+30), h.load/h.minutes
 			t.other.add(t.hourOf(h.start), outdoor, load, 1, profileDays)
 			t.keepOther(h.start, load, outdoor)
-			t.section.weekdays.add(t, h.start, outdoor, t.slope, load)
+			t.section.weekdays.add(t, h.start, outdoor, t.slope, load, 0)
 			t.section.prepared = false
 		}
 		h.start, h.minutes, h.load = start, 0, 0

@@ -167,12 +167,15 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
-	sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt
+	tardy := d.conduct.tardyAt != 0
+	if sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt; tardy {
+		sample.Defiant, sample.DefiedAt = false, 0
+	}
 	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.unmeasured() || d.conduct.leftAlone() {
 		sample.Scale = 0
 	}
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
-	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.conduct.besideAt != 0)
+	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy)
 	sample.NormalError, sample.Doubt = d.normal*d.normalError, d.doubt()
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError

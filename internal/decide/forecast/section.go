@@ -232,6 +232,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	z := d.transformer.zone
 	if d.At != d.sweptAt && !d.energy.Unmeasured() {
 		d.watchTrend()
+		d.watchLateness(now.Minute(), plan)
 		d.followStandIn(now, plan)
 		d.watchResting(now)
 		if d.watchConduct(now, plan); !d.energy.Estimated() && !d.inferred() && !d.conduct.cooling {

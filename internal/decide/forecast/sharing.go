@@ -48,6 +48,12 @@ func (t *transformer) findSplits(devices []device) {
 	}
 }
 
+// hasSibling reports whether its home has several heat pumps.
+func (d *device) hasSibling() bool {
+	devices := d.transformer.section.models.devices
+	return slices.ContainsFunc(d.transformer.splits, func(s []grid.Slot) bool { return len(s) > 1 && devices[s[0]].home == d.home })
+}
+
 // shareMeters finds which of a home's heat pumps have one meter, and gives each its part.
 func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held) {
 	var units [mostHeads]*device
@@ -120,12 +126,15 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 	if other := earlier[j]; !mute && !d.silent(now) && !other.silent(now) {
 		same := agrees(other)
 		if same && max(power-s.level, s.level-power) > max(power, s.level)/4 && !d.off(max(power, s.level)) {
-			if s.level = power; d.undisturbed(now) && d.ownSwitch(now) {
+			// Two units on one thermostat switch together too. They give one room's reading, and may each give just their nameplate.
+			twinned := d.indoor == other.indoor && max(power, s.level) == d.nameplate.Rated
+			if s.level = power; !twinned && d.undisturbed(now) && d.ownSwitch(now) {
 				s.alike = min(s.alike+1, alikeChanges)
 			}
 		}
 		oneHeld := (d.mayDraw(plans[len(earlier)]) == 0) != (other.mayDraw(plans[j]) == 0)
-		if count(&s.echoedFor, same && !d.off(power) && (oneHeld && d.energy.Counted() || power > overstated*d.nameplate.Most())) >= apartMinutes {
+		oneWarmed := d.lateness.heatsElsewhere() && other.seenWarming() || other.lateness.heatsElsewhere() && d.seenWarming()
+		if count(&s.echoedFor, same && !d.off(power) && ((oneHeld || oneWarmed) && d.energy.Counted() || power > overstated*d.nameplate.Most())) >= apartMinutes {
 			s.alike = alikeChanges
 		}
 		if count(&s.apartFor, !same) >= apartMinutes {
@@ -140,7 +149,7 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 
 // drawsForMore reports whether a heat pump's watts are more than its own room accounts for.
 func (d *device) drawsForMore() bool {
-	return d.conduct.besideAt != 0 || d.conduct.defiedAt != 0 || d.unit.most > overstated*d.nameplate.Rated
+	return d.conduct.besideAt != 0 || d.conduct.defiedAt != 0 || d.lateness.heatsElsewhere() || d.unit.most > overstated*d.nameplate.Rated
 }
 
 // splitShared gives heat pumps of one home whose histories are the same an equal part each.

@@ -9,7 +9,7 @@ import (
 // standIn takes the place of watts that are not a heater's own present draw. It is worked out each minute from the plan and
 // the room, and held to whatever total there is. Everything else reads it as the device's report, and so needs no cases.
 type standIn struct {
-	// why is DeviceAveragedPower, DeviceSharedMeter or DeviceNoMeter, or Sound if the device's own figures are used.
+	// why is DeviceAveragedPower, DeviceLateFigures, DeviceSharedMeter or DeviceNoMeter, or Sound if the device's own figures are used.
 	why     intake.Reason   `wire:"1"`
 	foundAt protocol.Minute `wire:"2"` // when that last showed
 	// drawn stands for its lifetime total, and counted is the reported total that has been taken into that.
@@ -33,10 +33,8 @@ func (d *device) inferred() bool { return d.standIn.why != intake.Sound }
 func (d *device) infer(why intake.Reason, now protocol.Minute) {
 	if s := &d.standIn; s.why != why {
 		if !d.inferred() {
-			d.unit = unit{}
-			d.rerate()
-			d.evidence, d.lesson, d.upkeep.used = thermal.Evidence{}, checkpoint{}, true
-			d.conduct = conduct{cooling: d.conduct.cooling}
+			d.unlearn()
+			d.upkeep.used = true
 		}
 		if d.upkeep.hours < hoursPerDay || d.upkeep.heat == 0 {
 			d.upkeep = upkeep{used: true}
@@ -44,6 +42,21 @@ func (d *device) infer(why intake.Reason, now protocol.Minute) {
 		*s = standIn{why: why, drawn: float64(d.Drawn), allowed: unlimited}
 	}
 	d.standIn.foundAt = now
+}
+
+// unlearn drops what false watts have taught of the unit, its house and its conduct.
+func (d *device) unlearn() {
+	d.unit = unit{}
+	d.rerate()
+	d.evidence, d.lesson, d.conduct = thermal.Evidence{}, checkpoint{}, conduct{cooling: d.conduct.cooling}
+}
+
+// goByTotal takes word that a heater's watts are late, and its total is not. That is better than any stand-in.
+func (d *device) goByTotal() {
+	if why := d.standIn.why; why != intake.DeviceSharedMeter && why != intake.DeviceLateFigures {
+		d.unlearn()
+		d.believe()
+	}
 }
 
 // believe goes back to the device's own figures.
@@ -90,7 +103,7 @@ func (d *device) followStandIn(now protocol.Instant, plan *protocol.Plan) {
 	switch {
 	case d.energy.Averaged():
 		d.infer(intake.DeviceAveragedPower, now.Minute())
-	case s.why == intake.DeviceAveragedPower && now.Minute()-s.foundAt > retryAfter, s.why == intake.DeviceNoMeter && !d.off(float32(d.energy.Power)):
+	case d.inferred() && s.why != intake.DeviceNoMeter && now.Minute()-s.foundAt > retryAfter, s.why == intake.DeviceNoMeter && !d.off(float32(d.energy.Power)):
 		d.believe()
 	case s.why == intake.DeviceNoMeter && d.energy.Drawn.Total != 0 && d.undisturbed(now):
 		// It has a meter, so it is burning something else, and no plan is left that could chill its home.
@@ -106,6 +119,8 @@ func (d *device) followStandIn(now protocol.Instant, plan *protocol.Plan) {
 	s.owed, s.supposed = s.owed-(power-supposed)*during, s.supposed+supposed*during
 	if s.allowed += d.mayDraw(plan) * during; d.binding(plan) == protocol.Free {
 		s.allowed += d.plant.Strips * during
+	} else if d.lateness.lingers() && !d.seenWarming() {
+		s.allowed = max(s.allowed, d.most()*during) // its total may be late
 	}
 	d.squareWithTotal(now.Minute())
 	d.standFor(power, power*during)

@@ -93,9 +93,16 @@ func (t *transformer) otherIn(h *keptHour) (other, modelled float32, known bool)
 	return other - modelled, modelled, known
 }
 
+// withinHour is the variance of a cycling heater's mean over an hour, as a share of that of a moment.
+const withinHour = 0.6
+
+// mostCycling is cycling before anything is known of the heaters.
+func (t *transformer) mostCycling(h *keptHour) float32 {
+	return withinHour * watts(h.lacking) * t.rated / float32(max(len(t.slots), 1)) / 4
+}
+
 // cycling returns the variance that heaters which drew so much, and switch a few times a day, add to an hour's mean.
 func (t *transformer) cycling(h *keptHour, modelled float32) float32 {
-	const withinHour = 0.6 // of that of a moment
 	return withinHour * t.duties.switching * modelled * t.duties.rated * max(1-modelled/max(watts(h.lacking), 1), 0)
 }
 

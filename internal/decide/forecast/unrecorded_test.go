@@ -16,7 +16,7 @@ func (s *street) needed() (load, reserved float64) {
 }
 
 func TestAMetersHistoryWithoutAllOfItsDevicesIsNoWorseThanNone(t *testing.T) {
-	for _, homes := range []int{5, 20} {
+	for _, homes := range []int{5, 8, 20} {
 		for _, recorded := range []int{0, homes / 2, homes - 1} {
 			none, s := newStreet(homes), newStreet(homes)
 			none.history()
@@ -30,10 +30,6 @@ func TestAMetersHistoryWithoutAllOfItsDevicesIsNoWorseThanNone(t *testing.T) {
 				_, want := none.needed()
 				load, got := s.needed()
 				what := fmt.Sprintf("with %d of %d devices, %d minutes on, other load", recorded, homes, s.now.Minute()-dawn)
-				// A few houses take some hours to be known, and their cycles leave more luck in a week's means.
-				if homes < 10 && minutes < 60 {
-					want *= 1.2
-				}
 				if near(t, what, load, s.other, 0.2*s.other); got > 1.02*want {
 					t.Errorf("%s and its reserve come to %.0f W, and with no history %.0f W", what, got, want)
 				}

@@ -15,10 +15,12 @@ type weekHour struct {
 	start  protocol.Minute `wire:"1"`
 	excess float32         `wire:"2"`
 	usual  float32         `wire:"3"`
+	// luck is the variance in excess from the cycles of heaters whose draw had to be estimated.
+	luck float32 `wire:"770,since5"`
 }
 
 // add takes one transformer's mean load in the hour that begins at start.
-func (w *weekdays) add(t *transformer, start protocol.Minute, outdoor, slope, load float32) {
+func (w *weekdays) add(t *transformer, start protocol.Minute, outdoor, slope, load, luck float32) {
 	const fewestDays = 3
 	start = protocol.Minute(t.wall(start))
 	daily, h := &t.other[hourOf(start)], &w.hours[slotOf(wallTime(start))/2]
@@ -29,7 +31,7 @@ func (w *weekdays) add(t *transformer, start protocol.Minute, outdoor, slope, lo
 		*h = weekHour{start: start}
 	}
 	usual := daily.value + slope*(outdoor-daily.outdoor)
-	h.excess, h.usual = h.excess+load-usual, h.usual+usual
+	h.excess, h.usual, h.luck = h.excess+load-usual, h.usual+usual, h.luck+luck
 }
 
 // relearnWeekdays sums the kept hours again, since no transformer's part can be taken out of a sum.
@@ -38,8 +40,9 @@ func (s *section) relearnWeekdays() {
 	for _, t := range s.transformers {
 		slope := t.other.pooled().slope(0, slopeStrength)
 		for i := range t.kept.hours {
-			if other, _, known := t.otherIn(&t.kept.hours[i]); known {
-				s.weekdays.add(t, t.kept.start(i), float32(t.kept.hours[i].outdoor)/10, slope, other)
+			h := &t.kept.hours[i]
+			if other, _, known := t.otherIn(h); known {
+				s.weekdays.add(t, t.kept.start(i), float32(h.outdoor)/10, slope, other, t.mostCycling(h))
 			}
 		}
 	}
@@ -47,6 +50,7 @@ func (s *section) relearnWeekdays() {
 
 // fit keeps the differences that like days agree on, and that are larger than those among weekdays.
 func (w *weekdays) fit() {
+	const sigmas = 2.5
 	var percents week
 	for _, h := range w.hours {
 		if h.usual > 0 {
@@ -56,7 +60,9 @@ func (w *weekdays) fit() {
 	for i := range w.shift {
 		m := wallTime(weekBegins) + wallTime(60*i)
 		percent, known := percents.at(m)
-		if w.shift[i] = 0; known && max(percent, -percent) > 100*commonError+percents.weekdayRange(m) {
+		h := w.hours[i]
+		lucky := h.excess*h.excess < sigmas*sigmas*h.luck
+		if w.shift[i] = 0; known && !lucky && max(percent, -percent) > 100*commonError+percents.weekdayRange(m) {
 			w.shift[i] = percent / 100
 		}
 	}

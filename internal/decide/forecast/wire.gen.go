@@ -315,6 +315,16 @@ func (m *conduct) WriteWire(w *wire.Writer) {
 			w.Bool(761, bool(m.wentWithout))
 		}
 	}
+	if w.Has(5) {
+		if m.lingered {
+			w.Bool(770, bool(m.lingered))
+		}
+	}
+	if w.Has(5) {
+		if m.tardyAt != 0 {
+			w.Int(771, int64(m.tardyAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -341,6 +351,10 @@ func (m *conduct) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.besideAt)
 		case 761:
 			wire.ReadBool(r, &m.wentWithout)
+		case 770:
+			wire.ReadBool(r, &m.lingered)
+		case 771:
+			wire.ReadInt(r, &m.tardyAt)
 		default:
 			r.Skip()
 		}
@@ -358,6 +372,8 @@ func (m *conduct) ClearWire() {
 	m.lull.ClearWire()
 	wire.Zero(&m.besideAt)
 	wire.Zero(&m.wentWithout)
+	wire.Zero(&m.lingered)
+	wire.Zero(&m.tardyAt)
 }
 
 // WriteWire is for package wire.
@@ -3792,6 +3808,11 @@ func (m *weekHour) WriteWire(w *wire.Writer) {
 	if m.usual != 0 {
 		w.Float32(3, float32(m.usual))
 	}
+	if w.Has(5) {
+		if m.luck != 0 {
+			w.Float32(770, float32(m.luck))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3804,6 +3825,8 @@ func (m *weekHour) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.excess)
 		case 3:
 			wire.ReadFloat32(r, &m.usual)
+		case 770:
+			wire.ReadFloat32(r, &m.luck)
 		default:
 			r.Skip()
 		}
@@ -3815,6 +3838,7 @@ func (m *weekHour) ClearWire() {
 	wire.Zero(&m.start)
 	wire.Zero(&m.excess)
 	wire.Zero(&m.usual)
+	wire.Zero(&m.luck)
 }
 
 // WriteWire is for package wire.
@@ -3846,6 +3870,15 @@ func (m *weekdays) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			if w.Has(5) {
+				at := w.Begin(770)
+				for i := range m.hours {
+					w.PutFloat32(float32(m.hours[i].luck))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 }
@@ -3875,6 +3908,11 @@ func (m *weekdays) ReadWire(r *wire.Reader) {
 					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
 					for i := range rows {
 						wire.ReadFloat32(r, &rows[i].usual)
+					}
+				case 770:
+					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].luck)
 					}
 				default:
 					r.Skip()

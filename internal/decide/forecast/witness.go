@@ -71,6 +71,15 @@ func (d *device) seenCooling() bool {
 	return d.trend.slope.value < -cooling/2
 }
 
+// belies reports whether a room has moved against its heater's watts, before it is known that those are its own and prompt.
+// A house that is new would take such a lesson for its nature, and its neighbours would borrow that.
+func (d *device) belies(l lesson) bool {
+	if d.upkeep.hours > blindHours && !d.hasSibling() || !d.seesFinely() || d.chilled() {
+		return false
+	}
+	return l.watts > modulatingRange*d.plant.Rated && l.rise < -d.step() || d.off(l.watts) && l.rise > d.step() && d.seenWarming()
+}
+
 // alibi is what a room has done in the last minutes in which its heater's watts were above its cap.
 type alibi struct{ fall, hours float32 }
 

@@ -25,12 +25,13 @@ const (
 	DeviceForeignSetpoint
 	DeviceNoMeter
 	DeviceGridFlow
+	DeviceLateFigures
 )
 
 // mildestFirst ranks them. Those after DeviceNoTemperature set a device aside.
 var mildestFirst = []Reason{
 	DeviceCoarseSensor, DeviceCoarseCounter, DeviceFahrenheit, DeviceGridFlow, DeviceEstimatesPower, DeviceOffsetSensor, DeviceWrongNameplate,
-	DeviceWildPower, DeviceWildCounter, DeviceAveragedPower, DeviceSharedMeter, DeviceOtherProgramme, DeviceStuckSensor, DeviceNoTemperature,
+	DeviceWildPower, DeviceWildCounter, DeviceAveragedPower, DeviceLateFigures, DeviceSharedMeter, DeviceOtherProgramme, DeviceStuckSensor, DeviceNoTemperature,
 	DeviceForeignSetpoint, DeviceNotHeating, DeviceIgnoresPlans, DeviceNoMeter, DeviceUnmeasured, DeviceWrongClock,
 }
 
@@ -55,7 +56,8 @@ var deviceReasons = map[Reason]wording{
 	DeviceWrongClock:      {"wrong_clock", "Its clock is about %.0[1]f minutes off, and it does not ask the time. Its reports are dated by their arrival. It is not counted on."},
 	DeviceUnmeasured:      {"unmeasured", "Neither its watts nor its energy total can be believed. It is not counted on or credited."},
 	DeviceOffsetSensor:    {"offset_sensor", "With no plan it keeps its reading %+.1[1]f °C from its setpoint. Its home's need is measured from there."},
-	DeviceAveragedPower:   {"averaged_power", "Its watts are not its present draw. That is worked out from its plan and its room, and held to its energy total."},
+	DeviceAveragedPower:   {"averaged_power", "Its watts are not its present draw. That is worked out from its energy total, its plan and its room."},
+	DeviceLateFigures:     {"late_figures", "Its watts and its energy total follow its room by some minutes. Its present draw is worked out from its plan and its room."},
 	DeviceSharedMeter:     {"shared_meter", "It has one meter with another heat pump of its home. That is counted once, and shared out."},
 	DeviceForeignSetpoint: {"foreign_setpoint", "It keeps its room at about %.1[1]f °C, so its setpoint is of something else, such as water. It is allowed for, and not counted on."},
 	DeviceNoMeter:         {"no_meter", "It warms its room, but reports no draw. It keeps its turns, and is not counted on or credited."},

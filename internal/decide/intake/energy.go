@@ -29,12 +29,14 @@ type Energy struct {
 
 	watts    streak         `wire:"120"`
 	totals   streak         `wire:"121"`
+	lag      lag            `wire:"770,since5"`
 	reported protocol.Watts `wire:"-"`
 	// steady is for how long its watts and its total have both stood still.
 	steady protocol.Millis `wire:"-"`
 	// Its total alone has stood still for this long, while its watts claimed so much. belied counts how often running it then showed otherwise.
 	still    protocol.Millis `wire:"-"`
 	claimed  float32         `wire:"-"`
+	idled    float32         `wire:"-"` // the part of that in which it was not running
 	belied   uint8           `wire:"-"`
 	averaged bool            `wire:"-"`
 }
@@ -106,11 +108,11 @@ func (r Rating) allows(power protocol.Watts) bool {
 func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating) {
 	possible, was := rating.allows(r.Power), e.reported
 	power := e.Power
-	if e.reported = r.Power; possible && !e.watts.wild {
+	if e.reported = r.Power; possible && !e.byTotalAlone() {
 		power = r.Power
 	}
 	var used float32
-	if during <= longestStep && !e.watts.wild {
+	if during <= longestStep && !e.byTotalAlone() {
 		used = float32(e.Power+power) / 2 * hours(during)
 		if e.Drawn.Step == 0 && e.Supplied.Step == 0 && !e.totals.wild && abs(float32(power-e.Power)) > abs(float32(power+e.Power))/2 {
 			used = 0 // it may have switched at either end, so a counter that stands still proves nothing
@@ -125,7 +127,10 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 
 	counted := float32(e.Drawn.shown - e.Supplied.shown - before)
 	e.watchAveraging(float32(r.Power), float32(was), counted, during)
-	e.watchPauses(float32(r.Power+was)/2, counted, during, counted >= 0 && counted <= LargestStep(rating.Most) && possible && !rating.Supplies)
+	if mean := float32(r.Power+was) / 2; !rating.Supplies {
+		e.watchLag(mean, counted, during, rating)
+		e.watchPauses(mean, rating.idle(), counted, during, counted >= 0 && counted <= LargestStep(rating.Most) && possible)
+	}
 	fine := counts && !e.totals.wild && e.Drawn.Step == 0 && e.Supplied.Step == 0 && during > 0 && during <= longestStep
 	// A battery follows its home's load, which does leap about.
 	leaps := !rating.Supplies && abs(float32(r.Power)-float32(was)) > rating.Most/4
@@ -135,7 +140,7 @@ func (e *Energy) Read(r *protocol.Report, during protocol.Millis, rating Rating)
 	if !possible || r.Power != 0 || was != 0 || counted != 0 {
 		e.watts.add(!possible || leaps || disagrees)
 	}
-	if e.Power = power; e.watts.wild && fine {
+	if e.Power = power; e.byTotalAlone() && fine {
 		const smoothing = 30 * protocol.Second // each watt-hour in ten seconds is 360 W
 		e.Power += protocol.Watts((counted/hours(during) - float32(power)) * min(float32(during)/float32(smoothing), 1))
 	}
@@ -157,20 +162,22 @@ func (e *Energy) watchAveraging(power, was, rise float32, during protocol.Millis
 const timesBelied = 2
 
 // watchPauses compares a total that moves after a pause with what the watts have claimed meanwhile.
-func (e *Energy) watchPauses(power, rise float32, during protocol.Millis, sound bool) {
+func (e *Energy) watchPauses(power, idle, rise float32, during protocol.Millis, sound bool) {
 	const shortest, least, apart = 4 * protocol.OneMinute, 100, 3 // watt-hours; times
-	e.still, e.claimed = e.still+during, e.claimed+power*hours(during)
+	if e.still, e.claimed = e.still+during, e.claimed+power*hours(during); power <= idle {
+		e.idled += power * hours(during)
+	}
 	switch more := max(rise, e.claimed); {
 	case !sound || during > longestStep || e.Drawn.adrift > 0:
 	case rise == 0:
 		return
 	case e.still < shortest || more < least:
-	case more > apart*min(rise, e.claimed):
+	case rise > apart*e.claimed, e.claimed-e.idled > max(apart*rise, least):
 		e.belied = min(e.belied+1, timesBelied)
 	default:
 		e.belied = 0
 	}
-	e.still, e.claimed = 0, 0
+	e.still, e.claimed, e.idled = 0, 0, 0
 }
 
 // Averaged reports whether its total shows that its watts are not its present draw.
@@ -247,7 +254,7 @@ func (c *Counter) read(shown protocol.WattHours, used float32, during protocol.M
 func (e *Energy) Unmeasured() bool { return e.watts.wild && e.totals.wild }
 
 // Estimated reports whether only one of the watts and the totals is believed.
-func (e *Energy) Estimated() bool { return e.watts.wild || e.totals.wild }
+func (e *Energy) Estimated() bool { return e.byTotalAlone() || e.totals.wild }
 
 // Finding returns the worst that is wrong.
 func (e *Energy) Finding() Finding {
@@ -256,6 +263,8 @@ func (e *Energy) Finding() Finding {
 		return Finding{Reason: DeviceUnmeasured}
 	case e.totals.wild:
 		return Finding{Reason: DeviceWildCounter}
+	case e.Late():
+		return Finding{Reason: DeviceAveragedPower}
 	case e.watts.wild:
 		return Finding{Reason: DeviceWildPower}
 	case step > 0:

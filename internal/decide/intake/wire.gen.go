@@ -19,6 +19,7 @@ func WireMessages() []wire.Message {
 		new(fall),
 		new(fingerprint),
 		new(gain),
+		new(lag),
 		new(multiplier),
 		new(repeat),
 		new(streak),
@@ -71,6 +72,13 @@ func (m *Energy) WriteWire(w *wire.Writer) {
 		m.totals.WriteWire(w)
 		w.Leave(121, at)
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(770)
+			m.lag.WriteWire(w)
+			w.Leave(770, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -93,6 +101,10 @@ func (m *Energy) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.totals.ReadWire(r)
 			r.Leave(end)
+		case 770:
+			end := r.Enter()
+			m.lag.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -105,6 +117,7 @@ func (m *Energy) ClearWire() {
 	m.Supplied.ClearWire()
 	m.watts.ClearWire()
 	m.totals.ClearWire()
+	m.lag.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -637,6 +650,30 @@ func (m *gain) ClearWire() {
 	wire.Zero(&m.xx)
 	wire.Zero(&m.xy)
 	wire.Zero(&m.yy)
+}
+
+// WriteWire is for package wire.
+func (m *lag) WriteWire(w *wire.Writer) {
+	if m.late {
+		w.Bool(1, bool(m.late))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *lag) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.late)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *lag) ClearWire() {
+	wire.Zero(&m.late)
 }
 
 // WriteWire is for package wire.

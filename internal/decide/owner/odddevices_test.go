@@ -84,6 +84,24 @@ func lateWatts(*rig, *home) func(*protocol.Report) {
 	}
 }
 
+func lateFigures(*rig, *home) func(*protocol.Report) {
+	earlier := make([]protocol.Report, 15*protocol.OneMinute/tick)
+	return func(report *protocol.Report) {
+		earlier = append(earlier, *report)
+		report.Power, report.Drawn, earlier = earlier[0].Power, 5000+earlier[0].Drawn, earlier[1:]
+	}
+}
+
+func inHalfDegrees(flaw func(*rig, *home) func(*protocol.Report)) func(*rig) {
+	return eachOdd(func(r *rig, h *home) func(*protocol.Report) {
+		misreport := flaw(r, h)
+		return func(report *protocol.Report) {
+			misreport(report)
+			report.Indoor = (report.Indoor + 25) / 50 * 50
+		}
+	})
+}
+
 // inPairs has those for which whole is true report the draw of both in their home, and the rest none.
 func inPairs(whole func(i int) bool) func(*rig) {
 	return func(r *rig) {
@@ -112,17 +130,21 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 		flawed, sound  func(*rig)
 		named          string
 		paired, unpaid bool
+		// slow says that half an hour does not show where the room rests, so less is cut.
+		slow bool
 	}{
-		"hourly watts":         {flawed: eachOdd(hourlyWatts), named: "averaged_power"},
-		"late watts":           {flawed: eachOdd(lateWatts), named: "averaged_power"},
-		"only kilowatt-hours":  {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 5000+r.Drawn/1000*1000 }), named: "averaged_power"},
-		"both report for both": {flawed: inPairs(func(int) bool { return true }), named: "shared_meter", paired: true},
-		"one reports for both": {flawed: inPairs(func(i int) bool { return i%4 == 0 || i%4 == 3 }), named: "shared_meter", paired: true},
-		"no watts or total":    {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 }), named: "no_meter", unpaid: true},
-		"warm sensor":          {flawed: always(func(r *protocol.Report) { r.Indoor += 200 }), named: "offset_sensor"},
-		"water at 38":          {flawed: always(func(r *protocol.Report) { r.Setpoint = 3800 }), named: "foreign_setpoint", unpaid: true},
-		"water at 30":          {flawed: always(func(r *protocol.Report) { r.Setpoint = 3000 }), named: "foreign_setpoint", unpaid: true},
-		"grid flow":            {flawed: withBatteries(true), sound: withBatteries(false), named: "grid_flow"},
+		"hourly watts":             {flawed: eachOdd(hourlyWatts), named: "averaged_power"},
+		"late watts":               {flawed: eachOdd(lateWatts), named: "averaged_power"},
+		"late watts, half degrees": {flawed: inHalfDegrees(lateWatts), named: "averaged_power"},
+		"late watts and total":     {flawed: eachOdd(lateFigures), named: "late_figures"},
+		"only kilowatt-hours":      {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 5000+r.Drawn/1000*1000 }), named: "averaged_power"},
+		"both report for both":     {flawed: inPairs(func(int) bool { return true }), named: "shared_meter", paired: true},
+		"one reports for both":     {flawed: inPairs(func(i int) bool { return i%4 == 0 || i%4 == 3 }), named: "shared_meter", paired: true},
+		"no watts or total":        {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 }), named: "no_meter", unpaid: true},
+		"warm sensor":              {flawed: always(func(r *protocol.Report) { r.Indoor += 200 }), named: "offset_sensor", slow: true},
+		"water at 38":              {flawed: always(func(r *protocol.Report) { r.Setpoint = 3800 }), named: "foreign_setpoint", unpaid: true},
+		"water at 30":              {flawed: always(func(r *protocol.Report) { r.Setpoint = 3000 }), named: "foreign_setpoint", unpaid: true, slow: true},
+		"grid flow":                {flawed: withBatteries(true), sound: withBatteries(false), named: "grid_flow"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -138,11 +160,33 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 				if c.unpaid {
 					want.paidOdd = 0
 				}
-				// Half an hour with no history is too little to pay by.
-				if (minutes > 60 || c.unpaid) && math.Abs(got.paidOdd-want.paidOdd) > 0.15*want.paidOdd || minutes > 60 && math.Abs(got.paidOther/want.paidOther-1) > 0.1 {
+				known := minutes > 60 || !c.slow
+				if (known || c.unpaid) && math.Abs(got.paidOdd-want.paidOdd) > 0.15*want.paidOdd || known && math.Abs(got.paidOther/want.paidOther-1) > 0.1 {
 					t.Errorf("after %d minutes, the pay is wrong", minutes)
 				}
 			}
 		})
+	}
+}
+
+func TestAHeaterThatSeemsToKeepEachHoldLateIsPaidAndWarmed(t *testing.T) {
+	got, want := oddEvening(t, 6*60, false, inHalfDegrees(lateFigures)), oddEvening(t, 6*60, false, nil)
+	if got.paidOdd < 0.6*want.paidOdd || got.paidOdd > want.paidOdd || got.coldest < 19.6 {
+		t.Errorf("%+v, and with no flaw %+v", got, want)
+	}
+}
+
+func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
+	standby := always(func(r *protocol.Report) { r.Power = max(r.Power, 120) })
+	if got := oddEvening(t, 16*60, false, standby); got.named["averaged_power"] > 0 {
+		t.Errorf("with a standby draw that the total leaves out: %+v", got)
+	}
+	twinned := func(r *rig) {
+		for i := 1; i < oddDevices; i += 2 {
+			r.homes[i].indoor, r.homes[i].heater.Thermostat.Calling = r.homes[i-1].indoor, true
+		}
+	}
+	if got, want := oddEvening(t, 1000, true, twinned), oddEvening(t, 1000, false, twinned); got.paidOdd < 0.9*want.paidOdd {
+		t.Errorf("two units on one thermostat are paid %.1f kWh, and in homes of their own %.1f", got.paidOdd, want.paidOdd)
 	}
 }

@@ -1,0 +1,74 @@
+package forecast
+
+import (
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/protocol"
+)
+
+// A vendor's cloud may pass on watts and totals that are both some minutes old. A room cannot turn before its heater does, so that shows it.
+
+const shortestLag, longestLag protocol.Minute = 2, 35
+
+// lateness compares when a heater's own figures switch with when its room and its plan did.
+type lateness struct {
+	running bool // by its own watts
+	// Each counts the minutes running for which something has been so.
+	warmingFor, coolingFor, heldFor, steadyFor protocol.Minute
+	// cooledInRun is the minutes of its present run in which its room has cooled.
+	cooledInRun protocol.Minute
+	// led counts the switches running that the room has made first, and followed those that it has not.
+	led, followed protocol.Minute
+}
+
+// lingers reports whether a draw above its cap could be from before that cap.
+func (l *lateness) lingers() bool { return max(l.heldFor, l.cooledInRun) <= longestLag }
+
+// heatsElsewhere reports whether its room has been cooling while its watts said that it ran.
+func (l *lateness) heatsElsewhere() bool {
+	return l.running && min(l.steadyFor, l.coolingFor) >= defiantMinutes
+}
+
+// watchLateness takes a new report.
+func (d *device) watchLateness(now protocol.Minute, plan *protocol.Plan) {
+	l, running := &d.lateness, !d.off(float32(d.energy.Power))
+	unbroken := d.At.Sub(d.sweptAt) <= SilentAfter
+	lasted, sees := l.steadyFor, unbroken && d.seesFinely()
+	count(&l.steadyFor, unbroken && running == l.running)
+	count(&l.heldFor, d.mayDraw(plan) < d.plant.Rated/overstated)
+	count(&l.warmingFor, sees && d.seenWarming())
+	if cooling := count(&l.coolingFor, sees && d.seenCooling()) > 0; cooling || !running || d.inferred() {
+		count(&l.cooledInRun, running && !d.inferred())
+	}
+	if l.running = running; l.steadyFor > 0 || !sees || d.standIn.why == intake.DeviceSharedMeter || d.standIn.why == intake.DeviceAveragedPower {
+		return
+	}
+	lead := l.coolingFor
+	if running {
+		lead = l.warmingFor
+	}
+	led := lead >= shortestLag && lead <= min(longestLag, lasted) && !d.conduct.cooling
+	// In a short cycle, a room that is slow to follow one switch seems to lead the next.
+	if lasted >= coldMinutes {
+		count(&l.led, led)
+		count(&l.followed, lead == 0 && d.undisturbed(now.Start()))
+	}
+	// One stop is enough if a plan says when it was due, and no other unit could have been on its meter.
+	due := !running && l.heldFor > max(lead, defiantMinutes) && l.lingers() && !d.hasSibling()
+	switch {
+	case led && (due || l.led > 1):
+		d.infer(intake.DeviceLateFigures, now)
+	case l.followed > 2 && d.standIn.why == intake.DeviceLateFigures:
+		d.believe()
+	}
+}
+
+// watchTardiness tells a heater that keeps each hold late from one that ignores them. With a coarse or a late sensor, nothing
+// shows whether it is the heater that is late or only its figures. So it is not counted on, but is paid for what those show.
+func (d *device) watchTardiness(now protocol.Minute) {
+	switch c := &d.conduct; {
+	case c.wentWithout && c.lingered:
+		c.tardyAt = now
+	case !c.lingered || now-c.tardyAt > besideLasts:
+		c.tardyAt = 0
+	}
+}
