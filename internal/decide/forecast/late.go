@@ -13,7 +13,7 @@ const shortestLag, longestLag protocol.Minute = 2, 35
 type lateness struct {
 	running bool // by its own watts
 	// Each counts the minutes running for which something has been so.
-	warmingFor, coolingFor, heldFor, steadyFor protocol.Minute
+	warmingFor, coolingFor, heldFor, overFor, steadyFor protocol.Minute
 	// cooledInRun is the minutes of its present run in which its room has cooled.
 	cooledInRun protocol.Minute
 	// led counts the switches running that the room has made first, and followed those that it has not.
@@ -32,9 +32,10 @@ func (l *lateness) heatsElsewhere() bool {
 func (d *device) watchLateness(now protocol.Minute, plan *protocol.Plan) {
 	l, running := &d.lateness, !d.off(float32(d.energy.Power))
 	unbroken := d.At.Sub(d.sweptAt) <= SilentAfter
-	lasted, sees := l.steadyFor, unbroken && d.seesFinely()
+	lasted, overran, sees := l.steadyFor, l.overFor, unbroken && d.seesFinely()
 	count(&l.steadyFor, unbroken && running == l.running)
 	count(&l.heldFor, d.mayDraw(plan) < d.plant.Rated/overstated)
+	count(&l.overFor, running && l.heldFor > 0 && float32(d.energy.Power) > overstated*d.mayDraw(plan))
 	count(&l.warmingFor, sees && d.seenWarming())
 	if cooling := count(&l.coolingFor, sees && d.seenCooling()) > 0; cooling || !running || d.inferred() {
 		count(&l.cooledInRun, running && !d.inferred())
@@ -53,7 +54,7 @@ func (d *device) watchLateness(now protocol.Minute, plan *protocol.Plan) {
 		count(&l.followed, lead == 0 && d.undisturbed(now.Start()))
 	}
 	// One stop is enough if a plan says when it was due, and no other unit could have been on its meter.
-	due := !running && l.heldFor > max(lead, defiantMinutes) && l.lingers() && !d.hasSibling()
+	due := !running && overran >= max(lead, defiantMinutes) && l.lingers() && !d.hasSibling()
 	switch {
 	case led && (due || l.led > 1):
 		d.infer(intake.DeviceLateFigures, now)

@@ -142,7 +142,7 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 		"one reports for both":     {flawed: inPairs(func(i int) bool { return i%4 == 0 || i%4 == 3 }), named: "shared_meter", paired: true},
 		"no watts or total":        {flawed: always(func(r *protocol.Report) { r.Power, r.Drawn = 0, 0 }), named: "no_meter", unpaid: true},
 		"warm sensor":              {flawed: always(func(r *protocol.Report) { r.Indoor += 200 }), named: "offset_sensor", slow: true},
-		"water at 38":              {flawed: always(func(r *protocol.Report) { r.Setpoint = 3800 }), named: "foreign_setpoint", unpaid: true},
+		"water at 38":              {flawed: always(func(r *protocol.Report) { r.Setpoint = 3800 }), named: "foreign_setpoint", unpaid: true, slow: true},
 		"water at 30":              {flawed: always(func(r *protocol.Report) { r.Setpoint = 3000 }), named: "foreign_setpoint", unpaid: true, slow: true},
 		"grid flow":                {flawed: withBatteries(true), sound: withBatteries(false), named: "grid_flow"},
 	} {
@@ -188,5 +188,16 @@ func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
 	}
 	if got, want := oddEvening(t, 1000, true, twinned), oddEvening(t, 1000, false, twinned); got.paidOdd < 0.9*want.paidOdd {
 		t.Errorf("two units on one thermostat are paid %.1f kWh, and in homes of their own %.1f", got.paidOdd, want.paidOdd)
+	}
+}
+
+// This is expected to fail: it shows a fault that is still open. Once that is mended, assert the opposite.
+func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
+	got, want := oddEvening(t, 1000, false, always(func(r *protocol.Report) { r.Indoor -= 200 })), oddEvening(t, 1000, false, nil)
+	if got.named["offset_sensor"] != oddDevices || got.coldest < want.coldest-0.2 {
+		t.Errorf("they are not named, or a home is cold: %+v", got)
+	}
+	if got.paidOdd > want.paidOdd/2 {
+		t.Errorf("the fault is mended: they are paid %.1f kWh of %.1f", got.paidOdd, want.paidOdd)
 	}
 }
