@@ -52,8 +52,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
 - [A call was booked beside plans in force, on a time that nothing had borne out](call_booked_on_unproven_time.md)
 - [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)
+- [The console's call was not the figure on its button](call_differs_from_its_button.md)
 - [A call for the next minute was promised kW that another event had](call_for_now_promises_kw_twice.md)
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
+- [Cancels and medical exclusions waited for a call's planning](call_holds_up_cancel_and_medical.md)
 - [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
 - [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
@@ -76,6 +78,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
+- [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
@@ -250,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
+- [A late answer promised minutes that had gone](late_answer_promises_past_minutes.md)
 - [A late batch undid corrections once a meter had had 32 requests](late_batch_undoes_many_corrections.md)
 - [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
 - [A late history undid a later meter feed](late_history_undoes_feed.md)

@@ -14,6 +14,7 @@ type Rank int32
 // The ranks.
 const (
 	Safety  Rank = iota // carries out a cancel, an exclusion, a derating or a shed
+	Trial               // works out the question that comes before a cancel or a shortening
 	Call                // answers a call or an extension
 	Routine             // keeps plans and expectations up to date
 	Preview

@@ -126,3 +126,11 @@ func TestPlansMadeForOrdersThatHaveChangedAreNotBooked(t *testing.T) {
 		}
 	})
 }
+
+func TestTheQuestionBeforeACancelDoesNotWaitForACallEither(t *testing.T) {
+	r, _, tonight, _, _ := plannedBeside(t)
+	tonight.Revision, tonight.End = tonight.Revision+1, r.minute(1)
+	if offer := r.ask(owner.Request{Preview: &tonight}).Offer; offer.PlannedHomes == 0 {
+		t.Errorf("its consequences are %+v", offer)
+	}
+}

@@ -21,3 +21,11 @@ func (s *section) changing(askedAt protocol.Instant) bool {
 		return t.listed && t.waves > 0 && !o.elapsed(t.wavedAt, offerPatience) && (s.booking || t.due || o.awaitsAnswers(index))
 	})
 }
+
+// decisionPatience outlasts the planning of any call.
+const decisionPatience = 100 * protocol.Second
+
+// calledFirst reports whether a preview should wait for a call to be decided. It would take the devices with reserved plans for out of reach.
+func (s *section) calledFirst(askedAt protocol.Instant) bool {
+	return !s.owner.elapsed(askedAt, decisionPatience) && (s.offering.open() || s.owner.state.ReservedFor(s.index) != 0)
+}

@@ -14,7 +14,9 @@ import (
 func (o *Owner) Abandon(id uint64) {
 	if at := slices.IndexFunc(o.previews, func(j *job) bool { return j.id == id }); at >= 0 {
 		for _, e := range o.previews[at].errands {
-			e.stop()
+			if e.open() {
+				e.stop()
+			}
 		}
 		o.previews = slices.Delete(o.previews, at, at+1)
 		o.reply(id, Reply{}, schema.Errorf(schema.Unavailable, "the preview was abandoned"))
@@ -23,21 +25,32 @@ func (o *Owner) Abandon(id uint64) {
 
 // preview works out an offer with an errand for each section, and books nothing.
 func (o *Owner) preview(r *Request) *job {
-	order := r.Preview
-	j, sections := &job{id: r.ID}, o.covered(order)
+	order, sections := r.Preview, o.covered(r.Preview)
+	j := &job{id: r.ID, errands: make([]*Errand, len(sections))}
 	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
-	askedAt, isCall := o.now, o.state.Event(order.Event) == nil && order.Shed == ""
+	e, askedAt, rank := o.state.Event(order.Event), o.now, Preview
+	if e != nil && order.End < e.End {
+		rank = Trial
+	}
+	isCall := e == nil && order.Shed == ""
 	j.step = func() (bool, *Reply) {
-		if next := len(j.errands); next < len(sections) {
-			s, part := sections[next], &parts[next]
-			if isCall && s.changing(askedAt) {
-				return false, nil
+		done := true
+		for i, s := range sections {
+			part := &parts[i]
+			done = done && part.Offer != nil && !j.errands[i].open()
+			if part.Offer != nil || j.errands[i].open() || isCall && (s.calledFirst(askedAt) || s.changing(askedAt)) {
+				continue
 			}
-			part.Offer = new(commitment.Offer)
-			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(e *Errand) (work, then func()) { return s.preview(e, r, part) }}))
+			j.errands[i] = o.start(rank, &Errand{begin: func(errand *Errand) (work, then func()) {
+				if isCall && s.calledFirst(askedAt) {
+					return nil, nil // the call has overtaken it in the queue
+				}
+				part.Offer = new(commitment.Offer)
+				return s.preview(errand, r, part)
+			}})
 			return true, nil
 		}
-		if slices.ContainsFunc(j.errands, (*Errand).open) {
+		if !done {
 			return false, nil
 		}
 		total := &Reply{Offer: new(commitment.Offer)}

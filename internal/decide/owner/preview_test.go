@@ -59,6 +59,7 @@ func TestAPreviewWaitsForTheCallBeforeItToBeDecided(t *testing.T) {
 	first.AskPerHome, second.AskPerHome = 300, 300
 	r.reserve(first)
 	id := r.send(owner.Request{Preview: &second})
+	r.run(1) // a large fleet's call can take that long
 	r.change(&shard.Verdict{Stage: shard.Admitted, Order: first})
 	if shown, firm := r.replies[id].Offer.Firm, r.decide(second); firm == 0 || shown != firm {
 		t.Errorf("the preview showed %d W, and the call got %d W", shown, firm)
@@ -92,6 +93,9 @@ func TestAnOfferWaitsAMomentForTheAnswersToACancel(t *testing.T) {
 		for range 5 {
 			r.settle()
 			r.now = r.now.Add(protocol.Second)
+		}
+		if r.replies[call].Offer != nil { // the preview waits for its decision
+			r.change(&shard.Verdict{Stage: shard.Refused, Order: again})
 		}
 		if r.replies[preview].Offer == nil || r.replies[call].Offer == nil {
 			t.Fatalf("answered %v: an offer still waits", answered)

@@ -34,6 +34,9 @@ func (s *State) Answer(round Round, order *shard.Order, offers *Decide, now prot
 		round.Call.AskKW = a.Firm.KW()
 	}
 	a.Decision, a.Reason = offers.judge(round, order, s.freeze.Frozen, now)
+	if kw := a.Firm.KW(); kw >= 1 { // all of a figure that is quoted must be there to be had
+		a.Reason = strings.Replace(a.Reason, "Only "+megawatts(kw), "Only "+megawatts(math.Floor(kw)), 1)
+	}
 	remark := func(format string, args ...any) {
 		a.Reason = strings.TrimSpace(fmt.Sprintf(format, args...) + " " + a.Reason)
 	}
