@@ -454,6 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
+- [A new owner took repeated reports for a power cut](repeated_report_taken_for_power_cut.md)
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
 - [After devices were replaced, a repeat of their neighbours' history dropped them from the sum](replacement_lets_repeat_erase_others.md)
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)

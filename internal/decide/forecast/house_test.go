@@ -188,6 +188,22 @@ func TestARestartCountsAsAShortPowerCut(t *testing.T) {
 	}
 }
 
+// Gateways give a new owner their latest acknowledgements again, and those may be older than the save.
+func TestANewOwnerTellsARepeatedReportFromARestart(t *testing.T) {
+	for _, c := range []struct {
+		after, uptime protocol.Millis
+		restarted     bool
+	}{{-20 * protocol.Second, protocol.Hour - 20*protocol.Second, false}, {5 * protocol.Second, protocol.Hour - protocol.Second, false}, {protocol.OneMinute, 20 * protocol.Second, true}} {
+		s := newStreet(1)
+		s.Observe(0, s.now, &protocol.Report{Sequence: 9, At: s.now, Uptime: protocol.Hour})
+		s.handOver(t)
+		s.Observe(0, s.now.Add(protocol.OneMinute), &protocol.Report{Sequence: 7, At: s.now.Add(c.after), Uptime: c.uptime})
+		if cut := s.Latest(0).PowerCutAt != 0; cut != c.restarted {
+			t.Errorf("after a report of %+v, it had a power cut: %t", c, cut)
+		}
+	}
+}
+
 func TestARestartExplainsALongSilenceUnlessOthersSharedIt(t *testing.T) {
 	for _, c := range []struct {
 		restarted int

@@ -7,6 +7,10 @@ const longestRestart = 5 * protocol.OneMinute
 
 // restarted goes by the uptime, since the protocol says only that the sequence rises.
 func (d *device) restarted(r *protocol.Report, during protocol.Millis) bool {
+	// A new owner has no sequence to go by, and gateways repeat reports from before the save. Those show no boot since then.
+	if d.At == 0 && (during == 0 || r.Uptime > during+SilentAfter) {
+		return false
+	}
 	return d.heard != 0 && r.Uptime > 0 && (r.Uptime < d.uptime || r.Uptime+SilentAfter < during)
 }
 
