@@ -184,3 +184,17 @@ func TestASecondShedOfATransformerTakesNothingFromTheFirst(t *testing.T) {
 		t.Errorf("a shed within those got %v", err)
 	}
 }
+
+func TestAShedIsTheLimitOnlyOfItsOwnTransformer(t *testing.T) {
+	c := newCluster(t, 1)
+	c.do(&control.Import{Rows: town(1, 8).Rows()})
+	c.do(&control.SetWeather{Zones: []grid.Weather{{Zone: "town", Points: []grid.Temperature{{At: evening.Minute(), Outdoor: -800}}}}})
+	c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: "shed", DurationMin: 120}))
+	c.settle()
+	call := smallCall("wide")
+	call.AskKWPerHome = 3
+	e := c.call(call)
+	if c.event(1).AdmittedKW == 0 || strings.Contains(e.Reason, "transformers, the rest is promised") || !strings.Contains(e.Reason, "on 1 transformer, the rest is promised") {
+		t.Errorf("beside a shed of %v kW, the call was %s: %s", c.event(1).AdmittedKW, e.Decision, e.Reason)
+	}
+}
