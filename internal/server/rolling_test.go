@@ -76,6 +76,28 @@ func TestARunningClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	u.awaitLogged(killed, "it is version 5 and this release reads version 4")
 }
 
+func TestRowsThatBecomeFinalDuringAnUpgradeOutlastARollback(t *testing.T) {
+	released, this := releasedProgram(t, lastRelease), must(os.Executable())(t)
+	t.Parallel()
+	u := beginUpgrade(t, local.Options{Servers: 1, Binary: released})
+	u.Servers()[0].Kill()
+	u.run(this)
+	final := u.settle(u.cutting)
+	for _, program := range []string{released, this} {
+		u.Servers()[0].Kill()
+		u.run(program)
+		rows := u.settlement(u.cutting.ID)
+		if changed := lacks(final, rows); changed != "" || len(rows) != len(final) || program == this && !reflect.DeepEqual(rows, final) {
+			t.Errorf("%s has other rows: %s", program, changed)
+		}
+		for i, row := range rows[:min(len(rows), len(final))] {
+			if !row.Final || row.ReductionKWh != final[i].ReductionKWh {
+				t.Fatalf("%s has %+v in place of %+v", program, row, final[i])
+			}
+		}
+	}
+}
+
 func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	released, this := releasedProgram(t, lastRelease), must(os.Executable())(t)
 	t.Parallel()
