@@ -34,6 +34,9 @@ The plan was for greetings, frames, saved models and the disk to switch with it.
 - Messages between nodes are written whole. An old reader's skipping is the same as leaving out, and nodes must tell their builds before the level can rise.
 - Saved models are bytes to a replica, so new fields in them split nothing. Leaving them out would only make two new servers lose what they have learned.
 
+That last reasoning was too quick for settlement. A final row is worked out from its saved account as it is read, and new fields in the account changed the rows of moved homes. An old server would have given other figures, and saved them for good.
+So at level 4 an account is concluded in the released fields alone. Reading the new fields found this; the upgrade tests, whose homes are plain, had passed.
+
 A restored cluster keeps its backup's level. A disaster in mid-upgrade should not also take away the way back.
 
 ## Checks
@@ -41,6 +44,7 @@ A restored cluster keeps its backup's level. A disaster in mid-upgrade should no
 `TestARunningClusterIsUpgradedOneNodeAtATime` makes nine restarts in mid-event, and took 86 to 116 s on a busy machine.
 
 A separate load of six operators ran for three minutes on three servers, each of which drew its release at every restart. It had 36 faults and 2,444 confirmed changes, and its checker found no rule broken.
+A second run, on later code, had 41 faults and 3,572 changes, and lost none. The checker noticed two differences between the releases: a server lists the record by its own release's rules, and a home that has overridden no longer counts as outstanding.
 
 The live simulator ran 800 homes at 60 times real speed, with seven restarts during two events. No run broke a promise or overloaded a transformer. The first event was called before any restart:
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
@@ -227,3 +228,5 @@ func (t *trial) Unanswered(grid.Slot) []*protocol.Plan                     { ret
 func (t *trial) Serves(grid.Slot, *protocol.Plan, protocol.EventID) bool   { return true }
 func (t *trial) Excused(grid.Slot, protocol.EventID, protocol.Minute) bool { return false }
 func (t *trial) Feeder(string) string                                      { return "" }
+
+func (*trial) Level() wire.Level { return wire.CurrentFormat }

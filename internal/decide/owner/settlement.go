@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -85,6 +86,8 @@ func (r roll) Unanswered(slot grid.Slot) []*protocol.Plan {
 	}
 	return nil
 }
+
+func (r roll) Level() wire.Level { return r.state.Level }
 
 func (r roll) Feeder(transformer string) string {
 	if i, known := r.state.FindTransformer(transformer); known {

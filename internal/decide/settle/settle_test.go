@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -23,6 +24,7 @@ const (
 // homes are four heaters that normally draw 1 kW, on two transformers. Each is
 // held for an hour, waits ten minutes, and then repays at 3 kW for 35 minutes.
 type homes struct {
+	level   wire.Level
 	book    *Book
 	now     protocol.Minute
 	plan    *protocol.Plan
@@ -78,6 +80,8 @@ func (h *homes) Facts(slot grid.Slot) Facts {
 	facts.Episodes = h.episodes[slot]
 	return facts
 }
+func (h *homes) Level() wire.Level { return h.level }
+
 func (h *homes) Feeder(transformer string) string { return cmp.Or(h.feeders[transformer], "F") }
 func (h *homes) Role(slot grid.Slot, event protocol.EventID) Role {
 	serves := h.Serves(slot, h.held(slot), event)
