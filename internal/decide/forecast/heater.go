@@ -35,6 +35,8 @@ type Heater struct {
 	Disobeys bool
 	// Stopped means that it draws nothing however cold its house is, as when it is off at the unit.
 	Stopped bool
+	// Satisfied means that the room alone has left its thermostat not calling. One that resumes its own call stays off when it is freed.
+	Satisfied bool
 	// Cooling means that what it draws cools the house.
 	Cooling bool
 
@@ -149,7 +151,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
-		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(),
+		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
 		house: d.deepHouse(), plant: d.plant.Times(scale), scale: scale, climate: climate,
 		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
@@ -175,4 +177,18 @@ func (d *device) sag(a thermal.Air) float32 {
 	}
 	// It takes a day or more to get there, so it is no colder than it was when last left alone.
 	return max(min(sag, -d.shadow.offset), 0)
+}
+
+// watchCall follows the call for heat that a thermostat keeps under a cap, where its draw does not show it.
+func (d *device) watchCall(plan *protocol.Plan) {
+	limit, off := d.binding(plan), d.off(float32(d.Power))
+	half, offset := d.transformer.zone.deadband()/2, d.temperature()-celsius(d.setpoint)
+	switch {
+	case offset <= -half:
+		d.satisfied = false
+	case limit == protocol.Free:
+		d.satisfied = off
+	case offset >= half || limit > 0 && off && offset > half/2:
+		d.satisfied = true
+	}
 }

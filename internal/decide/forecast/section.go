@@ -235,6 +235,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		d.watchLateness(now.Minute(), plan)
 		d.followStandIn(now, plan)
 		d.watchResting(now)
+		d.watchCall(plan)
 		if d.watchConduct(now, plan); !d.energy.Estimated() && !d.inferred() && !d.conduct.cooling {
 			d.watchUnit(now)
 		}

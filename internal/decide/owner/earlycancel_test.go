@@ -7,12 +7,16 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // newRoomyFeeder has 300 homes on one feeder, whose transformers could run every heater at once.
-func newRoomyFeeder(t *testing.T) *rig {
+func newRoomyFeeder(t *testing.T, resumes bool) *rig {
 	const transformers = 15
 	r := newSilentRig(t, transformers, 20)
+	if resumes {
+		r.each(r.upgrade)
+	}
 	var fleet grid.Fleet
 	for i := range transformers {
 		fleet.Transformers = append(fleet.Transformers, grid.Transformer{ID: fmt.Sprint("t", i), Feeder: "elm", WeatherZone: "z", Nameplate: 49_000, Limit: 150_000})
@@ -30,15 +34,48 @@ func (r *rig) cancelInPreheating() shard.Order {
 	return order
 }
 
-func noEventPeak(t *testing.T) protocol.Watts { return newRoomyFeeder(t).peakQuarterHour(330) }
+func noEventPeak(t *testing.T) protocol.Watts { return newRoomyFeeder(t, false).peakQuarterHour(330) }
 
 func TestHomesWaitAfterACancelInPreheatingOnlyWhileTheFeederIsFull(t *testing.T) {
-	usual, r := noEventPeak(t), newRoomyFeeder(t)
+	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	r.cancelInPreheating()
 	r.run(int(shard.Notice))
 	for range 4 {
 		if drawn := r.peakQuarterHour(15); drawn < usual*9/10 || drawn > usual*5/4 {
 			t.Errorf("the homes drew %d W, and at most %d W with no event", drawn, usual)
+		}
+	}
+}
+
+func TestCancelInPreheatingFreesResumingThermostatsAtOnceAndMakesNoPeak(t *testing.T) {
+	usual, r := noEventPeak(t), newRoomyFeeder(t, true)
+	r.cancelInPreheating()
+	if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{}); held > 0 || !left.InForce() {
+		t.Errorf("%d homes are still to be held; outstanding: %+v", held, left)
+	}
+	if peak := r.peakQuarterHour(315); peak > usual*103/100 {
+		t.Errorf("the homes drew %d W, and at most %d W with no event", peak, usual)
+	}
+}
+
+// The ledger charges every home that has been held for a whole run, so these streets cannot free them all at once.
+func TestNoResumingThermostatWaitsInTheColdAfterACancelInPreheating(t *testing.T) {
+	const calling = 20.45 // the bottom of the swing, less a few minutes' notice
+	for limit := protocol.Watts(70_000); limit <= 86_000; limit += 4000 {
+		r := newSilentRig(t, 1, 20)
+		r.each(r.upgrade)
+		r.setLimit(limit)
+		r.run(120)
+		order := r.admit(1, 28, 60, 1000)
+		r.run(16)
+		r.endCut(order)
+		for range 150 {
+			r.run(1)
+			r.each(func(h *home) {
+				if h.indoor < calling && h.heldOff(r.minute(0), r.minute(1)) > 0 {
+					t.Fatalf("under %d W, %s is held at %.2f °C", limit, h.id, h.indoor)
+				}
+			})
 		}
 	}
 }

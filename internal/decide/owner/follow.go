@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -26,6 +27,8 @@ type transformer struct {
 	lostUntil protocol.Minute
 	// recalledUntil ends the meter readings that the last owner left, if it left any.
 	recalledUntil protocol.Minute
+	// trusted is its forecast as this owner first knew of the present freeze, if there is one.
+	trusted ledger.Headroom
 	backlog
 }
 

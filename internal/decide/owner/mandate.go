@@ -17,6 +17,22 @@ import (
 // live reports whether the section may have anything to plan.
 func (s *section) live() bool { return len(s.owner.active) > 0 || s.plansEnd > s.owner.now.Minute() }
 
+// followFreeze notes that a freeze has begun or ended. Operators freeze because they distrust data, so the forecasts from before it are kept.
+func (s *section) followFreeze() {
+	o := s.owner
+	if s.wasFrozen == o.state.Frozen {
+		return
+	}
+	for _, t := range s.members {
+		if o.transformers[t].trusted = (ledger.Headroom{}); o.state.Frozen {
+			o.transformers[t].trusted = o.state.Transformers[t].Ledger.Headroom
+		}
+	}
+	if s.wasFrozen = o.state.Frozen; !s.wasFrozen {
+		s.planner.Retry()
+	}
+}
+
 // replanOrders returns what the planner must carry out, given the orders that are admitted.
 func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 	o, now := s.owner, s.owner.now.Minute()
@@ -73,6 +89,7 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 		into.Ledger = new(ledger.Ledger)
 		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)
 	}
+	into.Trusted = s.owner.transformers[s.members[position]].trusted
 	for i := range into.Homes {
 		for j := range into.Homes[i].Devices {
 			d := &into.Homes[i].Devices[j]

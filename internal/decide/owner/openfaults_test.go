@@ -7,7 +7,7 @@ import "testing"
 const mended = "so the fault is mended: take it out of the README's known issues"
 
 func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
-	r := newRoomyFeeder(t)
+	r := newRoomyFeeder(t, false)
 	order := r.cancelInPreheating()
 	r.run(int(order.Start + 30 - r.minute(0)))
 	held := r.heldHomes(r.minute(0), r.minute(1))
@@ -17,7 +17,7 @@ func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
 }
 
 func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
-	usual, r := noEventPeak(t), newRoomyFeeder(t)
+	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	r.cancelInPreheating()
 	r.run(120)
 	peak := r.peakQuarterHour(195)

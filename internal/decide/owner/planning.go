@@ -63,10 +63,7 @@ func (s *section) plan() {
 		s.replanning.hasten(rank)
 		return
 	}
-	if s.wasFrozen && !s.owner.state.Frozen {
-		s.planner.Retry()
-	}
-	s.wasFrozen = s.owner.state.Frozen
+	s.followFreeze()
 	if s.owed() == nil && (s.barred() || s.nextAnswer() == nil) && !s.due(s.replanOrders(s.admitted(0))).Any() {
 		s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
 		return

@@ -329,3 +329,17 @@ func TestDeratingToJustAboveTheNormalDrawInAFreezeTakesNoHomeToItsFloor(t *testi
 		}
 	}
 }
+
+func TestAMeterThatReadsLowInAFreezeEarnsNoRoom(t *testing.T) {
+	r := newMeteredStreet(t, 62_000, 120)
+	r.metered(30, usualOther)
+	r.freeze()
+	before := r.state.Transformers[0].Ledger.Headroom
+	r.metered(120, usualOther/2)
+	r.setLimit(61_000)
+	r.metered(15, usualOther/2)
+	was, _, _ := before.Parts(r.minute(15))
+	if is, _, _ := r.state.Transformers[0].Ledger.Headroom.Parts(r.minute(15)); is < was {
+		t.Errorf("the ledger reckons with %d W of other load, and did with %d W before the freeze", is, was)
+	}
+}

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/model/commitment"
@@ -200,4 +201,18 @@ func (r *round) guardPromises() {
 			}
 		}
 	}
+}
+
+// distrust returns a transformer's forecast with no less other load than a trusted one has.
+func (r *round) distrust(outlook *forecast.Transformer, trusted *ledger.Headroom) *forecast.Transformer {
+	if len(trusted.Other) == 0 {
+		return outlook
+	}
+	raised := *outlook
+	for block := range raised.Other {
+		if other, _, covered := trusted.Parts(r.Outlook.Start + protocol.Minute(block)*forecast.BlockMinutes); covered && other > 0 {
+			raised.Other[block] = max(raised.Other[block], other)
+		}
+	}
+	return &raised
 }

@@ -38,7 +38,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent || d.Fixed})
 	u := &s.Units[len(s.Units)-1]
 	reading := resource.Reading{
-		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < protocol.Millis(constraint.Lead)*protocol.OneMinute, Overriding: u.Overriding,
+		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < protocol.Millis(constraint.Lead)*protocol.OneMinute, Overriding: u.Overriding, Abilities: d.Abilities,
 		Power: d.Power, Indoor: d.Indoor, Setpoint: d.Setpoint, Stored: d.Stored, Reserve: d.Reserve,
 	}
 	if m.plan != nil {

@@ -42,6 +42,7 @@ func (r *round) load(s *site, position int) bool {
 	if outlook == nil {
 		return false
 	}
+	outlook = r.distrust(outlook, &s.view.Trusted)
 	s.position, s.Homes, s.Offset = position, len(s.view.Homes), float32(position*7%10)/10
 	s.applyOrders(r)
 	s.Open(&r.Frame, outlook, s.view.Limit, position)

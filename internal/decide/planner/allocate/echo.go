@@ -17,7 +17,7 @@ func (u *Unit) rhythmFrom(k int, elapsed float32) rhythm {
 	}
 	// Its swing is from -Band to Band.
 	wait := rest * (u.Band - u.Lack) / (2 * u.Band)
-	if u.On || u.held && !u.Satisfied {
+	if u.On && (!u.held || !u.Resumes) || u.held && !u.Idle() {
 		wait = rest + run*(u.Lack+u.Band)/(2*u.Band)
 	}
 	return rhythm{middle: elapsed + wait + run/2, pace: 1 / (rest + run), swell: 2 * u.Full * min(rest, run) / (rest + run)}

@@ -62,9 +62,9 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 
 // bidToLeave enters the claim of a unit that uses no turn, or that no cut gives any reason to hold and has little to make up.
 // It reports whether the unit is such a one.
-// A thermostat that has been held runs to the top of its swing, so even it must wait for room.
+// A thermostat that has been held runs to the top of its swing, so even it must wait for the feeder's room, unless it resumes its own call.
 func (x *Section) bidToLeave(s *Site, i, k int) bool {
-	u := &s.Units[i]
+	u, step := &s.Units[i], &x.Steps[k]
 	if !u.Stopped && (!u.Dismissed.Has(k) || u.Debt(k) > max(u.Band, recovered)+caughtUp) {
 		return false
 	}
@@ -72,13 +72,21 @@ func (x *Section) bidToLeave(s *Site, i, k int) bool {
 		claim: min(u.Lack, strongest), unit: int32(i), mayLeave: true, leaves: true, cap: u.Turn, booked: max(u.Turn, u.FreeDraw()),
 		expected: min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours)), drawn: u.FreeDraw(),
 	}
-	if u.Satisfied || u.Stopped {
+	if u.Idle() || u.Stopped {
 		b.expected, b.drawn = 0, 0
 	}
 	// The peak of a few dozen homes is a matter of which happen to be on together, with no event too.
 	const fewHomes = 50
-	if b.expected == 0 || x.Guide.Homes < fewHomes {
+	switch {
+	case b.expected == 0:
+		b.claim = 2*mustRun + u.Lack - 2*u.Band // the ledger charges even an idle one for a run, and a wait costs it no heat
+	case u.Resumes || x.Guide.Homes < fewHomes:
 		b.claim = 2*mustRun + u.Lack
+	case !step.Ahead() && step.Cut != nil && step.From > step.Cut.End+2*constraint.FineStep:
+		return false // freed now, it would reach the top of its swing with all the others, so it gets turns
+	default:
+		// So would all if the coolest went first. They go by lot, unless they are about to call for heat.
+		b.claim = min(u.Rank+mustRun*max(0, u.Lack-u.Band+caughtUp), strongest)
 	}
 	s.bids = append(s.bids, b)
 	return true

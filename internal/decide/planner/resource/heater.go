@@ -105,6 +105,7 @@ func (s *Store) start(model *forecast.Heater, reading Reading) {
 		s.Initial.Lack, s.Initial.wallLack = lack, lack
 	}
 	s.Initial.Satisfied = s.Band > 0 && reading.Power == 0 && lack < s.Band && (!reading.Held || reading.InTurn && lack < 0)
+	s.Resumes, s.Initial.rests = s.Band > 0 && !model.Blind && reading.Abilities.Has(protocol.Resumes), s.Initial.Satisfied || reading.Held && model.Satisfied
 	s.Initial.Owing = reading.Overriding && s.Initial.On && lack > 0
 	if (!reading.Fresh || model.Blind) && !reading.Overriding {
 		s.Initial.switches = lostSwitches

@@ -56,6 +56,8 @@ type Store struct {
 	Reserve    protocol.WattHours
 	// Stopped means that it would use no turn. It is let go, so that it has power as soon as it can use any.
 	Stopped bool
+	// Resumes means that its own control takes up the call that it would have had, once no cap applies.
+	Resumes bool
 	// Blind means that its lack can only be reckoned.
 	Blind bool
 	// Unfit says why it must take no part, if it must not.
@@ -99,6 +101,8 @@ type State struct {
 	// Satisfied means that its own control has stopped calling. It calls again at the
 	// bottom of its swing, or once it has been held, so a turn that only goes on is wasted.
 	Satisfied bool
+	// rests is Satisfied as its lack alone has set it, whatever holds and boosts have done.
+	rests bool
 	// switches counts a free thermostat's changes.
 	switches int8
 	// Settles is the hours left of a minimum run or rest.
@@ -129,6 +133,7 @@ type Reading struct {
 	Stored, Reserve  protocol.WattHours
 	// Held means that the device is under a cap, and InTurn that the cap is above zero.
 	Held, InTurn, Overriding bool
+	Abilities                protocol.Abilities
 	// Withheld is the kWh that its plans have kept from it, by the ledger's reckoning.
 	Withheld float32
 }
@@ -256,6 +261,7 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	s.Satisfied = turn && s.Band > 0 && (draw == 0 || !s.Satisfied && draw < s.Full)
 	s.switches = 0
 	s.fill(draw, drain, hours)
+	s.rests = s.Lack < s.Band && (s.rests || s.Satisfied || s.Lack <= -s.Band)
 	return draw
 }
 
@@ -271,8 +277,14 @@ const wornTurn = 0.9
 // rounding is the kW by which a cap may fall short of what was meant, once it is in whole watts.
 const rounding = 0.002
 
-// Release ends a cap. A thermostat that has been held back goes on to the top of its swing.
-func (s *Store) Release() { s.On, s.switches, s.Lift = !s.Satisfied, 0, 0 }
+// Idle reports whether it would stay off if its cap ended now. A thermostat that has been held back goes on to the top of its swing, unless it resumes its own call.
+func (s *Store) Idle() bool { return s.Satisfied || s.Resumes && s.rests }
+
+// Release ends a cap.
+func (s *Store) Release() {
+	s.Satisfied = s.Idle()
+	s.On, s.switches, s.Lift = !s.Satisfied, 0, 0
+}
 
 // RunFree advances it under no cap, and returns its mean draw.
 func (s *Store) RunFree(drain, hours float32) float32 {
@@ -298,7 +310,7 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 			s.On = !s.On
 			s.switches++
 		}
-		s.Satisfied = !s.On
+		s.Satisfied, s.rests = !s.On, !s.On
 	}
 	s.fill(draw+surge*surgeEfficiency, drain, hours)
 	return draw + surge
