@@ -1,6 +1,6 @@
 # The reconciler
 
-[A later note](recalls-and-floors.md) replaces some of these rules.
+[A later note](recalls-and-floors.md) replaces some of these rules, and [one planner](one-planner.md) most of the rest.
 
 ## The problem
 

@@ -9,10 +9,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A derating that leaves little room still takes some homes too far down](derating_with_little_room_chills_homes.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
-- [After a derating in a freeze, turns that passed the limit stayed while nearer ones went](frozen_derating_keeps_far_turns.md)
-- [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
-- [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
@@ -207,7 +204,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, cancelling the larger of two events took every battery from the smaller](frozen_cancel_stays_outstanding.md)
 - [A cancel in a freeze gave homes on strips turns of half their draw](frozen_cancel_takes_heat_from_strips.md)
 - [Recovery from cancels in a freeze went by the highest ceiling](frozen_cancel_takes_highest_ceiling.md)
+- [After a derating in a freeze, turns that passed the limit stayed while nearer ones went](frozen_derating_keeps_far_turns.md)
 - [In a freeze, a derating never reached batteries that export](frozen_derating_leaves_exports.md)
+- [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [In a freeze, a dry run left out transformers that its event held](frozen_dry_run_misses_transformer.md)
 - [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
 - [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
@@ -263,6 +262,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow meter feed undid its correction](late_meter_undoes_correction.md)
 - [One late meter reading outvoted eight devices with right clocks](late_meters_silence_right_clocks.md)
 - [A late note listed an override twice](late_note_lists_override_twice.md)
+- [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)

@@ -1,13 +1,14 @@
 # A suspended event still cuts homes in touch beside many silent ones
 
-- **Status:** open in part (two of three causes are mended or narrowed)
+- **Status:** open: a limit of the first promise
 - **Found by:** varying the test of [suspended_event_still_cuts](suspended_event_still_cuts.md), which has three silent homes of twenty
 - **How it showed:** In the owner's test rig, with room for 38 kW of heating and six homes silent, eight of the other fourteen were held off, the longest for all 120 minutes of the suspended cut. The homes drew 18 kW at most. With ten silent, all ten others were held. With three, none was. The homes are outstanding, and `not_in_force` is raised.
 - **Cause:** Three.
   1. In seed 8100681 of `TestRestores` nobody was in doubt any more. A home that was still warm could only be freed outright, and had been held so long that it would be charged for its strips. Those had no room, though a turn had. In seed 9400017 such a home was kept by the ceiling of a feeder of four homes.
   2. With four to seven silent, all the others would fit with no plan, but not beside each other's old plans. Freed wherever there was room, each kept scattered holds, whose catching up took the room for good.
   3. With eight or more, the silent at rated power and the others at their normal draw pass the no-event peak.
-- **Fix:** For the seeds, a home that would be charged for strips, or is a quarter of an hour into the cut, is treated as cold and gets turns. Freeing warm homes on tiny feeders instead took one from 318 to 546 kW. For the second, plans that have not begun are taken away from the front, wave by wave, so that nobody owes anything. Of 600 streets (64 to 76 kW, 2 to 11 silent, 14 to 400 minutes ahead), 248 keep some of the cut, where 283 did. It costs up to 16 plans a device, where it took 10, and is not better in every street. It stalls where a later start lengthens the catching up at a plan's end, and that has no room.
+- **Tried first:** For the seeds, a home that would be charged for strips, or is a quarter of an hour into the cut, is treated as cold and gets turns. Freeing warm homes on tiny feeders instead took one from 318 to 546 kW. For the second, plans that have not begun are taken away from the front, wave by wave, so that nobody owes anything. Of 600 streets (64 to 76 kW, 2 to 11 silent, 14 to 400 minutes ahead), 248 keep some of the cut, where 283 did. It costs up to 16 plans a device, where it took 10, and is not better in every street. It stalls where a later start lengthens the catching up at a plan's end, and that has no room.
   Seed 9800296 kept a warm home in the first minutes of the cut, probably for the feeder's ceiling, until other changes shifted its timing. Seed 9801265 kept a battery in it, for [another cause](charging_battery_keeps_cancelled_cut.md), and is mended.
   The third is left. Lost plans could give all the silent homes a turn at once, and nothing that the others report rules that out. Checking only the state after every answer would free more, but a wave that was half delivered could then overload.
-- **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` in internal/decide/owner, and `TestSuspendedCutsEndInWarmHomes` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` in internal/decide/owner is expected to fail
+- **Fix:** Recovery is now [planned](../one-planner.md) beside the lost plans. The cut itself cannot go. On the test street, ten silent homes at 3 kW and 30 kW of other load leave 8 kW of 68 for ten homes that need 13. The alarm comes five minutes after the suspension, and names the homes.
+- **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` and `TestBesideManySilentHomesASuspendedEventHoldsOnlyThoseWithNoRoom` in internal/decide/owner, and `TestSuspendedCutsEndInWarmHomes` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` in internal/decide/owner is expected to fail
