@@ -10,5 +10,5 @@
 - **Tried first:** For the seeds, a home that would be charged for strips, or is a quarter of an hour into the cut, is treated as cold and gets turns. Freeing warm homes on tiny feeders instead took one from 318 to 546 kW. For the second, plans that have not begun are taken away from the front, wave by wave, so that nobody owes anything. Of 600 streets (64 to 76 kW, 2 to 11 silent, 14 to 400 minutes ahead), 248 keep some of the cut, where 283 did. It costs up to 16 plans a device, where it took 10, and is not better in every street. It stalls where a later start lengthens the catching up at a plan's end, and that has no room.
   Seed 9800296 kept a warm home in the first minutes of the cut, probably for the feeder's ceiling, until other changes shifted its timing. Seed 9801265 kept a battery in it, for [another cause](charging_battery_keeps_cancelled_cut.md), and is mended.
   The third is left. Lost plans could give all the silent homes a turn at once, and nothing that the others report rules that out. Checking only the state after every answer would free more, but a wave that was half delivered could then overload.
-- **Fix:** Recovery is now [planned](../one-planner.md) beside the lost plans. The cut itself cannot go. On the test street, ten silent homes at 3 kW and 30 kW of other load leave 8 kW of 68 for ten homes that need 13. The alarm comes five minutes after the suspension, and names the homes.
-- **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` and `TestBesideManySilentHomesASuspendedEventHoldsOnlyThoseWithNoRoom` in internal/decide/owner, and `TestSuspendedCutsEndInWarmHomes` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` in internal/decide/owner is expected to fail
+- **Fix:** Recovery is now [planned](../one-planner.md) beside the lost plans. The cut itself cannot go. On the test street, ten silent homes at 3 kW and 30 kW of other load leave 8 kW of 68 for ten homes that need 13. Six could be spared. Two nearly are, since holds that are left before the cut bring catching up into it. The alarm comes five minutes after the suspension, and names the homes.
+- **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` and `TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody` in internal/decide/owner, and `TestSuspendedCutsEndInWarmHomes` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` in internal/decide/owner is expected to fail

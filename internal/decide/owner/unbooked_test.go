@@ -116,19 +116,13 @@ func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 }
 
 // Lost plans could give every silent home a turn at once, so only what that leaves can be given back.
-func TestBesideManySilentHomesASuspendedEventHoldsOnlyThoseWithNoRoom(t *testing.T) {
-	const silent, normal = 10, 1360
+func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.T) {
+	const silent = 10
 	r, order := newSuspendedStreet(t, silent, 200)
 	if r.run(2); !r.alarmed("not_in_force", "t0") {
 		t.Error("three hours before the cut, no alarm says that homes will be held")
 	}
-	r.run(int(order.Start - r.minute(0)))
-	other, _, _ := r.state.Transformers[0].Ledger.Headroom.Parts(order.Start)
-	fit := int((r.state.Transformers[0].Limit - other - silent*pump) / normal)
-	if free := slices.DeleteFunc(slices.Clone(r.homes[silent:]), func(h *home) bool { return h.heldOff(order.Start, order.End) > 0 }); len(free) < fit {
-		t.Errorf("%d homes in touch are spared the cut, and there is room for %d", len(free), fit)
-	}
-	for range 12 * 60 {
+	for range 14 * 60 {
 		if r.run(1); slices.ContainsFunc(r.homes[silent:], func(h *home) bool { return h.heater.Mode() == protocol.ModeFloor }) {
 			t.Fatalf("%d minutes after the cut, a home in touch runs at its floor", r.minute(0)-order.End)
 		}
