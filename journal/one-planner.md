@@ -48,6 +48,8 @@ A freeze was to be planned on the last committed forecast. But load that rises i
 
 Coolest first looks fairest, and is worst: the long runs start first and the short ones last, so all reach the top of their swing together.
 
+Following a resuming thermostat's own call through an ordinary recovery gained nothing: four seeds of `rough-night` had 4 transformers with added overload in all, against 5. So it is followed only after a cancel.
+
 ## Homes that miss a cancel
 
 They were first treated like preheated ones, and left as soon as they were warm enough. Returning a few at a time, each batch took all of the feeder's room for good, and it drew 661 kW against a no-event peak of 440.

@@ -51,7 +51,7 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	// The transformer and comfort come before a cut, once it is too near for them to mend in time.
 	unbearable := step.Cut == x.Steps[1].Cut && step.Cutting && step.Cut.Start-commitment.Preheat <= x.Origin() &&
 		(!s.repays || x.nearsFloor(u, k) || u.Unfit != resource.Fit || u.Outgrown)
-	if unbearable || !anyHas(u.MayCut, step.From) || anyHas(u.GivenUp, step.From) {
+	if unbearable || !anyHas(u.MayCut, step.From) || u.Recalled && anyHas(u.GivenUp, step.From) {
 		return true
 	}
 	if u.Ideal.Caps[k] = u.Following.Caps[k]; u.Supply != nil {
