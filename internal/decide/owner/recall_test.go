@@ -366,3 +366,18 @@ func TestHomesThatHaveOverriddenAreNotOutstandingAfterACancel(t *testing.T) {
 		t.Errorf("outstanding: %+v", r.outstanding(schema.OutstandingQuery{}))
 	}
 }
+
+func TestHomesThatWaitInACancelledCutAreOutstandingThoughALaterOnePreheats(t *testing.T) {
+	r := newTown(t)
+	usual := func(order *shard.Order) { order.CeilingPct = 0 }
+	first := r.admit(1, 25, 30, 1000, usual)
+	r.admit(2, 115, 30, 1000, usual)
+	r.run(2)
+	r.freeze()
+	r.run(5)
+	r.endCut(first)
+	r.run(2)
+	if held, left := r.heldHomes(first.Start, first.End), r.outstanding(schema.OutstandingQuery{}); held > left.Reachable {
+		t.Errorf("%d homes are to be held in the cancelled cut; outstanding: %+v", held, left)
+	}
+}

@@ -107,11 +107,12 @@ func (d *Draft) breach(m protocol.Minute, c charge) (e OverbookedError, broken b
 }
 
 // Outgrows applies the Total bound to load that comes with no booking, in the minutes in which d has more than an earlier draft.
-// Such load must fit under the limit itself. It may spend the reserve, but for what one more device may draw. The result is nil if it fits.
+// Such load must fit under the limit itself. It may spend the reserve, but for what one more of the free devices may draw. The result is nil if it fits.
 func (d *Draft) Outgrows(before *Draft, limit protocol.Watts, from protocol.Minute) *OverbookedError {
 	for m := from; m < d.Until(); m++ {
 		other, reserve, _ := d.headroom.Parts(d.headroom.nearest(m))
-		total, room := d.sums[m-d.From].total, limit-other-min(reserve, d.ceilings.largest)
+		total, driven := d.sums[m-d.From].total, d.sums[m-d.From].driven
+		room := limit - other - min(reserve, d.ceilings.largest, total-driven)
 		if total > before.sums[m-d.From].total && total > room {
 			return &OverbookedError{m, Total, total, room}
 		}

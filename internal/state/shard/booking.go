@@ -140,7 +140,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
 	for _, g := range booking.Grants {
 		account := &t.Ledger.Accounts[g.Account]
-		a.answerRecalls(account, g.Plan, unplanned)
+		a.answerRecalls(account, g.Plan, b.Withdrawal, !unplanned)
 		a.issue(account.Slot, g.Plan)
 	}
 	return nil

@@ -371,6 +371,6 @@ func (a *applier) issueReserved(account *ledger.Account) {
 		return
 	}
 	plan := account.Issue()
-	a.answerRecalls(account, plan, false)
+	a.answerRecalls(account, plan, false, true)
 	a.issue(account.Slot, plan)
 }

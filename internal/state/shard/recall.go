@@ -94,13 +94,14 @@ func (s *State) sharePct(e *Event, section int32, formerEnd protocol.Minute) int
 }
 
 // answerRecalls notes a plan that has just been booked. A withdrawal that goes on cutting is still one to withdraw.
-func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, withdrawal bool) {
+func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, withdrawal, planned bool) {
 	d := &a.Devices[account.Slot]
 	d.Recalls = slices.DeleteFunc(slices.Clone(d.Recalls), func(r Recall) bool { return r.lapsed(a.now) })
 	for i, r := range d.Recalls {
-		if d.Recalls[i].Borne = r.BorneBy(account, a.now); !withdrawal {
-			d.Recalls[i].Replanned = true
-		} else if len(a.appendRecalled(nil, account, r, plan, true, a.now)) > 0 {
+		d.Recalls[i].Borne, d.Recalls[i].Replanned = r.BorneBy(account, a.now), r.Replanned || planned
+		// The planner decides how a cut is shared and repaid. A home that has made none may only be waiting for room to leave.
+		unmet := func(part Excess) bool { return !planned || !part.Shared && a.uncut(account, r, plan, part.From, a.now) }
+		if withdrawal && slices.ContainsFunc(a.appendRecalled(nil, account, r, plan, true, a.now), unmet) {
 			d.Recalls[i].Through = plan.Version
 		}
 	}
