@@ -16,7 +16,12 @@ Other load with 2.5 standard deviations, at its highest in six hours, in kW. Eac
 | The heaters' cycles taken out of the variance, and smoothed out of the means | 38.3 | 31.4 | 25.0 | 13.1 |
 | The mean weighed against the live meter's level | at most 37.9 | at most 37.9 | at most 25.2 | 11.8 |
 
-I expected the first step to be enough. But the cycles of heaters that are not subtracted hour by hour pass for a noisy street. A very small street is still a sixth worse off in its first hour.
+I expected the first step to be enough. But the cycles of heaters that are not subtracted hour by hour pass for a noisy street.
+
+That left five homes 17% worse off than with no history, and eight 18% worse off on the next day. I blamed luck in the daily curve, but shrinking that towards its mean gained only 2 or 3 points, and would flatten real peaks, so it was dropped.
+The cause was the weekend's shape, which is learned from single hours: two days' luck agreed, and raised one hour by 40%. Such an hour must now stand clear of what the cycles could give.
+Five and eight homes are then 1% and 4% better off than with none. Two or three homes are still up to 8% worse off on their first day.
+
 A device that is enrolled after the import is not taken off, since it may be new load.
 
 ## Exact histories that were thrown out
@@ -30,3 +35,6 @@ none of 1,692 streets of 1 to 20 such homes is set aside. A swapped meter on suc
 Both were to be judged in the forecast. But a file's series are averaged to the coarsest of them before that, so they are mended as they are read.
 A gap is a rest if the device never gives a zero, and the rows beside gaps are low, or it often comes near zero, or only ever runs flat out, or the devices would pass their meter.
 The first sign alone missed about one random thermostat in seven, mostly with hourly rows. An hourly series that cycles, never has an idle hour and has lost rows can be taken for one with rests. The answer says what was done.
+
+Those signs mended too much. Of 100 thermostats with a standby draw and an eighth of their rows lost, 86 had the gaps filled with zeros. Rests come in runs, so a series with low rows side by side has its rests: now none does.
+The meter of an empty home with one heater lost its true zeros, and read 76% high. Its load dies away before each zero, which a placeholder's does not. A whole hour of zeros is left for the forecast, which drops the hours beside a power cut too.

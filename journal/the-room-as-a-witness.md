@@ -53,8 +53,4 @@ Each pair differs only by this work, on one seed. kW are for each home.
 
 Of 34,000 simulated devices in five scenarios, two were wrongly given a stand-in, and none an offset. Four batteries were at some time taken to give the grid's flow; on one minute's evidence, not two, it was 43.
 
-## Still wrong
-
-- With no history and half an hour of reports, a multi-split is found only in its first turns, and is paid half as much again for that cut.
-- Watts and totals that both come 15 minutes late are named `ignores_plans`. They were paid 70% to 95%, and the coldest home was at 19.5 °C four hours on.
-- Watts that come 20 minutes late were paid 20% too much or too little, with eight hours of reports and no history.
+Late watts and totals, and multi-splits with no history, are in [figures that come late](figures-that-come-late.md).

@@ -26,6 +26,11 @@ A title counts only if it speaks of a time zone, since `Generated 10:00 UTC` say
 - Dropping every blank row before the checks. A file of kWh whose every other row is blank would be read at half its power, and a test of mixed intervals lost its half hours. Blank rows near the readings are evidence of the interval, and of nothing else.
 - Counting every impossible temperature as a code. One value of 64 may be all that shows a forecast to be in °F, so values from 60 to 140 still refuse the file.
 
+## Where the file was believed too readily
+
+A column of zones may say only where each meter is, beside times in UTC. It overrode `--time-zone UTC` in silence. Nobody gives that option by habit, so it now wins, and any difference is noted.
+`(UTC-05:00) Eastern Time` was read as a fixed offset, an hour wrong all summer. And a `Unit` of C or F, which is a flat or the room's unit, refused every row of a load.
+
 ## Cost
 
 A week of 500 meters (10 MB) was read in 543, 595 and 605 ms before, and 568, 656 and 739 ms after, alternately on a busy machine (`BenchmarkReadAWeekOf500Meters`). Imports are not on the critical path.

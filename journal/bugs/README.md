@@ -12,6 +12,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
+- [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
+- [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 
 ## Fixed
@@ -214,7 +216,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
-- [A transformer with a doubted heater could reach its limit in recovery](garbage_devices.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
 - [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
 - [`Release` ignored `WithRequestID`](go_release_ignores_request_id.md)

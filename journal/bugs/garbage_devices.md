@@ -1,10 +1,20 @@
-# A transformer with a doubted heater could reach its limit in recovery
+# A transformer with several unmeasured heaters can pass its limit in recovery
 
-- **Status:** fixed
-- **Found by:** a rerun of `garbage_devices`, in which a tenth of the devices report random values
-- **How it showed:** Five runs of six had two or three minutes over the limit, with peaks of 49.0 to 49.6 kW.
-- **Cause:** Most of those minutes were the script's rounding. Other load of 16 kW and eleven 3 kW heaters make exactly 49 kW, which it summed to 49.00000000000001. That was every fault in 9 of 22 later runs, and 7799c8f faulted at a peak of 49.0 in 2 of 5.
-  The load reaches the limit 25 to 38 minutes after the cut, where one or three doubted heaters are free and all the others are held. The ledger allows a free heater its mean draw, and it runs at full power. One run with no such devices peaked at 48.5 kW.
-  The 49.6 kW was not traced. A battery's turn in such a minute would give it.
-- **Fix:** Room is kept for the largest unmeasured heater to run flat out. Five runs then peaked at 46.5 to 47.2 kW, and five without it at 46 to 49.0. Room for all of them was [much worse](../the-room-as-a-witness.md#what-failed).
-- **Test:** `TestRoomIsKeptForAllThatAnUnmeasuredHeaterCanDraw` in internal/decide/forecast
+- **Status:** open (more room costs kW, and brings overloads of its own)
+- **Found by:** `garbage_devices`, in which a tenth of the devices report random values
+- **How it showed:** Which devices they are matters. With the script's first choice the peak is 46 to 49.0 kW on a limit of 49, and most of its early faults were its own rounding. So it seemed mended.
+  A choice that puts five on one transformer passed the limit in five runs of eight, for 3 to 5 minutes, at 49.6 to 52.0 kW. 982751f3 gave 52.0.
+  With a quarter of the devices wild it did so in six of six, on streets that would also pass it with no event.
+- **Cause:** The ledger allows a heater with no plan its mean draw, and it runs at full power. Some 35 minutes after the cut, four of those five ran together while the neighbours' turns filled the rest.
+- **Fix:** In part. Room is kept for the largest unmeasured heater to run flat out. Each pair below has the same choices of devices, of which 10% to 25% are wild.
+
+  | Room kept | Runs that passed the limit | Minutes over; worst peak | kW admitted, mean |
+  |---|---|---|---|
+  | None | 3 of 6 | 38; 55.0 kW | 177 |
+  | For the largest | 3 of 6 | 20; 52.0 | 176 |
+  | For the largest, on a later planner | 3 of 12 | 25; 55.0 | 183 |
+  | For 1.5 standard deviations of them all, on that planner | 2 of 12 | 18; 52.0 | 171 |
+
+  The last moved the fault rather than mended it: one street that had been sound ran to 52 kW in the cut itself, with 15 kW granted and nine sound heaters running.
+  Room for 2.5 was [worse still](../the-room-as-a-witness.md#what-failed). A cure probably needs the planner to go on rotating a street whose room is less than its homes' mean draw.
+- **Test:** `knownbugs/plans/garbage_devices.py`, which is expected to fail. `TestRoomIsKeptForAllThatAnUnmeasuredHeaterCanDraw` in internal/decide/forecast checks only the room.
