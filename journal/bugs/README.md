@@ -4,9 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
-- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [A derating that leaves little room still takes some homes too far down](derating_with_little_room_chills_homes.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
@@ -29,6 +27,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
+- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
@@ -130,6 +129,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a derating, a promise kept a cut that could not be repaid](derating_before_start_keeps_cut_it_cannot_repay.md)
 - [A derating held the last homes to their floors](derating_holds_homes_to_floor.md)
 - [After a derating, turns hours ahead stayed past the limit](derating_leaves_turns_past_limit.md)
+- [A derating that left little room took some homes too far down](derating_with_little_room_chills_homes.md)
 - [A server at another's old address passed its envelopes to itself without end](detour_loops_at_reused_address.md)
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)

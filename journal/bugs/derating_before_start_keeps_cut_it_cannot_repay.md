@@ -1,5 +1,5 @@
 # After a derating, a promise kept a cut that could not be repaid
-- **Status:** fixed. It was never released. A [narrower fault](derating_with_little_room_chills_homes.md) is older, and open.
+- **Status:** fixed. It was never released. A [narrower fault](derating_with_little_room_chills_homes.md) is older.
 - **Found by:** an outside check of 93be857, the fix of mild_derating_turns_heat_on_in_cut.md
 - **How it showed:** Transformers that carry 40 kW with no event were derated from 58.8 to 42 kW, five minutes before a cut of two hours. Links were lost half an hour after it. Homes fell from 21 to 18.5 °C, and 21 of 80 were under 20 °C six hours later. Before that commit the cut was called off, and the coldest was at 20.5.
 - **Cause:** Homes that served a promise were kept in the cut however little room there was to warm them again. The one exception needed a load over the limit in the cut's first step.

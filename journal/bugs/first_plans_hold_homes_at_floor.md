@@ -1,6 +1,6 @@
 # First plans on tight transformers held homes to their floors
 
-- **Status:** open in part. In 23 runs of the script no home reached its floor. But in four, 2 or 3 transformers passed the highest no-event peak, where it allows 1. Thermostats put in random phases, with no event, would fail it about once in eleven runs.
+- **Status:** open in part. No home reaches its floor. But in three runs of the script's last five, 3 or 4 transformers passed the highest no-event peak, where it allows 1. Its call now gets about 80 kW; at 64 to 72 kW, four runs of 23 failed. Thermostats put in random phases, with no event, would fail it about once in eleven runs.
 - **Found by:** the review of 83ba994
 - **How it showed:** With links lost after arming, 65 of 200 homes ran at the floor unbooked, and 8 of 10 transformers got added overload.
 - **Cause:** Until a device answers, the ledger allows it its normal draw even while it is off, so first plans had too few turns for all. A home that joined later was sent a plan with its turns trimmed away, made for neighbours' plans that never arrived. Homes that were let go together came back together.

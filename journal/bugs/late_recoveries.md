@@ -1,7 +1,7 @@
 # Some scenarios still recover late, or above a limit
 
-- **Status:** open in part. `late-call` passes on three seeds of three, and so does `low-watts`. `untidy` still fails `recovery`, and `derated` `over_limit`, as does half a street that is derated, which also takes 410 to 440 minutes.
-  On fresh seeds, `untidy` takes up to 482 minutes, and `burlington-no-servers` 533 on seed 9411. On other seeds, `burlington-no-servers` fails `over_limit` on 1, `preheated-rooms` `feeder_rebound` on 1 (103.1%), and `electric-cars` `recovery` on 3 (366 minutes).
+- **Status:** open in part. `weak-heat-pumps`, `night-event` and `plain-inverters` [pass](../one-capacity.md). `untidy` still fails `recovery`, at about 380 minutes, and `derated` `over_limit`, at about 130%. In both, the room goes when a third or half of the cut has been given. The event now warns of a late recovery.
+  `burlington-no-servers` fails `over_limit` on seed 1, and has taken over 360 minutes on seed 2.
 - **Found by:** the review of 83ba994
 - **How it showed:** `untidy` and `low-watts` failed `recovery`, `late-call` `feeder_rebound` and `recovery`, and `derated` `over_limit`.
 - **Cause:**

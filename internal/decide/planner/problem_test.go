@@ -38,3 +38,19 @@ func TestLimitsBoundRecovery(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAskGetsTheLesserOfItselfAndOneCapacityAfterFewSimulations(t *testing.T) {
+	const mostSimulations = 24
+	for _, limit := range []protocol.Watts{49_000, roomy} {
+		s := newStreet(t, 10, limit, 4)
+		capacity, _ := Capacity(s.problem(), s.order(10, 180, 0))
+		most, _ := capacity.Peak()
+		for ask := protocol.Watts(50); ask < 2000; ask += ask / 2 {
+			order := s.order(10, 180, ask)
+			offer := Propose(s.problem(), order)
+			if most == 0 || offer.Capacity != protocol.Watts(most) || offer.Firm != min(order.Ask, offer.Capacity) || offer.Work.Simulations > mostSimulations {
+				t.Errorf("under %d W the capacity is %d W, and an ask of %d gets %d of %d after %+v", limit, most, order.Ask, offer.Firm, offer.Capacity, offer.Work)
+			}
+		}
+	}
+}

@@ -161,14 +161,13 @@ func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 
 // unsettled reports whether so many devices have yet to answer their plans that there is no knowing what room there is.
 func (t *Transformer) unsettled() bool {
-	const oneIn = 4
 	var planned, pending int
 	for i := range t.Ledger.Accounts {
 		if a := &t.Ledger.Accounts[i]; !a.Departed && len(a.Plans) > 0 {
 			planned, pending = planned+1, pending+min(1, a.Pending())
 		}
 	}
-	return pending > 1 && pending*oneIn > planned
+	return pending > 1 && float32(pending) > fewHomes*float32(planned)
 }
 
 // recalled reports whether a cancel has yet to reach some device in touch in full.

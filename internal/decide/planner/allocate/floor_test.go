@@ -35,3 +35,18 @@ func TestAHomeWhoseSensorHasFailedLeavesOnceItHasCaughtUp(t *testing.T) {
 		}
 	}
 }
+
+func TestOfHomesThatMustRunTheNearestToItsFloorGoesFirst(t *testing.T) {
+	x := Section{homes: make([]home, 1)}
+	x.Steps = []constraint.Step{{Hours: 0.25}}
+	s := Site{progress: progress{room: 3, lifeline: 3, bookable: 3, underCeiling: 3}}
+	for i, lack := range []float32{2.1, 2.4, 2.2} {
+		u := Unit{Store: resource.Store{Felt: true, Turn: 3, Least: 3, Grain: 3, Full: 3, Unbounded: 3, Mass: 2, Deepest: 1.95, Floor: 2.5, Drain: []float32{1}}}
+		u.held, u.Lack = true, lack
+		s.Units = append(s.Units, u)
+		x.bidToDraw(&s, i, 0)
+	}
+	if x.admitBids(&s, 0); len(s.bids) != 1 || s.bids[0].unit != 1 {
+		t.Errorf("the one turn goes to %+v", s.bids)
+	}
+}

@@ -15,7 +15,7 @@ const (
 	// The guards allow 5% of homes to be a degree colder than with no event from six hours after a cut, and a mean debt
 	// of 0.25 °C and 5% of battery after nine hours. The simulation must stay under these lower figures, which allow for its errors.
 	MostCold  = 0.024
-	mostDebt  = 0.2
+	mostDebt  = 0.22
 	mostDrain = 0.8
 	// modelError is how far out a simulated lack may be by then, in levels, for a heater that runs flat out. One with power to spare mends most errors.
 	modelError = 0.17

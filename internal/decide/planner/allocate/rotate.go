@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/decide/planner/risk"
 )
 
@@ -12,15 +13,10 @@ import (
 // go would heat to the top of their swing while the last fell to their floors, and would come back while those were still
 // catching up. So homes are let go for a while, and held again when their room is needed.
 
-const (
-	// slightSurge is the share of a turn below which surges of other load do not matter.
-	slightSurge = 0.125
-)
-
 // rotates reports whether a site's homes may be held again in step k. Cuts are sized without that, which leaves room for error.
 func (x *Section) rotates(s *Site, k int) bool {
 	// A site whose turns give its homes their normal draw is better off under its limit, if the section can wait or its other load surges.
-	worth := s.Spare[k] < 0 || x.chilly && s.Surges[k] < slightSurge*s.MeanTurn()
+	worth := s.Spare[k] < 0 || x.chilly && s.Surges[k] < resource.LeastShare*s.MeanTurn()
 	return s.starved && !x.Steps[k].Cutting && worth && x.mode != Sizing && !x.First && x.left(k) >= 1
 }
 

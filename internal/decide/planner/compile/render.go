@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -17,8 +18,6 @@ const (
 	staggerMinutes = 8
 	// fallbackPeriod is the length of the duty cycle of a device with no clock.
 	fallbackPeriod protocol.Minute = 60
-	// leastFallback is the shortest time for which it keeps to that cycle.
-	leastFallback protocol.Minute = 4 * 60
 	// mostSteps leaves some of a plan's steps in hand for NextWave, which adds the present and may split turns.
 	mostSteps = protocol.MaxSteps * 3 / 4
 )
@@ -87,7 +86,7 @@ func Render(plan, old *protocol.Plan, t *constraint.Timeline, s *allocate.Site, 
 	}
 	index, homes := protocol.Minute(u.Home), protocol.Minute(s.Homes)
 	plan.Fallback.Wait = constraint.Lead + index*fallbackPeriod/homes
-	plan.Fallback.Until = max(leastFallback, min(plan.End()-t.Origin(), protocol.Horizon)) + index*leastFallback/homes
+	plan.Fallback.Until = max(commitment.LeavingTime, min(plan.End()-t.Origin(), protocol.Horizon)) + index*commitment.LeavingTime/homes
 	if u.Felt {
 		// Its cycle is no heavier than its normal draw, and one that it can follow.
 		duty := measure.Clamp(u.Allowance/u.Full, 0.05, 1)

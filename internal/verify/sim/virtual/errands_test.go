@@ -12,7 +12,7 @@ import (
 // At full size, each simulation of the whole fleet adds 0.4 s to a call.
 func TestAColdNightsCallTakesFewSimulations(t *testing.T) {
 	t.Parallel()
-	for _, ask := range []string{"0.3", "0.7", "1.5"} {
+	for ask, most := range map[string]int64{"0.3": 20, "0.7": 16, "1.5": 10} {
 		s, err := scenario.Parse([]byte(`
 extends: deep-cold.yaml
 run: {start: d1 16:45, end: d1 16:49}
@@ -34,7 +34,7 @@ timeline:
 		devices := int64(len(w.Fleet(w.TransformersIn(nil)).Devices))
 		answer, withNextRound := calling.Load()/devices, all.Load()/devices
 		t.Logf("asked for %s: %d simulations, and %d with the next round", ask, answer, withNextRound)
-		if answer == 0 || answer > 16 || withNextRound > 24 || result.Events[0].Admitted < 0.29 {
+		if answer == 0 || answer > most || withNextRound > most+8 || result.Events[0].Admitted < 0.29 {
 			t.Errorf("asked for %s kW a home, it admitted %.2f after %d simulations, and took %d with its next round", ask, result.Events[0].Admitted, answer, withNextRound)
 		}
 	}

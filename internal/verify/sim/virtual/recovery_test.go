@@ -1,0 +1,57 @@
+package virtual
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+)
+
+const eveningCall = `
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+`
+
+func TestAnEventWarnsOfALateRecoveryHoursAhead(t *testing.T) {
+	const feeder = `
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: oak, home_mix: heat_pumps, transformers: [{count: 10, kva: 50, homes_each: 20}]}]
+`
+	const cutEnds = 240 // minutes into the run
+	for name, weather := range map[string]string{"calm": "", "gale": "weather: {unforecast: [{from: d1 18:00, until: d2 06:00, c: -10}]}"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var warned []protocol.Minute
+			result := watch(t, feeder+weather+eveningCall, func(minutes protocol.Minute, b *backend.Backend) {
+				if status, err := b.EventStatus(t.Context(), 1); err == nil && status.LateRecovery != "" {
+					warned = append(warned, minutes)
+				}
+			})
+			late := slices.Contains(result.GuardsFailed, "recovery")
+			if t.Log(warned); late != (weather != "") || late != (len(warned) > 0) || late && warned[0] > cutEnds+120 {
+				t.Errorf("it warned in the minutes %v: %q", warned, result.Findings)
+			}
+		})
+	}
+}
+
+func TestHeatPumpsThatFallShortOfTheirNameplatesRecoverInTime(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: yew, home_mix: weak, transformers: [{count: 15, kva: 50, homes_each: 20}]}]
+home_mixes_pct: {weak: {frosting: 100}}
+home_types:
+  frosting:
+    heat_pump_kw: 3.0
+    speeds: [{heat_kw: {-25: 3.3, -15: 4.7, -8: 5.9, 8: 10.4}, draw_kw: {-25: 2.0, -15: 2.3, -8: 2.4, 8: 3.0}}]
+    defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5}
+`+eveningCall), ledger)
+	requirePromises(t, result)
+	if e := result.Events[0]; e.Admitted < 0.5 || slices.Contains(result.GuardsFailed, "recovery") {
+		t.Errorf("admitted %.3f kW a home: %q", e.Admitted, result.Findings)
+	}
+}
