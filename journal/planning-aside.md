@@ -53,6 +53,7 @@ On its return it is tried against those ledgers that have changed, and made once
 | Collecting garbage | 0.6 |
 | Owners' turns, under the lock | 0.6, of which snapshots 0.2 |
 
-Nearly all the rest is the planner. The guess was that snapshots, or five servers each running a thread for every core, would cost much. Neither does.
+Nearly all the rest is the planner. With one that sizes a section once, the same call took 25.6 core-seconds, of which planning was 18.3.
+The guess was that snapshots, or five servers each running a thread for every core, would cost much. Neither does.
 The largest other cost was Pebble's 6.8 core-seconds in the 40 s from the call. It is put off for the first 10 s, as is followers' applying.
 Putting both off for 20 s saved half a core-second of applying in that time. It doubles what a new owner may have to catch up, so it was not kept.
