@@ -149,7 +149,8 @@ func (t *Transformer) setRelief(step *Step, k int, l risk.Load) {
 		return
 	}
 	late := step.From >= step.Cut.Due-60
-	if t.Spare[k] < 0 || surePeak-risk.Likely*swing > l.Limit || late && t.Baseline[k]+swing > l.Limit {
+	// Room that is only withheld may truly be taken, so its lack is no reason to let homes go into it.
+	if t.Spare[k]+l.Withheld < 0 || surePeak-risk.Likely*swing > l.Limit || late && t.Baseline[k]+swing > l.Limit {
 		t.Relief[k] = max(surePeak, t.Baseline[k]+(1+risk.Quantile)*swing)
 	}
 }
