@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/protocol"
 )
@@ -35,6 +37,9 @@ func (c *Course) Steady(m protocol.Minute) float32 {
 	}
 	return d.plant.Normal(d.house, d.noEventSetpoint(), c.airIn(m))
 }
+
+// SteadyNow is Steady in the weather of the last Tick, which a Sample's Normal is for.
+func (c *Course) SteadyNow() float32 { return c.Steady(math.MaxInt32) }
 
 // PowerCut takes it through a loss of power that the device has yet to tell of.
 func (c *Course) PowerCut(from, until protocol.Minute) {

@@ -56,9 +56,9 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 	if g.meterTellsOfPowerCut() && g.darkUntil > g.at.Minute() {
 		course.PowerCut(g.darkFrom, g.darkUntil)
 	}
-	// The normal draw is known at each end of the gap. In between it follows the weather, and the luck of either end fades.
+	// The normal draw is known as the gap began, and now. In between it follows the weather, and the luck of either end fades.
 	const luckLasts = protocol.Hour
-	usual, fade := g.sample.Normal-g.sample.Luck-course.Steady(g.until.Minute()), float32(min(g.until.Sub(g.at), luckLasts))
+	usual, fade := g.sample.Normal-g.sample.Luck-course.SteadyNow(), float32(min(g.until.Sub(g.at), luckLasts))
 	firstLuck := g.normal - course.Steady(g.at.Minute()) - usual
 	for m := g.first(); m.Start() < g.until; m++ {
 		var baseline float32
