@@ -28,3 +28,5 @@ Those stored cases carry the release's verdicts, so a plain `go test` runs them.
 
 About a fifth of the changes that are reached. By a reading of 40, about half alter only an answer, an index or the review of an import, which no replica stores. The rest are edges of rules, such as recalls, releases and late requests.
 No change to a string is planted, though stored sentences are compared wherever a case has them.
+
+In the lines that format 5 changed, the cases catch 123 of the 142 changes that an entry of format 4 reaches, with all six checks of the level among them. By a reading, about 15 of the other 19 make no difference at level 4.
