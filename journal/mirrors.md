@@ -28,7 +28,7 @@ So the mirror is given each minute's miss of the real house. Its error is then i
 
 | Tried | Result | Kept |
 |---|---|---|
-| An extended Kalman filter for each house, with a second stage for what they share | 3.1 over four scenarios, for 2.6 before. While a heater is steady, the filter learns from the movement of its own estimates: the walls' rate went to a tenth of the truth, and plain houses got an exchange of 1.7 | |
+| An extended Kalman filter for each house, with a second stage for what they share | 3.1 over one seed of four scenarios, for 2.6 before. While a heater is steady, the filter learns from the movement of its own estimates: the walls' rate went to a tenth of the truth, and plain houses got an exchange of 1.7 | |
 | The same, linear in the warming, and feeding the mirror | 3.2 | |
 | Least squares on measured signals alone, with walls of three fixed rates, and random effects over the zone | 1.46 at once. The exchange comes within 2% | yes |
 | Learn the walls' rate from thermostats' cycles too | It fell to half of the truth over a night. A sensor's error is in both the rise and the walls, and their product has a mean. `all-strips` 1.43, against 0.85 without | |

@@ -12,6 +12,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 
 ## Fixed
@@ -272,6 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
 - [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
 - [A later event showed 0 kW booked, with all its homes armed](later_event_shows_nothing_booked.md)
+- [The next day's weather moved a silent home's pay](later_weather_moves_silent_homes_pay.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)

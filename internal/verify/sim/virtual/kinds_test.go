@@ -15,8 +15,8 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one.
-var notKinds = strings.Fields("defaults double-surge month rest separate-machines speed surge")
+// notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one, or have a test of their own.
+var notKinds = strings.Fields("defaults double-surge month rest separate-machines speed surge thin-morning")
 
 // everyKind returns the name of each scenario, so that a new file is judged unless it is listed above.
 func everyKind(t *testing.T) []string {

@@ -58,3 +58,18 @@ func TestTheReportIsTrueOfRelaysAndOfStrips(t *testing.T) {
 		})
 	}
 }
+
+// See journal/bugs/small_events_miss_in_one_quarter_hour.md.
+func TestTheReportOfAThinMorningIsKnownToBeOffOnMostSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := int64(604); seed < 608; seed++ {
+		_, result := simulate(t, load(t, "thin-morning", scenario.Options{Seed: &seed, Until: "d2 09:40"}), ledger)
+		switch got := badness("reported", result); {
+		case got > 0.13:
+			t.Fatalf("the report was off by %.3f kW a home, which is worse than is known", got)
+		case got > 0.07:
+			return
+		}
+	}
+	t.Error("the report is true on four seeds. If it is mended, require that here")
+}
