@@ -60,6 +60,13 @@ Leaving them to whole rounds gave 598 to 635. Giving them turns as well, which a
 A release was checked by a load model of its own, in which neighbours went back to their normal draw as their plans ended. It now uses the ledger's sums, only in the minutes to which it adds, with reachable neighbours held for as long as it takes.
 On 16 streets with limits of 47 to 60 kW and 3 or 8 overrides, 30 of 64 releases were refused before, and 14 are now. The peak was the same on 8, lower on 5 and higher on 3, by up to 7 kW. Those three had limits within 3 kW of their normal load.
 
+## With the new sizing
+
+The tables above are from before a section was sized only once. With that, 1 of the 48 derated streets passes 60 kW, frozen or not, and none has a home under 19 °C. Of the 24 with overrides, 6 pass their limits, by up to 9.1 kW.
+After a cancel in preheating, version 1 peaks at 520, 561 and 659 kW, and thermostats that resume at 456, 465 and 509.
+
+`TestOrders` passed 4,999 of 5,000 fresh seeds. In seed 42002134 a booking was committed 17 minutes after it was made. The judge had meanwhile moved a battery's debt six minutes on, and counted those minutes twice.
+
 ## What is left
 
 - The ledger charges a thermostat that resumes for a run that it may not make, so tight transformers free them in waves.

@@ -9,5 +9,5 @@
   Two ways to use that room were tried on 24 streets, with limits of 60 to 72 kW and 4 to 12 overrides. As it is, 12 pass their limits by 1 kW or more. Neither was kept:
   - An overridden home counts as drawing nothing for four fifths of its expected rest. Ten streets passed their limits, but one went from 65 to 71 kW on a limit of 66, and the first one from 73 to 76.
   - The turns that such a home is charged for and will not use also count as room (no floor of zero in `surge`). The coldest home rose from 18.7 to 19.5 °C and the highest peak fell from 79 to 76 kW, but 13 streets passed their limits, one of them going from 60 to 67 kW on 66. So warmer homes are not enough: they also have to be out of step.
-- **Fix:** [One planner](../one-planner.md) runs in a freeze, and this street peaks at 57 kW. Of 24 others, 4 still pass their limits, where 10 did.
+- **Fix:** [One planner](../one-planner.md) runs in a freeze, and this street peaks at 57 kW. Of 24 streets with 4 to 12 overrides, 6 still pass their limits, where 10 did.
 - **Test:** `TestNeighboursMakeRoomForOverridesInAFreeze` in internal/decide/owner
