@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/operate/backend"
-	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/verify/judge"
 )
 
@@ -78,12 +77,12 @@ func (w *inForce) away(d *device) bool {
 	return !w.homes.Connected(d.port) || d.revoked || w.now-d.reachableFrom < bound
 }
 
-// crowded reports whether a device has a neighbour that is away, and may hold a turn that is yet to end.
+// crowded reports whether a device has a neighbour that is away, and may have a turn or catching up still to come.
 func (w *inForce) crowded(d *device) bool {
 	now := w.clock().Minute()
 	return slices.ContainsFunc(w.devices, func(n *device) bool {
 		return n != d && n.transformer == d.transformer && w.away(n) && slices.ContainsFunc(n.sent, func(p sentPlan) bool {
-			return (n.holds == nil || p.Version >= n.holds.Version) && ledger.FirstTurn(p.Plan, now) < p.End()
+			return (n.holds == nil || p.Version >= n.holds.Version) && p.End() > now
 		})
 	})
 }
