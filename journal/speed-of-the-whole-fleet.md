@@ -57,3 +57,18 @@ Pinging half as often would save about 3 µs and leave a frozen gateway's device
 ## The benchmark was wrong at first
 
 It timed a failover from the killed process's exit, and often got zero: a server of several gigabytes takes so long to go that its shards had new owners by then. From the signal, it is about a second.
+
+## How the next two releases slowed
+
+**A preview in 982751f3 took about five times as long as in release 83ba994.** `BenchmarkPreview` in internal/decide/owner gave 455 to 514 ms for a section of 5,000 homes at e02bf5a, against 96 to 98, in three runs each on an idle machine.
+
+**Release 83ba994 was slower than 1bad0f5.** Each of three 8-core virtual machines ran 1bad0f5 once and then 83ba994, with `--scale 0.15 --until 'd1 16:50'`: 90,000 homes, with the simulators on the same cores. None had a violation.
+
+| Three machines | 1bad0f5 | 83ba994 |
+|---|---|---|
+| Call to answer, s | 0.61, 0.53, 0.82 | 1.15, 1.23, 1.57 |
+| Call to armed, p99, s | 1.10, 1.08, 1.42 | 1.71, 1.74, 2.48 |
+| The same with a server killed at the call, s | 4.45, 3.30, 4.10 | 4.19, 4.31, 8.44 |
+| A fleet-wide preview, s | 0.30, 0.30, 0.39 | 1.25, 1.21, 2.51 |
+| CPU a report, all nodes, µs | 45, 36, 39 | 41, 27, 49 |
+| A server's memory a home, KiB | 12.1, 11.3, 11.2 | 13.1, 13.5, 13.8 |
