@@ -20,7 +20,7 @@ So the allowance is now fixed, and the search is on the share of what it gives. 
 | Leaving furnaces out of an eased cut. Dropped | 0.726; 0.785 | 0.436; 0.467 |
 | The depth stays when homes are left out | 0.761; 0.810 | 0.445; 0.478 |
 
-`deep-cold`'s call went from 25 simulations, with the two smaller fixes before this one, to 5 at an ask of 1.5. Asks of 0.7 and 0.3 take 11 and 15, since their lighter plans are made after the capacity's.
+`deep-cold`'s call went from 25 simulations, with the two smaller fixes before this one, to 7 at an ask of 1.5. Asks of 0.7 and 0.3 take 12 and 17, since their lighter plans are made after the capacity's.
 `BenchmarkOffers` went from 549 to 198 µs a home, both on a crowded machine. A simulation costs what it did, so the next lever is a layout in columns.
 
 ## What the traces showed
@@ -45,6 +45,7 @@ So the allowance is now fixed, and the search is on the share of what it gives. 
 | Letting go the homes of a derated transformer in the cut, whatever the load | Peaks of up to 71 kW, against 57 with no event. They now leave only as its no-event peak allows |
 | Trusting low running watts whatever the meters say | `low-watts` fell from 0.65 to 0.46. A hard threshold then failed on a feeder whose scale was 1.05, so it is a ramp |
 | No special case for a pressed section | Less time over the limit, but 0.04 less at -24 °C and 0.10 less on `low-watts` |
+| Letting homes go wherever turns lack room, withheld room included | Snow on solar panels took a transformer to 65 kW on a limit of 49 |
 | Halving the doubt about inverters, before the forecast's fix | `all-inverters` took 468 minutes |
 | Wider margins, or fewer early ends, in blind first plans | On identical houses, 24 to 28 added overloads of 120, against 17 |
 | First plans that allow for free homes' rhythms, and take fewer homes | Peaks on a test street fell from 56 kW to 52, but `first_plans_hold_homes_at_floor` failed four runs of four, and a fifth of cold homes were armed late |
@@ -75,6 +76,8 @@ Others were two names for one idea, such as three lacks of 0.3 °C, or only alia
 ## What is still wrong
 
 - Blind first plans on tight streets of identical houses hold more homes than they did, and [pass the no-event peak more often](bugs/first_plans_hold_homes_at_floor.md).
+- With `-kinds`, `two-events` fails `added_overload` (2 of 60) and `feeder_rebound` (103.3%), `real-homes` fails `recovery` (366 minutes), and `half-delivered` misses its promise by 49.6% where 45% is known. `all-strips`, `all-inverters` and `preheated-rooms` fail `reported`.
+- `all-strips` admits about 0.57 and gives 0.70 on seed 1, against 0.64 and 0.85.
 - An ask under the capacity is compiled twice.
 - Admitted kW lies closer to firm kW than it did, most of all in `night-event`.
 - On 200 homes behind transformers that sit at their limits, the warning of a late recovery came and went on a night that passed, and came only 85 minutes ahead on one that failed by a minute.
