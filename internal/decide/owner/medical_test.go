@@ -44,8 +44,10 @@ func TestMedicalHomeGetsNoCapAndNoFallback(t *testing.T) {
 		r.flagMedical(homes...)
 		r.run(2)
 		r.requireUncapped(homes...)
-		// A lift waits for nothing, so it may overtake a wave.
-		r.refused = slices.DeleteFunc(r.refused, func(refusal shard.Refusal) bool { return errors.Is(refusal.Err, shard.ErrStale) })
+		// A lift waits for nothing, so it may overtake the one wave that is on its way.
+		if len(r.refused) > 0 && errors.Is(r.refused[0].Err, shard.ErrStale) {
+			r.refused = r.refused[1:]
+		}
 	})
 }
 

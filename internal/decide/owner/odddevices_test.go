@@ -131,6 +131,7 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 		named          string
 		paired, unpaid bool
 		// slow says that half an hour does not show where the room rests, so less is cut.
+		// Beside water at 38, the neighbours are then paid 12% less than beside sound devices, and the same after six hours.
 		slow bool
 	}{
 		"hourly watts":             {flawed: eachOdd(hourlyWatts), named: "averaged_power"},

@@ -207,8 +207,7 @@ func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
 		if full := room < 16*pump; waiting > 0 && !full || waiting > len(r.homes)/4 {
 			t.Errorf("after an hour, %d cold homes have had no heat", waiting)
 		}
-		// Format 4 cannot tell the planner's plans in a freeze from others, and counts a warm home that waits for over an hour.
-		if r.alarmed("not_in_force", "t0") && r.state.Level.Has(wire.Format5) {
+		if r.alarmed("not_in_force", "t0") {
 			t.Error("the alarm is raised")
 		}
 	})

@@ -235,7 +235,25 @@ func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
 
 func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
 	// A device that is out of reach keeps its plan's end, until it returns.
-	town, b := atTheConsole(t, "links: {unreachable_pct_at_any_time: 0}")
+	if shown, got := shortenInAFreeze(t, "links: {unreachable_pct_at_any_time: 0}"); got.Sub(shown).Abs() > about {
+		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
+	}
+}
+
+// A silent device that returns is planned afresh, so plans may end sooner than was shown.
+func TestAShorteningBesideSilentDevicesEndsPlansNoLaterThanItsDialogSays(t *testing.T) {
+	if shown, got := shortenInAFreeze(t); got.Sub(shown) > about {
+		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
+	}
+}
+
+// about is the leeway of a time that a dialog gives as "about".
+const about = 15 * time.Minute
+
+// shortenInAFreeze returns when the last plan ends, by the dialog and by the screen some minutes later.
+func shortenInAFreeze(t *testing.T, changes ...string) (shown, got time.Time) {
+	t.Helper()
+	town, b := atTheConsole(t, changes...)
 	// The town's overrides have all been made by then.
 	awaitTime(t, town, newestEvent(t, town).Call.Start.Add(4*time.Minute))
 	freeze(t, town, true)
@@ -249,13 +267,13 @@ func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
 		must(t, err)
 		return at
 	}
-	shown := read("dialog")
+	shown = read("dialog")
 	b.click("dialog button", "Shorten by 1 h")
 	b.await("body:not(:has(dialog)) td", "Shortened by 1 h")
 	status, err := town.Admin.Status(t.Context())
 	must(t, err)
 	awaitTime(t, town, status.Now.Add(4*time.Minute))
-	if got := read("main"); got.Sub(shown).Abs() > 15*time.Minute {
-		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
-	}
+	got = read("main")
+	t.Logf("the last plan ends %v after the time shown", got.Sub(shown))
+	return shown, got
 }
