@@ -14,6 +14,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
+- [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 
 ## Fixed
