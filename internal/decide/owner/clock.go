@@ -16,7 +16,7 @@ import (
 // is not, the owner books nothing and tells no device the time, but still
 // serves issued plans, and commits and measures what devices report.
 func (o *Owner) TrustClock(trusted bool) {
-	o.suspect = !trusted
+	o.setDoubt(!trusted, o.unwitnessed)
 	o.models.TrustClock(trusted)
 }
 
@@ -28,7 +28,15 @@ func (o *Owner) SetUnproven(d protocol.Millis) {
 
 // SetWary follows SetUnproven before each Tick, and says whether that part still waits for devices to speak for it.
 func (o *Owner) SetWary(wary bool) {
-	o.unwitnessed = wary && o.state.HasPlansAfter(o.now.Add(-o.unproven).Minute())
+	o.setDoubt(o.suspect, wary && o.state.HasPlansAfter(o.now.Add(-o.unproven).Minute()))
+}
+
+// setDoubt looks at every transformer again as doubt begins, since plans that seemed to be over may not be.
+func (o *Owner) setDoubt(suspect, unwitnessed bool) {
+	before := o.timeInDoubt()
+	if o.suspect, o.unwitnessed = suspect, unwitnessed; o.timeInDoubt() && !before {
+		o.listAll()
+	}
 }
 
 func (o *Owner) timeInDoubt() bool { return o.suspect || o.unwitnessed }

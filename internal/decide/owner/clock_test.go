@@ -103,6 +103,38 @@ func TestAMedicalHomeIsFreedThoughTheTimeIsUnsure(t *testing.T) {
 	r.requireUncapped(h)
 }
 
+func TestAMedicalHomeIsFreedThoughDoubtedClocksHaveEndedItsPlan(t *testing.T) {
+	for name, tc := range map[string]struct{ trusted, markedBefore bool }{
+		"unknown time": {}, "unwitnessed time": {trusted: true},
+		"marked before an unknown time": {markedBefore: true}, "marked before an unwitnessed time": {trusted: true, markedBefore: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1, 20)
+			r.call(1)
+			r.run(20)
+			h := r.held()
+			h.deaf = true // the rig's devices would share the wrong clock
+			if tc.markedBefore {
+				r.owner.TrustClock(false)
+				r.flagMedical(h)
+			}
+			r.restartAhead(72 * protocol.Hour)
+			if r.owner.TrustClock(tc.trusted); !tc.markedBefore {
+				r.flagMedical(h)
+			}
+			held := r.state.Account(r.slot(h)).Held
+			for range 12 {
+				r.now = r.now.Add(10 * protocol.Second)
+				r.owner.Report(r.now, r.slot(h), &protocol.Report{Held: held, Indoor: 2000, Setpoint: 2100})
+				r.settle()
+			}
+			if plan := r.state.Account(r.slot(h)).Newest(); plan.End() != 0 || !r.owner.AwaitsLift(r.slot(h)) {
+				t.Errorf("the medical home is left with %v", plan)
+			}
+		})
+	}
+}
+
 func TestAFirstCallOnAnUnwitnessedTimeIsBookedInEverySection(t *testing.T) {
 	r := newRig(t, 2, 20)
 	r.restartAhead(0)

@@ -77,7 +77,7 @@ func (o *Owner) fenceAbove(slot grid.Slot, seen protocol.Version) {
 // liftStranded lifts the plan of one excluded home on a transformer, if its withdrawal could not be booked or did not arrive in time.
 // A medical home goes whatever room there is, and its neighbours then make some. Any other goes only from beside lost plans.
 func (o *Owner) liftStranded(index int32) {
-	t, now := &o.transformers[index], o.now.Minute()
+	t, now := &o.transformers[index], o.commandTime().Minute()
 	if o.timeInDoubt() {
 		o.marksOf(index) // no withdrawal does it meanwhile
 	}

@@ -54,14 +54,12 @@ func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable []stri
 	return reachable, len(distinct(all)) - len(reachable)
 }
 
-// possibleMarks is marksOf, but counts the plans that only an unwitnessed time has ended too.
+// possibleMarks is marksOf, but on an unwitnessed time it looks at transformers that are not listed too.
 func (o *Owner) possibleMarks(index int32) (marks []mark) {
 	if !o.unwitnessed {
 		return o.marksOf(index)
 	}
-	street := o.street(index)
-	street.Now = o.commandTime().Minute()
-	for _, found := range o.reconciler.Outstanding(nil, street) {
+	for _, found := range o.reconciler.Outstanding(nil, o.street(index)) {
 		marks = append(marks, mark{found, o.now})
 	}
 	return marks

@@ -93,7 +93,9 @@ func (o *Owner) anyUnsettled(t *shard.Transformer) bool {
 }
 
 // unsettled reports whether some change has yet to reach a device's plans.
-func (o *Owner) unsettled(slot grid.Slot) bool { return o.state.Unmet(slot, o.now.Minute()).Any() }
+func (o *Owner) unsettled(slot grid.Slot) bool {
+	return o.state.Unmet(slot, o.commandTime().Minute()).Any()
+}
 
 // recalled reports whether a device in touch has settled on a plan that still holds it for a cut which was taken back.
 func (o *Owner) recalled(slot grid.Slot) bool {
@@ -221,7 +223,7 @@ func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.E
 }
 
 func (o *Owner) street(index int32) reconcile.Street {
-	return reconcile.Street{State: o.state, Transformer: o.state.Transformers[index], Now: o.now.Minute(), Silent: o.silent}
+	return reconcile.Street{State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent}
 }
 
 // awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.
