@@ -16,6 +16,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
+- [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 
 ## Fixed
 
@@ -289,6 +290,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
 - [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
+- [A medical home stayed held while doubted clocks were far ahead](medical_home_held_on_fast_clocks.md)
 - [A medical home on its strips got a turn too small to run anything](medical_home_on_strips_gets_no_heat.md)
 - [A medical home stayed held for as long as the servers were unsure of the time](medical_home_waits_for_doubted_clock.md)
 - [A medical list waited for a large import to be carried out](medical_list_waits_for_large_import.md)
