@@ -52,10 +52,22 @@ func (j *Judge) addFigures(ledger *ledgerLog, at protocol.Instant, f *Figures) {
 		if len(d.awaited) == 0 {
 			d.earlier = slices.DeleteFunc(d.earlier, func(p *protocol.Plan) bool { return p.Version < row.Held })
 		}
-		if b.parties[i] = (party{DeviceFigures: row, house: d.debt.house, log: d, owed: d.debt.owed}); row.Booked {
+		if b.parties[i] = (party{DeviceFigures: row, house: d.debt.house, log: d, owed: d.owedAt(f.Minute)}); row.Booked {
 			d.awaited = append(d.awaited, awaitedPlan{b, &b.parties[i]})
 		}
 	}
+}
+
+// owedAt returns the debt as of a booking made in minute m, and forgets what came before. A booking that commits late
+// is seen after plans stored since, which have moved the debt on through minutes that its judging will count again.
+func (d *deviceLog) owedAt(m protocol.Minute) float64 {
+	d.left = slices.DeleteFunc(d.left, func(l leftPlan) bool { return l.until <= m })
+	if len(d.left) == 0 {
+		return d.debt.owed
+	}
+	then := d.left[0].debt
+	then.advance(d.left[0].plan, m)
+	return then.owed
 }
 
 // match finds the booking of a plan that has just been sent, and checks its restart slot. An operator's release has no booking.

@@ -89,3 +89,55 @@ func TestCatchingUpThatEndsAsAHoldBeginsHasItsGrace(t *testing.T) {
 		t.Errorf("it draws %v in the minute before the hold, and %v as it runs on", minutes[9], minutes[190+130])
 	}
 }
+
+// A heater that is held from minute 10 to 190 catches up until about 332. Its neighbour's turn fits only after that.
+func TestBookingThatCommitsLateIsJudgedByTheDebtsOfItsOwnMinute(t *testing.T) {
+	for name, c := range map[string]struct {
+		late       bool
+		turn       protocol.Minute
+		overbooked int
+	}{
+		"on time, and fits":      {false, 335, 0},
+		"late, and fits":         {true, 335, 0},
+		"on time, and too soon":  {false, 320, 8},
+		"late, and too soon":     {true, 320, 8},
+		"late, and far too soon": {true, 200, 15},
+	} {
+		j := NewJudge(nil)
+		add := func(entries ...Entry) {
+			for _, e := range entries {
+				j.Add(e)
+			}
+		}
+		book := func(m protocol.Minute, a, b DeviceFigures) {
+			a.Device, a.Rated, a.Normal, b.Device, b.Rated, b.Normal = "a", 3000, 1200, "b", 3000, 1200
+			add(Entry{At: at(m), Kind: Headroom, Transformer: "T", Schedule: protocol.Schedule{{From: zero, Watts: 5000}},
+				Figures: &Figures{Minute: zero + m, Limit: 5000, Devices: []DeviceFigures{a, b}}})
+		}
+		hold := func(m protocol.Minute, v protocol.Version) {
+			p := heldOff(10, 190)
+			p.Version, p.AdoptBy = v, zero+150
+			book(m, DeviceFigures{Held: v - 1, Issued: v, Booked: true}, DeviceFigures{})
+			add(sent(m, "a", &p)[0])
+		}
+		bookTurn := func() { book(60, DeviceFigures{Held: 1, Issued: 3}, DeviceFigures{Issued: 1, Booked: true}) }
+		hold(0, 1)
+		add(adopted(1, "a", 1)...)
+		hold(20, 2)
+		hold(30, 3)
+		if !c.late {
+			bookTurn()
+		}
+		add(adopted(90, "a", 2)...)
+		add(adopted(120, "a", 3)...)
+		if c.late {
+			bookTurn()
+		}
+		from := zero + c.turn
+		add(sent(121, "b", &protocol.Plan{Version: 1, AdoptBy: zero + 150, CutEnd: zero + 190, Restart: from,
+			Caps: protocol.Schedule{}.Then(from, 3000).Then(from+15, 0).Then(zero+600, protocol.Free)})[0])
+		if tally, _ := j.Finish(); tally.Violations.OverbookedMinutes != c.overbooked {
+			t.Errorf("%s: %d minutes are overbooked, want %d", name, tally.Violations.OverbookedMinutes, c.overbooked)
+		}
+	}
+}

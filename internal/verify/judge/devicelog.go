@@ -32,6 +32,15 @@ type deviceLog struct {
 	awaited   []awaitedPlan
 	// earlier lists the plans sent that the dispatcher may still count, since it hears acknowledgements late.
 	earlier []*protocol.Plan
+	// left lists the plans that it has stopped following since the last booking was made.
+	left []leftPlan
+}
+
+// leftPlan is a plan that a device followed from the time of the debt until it stored another.
+type leftPlan struct {
+	plan  *protocol.Plan
+	debt  debt
+	until protocol.Minute
 }
 
 type sentPlan struct {
@@ -108,6 +117,9 @@ func (d *deviceLog) stored(e *Entry, tally *Tally) {
 		tally.violate(stale, e.At, "%s adopted plan %d after its adopt-by time", d.id, e.Version)
 	}
 	d.closeHeldPlan(e.At)
+	if d.reckoned {
+		d.left = append(d.left, leftPlan{d.following, d.debt, e.At.Minute()})
+	}
 	d.debt.advance(d.following, e.At.Minute())
 	d.held, d.following = e.Version, d.find(e.Version)
 }
