@@ -17,6 +17,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
+- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 
 ## Fixed
 
@@ -31,7 +32,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
-- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
