@@ -10,6 +10,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
@@ -481,7 +482,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, overridden homes were shown as held](restore_forgets_running_overrides.md)
 - [A restore in mid-cut, from a backup before it, held homes for hours longer](restore_in_cut_holds_homes_all_night.md)
 - [A restore in mid-cut, from a backup before it, paid nothing for the cut](restore_in_cut_settles_at_nothing.md)
-- [A restore in preheating overloaded transformers](restore_in_preheating_overloads.md)
 - [A restore changed things without changing their versions](restore_keeps_versions.md)
 - [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
