@@ -19,6 +19,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
+- [Heat pumps with strips give less than they did, and inverters' reports lie at the guard](heat_pump_fleets_miss_and_give_less.md)
 
 ## Fixed
 
