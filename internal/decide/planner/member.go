@@ -70,7 +70,8 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
 	r.applyMandate(s, u, &m, enrolment, d)
 	// Whether a thermostat will be calling hours from now is not known, so only one that leaves at once counts as resuming.
-	u.Resumes = u.Resumes && u.Recalled && u.Dismissed.Has(1)
+	// But first plans may be the last, and nothing would then correct a run that was expected and comes a rest later.
+	u.Resumes = u.Resumes && (r.First || u.Recalled && u.Dismissed.Has(1))
 	if m.plan != nil {
 		// A resident may turn the heat down so far that the plan's floor is too low. A heater may have
 		// shown since that it needs more than its turns give, or that it uses none while neighbours wait for them.
