@@ -37,7 +37,7 @@ func (d *device) doubt() Doubt {
 	if !d.seesFinely() {
 		doubt.Baseline, doubt.Reduction = coarseWeather, storageDoubt/2 // it sways what held houses say of the weather
 	}
-	if d.mirrored() && d.seesFinely() {
+	if d.mirrored() && d.feedsMirror() {
 		doubt.Reduction = storageDoubt
 	} else if d.upkeep.used {
 		doubt.Baseline = hiddenWeather

@@ -48,7 +48,7 @@ func (d *device) mirrored() bool {
 	if m == nil || d.steers() {
 		return m != nil
 	}
-	return m.spreadAt != 0 && !m.plain() && (m.tracker.Misfit < mostMisfit || !m.tracker.Proven() || !d.seesFinely())
+	return m.spreadAt != 0 && !m.plain() && (m.tracker.Misfit < mostMisfit || !m.tracker.Proven() || !d.feedsMirror())
 }
 
 // plain reports whether the house has shown that it warms and cools as one.
@@ -70,7 +70,7 @@ func (d *device) control(a thermal.Air) thermal.Control {
 		Body: m.tracker.Body(&z.mirrors.crowd, a), Unit: d.mirroredUnit(), Setpoint: d.noEventSetpoint(), Band: z.deadband(),
 		Sag: m.sag.or(z.mirrors.sag.or(thermal.StripsSag)),
 	}
-	if f := d.frost(); !d.seesFinely() {
+	if f := d.frost(); !d.feedsMirror() {
 		c.Balance, c.COP = z.now.Balance-z.mirrors.behind, z.now.COP
 	} else if d.pumps() {
 		c.Frost, c.Thaw = f.share(), f.thaw.value*d.plant.Strips
@@ -95,7 +95,7 @@ func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 		d.spreadPhases(&c, now.Minute())
 	}
 	m.run(d.unlessResting(&c, now.Minute()-1), hours)
-	if d.seesFinely() {
+	if d.feedsMirror() {
 		d.passOnSurprise(&c, hours, alone)
 	}
 
@@ -103,7 +103,7 @@ func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 	_, walls := m.tracker.Temperatures()
 	debt := m.phases[0].Walls - walls
 	m.same = alone && d.steers() && (m.same || max(debt, -debt) < caughtUp || now.Sub(d.disturbed) > echoLasts)
-	if m.same && now.Sub(d.At) < protocol.OneMinute && d.seesFinely() {
+	if m.same && now.Sub(d.At) < protocol.OneMinute && d.feedsMirror() {
 		seen := d.seenPhase(&c)
 		for i := range m.phases {
 			m.phases[i] = seen

@@ -98,7 +98,7 @@ func (all *mirrors) catchUp(houses []*device, now protocol.Instant, hours float3
 	const fairShare, fewWatts, followHours, fadeHours = 0.9, 10_000, 0.4, 1.5
 	var above, perDegree, heard, seen float32
 	for _, d := range houses {
-		if d.seesFinely() || d.mirror.spreadAt == 0 || d.silent(now) {
+		if d.feedsMirror() || d.mirror.spreadAt == 0 || d.silent(now) {
 			continue
 		}
 		if heard++; d.undisturbed(now) {
@@ -156,6 +156,9 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 
 // tooCoarse reports whether its sensor would mislead a tracker, as one in whole Fahrenheit does. Its house is then what lessons have made of it.
 func (d *device) tooCoarse() bool { return d.step() > 0.3 }
+
+// feedsMirror reports whether its mirror takes the weather from the house itself. Any sensor that a tracker can follow will do.
+func (d *device) feedsMirror() bool { return !d.thermometer.Blind() && !d.tooCoarse() }
 
 // longestStep is the most time between reports in which a heater does not switch twice.
 const longestStep = 6 * protocol.OneMinute
