@@ -20,6 +20,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [Heat pumps with strips give less than they did, and inverters' reports lie at the guard](heat_pump_fleets_miss_and_give_less.md)
+- [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
+- [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 
 ## Fixed
 
@@ -647,3 +650,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
 - [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)
+- [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)

@@ -18,3 +18,5 @@ Each cell is one run: the feeder's rebound in %; transformers with added overloa
 | The fix | 98.7; 0 | 100.2; 0 | 101.6; 0 | 100.6; 2 |
 
 Following the call in every round gave the same figures as the fix. Why the report moved has not been traced.
+
+With this fix and that for quarter-degree sensors, `derated` delivers 89.9% in its worst quarter hour, where the guard is 90%. It passed without them. We kept the fix, since a feeder past its peak is the greater harm.

@@ -16,3 +16,5 @@
 - **Cause:** Partly known. The feeder's ceiling holds cold homes back until 30 minutes before the guard, and 43c34976 both lowered that ceiling and deepened the cut. The earlier hour raises the feeder's peak from 97.5-98.9% to 98.9-100.6%.
   With a higher ceiling the sizing spends the room, and is late again. So it probably underrates how many of these homes stay cold. That was not traced.
 - **No effect:** Lifting the ceiling to the coming load an hour sooner, an earlier due time for homes with a setback, and not letting neighbours stand in for a heat pump's draw.
+
+Letting cold homes outrank the ceiling an hour sooner was not kept. On six seeds of `rough-night` it took the transformers with added overload from 3 to 6 in all, and two seeds then failed that guard, where none did without it.

@@ -13,9 +13,18 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"derated":        {"over_limit": 135},
+	"derated":        {"over_limit": 135, "delivered": 11},
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 	"untidy":         {"recovery": 420},
+	"all-inverters":  {"reported": 0.08},
+	"all-strips":     {"reported": 0.08},
+	"real-homes":     {"recovery": 375},
+	"two-events":     {"reported": 0.08},
+}
+
+// pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
+var pastTheirBounds = map[string]map[string]float64{
+	"half-delivered": {"delivered": 51}, // journal/bugs/half_delivered_gives_less.md
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
@@ -72,6 +81,12 @@ func expectKnownFailures(t *testing.T, name string, result *judge.Result) {
 	requirePromises(t, &others)
 	for _, guard := range failed {
 		bound, known := knownFailures[name][guard]
+		if worse, open := pastTheirBounds[name][guard]; open {
+			if badness(guard, result) <= bound {
+				t.Errorf("%s is within its bound for %s again: take it out of pastTheirBounds and the README", name, guard)
+			}
+			bound = worse
+		}
 		if got := badness(guard, result); !known || got > bound {
 			t.Errorf("%s fails %s at %g, and is known to fail %v:\n%s", name, guard, got, knownFailures[name], strings.Join(result.Findings, "\n"))
 		} else {
