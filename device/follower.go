@@ -1,8 +1,8 @@
-// Package device follows dispatch plans on a thermostat, heat pump or battery.
+// Package device follows dispatch plans on a thermostat, heat pump, battery, water heater or car charger.
 //
 // The logic has no clock, network or goroutine of its own. Its host:
 //
-//   - starts a Heater or a Battery with what its Store last saved;
+//   - starts a Heater, Battery, Tank or Charger with what its Store last saved;
 //   - calls Step at least once every Boot.Tick, and drives the equipment as told;
 //   - passes each downlink to Receive, and sends a report at once if that says so;
 //   - calls FillReport every ten seconds, adds its measurements, and sends the result;

@@ -19,7 +19,7 @@ type Mode uint8
 const (
 	ModeNormal   Mode = iota // no plan applies to this minute
 	ModePlan                 // within the plan's cap
-	ModeFloor                // heating at the comfort floor
+	ModeFloor                // drawing whatever the cap: at a floor, against legionella, or for a car that cannot wait
 	ModeOverride             // the resident has overridden the plan
 	ModeFallback             // holding a plan with no clock
 )
@@ -44,7 +44,7 @@ type Report struct {
 	// Indoor and Setpoint (the resident's, without boost) come from heating devices.
 	Indoor   CentiC `json:"indoor,omitempty"`
 	Setpoint CentiC `json:"setpoint,omitempty"`
-	// Stored, Reserve (the resident's) and HomeLoad (all else in the home) come from batteries.
+	// Stored, Reserve (the resident's) and HomeLoad (all else in the home) come from batteries. A tank gives the first two: its heat, and its floor.
 	Stored   WattHours `json:"stored,omitempty"`
 	Reserve  WattHours `json:"reserve,omitempty"`
 	HomeLoad Watts     `json:"home_load,omitempty"`
@@ -60,6 +60,8 @@ type Report struct {
 	Uptime Millis `json:"uptime,omitempty"`
 	// Abilities are what it can do beyond version 1.
 	Abilities Abilities `json:"abilities,omitempty"`
+	// Car comes from chargers.
+	Car Car `json:"car,omitzero"`
 }
 
 // Fault is a failure of a device's storage. Such a device goes on heating.
@@ -77,7 +79,7 @@ type NoteKind uint8
 // The kinds of note.
 const (
 	NoteOverride NoteKind = iota + 1 // the resident overrode the plan, until Until
-	NoteFloorRun                     // heating began at the comfort floor
+	NoteFloorRun                     // a spell of ModeFloor began
 	NoteFallback                     // the device lost its clock while it held a plan
 	NoteHeld                         // the plan first took effect
 	NoteRestart                      // recovery began

@@ -85,13 +85,14 @@ type DeviceFigures struct {
 	Rated   protocol.Watts     `json:"rated"`
 	Strips  protocol.Watts     `json:"strips,omitempty"`
 	Battery bool               `json:"battery,omitempty"`
-	Usable  protocol.WattHours `json:"usable,omitempty" doc:"A battery's capacity above its reserve."`
+	Usable  protocol.WattHours `json:"usable,omitempty" doc:"A battery's or a tank's capacity above its reserve."`
 	Normal  protocol.Watts     `json:"normal,omitempty" doc:"The forecast of its draw with no cap."`
 	Owed    protocol.WattHours `json:"owed,omitempty" doc:"What it had to catch up."`
 	Held    protocol.Version   `json:"held,omitempty" doc:"The last plan that it had acknowledged."`
 	Issued  protocol.Version   `json:"issued,omitempty" doc:"The last plan booked for it."`
 	Booked  bool               `json:"booked,omitempty" doc:"Whether this booking made that plan."`
 	Running protocol.Watts     `json:"running,omitempty" doc:"What it had been seen to draw flat out, if that was well above its rating."`
+	Kind    string             `json:"kind,omitempty" doc:"Its kind, unless it is a heater or a battery."`
 }
 
 // Action is something that an operator did.

@@ -97,7 +97,7 @@ type calibration struct {
 	pairs    float64                `wire:"4"`
 	errors   [terms]float32         `wire:"5"`
 	// usual is the mean error of the heaters that have been seen to run, by kind.
-	usual [grid.Battery]float32 `wire:"6"`
+	usual [grid.HeatingKinds]float32 `wire:"6"`
 	// doubts is how far each error may be out, once it seems to be more than chance. Until then watts are taken as reported.
 	doubts [terms]float32 `wire:"-"`
 
@@ -252,7 +252,7 @@ func (d *device) scaleDoubt() float32 {
 
 // calibrate brings the section's scales up to date.
 func (s *section) calibrate() {
-	var seen [grid.Battery]mean
+	var seen [grid.HeatingKinds]mean
 	for _, z := range s.zones {
 		s.eachHeater(z, func(d *device) {
 			if d.unit.running.count > 0 {

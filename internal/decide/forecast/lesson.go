@@ -168,7 +168,7 @@ func (s *section) learn(now protocol.Instant) {
 		var ordinary, disturbed surveys
 		var inEvent wallSurvey
 		var houses, hidden float32
-		var paces [grid.Battery]paceSurvey
+		var paces [grid.HeatingKinds]paceSurvey
 		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h thermal.House) bool { return h.Exchange > 0 })
 		s.eachHeater(z, func(d *device) {
 			if houses++; (walled || d.mirror != nil) && (!d.undisturbed(now) || d.inStep(now)) {
@@ -229,7 +229,7 @@ type kindSum struct {
 
 // fitHouses solves each house, and then takes their mean as the zone's typical house.
 func (s *section) fitHouses(z *zone, now protocol.Instant) {
-	var sums [grid.Battery]kindSum
+	var sums [grid.HeatingKinds]kindSum
 	var perWatt mean // the warming that a watt of electric heating gives
 	var votes thermal.Vote
 	a := z.air(now.Minute())

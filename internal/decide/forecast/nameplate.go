@@ -38,7 +38,7 @@ func (d *device) setNameplate(n thermal.Plant) {
 // followNewRatings starts a zone's typical house again if most of those that it comes from have been given very different ratings.
 // It is in terms of the old ones, and each house would explain the gap in its loss by a mass that it does not have.
 func (s *section) followNewRatings(z *zone) {
-	var taught, corrected [grid.Battery]int
+	var taught, corrected [grid.HeatingKinds]int
 	s.eachHeater(z, func(d *device) {
 		if !d.evidence.Empty() || d.upkeep.used {
 			if taught[d.plant.Kind]++; d.unit.corrected {

@@ -79,7 +79,7 @@ func (r *round) loadUnits(s *site, outlook *forecast.Transformer) {
 			home := &s.view.Homes[index]
 			for i := range home.Devices {
 				d := &home.Devices[i]
-				if supplies != (d.Nameplate.Kind == grid.Battery) {
+				if supplies != d.Nameplate.Kind.Supplies() {
 					continue
 				}
 				describe := r.describer(s, outlook, home, d, len(s.Units)-first)

@@ -54,7 +54,7 @@ func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
 	a := &r.ledger.Accounts[account]
 	l := &leaver{
 		Excess: excess, account: account, old: a.Newest(), unanswered: len(a.Unanswered()) > 0,
-		battery: a.Nameplate.Battery, silent: r.Silent(a.Slot), medical: !a.Nameplate.Battery && r.State.Medical(a.Slot),
+		battery: a.Nameplate.Kind.Supplies(), silent: r.Silent(a.Slot), medical: !a.Nameplate.Kind.Supplies() && r.State.Medical(a.Slot),
 	}
 	// A plan that is declined as late is made again, so one that has not begun tries for the next minute.
 	l.From = max(l.From, r.Now+1)

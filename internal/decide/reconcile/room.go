@@ -89,7 +89,7 @@ func (r *Reconciler) neighbours(silentToo bool) (neighbours []neighbour) {
 		if old == nil || r.draft.Tried(i) != nil || !r.State.Yields(a, r.Now) {
 			continue
 		}
-		if silent, battery := r.Silent(a.Slot), a.Nameplate.Battery; !silent || silentToo && a.Pending() == 0 {
+		if silent, battery := r.Silent(a.Slot), a.Nameplate.Kind.Supplies(); !silent || silentToo && a.Pending() == 0 {
 			neighbours = append(neighbours, neighbour{i, old, old.Caps, slices.Index([]bool{!silent && battery, !silent, battery, true}, true)})
 		}
 	}
@@ -113,7 +113,7 @@ func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 	}
 	from, until := r.turnAround(best, m)
 	turn := best.caps.At(m)
-	if !r.ledger.Accounts[best.account].Nameplate.Battery && r.overWithNoEvent(m) && r.hoped.Spare[m-r.Now] >= 0 {
+	if !r.ledger.Accounts[best.account].Nameplate.Kind.Supplies() && r.overWithNoEvent(m) && r.hoped.Spare[m-r.Now] >= 0 {
 		// No turn could ever fit, but the same heat does with no cap, within what the transformer carries anyway.
 		best.caps = fill(best.caps, from, until, protocol.Free)
 		return true
@@ -149,7 +149,7 @@ func (r *Reconciler) chills(n *neighbour, m protocol.Minute) bool {
 		return most
 	}
 	from, until := r.turnAround(n, m)
-	return !a.Nameplate.Battery && deepest(fill(n.caps, from, until, 0)) > max(deepest(n.old.Caps), a.Needs(ledger.LongestCatchUp/2))
+	return a.Nameplate.Kind.Warms() && deepest(fill(n.caps, from, until, 0)) > max(deepest(n.old.Caps), a.Needs(ledger.LongestCatchUp/2))
 }
 
 // lower adds a neighbour's plan to the wave, and reports whether it could. With fewer turns it ends colder, and

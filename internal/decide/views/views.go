@@ -151,7 +151,7 @@ func (r *Reader) deviceView(account *ledger.Account, unmet []grid.Slot) schema.D
 	}
 	if latest.Heard != 0 {
 		view.LastReport, view.StoredKWh = latest.Heard.Time(), float64(latest.Stored)/1000
-		if d.Kind != grid.Battery {
+		if d.Kind.Warms() {
 			view.IndoorC, view.SetpointC = latest.Indoor.C(), latest.Setpoint.C()
 		}
 	}

@@ -49,29 +49,7 @@ func (h Home) Equal(other Home) bool {
 		h.Medical == other.Medical && slices.Equal(h.OptOuts, other.OptOuts)
 }
 
-// Kind is a type of device.
-type Kind uint8
-
-// The kinds of device.
-const (
-	HeatPump   Kind = iota + 1
-	Resistance      // a thermostat on baseboard or other electric heat
-	Furnace         // a thermostat on a fuel furnace; only the blower is electric
-	Battery
-)
-
-// KindNames gives each kind's name in files and in the API.
-var KindNames = [...]string{HeatPump: "heat_pump", Resistance: "resistance", Furnace: "furnace", Battery: "battery"}
-
-// String returns the kind's name, or nothing if it has none.
-func (k Kind) String() string {
-	if int(k) < len(KindNames) {
-		return KindNames[k]
-	}
-	return ""
-}
-
-// MaxHomeDevices is how many heaters and batteries a home may have in all: a thermostat in every room of a mansion.
+// MaxHomeDevices is how many devices a home may have in all: a thermostat in every room of a mansion.
 // It bounds the work of changing or moving one home, and stops a file that puts every device in the same one.
 const MaxHomeDevices = 64
 
@@ -80,13 +58,13 @@ type Device struct {
 	ID   string `wire:"1"`
 	Home string `wire:"2"`
 	Kind Kind   `wire:"3"`
-	// Rated is the draw of the compressor, heater or blower, or a battery's power in either direction.
+	// Rated is the draw of the compressor, heater, blower or charger, or a battery's power in either direction.
 	Rated  protocol.Watts `wire:"4"`
 	Strips protocol.Watts `wire:"5"` // backup heat, on top of Rated
 	// MinRun and MinRest protect a compressor.
 	MinRun  protocol.Millis `wire:"6"`
 	MinRest protocol.Millis `wire:"7"`
-	// The rest describe a battery.
+	// Capacity and Reserve describe a battery or a tank, whose reserve is its floor. The rest describe a battery.
 	Capacity     protocol.WattHours `wire:"8"`
 	Reserve      protocol.WattHours `wire:"9"`
 	RoundTripPct uint8              `wire:"10"`

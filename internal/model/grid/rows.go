@@ -196,8 +196,11 @@ func (r *DeviceRow) Over(old *Device) Device {
 	keep(r.Blank.Has(ReserveCell), &d.Reserve, old.Reserve)
 	keep(r.Blank.Has(RoundTripCell), &d.RoundTripPct, old.RoundTripPct)
 	keep(r.Blank.Has(MayExportCell), &d.MayExport, old.MayExport)
-	if d.Kind != Battery {
-		d.Capacity, d.Reserve, d.RoundTripPct, d.MayExport = 0, 0, 0, false
+	if !d.Kind.Stores() {
+		d.Capacity, d.Reserve = 0, 0
+	}
+	if !d.Kind.Supplies() {
+		d.RoundTripPct, d.MayExport = 0, false
 	}
 	return d
 }

@@ -159,7 +159,7 @@ func (r *Reader) addDevice(row *row) {
 		d.Replaces = row.name("replaces")
 	}
 	if d.Kind == 0 && !d.Blank.Has(grid.KindCell) {
-		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames[1:], ", "))
+		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames()[:grid.Battery], ", "))
 	}
 	d.Rated = scaled[protocol.Watts](row.number("rated_kw", bounds{0.001, 200}), 1000)
 	d.Strips = scaled[protocol.Watts](row.number("strips_kw", bounds{0, 200}), 1000)

@@ -69,9 +69,6 @@ const (
 	largestCapacity protocol.WattHours = 200_000
 )
 
-// largestRated is a home's electric draw. A furnace's is its blower's, and not its burner's.
-var largestRated = map[grid.Kind]protocol.Watts{grid.HeatPump: 20_000, grid.Resistance: 50_000, grid.Furnace: 3000, grid.Battery: 50_000}
-
 func implausibleLimit(limit, nameplate protocol.Watts) bool {
 	return limit.KW() > mostOverNameplate*nameplate.KW() || limit.KW() < leastOfNameplate*nameplate.KW()
 }
@@ -123,7 +120,7 @@ func (c *comparison) doubtDevice(before, after *grid.Device) {
 		c.doubts.add(implausible, schema.TableDevices, after.ID, "%s is %s, far more than a home's %s has", column, cell(value), after.Kind)
 	}
 	switch {
-	case after.Rated > largestRated[after.Kind] && (after.Rated != before.Rated || after.Kind != before.Kind):
+	case after.Rated > after.Kind.Traits().Largest && (after.Rated != before.Rated || after.Kind != before.Kind):
 		doubt("rated_kw", after.Rated)
 	case after.Strips > largestStrips && after.Strips != before.Strips:
 		doubt("strips_kw", after.Strips)

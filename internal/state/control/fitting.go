@@ -21,14 +21,6 @@ type fitting struct {
 	evicts   bool
 }
 
-// roleOf says what a kind of device is to its home. No device changes its role, or replaces one that has the other.
-func roleOf(kind grid.Kind) string {
-	if kind == grid.Battery {
-		return "battery"
-	}
-	return "heater"
-}
-
 // fit works out a row's fitting in a home, which is nil if it is new. A device that was removed or replaced
 // comes back only if its row says so, since exports go on listing old devices.
 func (d *Directory) fit(home *homeRow, row *grid.DeviceRow) fitting {
@@ -62,7 +54,7 @@ func (d *Directory) fitAll(home *homeRow, rows []*grid.DeviceRow) []fitting {
 func (s *State) importDevices(c *Command, index uint64, home *homeRow, rows []*grid.DeviceRow) {
 	d, before := &s.Directory, len(home.devices)
 	for _, f := range d.fitAll(home, rows) {
-		id, role := f.device.ID, roleOf(f.device.Kind)
+		id, role := f.device.ID, f.device.Kind.Role()
 		var changes fieldChanges
 		switch {
 		case f.isIn && f.evicts && home.remove(f.replaces.ID):
@@ -138,10 +130,10 @@ func (c *comparison) soundDevice(row *grid.DeviceRow, f *fitting, housed bool) b
 		fault("it is new, so it needs home_id, kind and rated_kw")
 	case !housed:
 		fault("home %q is neither enrolled nor in this import", device.Home)
-	case f.known != nil && roleOf(f.known.Kind) != roleOf(device.Kind):
+	case f.known != nil && f.known.Kind.Role() != device.Kind.Role():
 		fault("a heater cannot become a battery, nor a battery a heater; give it a new id")
-	case device.Kind == grid.Battery && device.Capacity == 0 && row.Blank.Has(grid.CapacityCell):
-		fault("capacity_kwh is empty; a new battery needs it")
+	case device.Kind.Stores() && device.Capacity == 0 && row.Blank.Has(grid.CapacityCell):
+		fault("capacity_kwh is empty; a new %s needs it", device.Kind.Role())
 	case device.Reserve > device.Capacity:
 		fault("reserve_kwh is %s, which is more than its capacity_kwh of %s", cell(device.Reserve), cell(device.Capacity))
 	}
@@ -165,7 +157,7 @@ func (r *refit) count(f *fitting) bool {
 		if f.known == nil {
 			c.adds(devicesTable, id)
 		}
-		if others := r.unlisted(roleOf(f.device.Kind)); len(others) > 0 && !f.evicts {
+		if others := r.unlisted(f.device.Kind.Role()); len(others) > 0 && !f.evicts {
 			c.describe(schema.TableDevices, id, func() string { return "is added beside " + strings.Join(others, ", ") + " in home " + r.homeID })
 		}
 	case f.known.Device == f.device && f.evicts:

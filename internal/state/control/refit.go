@@ -60,7 +60,7 @@ func (r *refit) present(role string) []string {
 	if r.home == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(r.home.devices), func(id string) bool { return roleOf(r.directory.devices.get(id).Kind) != role })
+	return slices.DeleteFunc(slices.Clone(r.home.devices), func(id string) bool { return r.directory.devices.get(id).Kind.Role() != role })
 }
 
 // unlisted lists those of which the import says nothing.
@@ -83,7 +83,7 @@ func (r *refit) findReplaced() {
 		case row.Replaces == "":
 			row.Replaces = r.predecessor(&f.device)
 			row.Adds, rows[i] = row.Replaces == "", &row
-		case f.replaces == nil && len(r.unlisted(roleOf(f.device.Kind))) == 0:
+		case f.replaces == nil && len(r.unlisted(f.device.Kind.Role())) == 0:
 			// Exports name devices that left before the first import. That is a slip only if the home has one that could be meant.
 			row.Adds, rows[i] = true, &row
 		}
@@ -94,12 +94,12 @@ func (r *refit) findReplaced() {
 // predecessor returns the device that an arriving one plainly replaces, or nothing. In doubt it is added: a device
 // that is wrongly kept is only silent, while one that is wrongly removed takes its room out of the programme.
 func (r *refit) predecessor(arriving *grid.Device) string {
-	role := roleOf(arriving.Kind)
+	role := arriving.Kind.Role()
 	var arrivals int
 	var removed []string
 	for _, i := range r.listed {
 		switch f := &r.fittings[i]; {
-		case roleOf(f.device.Kind) != role:
+		case f.device.Kind.Role() != role:
 		case !f.wasIn:
 			arrivals++
 		case !f.isIn:
@@ -128,13 +128,13 @@ func (r *refit) soundReplacement(row *grid.DeviceRow, f *fitting) bool {
 	case listed != nil && listed.isIn:
 		r.fault(schema.TableDevices, row.ID, "it replaces %q, which this import keeps; give that one the status removed", row.Replaces)
 	case old == nil:
-		if !f.wasIn && !row.Adds && len(r.unlisted(roleOf(f.device.Kind))) > 0 {
+		if !f.wasIn && !row.Adds && len(r.unlisted(f.device.Kind.Role())) > 0 {
 			r.fault(schema.TableDevices, row.ID, "it replaces %q, which was never enrolled; name one of its home's devices, or none", row.Replaces)
 		}
 	case old.Home != r.homeID:
 		r.fault(schema.TableDevices, row.ID, "it replaces %q, which belongs to home %q", old.ID, old.Home)
-	case roleOf(old.Kind) != roleOf(f.device.Kind):
-		r.fault(schema.TableDevices, row.ID, "a %s cannot replace the %s %q", roleOf(f.device.Kind), roleOf(old.Kind), old.ID)
+	case old.Kind.Role() != f.device.Kind.Role():
+		r.fault(schema.TableDevices, row.ID, "a %s cannot replace the %s %q", f.device.Kind.Role(), old.Kind.Role(), old.ID)
 	}
 	return r.faulty == faulty
 }

@@ -19,6 +19,8 @@ const (
 	RunningOn protocol.Minute = 45
 	// LongestCatchUp bounds a debt, as the comfort floor bounds the real one.
 	LongestCatchUp protocol.Minute = 6 * 60
+	// Night is the time over which a car's normal draw is a mean. All of that energy may be wanted as soon as the car is held.
+	Night protocol.Minute = 12 * 60
 	// stripsAfter is the time with no heat after which a home may be cold enough for its backup strips.
 	stripsAfter protocol.Minute = 3 * 60
 )
@@ -31,9 +33,9 @@ func energy(w protocol.Watts, m protocol.Minute) WattMinutes { return WattMinute
 // Nameplate is what the ledger needs of a device's enrolment.
 type Nameplate struct {
 	Rated, Strips protocol.Watts
-	// Usable is a battery's capacity above its reserve.
-	Usable  protocol.WattHours
-	Battery bool
+	// Usable is a battery's or a tank's capacity above its reserve.
+	Usable protocol.WattHours
+	Kind   grid.Kind
 	// Exports means that it may supply more than its home draws.
 	Exports bool
 	// Run is the shortest turn in which its compressor starts.
@@ -42,7 +44,7 @@ type Nameplate struct {
 
 // NameplateOf returns a device's nameplate.
 func NameplateOf(d *grid.Device) Nameplate {
-	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Battery: d.Kind == grid.Battery, Exports: d.MayExport, Run: protocol.Minute(d.MinRun/protocol.OneMinute) + 1}
+	return Nameplate{Rated: d.Rated, Strips: d.Strips, Usable: max(0, d.Capacity-d.Reserve), Kind: d.Kind, Exports: d.MayExport, Run: protocol.Minute(d.MinRun/protocol.OneMinute) + 1}
 }
 
 // Draws returns what the device draws flat out, without any strips that would join in.
@@ -58,7 +60,7 @@ func (a *Account) plate() Nameplate {
 // believed returns the normal draw that the ledger reckons with, given a forecast of it.
 // A heater that drew less than a quarter of its rating would not be worth holding.
 func (a *Account) believed(normal protocol.Watts) protocol.Watts {
-	if normal = min(normal, maxCap); a.Departed || a.Nameplate.Battery {
+	if normal = min(normal, maxCap); a.Departed || !a.Nameplate.Kind.Warms() {
 		return normal
 	}
 	return max(normal, a.Nameplate.Rated/4)
@@ -87,8 +89,13 @@ func (a *Account) debtor(normal protocol.Watts) debtor {
 	d.needs = d.normal * 7 / 8
 	d.repays = max(d.Rated-d.needs, d.Rated/8, 1)
 	d.least, d.most = energy(d.repays, ShortestCatchUp), energy(d.repays, LongestCatchUp)
-	if d.Battery {
+	if d.Kind.Stores() {
 		d.most = max(d.least, min(d.most, withLosses(WattMinutes(d.Usable)*60)))
+		return d
+	}
+	if d.Kind.Visits() {
+		d.most = max(d.least, min(d.most, energy(d.normal, Night)))
+		d.swing = d.most
 		return d
 	}
 	if d.swing = energy(d.repays, RunningOn); d.Strips > 0 {

@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -10,7 +11,7 @@ import (
 func exportingStreet() *street {
 	s := newStreet(50_000)
 	for i := range s.Accounts {
-		s.Accounts[i].Nameplate = ledger.Nameplate{Rated: 11_500, Usable: 1000, Battery: true, Exports: i < 10}
+		s.Accounts[i].Nameplate = ledger.Nameplate{Rated: 11_500, Usable: 1000, Kind: grid.Battery, Exports: i < 10}
 	}
 	return s
 }

@@ -47,9 +47,9 @@ func (r *trial) plan(a *ledger.Account) *protocol.Plan {
 		m += 1 + r.minutes(25)
 	}
 	p.Caps = p.Caps.Then(m, protocol.Free)
-	if a.Nameplate.Battery && newest != nil {
+	if a.Nameplate.Kind.Supplies() && newest != nil {
 		p.Discharge = newest.Discharge
-	} else if a.Nameplate.Battery && len(p.Caps) > 0 {
+	} else if a.Nameplate.Kind.Supplies() && len(p.Caps) > 0 {
 		p.Discharge = p.Discharge.Then(p.Caps[0].From, 2000).Then(p.Caps[0].From+1+r.minutes(90), protocol.Free)
 	}
 	p.CutEnd = r.now + r.minutes(30)
@@ -115,7 +115,7 @@ func (r *trial) publish(b *ledger.Booking) {
 	for i, a := range r.ledger.Accounts {
 		n := a.Nameplate
 		figures.Devices = append(figures.Devices, judge.DeviceFigures{
-			Device: strconv.Itoa(i), Rated: n.Rated, Strips: n.Strips, Battery: n.Battery, Usable: n.Usable,
+			Device: strconv.Itoa(i), Rated: n.Rated, Strips: n.Strips, Battery: n.Kind.Supplies(), Usable: n.Usable,
 			Normal: b.Normal[i], Owed: protocol.WattHours(a.Owed/60 + 1), Held: a.Held, Issued: a.Issued,
 			Booked: slices.ContainsFunc(b.Grants, func(g ledger.Grant) bool { return g.Account == i }),
 		})
@@ -237,7 +237,7 @@ func newTrial(t *testing.T, seed uint64, refused map[ledger.Bound]int) *trial {
 	r := &trial{T: t, random: rand.New(rand.NewPCG(seed, 1)), now: 30_000_000, refused: refused}
 	for slot, nameplate := range []ledger.Nameplate{
 		{Rated: 3000}, {Rated: 3000}, {Rated: 3000}, {Rated: 500},
-		{Rated: 3000, Strips: 3000 * protocol.Watts(seed%2)}, {Rated: 4000, Battery: true, Usable: 2000},
+		{Rated: 3000, Strips: 3000 * protocol.Watts(seed%2)}, {Rated: 4000, Kind: grid.Battery, Usable: 2000},
 	} {
 		r.ledger.Accounts = append(r.ledger.Accounts, ledger.Account{Slot: grid.Slot(slot), Nameplate: nameplate})
 		r.twin.devices = append(r.twin.devices, &twinDevice{Nameplate: nameplate})

@@ -64,7 +64,7 @@ func (d *twinDevice) mayHold() []*protocol.Plan {
 }
 
 func (d *twinDevice) believed(normal protocol.Watts) protocol.Watts {
-	if d.Battery {
+	if d.Kind.Supplies() {
 		return normal
 	}
 	return max(normal, d.Rated/4)
@@ -76,12 +76,12 @@ func (d *twinDevice) live(p *protocol.Plan, normal protocol.Watts, owed int, m p
 	needs := int(normal) * 7 / 8
 	repays := max(int(d.Rated)-needs, int(d.Rated)/8)
 	most := 360 * repays
-	if d.Battery {
+	if d.Kind.Supplies() {
 		most = max(15*repays, min(most, int(d.Usable)*60*9/8))
 	}
 	owed = min(owed, most)
 	least := 0
-	if !d.Battery && len(p.Caps) > 0 && p.Caps[0].From == m+1 {
+	if !d.Kind.Supplies() && len(p.Caps) > 0 && p.Caps[0].From == m+1 {
 		least = 45 * repays
 	}
 	supplied := int(min(max(0, p.Discharge.At(m)), d.Rated)) * 9 / 8

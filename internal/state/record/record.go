@@ -69,6 +69,7 @@ type Account struct {
 	Issued  protocol.Version   `wire:"9"`
 	Booked  bool               `wire:"10"`
 	Running protocol.Watts     `wire:"140"`
+	Kind    string             `wire:"930,since5"`
 }
 
 // Kind says what an Entry records.

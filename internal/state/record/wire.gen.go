@@ -56,6 +56,11 @@ func (m *Account) WriteWire(w *wire.Writer) {
 	if m.Running != 0 {
 		w.Int(140, int64(m.Running))
 	}
+	if w.Has(5) {
+		if m.Kind != "" {
+			w.String(930, string(m.Kind))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -84,6 +89,8 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Booked)
 		case 140:
 			wire.ReadInt(r, &m.Running)
+		case 930:
+			wire.ReadString(r, &m.Kind)
 		default:
 			r.Skip()
 		}
@@ -103,6 +110,7 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.Issued)
 	wire.Zero(&m.Booked)
 	wire.Zero(&m.Running)
+	wire.Zero(&m.Kind)
 }
 
 // WriteWire is for package wire.

@@ -119,7 +119,7 @@ func (s *State) ratedFor(cut commitment.Span, slot grid.Slot) commitment.Watts {
 	if home := &s.Homes[d.home]; d.Standing != Enrolled || home.Medical || home.OptOuts.Overlaps(cut.From, cut.Until) {
 		return 0
 	}
-	if isBattery(&d.Device) {
+	if d.Kind.Supplies() {
 		return commitment.Watts(2*d.Rated + d.Strips) // from charging to discharging
 	}
 	return commitment.Watts(d.Rated + d.Strips)

@@ -52,14 +52,12 @@ func (a *applier) checkReferences(fleet *grid.Fleet) error {
 		if home := a.FindHome(d.Home); !homes[d.Home] && (home == nil || home.Standing != Enrolled) {
 			return schema.Errorf(schema.Invalid, "device %q is in home %q, which is not enrolled in its shard", d.ID, d.Home)
 		}
-		if slot, known := a.slots[d.ID]; known && (a.Devices[slot].Home != d.Home || isBattery(&a.Devices[slot].Device) != isBattery(&d)) {
+		if slot, known := a.slots[d.ID]; known && (a.Devices[slot].Home != d.Home || a.Devices[slot].Kind.Role() != d.Kind.Role()) {
 			return schema.Errorf(schema.Invalid, "device %q cannot change its home, nor between heater and battery; give it a new id", d.ID)
 		}
 	}
 	return nil
 }
-
-func isBattery(d *grid.Device) bool { return d.Kind == grid.Battery }
 
 func (a *applier) putTransformer(row grid.Transformer) {
 	i, known := a.transformers[row.ID]
@@ -165,13 +163,8 @@ func (s *State) seat(slot grid.Slot) {
 	d.home = s.homes[d.Home]
 	list := &s.Homes[d.home].Devices
 	at, listed := slices.BinarySearchFunc(*list, slot, func(a, b grid.Slot) int {
-		switch battery := isBattery(&s.Devices[a].Device); {
-		case battery == isBattery(&s.Devices[b].Device):
-			return cmp.Compare(a, b)
-		case battery:
-			return 1
-		}
-		return -1
+		// Heaters come first, whatever their kind.
+		return cmp.Or(cmp.Compare(max(s.Devices[a].Kind, grid.HeatingKinds-1), max(s.Devices[b].Kind, grid.HeatingKinds-1)), cmp.Compare(a, b))
 	})
 	if !listed {
 		*list = slices.Insert(*list, at, slot)

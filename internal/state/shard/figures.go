@@ -20,10 +20,13 @@ func (a *applier) figures(l *ledger.Ledger, grants []ledger.Grant) []record.Acco
 		}
 		if n := account.Nameplate; !account.Departed {
 			rows = append(rows, record.Account{
-				Device: a.Devices[account.Slot].ID, Rated: n.Rated, Strips: n.Strips, Battery: n.Battery, Usable: n.Usable,
+				Device: a.Devices[account.Slot].ID, Rated: n.Rated, Strips: n.Strips, Battery: n.Kind.Supplies(), Usable: n.Usable,
 				Normal: account.Normal, Owed: protocol.WattHours((account.Owes(a.now) + 59) / 60),
 				Held: account.Held, Issued: account.Issued, Booked: booked, Running: account.Running,
 			})
+			if n.Kind.Traits().Since5 {
+				rows[len(rows)-1].Kind = n.Kind.String()
+			}
 		}
 	}
 	return rows

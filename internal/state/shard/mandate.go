@@ -60,9 +60,9 @@ func (e *Event) cuts() bool { return e.Stage != Refused && e.Start < e.End }
 // Medical reports whether a device is in a home that must have heat, whatever room there is.
 func (s *State) Medical(slot grid.Slot) bool { return s.Homes[s.Devices[slot].home].Medical }
 
-// Floor returns the deepest floor that a device's plans may have, or zero if it is a battery.
+// Floor returns the deepest floor that a device's plans may have, or zero if it does not heat the home.
 func (s *State) Floor(slot grid.Slot) protocol.CentiC {
-	if d := &s.Devices[slot]; d.Kind != grid.Battery {
+	if d := &s.Devices[slot]; d.Kind.Warms() {
 		return s.Homes[d.home].FloorBelow
 	}
 	return 0
@@ -94,7 +94,7 @@ func (s *State) appendRestricted(found []Excess, slot grid.Slot, plan *protocol.
 		return found
 	}
 	// Even a turn keeps a medical home from its strips, and from its heat if the device loses its clock.
-	if s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()) && (withholds(account, plan, soon, ledger.Never) || s.Medical(slot) && !account.Nameplate.Battery) {
+	if s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()) && (withholds(account, plan, soon, ledger.Never) || s.Medical(slot) && !account.Nameplate.Kind.Supplies()) {
 		found = append(found, Excess{Until: ledger.Never, Excluded: true})
 	}
 	if excess, until := s.pastItsCuts(account, plan, now); withholds(account, plan, max(soon, excess.From), until) {
@@ -251,7 +251,7 @@ func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
 
 // MayEndLater reports whether a withdrawal may put off the end of a device's plan. In a freeze under format 4, only a battery's may.
 func (s *State) MayEndLater(account *ledger.Account) bool {
-	return !s.Frozen || account.Nameplate.Battery || s.Level.Has(wire.Format5)
+	return !s.Frozen || account.Nameplate.Kind.Supplies() || s.Level.Has(wire.Format5)
 }
 
 // Forbids says why a device must not be given a plan, whatever room there is.
@@ -347,7 +347,7 @@ func withholds(account *ledger.Account, plan *protocol.Plan, from, until protoco
 
 // restrains reports whether a cap is less than a turn. A battery charges at any rate.
 func restrains(account *ledger.Account, limit protocol.Watts) bool {
-	return limit == 0 || !account.Nameplate.Battery && limit != protocol.Free && limit < account.Draws()
+	return limit == 0 || !account.Nameplate.Kind.Supplies() && limit != protocol.Free && limit < account.Draws()
 }
 
 // nextStep returns the first minute after m in which either of a plan's schedules changes, or ledger.Never.

@@ -154,7 +154,7 @@ func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon pro
 // share reports whether a plan should give less in a part where a cut stands beside the recalled one.
 // A battery keeps that cut's share of its rated power, which is at least that share of what it supplied.
 func (r Recall) share(d *Device, plan *protocol.Plan, part *Excess) bool {
-	if r.SharePct == 0 || d.Kind != grid.Battery {
+	if r.SharePct == 0 || !d.Kind.Supplies() {
 		return r.SharePct > 0
 	}
 	part.Supply = d.Rated * protocol.Watts(100-r.SharePct) / 100
@@ -260,7 +260,7 @@ func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Exces
 		if part.Shared {
 			allowed += (m - part.From) * protocol.Minute(100-r.SharePct) / 100
 		}
-		if account.Nameplate.Battery && plan.Discharge.At(m-1) > part.Supply || !account.Nameplate.Battery && account.Behind(plan, now, m)-before > account.Needs(allowed) {
+		if account.Nameplate.Kind.Supplies() && plan.Discharge.At(m-1) > part.Supply || !account.Nameplate.Kind.Supplies() && account.Behind(plan, now, m)-before > account.Needs(allowed) {
 			return true
 		}
 	}

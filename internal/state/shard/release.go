@@ -88,7 +88,7 @@ func (a *applier) joinRelease(home *Home, d *Device) {
 		if until := a.Devices[slot].ReleasedUntil; until > a.now {
 			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
 		}
-		if other := &a.Devices[slot]; other.FreedUntil() > a.now && isBattery(&other.Device) == isBattery(&d.Device) {
+		if other := &a.Devices[slot]; other.FreedUntil() > a.now && other.Kind.Role() == d.Kind.Role() {
 			d.OverriddenUntil = max(d.OverriddenUntil, other.FreedUntil())
 		}
 	}

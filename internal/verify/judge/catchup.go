@@ -32,6 +32,8 @@ type DeviceFigures struct {
 	Booked bool             `json:"booked,omitempty"`
 	// Running is what it draws flat out, if that is more than Rated.
 	Running protocol.Watts `json:"running,omitempty"`
+	// Kind is empty for a heater or a battery.
+	Kind string `json:"kind,omitempty"`
 }
 
 // house is the judge's own reading of how a device falls behind and catches up, in watts and

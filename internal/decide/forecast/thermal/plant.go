@@ -19,7 +19,7 @@ type Plant struct {
 }
 
 // Heats reports whether it is a heater.
-func (p Plant) Heats() bool { return p.Kind < grid.Battery }
+func (p Plant) Heats() bool { return p.Kind.Warms() }
 
 // Most returns its highest draw.
 func (p Plant) Most() float32 { return p.Rated + p.Strips }

@@ -150,7 +150,7 @@ func (f *fitter) chooseSlot(a *attempt) {
 	}
 	if plan.Restart > wanted {
 		plan.Caps = ledger.Rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
-		if !f.accounts[a.Account].Nameplate.Battery { // no home waits for heat so that a battery can charge sooner
+		if f.accounts[a.Account].Nameplate.Kind.Warms() { // no home waits for heat so that a battery can charge sooner
 			f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
 		}
 	}
