@@ -91,6 +91,13 @@ func (w *Writer) Needs(format Level, what string, write func()) {
 	*w = kept
 }
 
+// NeedsValue fails an Encode below the format with which a value of an enumeration arrived.
+func (w *Writer) NeedsValue(format Level, what string) {
+	if !w.Has(format) {
+		w.lacks = &LevelError{What: what, At: w.level, Needs: format}
+	}
+}
+
 // Stamp checks that the message begins with a format that this release reads.
 func (r *Reader) Stamp() { r.Level(new(Level)) }
 

@@ -1,6 +1,9 @@
 package grid
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/protocol"
+)
 
 // Kind is a type of device. Code elsewhere asks a kind for its traits, and names one only where it models it.
 type Kind uint8
@@ -34,8 +37,8 @@ type Traits struct {
 	Supplies bool
 	// Visits means that what it fills comes and goes, and arrives with a whole day's need.
 	Visits bool
-	// Since5 means that no format before 5 can hold it.
-	Since5 bool
+	// Arrived is the first format that can hold it, or zero if all can.
+	Arrived wire.Level
 	// Largest is the most that a home's is rated at. A furnace's is its blower's, and not its burner's.
 	Largest protocol.Watts
 }
@@ -46,8 +49,8 @@ var traits = [Kinds]Traits{
 	Resistance:  {Name: "resistance", Role: "heater", Warms: true, Largest: 50_000},
 	Furnace:     {Name: "furnace", Role: "heater", Warms: true, Largest: 3000},
 	Battery:     {Name: "battery", Role: "battery", Stores: true, Supplies: true, Largest: 50_000},
-	WaterHeater: {Name: "water_heater", Role: "water heater", Stores: true, Since5: true, Largest: 12_000},
-	CarCharger:  {Name: "car_charger", Role: "car charger", Visits: true, Since5: true, Largest: 22_000},
+	WaterHeater: {Name: "water_heater", Role: "water heater", Stores: true, Arrived: wire.Format5, Largest: 12_000},
+	CarCharger:  {Name: "car_charger", Role: "car charger", Visits: true, Arrived: wire.Format5, Largest: 22_000},
 }
 
 // Traits returns the kind's traits, which must not be changed. An unknown kind is a heater with no name.
@@ -75,6 +78,9 @@ func (k Kind) Supplies() bool { return k.Traits().Supplies }
 
 // Visits returns that trait.
 func (k Kind) Visits() bool { return k.Traits().Visits }
+
+// Arrived returns that trait. The encoder asks it, and refuses the kind at a lower level.
+func (k Kind) Arrived() wire.Level { return k.Traits().Arrived }
 
 // KindNames returns every kind's name.
 func KindNames() (names []string) {

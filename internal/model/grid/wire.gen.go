@@ -37,6 +37,7 @@ func (m *Device) WriteWire(w *wire.Writer) {
 		w.String(2, string(m.Home))
 	}
 	if m.Kind != 0 {
+		w.NeedsValue(m.Kind.Arrived(), m.Kind.String())
 		w.Uint(3, uint64(m.Kind))
 	}
 	if m.Rated != 0 {

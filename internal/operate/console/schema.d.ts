@@ -20,7 +20,7 @@ declare namespace API {
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
   interface DeviceCounts { armed: number; current: number; planned: number }
-  interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; normal?: number; owed?: number; rated: number; running?: number; strips?: number; usable?: number }
+  interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; kind?: string; normal?: number; owed?: number; rated: number; running?: number; strips?: number; usable?: number }
   interface DeviceRow { capacity_kwh?: number; device_id: string; home_id: string; kind: string; may_export?: boolean; min_rest_s: number; min_run_s: number; rated_kw: number; reserve_kwh?: number; round_trip_pct?: number; status: 'active' | 'removed'; strips_kw: number }
   interface DeviceState { course?: Course; credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }

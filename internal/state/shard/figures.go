@@ -24,7 +24,7 @@ func (a *applier) figures(l *ledger.Ledger, grants []ledger.Grant) []record.Acco
 				Normal: account.Normal, Owed: protocol.WattHours((account.Owes(a.now) + 59) / 60),
 				Held: account.Held, Issued: account.Issued, Booked: booked, Running: account.Running,
 			})
-			if n.Kind.Traits().Since5 {
+			if n.Kind.Arrived() != 0 {
 				rows[len(rows)-1].Kind = n.Kind.String()
 			}
 		}

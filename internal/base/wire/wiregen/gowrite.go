@@ -76,6 +76,9 @@ func presence(x string, s *shape) string {
 func (p *printer) writeValue(x string, n int, s *shape) {
 	switch s.form {
 	case number:
+		if ownMethod(s.typ, "Arrived") != nil {
+			p.line("w.NeedsValue(%s.Arrived(), %[1]s.String())", x)
+		}
 		p.line("w.%s(%d, %s(%s))", s.scalar.method, n, s.scalar.goType, x)
 	case text:
 		p.line("w.String(%d, string(%s))", n, x)

@@ -264,6 +264,7 @@ func (m *Phase) ClearWire() {
 // WriteWire is for package wire.
 func (m *Plant) WriteWire(w *wire.Writer) {
 	if m.Kind != 0 {
+		w.NeedsValue(m.Kind.Arrived(), m.Kind.String())
 		w.Uint(1, uint64(m.Kind))
 	}
 	if m.Rated != 0 {
