@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -33,15 +32,19 @@ func (c *conclusion) judgeTransformers() {
 	for _, e := range c.events {
 		firstStart = min(firstStart, e.start)
 	}
+	for _, p := range c.protections {
+		firstStart = min(firstStart, p.from)
+	}
 	worstPct := math.Inf(-1)
 	var over overLimit
+	orders := c.orders()
 	for _, truth := range c.tally.Truths {
 		t := loading{Truth: truth, load: kilowatts(truth.Load).rolling(), limit: c.limits(truth)}
 		for _, twin := range truth.Twins {
 			t.twins = append(t.twins, kilowatts(twin).rolling())
 		}
 		over.add(t)
-		if slices.ContainsFunc(c.events, func(e *event) bool { return c.addsOverload(e, t) }) {
+		if slices.ContainsFunc(orders, func(o order) bool { return c.addsOverload(o, t) }) {
 			c.result.AddedOverloadTransformers++
 			if len(c.result.Overloaded) < maxFindings {
 				c.result.Overloaded = append(c.result.Overloaded, t.Transformer)
@@ -88,24 +91,35 @@ func (c *conclusion) peakPct(load, limit series, from protocol.Minute) float64 {
 	return peak
 }
 
+// orders returns what has given the dispatcher leave to act: each event that ran, from its call, and each protection.
+func (c *conclusion) orders() []order {
+	orders := slices.Clone(c.protections)
+	for _, e := range c.events {
+		if e.ran() {
+			orders = append(orders, order{e.scope, e.called(), e.end})
+		}
+	}
+	return orders
+}
+
 // addsOverload watches a yardstick, which has no plans, to the end of the run.
-func (c *conclusion) addsOverload(e *event, t loading) bool {
-	if !e.ran() || !e.covers(t.Feeder) {
+func (c *conclusion) addsOverload(o order, t loading) bool {
+	if !o.scope.has(c.districtOf(t.Truth)) {
 		return false
 	}
 	until := c.run.End
 	if c.run.Strategy == StrategyLedger {
-		until = max(c.tally.LastPlanEnds[t.Transformer], e.end) + overloadWatch
+		until = max(c.tally.LastPlanEnds[t.Transformer], o.until) + overloadWatch
 	}
 	if until >= c.run.End && c.stoppedEarly() {
 		c.skip("added_overload")
 	}
 	twinPeak := math.Inf(-1)
 	for _, twin := range t.twins {
-		twinPeak = max(twinPeak, c.during(twin, e.called(), c.run.End).highest())
+		twinPeak = max(twinPeak, c.during(twin, o.from, c.run.End).highest())
 	}
-	limit := c.during(t.limit, e.called(), until)
-	for i, kw := range c.during(t.load, e.called(), min(until, c.run.End)-window+1) {
+	limit := c.during(t.limit, o.from, until)
+	for i, kw := range c.during(t.load, o.from, min(until, c.run.End)-window+1) {
 		if kw > limit[i] && kw > overloadOverTwins*twinPeak {
 			return true
 		}
@@ -116,13 +130,14 @@ func (c *conclusion) addsOverload(e *event, t loading) bool {
 // judgeFeeders reports the worst of the feeders that the guard covers, or of all if none is that large.
 func (c *conclusion) judgeFeeders() {
 	var large, all series
-	for _, name := range slices.Sorted(maps.Keys(c.feeders)) {
-		worstPct, overCeiling := c.rebound(name)
+	for _, name := range c.grid.feeders() {
+		feeder := c.area(c.grid.on(name))
+		worstPct, overCeiling := c.rebound(name, feeder)
 		if math.IsInf(worstPct, -1) {
 			continue
 		}
 		all = append(all, worstPct)
-		if !c.judges("feeder_rebound", float64(c.feeders[name].homes)) {
+		if !c.judges("feeder_rebound", float64(feeder.homes)) {
 			continue
 		}
 		large = append(large, worstPct)
@@ -140,11 +155,12 @@ func (c *conclusion) judgeFeeders() {
 
 // rebound returns a feeder's highest load from any call on, against its twin's, or minus infinity if there is none.
 // An event's ceiling holds until the end of the next, so that one raised ceiling does not excuse every evening.
-func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
-	load, twinPeak := c.feeders[name].load.rolling(), c.feeders[name].twin.rolling().highest()
+func (c *conclusion) rebound(name string, feeder *area) (worstPct float64, overCeiling bool) {
+	load, twinPeak := feeder.load.rolling(), feeder.twin.rolling().highest()
 	ceilingPcts := make(series, len(load)) // zero where no event answers for the load
 	for _, e := range c.events {
-		if !e.ran() || !e.covers(name) {
+		touched := e.scope.on(name)
+		if !e.ran() || len(touched) == 0 {
 			continue
 		}
 		if c.stoppedEarly() || e.end+window > c.run.End {
@@ -154,12 +170,20 @@ func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
 			continue
 		}
 		until := c.run.End
-		if next := c.nextEvent(e, name); next != nil {
+		if next := c.nextEvent(e, touched[0]); next != nil {
 			until = next.end
 		}
 		watched := c.during(ceilingPcts, e.called(), until)
 		for i := range watched {
 			watched[i] = max(watched[i], 100, e.call.CeilingPct)
+		}
+	}
+	for _, p := range c.protections {
+		if len(p.scope.on(name)) > 0 && !c.stoppedEarly() && twinPeak > 0 {
+			watched := c.during(ceilingPcts, p.from, c.run.End)
+			for i := range watched {
+				watched[i] = max(watched[i], 100)
+			}
 		}
 	}
 	worstPct = math.Inf(-1)
@@ -171,51 +195,68 @@ func (c *conclusion) rebound(name string) (worstPct float64, overCeiling bool) {
 	return worstPct, overCeiling
 }
 
-// judgeRecovery counts from the event's end. A feeder's homes drop out when a later event starts there, which answers for them.
+// judgeRecovery counts from the event's end. A district's homes drop out when a later event starts there, which answers for them.
 func (c *conclusion) judgeRecovery(e *event, result *EventResult) {
-	cold, homes, watchedUntil := c.newSeries(), c.newSeries(), e.end
-	for _, name := range e.call.Feeders {
-		feeder, until := c.area([]string{name}), c.run.End
-		if next := c.nextEvent(e, name); next != nil {
+	var count coldCount
+	for _, d := range e.scope {
+		until := c.run.End
+		if next := c.nextEvent(e, d); next != nil {
 			until = min(until, next.start)
 		}
-		for m := max(e.end, c.run.Start); m < until; m++ {
-			cold[c.index(m)] += feeder.cold[c.index(m)]
-			homes[c.index(m)] += float64(feeder.homes)
-		}
-		watchedUntil = max(watchedUntil, until)
+		count.add(c.during(c.districts[d].cold, e.end, until), c.districts[d].homes)
 	}
-	cold, homes = c.during(cold, e.end, watchedUntil), c.during(homes, e.end, watchedUntil)
-	minutes := len(cold)
-	for minutes > 0 && cold[minutes-1] <= maxColdShare*homes[minutes-1] {
+	result.RecoveryMinutes = c.recovery(count, e.call.Event)
+}
+
+// coldCount sums the homes that are watched in each minute, and those of them that are cold.
+type coldCount struct{ cold, homes series }
+
+func (n *coldCount) add(cold series, homes int) {
+	for i, count := range cold {
+		n.addMinute(i, count, homes)
+	}
+}
+
+func (n *coldCount) addMinute(i int, cold float64, homes int) {
+	for len(n.cold) <= i {
+		n.cold, n.homes = append(n.cold, 0), append(n.homes, 0)
+	}
+	n.cold[i], n.homes[i] = n.cold[i]+cold, n.homes[i]+float64(homes)
+}
+
+// recovery judges the minutes until enough homes stay warm. It returns nil if they are not warm when the count ends.
+func (c *conclusion) recovery(n coldCount, after string) *float64 {
+	minutes := len(n.cold)
+	for minutes > 0 && n.cold[minutes-1] <= maxColdShare*n.homes[minutes-1] {
 		minutes--
-	}
-	if minutes < len(cold) {
-		result.RecoveryMinutes = measured(float64(minutes))
 	}
 	switch {
 	case minutes > maxRecoveryMinutes:
-		c.fail("recovery", "over 5%% of %s's homes were still cold %d minutes after it", e.call.Event, minutes)
-	case minutes == len(cold):
+		c.fail("recovery", "over 5%% of homes were still cold %d minutes after %s", minutes, after)
+	case minutes == len(n.cold):
 		c.skip("recovery")
 	}
+	if minutes == len(n.cold) {
+		return nil
+	}
+	return measured(float64(minutes))
 }
 
 // judgeDebt averages over the homes that any event covered.
 func (c *conclusion) judgeDebt() {
 	var lastEnd protocol.Minute
-	covered := map[string]bool{}
+	covered := map[district]bool{}
 	for _, e := range c.events {
 		if e.ran() {
 			lastEnd = max(lastEnd, e.end)
-			for _, feeder := range e.call.Feeders {
-				covered[feeder] = true
+			for _, d := range e.scope {
+				covered[d] = true
 			}
 		}
 	}
 	var homes, heat, battery, capacity float64
 	for _, truth := range c.tally.Truths {
-		if covered[truth.Feeder] {
+		if covered[c.districtOf(truth)] {
 			homes, heat = homes+float64(truth.Homes), heat+truth.HeatDebt.C()
 			battery, capacity = battery+float64(truth.BatteryDebt), capacity+float64(truth.BatteryCapacity)
 		}

@@ -99,8 +99,8 @@ func (d *deviceLog) honestSlot(plan *protocol.Plan, now protocol.Minute) (first 
 			break
 		}
 	}
-	inherited := slices.ContainsFunc(d.earlier, func(p *protocol.Plan) bool { return p.End() > now && p.Restart <= plan.Restart })
-	return first, plan.End() <= now || plan.Restart == first || plan.Restart < first && inherited
+	inherited := slices.ContainsFunc(d.earlier, func(p *protocol.Plan) bool { return p.End() > now && servesCut(p) && p.Restart <= plan.Restart })
+	return first, plan.End() <= now || !servesCut(plan) || plan.Restart == first || plan.Restart < first && inherited
 }
 
 func (l *ledgerLog) judgeBookings(at protocol.Instant, tally *Tally) {

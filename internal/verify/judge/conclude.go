@@ -3,7 +3,6 @@ package judge
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -11,12 +10,16 @@ import (
 
 // conclusion is the working state of Conclude.
 type conclusion struct {
-	run     *Run
-	tally   *Tally
-	result  *Result
-	events  []*event
-	feeders map[string]*area
-	guards  []string // descriptions of the failed ones
+	run    *Run
+	tally  *Tally
+	result *Result
+	events []*event
+	guards []string // descriptions of the failed ones
+
+	protections []order
+	named       map[string]bool // the transformers that any scope names
+	districts   map[district]*area
+	grid        scope
 }
 
 // Conclude works out every figure and guard of a run from the tallies of its parts.
@@ -24,18 +27,12 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	tally := Merge(tallies...)
 	// Sums of floats depend on their order, and the result must not depend on how the run was split.
 	slices.SortFunc(tally.Truths, func(a, b *Truth) int { return cmp.Compare(a.Transformer, b.Transformer) })
-	c := &conclusion{run: run, tally: tally, feeders: map[string]*area{}, result: &Result{
+	c := &conclusion{run: run, tally: tally, result: &Result{
 		Scenario: run.Scenario, Seed: run.Seed, Mode: run.Mode, Strategy: run.Strategy,
 		Devices: tally.Devices, Transformers: len(tally.Truths), ReconnectP99: percentile(tally.Reconnects, 99),
 		GuardsFailed: []string{}, TooSmall: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
 	}}
-	for _, truth := range tally.Truths {
-		if c.feeders[truth.Feeder] == nil {
-			c.feeders[truth.Feeder] = newArea(c.index(run.End))
-		}
-		c.feeders[truth.Feeder].addTruth(truth)
-		c.result.Homes += truth.Homes
-	}
+	c.divideGrid()
 	c.gatherEvents()
 	if run.Strategy == StrategyLedger {
 		c.checkPolls()
@@ -50,6 +47,9 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	c.judgeFeeders()
 	c.judgeDebt()
 	c.judgeCompressors()
+	c.judgeProtectedComfort()
+	c.judgePickup()
+	c.measureHardship()
 	c.chartFleet()
 	c.result.Violations = tally.Violations
 	c.result.Findings = append(append([]string{}, tally.Findings...), c.guards...)
@@ -57,7 +57,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 }
 
 func (c *conclusion) chartFleet() {
-	fleet := c.area(slices.Collect(maps.Keys(c.feeders)))
+	fleet := c.area(c.grid)
 	promised, reported := c.newSeries(), c.newSeries()
 	for _, e := range c.events {
 		promised.add(e.promised, fleet.perHome())
@@ -93,16 +93,6 @@ func (c *conclusion) judges(guard string, homes float64) bool {
 }
 
 func (c *conclusion) stoppedEarly() bool { return c.run.End < c.run.PlannedEnd }
-
-func (c *conclusion) area(feeders []string) *area {
-	sum := newArea(c.index(c.run.End))
-	for _, name := range slices.Sorted(slices.Values(feeders)) {
-		if feeder := c.feeders[name]; feeder != nil {
-			sum.addArea(feeder)
-		}
-	}
-	return sum
-}
 
 func (c *conclusion) index(m protocol.Minute) int { return int(m - c.run.Start) }
 

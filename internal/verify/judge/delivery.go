@@ -14,15 +14,17 @@ const (
 	reportTolerance   = 0.10
 	reportToleranceKW = 0.07
 	minArmedPct       = 95
+	// chanceDeviations is how many standard deviations of the twins are put down to chance.
+	chanceDeviations = 4
 )
 
 // roundingKW is more than a rolling sum leaves of a promise that has ended.
 const roundingKW = 1e-6
 
 func (c *conclusion) judgeEvent(e *event) EventResult {
-	scope := c.area(e.call.Feeders)
+	scope := c.area(e.scope)
 	result := EventResult{
-		Event: e.call.Event, Status: e.call.Status, Asked: e.call.AskPerHome.KW(), Admitted: round(e.call.AdmittedKW * scope.perHome()),
+		Event: e.call.Event, Status: e.call.Status, Asked: e.call.AskPerHome.KW(),
 		Answer: e.call.Answered.Sub(e.call.Asked).Seconds(), FirmByFeeder: map[string]float64{},
 	}
 	e.judgeArming(c.tally.Armings[e.call.ID], c.run, &result)
@@ -32,11 +34,15 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 	} else if armed != nil && *armed < minArmedPct {
 		c.fail("armed_by_start", "%s had %.1f%% of its devices armed by the start", e.call.Event, *armed)
 	}
+	c.judgeSteps(e, scope, &result)
 	if cut := c.during(scope.cut(), e.start, e.end); len(cut) > 0 {
-		result.Firm, result.Mean = firm(cut), measured(cut.mean())
-		result.FirmInExtension = firm(c.during(scope.cut(), e.call.End, e.end))
-		for _, name := range e.call.Feeders {
-			result.FirmByFeeder[name] = *firm(c.during(c.area([]string{name}).cut(), e.start, e.end))
+		result.Mean, result.FirmInExtension = measured(cut.mean()), firm(c.during(scope.cut(), e.call.End, e.end))
+		for _, name := range e.scope.feeders() {
+			feeder := c.area(e.scope.on(name))
+			result.FirmByFeeder[name] = *c.firmBySteps(e, feeder)
+			if c.drawsMore(e, feeder) {
+				result.DrewMore = append(result.DrewMore, name)
+			}
 		}
 		if c.run.Strategy == StrategyLedger {
 			result.Reported = measured(c.during(e.reported, e.start, e.end).mean() * scope.perHome())
@@ -47,6 +53,56 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 		c.judgeRecovery(e, &result)
 	}
 	return result
+}
+
+// judgeSteps gives the admitted and firm kW of each step. The event's own are their means by length.
+func (c *conclusion) judgeSteps(e *event, scope *area, result *EventResult) {
+	var admitted, minutes float64
+	steps := e.steps()
+	for i, s := range steps {
+		length := float64(max(s.until-s.from, 1))
+		admitted, minutes = admitted+s.admittedKW*length, minutes+length
+		if len(e.call.Shape) > 0 {
+			result.Steps = append(result.Steps, StepResult{
+				Minutes: s.until - s.from, Asked: s.askPerHome.KW(), Admitted: round(s.admittedKW * scope.perHome()), Firm: firm(c.cutIn(e, steps, i, scope)),
+			})
+		}
+	}
+	result.Admitted, result.Firm = round(admitted/minutes*scope.perHome()), c.firmBySteps(e, scope)
+}
+
+// cutIn returns the cut in as much of a step as took place. An extension lengthens the last.
+func (c *conclusion) cutIn(e *event, steps []step, i int, a *area) series {
+	if i == len(steps)-1 {
+		return c.during(a.cut(), steps[i].from, e.end)
+	}
+	return c.during(a.cut(), steps[i].from, min(steps[i].until, e.end))
+}
+
+func (c *conclusion) firmBySteps(e *event, a *area) *float64 {
+	var sum, minutes float64
+	steps := e.steps()
+	for i := range steps {
+		if cut := c.cutIn(e, steps, i, a); len(cut) > 0 {
+			sum, minutes = sum+slices.Min(cut.rolling())*float64(len(cut)), minutes+float64(len(cut))
+		}
+	}
+	if minutes == 0 {
+		return nil
+	}
+	return measured(sum / minutes)
+}
+
+// drawsMore reports whether a feeder draws more than its twins' mean in any 15 minutes of a cut, by more than a change of phase would.
+func (c *conclusion) drawsMore(e *event, feeder *area) bool {
+	mean, variance := feeder.twinMean.rolling(), 0.0
+	for i, twin := range feeder.twin.rolling() {
+		variance += (twin - mean[i]) * (twin - mean[i]) / float64(len(mean))
+	}
+	rise := feeder.load.scaled(1)
+	rise.add(feeder.twinMean, -1)
+	// One of five twins strays from their mean by 4/5 of its variance, and a sixth by 6/5.
+	return c.during(rise, e.start, e.end).rolling().highest() > chanceDeviations*math.Sqrt(variance*6/4)+roundingKW
 }
 
 func firm(cut series) *float64 {
@@ -131,19 +187,19 @@ func (c *conclusion) judgeReport(e *event, d delivery, result *EventResult) {
 	}
 }
 
-// sumMinute adds up, in kW, the events of a group that are on in minute m, counting each feeder once.
+// sumMinute adds up, in kW, the events of a group that are on in minute m, counting each home once.
 func (c *conclusion) sumMinute(group []*event, m protocol.Minute) (truth, promised, reported, homes float64) {
 	i := c.index(m)
-	seen := map[string]bool{}
+	seen := map[district]bool{}
 	for _, e := range group {
 		if m < e.start || m >= e.end {
 			continue
 		}
 		promised, reported = promised+e.promised[i], reported+e.reported[i]
-		for _, name := range e.call.Feeders {
-			if feeder := c.feeders[name]; feeder != nil && !seen[name] {
-				seen[name] = true
-				truth, homes = truth+feeder.twinMean[i]-feeder.load[i], homes+float64(feeder.homes)
+		for _, d := range e.scope {
+			if a := c.districts[d]; !seen[d] {
+				seen[d] = true
+				truth, homes = truth+a.twinMean[i]-a.load[i], homes+float64(a.homes)
 			}
 		}
 	}

@@ -171,7 +171,7 @@ func (d *deviceLog) drew(e *Entry, tally *Tally) {
 func (d *deviceLog) end(e *Entry, tally *Tally) {
 	d.drew(&Entry{At: e.At}, tally)
 	d.closeHeldPlan(e.At)
-	tally.Devices++
+	tally.Devices, tally.Plans = tally.Devices+1, tally.Plans+len(d.sentVersions)
 	tally.LastPlanEnds[e.Transformer] = max(tally.LastPlanEnds[e.Transformer], d.lastPlanEnd)
 	if d.catchingUp {
 		tally.Reconnects = append(tally.Reconnects, e.At.Sub(d.returned))

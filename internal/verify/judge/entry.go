@@ -91,6 +91,15 @@ type Truth struct {
 	Twins [][]protocol.Watts `json:"twins"`
 	// Cold counts the enrolled homes that are more than 1 °C below their twin.
 	Cold []int32 `json:"cold"`
+	// PowerCuts lists the times without mains. If the run has any, and the transformer serves homes that are
+	// not enrolled, Enrolled and TwinEnrolled give the part of Load and of the twin's that enrolled homes drew.
+	PowerCuts    []Span           `json:"power_cuts,omitempty"`
+	Enrolled     []protocol.Watts `json:"enrolled,omitempty"`
+	TwinEnrolled []protocol.Watts `json:"twin_enrolled,omitempty"`
+	// ChillMinutes sums the enrolled homes' degree-minutes below their thermostats' deadband, less their twins'.
+	// PlanMinutes sums the minutes in which a plan governed any of a home's devices.
+	ChillMinutes float64 `json:"chill_degree_minutes,omitempty"`
+	PlanMinutes  int     `json:"plan_minutes,omitempty"`
 	// Heat pumps started CompressorStarts times in the CompressorTime that they spent under a plan.
 	CompressorStarts int             `json:"compressor_starts,omitempty"`
 	CompressorTime   protocol.Millis `json:"compressor_ms,omitempty"`

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -12,6 +13,7 @@ const maxReportAge = 5 * protocol.OneMinute
 // event is what the operator was told about one event.
 type event struct {
 	call       *Exchange
+	scope      scope
 	exchanges  []*Exchange // the acknowledged ones, the call first
 	start, end protocol.Minute
 	// promised and reported are in kW for each minute of the run.
@@ -20,10 +22,37 @@ type event struct {
 
 func (e *event) ran() bool { return e.call.Status != "refused" && e.end > e.start }
 
-func (e *event) covers(feeder string) bool { return slices.Contains(e.call.Feeders, feeder) }
+// steps returns each step of the call with its promise. A flat ask has one.
+func (e *event) steps() (steps []step) {
+	x := e.call
+	shape, admitted := x.Shape, x.StepsKW
+	if len(shape) == 0 {
+		shape, admitted = []AskStep{{x.End - x.Start, x.AskPerHome}}, []float64{x.AdmittedKW}
+	}
+	var risen []float64
+	if look := x.Later; look != nil && x.Start.Start().Sub(x.Asked) > LongNotice && look.At.Sub(x.Asked) <= RiseWithin {
+		if risen = look.StepsKW; len(x.Shape) == 0 {
+			risen = []float64{look.AdmittedKW}
+		}
+	}
+	from := x.Start
+	for i, ask := range shape {
+		s := step{from: from, until: from + ask.Minutes, askPerHome: ask.AskPerHome}
+		for _, figures := range [][]float64{admitted, risen} {
+			if i < len(figures) {
+				s.admittedKW = max(s.admittedKW, figures[i])
+			}
+		}
+		steps, from = append(steps, s), s.until
+	}
+	return steps
+}
 
-func (e *event) sharesFeeders(other *event) bool {
-	return slices.ContainsFunc(e.call.Feeders, other.covers)
+// step is a part of an event with one promise.
+type step struct {
+	from, until protocol.Minute
+	askPerHome  protocol.Watts
+	admittedKW  float64
 }
 
 // gatherEvents replays the operator's log. Calls that repeat a request id are one event.
@@ -36,12 +65,16 @@ func (c *conclusion) gatherEvents() {
 		if x.Error != "" {
 			continue
 		}
+		if x.Action == Protect {
+			c.protections = append(c.protections, order{c.scopeOf(x), x.Asked.Minute(), cmp.Or(x.End, c.run.PlannedEnd)})
+			continue
+		}
 		at := slices.IndexFunc(c.events, func(e *event) bool {
-			return e.call.ID == x.ID || x.RequestID != "" && e.call.RequestID == x.RequestID
+			return e.call.ID == x.ID || x.RequestID != "" && e.call.RequestID == x.RequestID && !bookedTogether(e.call, x)
 		})
 		switch {
 		case at < 0 && x.Action == Call:
-			e := &event{call: x, start: x.Start, end: x.Start, promised: c.newSeries(), reported: c.newSeries()}
+			e := &event{call: x, scope: c.scopeOf(x), start: x.Start, end: x.Start, promised: c.newSeries(), reported: c.newSeries()}
 			c.events = append(c.events, e)
 			c.applyExchange(e, x)
 		case at >= 0 && x.Action != Call:
@@ -52,12 +85,20 @@ func (c *conclusion) gatherEvents() {
 	}
 }
 
+// bookedTogether tells the calls of one request from a repeat of it.
+func bookedTogether(a, b *Exchange) bool {
+	return a.Asked == b.Asked && a.Event != b.Event && a.Start != b.Start
+}
+
 func (c *conclusion) applyExchange(e *event, x *Exchange) {
 	e.exchanges = append(e.exchanges, x)
 	end := max(x.End, e.start)
-	added := c.during(e.promised, e.end, end)
-	for i := range added {
-		added[i] = x.AdmittedKW
+	added := []step{{from: e.end, until: end, admittedKW: x.AdmittedKW}}
+	if x == e.call {
+		added = e.steps()
+	}
+	for _, s := range added {
+		c.during(e.promised, s.from, min(s.until, end)).fill(s.admittedKW)
 	}
 	clear(c.during(e.promised, end, e.end))
 	e.end = end
@@ -121,7 +162,7 @@ func (c *conclusion) overlapping(e *event) []*event {
 	for i := 0; i < len(group); i++ {
 		for _, other := range c.events {
 			g := group[i]
-			if other.ran() && other.start < g.end && g.start < other.end && g.sharesFeeders(other) && !slices.Contains(group, other) {
+			if other.ran() && other.start < g.end && g.start < other.end && g.scope.meets(other.scope) && !slices.Contains(group, other) {
 				group = append(group, other)
 			}
 		}
@@ -129,10 +170,10 @@ func (c *conclusion) overlapping(e *event) []*event {
 	return group
 }
 
-// nextEvent returns the first event on a feeder that starts once e has ended, or nil.
-func (c *conclusion) nextEvent(e *event, feeder string) (next *event) {
+// nextEvent returns the first event in a district that starts once e has ended, or nil.
+func (c *conclusion) nextEvent(e *event, in district) (next *event) {
 	for _, other := range c.events {
-		if other.ran() && other.covers(feeder) && other.start >= e.end && (next == nil || other.start < next.start) {
+		if other.ran() && other.scope.has(in) && other.start >= e.end && (next == nil || other.start < next.start) {
 			next = other
 		}
 	}

@@ -81,7 +81,7 @@ func (l *ledgerLog) audit(tally *Tally) {
 // in minute m, and the next minute in which that could change.
 func chargeOf(plans []*protocol.Plan, m protocol.Minute) (charge protocol.Watts, next protocol.Minute) {
 	next = math.MaxInt32
-	earliest, latest := plans[0].Restart, plans[0].Restart
+	earliest, latest := next, protocol.Minute(0)
 	for _, plan := range plans {
 		i := plan.Caps.Index(m)
 		if i >= 0 {
@@ -90,10 +90,12 @@ func chargeOf(plans []*protocol.Plan, m protocol.Minute) (charge protocol.Watts,
 		if i+1 < len(plan.Caps) {
 			next = min(next, plan.Caps[i+1].From)
 		}
-		earliest, latest = min(earliest, plan.Restart), max(latest, plan.Restart)
+		if servesCut(plan) {
+			earliest, latest = min(earliest, plan.Restart), max(latest, plan.Restart)
+		}
 	}
 	switch {
-	case earliest == latest || m > latest:
+	case earliest >= latest || m > latest:
 	case m < earliest:
 		next = min(next, earliest)
 	default:
@@ -103,4 +105,9 @@ func chargeOf(plans []*protocol.Plan, m protocol.Minute) (charge protocol.Watts,
 		}
 	}
 	return charge, next
+}
+
+// servesCut reports whether a plan must name a restart slot. One that only protects a transformer has no cut, and so none.
+func servesCut(plan *protocol.Plan) bool {
+	return plan.Restart != 0 || plan.CutEnd != 0 || len(plan.Events) > 0
 }

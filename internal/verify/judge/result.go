@@ -1,6 +1,10 @@
 package judge
 
-import "math"
+import (
+	"math"
+
+	"northmere.example/rebound/protocol"
+)
 
 // Result is the content of result.json. A nil figure was not measured.
 type Result struct {
@@ -32,6 +36,16 @@ type Result struct {
 	EndBatteryDebtPct     *float64 `json:"end_battery_debt_pct"`
 	ReconnectP99          *float64 `json:"reconnect_p99_s"`
 	OldestReport          *float64 `json:"oldest_report_s"`
+	// ExcessPickupPct is how far enrolled homes' load rose as power returned, against the twin's.
+	// PickupRecovery is the most minutes that protected homes then took to be warm.
+	ExcessPickupPct *float64 `json:"excess_pickup_pct_of_twin"`
+	PickupRecovery  *float64 `json:"pickup_recovery_min"`
+	// ProtectedColdPct is the greatest share of homes that protection alone left over 1 °C below their twins.
+	ProtectedColdPct *float64 `json:"protected_cold_pct"`
+	// What the run cost an enrolled home, on average: cold beyond its twin's, and time under a plan.
+	ChillDegreeHours float64 `json:"cold_degree_hours_per_home"`
+	PlanHours        float64 `json:"plan_hours_per_home"`
+	PlansPerDevice   float64 `json:"plans_per_device"`
 
 	Events []EventResult `json:"events"`
 	Charts Charts        `json:"-"`
@@ -61,6 +75,18 @@ type EventResult struct {
 	ArmedOfAllPct *float64 `json:"armed_by_start_pct_with_late_joiners"`
 	// RejoinP99 is the time from a cut link's return until the device was armed for this event.
 	RejoinP99 *float64 `json:"rejoin_p99_s"`
+	// Steps is for a shaped ask.
+	Steps []StepResult `json:"steps,omitempty"`
+	// DrewMore names the feeders that drew more in the cut than with no event, beyond chance.
+	DrewMore []string `json:"feeders_that_drew_more,omitempty"`
+}
+
+// StepResult holds the figures of one step of a shaped ask.
+type StepResult struct {
+	Minutes  protocol.Minute `json:"for_min"`
+	Asked    float64         `json:"asked_kw_per_home"`
+	Admitted float64         `json:"admitted_kw_per_home"`
+	Firm     *float64        `json:"firm_kw_per_home"`
 }
 
 // PromisesHeld reports whether there were no violations.

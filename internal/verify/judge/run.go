@@ -46,6 +46,8 @@ const (
 	Call   Action = "call"
 	Extend Action = "extend" // or shorten
 	Cancel Action = "cancel"
+	// Protect orders protection from its answer until End, or for good if that is zero.
+	Protect Action = "protect"
 )
 
 // Exchange is one request, with all its retries, and the answer.
@@ -55,8 +57,11 @@ type Exchange struct {
 	Operator  string           `json:"operator"`
 	RequestID string           `json:"request_id"`
 	Asked     protocol.Instant `json:"asked"` // the first attempt
-	// These describe a call.
-	Feeders    []string        `json:"feeders,omitempty"` // all that are in scope
+	// The scope of a call or of protection is all of Feeders, and those Transformers besides.
+	Feeders      []string `json:"feeders,omitempty"`
+	Transformers []string `json:"transformers,omitempty"`
+	// These describe a call. With a Shape, AskPerHome is its mean.
+	Shape      []AskStep       `json:"shape,omitempty"`
 	Start      protocol.Minute `json:"start,omitempty"`
 	AskPerHome protocol.Watts  `json:"ask_per_home,omitempty"`
 	CeilingPct float64         `json:"ceiling_pct,omitempty"` // zero means 100
@@ -74,7 +79,30 @@ type Exchange struct {
 	End protocol.Minute `json:"end,omitempty"`
 	// AdmittedKW is the promise: for a call, over the event; for an extension, over the added minutes.
 	AdmittedKW float64 `json:"admitted_kw,omitempty"`
+	// StepsKW is the promise in each step of a call's Shape.
+	StepsKW []float64 `json:"steps_kw,omitempty"`
+	// Later is what the operator found on looking at a call again.
+	Later *Look `json:"later,omitempty"`
 }
+
+// AskStep is one step of a shaped ask.
+type AskStep struct {
+	Minutes    protocol.Minute `json:"minutes"`
+	AskPerHome protocol.Watts  `json:"ask_per_home"`
+}
+
+// Look is an event's promise at some time after its call.
+type Look struct {
+	At         protocol.Instant `json:"at"`
+	AdmittedKW float64          `json:"admitted_kw"`
+	StepsKW    []float64        `json:"steps_kw,omitempty"`
+}
+
+// With over LongNotice, a promise that rises within RiseWithin of the call counts as admitted.
+const (
+	LongNotice = protocol.Hour
+	RiseWithin = 15 * protocol.OneMinute
+)
 
 // Poll is one look at an event's reduction report.
 type Poll struct {

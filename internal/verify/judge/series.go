@@ -27,6 +27,12 @@ func (s series) add(t series, factor float64) {
 	}
 }
 
+func (s series) fill(v float64) {
+	for i := range s {
+		s[i] = v
+	}
+}
+
 func (s series) scaled(factor float64) series {
 	t := make(series, len(s))
 	t.add(s, factor)

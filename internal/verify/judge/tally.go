@@ -25,6 +25,7 @@ type Tally struct {
 	Violations   Violations                    `json:"violations"`
 	Findings     []string                      `json:"findings"`
 	Devices      int                           `json:"devices"`
+	Plans        int                           `json:"plans"`
 	Truths       []*Truth                      `json:"truths"`
 	LastPlanEnds map[string]protocol.Minute    `json:"last_plan_ends"` // by true transformer
 	Armings      map[protocol.EventID][]Arming `json:"armings"`
@@ -50,7 +51,7 @@ func Merge(tallies ...*Tally) *Tally {
 		v.RecordGaps += add.RecordGaps
 		v.ComfortBreaches += add.ComfortBreaches
 		sum.describe(t.Findings...)
-		sum.Devices += t.Devices
+		sum.Devices, sum.Plans = sum.Devices+t.Devices, sum.Plans+t.Plans
 		sum.Truths = append(sum.Truths, t.Truths...)
 		sum.Reconnects = append(sum.Reconnects, t.Reconnects...)
 		for transformer, end := range t.LastPlanEnds {

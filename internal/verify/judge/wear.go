@@ -8,10 +8,9 @@ import (
 
 // Limits of the guards on what plans do to equipment.
 const (
-	// Time over the limit may pass the twins' by so many of their standard deviations, or by so many minutes a transformer.
-	overLimitDeviations = 4
-	overLimitMinutes    = 0.15
-	maxStartsPerHour    = 1.5
+	// Time over the limit may pass the twins' by chance, or by so many minutes a transformer.
+	overLimitMinutes = 0.15
+	maxStartsPerHour = 1.5
 )
 
 // excess is how long, and by how much energy, transformers' 15-minute means were over their limits.
@@ -56,7 +55,7 @@ func (c *conclusion) judgeTimeOverLimit(o overLimit) {
 	if mean.minutes > 0 {
 		c.result.OverLimitPct, c.result.OverLimitEnergyPct = measured(100*o.run.minutes/mean.minutes), measured(100*o.run.kWh/mean.kWh)
 	}
-	allowed := mean.minutes + max(overLimitDeviations*math.Sqrt(variance), overLimitMinutes*float64(len(c.tally.Truths)))
+	allowed := mean.minutes + max(chanceDeviations*math.Sqrt(variance), overLimitMinutes*float64(len(c.tally.Truths)))
 	switch {
 	case c.stoppedEarly():
 		c.skip("over_limit")
@@ -80,4 +79,15 @@ func (c *conclusion) judgeCompressors() {
 	case starts > maxStartsPerHour*hours:
 		c.fail("compressor_starts", "compressors started %.2f times for each hour under a plan", starts/hours)
 	}
+}
+
+// measureHardship gives what the run cost residents, which no guard bounds.
+func (c *conclusion) measureHardship() {
+	var chill, planned float64
+	for _, truth := range c.tally.Truths {
+		chill, planned = chill+truth.ChillMinutes, planned+float64(truth.PlanMinutes)
+	}
+	homeMinutes := 60 * float64(max(c.result.Homes, 1))
+	c.result.ChillDegreeHours, c.result.PlanHours = round(chill/homeMinutes), round(planned/homeMinutes)
+	c.result.PlansPerDevice = round(float64(c.tally.Plans) / float64(max(c.tally.Devices, 1)))
 }

@@ -52,14 +52,14 @@ func (o *Operator) event(name string) *event {
 func (o *Operator) call(ctx context.Context, index int) {
 	step, exchange := &o.world.Timeline[index], o.begin(index, judge.Call)
 	start := o.world.Instant(step.Start)
-	names, feeders := o.scope(step.Scope)
+	names := o.scope(step.Scope, exchange)
 	call := schema.Call{
 		RequestID: exchange.RequestID, Name: step.Event, Scope: names, Start: start.Time(), DurationMin: step.DurationMin,
 		AskKWPerHome: step.AskKWPerHome, MinKWPerHome: step.MinKWPerHome, ReboundCeilingPct: step.CeilingPct,
 	}
 	o.locked(func() {
 		o.event(step.Event).calls++
-		exchange.Feeders, exchange.Start, exchange.CeilingPct = feeders, start.Minute(), step.CeilingPct
+		exchange.Start, exchange.CeilingPct = start.Minute(), step.CeilingPct
 		exchange.AskPerHome = protocol.WattsOf(step.AskKWPerHome)
 	})
 	var answer schema.Event
@@ -82,12 +82,33 @@ func (o *Operator) call(ctx context.Context, index int) {
 	})
 	if fresh != nil && answer.Decision != schema.Refused {
 		o.host.Go(func() { o.watch(ctx, fresh) })
+		o.host.Go(func() { o.lookAgain(ctx, exchange) })
 	}
 }
 
-// scope returns the names to give the dispatcher, which knows a split feeder only by its parts, and every feeder that they cover.
-func (o *Operator) scope(scope scenario.Scope) (names schema.Scope, feeders []string) {
-	names = schema.Scope(slices.Clone(scope))
+// lookAgain reads a call's promise in the last moments in which a rise still counts.
+func (o *Operator) lookAgain(ctx context.Context, call *judge.Exchange) {
+	const allowed = 20 * protocol.Second // for the answer
+	if call.Start.Start().Sub(call.Asked) <= judge.LongNotice || !o.host.Sleep(max(call.Asked.Add(judge.RiseWithin-allowed).Sub(o.host.Now()), 0)) {
+		return
+	}
+	events, _ := o.host.Client(Name, "any").Events(ctx) // with no answer, the first figure stands
+	for _, e := range events {
+		if e.ID == call.ID && len(e.Changes) == 0 {
+			o.locked(func() { call.Later = &judge.Look{At: o.host.Now(), AdmittedKW: e.AdmittedKW} })
+		}
+	}
+}
+
+// scope returns the names to give the dispatcher, which knows a split feeder only by its parts, and notes in the exchange what they cover.
+func (o *Operator) scope(scope scenario.Scope, exchange *judge.Exchange) schema.Scope {
+	names := schema.Scope(slices.Clone(scope))
+	var feeders, transformers []string
+	for _, name := range scope {
+		if t, ok := scenario.ParseTransformer(name); ok && t < len(o.world.Transformers) {
+			transformers = append(transformers, name)
+		}
+	}
 	for i := range o.world.Feeders {
 		feeder := &o.world.Feeders[i]
 		if feeder.In(scope) {
@@ -97,7 +118,8 @@ func (o *Operator) scope(scope scenario.Scope) (names schema.Scope, feeders []st
 			names = append(slices.DeleteFunc(names, func(name string) bool { return name == whole }), feeder.Name)
 		}
 	}
-	return names, feeders
+	o.locked(func() { exchange.Feeders, exchange.Transformers = feeders, transformers })
+	return names
 }
 
 func (o *Operator) change(ctx context.Context, index int) {

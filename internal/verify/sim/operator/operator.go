@@ -82,7 +82,13 @@ func New(w *world.World, host Host) *Operator {
 func (o *Operator) Perform(ctx context.Context, index int) {
 	switch step := &o.world.Timeline[index]; step.Do {
 	case scenario.CallEvent:
+		if len(step.Shape) > 0 || len(o.world.Together(index)) != 1 {
+			o.Skip(index, "the dispatcher takes one flat ask at a time")
+			return
+		}
 		o.call(ctx, index)
+	case scenario.Protect:
+		o.Skip(index, "the dispatcher takes no such order")
 	case scenario.ExtendEvent, scenario.CancelEvent:
 		o.change(ctx, index)
 	default:

@@ -33,11 +33,25 @@ func Summary(w io.Writer, r *judge.Result) {
 	for _, e := range r.Events {
 		fmt.Fprintf(w, "%s %s. kW a home: asked %.2f, admitted %.3f, firm %s, mean %s, reported %s\n", e.Event, e.Status,
 			e.Asked, e.Admitted, figure("%.3f", e.Firm), figure("%.3f", e.Mean), figure("%.3f", e.Reported))
+		for i, step := range e.Steps {
+			fmt.Fprintf(w, "  step %d, %d min: asked %.2f, admitted %.3f, firm %s\n", i+1, step.Minutes, step.Asked, step.Admitted, figure("%.3f", step.Firm))
+		}
+		if len(e.DrewMore) > 0 {
+			fmt.Fprintf(w, "  feeders that drew more than with no event: %s\n", list(e.DrewMore))
+		}
 		fmt.Fprintf(w, "  answered in %.2f s, armed p99 %s, armed by the start %s, recovery %s\n", e.Answer,
 			figure("%.2f s", e.ArmedP99), figure("%.1f%%", e.ArmedByStartPct), figure("%.0f min", e.RecoveryMinutes))
 	}
 	fmt.Fprintf(w, "Added overload on %d transformers, feeder rebound %s, debt at the end %s and %s of battery\n", r.AddedOverloadTransformers,
 		figure("%.1f%%", r.WorstFeederReboundPct), figure("%.2f °C", r.EndDebtC), figure("%.1f%%", r.EndBatteryDebtPct))
+	fmt.Fprintf(w, "Time over the limit %s of the twins'. A home had %.2f degree-hours of cold and %.1f hours under a plan; a device had %.1f plans\n",
+		figure("%.1f%%", r.OverLimitPct), r.ChillDegreeHours, r.PlanHours, r.PlansPerDevice)
+	if r.ProtectedColdPct != nil {
+		fmt.Fprintf(w, "At most %.1f%% of protected homes were cold\n", *r.ProtectedColdPct)
+	}
+	if r.ExcessPickupPct != nil {
+		fmt.Fprintf(w, "Excess pickup %.1f%% of the twin's, recovery %s\n", *r.ExcessPickupPct, figure("%.0f min", r.PickupRecovery))
+	}
 	for _, p := range promises(r) {
 		if p.Broken > 0 {
 			fmt.Fprintf(w, "  BROKEN %s (%d times)\n", p.Text, p.Broken)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"northmere.example/rebound/internal/base/localtime"
@@ -163,6 +164,9 @@ func (c checker) checkTimeline() error {
 		}
 	}
 	for _, step := range c.Timeline {
+		if step.With != "" && !slices.ContainsFunc(c.Timeline, func(other Step) bool { return other.books(&step) }) {
+			return &Error{step.Line, "with", fmt.Sprintf("no call of an event %q has the same at, and no with of its own", step.With)}
+		}
 		first := &step
 		for hops := 0; first.At.After != ""; hops++ {
 			after := first.At.After
@@ -180,10 +184,11 @@ func (c checker) checkTimeline() error {
 // checkScaled checks what depends on the scale: the size of the run and the names of split feeders.
 func (c checker) checkScaled() error {
 	var transformers, homes, enrolled float64
+	numbered := 0
 	for _, feeder := range c.Grid.Feeders {
 		transformers += float64(feeder.Split) // each part has a name, even if it is left empty
 		for _, class := range feeder.Transformers {
-			transformers += float64(class.Count)
+			transformers, numbered = transformers+float64(class.Count), numbered+class.Count
 			homes += float64(class.Count) * float64(class.HomesEach+feeder.Unenrolled)
 			enrolled += float64(class.Count) * float64(class.HomesEach)
 		}
@@ -203,8 +208,8 @@ func (c checker) checkScaled() error {
 	}
 	for _, step := range c.Timeline {
 		for _, name := range slices.Concat(step.Scope, step.Which.Scope) {
-			if !names[name] && step.Expect != "error" {
-				return &Error{step.Line, "scope", fmt.Sprintf("there is no region or feeder %q", name)}
+			if t, ok := ParseTransformer(name); !names[name] && (!ok || t >= numbered) && step.Expect != "error" {
+				return &Error{step.Line, "scope", fmt.Sprintf("there is no region, feeder or transformer %q; the transformers are t0 to t%d", name, numbered-1)}
 			}
 		}
 	}
@@ -221,4 +226,10 @@ func (f *Feeder) Names() []string {
 		names[i] = fmt.Sprintf("%s-%d", f.Name, i+1)
 	}
 	return names
+}
+
+// ParseTransformer returns the number in a transformer's name. They are t0, t1 and so on, in the order of their feeders.
+func ParseTransformer(name string) (int, bool) {
+	t, err := strconv.Atoi(strings.TrimPrefix(name, "t"))
+	return t, err == nil && t >= 0 && name == "t"+strconv.Itoa(t)
 }

@@ -60,24 +60,28 @@ home_model: {heat_pump_cop_by_outdoor_c: {0: 3, -10: 2}, heat_loss_kw_per_c: {un
 func TestErrorsNameTheLine(t *testing.T) {
 	for text, want := range map[string]string{
 		"sead: 1": `unknown key "sead"`,
-		"links: {one_way_delay_s: {wifi: {q: 1}}}":                                      `unknown key "q"`,
-		"home_model: {setpoint_c: {normal: 1}}":                                         `unknown key "normal"`,
-		"home_model: {setpoint_c: 90}":                                                  "out of range",
-		"run: {servers: 2.5}":                                                           "whole number",
-		"run: {end: d1 15:00}":                                                          "after the start",
-		"run: {time_zone: Mars}":                                                        "not a time zone",
-		"home_mixes_pct: {typical: {heat_pump: 1}}":                                     "add up to 46",
-		"timeline: [{at: d1 17:00, do: dance}]":                                         "unknown step",
-		"timeline: [{at: d1 17:00, do: add_server, gap_s: 1}]":                          `unknown key "gap_s"`,
-		"timeline: [{at: d1 17:00, do: cut_links, for_min: 1}]":                         "either",
-		"timeline: [{at: d1 25:00, do: add_server}]":                                    "not a time",
-		"timeline: [{at: {after: a}, id: a, do: add_server}]":                           "comes before",
-		"timeline: [{at: d1 17:00, do: grid_outage, scope: oak, for_min: 1}]":           `no region or feeder "oak"`,
-		"timeline: [{at: d1 17:00, do: kill_servers, which: {pick: oldest}}]":           "not one of",
-		"timeline: [{at: d1 17:00, do: extend_event, event: E1, operator: someone}]":    `"by_min" is missing`,
-		"weather: {outdoor_c_by_zone: {default: {csv: missing.csv, from: 2018-01-06}}}": "missing.csv",
-		"home_types: &types {loop: {<<: *types}}":                                       "unknown key",
-		"home_types: {a: &a {<<: {<<: *a}}}":                                            "circle",
+		"links: {one_way_delay_s: {wifi: {q: 1}}}":                                                                            `unknown key "q"`,
+		"home_model: {setpoint_c: {normal: 1}}":                                                                               `unknown key "normal"`,
+		"home_model: {setpoint_c: 90}":                                                                                        "out of range",
+		"run: {servers: 2.5}":                                                                                                 "whole number",
+		"run: {end: d1 15:00}":                                                                                                "after the start",
+		"run: {time_zone: Mars}":                                                                                              "not a time zone",
+		"home_mixes_pct: {typical: {heat_pump: 1}}":                                                                           "add up to 46",
+		"timeline: [{at: d1 17:00, do: dance}]":                                                                               "unknown step",
+		"timeline: [{at: d1 17:00, do: add_server, gap_s: 1}]":                                                                `unknown key "gap_s"`,
+		"timeline: [{at: d1 17:00, do: cut_links, for_min: 1}]":                                                               "either",
+		"timeline: [{at: d1 25:00, do: add_server}]":                                                                          "not a time",
+		"timeline: [{at: {after: a}, id: a, do: add_server}]":                                                                 "comes before",
+		"timeline: [{at: d1 17:00, do: grid_outage, scope: oak, for_min: 1}]":                                                 `no region, feeder or transformer "oak"`,
+		"timeline: [{at: d1 17:00, do: kill_servers, which: {pick: oldest}}]":                                                 "not one of",
+		"timeline: [{at: d1 17:00, do: extend_event, event: E1, operator: someone}]":                                          `"by_min" is missing`,
+		"weather: {outdoor_c_by_zone: {default: {csv: missing.csv, from: 2018-01-06}}}":                                       "missing.csv",
+		"timeline: [{at: d1 17:00, do: protect, scope: t2}]":                                                                  "t0 to t1",
+		"timeline: [{at: d1 17:00, do: call_event, event: a, start: d1 18:00, duration_min: 1}]":                              "or shape",
+		"timeline: [{at: d1 17:00, do: call_event, event: a, start: d1 18:00, shape: []}]":                                    "at least one step",
+		"timeline: [{at: d1 17:00, do: call_event, event: a, with: a, start: d1 18:00, duration_min: 1, ask_kw_per_home: 1}]": "same at",
+		"home_types: &types {loop: {<<: *types}}":                                                                             "unknown key",
+		"home_types: {a: &a {<<: {<<: *a}}}":                                                                                  "circle",
 	} {
 		_, err := Parse([]byte(oneFeeder+text), t.TempDir(), Options{})
 		if fault, ok := errors.AsType[*Error](err); !ok || fault.Line != 3 || !strings.Contains(err.Error(), want) {
@@ -162,4 +166,16 @@ func FuzzParse(f *testing.F) {
 			t.Errorf("got %v and no usable scenario", err)
 		}
 	})
+}
+
+func TestCallsBookedTogether(t *testing.T) {
+	s := mustParse(t, oneFeeder+`timeline:
+- {at: d1 17:00, do: call_event, event: b, with: a, start: d2 06:00, shape: [{for_min: 30, ask_kw_per_home: 2}, {for_min: 90, ask_kw_per_home: 1}]}
+- {at: d1 17:00, do: call_event, event: a, start: d1 18:00, duration_min: 60, ask_kw_per_home: 1}`, "")
+	if first, second := s.Together(0), s.Together(1); first != nil || !slices.Equal(second, []int{1, 0}) {
+		t.Errorf("the steps book %v and %v", first, second)
+	}
+	if shaped := s.Timeline[0]; shaped.DurationMin != 120 || shaped.AskKWPerHome != 1.25 {
+		t.Errorf("the shape is %d minutes of %v kW", shaped.DurationMin, shaped.AskKWPerHome)
+	}
 }

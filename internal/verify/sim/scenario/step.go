@@ -17,6 +17,7 @@ const (
 	CallEvent             Action = "call_event"
 	ExtendEvent           Action = "extend_event"
 	CancelEvent           Action = "cancel_event"
+	Protect               Action = "protect"
 	DerateTransformers    Action = "derate_transformers"
 	CorrectTransformerMap Action = "correct_transformer_map"
 	UnenrollHomes         Action = "unenroll_homes"
@@ -49,7 +50,7 @@ type Target uint8
 
 // The targets.
 const (
-	OnEvents  Target = iota + 1 // an operator calls or changes an event
+	OnEvents  Target = iota + 1 // an operator calls or changes an event, or orders protection
 	OnFleet                     // the world changes, and an operator tells the dispatcher
 	OnWorld                     // homes, links or meters change, and nobody is told
 	OnServers                   // the cluster suffers or changes
@@ -60,9 +61,10 @@ var actions = map[Action]struct {
 	target             Target
 	required, optional string
 }{
-	CallEvent:   {OnEvents, "event start duration_min ask_kw_per_home", "operator scope min_kw_per_home rebound_ceiling_pct request_id via expect"},
+	CallEvent:   {OnEvents, "event start", "duration_min ask_kw_per_home shape with operator scope min_kw_per_home rebound_ceiling_pct request_id via expect"},
 	ExtendEvent: {OnEvents, "event by_min", "operator request_id via expect"},
 	CancelEvent: {OnEvents, "event", "operator request_id via expect"},
+	Protect:     {OnEvents, "", "operator scope for_min request_id via expect"},
 
 	DerateTransformers:    {OnFleet, "limit_pct_of_before", "scope most_loaded"},
 	CorrectTransformerMap: {OnFleet, "pct_of_errors", "scope"},
@@ -114,6 +116,11 @@ type Step struct {
 	Expect       string  `key:"expect"` // ok or error
 	ByMin        int     `key:"by_min" range:"-1000000,1000000"`
 
+	// Shape is a call's steps, if it has them. DurationMin is then their sum, and AskKWPerHome their mean by length.
+	Shape []AskStep `key:"shape"`
+	// With names the event in whose request this call is booked.
+	With string `key:"with"`
+
 	DevicesPct        float64  `key:"pct_of_devices" range:"0,100"`
 	Devices           int      `key:"devices" range:"0,1e9"`
 	ForMin            Number   `key:"for_min" range:"0,1e6"`
@@ -144,6 +151,12 @@ type Step struct {
 	FsyncMS       float64  `key:"fsync_ms" range:"0,1e6"`
 	GapS          float64  `key:"gap_s" range:"0,1e6"`
 	EveryS        float64  `key:"every_s" range:"0.1,1e6"`
+}
+
+// AskStep is one step of a shaped ask.
+type AskStep struct {
+	ForMin       int     `key:"for_min" required:"true" range:"1,1000000"`
+	AskKWPerHome float64 `key:"ask_kw_per_home" required:"true" range:"-1000000,1000000"`
 }
 
 // words lists the values of the keys that take one of a few words. The first is the default.
@@ -188,11 +201,45 @@ func (s *Step) decode(v value) error {
 	if Action(do.Value) == CutLinks && (has("devices") < 0) == (has("pct_of_devices") < 0) {
 		return v.errorf("give either pct_of_devices or devices")
 	}
+	if flat := has("shape") < 0; Action(do.Value) == CallEvent && (flat != (has("duration_min") >= 0) || flat != (has("ask_kw_per_home") >= 0)) {
+		return v.errorf("give either duration_min and ask_kw_per_home, or shape")
+	}
 	if err := checkWords(entries); err != nil {
 		return err
 	}
 	*s = Step{Line: v.Line, Operator: "operator", Via: "any", Expect: "ok", Connections: "silent", Clock: "kept", Disks: "kept"}
-	return v.setFields(reflect.ValueOf(s).Elem())
+	if err := v.setFields(reflect.ValueOf(s).Elem()); err != nil {
+		return err
+	}
+	if has("shape") >= 0 && len(s.Shape) == 0 {
+		return v.errorf("a shape needs at least one step")
+	}
+	for _, step := range s.Shape {
+		s.DurationMin += step.ForMin
+	}
+	for _, step := range s.Shape {
+		s.AskKWPerHome += step.AskKWPerHome * float64(step.ForMin) / float64(s.DurationMin)
+	}
+	return nil
+}
+
+// Together returns the calls that the step at index books in one request, itself first. It returns none for a call that another books.
+func (s *Scenario) Together(index int) []int {
+	first := &s.Timeline[index]
+	if first.With != "" {
+		return nil
+	}
+	calls := []int{index}
+	for i := range s.Timeline {
+		if first.books(&s.Timeline[i]) {
+			calls = append(calls, i)
+		}
+	}
+	return calls
+}
+
+func (s *Step) books(other *Step) bool {
+	return s.Do == CallEvent && s.With == "" && other.With != "" && other.With == s.Event && other.At == s.At
 }
 
 // When is a time, or the moment at which another step is acknowledged.
@@ -208,7 +255,7 @@ func (w *When) decode(v value) error {
 	return w.Time.decode(v)
 }
 
-// Scope lists region and feeder names. An empty scope is the whole grid.
+// Scope lists region, feeder and transformer names. An empty scope is the whole grid.
 type Scope []string
 
 func (s *Scope) decode(v value) error {
@@ -219,7 +266,7 @@ func (s *Scope) decode(v value) error {
 		}
 	}
 	if len(names) == 0 {
-		return v.errorf("the scope is empty; write all, or name regions or feeders")
+		return v.errorf("the scope is empty; write all, or name regions, feeders or transformers")
 	}
 	*s = names
 	if slices.Contains(names, "all") {

@@ -117,11 +117,9 @@ func (w *World) mostLoaded(step *scenario.Step, at scenario.Time) []int {
 // TransformersIn returns the transformers in a scope, in rising order.
 func (w *World) TransformersIn(scope scenario.Scope) []int {
 	var transformers []int
-	for i := range w.Feeders {
-		if feeder := &w.Feeders[i]; feeder.In(scope) {
-			for t := feeder.First; t < feeder.End; t++ {
-				transformers = append(transformers, t)
-			}
+	for t := range w.Transformers {
+		if w.Covers(scope, t) {
+			transformers = append(transformers, t)
 		}
 	}
 	return transformers

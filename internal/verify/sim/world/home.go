@@ -146,3 +146,15 @@ func (h *home) addDebts(truth *judge.Truth) {
 		truth.BatteryCapacity += b.capacity
 	}
 }
+
+// addHardship counts what the minute that has just passed has cost the residents.
+func (h *home) addHardship(truth *judge.Truth) {
+	usualLow := h.setpoint.C() - h.spec.Deadband.C()/2
+	truth.ChillMinutes += max(usualLow-h.air(), 0) - max(usualLow-h.twins.air(), 0)
+	for n := range h.nodes {
+		if n.mode != protocol.ModeNormal && n.mode != protocol.ModeOverride {
+			truth.PlanMinutes++
+			break
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"strconv"
 	"strings"
+
+	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
 // Device numbers a device within the world: twice its home's number, plus one for a battery, with a heater's room above roomShift.
@@ -55,7 +57,4 @@ func HomeID(home int) string { return "h" + strconv.Itoa(home) }
 func TransformerID(transformer int) string { return "t" + strconv.Itoa(transformer) }
 
 // ParseTransformer is the inverse of TransformerID.
-func ParseTransformer(id string) (int, bool) {
-	transformer, err := strconv.Atoi(strings.TrimPrefix(id, "t"))
-	return transformer, err == nil
-}
+func ParseTransformer(id string) (int, bool) { return scenario.ParseTransformer(id) }

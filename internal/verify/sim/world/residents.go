@@ -25,11 +25,12 @@ type call struct {
 
 // followOperator keeps track of when events are on.
 func (p *Partition) followOperator(step *scenario.Step) {
-	if step.Expect == "error" || p.changes[step.RequestID] {
+	request := step.RequestID + " " + step.Event // one request may book several events
+	if step.Do == scenario.Protect || step.Expect == "error" || p.changes[request] {
 		return
 	}
 	if step.RequestID != "" {
-		p.changes[step.RequestID] = true
+		p.changes[request] = true
 	}
 	if step.Do == scenario.CallEvent {
 		start := p.world.Instant(step.Start)
@@ -48,11 +49,11 @@ func (p *Partition) followOperator(step *scenario.Step) {
 	}
 }
 
-// eventOn reports whether a feeder is in an event, and on how many earlier days it has had one.
-func (p *Partition) eventOn(feeder *Feeder) (on bool, earlierDays int) {
+// eventOn reports whether a transformer is in an event, and on how many earlier days it has had one.
+func (p *Partition) eventOn(transformer int) (on bool, earlierDays int) {
 	var days []int
 	for _, c := range p.calls {
-		if c.start <= p.now && c.start < c.end && feeder.In(c.scope) {
+		if c.start <= p.now && c.start < c.end && p.world.Covers(c.scope, transformer) {
 			on = on || p.now < c.end
 			if !slices.Contains(days, c.day) {
 				days = append(days, c.day)
@@ -64,7 +65,7 @@ func (p *Partition) eventOn(feeder *Feeder) (on bool, earlierDays int) {
 
 // drawOverrides gives each resident under a plan the minute's chance to override it.
 func (p *Partition) drawOverrides(s *site) {
-	on, earlierDays := p.eventOn(s.feeder)
+	on, earlierDays := p.eventOn(s.number)
 	residents := &p.world.Residents
 	if !on && residents.OverridePctPerColdHour.Mean() == 0 {
 		return

@@ -21,6 +21,7 @@ type site struct {
 	outageUntil protocol.Instant
 	mains       tickSet // the ticks of this minute that had power
 	wattTicks   int64   // the load in this minute so far
+	enrolled    int64   // and the enrolled homes' part of it
 	truth       *judge.Truth
 }
 
@@ -66,6 +67,7 @@ func (p *Partition) stepSite(s *site) {
 	for i := range s.homes {
 		load += int64(p.stepHome(&s.homes[i], s, position, mains))
 	}
+	s.enrolled += load
 	for i := range s.neighbors {
 		load += int64(s.neighbors[i].stepTick(p.now.Sub(p.world.Start), mains))
 	}
@@ -80,7 +82,7 @@ func (p *Partition) stepSite(s *site) {
 
 func (p *Partition) beginMinute(s *site) {
 	c := p.world.conditions(s.feeder.climate, p.now.Minute())
-	s.mains, s.wattTicks = 0, 0
+	s.mains, s.wattTicks, s.enrolled = 0, 0, 0
 	for i := range s.homes {
 		h := &s.homes[i]
 		for j := range h.rooms {
@@ -108,6 +110,10 @@ func (p *Partition) endMinute(s *site) {
 		if h.air() < h.twins.air()-coldBelowTwinC {
 			cold++
 		}
+		h.addHardship(s.truth)
+	}
+	if len(s.neighbors) > 0 && p.world.cutsPower {
+		s.truth.Enrolled, s.truth.TwinEnrolled = append(s.truth.Enrolled, meanOfMinute(s.enrolled)), append(s.truth.TwinEnrolled, meanOfMinute(wattTicks[0]))
 	}
 	for i := range s.neighbors {
 		n := &s.neighbors[i]

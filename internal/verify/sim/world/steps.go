@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/chance"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/protocol"
@@ -20,7 +21,7 @@ func (p *Partition) Apply(now protocol.Instant, index int) {
 	}
 	for i := range p.sites {
 		s := &p.sites[i]
-		if !s.feeder.In(step.Scope) {
+		if !p.world.Covers(step.Scope, s.number) {
 			continue
 		}
 		p.applyToSite(s, step, c)
@@ -62,6 +63,7 @@ func (p *Partition) after(minutes scenario.Number, stream *chance.Stream) protoc
 
 func (p *Partition) cutPower(s *site, step *scenario.Step, until protocol.Instant, stream *chance.Stream) {
 	s.outageUntil = max(s.outageUntil, until)
+	s.truth.PowerCuts = append(s.truth.PowerCuts, judge.Span{From: p.now, Until: until})
 	for i := range s.homes {
 		for n := range s.homes[i].nodes {
 			if n.store.mainsLost == 0 {

@@ -9,6 +9,7 @@
 package world
 
 import (
+	"slices"
 	"sort"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -33,6 +34,7 @@ type World struct {
 	misplaced map[int]int
 	strays    map[int][]int
 	choices   []choice // by timeline step
+	cutsPower bool     // whether any step does
 }
 
 // Feeder is one feeder, after splitting.
@@ -69,6 +71,7 @@ func New(s *scenario.Scenario) *World {
 	}
 	w.misplaceHomes()
 	w.makeChoices()
+	w.cutsPower = slices.ContainsFunc(s.Timeline, func(step scenario.Step) bool { return step.Do == scenario.GridOutage })
 	return w
 }
 
@@ -134,7 +137,12 @@ func (w *World) feederOf(transformer int) *Feeder {
 	return &w.Feeders[w.Transformers[transformer].Feeder]
 }
 
-// In reports whether a scope covers the feeder.
+// Covers reports whether a scope covers a transformer.
+func (w *World) Covers(scope scenario.Scope, transformer int) bool {
+	return w.feederOf(transformer).In(scope) || slices.Contains(scope, TransformerID(transformer))
+}
+
+// In reports whether a scope covers the whole feeder.
 func (f *Feeder) In(scope scenario.Scope) bool {
 	for _, name := range scope {
 		if name == f.Name || name == f.Spec.Name || name == f.Spec.Region {
