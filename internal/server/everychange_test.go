@@ -72,6 +72,7 @@ var everyChange = []struct {
 	{route: "DELETE /v1/homes/{home}"},
 	{route: "POST /v1/homes/{home}/enrol"},
 	{route: "PUT /v1/freeze", body: `{"frozen":true}`},
+	{route: "PUT /v1/past-overrides", body: `{"overrides":800,"home_hours":20000}`},
 	{route: "PUT /v1/settings", body: `{"time_zone":"UTC"}`},
 	{route: "POST /v1/operators", body: `{"name":"bob","role":"viewer"}`},
 	{route: "DELETE /v1/operators/{name}", path: "/v1/operators/bob"},

@@ -112,6 +112,7 @@ func TestOverrideRateIsLearnedThoughTheOwnerKeepsChanging(t *testing.T) {
 		if minute%2 == 0 {
 			s.Models = New()
 			s.enrol(s.Models)
+			s.SetCuts([]Span{{"F", dawn, plan.CutEnd}})
 			if err := s.Restore(saved); err != nil {
 				t.Fatal(err)
 			}

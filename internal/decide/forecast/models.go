@@ -20,6 +20,9 @@ type Models struct {
 	clockInDoubt bool
 	timeZone     *time.Location
 	clocks       clocks
+	// pastOverrides is the programme's own count, and cuts are in order of their starts.
+	pastOverrides overrides
+	cuts          []Span
 }
 
 // Held returns the last plan that a device acknowledged, or nil.
@@ -157,12 +160,4 @@ func (m *Models) Tick(now protocol.Instant, held Held) {
 			s.foresee(m.swept)
 		}
 	}
-}
-
-// OverrideRate returns the share of a section's homes expected to override in each hour of a cut.
-func (m *Models) OverrideRate(feeder string) float64 {
-	if s := m.section(feeder); s != nil {
-		return s.overrides.rate()
-	}
-	return 0
 }

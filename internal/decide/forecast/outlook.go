@@ -140,7 +140,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		return o
 	}
 	s.prepare(now)
-	o.OverrideRate, o.OverrideError = s.overrides.rate(), s.overrides.doubt()
+	o.OverrideRate, o.OverrideError = s.overrideRate()
 	o.Bursts = s.bursts.value / max(s.covered.value, 1e-3)
 	for age := range o.Passed {
 		o.Passed[age], _ = s.passed.at(o.Start - protocol.Minute(age+1)*BlockMinutes)

@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -13,6 +15,7 @@ type section struct {
 	models       *Models
 	transformers []*transformer
 	zones        []*zone
+	cuts         []Span // its own, as of the last sweep
 
 	outages   int // that heaters have had since it was saved
 	forward   int // the hours by which the clocks were, at the last fit
@@ -157,6 +160,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		z.minuteAgo.Balance, z.gust = z.minuteAgo.Balance+z.gust, 0
 	}
 	s.judgeRestarts()
+	s.cuts = slices.DeleteFunc(append(s.cuts[:0], s.models.cuts...), func(cut Span) bool { return cut.Feeder != s.feeder })
 	var other, heating float32
 	for _, t := range s.transformers {
 		t.noEvent = s.sweepDevices(t, now, elapsed, held)
@@ -207,7 +211,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			power := d.recentPower()
 			metered := scale*power + overstated
 			if draw.add(d, metered, metered, metered); d.plant.Heats() {
-				s.overrides.watch(d, held, slot)
+				s.watchOverride(d, plan)
 				d.reckon(now, power, elapsed, plan)
 			} else {
 				d.watchHousehold(now, s)

@@ -175,6 +175,7 @@ func (o *Owner) followEvents() {
 			o.recent = append(o.recent, e)
 		}
 	}
+	o.tellCuts()
 	o.measureEvents()
 }
 

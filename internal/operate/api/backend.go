@@ -55,6 +55,9 @@ type Fleet interface {
 	SetWeather(ctx context.Context, by string, weather []grid.Weather) error
 	// FeedMeters says which readings it did not use.
 	FeedMeters(ctx context.Context, readings []grid.MeterReading) ([]schema.Unused, error)
+	// PastOverrides is the count from which promises start.
+	PastOverrides(ctx context.Context) (schema.PastOverrides, error)
+	SetPastOverrides(ctx context.Context, by string, past schema.PastOverrides) error
 	Quality(ctx context.Context, query schema.QualityQuery) (schema.Quality, error)
 
 	// ExportCredentials records the export with a detail, and then gives the passwords.

@@ -27,6 +27,8 @@ func (s *service) routeFleet() {
 			return s.backend.Search(ctx, in.Text)
 		})
 	answer(s, operation("GET /v1/fleet", schema.RoleViewer, "fleet", "Sum up what is enrolled"), plain(s.backend.Fleet))
+	answer(s, operation("GET /v1/past-overrides", schema.RoleViewer, "past-overrides", "Read how often residents overrode in earlier events"), plain(s.backend.PastOverrides))
+	act(s, operation("PUT /v1/past-overrides", schema.RoleOperator, "set-past-overrides", "Replace the count of overrides from which promises start"), onBehalf(s.backend.SetPastOverrides))
 	answer(s, bulky(operation("POST /v1/feeds/meters", schema.RoleOperator, "feed-meters", "Send transformer meter readings")), s.feedMeters)
 	acknowledge(s, bulky(operation("POST /v1/feeds/weather", schema.RoleOperator, "feed-weather", "Send observed and forecast temperatures")), s.feedWeather)
 	answer(s, operation("GET /v1/quality", schema.RoleViewer, "quality", "List the sources whose data is doubted"),

@@ -215,6 +215,9 @@ func (b *slowReads) SettlementTotal(context.Context, protocol.EventID) (none sch
 func (b *slowReads) Fleet(context.Context) (none schema.Fleet, _ error)          { return none, b.work() }
 func (b *slowReads) Homes(context.Context, func(schema.HomeRow) error) error     { return b.work() }
 func (b *slowReads) Devices(context.Context, func(schema.DeviceRow) error) error { return b.work() }
+func (b *slowReads) PastOverrides(context.Context) (none schema.PastOverrides, _ error) {
+	return none, b.work()
+}
 func (b *slowReads) Search(context.Context, string) (none schema.Matches, _ error) {
 	return none, b.work()
 }

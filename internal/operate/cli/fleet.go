@@ -25,6 +25,7 @@ func newFleetCommand() *cobra.Command {
 		newImportCommand("import", "Add, update and remove transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
 		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*client.Client).ImportHistory)),
 		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*client.Client).ImportWeather)),
+		newPastOverridesCommand(),
 	)
 }
 

@@ -21,12 +21,12 @@ func TestAnswersAboutHomesAndTransformers(t *testing.T) {
 
 	admin.run("home show h50", "is under no plan, and runs normally")
 	admin.run("home release h50", "is under no plan")
-	if out := admin.run("record", "admin tried to release the home, which changed nothing", "h50 is under no plan"); strings.Contains(out, "override") {
+	if out := admin.run("record", "admin tried to release the home, which changed nothing", "h50 is under no plan"); strings.Contains(strings.Replace(out, "set the past overrides", "", 1), "override") {
 		t.Errorf("releasing a home that is under no plan left this in the record:\n%s", out)
 	}
 	admin.expect(3, "", "event call --scope east --for 1h --kw-per-home 9 --min-kw-per-home 8 --yes", "refused")
 	for event, want := range map[string]string{"1": "It is not in this event", "2": "It was not in this event, which was refused"} {
-		if out := admin.run("home story h50 --event "+event, want); strings.Contains(out, "called event") || strings.Contains(out, "override") {
+		if out := admin.run("home story h50 --event "+event, want); strings.Contains(out, "called event") || strings.Contains(strings.Replace(out, "set the past overrides", "", 1), "override") {
 			t.Errorf("its story in event %s is:\n%s", event, out)
 		}
 	}

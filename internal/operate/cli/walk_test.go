@@ -59,6 +59,11 @@ func TestFromLoadingAFleetToSettlement(t *testing.T) {
 	admin.run("operator add ana --role operator -o "+ana.profile, "ana has the role operator")
 	ana.expect(1, "", files, "this needs admin")
 
+	ana.run("fleet past-overrides", "in 20,000 home-hours")
+	ana.expect(1, "", "fleet past-overrides --overrides 900 --home-hours 30", "more than one a home each hour")
+	ana.run("fleet past-overrides --overrides 900 --home-hours 30000", "3.0% of homes each hour")
+	admin.run("fleet past-overrides", "900 overrides in 30,000 home-hours")
+
 	ana.run("status", "EST", "3 of 3 servers up", "98 homes")
 	ana.run("preview --scope east --for 1h,2h", "over 45 enrolled homes", "120 min")
 	const call = "event call --name second --scope east --start 19:00 --for 1h --mw 0.02 --request-id r1"

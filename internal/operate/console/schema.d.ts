@@ -69,6 +69,7 @@ declare namespace API {
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
+  interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }

@@ -61,7 +61,7 @@ func (b *builder) add(key mark) {
 	b.rows++
 	switch s, u := b.state, b.update; key.kind {
 	case SettingsKey:
-		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained}
+		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained, PastOverrides: s.pastOverrides}
 	case OrderKey:
 		if e := s.event(key.event); e != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict())

@@ -27,15 +27,16 @@ type subject struct {
 
 // The kinds of subject, in the words of a refusal.
 const (
-	homeSubject        = "home"
-	transformerSubject = "transformer"
-	eventSubject       = "event"
-	freezeSubject      = "the freeze"
-	settingsSubject    = "the settings"
-	timeSubject        = "the time"
-	trustSubject       = "the trust in clocks"
-	operatorSubject    = "operator"
-	credentialSubject  = "the credential of device"
+	homeSubject          = "home"
+	transformerSubject   = "transformer"
+	eventSubject         = "event"
+	freezeSubject        = "the freeze"
+	settingsSubject      = "the settings"
+	pastOverridesSubject = "the count of past overrides"
+	timeSubject          = "the time"
+	trustSubject         = "the trust in clocks"
+	operatorSubject      = "operator"
+	credentialSubject    = "the credential of device"
 )
 
 // ShardSubject names where a shard is owned, for a Note.
@@ -91,6 +92,8 @@ func subjectOf(change Change) (_ subject, changes bool) {
 		return subject{kind: freezeSubject}, true
 	case *SetSettings:
 		return subject{kind: settingsSubject}, true
+	case *SetPastOverrides:
+		return subject{kind: pastOverridesSubject}, true
 	case *GiveTime:
 		return subject{kind: timeSubject}, true
 	case *TrustClocks:

@@ -56,6 +56,8 @@ type State struct {
 	word  *Word        `wire:"700,since5"`
 	trust *TrustClocks `wire:"701,since5"`
 
+	pastOverrides shard.PastOverrides `wire:"910,since5"`
+
 	events    []*event         `wire:"8"` // in rising order of id
 	lastEvent protocol.EventID `wire:"9"`
 	// retained is what the shards are to keep of the record.

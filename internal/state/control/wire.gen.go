@@ -60,6 +60,7 @@ func WireMessages() []wire.Message {
 		new(Series),
 		new(SetFreeze),
 		new(SetMedical),
+		new(SetPastOverrides),
 		new(SetSettings),
 		new(SetWeather),
 		new(Shortfall),
@@ -315,6 +316,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *SetPastOverrides:
+		w.Needs(5, "SetPastOverrides", func() {
+			at := w.Begin(910)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -511,6 +518,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 900:
 			m := new(RaiseLevel)
+			*v = m
+			r.Member(m)
+		case 910:
+			m := new(SetPastOverrides)
 			*v = m
 			r.Member(m)
 		default:
@@ -2556,6 +2567,34 @@ func (m *SetMedical) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *SetPastOverrides) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.PastOverrides.WriteWire(w)
+		w.Leave(1, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SetPastOverrides) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.PastOverrides.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SetPastOverrides) ClearWire() {
+	m.PastOverrides.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *SetSettings) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3002,6 +3041,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(910)
+			m.pastOverrides.WriteWire(w)
+			w.Leave(910, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3162,6 +3208,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.trust.ReadWire(r)
 			r.Leave(end)
+		case 910:
+			end := r.Enter()
+			m.pastOverrides.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3207,6 +3257,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.undated)
 	wire.Zero(&m.word)
 	wire.Zero(&m.trust)
+	m.pastOverrides.ClearWire()
 }
 
 // FinishWire is for package wire.

@@ -41,8 +41,9 @@ type State struct {
 	Frozen bool `wire:"3"`
 	// Clock is the time of the last command.
 	Clock protocol.Instant `wire:"4"`
-	// SettingsVersion is that of the freeze and the retention.
-	SettingsVersion Version `wire:"5"`
+	// SettingsVersion is that of the freeze, the retention and the past overrides.
+	SettingsVersion Version       `wire:"5"`
+	PastOverrides   PastOverrides `wire:"910,since5"`
 	// ReportGap is the usual time between a device's reports, as an owner last saw it.
 	ReportGap protocol.Millis `wire:"6"`
 	// Unavailable has the devices that were silent, or answered no plan, when an owner last looked.

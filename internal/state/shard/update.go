@@ -40,6 +40,8 @@ type Update struct {
 type Settings struct {
 	Freeze Freeze `wire:"1"`
 	Retain Retain `wire:"2"`
+
+	PastOverrides PastOverrides `wire:"910,since5"`
 }
 
 // HomeUpdate is a home as its holder should have it.
@@ -100,7 +102,7 @@ func (u *Update) apply(a *applier) error {
 		return ErrOverruled
 	}
 	if u.Settings != nil && u.Version > a.SettingsVersion {
-		a.SettingsVersion = u.Version
+		a.SettingsVersion, a.PastOverrides = u.Version, u.Settings.PastOverrides
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
 	}
 	for _, zone := range u.Weather {

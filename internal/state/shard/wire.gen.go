@@ -50,6 +50,7 @@ func WireMessages() []wire.Message {
 		new(Part),
 		new(Participation),
 		new(Password),
+		new(PastOverrides),
 		new(Promise),
 		new(Recall),
 		new(Receipt),
@@ -2722,6 +2723,36 @@ func (m *Password) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *PastOverrides) WriteWire(w *wire.Writer) {
+	if m.Count != 0 {
+		w.Int(1, int64(m.Count))
+	}
+	if m.HomeHours != 0 {
+		w.Int(2, int64(m.HomeHours))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *PastOverrides) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Count)
+		case 2:
+			wire.ReadInt(r, &m.HomeHours)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *PastOverrides) ClearWire() {
+	wire.Zero(&m.Count)
+	wire.Zero(&m.HomeHours)
+}
+
+// WriteWire is for package wire.
 func (m *Promise) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3343,6 +3374,13 @@ func (m *Settings) WriteWire(w *wire.Writer) {
 		m.Retain.WriteWire(w)
 		w.Leave(2, at)
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(910)
+			m.PastOverrides.WriteWire(w)
+			w.Leave(910, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3357,6 +3395,10 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Retain.ReadWire(r)
 			r.Leave(end)
+		case 910:
+			end := r.Enter()
+			m.PastOverrides.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3367,6 +3409,7 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 func (m *Settings) ClearWire() {
 	m.Freeze.ClearWire()
 	m.Retain.ClearWire()
+	m.PastOverrides.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3560,6 +3603,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(910)
+			m.PastOverrides.WriteWire(w)
+			w.Leave(910, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3673,6 +3723,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 910:
+			end := r.Enter()
+			m.PastOverrides.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3705,6 +3759,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.UnbarredFrom)
 	wire.Zero(&m.Reminded)
 	wire.Zero(&m.Undated)
+	m.PastOverrides.ClearWire()
 }
 
 // FinishWire is for package wire.

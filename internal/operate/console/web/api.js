@@ -89,6 +89,10 @@ export const fleet = () => call('GET', '/fleet');
 export const cluster = () => call('GET', '/cluster');
 /** @type {(freeze: API.Freeze, conditions: Conditions) => Promise<void>} */
 export const setFreeze = (freeze, conditions) => change('PUT', '/freeze', conditions, freeze);
+/** @type {() => Promise<API.PastOverrides>} */
+export const pastOverrides = () => call('GET', '/past-overrides');
+/** @type {(past: API.PastOverrides, conditions: Conditions) => Promise<void>} */
+export const setPastOverrides = (past, conditions) => change('PUT', '/past-overrides', conditions, past);
 /** @type {(feeder: string) => Promise<API.Alarm[]>} */
 export const alarms = feeder => call('GET', path`/alarms?feeder=${feeder}`);
 /** @type {() => Promise<API.AlarmSummary>} */

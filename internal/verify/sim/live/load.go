@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -47,6 +48,11 @@ func Load(ctx context.Context, w *world.World, profile client.Config) (time.Dura
 	took := time.Since(began)
 	if _, err := admin.ImportWeather(ctx, fleetcsv.WriteWeather(w.Forecast()), schema.ImportOptions{}); err != nil {
 		return 0, fmt.Errorf("loading the weather: %w", err)
+	}
+	// A cluster that has yet to finish its upgrade keeps no such count, and starts from its guess.
+	err = admin.SetPastOverrides(ctx, operator.PastOverrides(w))
+	if code := schema.CodeOf(err); err != nil && code != schema.Conflict && code != schema.NotFound {
+		return 0, fmt.Errorf("loading the past overrides: %w", err)
 	}
 	return took, loadHistory(ctx, w, admin)
 }

@@ -12,6 +12,12 @@ import (
 // requestsAtOnce is how many of a step's requests are open together.
 const requestsAtOnce = 16
 
+// PastOverrides returns the count that the control room enters before a run.
+func PastOverrides(w *world.World) schema.PastOverrides {
+	overrides, homeHours := w.PastOverrides()
+	return schema.PastOverrides{Overrides: int64(min(overrides, homeHours)), HomeHours: int64(homeHours)}
+}
+
 // changeFleet tells the dispatcher of each transformer or home that a step names.
 func (o *Operator) changeFleet(ctx context.Context, index int) {
 	step, named := &o.world.Timeline[index], o.world.Named(index)

@@ -74,6 +74,9 @@ func (p *product) load(ctx context.Context) error {
 	if err := p.backend.SetWeather(ctx, operator.Name, p.world.Forecast()); err != nil {
 		return err
 	}
+	if err := p.backend.SetPastOverrides(ctx, operator.Name, operator.PastOverrides(p.world)); err != nil {
+		return err
+	}
 	byShard := make([][]int, shardCount)
 	p.host.PeekControl(func(s *control.State) {
 		for _, t := range all {

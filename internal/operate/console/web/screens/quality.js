@@ -4,6 +4,7 @@ import * as api from '../api.js';
 import { h } from '../dom.js';
 import { moment, number, power, words } from '../format.js';
 import { badge, field, heading, homeLink, panel, search, select, table, tile, transformerLink } from '../widgets.js';
+import { pastOverridesPanel } from './pastoverrides.js';
 import { incomplete } from './shared.js';
 
 const most = 100;
@@ -22,7 +23,7 @@ const sourceLink = s => (s.home ? [s.id, ' in ', homeLink(s.home)] : s.transform
 /** @param {URLSearchParams} query */
 export async function quality(query) {
   const [kind, scope] = ['kind', 'scope'].map(name => query.get(name) ?? '');
-  const [fleet, view] = await Promise.all([api.fleet(), api.quality({ kind, scope, limit: most })]);
+  const [fleet, view, past] = await Promise.all([api.fleet(), api.quality({ kind, scope, limit: most }), api.pastOverrides()]);
   const feeders = (fleet.feeders ?? []).map(({ name }) => /** @type {[string, string]} */ ([name, name]));
   return [
     heading('Data quality', 'A suspect source is used only where that errs the safe way. One set aside teaches nothing. Each returns by itself when it behaves.'),
@@ -41,5 +42,6 @@ export async function quality(query) {
       '#Cost': s => power(s.cost_kw),
       Why: s => h('span.prose', {}, s.message),
     }, 'No source is doubted.')),
+    pastOverridesPanel(past),
   ];
 }
