@@ -51,14 +51,18 @@ type house struct {
 func houseOf(f *DeviceFigures) house {
 	rated := max(f.Rated, f.Running)
 	h := house{rated: float64(rated), strips: float64(max(0, f.Rated+f.Strips-rated)), normal: float64(f.Normal)}
-	if !f.Battery {
+	if !f.Battery && f.Kind == "" {
 		h.normal = float64(max(f.Normal, f.Rated/4))
 	}
 	h.loses = h.normal * 7 / 8
 	h.gains = max(h.rated-h.loses, h.rated/8)
-	if h.deepest = 360 * h.gains; f.Battery {
+	switch h.deepest = 360 * h.gains; {
+	case f.Battery || f.Kind == "water_heater":
 		h.deepest = min(h.deepest, max(15*h.gains, float64(f.Usable)*60*9/8))
-	} else {
+	case f.Kind == "car_charger": // it may come with a whole day's need
+		h.deepest = max(15*h.gains, min(h.deepest, 720*h.normal))
+		h.swing = h.deepest
+	default:
 		h.swing = 45 * h.gains
 	}
 	h.cold = min(180*h.normal, h.deepest-15*(h.gains+h.strips/3))

@@ -47,6 +47,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	c.judgeFeeders()
 	c.judgeDebt()
 	c.judgeCompressors()
+	c.judgeHotWater()
 	c.judgeProtectedComfort()
 	c.judgePickup()
 	c.measureHardship()

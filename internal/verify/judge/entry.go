@@ -103,6 +103,10 @@ type Truth struct {
 	// Heat pumps started CompressorStarts times in the CompressorTime that they spent under a plan.
 	CompressorStarts int             `json:"compressor_starts,omitempty"`
 	CompressorTime   protocol.Millis `json:"compressor_ms,omitempty"`
+	// Residents took HotWater from enrolled tanks. Of that, Lukewarm came from one under 15% full, or in the twin TwinLukewarm.
+	HotWater     protocol.WattHours `json:"hot_water,omitempty"`
+	Lukewarm     protocol.WattHours `json:"lukewarm,omitempty"`
+	TwinLukewarm protocol.WattHours `json:"twin_lukewarm,omitempty"`
 	// The rest are sums over enrolled homes at the end of the run; debts are twin less true.
 	HeatDebt        protocol.CentiC    `json:"heat_debt"`
 	BatteryDebt     protocol.WattHours `json:"battery_debt"`

@@ -149,6 +149,9 @@ func TestEachGuardCanFail(t *testing.T) {
 		"compressor_starts": func(_ *Run, t *Tally) {
 			t.Truths[0].CompressorStarts, t.Truths[0].CompressorTime = 16, 10*protocol.Hour
 		},
+		"hot_water": func(_ *Run, t *Tally) {
+			t.Truths[0].HotWater, t.Truths[0].Lukewarm, t.Truths[0].TwinLukewarm = 1000, 16, 10
+		},
 		"delivered":       func(r *Run, _ *Tally) { r.Exchanges[0].AdmittedKW = 1120 },
 		"reported":        func(r *Run, _ *Tally) { fill(r.Final[0].ReportedKW, 20, 35, 890) },
 		"recovery":        func(_ *Run, t *Tally) { t.Truths[0].Cold[440] = 51 },

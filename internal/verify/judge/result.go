@@ -32,6 +32,7 @@ type Result struct {
 	OverLimitEnergyPct    *float64 `json:"over_limit_energy_pct_of_twins"`
 	CompressorStarts      *float64 `json:"compressor_starts_per_plan_hour"`
 	WorstFeederReboundPct *float64 `json:"worst_feeder_rebound_pct"`
+	LukewarmPct           *float64 `json:"lukewarm_water_pct"`
 	EndDebtC              *float64 `json:"end_debt_c"`
 	EndBatteryDebtPct     *float64 `json:"end_battery_debt_pct"`
 	ReconnectP99          *float64 `json:"reconnect_p99_s"`

@@ -10,6 +10,7 @@ import (
 const (
 	// Time over the limit may pass the twins' by chance, or by so many minutes a transformer.
 	overLimitMinutes = 0.15
+	maxLukewarmPct   = 0.5 // of all hot water, beyond the twin's
 	maxStartsPerHour = 1.5
 )
 
@@ -78,6 +79,24 @@ func (c *conclusion) judgeCompressors() {
 		c.skip("compressor_starts")
 	case starts > maxStartsPerHour*hours:
 		c.fail("compressor_starts", "compressors started %.2f times for each hour under a plan", starts/hours)
+	}
+}
+
+func (c *conclusion) judgeHotWater() {
+	var taken, lukewarm float64
+	for _, truth := range c.tally.Truths {
+		taken, lukewarm = taken+float64(truth.HotWater), lukewarm+float64(truth.Lukewarm-truth.TwinLukewarm)
+	}
+	if taken == 0 {
+		return
+	}
+	pct := 100 * lukewarm / taken
+	c.result.LukewarmPct = measured(pct)
+	switch {
+	case c.stoppedEarly():
+		c.skip("hot_water")
+	case pct > maxLukewarmPct:
+		c.fail("hot_water", "%.2f%% more of the hot water than in the twin came from tanks that were nearly empty", pct)
 	}
 }
 

@@ -71,6 +71,12 @@ func (c checker) checkHomeModel() (err error) {
 	if model.Cars != nil && len(model.Cars.StartsBetween) != 2 {
 		return c.errorAt("home_model.uncontrolled_ev.starts_between", "expected two times, such as [d1 17:00, d1 21:00]")
 	}
+	if model.ManagedCars != nil && len(model.ManagedCars.PlugsInBetween) != 2 {
+		return c.errorAt("home_model.managed_ev.plugs_in_between", "expected two times, such as [d1 15:00, d1 21:00]")
+	}
+	if model.ManagedCars != nil && model.Cars != nil && model.ManagedCars.HomesPct+model.Cars.HomesPct > 100 {
+		return c.errorAt("home_model.managed_ev.pct_of_homes", "a home has at most one car, and with uncontrolled_ev this makes over 100%%")
+	}
 	if model.BaseLoadCSV != "" {
 		if model.Profiles, err = readProfiles(c.folder, model.BaseLoadCSV); err != nil {
 			return c.errorAt("home_model.base_load_csv", "%s: %v", model.BaseLoadCSV, err)

@@ -78,23 +78,25 @@ type Devices struct {
 
 // HomeModel describes the buildings and their other load.
 type HomeModel struct {
-	HeatLossKWPerC  Number   `key:"heat_loss_kw_per_c" range:"0.0001,100"`
-	CapacityKWhPerC Number   `key:"heat_capacity_kwh_per_c" range:"0.01,10000"`
-	SetpointC       Number   `key:"setpoint_c" range:"0,40"`
-	DeadbandC       Number   `key:"deadband_total_c" range:"0,10"`
-	FloorBelowC     Number   `key:"comfort_floor_c_below_setpoint" range:"0,30"`
-	COP             Table    `key:"heat_pump_cop_by_outdoor_c" range:"0,20"`
-	BaseLoadKW      Number   `key:"base_load_kw" range:"0,1000"`
-	BaseLoadByHour  Table    `key:"base_load_x_by_hour" range:"0,100"`
-	NoisePct        Number   `key:"base_load_minute_noise_pct" range:"0,1000"`
-	HeatsHomePct    Number   `key:"base_load_pct_that_heats_home" range:"0,100"`
-	BaseLoadCSV     string   `key:"base_load_csv"`
-	Mass            *Mass    `key:"mass"`
-	Cars            *Cars    `key:"uncontrolled_ev"`
-	WindowM2        Number   `key:"window_m2" range:"0,1000"`
-	Bursts          *Bursts  `key:"appliance_bursts"`
-	Setback         *Setback `key:"night_setback"`
-	Away            *Away    `key:"away"`
+	HeatLossKWPerC  Number       `key:"heat_loss_kw_per_c" range:"0.0001,100"`
+	CapacityKWhPerC Number       `key:"heat_capacity_kwh_per_c" range:"0.01,10000"`
+	SetpointC       Number       `key:"setpoint_c" range:"0,40"`
+	DeadbandC       Number       `key:"deadband_total_c" range:"0,10"`
+	FloorBelowC     Number       `key:"comfort_floor_c_below_setpoint" range:"0,30"`
+	COP             Table        `key:"heat_pump_cop_by_outdoor_c" range:"0,20"`
+	BaseLoadKW      Number       `key:"base_load_kw" range:"0,1000"`
+	BaseLoadByHour  Table        `key:"base_load_x_by_hour" range:"0,100"`
+	NoisePct        Number       `key:"base_load_minute_noise_pct" range:"0,1000"`
+	HeatsHomePct    Number       `key:"base_load_pct_that_heats_home" range:"0,100"`
+	BaseLoadCSV     string       `key:"base_load_csv"`
+	Mass            *Mass        `key:"mass"`
+	Cars            *Cars        `key:"uncontrolled_ev"`
+	ManagedCars     *ManagedCars `key:"managed_ev"`
+	WaterHeater     *WaterHeater `key:"water_heater"`
+	WindowM2        Number       `key:"window_m2" range:"0,1000"`
+	Bursts          *Bursts      `key:"appliance_bursts"`
+	Setback         *Setback     `key:"night_setback"`
+	Away            *Away        `key:"away"`
 
 	// Profiles holds the columns of BaseLoadCSV: kW by minute from the start of day 1, repeating.
 	Profiles [][]float32
@@ -112,6 +114,30 @@ type Cars struct {
 	KW            Number  `key:"kw" required:"true" range:"0.01,1000"`
 	StartsBetween []Time  `key:"starts_between" required:"true"`
 	KWh           Number  `key:"kwh" required:"true" range:"0,1000"`
+}
+
+// ManagedCars describes electric cars on chargers that are enrolled with their homes. The times repeat daily.
+type ManagedCars struct {
+	HomesPct       float64 `key:"pct_of_homes" required:"true" range:"0,100"`
+	KW             Number  `key:"kw" required:"true" range:"0.01,1000"`
+	NightsPct      Number  `key:"pct_of_nights" range:"0,100"`
+	PlugsInBetween []Time  `key:"plugs_in_between" required:"true"`
+	KWh            Number  `key:"kwh" required:"true" range:"0,1000"`
+	FullBy         Time    `key:"full_by" required:"true"`
+}
+
+// WaterHeater describes electric tanks that are enrolled with their homes, and the hot water that residents take.
+type WaterHeater struct {
+	HomesPct       float64 `key:"pct_of_homes" required:"true" range:"0,100"`
+	KW             Number  `key:"kw" required:"true" range:"0.01,1000"`
+	StoreKWh       Number  `key:"store_kwh" required:"true" range:"0.1,1000"`
+	LossKW         Number  `key:"loss_kw" range:"0,100"`
+	CallsAtKWhDown Number  `key:"calls_at_kwh_down" required:"true" range:"0,1000"`
+	FloorPct       Number  `key:"floor_pct" range:"0,100"`
+	DrawX          Number  `key:"draw_x" range:"0,100"`
+	DrawKWByHour   Table   `key:"draw_kw_by_hour" required:"true" range:"0,100"`
+	ShowerKWh      Number  `key:"shower_kwh" range:"0.01,100"`
+	ShowersPct     Number  `key:"pct_in_showers" range:"0,100"`
 }
 
 // Bursts multiply a home's base load by a lognormal factor of mean 1, drawn anew every so many minutes.

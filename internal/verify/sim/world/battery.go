@@ -62,9 +62,9 @@ func (b *batteryTraits) wish(p *physics, stored charge, homeLoad protocol.Watts)
 	switch {
 	case b.habit == scenario.Rest:
 		return toward(b.resting - has)
-	case b.habit == scenario.Evening && p.hour < eveningFrom:
+	case b.habit == scenario.Evening && p.hour() < eveningFrom:
 		wanted = p.solar + min(nightCharge, toward(b.capacity/2-has))
-	case b.habit == scenario.Evening && p.hour >= eveningUntil:
+	case b.habit == scenario.Evening && p.hour() >= eveningUntil:
 		wanted = p.solar
 	}
 	return min(max(wanted, -toward(has-b.reserve-1)), toward(b.capacity-has))

@@ -120,12 +120,16 @@ func TestBatteriesKeepTheirHabitsInTheRunAndTheHistory(t *testing.T) {
 
 // follow has every heater hold a plan from 17:00 until 21:00.
 func follow(w *World, plan protocol.Plan, caps ...protocol.Watts) *listener {
+	return followFor(w, 240, plan, caps...)
+}
+
+func followFor(w *World, minutes int, plan protocol.Plan, caps ...protocol.Watts) *listener {
 	l, start := listen(w, []int{0}), w.Start.Minute()+60
 	plan.Version, plan.AdoptBy = 1, start
 	for i, limit := range caps {
-		plan.Caps = plan.Caps.Then(start+protocol.Minute(i*240/len(caps)), limit)
+		plan.Caps = plan.Caps.Then(start+protocol.Minute(i*minutes/len(caps)), limit)
 	}
-	plan.Caps, plan.BoostUntil = plan.Caps.Then(start+240, protocol.Free), start+120
+	plan.Caps, plan.BoostUntil = plan.Caps.Then(start+protocol.Minute(minutes), protocol.Free), start+120
 	for minute := range protocol.Minute(10) {
 		l.partition.Advance((w.Start.Minute() + minute).Start())
 		for port := range Port(l.partition.Ports()) {

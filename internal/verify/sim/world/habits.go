@@ -57,7 +57,8 @@ type habits struct {
 	*traits
 	noiseChance, carChance, burstChance chance.Stream
 	adjustments                         []adjustment
-	// A car starts each day within carWindow minutes of the local minute carFrom.
+	showers                             showers
+	// An uncontrolled car starts each day within carWindow minutes of the local minute carFrom.
 	carFrom, carWindow int
 }
 
@@ -79,7 +80,7 @@ func (h *habits) beginMinute(p *physics, c *conditions) {
 		burst := h.burstChance.For((int(c.minute) + h.burstPhase) / h.burstMinutes)
 		base *= math.Exp(h.burstSigma * (burst.Normal() - h.burstSigma/2))
 	}
-	p.outdoor, p.hour, p.setpoint = c.felt, modulo(c.local, minutesPerDay)/60, h.setpointIn(c)
+	p.outdoor, p.local, p.setpoint = c.felt, c.local, h.setpointIn(c)
 	for _, a := range h.adjustments {
 		if c.minute.Start() < a.until {
 			p.setpoint += a.by
@@ -92,6 +93,12 @@ func (h *habits) beginMinute(p *physics, c *conditions) {
 	}
 	if h.carKW > 0 {
 		base += h.chargingKW(c)
+	}
+	if h.car != nil {
+		p.visit = h.car.visitIn(c)
+	}
+	if h.tank != nil {
+		p.hotWaterWh = h.tank.drawIn(c, &h.showers)
 	}
 	p.other = watts(base) - p.solar
 }

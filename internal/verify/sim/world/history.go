@@ -54,7 +54,8 @@ type pastRoom struct {
 
 // livePast runs a home through the week, adds its hourly mean watts to load, and returns what its devices reported.
 func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHours]float64) (past []grid.DeviceHistory) {
-	for _, d := range t.devices(number) {
+	devices := t.devices(number)
+	for _, d := range devices {
 		past = append(past, grid.DeviceHistory{Device: d.ID(), Power: make([]protocol.Watts, historyHours)})
 	}
 	minute := w.calendar.first
@@ -64,11 +65,13 @@ func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHou
 		rooms[i].flaws = w.flawsOf(t, i, zone)
 	}
 	for hour := range load {
-		var total, battery float64
+		var total, battery, tank, car float64
 		for range 60 {
 			c = w.conditions(zone, minute)
 			h.beginMinute(&h.physics, &c)
-			homeLoad := h.other
+			heating, charging := t.tank.stepFree(&h.physics, &h.water, true), t.car.stepFree(&h.physics, &h.charging, true)
+			homeLoad := h.other + heating + charging
+			tank, car = tank+float64(heating), car+float64(charging)
 			for i := range rooms {
 				homeLoad += rooms[i].live(&h.physics, &h.plainRooms[i], protocol.Millis(minute-w.calendar.first)*protocol.OneMinute)
 			}
@@ -77,11 +80,17 @@ func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHou
 			minute++
 		}
 		load[hour] += total / 60
-		for i := 0; i < len(rooms) && t.heating != 0; i++ {
-			rooms[i].endHour(&past[i], hour)
-		}
-		if t.battery.capacity > 0 {
-			past[len(past)-1].Power[hour] = protocol.Watts(math.Round(battery / 60))
+		for i, d := range devices {
+			switch d {
+			case batteryOf(number):
+				past[i].Power[hour] = protocol.Watts(math.Round(battery / 60))
+			case tankOf(number):
+				past[i].Power[hour] = protocol.Watts(math.Round(tank / 60))
+			case chargerOf(number):
+				past[i].Power[hour] = protocol.Watts(math.Round(car / 60))
+			default:
+				rooms[i].endHour(&past[i], hour)
+			}
 		}
 	}
 	return past

@@ -16,6 +16,8 @@ type home struct {
 	homeLoad      protocol.Watts // all but the battery
 	overrideUntil protocol.Instant
 	battery       *battery // nil if it has none
+	tank          *tank    // likewise
+	charger       *charger
 
 	twins  twins
 	habits habits
@@ -40,12 +42,20 @@ func (p *Partition) startHome(h *home, number int, t *traits, s *site, c *condit
 	h.setpoint = t.setpointIn(c)
 	for _, d := range t.devices(number) {
 		n := &p.nodes[p.ports[d]]
-		if d.IsBattery() {
+		switch d {
+		case batteryOf(number):
 			h.battery = &battery{batteryTraits: t.battery, node: n, stored: charge(t.battery.resting)}
-		} else {
+		case tankOf(number):
+			h.tank = &tank{water: h.twins.water[0], node: n}
+		case chargerOf(number):
+			h.charger = &charger{charging: h.twins.car, node: n}
+		default:
 			h.rooms[d.room()].node = n
 		}
 		p.startNode(n, d, h, s)
+	}
+	if h.tank != nil {
+		h.tank.Calling = h.tank.calling
 	}
 	for i := range h.rooms {
 		r, first := &h.rooms[i], &h.twins.rooms[i].phases[0]
@@ -62,6 +72,9 @@ func (h *home) nodes(yield func(*node) bool) {
 		if n := h.rooms[i].node; n != nil && !yield(n) {
 			return
 		}
+	}
+	if h.tank != nil && !yield(h.tank.node) || h.charger != nil && !yield(h.charger.node) {
+		return
 	}
 	if h.battery != nil {
 		yield(h.battery.node)
@@ -84,6 +97,12 @@ func (p *Partition) stepHome(h *home, s *site, position int, mains bool) protoco
 	}
 	for i := range h.rooms {
 		h.homeLoad += p.stepRoom(h, &h.rooms[i], s.truth, position, mains)
+	}
+	if h.tank != nil {
+		h.homeLoad += p.stepTank(h, position)
+	}
+	if h.charger != nil {
+		h.homeLoad += p.stepCharger(h, position)
 	}
 	if h.battery == nil {
 		return h.homeLoad
@@ -124,12 +143,19 @@ func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int,
 	return draw
 }
 
-// measurements adds to a report what a device's sensors say.
-func (p *Partition) measurements(n *node, r *protocol.Report) {
+// fillReport writes what a device's logic and its sensors say.
+func (p *Partition) fillReport(n *node, r *protocol.Report) {
 	var flaws *flaws
-	if h := n.home; n.id.IsBattery() {
+	switch h := n.home; n.id {
+	case batteryOf(h.number):
+		n.follower.FillReport(p.timerOf(n), r)
 		r.Stored, r.Reserve, r.HomeLoad = h.battery.stored.rounded(), h.battery.reserve, h.homeLoad
-	} else {
+	case tankOf(h.number):
+		h.tank.FillReport(p.timerOf(n), r)
+	case chargerOf(h.number):
+		h.charger.FillReport(p.timerOf(n), r)
+	default:
+		n.follower.FillReport(p.timerOf(n), r)
 		room := &h.rooms[n.id.room()]
 		flaws = room.flaws
 		r.Indoor, r.Setpoint = flaws.temperature(room.indoor), h.setpoint

@@ -29,7 +29,9 @@ type physics struct {
 	heatPump                       *heatPump // nil if the heater draws its nameplate
 	sunRise                        float64
 	solar                          protocol.Watts
-	hour                           int // local
+	local                          int     // the minute on the wall clock
+	hotWaterWh                     float64 // taken in the minute
+	visit                          visit
 
 	length protocol.Millis
 	spec   *device.HeaterSpec
@@ -52,6 +54,8 @@ func (t *traits) newPhysics(step protocol.Millis) physics {
 	}
 	return p
 }
+
+func (p *physics) hour() int { return modulo(p.local, minutesPerDay) / 60 }
 
 // heat runs a room's stages for one step with the mains on, and returns what they truly draw.
 func (p *physics) heat(w *warmth, stages device.Stages, demand device.Demand) protocol.Watts {

@@ -32,8 +32,7 @@ func newUplink(port Port, made protocol.Instant, r *protocol.Report) uplink {
 func (p *Partition) makeReport(n *node) *protocol.Report {
 	r := &p.report
 	*r = protocol.Report{}
-	n.follower.FillReport(p.timerOf(n), r)
-	p.measurements(n, r)
+	p.fillReport(n, r)
 	return r
 }
 

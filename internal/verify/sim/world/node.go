@@ -96,17 +96,24 @@ func (p *Partition) boot(n *node) {
 	f, h := n.store, n.home
 	boot := device.Boot{Timer: p.timerOf(n), Tick: tick, Store: f, Memory: f.Memory, PowerLost: f.mainsLost}
 	boot.DriftPPM = int(math.Ceil(math.Abs(n.timer.drift) * 1e6 * driftMargin))
-	if firmware := p.world.deviceChance(n.id).Named("firmware"); p.world.Version1 || firmware.Percent(p.world.Devices.Version1Pct) {
+	if firmware := p.world.deviceChance(n.id).Named("firmware"); p.world.Version1 || (n.id.IsHeater() || n.id.IsBattery()) && firmware.Percent(p.world.Devices.Version1Pct) {
 		boot.Without = protocol.AllAbilities
 	}
 	if !f.clockLost {
 		boot.Clock, boot.ClockError = p.world.Start.Add(boot.Timer+f.clockOffset), f.clockError
 	}
 	var err error
-	if n.id.IsBattery() {
+	switch n.id {
+	case tankOf(h.number):
+		h.tank.Tank, err = device.NewTank(h.habits.tank.spec, boot)
+		n.follower = &h.tank.Follower
+	case chargerOf(h.number):
+		h.charger.Charger, err = device.NewCharger(h.habits.car.spec, boot)
+		n.follower = &h.charger.Follower
+	case batteryOf(h.number):
 		h.battery.Battery, err = device.NewBattery(h.battery.spec, boot)
 		n.follower = &h.battery.Follower
-	} else {
+	default:
 		r := &h.rooms[n.id.room()]
 		r.heater, err = device.NewHeater(h.habits.heater, boot)
 		if n.follower = &r.heater.Follower; r.unruly != nil {

@@ -165,6 +165,7 @@ func (p *Partition) Finish() {
 		for j := range s.homes {
 			h := &s.homes[j]
 			h.addDebts(s.truth)
+			h.addHotWater(s.truth)
 			for n := range h.nodes {
 				p.note(n, judge.Entry{Kind: judge.Ended, Transformer: s.truth.Transformer, Settled: n.contact.Settled()})
 			}

@@ -5,7 +5,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Prospect is what a home would give if its heating went off and its battery covered its load.
+// Prospect is what a home would give if its heating, tank and charger went off and its battery covered its load.
 type Prospect struct {
 	Devices    []Device
 	KW         float64
@@ -26,7 +26,7 @@ func (w *World) Prospects(t int, m protocol.Minute) []Prospect {
 			cover = covered
 		}
 		_, heatingKW := traits.steadyState(&c)
-		kw := heatingKW + covered.KW()
+		kw := heatingKW + covered.KW() + traits.tank.meanKW(&c) + traits.car.meanKW(&c)
 		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover})
 	}
 	return prospects
@@ -42,7 +42,7 @@ func (w *World) expectedKW(t int, at scenario.Time) float64 {
 	var kw float64
 	for _, traits := range homes {
 		_, heatingKW := traits.steadyState(&c)
-		kw += heatingKW + traits.meanBaseKW(&c)
+		kw += heatingKW + traits.meanBaseKW(&c) + traits.tank.meanKW(&c)
 	}
 	return kw
 }

@@ -91,6 +91,12 @@ func (p *Partition) beginMinute(s *site) {
 		if h.battery != nil {
 			h.battery.powered = 0
 		}
+		if h.tank != nil {
+			h.tank.powered = 0
+		}
+		if h.charger != nil {
+			h.charger.powered = 0
+		}
 		h.habits.beginMinute(&h.physics, &c)
 	}
 	for i := range s.neighbors {

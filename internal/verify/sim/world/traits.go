@@ -37,6 +37,8 @@ type traits struct {
 	routine
 
 	battery batteryTraits
+	tank    *tankTraits // nil if it has none
+	car     *carTraits  // likewise
 }
 
 // homeType is a scenario's, with its heat pump's speeds worked out for one climate.
@@ -124,9 +126,15 @@ func (w *World) drawTraits(root chance.Stream, mix mix, position int) *traits {
 	if mass, s := model.Mass, root.Named("mass"); mass != nil {
 		t.massKWhPerC, t.couplingKWPerC = mass.KWhPerC.Draw(&s), mass.CouplingKWPerC.Draw(&s)
 	}
-	if cars, s := model.Cars, root.Named("car"); cars != nil && s.Percent(cars.HomesPct) {
+	switch cars, s := model.Cars, root.Named("car"); {
+	case cars == nil:
+		t.car = drawCar(model.ManagedCars, 0, root.Named("charger"))
+	case s.Percent(cars.HomesPct):
 		t.carKW, t.carKWh = cars.KW.Draw(&s), cars.KWh.Draw(&s)
+	default:
+		t.car = drawCar(model.ManagedCars, cars.HomesPct, root.Named("charger"))
 	}
+	t.tank = drawTank(model.WaterHeater, root.Named("tank"))
 	return t
 }
 
@@ -159,6 +167,12 @@ func (t *traits) devices(home int) []Device {
 	for room := 0; room < t.rooms && t.heating != 0; room++ {
 		devices = append(devices, heaterOf(home, room))
 	}
+	if t.tank != nil {
+		devices = append(devices, tankOf(home))
+	}
+	if t.car != nil {
+		devices = append(devices, chargerOf(home))
+	}
 	if t.battery.capacity > 0 {
 		devices = append(devices, batteryOf(home))
 	}
@@ -168,12 +182,17 @@ func (t *traits) devices(home int) []Device {
 func (t *traits) appendNameplates(rows []grid.Device, home int) []grid.Device {
 	for _, d := range t.devices(home) {
 		row := grid.Device{ID: d.ID(), Home: HomeID(home)}
-		if b := &t.battery; d.IsBattery() {
+		switch b := &t.battery; d {
+		case tankOf(home):
+			row.Kind, row.Rated, row.Capacity, row.Reserve = grid.WaterHeater, t.tank.spec.Rated, t.tank.spec.Capacity, t.tank.floor
+		case chargerOf(home):
+			row.Kind, row.Rated = grid.CarCharger, t.car.spec.Rated
+		case batteryOf(home):
 			row.Kind, row.Rated, row.MayExport = grid.Battery, b.spec.Rated, b.spec.MayExport
 			row.Capacity = b.capacity
 			row.Reserve = b.reserve
 			row.RoundTripPct = uint8(math.Round(b.roundTrip * 100))
-		} else {
+		default:
 			row.Kind, row.Rated, row.Strips = t.heating, t.heater.Rated, t.heater.Strips
 			row.MinRun, row.MinRest = t.heater.MinRun, t.heater.MinRest
 		}

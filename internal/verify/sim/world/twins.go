@@ -9,6 +9,8 @@ const twinCount = 5
 type twins struct {
 	rooms  []twinRoom
 	stored [twinCount]charge
+	water  [twinCount]water
+	car    charging // which has no phase
 }
 
 type twinRoom struct {
@@ -20,9 +22,9 @@ type twinRoom struct {
 type twinLoads [ticksPerMinute][twinCount]protocol.Watts
 
 func newTwins(t *traits, c *conditions) twins {
-	all := twins{rooms: make([]twinRoom, t.rooms)}
+	all := twins{rooms: make([]twinRoom, t.rooms), car: t.car.startCharging(c)}
 	for phase := range twinCount {
-		all.stored[phase] = charge(t.battery.resting)
+		all.stored[phase], all.water[phase] = charge(t.battery.resting), t.tank.startWater(phase, c)
 		for room := range all.rooms {
 			all.rooms[room].phases[phase] = t.startRoom(room, phase, c)
 		}
@@ -58,6 +60,19 @@ func (r *twinRoom) stepMinute(p *physics, timer timer, elapsed protocol.Millis, 
 	}
 }
 
+// stepTankAndCar adds each twin's to loads. Each works only in its powered ticks.
+func (t *twins) stepTankAndCar(p *physics, traits *traits, tank, charger tickSet, loads *twinLoads) {
+	if traits.tank == nil && traits.car == nil {
+		return
+	}
+	for position := range loads {
+		car := traits.car.stepFree(p, &t.car, charger.has(position))
+		for i := range t.water {
+			loads[position][i] += car + traits.tank.stepFree(p, &t.water[i], tank.has(position))
+		}
+	}
+}
+
 // endMinute adds the twins' other load and batteries to their heating, and the sum to wattTicks.
 func (t *twins) endMinute(p *physics, b *batteryTraits, mains, powered tickSet, loads *twinLoads, wattTicks *[twinCount]int64) {
 	for position := range loads {
@@ -83,6 +98,14 @@ func (t *twins) followHome(h *home, elapsed protocol.Millis, mains tickSet, watt
 		}
 		t.rooms[i].stepMinute(&h.physics, timer, elapsed, mains, powered, &loads)
 	}
+	var tank, charger tickSet
+	if h.tank != nil {
+		tank = h.tank.powered
+	}
+	if h.charger != nil {
+		charger = h.charger.powered
+	}
+	t.stepTankAndCar(&h.physics, h.habits.traits, tank, charger, &loads)
 	if b := h.battery; b != nil {
 		t.endMinute(&h.physics, &b.batteryTraits, mains, b.powered, &loads, wattTicks)
 	} else {
@@ -96,10 +119,13 @@ type plainHome struct {
 	habits
 	plainRooms []plainRoom
 	stored     charge
+	water      water
+	charging   charging
 }
 
 func (w *World) newPlainHome(t *traits, phase int, step protocol.Millis, c *conditions) plainHome {
 	h := plainHome{physics: t.newPhysics(step), habits: w.newHabits(t), stored: charge(t.battery.resting)}
+	h.water, h.charging = t.tank.startWater(phase, c), t.car.startCharging(c)
 	for room := range t.rooms {
 		h.plainRooms = append(h.plainRooms, t.startRoom(room, phase, c))
 	}
@@ -113,7 +139,7 @@ type neighbor struct {
 }
 
 func (n *neighbor) stepTick(timer protocol.Millis, mains bool) protocol.Watts {
-	load := n.other
+	load := n.other + n.tank.stepFree(&n.physics, &n.water, mains) + n.car.stepFree(&n.physics, &n.charging, mains)
 	for i := range n.plainRooms {
 		if r := &n.plainRooms[i]; mains {
 			_, draw := r.step(&n.physics, timer)
@@ -134,5 +160,6 @@ func (t *twins) followNeighbor(n *neighbor, elapsed protocol.Millis, mains tickS
 	for i := range t.rooms {
 		t.rooms[i].stepMinute(&n.physics, timer{}, elapsed, mains, mains, &loads)
 	}
+	t.stepTankAndCar(&n.physics, n.traits, mains, mains, &loads)
 	t.endMinute(&n.physics, &n.battery, mains, mains, &loads, wattTicks)
 }
