@@ -58,7 +58,7 @@ func newSimRunCommand() *cobra.Command {
 	set := command.Flags()
 	set.StringVar(&flags.out, "out", "", "directory for the results")
 	set.StringVar(&flags.mode, "mode", virtual.Mode, "virtual (one process, virtual time) or live (real servers)")
-	set.StringVar(&flags.strategy, "strategy", judge.StrategyLedger, "ledger, or a yardstick: all-at-once or random-delay")
+	set.StringVar(&flags.strategy, "strategy", judge.StrategyLedger, "ledger, or a yardstick: all-at-once, random-delay or shaped-setback")
 	set.Int64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	set.Float64Var(&flags.scenario.Scale, "scale", 1, "multiply the size of the grid")
 	set.Float64Var(&flags.scenario.Speed, "speed", 0, "in live mode, replace the scenario's clock_speedup_x")
@@ -94,14 +94,13 @@ func (r *simRun) run(command *cobra.Command, args []string) error {
 }
 
 func (r *simRun) check(args []string) error {
-	strategies := []string{judge.StrategyLedger, virtual.AllAtOnce, virtual.RandomDelay}
 	switch {
 	case len(args) != 1 || r.out == "":
 		return errors.New("name one scenario file and an output directory: rebound sim run FILE --out DIR")
 	case simModes[r.mode] == nil:
 		return fmt.Errorf("--mode: use %s", strings.Join(slices.Sorted(maps.Keys(simModes)), " or "))
-	case !slices.Contains(strategies, r.strategy):
-		return fmt.Errorf("--strategy: use one of %s", strings.Join(strategies, ", "))
+	case !slices.Contains(virtual.Strategies, r.strategy):
+		return fmt.Errorf("--strategy: use one of %s", strings.Join(virtual.Strategies, ", "))
 	case r.scenario.Scale <= 0:
 		return errors.New("--scale: use a number above 0")
 	}

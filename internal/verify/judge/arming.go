@@ -36,7 +36,7 @@ func (d *deviceLog) tallyArmings(tally *Tally) {
 // judgeArming fills in how quickly an event's devices were armed. A device
 // first sent a plan after the start was not part of the call.
 func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
-	var waits, rejoins []protocol.Millis
+	var waits, firstWaits, rejoins []protocol.Millis
 	sent, armed := 0, 0
 	for _, a := range armings {
 		if run.Commits != nil {
@@ -57,7 +57,13 @@ func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
 				a.Committed = run.End.Start()
 			}
 			waits = append(waits, max(a.Committed.Sub(e.call.Asked)-a.Delay, 0))
+			if a.Sent <= e.call.Answered {
+				firstWaits = append(firstWaits, waits[len(waits)-1])
+			}
 		}
+	}
+	if len(waits) > 0 {
+		result.ArmedP99OfFirst, result.JoinedLaterPct = percentile(firstWaits, 99), measured(100-100*float64(len(firstWaits))/float64(len(waits)))
 	}
 	result.ArmedP50, result.ArmedP99 = percentile(waits, 50), percentile(waits, 99)
 	result.RejoinP99 = percentile(rejoins, 99)

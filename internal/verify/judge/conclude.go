@@ -28,7 +28,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	// Sums of floats depend on their order, and the result must not depend on how the run was split.
 	slices.SortFunc(tally.Truths, func(a, b *Truth) int { return cmp.Compare(a.Transformer, b.Transformer) })
 	c := &conclusion{run: run, tally: tally, result: &Result{
-		Scenario: run.Scenario, Seed: run.Seed, Mode: run.Mode, Strategy: run.Strategy,
+		Scenario: run.Scenario, Seed: run.Seed, Mode: run.Mode, Strategy: run.Strategy, Settings: run.Settings,
 		Devices: tally.Devices, Transformers: len(tally.Truths), ReconnectP99: percentile(tally.Reconnects, 99),
 		GuardsFailed: []string{}, TooSmall: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
 	}}

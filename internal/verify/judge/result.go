@@ -12,6 +12,7 @@ type Result struct {
 	Seed         int64      `json:"seed"`
 	Mode         string     `json:"mode"`
 	Strategy     string     `json:"strategy"`
+	Settings     string     `json:"settings,omitempty"`
 	Homes        int        `json:"homes"`
 	Devices      int        `json:"devices"`
 	Transformers int        `json:"transformers"`
@@ -72,6 +73,9 @@ type EventResult struct {
 	ArmedP50        *float64 `json:"armed_p50_s"`
 	ArmedP99        *float64 `json:"armed_p99_s"`
 	ArmedByStartPct *float64 `json:"armed_by_start_pct"`
+	// JoinedLaterPct is the share of the devices behind ArmedP99 whose first plan left after the call's answer. ArmedP99OfFirst leaves them out.
+	JoinedLaterPct  *float64 `json:"joined_later_pct"`
+	ArmedP99OfFirst *float64 `json:"armed_p99_s_without_later_joiners"`
 	// ArmedOfAllPct also counts, as unarmed, the devices that were first sent a plan after the start.
 	ArmedOfAllPct *float64 `json:"armed_by_start_pct_with_late_joiners"`
 	// RejoinP99 is the time from a cut link's return until the device was armed for this event.

@@ -11,6 +11,7 @@ type Run struct {
 	Seed     int64           `json:"seed"`
 	Mode     string          `json:"mode"`
 	Strategy string          `json:"strategy"`
+	Settings string          `json:"settings,omitempty"` // the strategy's, in words
 	TimeZone string          `json:"time_zone"`
 	Start    protocol.Minute `json:"start"`
 	End      protocol.Minute `json:"end"` // where it stopped

@@ -30,6 +30,9 @@ func promises(r *judge.Result) []promise {
 func Summary(w io.Writer, r *judge.Result) {
 	fmt.Fprintf(w, "%s, seed %d, %s, %s: %d homes, %d devices, %d transformers\n",
 		r.Scenario, r.Seed, r.Mode, r.Strategy, r.Homes, r.Devices, r.Transformers)
+	if r.Settings != "" {
+		fmt.Fprintf(w, "Settings: %s\n", r.Settings)
+	}
 	for _, e := range r.Events {
 		fmt.Fprintf(w, "%s %s. kW a home: asked %.2f, admitted %.3f, firm %s, mean %s, reported %s\n", e.Event, e.Status,
 			e.Asked, e.Admitted, figure("%.3f", e.Firm), figure("%.3f", e.Mean), figure("%.3f", e.Reported))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
@@ -130,8 +131,19 @@ func (s *Scenario) apply(options Options) error {
 	return nil
 }
 
+// Scaled returns a copy of s with its counts multiplied again.
+func (s *Scenario) Scaled(by float64) *Scenario {
+	scaled := *s
+	scaled.Timeline, scaled.Grid.Feeders = slices.Clone(s.Timeline), slices.Clone(s.Grid.Feeders)
+	for i := range scaled.Grid.Feeders {
+		scaled.Grid.Feeders[i].Transformers = slices.Clone(s.Grid.Feeders[i].Transformers)
+	}
+	scaled.scale(by)
+	return &scaled
+}
+
 func (s *Scenario) scale(by float64) {
-	s.Scale = by
+	s.Scale = by * cmp.Or(s.Scale, 1)
 	// The allowance keeps 15,000 times 0.02 from rounding up to 301.
 	scale := func(count *int) { *count = int(math.Ceil(float64(*count) * by * (1 - 1e-12))) }
 	for i := range s.Grid.Feeders {

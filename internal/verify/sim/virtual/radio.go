@@ -16,9 +16,12 @@ type radio struct {
 
 func (r *radio) open(c *cell) { r.cell, r.plans = c, make([]*protocol.Plan, c.partition.Ports()) }
 
-// offer sends a device its plan, if the device is in this cell.
-func (r *radio) offer(now protocol.Instant, d world.Device, plan *protocol.Plan) {
+// offer sends a device its plan, with any setback, if the device is in this cell.
+func (r *radio) offer(now protocol.Instant, d world.Device, plan *protocol.Plan, setback world.Setback) {
 	if port, here := r.partition.PortOf(d); here {
+		if setback != nil {
+			r.partition.SetBack(port, plan.Version, setback)
+		}
 		r.plans[port] = plan
 		r.partition.Send(now, port, protocol.Downlink{Plan: plan})
 	}

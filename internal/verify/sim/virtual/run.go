@@ -34,8 +34,10 @@ const longestStride = 5 * protocol.OneMinute
 
 // Options says how to run a scenario.
 type Options struct {
-	// Strategy is judge.StrategyLedger, AllAtOnce or RandomDelay.
+	// Strategy is one of Strategies.
 	Strategy string
+	// Setback, if not nil, spares ShapedSetback the search for its settings.
+	Setback *Setback
 	// History, if not empty, is the output directory in which to keep the raw record.
 	History string
 	// Progress, if not nil, is told the simulated time now and then.
@@ -96,10 +98,10 @@ func (s *simulation) run(ctx context.Context) (_ *judge.Run, _ *judge.Result, er
 	switch s.options.Strategy {
 	case judge.StrategyLedger:
 		s.strategy = newProduct(s)
-	case AllAtOnce, RandomDelay:
+	case AllAtOnce, RandomDelay, ShapedSetback:
 		s.strategy, s.world.Version1 = &yardstick{simulation: s}, true // abilities are part of the product, and not of its rivals
 	default:
-		return nil, nil, fmt.Errorf("there is no strategy %q; use %s, %s or %s", s.options.Strategy, judge.StrategyLedger, AllAtOnce, RandomDelay)
+		return nil, nil, fmt.Errorf("there is no strategy %q; use one of %v", s.options.Strategy, Strategies)
 	}
 	defer func() {
 		s.tasks.Stop()

@@ -13,12 +13,16 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// The yardstick strategies. A random share of homes, enough for the ask, goes off with
-// batteries covering their load, and is released together or each after a random delay.
+// The yardstick strategies. In the first two, a random share of homes, enough for the ask, goes off with
+// batteries covering their load, and is released together or each after a random delay. The third is the fair rival: see [Setback].
 const (
-	AllAtOnce   = "all-at-once"
-	RandomDelay = "random-delay"
+	AllAtOnce     = "all-at-once"
+	RandomDelay   = "random-delay"
+	ShapedSetback = "shaped-setback"
 )
+
+// Strategies lists the product's and the yardsticks.
+var Strategies = []string{judge.StrategyLedger, AllAtOnce, RandomDelay, ShapedSetback}
 
 const (
 	longestDelay = 60 // minutes, as IEEE 2030.5 allows
@@ -33,6 +37,8 @@ type yardstick struct {
 	radios []*radio
 	events []*yardstickEvent
 	homes  map[int]*yardstickHome
+	// waiting holds the homes that have a later event than their plans serve, until those end.
+	waiting timed.Queue[*yardstickHome]
 }
 
 type yardstickEvent struct {
@@ -51,7 +57,14 @@ type yardstickHome struct {
 	version protocol.Version
 }
 
-func (y *yardstick) start(context.Context) error {
+func (y *yardstick) start(ctx context.Context) error {
+	if y.options.Strategy == ShapedSetback && y.options.Setback == nil {
+		found, err := searchSetback(ctx, y.world)
+		if err != nil {
+			return err
+		}
+		y.options.Setback = &found
+	}
 	y.homes = map[int]*yardstickHome{}
 	cells := min(y.world.Homes/homesInCell+1, mostCells)
 	for i := range cells {
@@ -64,12 +77,24 @@ func (y *yardstick) start(context.Context) error {
 	return nil
 }
 
-func (y *yardstick) client(_, _ string) operator.Client       { return y }
-func (y *yardstick) called(operator.Client)                   {}
-func (y *yardstick) fault(int) error                          { return nil }
-func (y *yardstick) work()                                    {}
-func (y *yardstick) next() protocol.Instant                   { return timed.Never }
-func (y *yardstick) finish(context.Context, *judge.Run) error { return nil }
+func (y *yardstick) client(_, _ string) operator.Client { return y }
+func (y *yardstick) called(operator.Client)             {}
+func (y *yardstick) fault(int) error                    { return nil }
+
+func (y *yardstick) next() protocol.Instant { return y.waiting.Next() }
+
+func (y *yardstick) work() {
+	for y.waiting.Next() <= y.now {
+		y.sendPlans(y.waiting.Take())
+	}
+}
+
+func (y *yardstick) finish(_ context.Context, run *judge.Run) error {
+	if setback := y.options.Setback; setback != nil {
+		run.Settings = setback.String()
+	}
+	return nil
+}
 
 // Call implements operator.Client.
 func (y *yardstick) Call(_ context.Context, call schema.Call) (schema.Event, error) {
@@ -97,7 +122,7 @@ func (y *yardstick) Call(_ context.Context, call schema.Call) (schema.Event, err
 	return e.Event, nil
 }
 
-// choose takes homes at random, from those that no other event has at the time, until they add up to the ask.
+// choose takes homes at random, from those that no other event has at the time, until they add up to the ask, or to the rival's share.
 func (y *yardstick) choose(e *yardstickEvent) {
 	start, end := e.span()
 	var prospects []world.Prospect
@@ -107,7 +132,12 @@ func (y *yardstick) choose(e *yardstickEvent) {
 	e.Homes = len(prospects)
 	e.AskedKW = e.Call.AskKWPerHome * float64(e.Homes)
 	stream := chance.New(y.world.Seed).Named("yardstick").For(int(e.ID))
-	for i := 0; i < len(prospects) && e.AdmittedKW < e.AskedKW; i++ {
+	enough := func(int) bool { return e.AdmittedKW >= e.AskedKW }
+	if setback := y.options.Setback; setback != nil {
+		enough = func(taken int) bool { return float64(taken) >= setback.Share*float64(e.Homes) }
+		defer func() { e.AdmittedKW = max(setback.kwPerHome, 0) * float64(e.Homes) }()
+	}
+	for i := 0; i < len(prospects) && !enough(i); i++ {
 		pick := i + stream.Below(len(prospects)-i)
 		prospects[i], prospects[pick] = prospects[pick], prospects[i]
 		h := y.home(prospects[i], protocol.Minute(stream.Below(longestDelay+1)))
@@ -157,28 +187,46 @@ func (y *yardstick) Change(_ context.Context, id protocol.EventID, change schema
 	return schema.ChangeResult{Event: e.Event}, nil
 }
 
-// sendPlans holds a home off through each of its events and its delay, and then simply lets go.
+// sendPlans serves a home's next event, and any that starts before that is over. The home's later ones wait,
+// so that one override does not free it for days.
 func (y *yardstick) sendPlans(h *yardstickHome) {
+	now, after := y.now.Minute(), h.delay
+	if y.options.Setback != nil {
+		after = max(y.options.Setback.Ramp+longestDelay/rampGroups, refillAfter+refillFor)
+	}
+	var events []*yardstickEvent
+	until := now
+	for _, e := range slices.SortedFunc(slices.Values(h.events), func(a, b *yardstickEvent) int { return a.Call.Start.Compare(b.Call.Start) }) {
+		start, end := e.span()
+		if len(events) > 0 && start > until+longestDelay {
+			y.waiting.Add(until.Start(), h)
+			break
+		}
+		if start < end && end+after > now {
+			events, until = append(events, e), max(until, end+after)
+		}
+	}
 	h.version++
-	now := y.now.Minute()
 	for _, d := range h.Devices {
-		plan := &protocol.Plan{Version: h.version, AdoptBy: now + protocol.Horizon, FloorBelow: h.FloorBelow, Caps: h.during(now, h.delay, 0)}
-		if d.IsBattery() {
-			plan.Discharge = h.during(now, 0, h.Cover)
+		plan := &protocol.Plan{Version: h.version, AdoptBy: max(now+protocol.Horizon, until), FloorBelow: h.FloorBelow, Caps: during(events, h.delay, 0)}
+		var setback world.Setback
+		if y.options.Setback != nil {
+			setback = y.options.Setback.shape(plan, d, h, events)
+		} else if d.IsBattery() {
+			plan.Discharge = during(events, 0, h.Cover)
 		}
 		plan.CutEnd, plan.Restart = plan.End(), plan.End()
 		for _, r := range y.radios {
-			r.offer(y.now, d, plan)
+			r.offer(y.now, d, plan, setback)
 		}
 	}
 }
 
-// during returns a schedule that has the given value in each of the home's events and for some minutes after.
-func (h *yardstickHome) during(now, after protocol.Minute, watts protocol.Watts) protocol.Schedule {
-	events := slices.SortedFunc(slices.Values(h.events), func(a, b *yardstickEvent) int { return a.Call.Start.Compare(b.Call.Start) })
+// during returns a schedule that has the given value in each of the events, which are in order, and for some minutes after.
+func during(events []*yardstickEvent, after protocol.Minute, watts protocol.Watts) protocol.Schedule {
 	var schedule protocol.Schedule
 	for _, e := range events {
-		if start, end := e.span(); start < end && end+after > max(now, schedule.End()) {
+		if start, end := e.span(); end+after > schedule.End() {
 			schedule = schedule.Then(max(start, schedule.End()), watts).Then(end+after, protocol.Free)
 		}
 	}

@@ -79,7 +79,7 @@ func (p *Partition) watchBoost(h *home, r *room, air float64, stages device.Stag
 	if c.setpoint != h.setpoint {
 		c.setpoint, c.setAt = h.setpoint, p.now
 	}
-	if r.heater.Demand().Target == h.setpoint {
+	if r.heater.Demand().Target <= h.setpoint {
 		c.overheated = false
 		return
 	}

@@ -27,12 +27,13 @@ type home struct {
 // room is a part of a home with a thermostat of its own. Most homes have one.
 type room struct {
 	warmth
-	indoor  protocol.CentiC // as sensed at the start of the tick
-	powered tickSet         // the ticks of this minute in which the thermostat worked
-	node    *node           // nil if the home has no heating device
-	flaws   *flaws
-	comfort comfort
-	heater  device.Heater
+	indoor   protocol.CentiC // as sensed at the start of the tick
+	powered  tickSet         // the ticks of this minute in which the thermostat worked
+	node     *node           // nil if the home has no heating device
+	flaws    *flaws
+	comfort  comfort
+	heater   device.Heater
+	setbacks map[protocol.Version]Setback // by the plan that each goes with
 	// unruly runs the heat in place of heater, in a device that ignores plans.
 	unruly *device.Thermostat
 }
@@ -122,6 +123,9 @@ func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int,
 	}
 	r.powered |= 1 << position
 	sensed, wasRunning := h.sense(&r.warmth, &r.heater.Thermostat), r.heater.Thermostat.Running
+	if setback := r.setbacks[n.version]; setback != nil && p.now >= h.overrideUntil {
+		sensed.Setpoint -= centiC(setback(p.now.Minute()))
+	}
 	stages := r.heater.Step(p.timerOf(n), sensed)
 	r.indoor = sensed.Indoor
 	if r.unruly != nil {

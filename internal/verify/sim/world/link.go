@@ -36,8 +36,9 @@ type linkState struct {
 	acksLostUntil protocol.Instant
 	acksLostAbove protocol.Version
 
-	troubled  protocol.Instant // when it was last down, or last lost a plan
-	offered   protocol.Version // the newest plan put on the link, at offeredAt
+	troubled protocol.Instant // when it was last down, or last lost a plan
+	offered  *protocol.Plan   // the newest put on the link
+	// offeredAt is when that was, or when the first was of those for the same events that it may overtake.
 	offeredAt protocol.Instant
 	oldPlans  [3]*protocol.Plan // the first, the one before the newest, and the newest to arrive
 	catchUp   catchUp

@@ -100,8 +100,11 @@ func (p *Partition) arrive(n *node, r *protocol.Report, made protocol.Instant) {
 // Send puts a downlink on a device's link. It keeps d.Plan, which must not change.
 func (p *Partition) Send(now protocol.Instant, to Port, d protocol.Downlink) {
 	n := &p.nodes[to]
-	if d.Plan != nil && d.Plan.Version > n.offered {
-		n.offered, n.offeredAt = d.Plan.Version, now
+	if d.Plan != nil && d.Plan.Version > n.newestOffered() {
+		if n.newestDecided() >= n.newestOffered() || slices.ContainsFunc(d.Plan.Events, func(e protocol.EventID) bool { return !slices.Contains(n.offered.Events, e) }) {
+			n.offeredAt = now
+		}
+		n.offered = d.Plan
 	}
 	if !n.up {
 		return
@@ -125,9 +128,16 @@ func (p *Partition) Send(now protocol.Instant, to Port, d protocol.Downlink) {
 
 func (n *node) broughtUpToDateBy(d *protocol.Downlink) bool {
 	if d.Plan != nil {
-		return d.Plan.Version >= n.offered
+		return d.Plan.Version >= n.newestOffered()
 	}
-	return d.TimeEcho != 0 && n.newestDecided() >= n.offered
+	return d.TimeEcho != 0 && n.newestDecided() >= n.newestOffered()
+}
+
+func (n *node) newestOffered() protocol.Version {
+	if n.offered == nil {
+		return 0
+	}
+	return n.offered.Version
 }
 
 func (n *node) newestDecided() protocol.Version {

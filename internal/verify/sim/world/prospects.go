@@ -5,6 +5,19 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// Setback gives how far a thermostat lowers its setpoint in each minute, in °C. Only a yardstick has one: it is no part of the protocol.
+type Setback func(protocol.Minute) float64
+
+// SetBack has a heater follow a setback in the minutes in which it follows the given plan.
+func (p *Partition) SetBack(port Port, plan protocol.Version, setback Setback) {
+	n := &p.nodes[port]
+	r := &n.home.rooms[n.id.room()]
+	if r.setbacks == nil {
+		r.setbacks = map[protocol.Version]Setback{}
+	}
+	r.setbacks[plan] = setback
+}
+
 // Prospect is what a home would give if its heating, tank and charger went off and its battery covered its load.
 type Prospect struct {
 	Devices    []Device
@@ -12,6 +25,8 @@ type Prospect struct {
 	FloorBelow protocol.CentiC
 	// Cover is the discharge limit under which its battery covers the home's load.
 	Cover protocol.Watts
+	// Usable is what its battery holds at rest, above its reserve.
+	Usable protocol.WattHours
 }
 
 // Prospects returns, for each enrolled home on a transformer, its expected cut in minute m.
@@ -27,7 +42,7 @@ func (w *World) Prospects(t int, m protocol.Minute) []Prospect {
 		}
 		_, heatingKW := traits.steadyState(&c)
 		kw := heatingKW + covered.KW() + traits.tank.meanKW(&c) + traits.car.meanKW(&c)
-		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover})
+		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover, max(traits.battery.resting-traits.battery.reserve, 0)})
 	}
 	return prospects
 }

@@ -219,3 +219,28 @@ func TestAWrongMapMovesDevicesButNotLoad(t *testing.T) {
 		t.Error("the meter's history should be the same, and the devices' should not")
 	}
 }
+
+func TestALinksDelayCountsFromThePlanThatWasOvertaken(t *testing.T) {
+	w := newWorld(t, smallGrid+"links: {unreachable_pct_at_any_time: 0, cellular_pct: 0, message_loss_pct: {wifi: 0}, one_way_delay_s: {wifi: {p50: 1, max: 100}}}")
+	l, start := listen(w, []int{0, 1, 2}), w.Start.Add(10*protocol.OneMinute)
+	for version := range protocol.Version(2) {
+		now := start.Add(protocol.Millis(version) * 10 * protocol.Second)
+		l.partition.Advance(now)
+		for port := range Port(l.partition.Ports()) {
+			l.partition.Send(now, port, protocol.Downlink{Plan: &protocol.Plan{Version: version + 1, Events: []protocol.EventID{1}, AdoptBy: w.End.Minute()}})
+		}
+	}
+	seen, overtaken := map[string]bool{}, 0
+	for _, ack := range l.play().of(judge.Acknowledged) {
+		if !seen[ack.Device] && ack.Version == 2 {
+			overtaken++
+		}
+		if !seen[ack.Device] && ack.Delay < ack.At.Sub(start) {
+			t.Errorf("%s waited %v for its first plan, and its link is blamed for %v", ack.Device, ack.At.Sub(start), ack.Delay)
+		}
+		seen[ack.Device] = true
+	}
+	if overtaken == 0 {
+		t.Error("no plan was overtaken")
+	}
+}
