@@ -14,7 +14,7 @@ import (
 const module = "northmere.example/rebound/"
 
 // pure matches the packages that hold decisions: inputs in, effects out.
-var pure = regexp.MustCompile(`^(protocol|schema|internal/((model|state|decide)/.*|base/wire))$`)
+var pure = regexp.MustCompile(`^(protocol|schema|internal/((model|state|decide)/.*|base/(wire|patch)))$`)
 
 // sources yields each non-test Go file of the product, with its package's path in the module.
 func sources(t *testing.T, visit func(pkg, file string, syntax *ast.File)) {

@@ -43,7 +43,8 @@ type call struct {
 	For  replica.ServerID `wire:"7"`
 	Time bool             `wire:"20"`
 	// Token is the hash of one to judge.
-	Token []byte `wire:"420"`
+	Token []byte      `wire:"420"`
+	Loan  *owner.Loan `wire:"1020,since5"`
 }
 
 // answer is the reply to a call.
@@ -263,6 +264,8 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		a.Outcome, err = h.control.propose(ctx, *c.Command)
 	case g == nil:
 		a.Description = h.describe()
+	case c.Loan != nil && c.Loan.Patch != nil:
+		g.loans.take(c.Loan)
 	case !h.Ready():
 		err = errNotReady
 	case c.Sent != nil:

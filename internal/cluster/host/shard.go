@@ -6,6 +6,7 @@ import (
 	"hash/fnv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
@@ -50,6 +51,9 @@ type Shard struct {
 	// jumps is how often the time had leapt when the owner began, and lastNow the last time that it was given.
 	jumps   uint64
 	lastNow protocol.Instant
+	// readUntil, unless zero, is when a takeover stops waiting for rows.
+	readUntil time.Duration
+	loans     loans
 	// retired sums the counters of earlier owners.
 	retired owner.Stats
 
@@ -150,7 +154,7 @@ func (g *Shard) Lead(term uint64) {
 func (g *Shard) Follow() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.term = 0
+	g.term, g.readUntil = 0, 0
 	g.host.with.Link.Disown(g.id)
 	g.retire()
 }
@@ -217,6 +221,9 @@ func (g *Shard) flush() {
 	}
 	if len(effects.Downlinks) > 0 {
 		g.host.with.Link.Flush()
+	}
+	for _, loan := range effects.Loans {
+		g.lend(loan)
 	}
 	for _, reply := range effects.Replies {
 		g.open[reply.ID].answer(reply)

@@ -83,11 +83,7 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 		}
 		g.settle()
 	} else if g.owner == nil && g.term != 0 {
-		g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
-		g.owner = owner.New(g.state, g.term, g.now())
-		g.runErrands()
-		g.owner.SetTimers(ownersTimers{g.host})
-		g.host.with.Link.Own(g.id, g.term)
+		g.takeOver()
 	}
 	if g.owner != nil {
 		if g.mayDateDoubt() {
@@ -118,6 +114,17 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	g.serveOptional(worked)
 	g.flush()
 	return true, true
+}
+
+// takeOver gives the shard an owner, unless its models are not yet there to read.
+func (g *Shard) takeOver() {
+	g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
+	if from, ready := g.inherit(); ready {
+		g.owner = owner.New(g.state, g.term, g.now(), from)
+		g.runErrands()
+		g.owner.SetTimers(ownersTimers{g.host})
+		g.host.with.Link.Own(g.id, g.term)
+	}
 }
 
 // waiting takes a turn's inputs from their queues, the most pressing first.

@@ -399,6 +399,13 @@ func (m *call) WriteWire(w *wire.Writer) {
 	if len(m.Token) > 0 {
 		w.Bytes(420, m.Token)
 	}
+	if w.Has(5) {
+		if m.Loan != nil {
+			at := w.Begin(1020)
+			m.Loan.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -434,6 +441,11 @@ func (m *call) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 420:
 			wire.ReadBytes(r, &m.Token)
+		case 1020:
+			wire.New(&m.Loan)
+			end := r.Enter()
+			m.Loan.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -452,6 +464,7 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Age)
 	wire.Zero(&m.Sent)
 	wire.Zero(&m.Token)
+	wire.Zero(&m.Loan)
 }
 
 // WriteWire is for package wire.

@@ -82,6 +82,6 @@ func BenchmarkTakeOver(b *testing.B) {
 	r.call(1)
 	b.ReportAllocs()
 	for b.Loop() {
-		owner.New(r.state, r.term+1, r.now).Tick(r.now)
+		owner.New(r.state, r.term+1, r.now, r.inheritance()).Tick(r.now)
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	saveEvery  = 15 * protocol.OneMinute
-	totalEvery = 5 * protocol.OneMinute // while an event is on
+	totalEvery = 5 * protocol.OneMinute // during a cut
 	sweepEvery = 10 * protocol.OneMinute
 	// firstHearing is how long it takes for most devices to report.
 	firstHearing = 15 * protocol.Second
@@ -32,10 +32,15 @@ func (o *Owner) upkeep() {
 		o.anchorTotals()
 	}
 	// One section at a time, so that saving never holds up the log.
-	if i := slices.IndexFunc(o.sections, func(s *section) bool { return s.modelsDue || s.totalsDue || o.book.Unsaved(s.stored().Feeder) }); i >= 0 {
-		if s := o.sections[i]; s.modelsDue {
+	if i := slices.IndexFunc(o.sections, func(s *section) bool {
+		return s.modelsDue || s.routineDue || s.totalsDue || o.book.Unsaved(s.stored().Feeder)
+	}); i >= 0 {
+		switch s := o.sections[i]; {
+		case s.modelsDue || s.routineDue && !s.mayLend():
 			s.save(nil)
-		} else {
+		case s.routineDue:
+			s.lend()
+		default:
 			s.saveTotals(&shard.Learn{}, nil)
 		}
 	}
@@ -69,10 +74,23 @@ func (o *Owner) learnMinute() {
 		first := !o.reportsSaved && o.stats.Reports > 0
 		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {
-			s.modelsDue = s.modelsDue || first || o.elapsed(s.savedAt, saveEvery) || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved()
-			s.totalsDue = s.totalsDue || (len(o.active) > 0 || s.totalledAt == 0 && len(o.book.Events()) > 0) && o.elapsed(s.totalledAt, totalEvery)
+			s.routineDue = s.routineDue || o.elapsed(s.savedAt, saveEvery)
+			s.modelsDue = s.modelsDue || first || s.savedAt == 0 || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved()
+			s.totalsDue = s.totalsDue || s.totalsAged()
 		}
 	}
+}
+
+// totalsAged reports whether the section's totals should be saved before its next routine save.
+// Devices report lifetime totals, so what an owner takes with it is booked again, in a rougher shape. That matters while they earn pay.
+func (s *section) totalsAged() bool {
+	o := s.owner
+	if s.totalledAt == 0 {
+		return len(o.active) > 0 || len(o.book.Events()) > 0
+	}
+	return o.elapsed(s.totalledAt, totalEvery) && slices.ContainsFunc(o.active, func(e *shard.Event) bool {
+		return e.Start.Start().Sub(o.now) < saveEvery && s.totalledAt.Minute() <= e.End
+	})
 }
 
 // cutBeganUnsaved reports whether a cut has begun since the section's models were saved. Once heaters are held,
@@ -89,7 +107,7 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].ac
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
-	s.savedAt, s.modelsDue, s.joined = s.owner.now.Minute().Start(), false, false
+	s.savedAt, s.modelsDue, s.routineDue, s.joined = s.owner.now.Minute().Start(), false, false, false
 	for _, other := range s.owner.sections {
 		if other.joined { // this save may drop the last copy of what that one has taken over
 			other.save(nil)
@@ -105,19 +123,7 @@ func (s *section) saveTotals(learn *shard.Learn, done func(*shard.Result)) {
 		learn.Models = s.owner.models.Save(s.stored().Feeder)
 	}
 	learn.Section, learn.Totals = s.index, s.owner.book.Save(s.stored().Feeder)
-	s.owner.propose(learn, done)
-}
-
-// restoreLearning takes up what the last owner saved. Without it the models
-// start again from cautious defaults, which is safe but worth an alarm.
-func (o *Owner) restoreLearning() {
-	for _, s := range o.sections {
-		stored := s.stored()
-		models, totals := stored.Saved(o.now)
-		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(models), o.book.Restore(totals))
-		s.savedAt = o.models.AsOf(stored.Feeder)
-		o.learnedAt = max(o.learnedAt, s.savedAt)
-	}
+	s.proposeLearn(learn, done)
 }
 
 // pastEvents returns when this shard's own events held devices, so that a history of those days teaches no habit.

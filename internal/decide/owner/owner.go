@@ -9,7 +9,7 @@
 //
 // The package has no clock, I/O or goroutine. Its host, on the goroutine that applies the log:
 //
-//   - calls New once every entry of earlier terms is applied;
+//   - calls Inherit and New once every entry of earlier terms is applied;
 //   - passes in each Report, Meter reading and Request, and the result of each Apply;
 //   - calls Tick after each batch of inputs and at least once a second;
 //   - carries out what Take returns, and proposes the commands in order;
@@ -108,6 +108,8 @@ type Effects struct {
 	Proposals []*shard.Command
 	Downlinks []Downlink
 	Replies   []Reply
+	// Loans are for every server, this one too, to pass to Inherit. They may be dropped.
+	Loans []*Loan
 }
 
 // Downlink is a message for one device. It may be dropped without harm.
@@ -132,7 +134,7 @@ type proposal struct {
 var errDropped = errors.New("the log did not take the command")
 
 // New takes over a shard in the given term.
-func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
+func New(state *shard.State, term uint64, now protocol.Instant, from Inheritance) *Owner {
 	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
 	o.unlogged = max(0, now.Sub(state.Clock))
 	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
@@ -151,7 +153,7 @@ func New(state *shard.State, term uint64, now protocol.Instant) *Owner {
 	}
 	o.followFleet(&all)
 	o.followDevices(all.Devices)
-	o.restoreLearning()
+	o.restoreLearning(from)
 	o.recallReadings()
 	o.noteAbsentees()
 	o.reportsSaved = slices.ContainsFunc(all.Devices, func(slot grid.Slot) bool { return o.models.Latest(slot).Heard != 0 })
@@ -172,7 +174,7 @@ func (o *Owner) Take() Effects {
 	clear(spare.Proposals)
 	clear(spare.Downlinks)
 	clear(spare.Replies)
-	o.taken, o.effects = o.effects, Effects{spare.Proposals[:0], spare.Downlinks[:0], spare.Replies[:0]}
+	o.taken, o.effects = o.effects, Effects{spare.Proposals[:0], spare.Downlinks[:0], spare.Replies[:0], nil}
 	return o.taken
 }
 

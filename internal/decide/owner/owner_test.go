@@ -280,7 +280,7 @@ func TestSilenceFollowsTheUsualReportInterval(t *testing.T) {
 
 func TestNothingIsPromisedForDevicesThatNeverReported(t *testing.T) {
 	r := newRig(t, 1, 20)
-	r.follower.Sections[0].Models, r.state.Sections[0].Models = nil, nil
+	r.follower.Sections[0].Kept.Links, r.state.Sections[0].Kept.Links = 0, 0
 	r.failOver()
 	order := r.order(1)
 	if offer := r.ask(owner.Request{Preview: &order}).Offer; offer.Firm != 0 {

@@ -186,12 +186,12 @@ func TestLearningIsSavedByOwnersThatLastTwoMinutes(t *testing.T) {
 	r := newRig(t, 1, 20)
 	r.call(1)
 	for range 3 {
-		before := *r.state.Sections[0]
+		before, loan := *r.state.Sections[0], r.loans[0]
 		for range 10 {
 			r.failOver()
 			r.run(2)
 		}
-		if after := r.state.Sections[0]; slices.Equal(before.Models, after.Models) || slices.Equal(before.Totals, after.Totals) {
+		if after := r.state.Sections[0]; before.Kept == after.Kept && loan == r.loans[0] || slices.Equal(before.Totals, after.Totals) {
 			t.Fatal("twenty minutes passed, and the next owner would start from the same models or totals")
 		}
 	}

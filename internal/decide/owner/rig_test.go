@@ -36,6 +36,7 @@ type rig struct {
 	state, follower *shard.State
 	owner           *owner.Owner
 	record          store
+	loans           map[int32]*owner.Loan
 	homes           []*home    // by slot
 	batteries       []*battery // by slot, after the homes
 	random          *rand.Rand
@@ -113,10 +114,10 @@ func newRig(t testing.TB, transformers, homesEach int) *rig {
 // newSilentRig is newRig before any home has reported.
 func newSilentRig(t testing.TB, transformers, homesEach int, edits ...func(*grid.Fleet)) *rig {
 	r := &rig{
-		TB: t, now: evening, term: 1, state: shard.New(), follower: shard.New(), record: store{},
+		TB: t, now: evening, term: 1, state: shard.New(), follower: shard.New(), record: store{}, loans: map[int32]*owner.Loan{},
 		random: rand.New(rand.NewPCG(1, 2)), replies: map[uint64]owner.Reply{}, sent: map[string][]*protocol.Plan{},
 	}
-	r.owner = owner.New(r.state, r.term, r.now)
+	r.owner = owner.New(r.state, r.term, r.now, owner.Inheritance{})
 	var fleet grid.Fleet
 	for i := range transformers {
 		row := grid.Transformer{ID: fmt.Sprint("t", i), Feeder: []string{"elm", "oak"}[i%2], WeatherZone: "z", Nameplate: 49_000, Limit: 5000 * protocol.Watts(homesEach)}
@@ -207,6 +208,9 @@ func (r *rig) settle() {
 		busy = r.owner.Tick(r.now)
 		effects := r.owner.Take()
 		r.log = append(r.log, effects.Proposals...)
+		for _, loan := range effects.Loans {
+			r.loans[loan.Section] = roundTrip(r, loan)
+		}
 		for _, reply := range effects.Replies {
 			r.replies[reply.ID] = *roundTrip(r, &reply)
 		}
@@ -261,7 +265,15 @@ func (r *rig) failOver() {
 	r.checkReplicas()
 	r.term, r.log, r.stalled = r.term+1, nil, false
 	r.state = roundTrip(r, r.follower)
-	r.owner = owner.New(r.state, r.term, r.now)
+	r.owner = owner.New(r.state, r.term, r.now, r.inheritance())
+}
+
+func (r *rig) inheritance() owner.Inheritance {
+	from := owner.Inherit(r.state, r.record.scan, r.loans, r.now)
+	if from.Err != nil {
+		r.Fatal(from.Err)
+	}
+	return from
 }
 
 func (r *rig) checkReplicas() {

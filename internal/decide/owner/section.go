@@ -33,7 +33,11 @@ type section struct {
 	// urgent asks for a replan without waiting for its turn.
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant
-	modelsDue, totalsDue           bool
+	// modelsDue asks for a save that lasts, and routineDue for one that may only be lent.
+	modelsDue, routineDue, totalsDue bool
+	kept                             kept
+	// saving counts its saves in flight.
+	saving int
 	// joined says that it has a transformer whose models are saved only with another section's.
 	joined bool
 	// reconcileDue says that some transformer's backlog is due, and deferred that one will be once the planner has had its turn.

@@ -110,19 +110,20 @@ func (o *Owner) filePast() {
 		step = fileEvery
 	}
 	due := func(from, until protocol.Minute) protocol.Minute { return max(from, min(until, record.NextDay(from))) }
-	file := &shard.File{Filed: shard.Filed{
+	filed := shard.Filed{
 		Bookings: due(from.Bookings, (o.minute-readingLag)/step*step),
 		Meters:   due(from.Meters, (o.minute-meterAge)/60*60),
-	}}
-	if file.Filed == from && o.minute/fileEvery == o.filing.recentAt/fileEvery {
+	}
+	if filed == from && o.minute/fileEvery == o.filing.recentAt/fileEvery {
 		return
 	}
-	if o.filing.recentAt, file.Recent = o.minute, o.recentReadings(); file.Filed == from && slices.Equal(file.Recent, o.state.Recent) {
+	file, changes := o.recentReadings()
+	if o.filing.recentAt, file.Filed = o.minute, filed; filed == from && !changes {
 		return
 	}
 	file.Pages = slices.Concat(o.pages(from.Bookings, file.Filed.Bookings, o.addBookings), o.pages(from.Meters, file.Filed.Meters, o.addMeters))
 	o.filing.inFlight = true
-	o.propose(file, func(*shard.Result) { o.filing.inFlight = false })
+	o.propose(&file, func(*shard.Result) { o.filing.inFlight = false })
 }
 
 // pages has add fill in some minutes of every transformer, and leaves out the pages that stay empty.

@@ -11,11 +11,57 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Loan),
 		new(Reply),
 		new(Request),
 		new(Revised),
 		new(Room),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Loan) WriteWire(w *wire.Writer) {
+	if m.Section != 0 {
+		w.Int(1, int64(m.Section))
+	}
+	{
+		at := w.Enter(2)
+		m.After.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.Patch != nil {
+		at := w.Begin(3)
+		m.Patch.WriteWire(w)
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Loan) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Section)
+		case 2:
+			end := r.Enter()
+			m.After.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.New(&m.Patch)
+			end := r.Enter()
+			m.Patch.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Loan) ClearWire() {
+	wire.Zero(&m.Section)
+	m.After.ClearWire()
+	wire.Zero(&m.Patch)
 }
 
 // WriteWire is for package wire.

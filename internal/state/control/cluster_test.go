@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -43,13 +44,14 @@ type testShard struct {
 	term, index uint64
 	open        map[uint64]func(owner.Reply)
 	released    int // plans
+	rows        rows
 }
 
 func newCluster(t *testing.T, shards int) *cluster {
 	c := &cluster{T: t, now: evening, state: control.New(shards)}
 	c.coordinator = coordinator.New(c.state, c.ageOf)
 	for range shards {
-		c.shards = append(c.shards, &testShard{state: shard.New()})
+		c.shards = append(c.shards, &testShard{state: shard.New(), rows: rows{}})
 		c.elect(c.shards[len(c.shards)-1])
 	}
 	return c
@@ -231,6 +233,7 @@ func (c *cluster) serve(s *testShard) {
 func (c *cluster) commit(s *testShard, command *shard.Command) {
 	s.index++
 	result := s.state.Apply(recode(c.T, command), s.term, s.index)
+	(&record.Writes{Level: s.state.Level, Link: result.Record.Link, Spent: result.Record.Spent}).WriteTo(s.rows)
 	for _, block := range result.Record.Blocks {
 		for _, entry := range block.Entries {
 			if entry.Plan != nil {
@@ -246,7 +249,7 @@ func (c *cluster) commit(s *testShard, command *shard.Command) {
 func (c *cluster) elect(s *testShard) {
 	s.term++
 	s.state, s.open = recode(c.T, s.state), map[uint64]func(owner.Reply){}
-	s.owner = owner.New(s.state, s.term, c.now)
+	s.owner = owner.New(s.state, s.term, c.now, owner.Inherit(s.state, s.rows.scan, nil, c.now))
 }
 
 // failOver gives the control group a new leader, which has only the last one's snapshot.

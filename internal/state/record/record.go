@@ -8,6 +8,7 @@
 //	'h' | day (2) | transformer (4) | log index (8)        a Block
 //	's' | day (2) | event (4) | section (4)                a final settlement
 //	'p' | day (2) | run (4) | until (4) | log index (8)    a Page of past ledgers
+//	'm' | section (4) | chain (4) | link (4)               a patch to learned models, which retention leaves alone
 //
 // The day comes first so that retention is one range delete. The transformer
 // comes next so that a home's story is one short scan for each day. Keys depend
@@ -32,6 +33,7 @@ const (
 	historyTable    = 'h'
 	settlementTable = 's'
 	pageTable       = 'p'
+	modelTable      = 'm'
 )
 
 // Block is what one log entry did on one transformer.
@@ -141,6 +143,9 @@ type Writes struct {
 	Blocks      []Block
 	Settlements []Settlement
 	Pages       []Page
+	// Link, if not nil, saves a section's models, and Spent drops older ones.
+	Link  *Link
+	Spent []SpentChain
 	// KeepFrom, if not zero, drops every earlier day.
 	KeepFrom Day
 }
@@ -167,6 +172,7 @@ func (w *Writes) WriteTo(batch Writer) {
 		key, value = w.Pages[i].appendKey(key[:0]), wire.AppendAt(w.Level, value[:0], &w.Pages[i])
 		batch.Put(key, value)
 	}
+	w.writeModels(batch)
 	if w.KeepFrom != 0 {
 		for _, table := range []byte{historyTable, settlementTable, pageTable} {
 			batch.DeleteRange(appendDay(nil, table, 0), appendDay(nil, table, w.KeepFrom))

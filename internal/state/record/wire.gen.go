@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(Account),
 		new(Action),
 		new(Block),
+		new(Chain),
 		new(Entry),
 		new(Headroom),
 		new(Page),
@@ -208,6 +209,36 @@ func (m *Block) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.Headroom)
 	wire.Zero(&m.Entries)
+}
+
+// WriteWire is for package wire.
+func (m *Chain) WriteWire(w *wire.Writer) {
+	if m.Number != 0 {
+		w.Uint(1, uint64(m.Number))
+	}
+	if m.Links != 0 {
+		w.Uint(2, uint64(m.Links))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Chain) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Number)
+		case 2:
+			wire.ReadUint(r, &m.Links)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Chain) ClearWire() {
+	wire.Zero(&m.Number)
+	wire.Zero(&m.Links)
 }
 
 // WriteWire is for package wire.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/state/record"
@@ -14,8 +15,9 @@ type File struct {
 	// Filed is how far the record reaches with these pages.
 	Filed Filed         `wire:"1"`
 	Pages []record.Page `wire:"2"`
-	// Recent replaces the state's.
-	Recent []MeterMinute `wire:"180,columns,delta"`
+	// Recent replaces the state's. With RecentFrom it only adds to them, or corrects them, and those before that minute are dropped.
+	Recent     []MeterMinute   `wire:"180,columns,delta"`
+	RecentFrom protocol.Minute `wire:"1020,needs5"`
 }
 
 // MeterMinute is a meter's reading, kept for the next owner until the saved models have it.
@@ -50,8 +52,25 @@ func (f *File) apply(a *applier) error {
 			t.FormerLimits = slices.DeleteFunc(t.FormerLimits, func(l FormerLimit) bool { return l.Until <= f.Filed.Meters || l.Until > a.now+60 })
 		}
 	}
-	a.Filed, a.Recent = f.Filed, f.Recent
+	a.Filed, a.Recent = f.Filed, f.merged(a.Recent, a.now)
 	return nil
+}
+
+// merged returns the recent readings after the file, given those before it.
+func (f *File) merged(before []MeterMinute, now protocol.Minute) []MeterMinute {
+	if f.RecentFrom == 0 {
+		return f.Recent
+	}
+	all := slices.Concat(f.Recent, before)
+	// One that is dated ahead was read under a wrong clock.
+	all = slices.DeleteFunc(all, func(r MeterMinute) bool { return r.Minute < f.RecentFrom || r.Minute > now+60 })
+	slices.SortStableFunc(all, MeterMinute.Compare)
+	return slices.CompactFunc(all, func(a, b MeterMinute) bool { return a.Compare(b) == 0 })
+}
+
+// Compare orders readings by transformer, and then by minute.
+func (r MeterMinute) Compare(other MeterMinute) int {
+	return cmp.Or(cmp.Compare(r.Transformer, other.Transformer), cmp.Compare(r.Minute, other.Minute))
 }
 
 // AppendLimits appends the limits that a transformer, with the given number, has had in minutes whose meters are not yet filed.

@@ -1,6 +1,9 @@
 package shard
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/protocol"
+)
 
 const (
 	// leap is more than the time between two saves of an owner that runs.
@@ -16,6 +19,7 @@ type Shelved struct {
 	Totals []byte           `wire:"2"`
 	At     protocol.Instant `wire:"3"`
 	Until  protocol.Instant `wire:"4"`
+	Kept   record.Chain     `wire:"1020,since5"`
 }
 
 // Leapt reports whether a save at a moment would not follow on from the last. Such a save must have models.
@@ -32,18 +36,24 @@ func (s *Section) shelve(next *Learn) {
 			s.Shelved = nil
 		}
 	case next.At < s.SavedAt, next.Unproven > leap && (s.Shelved == nil || s.SavedAt <= passed.Add(leap)):
-		s.Shelved = &Shelved{s.Models, s.Totals, s.SavedAt, next.At.Add(shelvedFor)}
+		s.Shelved = &Shelved{s.Models, s.Totals, s.SavedAt, next.At.Add(shelvedFor), s.Kept}
 	}
 }
 
-// Saved returns the latest models and totals that are not from the future. Both are nil if there are none.
-func (s *Section) Saved(now protocol.Instant) (models, totals []byte) {
+// Save is a section's totals, and its models or the rows that have them.
+type Save struct {
+	Models, Totals []byte
+	Kept           record.Chain
+}
+
+// Saved returns the latest save that is not from the future, or the zero value.
+func (s *Section) Saved(now protocol.Instant) Save {
 	usable := s.SavedAt <= now.Add(leap)
 	if old := s.Shelved; old != nil && (!usable && old.At <= now.Add(leap) || s.SavedAt < old.At && old.At <= now) {
-		return old.Models, old.Totals
+		return Save{old.Models, old.Totals, old.Kept}
 	}
 	if !usable {
-		return nil, nil
+		return Save{}
 	}
-	return s.Models, s.Totals
+	return Save{s.Models, s.Totals, s.Kept}
 }

@@ -18,10 +18,10 @@ func TestModelsSavedOnAWrongClockGiveWayToTheEarlierOnes(t *testing.T) {
 			s.Models, s.SavedAt = []byte("wrong"), wrong.At
 			wrong.At = wrong.At.Add(15 * protocol.OneMinute)
 		}
-		if models, _ := s.Saved(wrong.At); string(models) != "wrong" {
+		if models := s.Saved(wrong.At).Models; string(models) != "wrong" {
 			t.Errorf("%s: an owner on the same clock gets the %q models", name, models)
 		}
-		if models, _ := s.Saved(start.Add(protocol.Hour)); string(models) != "right" {
+		if models := s.Saved(start.Add(protocol.Hour)).Models; string(models) != "right" {
 			t.Errorf("%s: after the correction an owner gets the %q models", name, models)
 		}
 	}

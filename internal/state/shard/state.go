@@ -78,6 +78,9 @@ type Section struct {
 	// Models and Totals are what the owner last saved of its forecast and settlement.
 	Models []byte `wire:"4"`
 	Totals []byte `wire:"5"`
+	// Kept takes the place of Models once they are saved as rows, which was last done at KeptAt.
+	Kept   record.Chain     `wire:"1020,since5"`
+	KeptAt protocol.Instant `wire:"1021,since5"`
 	// SavedAt is when, or zero if that is not known. Shelved is what was saved before the time last leapt, or nil.
 	SavedAt protocol.Instant `wire:"20"`
 	Shelved *Shelved         `wire:"21"`

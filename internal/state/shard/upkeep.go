@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
@@ -16,47 +15,6 @@ const (
 	// RollKept is how long an event remembers which devices took part.
 	RollKept = 14 * protocol.Horizon
 )
-
-// Learn saves what an owner has learned about a section, for the next owner. Only an owner makes one.
-//
-//wire:kind 17
-type Learn struct {
-	Section int32 `wire:"1"`
-	// Models, if empty, is left as it was.
-	Models []byte `wire:"2"`
-	Totals []byte `wire:"3"`
-	// Finals are settlements that will change no more, and move to the record.
-	Finals []Final `wire:"4"`
-	// At is the time by which the owner measured, and Unproven how much of it may not have passed.
-	At       protocol.Instant `wire:"5"`
-	Unproven protocol.Millis  `wire:"6"`
-}
-
-// Final is one event's last figures in a section.
-type Final struct {
-	Event   protocol.EventID `wire:"1"`
-	Figures []byte           `wire:"2"`
-}
-
-func (l *Learn) apply(a *applier) error {
-	if l.Section < 0 || int(l.Section) >= len(a.Sections) {
-		return fmt.Errorf("section %d is unknown", l.Section)
-	}
-	section := a.Sections[l.Section]
-	section.shelve(l)
-	if len(l.Models) > 0 {
-		section.Models = l.Models
-	}
-	section.Totals, section.SavedAt = l.Totals, l.At
-	for _, final := range l.Finals {
-		if e := a.Event(final.Event); e != nil && !slices.Contains(e.Settled, l.Section) {
-			e.Settled = append(e.Settled, l.Section)
-			row := record.Settlement{Day: e.FirstDay, Event: e.Event, Section: uint32(l.Section), Figures: final.Figures}
-			a.result.Record.Settlements = append(a.result.Record.Settlements, row)
-		}
-	}
-	return nil
-}
 
 // Sweep forgets what has ended: plans, and devices that have
 // left. It frees no charge that time had not freed already.

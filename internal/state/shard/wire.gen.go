@@ -1386,6 +1386,11 @@ func (m *File) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	w.Needs(5, "File.RecentFrom", func() {
+		if m.RecentFrom != 0 {
+			w.Int(1020, int64(m.RecentFrom))
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -1434,6 +1439,8 @@ func (m *File) ReadWire(r *wire.Reader) {
 				}
 			}
 			r.Leave(end)
+		case 1020:
+			wire.ReadInt(r, &m.RecentFrom)
 		default:
 			r.Skip()
 		}
@@ -1445,6 +1452,7 @@ func (m *File) ClearWire() {
 	m.Filed.ClearWire()
 	wire.Zero(&m.Pages)
 	wire.Zero(&m.Recent)
+	wire.Zero(&m.RecentFrom)
 }
 
 // WriteWire is for package wire.
@@ -1960,6 +1968,27 @@ func (m *Learn) WriteWire(w *wire.Writer) {
 	if m.Unproven != 0 {
 		w.Int(6, int64(m.Unproven))
 	}
+	w.Needs(5, "Learn.ModelsPatch", func() {
+		if m.ModelsPatch != nil {
+			at := w.Begin(1020)
+			m.ModelsPatch.WriteWire(w)
+			w.End(at)
+		}
+	})
+	w.Needs(5, "Learn.After", func() {
+		{
+			at := w.Enter(1021)
+			m.After.WriteWire(w)
+			w.Leave(1021, at)
+		}
+	})
+	w.Needs(5, "Learn.TotalsPatch", func() {
+		if m.TotalsPatch != nil {
+			at := w.Begin(1022)
+			m.TotalsPatch.WriteWire(w)
+			w.End(at)
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -1981,6 +2010,20 @@ func (m *Learn) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.At)
 		case 6:
 			wire.ReadInt(r, &m.Unproven)
+		case 1020:
+			wire.New(&m.ModelsPatch)
+			end := r.Enter()
+			m.ModelsPatch.ReadWire(r)
+			r.Leave(end)
+		case 1021:
+			end := r.Enter()
+			m.After.ReadWire(r)
+			r.Leave(end)
+		case 1022:
+			wire.New(&m.TotalsPatch)
+			end := r.Enter()
+			m.TotalsPatch.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1995,6 +2038,9 @@ func (m *Learn) ClearWire() {
 	wire.Zero(&m.Finals)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Unproven)
+	wire.Zero(&m.ModelsPatch)
+	m.After.ClearWire()
+	wire.Zero(&m.TotalsPatch)
 }
 
 // WriteWire is for package wire.
@@ -3246,6 +3292,18 @@ func (m *Section) WriteWire(w *wire.Writer) {
 		m.Shelved.WriteWire(w)
 		w.End(at)
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1020)
+			m.Kept.WriteWire(w)
+			w.Leave(1020, at)
+		}
+	}
+	if w.Has(5) {
+		if m.KeptAt != 0 {
+			w.Int(1021, int64(m.KeptAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3272,6 +3330,12 @@ func (m *Section) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Shelved.ReadWire(r)
 			r.Leave(end)
+		case 1020:
+			end := r.Enter()
+			m.Kept.ReadWire(r)
+			r.Leave(end)
+		case 1021:
+			wire.ReadInt(r, &m.KeptAt)
 		default:
 			r.Skip()
 		}
@@ -3287,6 +3351,8 @@ func (m *Section) ClearWire() {
 	wire.Zero(&m.Totals)
 	wire.Zero(&m.SavedAt)
 	wire.Zero(&m.Shelved)
+	m.Kept.ClearWire()
+	wire.Zero(&m.KeptAt)
 }
 
 // WriteWire is for package wire.
@@ -3426,6 +3492,13 @@ func (m *Shelved) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(4, int64(m.Until))
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1020)
+			m.Kept.WriteWire(w)
+			w.Leave(1020, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3440,6 +3513,10 @@ func (m *Shelved) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.At)
 		case 4:
 			wire.ReadInt(r, &m.Until)
+		case 1020:
+			end := r.Enter()
+			m.Kept.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3452,6 +3529,7 @@ func (m *Shelved) ClearWire() {
 	wire.Zero(&m.Totals)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Until)
+	m.Kept.ClearWire()
 }
 
 // WriteWire is for package wire.

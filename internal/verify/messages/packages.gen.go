@@ -4,6 +4,7 @@ package messages
 
 import (
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/patch"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -30,6 +31,7 @@ import (
 // ByFolder has a blank of every message, under its package's folder.
 var ByFolder = map[string][]wire.Message{
 	"internal/base/build":              build.WireMessages(),
+	"internal/base/patch":              patch.WireMessages(),
 	"internal/cluster/host":            host.WireMessages(),
 	"internal/cluster/replica":         replica.WireMessages(),
 	"internal/cluster/replica/core":    core.WireMessages(),

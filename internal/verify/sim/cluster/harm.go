@@ -166,7 +166,7 @@ func (h *harm) conclude() {
 	for number := grid.Shard(1); number <= shardCount; number++ {
 		h.processes()[0].server.host.PeekShard(number, func(state *shard.State) {
 			for _, section := range state.Sections {
-				if models, _ := section.Saved(h.truth()); models == nil || section.Leapt(h.truth()) {
+				if saved := section.Saved(h.truth()); saved.Models == nil && saved.Kept.Links == 0 || section.Leapt(h.truth()) {
 					fail("the models of %s were last saved as of %v, and it is %v", section.Feeder, section.SavedAt.Time(), h.truth().Time())
 				}
 			}

@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/model/grid"
 )
 
 var checksums = crc64.MakeTable(crc64.ECMA)
@@ -105,6 +106,9 @@ func (w *watched) Restore(pieces store.Pieces) error {
 }
 
 func (w *watched) Lead(term uint64) {
+	if server := w.process.server; server != nil && w.group > 0 && w.group <= shardCount {
+		checkModels(server.host, grid.Shard(w.group))
+	}
 	w.process.note("lead", w.process.name, "group", w.group, "term", term)
 	if _, taken := w.leaders[term]; taken || w.leading {
 		fail("group %d has two leaders in term %d", w.group, term)

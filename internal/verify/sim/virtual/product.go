@@ -56,7 +56,7 @@ func newProduct(s *simulation) *product {
 	}
 	for number := 1; number <= shardCount; number++ {
 		p.shards = append(p.shards, &shardSeat{
-			number: grid.Shard(number), now: s.now, tickAt: s.now, log: commitLog{chance: root.For(number)}, rows: rows{}, record: s.options.Record,
+			number: grid.Shard(number), now: s.now, tickAt: s.now, log: commitLog{chance: root.For(number)}, rows: rows{}, record: s.options.Record, logged: s.options.Logged,
 			errands: errands{simulated: s.options.Simulated},
 		})
 	}

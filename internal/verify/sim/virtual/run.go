@@ -17,6 +17,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -44,6 +45,8 @@ type Options struct {
 	Progress func(protocol.Instant)
 	// Record, if not nil, is given what each command adds to a shard's record. Shards call it concurrently.
 	Record func(grid.Shard, *record.Writes)
+	// Logged, if not nil, is given each command that a shard applies, in the same way.
+	Logged func(*shard.Command)
 	// Simulated, if not nil, is told in the same way of each simulation that a planner runs.
 	Simulated func(rank owner.Rank, devices int)
 	// Reported, if not nil, is given each event's reduction report as the run ends.

@@ -27,9 +27,10 @@ type shardSeat struct {
 	index   uint64
 	log     commitLog
 	errands errands
-	// rows keeps only the record's settlements. The judge sees the rest as it is written.
+	// rows keeps only the record's settlements and models. The judge sees the rest as it is written.
 	rows   rows
 	record func(grid.Shard, *record.Writes) // Options.Record
+	logged func(*shard.Command)             // Options.Logged
 
 	// The cluster sets lead while the cell is at rest, and term follows when the shard next works.
 	lead   lead
@@ -99,6 +100,9 @@ func (h *shardSeat) changeOwner() {
 	if h.term = h.lead.term; h.term == 0 {
 		return
 	}
+	if h.now.Sub(h.ownerless) > holdFor { // no majority was left, so perhaps no server's memory either
+		h.hosted.ForgetLoans()
+	}
 	h.hosted.Lead(h.term)
 	h.hosted.Turn(true)
 	for i := 0; i < len(h.held) && h.now.Sub(h.ownerless) <= holdFor; i++ {
@@ -127,9 +131,12 @@ func (h *shardSeat) applied(state *shard.State, result *shard.Result) {
 	h.state = state
 	h.route(result.Devices)
 	h.route(result.Disconnect)
-	(&record.Writes{Settlements: result.Record.Settlements}).WriteTo(h.rows)
+	(&record.Writes{Level: state.Level, Settlements: result.Record.Settlements, Link: result.Record.Link, Spent: result.Record.Spent}).WriteTo(h.rows)
 	if h.record != nil {
 		h.record(h.number, &result.Record)
+	}
+	if h.logged != nil {
+		h.logged(result.Command)
 	}
 	operator.EachEvidence(&result.Record, func(evidence judge.Entry) {
 		evidence.At = h.now

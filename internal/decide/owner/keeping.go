@@ -1,0 +1,130 @@
+package owner
+
+import (
+	"errors"
+
+	"northmere.example/rebound/internal/base/patch"
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// Models are large, and change a little everywhere. So the log carries only patches, which replicas store as rows and never decode.
+// Between those, the other servers are lent fresher ones, which nothing relies on. journal/models-in-rows.md has the reasons.
+const (
+	// keepEvery makes every fourth routine save a lasting one.
+	keepEvery = protocol.Hour - saveEvery/2
+	// longestChain bounds what a new owner must read.
+	longestChain = 16
+)
+
+// kept is a section's models as the rows have them.
+type kept struct {
+	chain  record.Chain
+	models []byte
+}
+
+// Loan is a section's models as they were after the last lasting save. A server holds the latest in memory, in case it becomes the owner.
+type Loan struct {
+	Section int32        `wire:"1"`
+	After   record.Chain `wire:"2"`
+	Patch   *patch.Patch `wire:"3"`
+}
+
+// Inheritance is what earlier owners have learned. The zero value has nothing.
+type Inheritance struct {
+	sections []bequest
+	// Err says why some of it could not be read.
+	Err error
+}
+
+type bequest struct {
+	kept           kept
+	models, totals []byte
+}
+
+// Inherit reads each section's saved models, and brings them up to date with any loan that fits. Loans are by section.
+func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now protocol.Instant) (from Inheritance) {
+	for i, section := range state.Sections {
+		saved := section.Saved(now)
+		b := bequest{models: saved.Models, totals: saved.Totals}
+		if saved.Kept.Links > 0 {
+			var err error
+			if b.models, err = saved.Kept.Read(scan, uint32(i)); err == nil {
+				b.kept = kept{saved.Kept, b.models}
+			}
+			from.Err = errors.Join(from.Err, err)
+		}
+		// A loan from a history that was given up may name the same chain, and then fails its checksums.
+		if loan := loans[int32(i)]; loan != nil && loan.After == b.kept.chain && loan.After == section.Kept {
+			if fresher, err := loan.Patch.Apply(b.models); err == nil {
+				b.models = fresher
+			}
+		}
+		from.sections = append(from.sections, b)
+	}
+	return from
+}
+
+// restoreLearning takes up what the last owner saved. Without it the models
+// start again from cautious defaults, which is safe but worth an alarm.
+func (o *Owner) restoreLearning(from Inheritance) {
+	o.modelsLost = from.Err
+	for i, b := range from.sections {
+		s := o.sections[i]
+		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(b.models), o.book.Restore(b.totals))
+		s.kept, s.savedAt = b.kept, o.models.AsOf(s.stored().Feeder)
+		o.learnedAt = max(o.learnedAt, s.savedAt)
+	}
+}
+
+// patchable reports whether the state will still have the section's last save when a new one is applied.
+func (s *section) patchable() bool { return s.saving == 0 }
+
+// mayLend reports whether a routine save need not last.
+func (s *section) mayLend() bool {
+	stored := s.stored()
+	return s.patchable() && s.kept.chain == stored.Kept && s.kept.chain.Links > 0 && !stored.Leapt(s.owner.now) && !s.owner.elapsed(stored.KeptAt, keepEvery)
+}
+
+// lend commits the section's totals, and then lends its models. So no owner ever starts from models that are newer than its totals.
+func (s *section) lend() {
+	o := s.owner
+	s.savedAt, s.routineDue = o.now.Minute().Start(), false
+	loan := &Loan{Section: s.index, After: s.kept.chain, Patch: patch.Make(s.kept.models, o.models.Save(s.stored().Feeder))}
+	s.saveTotals(&shard.Learn{}, func(result *shard.Result) {
+		if result.Err == nil {
+			o.effects.Loans = append(o.effects.Loans, loan)
+		}
+	})
+}
+
+// proposeLearn proposes a whole save, as patches if the format allows.
+func (s *section) proposeLearn(learn *shard.Learn, done func(*shard.Result)) {
+	stored, models := s.stored(), learn.Models
+	if s.owner.state.Level.Has(wire.Format5) {
+		var base, totals []byte
+		if s.patchable() {
+			totals = stored.Totals
+		}
+		if len(learn.Totals) > 0 {
+			learn.Totals, learn.TotalsPatch = nil, patch.Make(totals, learn.Totals)
+		}
+		if chain := s.kept.chain; len(models) > 0 && s.patchable() && chain == stored.Kept && chain.Links > 0 && chain.Links < longestChain {
+			base, learn.After = s.kept.models, chain
+		}
+		if len(models) > 0 {
+			learn.Models, learn.ModelsPatch = nil, patch.Make(base, models)
+		}
+	}
+	s.saving++
+	s.owner.propose(learn, func(result *shard.Result) {
+		if s.saving--; result.Err == nil && learn.ModelsPatch != nil {
+			s.kept = kept{s.stored().Kept, models}
+		}
+		if done != nil {
+			done(result)
+		}
+	})
+}

@@ -1,0 +1,25 @@
+package cluster
+
+import (
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// checkModels fails the run unless a server's rows give every save of the models that its state names. Each has checksums, so it is then the one that was committed.
+func checkModels(h *host.Host, number grid.Shard) {
+	h.PeekShard(number, func(state *shard.State) {
+		for i, section := range state.Sections {
+			chains := []record.Chain{section.Kept}
+			if section.Shelved != nil {
+				chains = append(chains, section.Shelved.Kept)
+			}
+			for _, chain := range chains {
+				if _, err := chain.Read(h.Record(number), uint32(i)); err != nil {
+					fail("server %d has lost the models of %s: %v", h.Node.ID(), section.Feeder, err)
+				}
+			}
+		}
+	})
+}
