@@ -100,6 +100,7 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 	s.gauge("shards_owned", "Shards that this server owns.", float64(len(owned)))
 	s.counter("reports_total", "Reports taken by this server's owners.", stats.Reports)
 	s.counter("plans_sent_total", "Plans sent, repeats included.", stats.PlansSent)
+	s.counter("log_bytes_total", "Bytes of the shards' logs that this server has applied.", c.Host.Logged())
 	s.counter("bookings_refused_total", "Bookings that a ledger refused on apply.", stats.BookingsRefused)
 
 	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)

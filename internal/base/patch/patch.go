@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/zstd"
 )
@@ -14,7 +15,7 @@ import (
 const (
 	pieceBytes = 64 << 10
 	margin     = 24 << 10
-	window     = 1 << 20
+	window     = 256 << 10
 )
 
 // ErrBase means that a patch was made from other bytes than it was applied to, or is damaged.
@@ -32,57 +33,64 @@ type Piece struct {
 	Frame []byte `wire:"3"`
 }
 
+// Coders are pooled because each holds a megabyte. Only their options could be refused.
+var (
+	encoders = sync.Pool{New: func() any {
+		return must(zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window)))
+	}}
+	decoders = sync.Pool{New: func() any {
+		return must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(window)))
+	}}
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// blank stands for a part of the base that is too short to be a dictionary.
+var blank = make([]byte, 16)
+
+func (p *Piece) dictionary(base []byte) []byte {
+	if p.Until-p.From < len(blank) {
+		return blank
+	}
+	return base[p.From:p.Until]
+}
+
 // Make returns the patch from base to next. Releases may make different ones, but all apply them alike.
 func Make(base, next []byte) *Patch {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(window))
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
 	p, scratch := new(Patch), []byte(nil)
-	for at := 0; at < len(next) && err == nil; at += pieceBytes {
-		var piece Piece
-		if len(base) >= shortestBase {
-			same := int(int64(at) * int64(len(base)) / int64(len(next)))
-			piece.Until = min(len(base), same+pieceBytes+margin)
-			piece.From = max(0, same-margin)
-			err = encoder.ResetWithOptions(nil, zstd.WithEncoderDictRaw(dictionaryID(len(p.Pieces)), base[piece.From:piece.Until]))
-		}
+	for at := 0; at < len(next); at += pieceBytes {
+		same := int(int64(at) * int64(len(base)) / int64(len(next)))
+		piece := Piece{From: max(0, same-margin), Until: min(len(base), same+pieceBytes+margin)}
+		must(0, encoder.ResetWithOptions(nil, zstd.WithEncoderDictRaw(1, piece.dictionary(base))))
 		scratch = encoder.EncodeAll(next[at:min(len(next), at+pieceBytes)], scratch[:0])
 		piece.Frame = bytes.Clone(scratch)
 		p.Pieces = append(p.Pieces, piece)
 	}
-	if err != nil {
-		panic(err) // only the options can be refused
-	}
 	return p
 }
 
-// shortestBase is the least that is worth a dictionary.
-const shortestBase = 64
-
-// dictionaryID differs for each piece, since the encoder keeps what it has worked out from an id.
-func dictionaryID(piece int) uint32 { return uint32(1 + piece) }
-
 // Apply returns the bytes that the patch was made for, and leaves base as it is.
-func (p *Patch) Apply(base []byte) ([]byte, error) {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(window))
-	if err != nil {
-		return nil, err
-	}
-	defer decoder.Close()
-	var next, scratch []byte
-	for i, piece := range p.Pieces {
+func (p *Patch) Apply(base []byte) (next []byte, err error) {
+	decoder := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	var scratch []byte
+	for _, piece := range p.Pieces {
 		if piece.From < 0 || piece.From > piece.Until || piece.Until > len(base) {
 			return nil, ErrBase
 		}
-		if piece.From < piece.Until {
-			err = decoder.ResetWithOptions(nil, zstd.WithDecoderDictRaw(dictionaryID(i), base[piece.From:piece.Until]))
-		}
-		if err == nil {
-			scratch, err = decoder.DecodeAll(piece.Frame, scratch[:0])
-		}
-		if err != nil {
+		must(0, decoder.ResetWithOptions(nil, zstd.WithDecoderDictRaw(1, piece.dictionary(base))))
+		if scratch, err = decoder.DecodeAll(piece.Frame, scratch[:0]); err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBase, err)
 		}
 		if next == nil {
-			next = make([]byte, 0, min(len(scratch), pieceBytes)*len(p.Pieces))
+			next = make([]byte, 0, len(scratch)*len(p.Pieces))
 		}
 		next = append(next, scratch...)
 	}

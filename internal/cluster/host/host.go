@@ -117,6 +117,7 @@ type Host struct {
 	control *controlGroup
 	shards  []*Shard        // by shard, less one
 	levels  []atomic.Uint32 // by group
+	logged  atomic.Uint64
 	peers   peers
 	pauses  pauses
 	// previews are the places for those that operators ask of this server.
@@ -190,6 +191,9 @@ func (h *Host) AwaitReady(ctx context.Context) error { return h.await(ctx, h.syn
 
 // Ready reports whether this server has passed its start-up gate and caught up, and has no state that is known to be wrong.
 func (h *Host) Ready() bool { return closed(h.synced) && !h.Node.Astray() }
+
+// Logged returns how many bytes of the shards' logs this server has applied since it started.
+func (h *Host) Logged() uint64 { return h.logged.Load() }
 
 // submit proposes a *control.Command or a *shard.Command, as Replica.Submit does.
 func (h *Host) submit(group replica.GroupID, term uint64, command wire.Message, done func(result any, err error)) {

@@ -83,6 +83,7 @@ func newShard(h *Host, id grid.Shard) *Shard {
 
 // Apply implements replica.StateMachine.
 func (g *Shard) Apply(e replica.Entry, rows replica.Rows) any {
+	g.host.logged.Add(uint64(len(e.Data)))
 	command := new(shard.Command)
 	if err := decodeEntry(e.Data, command); err != nil {
 		g.host.log.Error("refused a malformed command", "shard", g.id, "index", e.Index, "error", err)

@@ -2,7 +2,7 @@
 //
 // Like the scenario, it uses only what an operator has: the API and the metrics.
 // Before the timeline's first step it measures the fleet at rest, asks for previews
-// and moves shards. After that it only watches what the timeline causes, and reads.
+// and moves shards. After that it only watches what the timeline causes, and reads, but for the drills.
 // Every answer is checked, and a wrong one fails the benchmark.
 package bench
 
@@ -11,7 +11,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/client"
@@ -53,10 +55,18 @@ func leadOf(w *world.World) protocol.Millis {
 	return min(scenario.NewAgenda(w.Scenario).Next(), w.End).Sub(w.Start)
 }
 
+// lead returns how long the fleet is left at rest.
+func (b *bench) lead() protocol.Millis {
+	if b.drilled() {
+		return firstStep
+	}
+	return leadOf(b.world)
+}
+
 // Run plays a scenario that has passed Check, and returns the judged run and its figures.
-func Run(ctx context.Context, w *world.World, options live.Local) (*judge.Run, *judge.Result, *Figures, error) {
-	b := &bench{world: w, samples: map[measure][]float64{}}
-	options.Watch = b.watch
+func Run(ctx context.Context, w *world.World, random *rand.Rand, options live.Local) (*judge.Run, *judge.Result, *Figures, error) {
+	b := &bench{world: w, samples: map[measure][]float64{}, random: random}
+	options.Watch, options.Amend = b.watch, b.confirm
 	run, tallies, err := live.RunLocal(ctx, w, options)
 	if err != nil {
 		return nil, nil, nil, err
@@ -74,7 +84,13 @@ type bench struct {
 	witnesses map[int]string
 	dropped   map[string]float64
 
+	// shown is the firm kW of the preview that a call is to confirm.
+	shown atomic.Pointer[float64]
+	// loggedBefore is a server's count of logged bytes once the fleet was at rest.
+	loggedBefore float64
+
 	mu       sync.Mutex
+	random   *rand.Rand
 	samples  map[measure][]float64
 	problems []string
 }
@@ -94,11 +110,14 @@ func (b *bench) watch(ctx context.Context, stage live.Stage) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	b.fail(ctx, "the fleet at rest", b.measureRest(ctx, restFrom, restUntil, reportCPU, gatewayCPU))
-	if stretch := min(leadOf(b.world)-stretchFrom-(firstStep-restUntil), longestStretch); stretch >= protocol.OneMinute {
+	if stretch := min(b.lead()-stretchFrom-(firstStep-restUntil), longestStretch); stretch >= protocol.OneMinute {
 		b.fail(ctx, "a stretch at rest", b.measureRest(ctx, stretchFrom, stretchFrom+stretch, stretchCPU, stretchGatewayCPU))
 	}
 	for _, server := range stage.Cluster.Servers() {
 		tasks.Go(func() { b.fail(ctx, "watching "+server.Name, b.watchServer(ctx, server)) })
+	}
+	for at, step := range b.steps() {
+		tasks.Go(func() { b.fail(ctx, fmt.Sprint(step.Do, " ", step.Event), b.drill(ctx, at, step)) })
 	}
 	b.fail(ctx, "moving shards", b.timeMoves(ctx))
 	b.fail(ctx, "previews", b.timePreviews(ctx))
@@ -119,10 +138,16 @@ func (b *bench) takeResult(result *judge.Result) {
 	take(reconnect, result.ReconnectP99)
 	for _, e := range result.Events {
 		take(rejoin, e.RejoinP99)
-		if b.killedAtCall(e.Event) {
+		switch {
+		case b.killedAtCall(e.Event):
 			take(answerWithKill, &e.Answer)
 			take(armedWithKill, e.ArmedP99)
-		} else {
+		case e.Event == previewed:
+			take(answerPreviewed, &e.Answer)
+			take(armedPreviewed, e.ArmedP99)
+		case e.Event == crowding:
+			take(answerCrowded, &e.Answer)
+		default:
 			take(answer, &e.Answer)
 			take(armed, e.ArmedP99)
 		}

@@ -1,6 +1,9 @@
 package bench
 
 import (
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -52,6 +55,28 @@ func TestFiguresAreFiledByWhatTheTimelineDid(t *testing.T) {
 	}
 }
 
+func TestDrillsAreAScenarioThatCanBeTimedAndDifferWithEachDraw(t *testing.T) {
+	drawn := map[string]bool{}
+	for seed := range uint64(20) {
+		text, path := Drills(speed(t).world.Scenario, rand.New(rand.NewPCG(seed, 0))), filepath.Join(t.TempDir(), DrillsFile)
+		if err := os.WriteFile(path, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s, err := scenario.Load("../../../../scenarios/speed.yaml", scenario.Options{Scale: 0.001, With: path})
+		if err != nil {
+			t.Fatal(err)
+		}
+		b := &bench{world: world.New(s)}
+		if err := Check(b.world); err != nil || !b.drilled() || !b.killedAtCall(withKill) || b.killedAtCall(unpreviewed) {
+			t.Fatalf("%v:\n%s", err, text)
+		}
+		drawn[string(text)] = true
+	}
+	if len(drawn) != 20 || speed(t).drilled() {
+		t.Errorf("20 draws gave %d timelines", len(drawn))
+	}
+}
+
 func TestCensusSumsNodesByRole(t *testing.T) {
 	metrics, err := parseMetrics(strings.NewReader(`# TYPE process_cpu_seconds_total counter
 process_cpu_seconds_total 1.5
@@ -79,7 +104,7 @@ func TestTheWorstSampleIsHeldAgainstTheTarget(t *testing.T) {
 	b.record(homeRecord, 0.01)
 	var out strings.Builder
 	b.figures().Print(&out)
-	if text := strings.Join(strings.Fields(out.String()), " "); !strings.Contains(text, "preview 1.25 s 2 1 MISSED") || strings.Count(text, "MISSED") != 1 {
+	if text := strings.Join(strings.Fields(out.String()), " "); !strings.Contains(text, "preview 1.25 s 2 0.5 MISSED") || strings.Count(text, "MISSED") != 1 {
 		t.Errorf("printed:\n%s", &out)
 	}
 }

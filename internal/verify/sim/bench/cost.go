@@ -26,6 +26,8 @@ type usage struct {
 type census struct {
 	servers, gateways usage
 	dropped           map[string]float64
+	// logged is the most that any server has applied of the shards' logs. One that has restarted counts less.
+	logged float64
 }
 
 // measureRest charges the reports of an interval with all that the nodes did in it.
@@ -52,6 +54,7 @@ func (b *bench) measureRest(ctx context.Context, from, until protocol.Millis, al
 		b.record(gateways, 1e6*gatewaySeconds/atGateways)
 	}
 	b.recordMemory(after)
+	b.loggedBefore = after.logged
 	return nil
 }
 
@@ -60,6 +63,7 @@ func (b *bench) measureEnd(ctx context.Context) error {
 	if err == nil {
 		b.recordMemory(c)
 		b.dropped = c.dropped
+		b.record(logged, (c.logged-b.loggedBefore)/float64(b.world.Homes)/1000)
 	}
 	return err
 }
@@ -133,6 +137,9 @@ func (c *census) add(role identity.NodeRole, metrics map[string]*dto.MetricFamil
 		for _, metric := range metrics[name].GetMetric() {
 			*total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 		}
+	}
+	for _, metric := range metrics["rebound_log_bytes_total"].GetMetric() {
+		c.logged = max(c.logged, metric.GetCounter().GetValue())
 	}
 	for _, metric := range metrics["rebound_dropped_total"].GetMetric() {
 		for _, label := range metric.GetLabel() {

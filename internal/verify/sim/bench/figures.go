@@ -23,29 +23,38 @@ type measure struct {
 var (
 	answer         = measure{"Call to answer", "s", 0}
 	answerWithKill = measure{"Call to answer, a server killed", "s", 0}
-	armed          = measure{"Call to armed, p99", "s", 1.5}
-	armedWithKill  = measure{"Call to armed, p99, a server killed", "s", 5}
-	reconnect      = measure{"Link back to current plan, p99", "s", 5}
+	armed          = measure{"Call to armed, p99", "s", 2.5}
+	armedWithKill  = measure{"Call to armed, p99, a server killed", "s", 3}
+	reconnect      = measure{"Link back to current plan, p99", "s", 0.5}
 	rejoin         = measure{"Link back to armed for a missed event, p99", "s", 60}
 	ownerlessKill  = measure{"No owner after a kill", "s", 1}
 	ownerlessMove  = measure{"No owner in a planned move", "s", 0.1}
 	reportCPU      = measure{"CPU a report, all nodes", "µs", 8}
 	gatewayCPU     = measure{"CPU a report, gateways alone", "µs", 0}
 	gatewayMemory  = measure{"Gateway memory a device", "KiB", 7}
-	serverMemory   = measure{"One server's memory a home", "KiB", 0}
+	serverMemory   = measure{"One server's memory a home", "KiB", 6}
 	reportAge      = measure{"Reduction report age", "s", 60}
-	preview        = measure{"Fleet-wide preview", "s", 1}
+	preview        = measure{"Fleet-wide preview", "s", 0.5}
 	homeRecord     = measure{"One home's record", "s", 0.1}
 	killedVotes    = measure{"A killed server voting again", "s", 10}
 	emptyVotes     = measure{"An empty server voting", "s", 60}
 	fleetImport    = measure{"Importing the fleet", "s", 0}
 
+	answerPreviewed  = measure{"Call to answer, after its preview", "s", 0}
+	armedPreviewed   = measure{"Call to armed, p99, after its preview", "s", 1.5}
+	answerCrowded    = measure{"Call to answer, on top of another, beside an import and previews", "s", 0}
+	cancelInForce    = measure{"A fleet-wide cancel in force, p99", "s", 2}
+	exclusionInForce = measure{"A medical exclusion in force, beside that call", "s", 0.5}
+	shedInForce      = measure{"A shed in force, beside that call", "s", 0.5}
+	logged           = measure{"Logged for a home, after the imports", "KB", 0}
+
 	stretchCPU        = measure{"CPU a report in a later stretch, all nodes", "µs", 8}
 	stretchGatewayCPU = measure{"CPU a report in a later stretch, gateways alone", "µs", 0}
 
 	measures = []measure{
-		answer, answerWithKill, armed, armedWithKill, reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
-		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
+		answerPreviewed, answer, answerWithKill, armedPreviewed, armed, armedWithKill, cancelInForce, answerCrowded, exclusionInForce, shedInForce,
+		reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
+		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, logged, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
 	}
 )
 
@@ -81,13 +90,12 @@ func (f *Figures) Save(dir string) error {
 	return os.WriteFile(filepath.Join(dir, FileName), append(data, '\n'), 0o644)
 }
 
-// Print shows the worst sample of each figure.
+// Print shows the worst sample of each figure that has any.
 func (f *Figures) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tworst\tof\ttarget")
 	for _, figure := range f.Figures {
 		if len(figure.Samples) == 0 {
-			fmt.Fprintf(table, "%s\t-\t0\t\n", figure.Name)
 			continue
 		}
 		worst, verdict := slices.Max(figure.Samples), ""

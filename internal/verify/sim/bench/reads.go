@@ -18,25 +18,37 @@ const (
 	reportsPoll = 2 * time.Second
 )
 
-// timePreviews stops short if another preview would run into the timeline's first step.
+// timePreviews stops short if another preview would run into the timeline's first step, or the preview before it.
 func (b *bench) timePreviews(ctx context.Context) error {
-	request := schema.PreviewRequest{Start: b.world.Start.Time().Add(15 * time.Minute).Truncate(time.Minute), DurationsMin: []int{120}}
 	var took protocol.Millis
-	for i := 0; i < previews && b.Clock.Now().Add(2*took) < b.world.Start.Add(leadOf(b.world)); i++ {
+	for i := 0; i < previews && b.Clock.Now().Add(2*took) < b.world.Start.Add(b.lead()); i++ {
 		began := b.Clock.Now()
-		err := b.timed(preview, func() error {
-			got, err := b.admin.Preview(ctx, request)
-			if err == nil && (got.Homes != b.world.Homes || got.MissingShards > 0 || len(got.Offers) != 1) {
-				err = fmt.Errorf("%d offers cover %d of %d homes, with %d shards missing", len(got.Offers), got.Homes, b.world.Homes, got.MissingShards)
-			}
-			return err
-		})
-		if err != nil {
+		start, minutes, ask := b.drawCall()
+		if _, err := b.timePreview(ctx, start, minutes, ask); err != nil {
 			return err
 		}
 		took = b.Clock.Now().Sub(began)
 	}
 	return nil
+}
+
+func (b *bench) timePreview(ctx context.Context, start protocol.Instant, minutes int, askKWPerHome float64) (offer schema.Offer, err error) {
+	err = b.timed(preview, func() error {
+		got, err := b.admin.Preview(ctx, previewRequest(start, minutes, askKWPerHome))
+		if err != nil {
+			return err
+		}
+		if got.Homes != b.world.Homes || got.MissingShards > 0 || len(got.Offers) != 1 {
+			return fmt.Errorf("%d offers cover %d of %d homes, with %d shards missing", len(got.Offers), got.Homes, b.world.Homes, got.MissingShards)
+		}
+		offer = got.Offers[0]
+		return nil
+	})
+	return offer, err
+}
+
+func previewRequest(start protocol.Instant, minutes int, askKWPerHome float64) schema.PreviewRequest {
+	return schema.PreviewRequest{Start: start.Time(), DurationsMin: []int{minutes}, AskKWPerHome: askKWPerHome}
 }
 
 // timeRecords reads the records of homes from all over the fleet.

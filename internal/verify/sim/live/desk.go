@@ -155,13 +155,27 @@ func (d *desk) Sleep(duration protocol.Millis) bool {
 func (d *desk) Go(f func()) { d.tasks.Go(f) }
 
 // Client implements operator.Host.
-func (d *desk) Client(name, via string) operator.Client { return d.client(name, d.urls(via)) }
+func (d *desk) Client(name, via string) operator.Client {
+	return amending{d.client(name, d.urls(via)), d.amend}
+}
+
+type amending struct {
+	*client.Client
+	amend func(*schema.Call) // may be nil
+}
+
+func (c amending) Call(ctx context.Context, call schema.Call) (schema.Event, error) {
+	if c.amend != nil {
+		c.amend(&call)
+	}
+	return c.Client.Call(ctx, call)
+}
 
 // Called implements operator.Host.
 func (d *desk) Called(c operator.Client) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.lastCalled = c.(*client.Client).Server()
+	d.lastCalled = c.(amending).Server()
 }
 
 func (d *desk) lastCalledURL() string {

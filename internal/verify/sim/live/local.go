@@ -17,6 +17,7 @@ import (
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -40,6 +41,8 @@ type Local struct {
 	Started func(*local.Cluster)
 	// Watch, if set, runs beside the scenario. Its context ends with the run.
 	Watch func(context.Context, Stage)
+	// Amend, if set, may change each of the timeline's calls as it is made.
+	Amend func(*schema.Call)
 }
 
 // Stage is a local run whose clock has been set going.
@@ -73,7 +76,7 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 		return nil, nil, err
 	}
 	fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
-	lead := &part{world: w, servers: newServers(cluster), Part: Part{
+	lead := &part{world: w, servers: newServers(cluster), amend: options.Amend, Part: Part{
 		Count: parts, Profile: cluster.Profile, Out: options.Out, History: options.History, Progress: options.Progress,
 	}}
 	for _, p := range cluster.Nodes() {

@@ -61,6 +61,7 @@ type part struct {
 	servers *servers
 	// watch, if set, runs for as long as the scenario does.
 	watch func(context.Context)
+	amend func(*schema.Call)
 }
 
 // RunPart plays one part to the end of the run. Only part 0 returns a Run.

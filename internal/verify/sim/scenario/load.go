@@ -24,6 +24,7 @@ type Options struct {
 	Scale float64 // multiplies transformer counts, feeder splits and the timeline's counts of devices and homes
 	Speed float64 // replaces run.clock_speedup_x
 	Until string  // a time at which to stop early
+	With  string  // the path of a file to lay over it
 }
 
 // Load reads and checks a scenario file.
@@ -49,6 +50,14 @@ func Parse(text []byte, folder string, options Options) (*Scenario, error) {
 	d, err := overlay(s, text, folder, 0)
 	if err != nil {
 		return nil, err
+	}
+	if options.With != "" {
+		if text, err = readAtMost(options.With, maxFileBytes); err == nil {
+			d, err = overlay(s, text, filepath.Dir(options.With), 0)
+		}
+		if err != nil {
+			return nil, &Error{Key: "--with", Problem: err.Error()}
+		}
 	}
 	c := checker{s, d, folder}
 	if err := c.check(); err != nil {

@@ -1,0 +1,149 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// DrillsFile is where a run keeps the timeline that Drills drew for it.
+const DrillsFile = "drills.yaml"
+
+// The drills' events, by what each is called after or beside.
+const (
+	previewed   = "previewed"
+	unpreviewed = "unpreviewed"
+	withKill    = "with-a-kill"
+	standing    = "standing"
+	crowding    = "crowding"
+)
+
+const (
+	// previewLead is how long before its call a preview is asked for. An operator reads it meanwhile.
+	previewLead = 25 * protocol.Second
+	// cancelAfter comes before the second round of planning, whose plans the promise does not rest on.
+	cancelAfter = 25 * protocol.Second
+	drillLength = 50 * protocol.Second
+	inForcePoll = 100 * time.Millisecond
+)
+
+// Drills returns a file to lay over a scenario, which replaces its timeline with fleet-wide calls. Their starts, lengths and asks
+// are drawn at random, so that no answer can be kept ready. Links are made perfect, so that every wait is the cluster's.
+func Drills(s *scenario.Scenario, random *rand.Rand) []byte {
+	var text strings.Builder
+	at, opens := s.Start.Add(firstStep+previewLead), s.Start.Add(10*protocol.OneMinute)
+	step := func(at protocol.Instant, format string, args ...any) {
+		local := s.Local(at)
+		fmt.Fprintf(&text, "- {at: '%v:%06.3f', do: %s}\n", local, (local.OfDay % protocol.OneMinute).Seconds(), fmt.Sprintf(format, args...))
+	}
+	call := func(event string, after protocol.Instant) (end protocol.Instant) {
+		start, minutes, ask := drawCall(random, after)
+		step(at, "call_event, event: %s, scope: all, start: %v, duration_min: %d, ask_kw_per_home: %.2f", event, s.Local(start), minutes, ask)
+		return start.Add(protocol.Millis(minutes) * protocol.OneMinute)
+	}
+	text.WriteString("links:\n  unreachable_pct_at_any_time: 0\n  message_loss_pct: {wifi: 0, cellular: 0}\n  reorder_pct: 0\n")
+	text.WriteString("  one_way_delay_s: {wifi: &none {p50: 0, p95: 0, p99: 0, max: 0}, cellular: *none}\ntimeline:\n")
+	for _, event := range []string{previewed, unpreviewed, withKill} {
+		if call(event, opens); event == withKill && s.Run.Servers >= 3 {
+			step(at.Add(300), "kill_servers, which: {pick: busiest}, restart_after_s: 10")
+		}
+		step(at.Add(cancelAfter), "cancel_event, event: %s", event)
+		at = at.Add(drillLength)
+	}
+	end := call(standing, opens)
+	at = at.Add(cancelAfter)
+	call(crowding, end.Add(8*protocol.Hour))
+	fmt.Fprintf(&text, "run: {end: %v, clock_speedup_x: 1}\n", s.Local(at.Add(drillLength+protocol.OneMinute)))
+	return []byte(text.String())
+}
+
+// drawCall draws a cut that starts within an hour of a time.
+func drawCall(random *rand.Rand, after protocol.Instant) (start protocol.Instant, minutes int, askKWPerHome float64) {
+	return (after.Minute() + protocol.Minute(random.IntN(60))).Start(), 60 + random.IntN(181), float64(30+random.IntN(121)) / 100
+}
+
+// drill does what goes with each step of the timeline.
+func (b *bench) drill(ctx context.Context, at protocol.Instant, step *scenario.Step) error {
+	switch {
+	case step.Do == scenario.CancelEvent && b.drilled() && b.until(ctx, at):
+		return b.timeCancel(ctx, step.Event, at)
+	case step.Do != scenario.CallEvent:
+	case step.Event == previewed && b.until(ctx, at.Add(-previewLead)):
+		offer, err := b.timePreview(ctx, b.world.Instant(step.Start), step.DurationMin, step.AskKWPerHome)
+		if b.shown.Store(&offer.FirmKW); err == nil && b.Clock.Now() > at {
+			err = errors.New("the preview came after its call was due")
+		}
+		return err
+	case step.Event == crowding && b.until(ctx, at):
+		return b.timeUrgentChanges(ctx)
+	}
+	return nil
+}
+
+func (b *bench) drilled() bool {
+	return slices.ContainsFunc(b.world.Timeline, func(step scenario.Step) bool { return step.Event == previewed })
+}
+
+// confirm has a call confirm its preview, as the console's does.
+func (b *bench) confirm(call *schema.Call) {
+	if call.Name == previewed {
+		call.ShownKW = b.shown.Load()
+	}
+}
+
+// timeCancel waits until a cancel is in force in 99% of the homes that had plans.
+func (b *bench) timeCancel(ctx context.Context, name string, asked protocol.Instant) error {
+	var event schema.Event
+	err := poll(ctx, func() (cancelled bool, err error) {
+		event, err = b.eventNamed(ctx, name)
+		return event.Cancelled || event.Decision == schema.Refused, err
+	})
+	if err != nil || event.Decision == schema.Refused {
+		return errors.Join(err, fmt.Errorf("%s was not admitted: %s", name, event.Reason))
+	}
+	status, err := b.admin.EventStatus(ctx, event.ID)
+	if err == nil {
+		err = b.awaitInForce(ctx, schema.OutstandingQuery{Event: event.ID}, status.Homes.Planned/100)
+	}
+	if err == nil {
+		b.record(cancelInForce, b.Clock.Now().Sub(asked).Seconds())
+	}
+	return err
+}
+
+// eventNamed returns the zero value if there is none.
+func (b *bench) eventNamed(ctx context.Context, name string) (schema.Event, error) {
+	events, err := b.admin.Events(ctx)
+	if i := slices.IndexFunc(events, func(e schema.Event) bool { return e.Call.Name == name }); i >= 0 {
+		return events[i], nil
+	}
+	return schema.Event{}, err
+}
+
+// awaitInForce waits until a change is outstanding in no more than some homes that are in touch.
+func (b *bench) awaitInForce(ctx context.Context, query schema.OutstandingQuery, homes int) error {
+	return poll(ctx, func() (bool, error) {
+		left, err := b.admin.Outstanding(ctx, query)
+		return left.Shards == 0 && left.Reachable <= homes, err
+	})
+}
+
+func poll(ctx context.Context, done func() (bool, error)) error {
+	for {
+		if ok, err := done(); ok || err != nil {
+			return err
+		}
+		if !clock.Sleep(ctx, inForcePoll) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,58 @@
+# Models in rows
+
+## The problem
+
+A 14-hour night logged 99,600 bytes for each home, and each went to four followers. 71,500 were saved models, whole, every quarter hour, and 24,300 were settlement's totals, whole, every five minutes.
+Every replica also held the last save in memory, 1.2 KB a home, and wrote it again in each checkpoint.
+
+Reports are not logged, so a lost model takes days to learn again. Totals are pay. Neither may be lost.
+
+## How much of a save is new
+
+One feeder of 2,624 homes in northmere's night. Bytes and microseconds for each home, at five times of the night, on a busy machine.
+
+| A save of 1,240 bytes, written with Zstandard | Bytes | µs |
+|---|---|---|
+| Alone | 670 | 7 to 17 |
+| With the last hour's as its dictionary, default level | 670 | 7 to 17 |
+| The same at the next level up | 100 to 198 | 8 to 35 |
+| That, but against the evening's first save | 198 to 217 | 10 to 52 |
+| That, but against the last quarter hour's | 90 to 118 | 11 to 36 |
+| In pieces of 256 KiB, each against the same part of the last hour's, fastest level | 159 to 246 | 4 |
+| **In pieces of 64 KiB** | **103 to 221** | **4 to 5** |
+
+Two guesses were wrong. A dictionary of 3 MB does nothing at the usual levels, whose tables are too small to find anything in it.
+And an hour's patch is hardly larger than a quarter hour's, since the same few floats change each time. So the number of saves is what counts.
+
+Totals, of 71 to 144 bytes a home, make patches of 26 to 38.
+
+## What was chosen
+
+| Design | Verdict |
+|---|---|
+| Send saves round the log, have a majority sync them, and log only their names | Not built. It logs 1.7 KB less, but the same bytes reach the same disks. It is a second replication protocol, with its own repair for an empty server, and its own part in backups, salvage and forced gates. |
+| Apply patches to rows | Apply cannot read rows. After a restart they are ahead of the state, so the base would be gone. |
+| A difference that follows the messages' fields | Not built. It might halve a patch, but is a codec of our own. |
+| **Log patches, and store each as a row** | Snapshots, backups and salvage already carry rows. The state holds only the chain's number and length. A new owner applies at most 16. |
+
+Lasting saves are hourly, and as before when a cut begins, history is imported, a home or a transformer moves, or the power fails.
+A failover should not get models that are four times as stale for that. So each quarter hour the owner **lends** every server a patch against the last lasting save, which they keep in memory.
+Nothing relies on a loan. It names its base, its checksums reject any other, and it is sent only after the totals of the same moment are committed.
+It goes to all servers because any may win the election, and at 110 bytes a home that is cheaper than choosing.
+
+Totals stay in the state, which applies their patches. They are saved every five minutes round a cut, and every quarter hour otherwise.
+
+The last half hour of meter readings was logged every five minutes, so each went in six times. Now only new and corrected ones are, and the state keeps 75 minutes.
+
+## What it came to
+
+`go test ./internal/verify/sim/virtual -run - -bench 'Log$' -benchtime 1x`, in bytes a home:
+
+| | Before | After |
+|---|---|---|
+| Models | 71,500 | 1,724 |
+| Totals and final figures | 24,300 | 2,837 |
+| All else | 3,800 | 2,673 |
+| All | 99,600 | 7,234 |
+
+The first column is of 982751f3, whose planner differs.
