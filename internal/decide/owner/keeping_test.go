@@ -82,7 +82,7 @@ func TestFormat4LogsModelsWholeAndAnUpgradeMovesThemToRows(t *testing.T) {
 	if r.run(15); len(before) == 0 || bytes.Equal(before, section.Models) || r.modelRows() > 0 || len(r.loans) > 0 {
 		t.Fatalf("format 4 has %d bytes of models, %d rows and %d loans", len(section.Models), r.modelRows(), len(r.loans))
 	}
-	r.state.Level = wire.Format5
+	r.state.Level, r.follower.Level = wire.Format5, wire.Format5
 	for range 3 {
 		r.failOver()
 		if r.run(8); r.modelsAge() > 16*protocol.OneMinute {

@@ -24,24 +24,24 @@ type Link struct {
 // SpentChain is one that is no longer needed.
 type SpentChain struct{ Section, Number uint32 }
 
-func appendLinkKey(key []byte, section, chain, link uint32) []byte {
-	key = binary.BigEndian.AppendUint32(append(key, modelTable), section)
+func linkKey(section, chain, link uint32) []byte {
+	key := binary.BigEndian.AppendUint32([]byte{modelTable}, section)
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(key, chain), link)
 }
 
 func (w *Writes) writeModels(batch Writer) {
 	for _, spent := range w.Spent {
-		batch.DeleteRange(appendLinkKey(nil, spent.Section, spent.Number, 0), appendLinkKey(nil, spent.Section, spent.Number+1, 0))
+		batch.DeleteRange(linkKey(spent.Section, spent.Number, 0), linkKey(spent.Section, spent.Number+1, 0))
 	}
 	if l := w.Link; l != nil {
-		batch.Put(appendLinkKey(nil, l.Section, l.Chain.Number, l.Chain.Links), wire.AppendAt(w.Level, nil, l.Patch))
+		batch.Put(linkKey(l.Section, l.Chain.Number, l.Chain.Links), wire.AppendAt(w.Level, nil, l.Patch))
 	}
 }
 
 // Read returns the models at the end of a section's chain.
 func (c Chain) Read(scan Scanner, section uint32) (models []byte, err error) {
 	var found uint32
-	err = scan(appendLinkKey(nil, section, c.Number, 1), appendLinkKey(nil, section, c.Number, c.Links+1), func(_, value []byte) (err error) {
+	err = scan(linkKey(section, c.Number, 1), linkKey(section, c.Number, c.Links+1), func(_, value []byte) (err error) {
 		var link patch.Patch
 		if found, err = found+1, wire.Decode(value, &link); err == nil {
 			models, err = link.Apply(models)

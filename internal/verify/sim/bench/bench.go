@@ -138,6 +138,8 @@ func (b *bench) takeResult(result *judge.Result) {
 	take(reconnect, result.ReconnectP99)
 	for _, e := range result.Events {
 		take(rejoin, e.RejoinP99)
+		take(joinedLater, e.JoinedLaterPct)
+		take(armedFirst, e.ArmedP99OfFirst)
 		switch {
 		case b.killedAtCall(e.Event):
 			take(answerWithKill, &e.Answer)

@@ -46,13 +46,15 @@ var (
 	cancelInForce    = measure{"A fleet-wide cancel in force, p99", "s", 2}
 	exclusionInForce = measure{"A medical exclusion in force, beside that call", "s", 0.5}
 	shedInForce      = measure{"A shed in force, beside that call", "s", 0.5}
+	joinedLater      = measure{"Devices first planned after their call's answer", "%", 0}
+	armedFirst       = measure{"Call to armed, p99, without those, any call", "s", 0}
 	logged           = measure{"Logged for a home, after the imports", "KB", 0}
 
 	stretchCPU        = measure{"CPU a report in a later stretch, all nodes", "µs", 8}
 	stretchGatewayCPU = measure{"CPU a report in a later stretch, gateways alone", "µs", 0}
 
 	measures = []measure{
-		answerPreviewed, answer, answerWithKill, armedPreviewed, armed, armedWithKill, cancelInForce, answerCrowded, exclusionInForce, shedInForce,
+		answerPreviewed, answer, answerWithKill, armedPreviewed, armed, armedWithKill, joinedLater, armedFirst, cancelInForce, answerCrowded, exclusionInForce, shedInForce,
 		reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
 		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, logged, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
 	}

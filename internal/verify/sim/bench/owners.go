@@ -53,7 +53,8 @@ func askOwner(ctx context.Context, api *client.Client, id string) error {
 
 // timeMoves moves a few shards, one at a time.
 func (b *bench) timeMoves(ctx context.Context) error {
-	if b.world.Run.Servers == 1 {
+	// Evening them out again would take a drill's preview with it.
+	if b.world.Run.Servers == 1 || b.drilled() {
 		return nil
 	}
 	for _, shard := range slices.Sorted(maps.Keys(b.witnesses))[:min(moves, len(b.witnesses))] {
