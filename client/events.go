@@ -28,10 +28,20 @@ func (c *Client) Call(ctx context.Context, call schema.Call) (schema.Event, erro
 	return fetch[schema.Event](ctx, c, post(pathOf("events"), call).within(planningAttempt))
 }
 
-// Change extends, shortens or cancels an event, or with DryRun says what that would do.
+// CallSeries calls several peaks, which share what there is, and returns the decision of each. With DryRun it only previews them.
+func (c *Client) CallSeries(ctx context.Context, series schema.Series) (schema.SeriesResult, error) {
+	series.RequestID = c.requestID(series.RequestID)
+	return fetch[schema.SeriesResult](ctx, c, post(pathOf("series"), series).within(planningAttempt))
+}
+
+// Change extends, shortens, amends or cancels an event, or with DryRun says what that would do.
 func (c *Client) Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
 	change.RequestID = c.requestID(change.RequestID)
-	return fetch[schema.ChangeResult](ctx, c, post(pathOf("events", id, "changes"), change))
+	request := post(pathOf("events", id, "changes"), change)
+	if change.Amend != nil {
+		request = request.within(planningAttempt)
+	}
+	return fetch[schema.ChangeResult](ctx, c, request)
 }
 
 // Events lists all events, newest first.

@@ -15,14 +15,15 @@ type Call struct {
 	RequestID string    `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second event."`
 	Name      string    `json:"name,omitempty" maxLength:"128"`
 	Scope     Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region and feeder names. Empty means the whole fleet."`
-	Start     time.Time `json:"start" doc:"A start with seconds moves to the next whole minute."`
+	Start     time.Time `json:"start" doc:"Up to seven days ahead. A start with seconds moves to the next whole minute."`
 
-	DurationMin  int     `json:"duration_min" minimum:"1" maximum:"720"`
-	AskKWPerHome float64 `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope. Give this, ask_kw or all_available."`
-	MinKWPerHome float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the event is refused whole."`
-	AskKW        float64 `json:"ask_kw,omitempty" exclusiveMinimum:"0" maximum:"1e9" doc:"The ask in all. More than the scope can give is scaled down."`
-	MinKW        float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The minimum in all, in place of min_kw_per_home."`
-	AllAvailable bool    `json:"all_available,omitempty" doc:"In place of an ask: all that can be promised, as in a preview with no ask. That figure becomes the event's ask_kw."`
+	DurationMin  int       `json:"duration_min,omitempty" minimum:"1" maximum:"720" doc:"Needed unless there is a shape."`
+	AskKWPerHome float64   `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100" doc:"Over all enrolled homes in scope. Give this, ask_kw, shape or all_available."`
+	MinKWPerHome float64   `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the event is refused whole."`
+	AskKW        float64   `json:"ask_kw,omitempty" exclusiveMinimum:"0" maximum:"1e9" doc:"The ask in all. More than the scope can give is scaled down."`
+	MinKW        float64   `json:"min_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The minimum in all, in place of min_kw_per_home."`
+	Shape        []AskStep `json:"shape,omitempty" maxItems:"48" doc:"In place of a duration and an ask: one that changes step by step. A minimum is for its mean, and an extension lengthens the last step."`
+	AllAvailable bool      `json:"all_available,omitempty" doc:"In place of an ask: all that can be promised, as in a preview with no ask. That figure becomes the event's ask_kw."`
 
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
 
@@ -81,14 +82,17 @@ type Event struct {
 
 	Unconfirmed    bool             `json:"unconfirmed,omitempty" doc:"A restore has suspended it, and it cuts nobody until it is confirmed. Meanwhile its end is its start."`
 	UnconfirmedEnd time.Time        `json:"unconfirmed_end,omitzero" doc:"When its cut will end if it is confirmed."`
-	ContinuedAs    protocol.EventID `json:"continued_as,omitempty" doc:"The event that confirming it made."`
+	ContinuedAs    protocol.EventID `json:"continued_as,omitempty" doc:"The event that confirming or amending it made."`
+	Replaces       protocol.EventID `json:"replaces,omitempty" doc:"The event that this one amends. That is cancelled, unless this one was refused."`
+	Series         protocol.EventID `json:"series,omitempty" doc:"The first event of those that were booked together with it."`
 
 	Homes             int     `json:"homes" doc:"Enrolled homes in scope."`
 	AskedKW           float64 `json:"asked_kw"`
 	AdmittedKW        float64 `json:"admitted_kw" doc:"What the call was promised, net of expected overrides and silent devices. An extension may get less: see promises."`
 	AdmittedKWPerHome float64 `json:"admitted_kw_per_home"`
 
-	Promises []Promise `json:"promises,omitempty" doc:"What is admitted for each part of the cut as it now stands, in order."`
+	Steps    []AnsweredStep `json:"steps,omitempty" doc:"How each step of a shape was answered. asked_kw and admitted_kw are then means by length."`
+	Promises []Promise      `json:"promises,omitempty" doc:"What is admitted for each part of the cut as it now stands, in order."`
 
 	ExpectedKW float64    `json:"expected_kw" doc:"What can be counted on now: the shortfall's figure if there is one, or else what was admitted for the present minute of the cut."`
 	Shortfall  *Shortfall `json:"shortfall,omitempty" doc:"Present while less is expected than was admitted. An event that ended so keeps it."`
@@ -190,15 +194,16 @@ func ExplainReason(reason string) string {
 	return reason
 }
 
-// ChangeRequest extends, shortens or cancels an event.
+// ChangeRequest extends, shortens, amends or cancels an event.
 type ChangeRequest struct {
-	RequestID string `json:"request_id" minLength:"1" maxLength:"128" doc:"A retry with the same id makes no second change."`
-	ByMin     int    `json:"by_min,omitempty" minimum:"-720" maximum:"720" doc:"Moves the end of the cut; negative shortens."`
-	Cancel    bool   `json:"cancel,omitempty"`
-	Confirm   bool   `json:"confirm,omitempty" doc:"Calls what is left of an event that a restore suspended. The answer has the new event, which may be scaled down or refused."`
-	DryRun    bool   `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
+	RequestID string     `json:"request_id" minLength:"1" maxLength:"128" doc:"A retry with the same id makes no second change."`
+	ByMin     int        `json:"by_min,omitempty" minimum:"-720" maximum:"720" doc:"Moves the end of the cut; negative shortens."`
+	Cancel    bool       `json:"cancel,omitempty"`
+	Confirm   bool       `json:"confirm,omitempty" doc:"Calls what is left of an event that a restore suspended. The answer has the new event, which may be scaled down or refused."`
+	Amend     *Amendment `json:"amend,omitempty" doc:"Changes the start or the ask, until 3 minutes before the cut. The answer has a new event, which takes the old one's place unless it is refused."`
+	DryRun    bool       `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
 
-	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1% and 0.5 kW, or more by over a tenth and 5 kW."`
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an amendment, as in a call. For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1% and 0.5 kW, or more by over a tenth and 5 kW."`
 }
 
 // Change is an acknowledged ChangeRequest.
@@ -217,6 +222,7 @@ type Change struct {
 type ChangeResult struct {
 	Event       Event     `json:"event" doc:"As it stands, or would stand, after the change."`
 	DryRun      bool      `json:"dry_run,omitempty"`
+	Preview     *Preview  `json:"preview,omitempty" doc:"In the dry run of an amendment, what the new event would get. The event is then the old one."`
 	Unchanged   bool      `json:"unchanged,omitempty" doc:"There was nothing to cancel: the cut is over, or cancelled already."`
 	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`

@@ -6,7 +6,8 @@ import "time"
 type PreviewRequest struct {
 	Scope        Scope     `json:"scope,omitempty" maxItems:"4096"`
 	Start        time.Time `json:"start"`
-	DurationsMin []int     `json:"durations_min" minItems:"1" maxItems:"8"`
+	DurationsMin []int     `json:"durations_min,omitempty" maxItems:"8" doc:"At least one, unless there is a shape."`
+	Shape        []AskStep `json:"shape,omitempty" maxItems:"48" doc:"In place of durations and an ask."`
 
 	AskKWPerHome      float64 `json:"ask_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Absent means all that can be had."`
 	AskKW             float64 `json:"ask_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The ask in all, in place of ask_kw_per_home."`
@@ -26,11 +27,12 @@ type Preview struct {
 
 // Offer is what an event of one length would give.
 type Offer struct {
-	DurationMin   int       `json:"duration_min"`
-	FirmKW        float64   `json:"firm_kw"`
-	FirmKWPerHome float64   `json:"firm_kw_per_home"`
-	PlannedHomes  int       `json:"planned_homes"`
-	RecoveredBy   time.Time `json:"recovered_by,omitzero"`
+	DurationMin   int            `json:"duration_min"`
+	FirmKW        float64        `json:"firm_kw"`
+	FirmKWPerHome float64        `json:"firm_kw_per_home"`
+	Steps         []AnsweredStep `json:"steps,omitempty" doc:"What each step of a shape would get. firm_kw is then their mean by length."`
+	PlannedHomes  int            `json:"planned_homes"`
+	RecoveredBy   time.Time      `json:"recovered_by,omitzero"`
 
 	Decision Decision `json:"decision" enum:"admitted,scaled_down,refused" doc:"How a call for it would be answered now."`
 	Reason   string   `json:"reason,omitempty"`

@@ -101,7 +101,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 		rows.Put(limitsKey(outcome.Event), wire.AppendAt(g.state.Level, nil, &decide.Limits))
 	}
 	switch command.Change.(type) {
-	case *control.Call, *control.Revise, *control.Confirm:
+	case *control.Call, *control.Revise, *control.Confirm, *control.CallSeries, *control.Amend:
 		g.clearTheWay(outcome.Event)
 	}
 	if kept := g.state.OldestEvent(); kept > oldest {

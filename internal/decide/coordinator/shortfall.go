@@ -35,8 +35,9 @@ func spread(ask protocol.Watts, shortfall float64, roomyHomes int) protocol.Watt
 
 // Next returns the round that would make up for these offers. It reports false if theirs should be the last.
 func (o *Offers) Next(round control.Round) (control.Round, bool) {
-	shortfall := round.Asked() - o.Firm
-	tolerable := round.Call.AllAvailable || 1000*o.Firm >= round.Asked()*control.WholeAskPerMille && o.Firm >= round.Minimum()
+	flat, mean := round.Flattened(o.Offer)
+	shortfall := max(round.Asked()-o.Firm, flat.Asked()-mean.Firm)
+	tolerable := round.Call.AllAvailable || 1000*mean.Firm >= flat.Asked()*control.WholeAskPerMille && mean.Firm >= flat.Minimum()
 	// Another round would wait for a missing shard all over again.
 	if tolerable || o.RoomyHomes == 0 || o.Missing+o.partial > 0 || round.Raises+1 == maxRounds {
 		return round, false

@@ -26,6 +26,10 @@ func (o *Owner) reserved(order *shard.Order) *Reply {
 		c = cmp.Or(c, new(shard.Commitment))
 		var part commitment.Offer
 		part.Firm, part.From = c.Promised.Least(order.Cut())
+		if len(order.Shape) > 0 {
+			part.Shaped = c.Promised
+			part.Firm, _ = c.Promised.Peak()
+		}
 		part.Lacking = commitment.Watts(max(0, askOf(0, order.Asked(), homes)-narrow(part.Firm)))
 		if c.Whole && !c.Capped {
 			part.RoomyHomes, reply.Rooms = homes, s.appendRoom(reply.Rooms, asked, homes)

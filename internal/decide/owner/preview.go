@@ -96,7 +96,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 	now, was := o.now, &section{owner: o, index: s.index, members: slices.Clone(s.members)}
 	var beside []protocol.EventID
 	for _, e := range o.active {
-		if commitment.Touch(e.Cut(), order.Cut()) && o.state.Covers(&e.Order, s.index) {
+		if e.Event != order.Replaces && commitment.Touch(e.Cut(), order.Cut()) && o.state.Covers(&e.Order, s.index) {
 			beside = append(beside, e.Event)
 		}
 	}
@@ -107,8 +107,9 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 		if !offer.Capped && roomy(asked.Ask, offer.Firm) {
 			total.Offer.RoomyHomes, total.Rooms = homes, s.appendRoom(nil, asked, homes)
 		}
+		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(order.Shaped(asked.Ask))
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
-		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice, Beside: beside})
+		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), Shaped: shaped, From: now.Minute() + shard.Notice, Beside: beside})
 		total.Offer.Add(commitment.Offer{PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		for _, p := range offer.Proposals {
 			for _, g := range p.Booking.Grants {

@@ -43,12 +43,14 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 			}
 		}
 	}
-	planned.Ask = s.askedOf(order, order.AskPerHome, homes)
+	planned.Ask, planned.Replaces = s.askedOf(order, order.AskPerHome, homes), order.Replaces
+	planned.Shape, planned.Peers = scheduleOf(order.Shaped(planned.Ask)), s.peers(order)
 	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
 		// A raised ask was only a way to find promises. From then on each section aims at its own, or at the operator's ask.
 		promised, _ := e.Promised(s.index).Peak()
 		lacking := max(0, commitment.Watts(s.askedOf(order, order.Asked(), homes))-promised)
 		planned.Ask = min(planned.Ask, narrow(promised+lacking*commitment.Watts(100-order.SparedPct)/100))
+		planned.Shape = scheduleOf(order.Shaped(s.askedOf(order, order.Asked(), homes)))
 	}
 	if c := s.commitment(order.Event); c != nil {
 		setPromise(&planned, c.Promised.Within(order.Cut()), o.state.Unanswered(order, s.index))
@@ -105,8 +107,14 @@ func (s *section) admitted(except protocol.EventID) []planner.Order {
 		order, homes := s.order(&e.Order)
 		if s.owner.state.Capped(e, s.index) {
 			order.Ask = order.Promised
+			if len(order.Shape) > 0 {
+				order.Ask = max(order.Ask, order.Earlier.Peak())
+			}
 		} else if s.roomy(e, homes) {
 			order.Ask = askOf(order.Ask, e.MakeUp, homes)
+			for i := range max(0, len(order.Shape)-1) {
+				order.Shape[i].Watts = askOf(order.Shape[i].Watts, e.MakeUp, homes)
+			}
 		}
 		orders = append(orders, order)
 	}
@@ -125,7 +133,7 @@ func (s *section) roomy(e *shard.Event, homes int) bool {
 
 // problemFor copies what is needed to work out an offer to an order, on top of all that the section has promised.
 func (s *section) problemFor(errand *Errand, planned planner.Order) planner.Problem {
-	return s.problem(errand, s.admitted(planned.Event)).Snapshot(planned)
+	return s.problem(errand, s.beside(planned)).Snapshot(planned)
 }
 
 // pledge puts an offer in a promise, and reports whether it may be made. If not, it makes both a promise of nothing:
@@ -133,6 +141,8 @@ func (s *section) problemFor(errand *Errand, planned planner.Order) planner.Prob
 func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o := s.owner
 	promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
+	_, homes := s.order(&promise.Order)
+	promise.Asked = promise.Order.Shaped(s.askedOf(&promise.Order, promise.Order.AskPerHome, homes))
 	if o.state.Allows(promise, s.index, o.now.Minute()) == nil {
 		return true
 	}

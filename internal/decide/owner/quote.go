@@ -33,7 +33,7 @@ type quote struct {
 // quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
 func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*quote, func()) {
 	away, homes := s.away()
-	q := &quote{from: s.footing(), asked: asked, admitted: s.admitted(asked.Event), away: away, forecasts: s.owner.forecasts}
+	q := &quote{from: s.footing(), asked: asked, admitted: s.beside(asked), away: away, forecasts: s.owner.forecasts}
 	q.from.urgent = true
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
@@ -59,7 +59,7 @@ func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*q
 // answers reports whether the quote is for an order. One that gives all that the section has is for any higher ask too.
 func (q *quote) answers(asked planner.Order) bool {
 	if !roomy(q.asked.Ask, q.offer.Firm) {
-		asked.Ask = min(asked.Ask, q.asked.Ask)
+		asked.Ask = min(asked.Ask, q.asked.Ask) // a shape rises with it, and is planned again
 	}
 	return reflect.DeepEqual(q.asked, asked)
 }

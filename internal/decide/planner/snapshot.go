@@ -10,9 +10,10 @@ import (
 // Snapshot is a Section as it was at one moment. It shares nothing that
 // the section will change, so an offer can be worked out from it meanwhile.
 type Snapshot struct {
-	Transformers   []Transformer
-	outlook, later *forecast.Outlook
-	simulating     func(devices int)
+	Transformers []Transformer
+	outlook      *forecast.Outlook
+	later        map[protocol.Instant]*forecast.Outlook
+	simulating   func(devices int)
 
 	now      protocol.Instant
 	admitted []Order
@@ -22,8 +23,11 @@ type Snapshot struct {
 // NewSnapshot copies all that Planner.Offer would need of a section, given the same arguments.
 func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order Order) *Snapshot {
 	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), simulating: section.Simulating, now: now, admitted: admitted, order: order}
-	if at, _ := vantage(now, admitted, order); at > now {
-		s.later = section.LaterOutlook(at)
+	s.later = map[protocol.Instant]*forecast.Outlook{}
+	for _, at := range vantages(now, admitted, order) {
+		if at > now && s.later[at] == nil {
+			s.later[at] = section.LaterOutlook(at)
+		}
 	}
 	for position := range s.Transformers {
 		s.copy(section, position)
@@ -85,8 +89,8 @@ func (s *Snapshot) Simulating(devices int) { s.simulating(devices) }
 // Offer is Planner.Offer, as of the snapshot.
 func (s *Snapshot) Offer() Offer { return new(Planner).Offer(s.now, s, s.admitted, s.order) }
 
-// LaterOutlook implements Section, for the one time that Offer asks about.
-func (s *Snapshot) LaterOutlook(protocol.Instant) *forecast.Outlook { return s.later }
+// LaterOutlook implements Section, for the times that Offer asks about.
+func (s *Snapshot) LaterOutlook(at protocol.Instant) *forecast.Outlook { return s.later[at] }
 
 // Len implements Section.
 func (s *Snapshot) Len() int { return len(s.Transformers) }

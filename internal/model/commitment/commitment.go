@@ -90,6 +90,8 @@ type Offer struct {
 	Lacking Watts `wire:"121"`
 	// Beside lists, in rising order, the other events that a preview was judged with.
 	Beside []protocol.EventID `wire:"122"`
+	// Shaped is what is promised to a shaped order, minute by minute. Firm is then for its deepest step.
+	Shaped Profile `wire:"950,since5"`
 }
 
 // Add takes in the offer of other sections.
@@ -101,5 +103,6 @@ func (o *Offer) Add(other Offer) {
 	o.RecoveredBy = max(o.RecoveredBy, other.RecoveredBy)
 	o.From = max(o.From, other.From)
 	o.Lacking += other.Lacking
+	o.Shaped = o.Shaped.Plus(other.Shaped)
 	o.Beside = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.Beside, other.Beside))))
 }

@@ -82,6 +82,21 @@ func (p Profile) Over(q Profile) Profile {
 	return combine(p, q, func(a, b Watts) Watts { return max(0, a-b) })
 }
 
+// Under returns the lesser of two profiles in each minute.
+func (p Profile) Under(q Profile) Profile {
+	return combine(p, q, func(a, b Watts) Watts { return min(a, b) })
+}
+
+// Mean returns the mean over a span, rounded down. It is zero for an empty one.
+func (p Profile) Mean(span Span) Watts {
+	var sum Watts
+	within := p.Within(span)
+	for i := 1; i < len(within); i++ {
+		sum += within[i-1].Watts * Watts(within[i].From-within[i-1].From)
+	}
+	return sum / Watts(max(span.Until-span.From, 1))
+}
+
 // Within returns p during a span, and zero outside it.
 func (p Profile) Within(span Span) Profile {
 	return combine(p, Flat(span, 1), func(a, inside Watts) Watts { return a * inside })

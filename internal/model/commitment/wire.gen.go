@@ -45,6 +45,16 @@ func (m *Offer) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(5) {
+		if len(m.Shaped) > 0 {
+			for i := range m.Shaped {
+				at := w.Begin(950)
+				m.Shaped[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -70,6 +80,11 @@ func (m *Offer) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 950:
+			next := wire.Next(r, &m.Shaped)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -86,6 +101,7 @@ func (m *Offer) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Lacking)
 	wire.Zero(&m.Beside)
+	wire.Zero(&m.Shaped)
 }
 
 // WriteWire is for package wire.

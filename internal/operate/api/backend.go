@@ -74,7 +74,9 @@ type Events interface {
 	// Call returns once the event is decided, with its Limits. A refusal is a
 	// decision, not an error. A request id reused for a different call is a Conflict.
 	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
-	// Change has either Cancel or a ByMin other than zero.
+	// CallSeries returns once every peak is decided, without their Limits.
+	CallSeries(ctx context.Context, by string, series schema.Series) (schema.SeriesResult, error)
+	// Change has one of Cancel, Confirm, Amend and a ByMin other than zero.
 	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
 	// Events lists all events, newest first, without their Limits.
 	Events(ctx context.Context) ([]schema.Event, error)

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"reflect"
 	"slices"
 
 	"northmere.example/rebound/internal/operate/story"
@@ -39,12 +40,7 @@ func (s *service) routeEvents() {
 	answer(s, operation("POST /v1/previews", schema.RoleViewer, "preview", "Ask how much an event could give"),
 		func(ctx context.Context, in *body[schema.PreviewRequest]) (schema.Preview, error) {
 			preview, err := s.backend.Preview(ctx, in.Body)
-			for i, offer := range preview.Offers {
-				preview.Offers[i].Limits, preview.Offers[i].LimitedBecause = explained(offer.Limits), map[string]string{}
-				for reason := range offer.Limited {
-					preview.Offers[i].LimitedBecause[reason] = schema.ExplainReason(reason)
-				}
-			}
+			explainOffers(preview.Offers)
 			return preview, err
 		})
 	answer(s, operation("POST /v1/events", schema.RoleOperator, "call", "Call an event"),
@@ -53,7 +49,15 @@ func (s *service) routeEvents() {
 			event.Limits = explained(event.Limits)
 			return event, err
 		})
-	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten, cancel or confirm an event"), s.change)
+	answer(s, operation("POST /v1/series", schema.RoleOperator, "call-series", "Call several peaks, which share what there is"),
+		func(ctx context.Context, in *body[schema.Series]) (schema.SeriesResult, error) {
+			result, err := s.backend.CallSeries(ctx, caller(ctx), in.Body)
+			for _, preview := range result.Previews {
+				explainOffers(preview.Offers)
+			}
+			return result, err
+		})
+	answer(s, operation("POST /v1/events/{event}/changes", schema.RoleOperator, "change", "Extend, shorten, amend, cancel or confirm an event"), s.change)
 	list(s, classed(glance, operation("GET /v1/events", schema.RoleViewer, "events", "List events, newest first")), plain(s.backend.Events))
 	answer(s, operation("GET /v1/events/{event}", schema.RoleViewer, "event-status", "Read an event as it runs"),
 		func(ctx context.Context, in *EventPath) (schema.EventStatus, error) {
@@ -98,6 +102,29 @@ func explained(limits []schema.Limit) []schema.Limit {
 	return limits
 }
 
+func explainOffers(offers []schema.Offer) {
+	for i, offer := range offers {
+		offers[i].Limits, offers[i].LimitedBecause = explained(offer.Limits), map[string]string{}
+		for reason := range offer.Limited {
+			offers[i].LimitedBecause[reason] = schema.ExplainReason(reason)
+		}
+	}
+}
+
+func (s *service) amend(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
+	if in.Body.Cancel || in.Body.Confirm || in.Body.ByMin != 0 {
+		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give amend without by_min, cancel or confirm")
+	}
+	if reflect.ValueOf(*in.Body.Amend).IsZero() {
+		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give the amendment a start, a duration, an ask or a shape")
+	}
+	result, err := s.backend.Change(ctx, caller(ctx), in.Event, in.Body)
+	if result.Event.Limits = explained(result.Event.Limits); result.Preview != nil {
+		explainOffers(result.Preview.Offers)
+	}
+	return result, err
+}
+
 // recordReader is one of the backend's ways to read the record.
 type recordReader func(context.Context, schema.RecordQuery, func(schema.Entry) error) error
 
@@ -120,6 +147,9 @@ func selectRecord(ctx context.Context, read recordReader, in schema.RecordQuery,
 }
 
 func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
+	if in.Body.Amend != nil {
+		return s.amend(ctx, in)
+	}
 	if in.Body.ShownKW != nil && in.Body.ByMin <= 0 {
 		return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "shown_kw goes only with an extension")
 	}

@@ -15,7 +15,8 @@ func (b *Backend) Shelf(ctx context.Context) (control.Shelf, error) {
 
 // Commit implements openadr.Store.
 func (b *Backend) Commit(ctx context.Context, command *control.Command) (schema.Event, error) {
-	if _, calls := command.Change.(*control.Call); calls {
+	switch command.Change.(type) {
+	case *control.Call, *control.Amend:
 		return b.admit(ctx, command)
 	}
 	outcome, err := b.submit(ctx, *command)

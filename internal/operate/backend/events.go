@@ -26,6 +26,9 @@ func (b *Backend) Call(ctx context.Context, by string, call schema.Call) (schema
 	if call.AllAvailable && call.ShownKW != nil && !b.Host.Level().Has(wire.Format5) {
 		call.AllAvailable, call.AskKW = false, *call.ShownKW
 	}
+	if level := b.Host.Level(); !level.Has(wire.Format5) && protocol.InstantOf(call.Start).Minute() > b.Host.Clock.Now().Minute()+protocol.Horizon {
+		return schema.Event{}, control.LevelRefusal(&wire.LevelError{What: "a start over 24 hours ahead", At: level, Needs: wire.Format5})
+	}
 	return b.admit(ctx, control.CallCommand(by, call))
 }
 
@@ -68,6 +71,9 @@ func (b *Backend) awaitDecision(ctx context.Context, outcome control.Outcome) (e
 
 // Change implements api.Events.
 func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
+	if change.Amend != nil {
+		return b.amend(ctx, by, id, change)
+	}
 	if change.Confirm {
 		event, err := b.admit(ctx, &control.Command{By: by, RequestID: change.RequestID, Change: &control.Confirm{Event: id}})
 		return schema.ChangeResult{Event: event}, err

@@ -17,7 +17,7 @@ const (
 	previewLimits = 100
 	// leastRecoveryShown is for how long after the cut a preview gives the load, if every plan ends sooner.
 	leastRecoveryShown protocol.Minute = 8 * 60
-	// previewNotice is how far ahead a previewed cut may start: any time tomorrow, even after a day of 25 hours.
+	// previewNotice is how far ahead a previewed cut may start at format 4: any time tomorrow, even after a day of 25 hours.
 	previewNotice = 2*protocol.Horizon + 60
 )
 
@@ -33,9 +33,21 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 		Scope: request.Scope, Start: request.Start, ReboundCeilingPct: request.ReboundCeilingPct,
 		AskKW: request.AskKW, AskKWPerHome: request.AskKWPerHome, MinKW: request.MinKW, MinKWPerHome: request.MinKWPerHome,
 	}
-	call.AllAvailable = call.AskKW == 0 && call.AskKWPerHome == 0
-	for _, call.DurationMin = range request.DurationsMin {
-		if err := b.addOffer(ctx, &preview, call); err != nil {
+	call.Shape, call.AllAvailable = request.Shape, call.AskKW == 0 && call.AskKWPerHome == 0 && len(request.Shape) == 0
+	durations := request.DurationsMin
+	if len(durations) == 0 {
+		durations = []int{call.Length()}
+	}
+	for _, call.DurationMin = range durations {
+		trial, err := read(ctx, b, func(s *control.State) (t control.Trial, err error) {
+			t.Order, t.Reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), max(previewNotice, s.MaxNotice()))
+			t.Round = control.Round{Call: call, Homes: t.Reach.Homes, AskPerHome: t.Order.AskPerHome}
+			return t, err
+		})
+		if err != nil {
+			return schema.Preview{}, err
+		}
+		if err := b.addOffer(ctx, &preview, trial); err != nil {
 			return schema.Preview{}, err
 		}
 	}
@@ -43,18 +55,10 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 }
 
 // addOffer goes through the same rounds as the call would, and reserves nothing.
-func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call schema.Call) error {
-	var reach control.Reach
+func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial control.Trial) error {
 	var id protocol.EventID
-	order, err := read(ctx, b, func(s *control.State) (order shard.Order, err error) {
-		order, reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), previewNotice)
-		id = s.NextEvent()
-		return order, err
-	})
-	if err != nil {
-		return err
-	}
-	round := control.Round{Call: call, Homes: reach.Homes, AskPerHome: order.AskPerHome}
+	b.Host.PeekControl(func(s *control.State) { id = s.NextEvent() })
+	order, reach, round := trial.Order, trial.Reach, trial.Round
 	for {
 		asked := order
 		asked.AskPerHome = round.AskPerHome
@@ -76,9 +80,11 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, call sc
 
 func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers *coordinator.Offers) schema.Offer {
 	offer := schema.Offer{DurationMin: round.Call.DurationMin, PlannedHomes: offers.PlannedHomes, Load: offers.Load}
-	if offer.FirmKW = offers.Firm.KW(); !round.Call.AllAvailable {
-		offer.FirmKW = min(offers.Firm, round.Asked()).KW()
+	flat, mean := round.Flattened(offers.Offer)
+	if offer.FirmKW = mean.Firm.KW(); !round.Call.AllAvailable {
+		offer.FirmKW = min(mean.Firm, flat.Asked()).KW()
 	}
+	offer.Steps = round.Steps(round.Admissible(&offers.Offer))
 	offer.FirmKWPerHome = offer.FirmKW / float64(round.Homes)
 	if offers.RecoveredBy != 0 {
 		offer.RecoveredBy = offers.RecoveredBy.Start().Time()

@@ -22,10 +22,16 @@ const statusRefused = 3
 func newPreviewCommand() *cobra.Command {
 	var request schema.PreviewRequest
 	var lengths []string
+	var shape string
 	command := timed(&cobra.Command{Use: "preview", Short: "Ask how much an event could give, without reserving anything"},
 		func(s *session, _ []string) (err error) {
 			if request.Start, err = s.moment("start"); err != nil {
 				return err
+			}
+			if request.Shape, err = parseShape(shape); err != nil {
+				return err
+			} else if request.Shape != nil {
+				lengths = nil
 			}
 			for _, length := range lengths {
 				minutes, err := parseMinutes(length)
@@ -43,6 +49,8 @@ func newPreviewCommand() *cobra.Command {
 	flags.StringSliceVar(&lengths, "for", []string{"1h", "2h", "3h"}, "`lengths` to try")
 	flags.Float64Var(&request.AskKWPerHome, "kw-per-home", 0, "the ask (default all that can be had)")
 	flags.Float64Var(&request.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
+	flags.StringVar(&shape, "shape", "", shapeHelp)
+	command.MarkFlagsMutuallyExclusive("shape", "for")
 	return command
 }
 
@@ -64,6 +72,7 @@ func (s *session) writePreview(p page, preview schema.Preview) {
 	}
 	var notes []string
 	for _, offer := range preview.Offers {
+		s.writeSteps(p, offer.Steps)
 		for _, other := range offer.Beside {
 			notes = append(notes, fmt.Sprintf("This is on top of event %s, which draws on the same homes: %s to %s.", eventTitle(other), s.local(other.Call.Start), s.local(other.End)))
 		}
@@ -97,8 +106,7 @@ func commonestFirst(counts map[string]int) []string {
 // callFlags is a call as typed.
 type callFlags struct {
 	schema.Call
-	length       string
-	askMW, minMW float64
+	askFlags
 }
 
 func newCallCommand() *cobra.Command {
@@ -108,20 +116,16 @@ func newCallCommand() *cobra.Command {
 		Example: "  rebound event call --start 17:30 --for 3h --kw-per-home 1",
 	}, withClock(func(s *session, _ []string) error { return s.callEvent(typed) }))
 	scopeFlag(command, &typed.Scope)
+	typed.addTo(command)
 	flags := command.Flags()
 	flags.StringVar(&typed.Name, "name", "", "a name to find it by")
 	flags.String("start", "+10m", "`time`: "+timeForms)
-	flags.StringVar(&typed.length, "for", "", "`length`, such as 90m or 3h")
-	flags.Float64Var(&typed.AskKWPerHome, "kw-per-home", 0, "the ask, over all enrolled homes in scope")
-	flags.Float64Var(&typed.askMW, "mw", 0, "the ask, in all")
 	flags.BoolVar(&typed.AllAvailable, "all", false, "in place of an ask, all that is available")
-	flags.Float64Var(&typed.MinKWPerHome, "min-kw-per-home", 0, "refuse the event whole below this")
-	flags.Float64Var(&typed.minMW, "min-mw", 0, "refuse the event whole below this")
 	flags.Float64Var(&typed.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
-	command.MarkFlagsOneRequired("kw-per-home", "mw", "all")
-	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw", "all")
-	command.MarkFlagsMutuallyExclusive("min-kw-per-home", "min-mw")
-	return required(confirming(command), "for")
+	command.MarkFlagsOneRequired("kw-per-home", "mw", "all", "shape")
+	command.MarkFlagsOneRequired("for", "shape")
+	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw", "all", "shape")
+	return confirming(command)
 }
 
 func (s *session) callEvent(typed callFlags) error {
@@ -140,17 +144,14 @@ func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
 	if call.Start, err = s.moment("start"); err != nil {
 		return call, err
 	}
-	if call.DurationMin, err = parseMinutes(typed.length); err != nil {
-		return call, err
-	}
-	call.AskKW, call.MinKW = 1000*typed.askMW, 1000*typed.minMW
-	return call, nil
+	err = typed.fill(&call)
+	return call, err
 }
 
 // writeCallConsequences also binds the call to them.
 func (s *session) writeCallConsequences(w io.Writer, call *schema.Call) error {
 	preview, err := s.Preview(s.ctx, schema.PreviewRequest{
-		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.DurationMin}, ReboundCeilingPct: call.ReboundCeilingPct,
+		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.Length()}, Shape: call.Shape, ReboundCeilingPct: call.ReboundCeilingPct,
 		AskKW: call.AskKW, AskKWPerHome: call.AskKWPerHome, MinKW: call.MinKW, MinKWPerHome: call.MinKWPerHome,
 	})
 	if err != nil {
@@ -159,7 +160,9 @@ func (s *session) writeCallConsequences(w io.Writer, call *schema.Call) error {
 	call.ShownKW = &preview.Offers[0].FirmKW
 	return writePage(w, func(p page) {
 		ask := "all that is available"
-		if !call.AllAvailable {
+		if len(call.Shape) > 0 {
+			ask = "a shape of " + schema.Count(len(call.Shape), "step")
+		} else if !call.AllAvailable {
 			ask = power(call.AskKW + call.AskKWPerHome*float64(preview.Homes))
 		}
 		p.line("You are asking for %s.", ask)

@@ -17,6 +17,8 @@ import (
 func newEventCommand() *cobra.Command {
 	return family("event", "Call, watch, change and settle events; EVENT is a number, a name, or 'latest'; id:7 is always a number",
 		newCallCommand(),
+		newSeriesCommand(),
+		newAmendCommand(),
 		newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
 		newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
 		newChangeCommand("cancel EVENT", "End an event now, with restarts in turns", 0),
@@ -87,16 +89,18 @@ func eventState(event schema.Event) string {
 
 func listEvents(s *session, _ []string) error {
 	events, err := s.Events(s.ctx)
-	return s.show(events, err, func(p page) {
-		p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "EXPECTED", "CALLED BY")
-		for _, e := range events {
-			asked := power(e.AskedKW)
-			if e.Shed != "" {
-				asked = "all"
-			}
-			p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, admitted(e), expected(e), e.CalledBy)
+	return s.show(events, err, func(p page) { s.writeEvents(p, events) })
+}
+
+func (s *session) writeEvents(p page, events []schema.Event) {
+	p.heading("EVENT", "STATE", "START", "END", "ASKED", "ADMITTED", "EXPECTED", "CALLED BY")
+	for _, e := range events {
+		asked := power(e.AskedKW)
+		if e.Shed != "" {
+			asked = "all"
 		}
-	})
+		p.row(eventTitle(e), eventState(e), s.local(e.Call.Start), s.local(e.End), asked, admitted(e), expected(e), e.CalledBy)
+	}
 }
 
 func (s *session) writeEvent(p page, event schema.Event) {
@@ -111,9 +115,12 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		p.row("If confirmed", "until "+s.local(event.UnconfirmedEnd))
 	}
 	if event.Shed == "" {
-		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(event.Call.AskKWPerHome)))
+		p.row("Asked", fmt.Sprintf("%s (%s kW a home)", power(event.AskedKW), perHome(cmp.Or(event.Call.AskKWPerHome, event.AskedKW/float64(max(event.Homes, 1))))))
 	}
+	s.writeSteps(p, event.Steps)
 	switch {
+	case len(event.Steps) > 0 && len(event.Changes) == 0 && len(event.Promises) == len(event.Steps):
+		p.row("Admitted", fmt.Sprintf("%s on average (%s kW a home)", power(event.AdmittedKW), perHome(event.AdmittedKWPerHome)))
 	case len(event.Promises) > 1:
 		s.writePromises(p, "Admitted", event.Promises)
 	case len(event.Promises) == 0 && event.AdmittedKW > 0:
@@ -152,9 +159,12 @@ func promised(kw float64, pending bool) string {
 	return power(kw)
 }
 
-// admitted gives what is admitted for the cut, as a range if an extension got less.
+// admitted gives what is admitted for the cut, as a range if it has a shape or an extension got less.
 func admitted(event schema.Event) string {
-	least := event.AdmittedKW
+	least, most := event.AdmittedKW, event.AdmittedKW
+	for _, step := range event.Steps {
+		most = max(most, step.AdmittedKW)
+	}
 	for _, promise := range event.Promises {
 		if !promise.Pending {
 			least = min(least, promise.AdmittedKW)
@@ -163,8 +173,8 @@ func admitted(event schema.Event) string {
 	switch {
 	case len(event.Promises) == 0:
 		return "-"
-	case power(least) != power(event.AdmittedKW):
-		return power(least) + " to " + power(event.AdmittedKW)
+	case power(least) != power(most):
+		return power(least) + " to " + power(most)
 	}
 	return power(event.AdmittedKW)
 }

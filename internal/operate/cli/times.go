@@ -57,6 +57,11 @@ func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, er
 // moment reads the time in a flag. One with no offset of its own rests on the cluster's clock and zone, so it waits for a server that is sure of them.
 func (s *session) moment(flag string) (time.Time, error) {
 	text, _ := s.command.Flags().GetString(flag)
+	return s.momentOf(flag, text)
+}
+
+// momentOf is moment for one of a flag's values.
+func (s *session) momentOf(flag, text string) (time.Time, error) {
 	if at, err := time.Parse(time.RFC3339, text); err == nil || text == "" {
 		s.resolve(flag, at)
 		return at, nil

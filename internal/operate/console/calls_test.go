@@ -53,8 +53,9 @@ func TestACallIsWhatItsFormAndDialogSay(t *testing.T) {
 		b.await("main .decision", "Ask for more than 0 MW")
 	})
 	b.step("too far ahead", func(t *testing.T, b browser) {
-		refused(b, "/plan?scope=east&start=2027-01-20T06:00", "over 24 hours ahead")
-		says(t, town, "event call --scope east --for 1h --mw 0.01 --start 2027-01-20T06:00", "would be refused", "over 24 hours ahead")
+		b.visit("/plan?scope=east&start=2027-01-26T06:00")
+		b.await("main .problem", "over 7 days ahead")
+		says(t, town, "event call --scope east --for 1h --mw 0.01 --start 2027-01-26T06:00", "over 7 days ahead")
 	})
 	b.step("frozen after the dialog opened", func(t *testing.T, b browser) {
 		b.visit(tonight + "&mw=0.005")

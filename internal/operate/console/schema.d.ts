@@ -6,12 +6,15 @@ declare namespace API {
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
   interface AlarmKind { alarms: number; code: string; severity: 'warning' | 'critical'; unacknowledged: number }
   interface AlarmSummary { feeders: number; groups: AlarmGroup[] | null; unacknowledged: number }
+  interface Amendment { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; shape?: AskStep[] | null; start?: string }
+  interface AnsweredStep { admitted_kw: number; asked_kw: number; from: string; until: string }
+  interface AskStep { ask_kw?: number; ask_kw_per_home?: number; for_min: number }
   interface BackupSaved { age_s?: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
-  interface Call { all_available?: boolean; ask_kw?: number; ask_kw_per_home?: number; duration_min: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shown_kw?: number; start: string }
+  interface Call { all_available?: boolean; ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; pending?: boolean; request_id: string }
-  interface ChangeRequest { by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
-  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; recovered_by?: string; unchanged?: boolean }
+  interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; preview?: Preview; recovered_by?: string; unchanged?: boolean }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; time: TimeStatus; upgrade: Upgrade }
   interface Confirmation { outstanding: Outstanding }
@@ -25,7 +28,7 @@ declare namespace API {
   interface DeviceState { course?: Course; credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; echo?: boolean; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
-  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; revision: number; shed?: string; shortfall?: Shortfall; unconfirmed?: boolean; unconfirmed_end?: string }
+  interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; replaces?: number; revision: number; series?: number; shed?: string; shortfall?: Shortfall; steps?: AnsweredStep[] | null; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventAhead { event: number; summary: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; late_homes?: number; late_recovery?: string; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
@@ -64,15 +67,16 @@ declare namespace API {
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
-  interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string }
+  interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
   interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; version?: number }
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
+  interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
-  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; start: string }
+  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
@@ -85,6 +89,8 @@ declare namespace API {
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string }
+  interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
+  interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
   interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; feeder: string; final: boolean; home: string; overrode: boolean; rebound_kwh: number; reduction_kwh: number; transformer: string; unconfirmed: boolean }
   interface SettlementTotal { as_of: string; cut_kwh: number; event: number; feeders: FeederSettlement[] | null; homes: number; provisional: number; settled_kwh: number; unsettled_kwh: number }

@@ -90,7 +90,12 @@ func (d *dispatcher) apply(command *control.Command) (schema.Event, error) {
 		return schema.Event{}, err
 	}
 	if _, revises := command.Change.(*control.Revise); !revises && d.offer > 0 {
-		_, _ = d.state.Apply(&control.Command{At: d.instant(), Change: &control.Decide{Event: outcome.Event, Offer: commitment.Offer{Firm: d.offer}}})
+		decide := &control.Decide{Event: outcome.Event, Offer: commitment.Offer{Firm: d.offer}}
+		if e := d.state.Pending(); e != nil {
+			decide.Offer.Shaped = commitment.Flat(e.Order.Cut(), d.offer)
+			decide.Answer = d.state.Answer(e.Round, &e.Order, decide, d.instant().Minute())
+		}
+		_, _ = d.state.Apply(&control.Command{At: d.instant(), Change: decide})
 	}
 	return d.state.Event(outcome.Event, d.instant())
 }

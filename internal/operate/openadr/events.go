@@ -22,6 +22,8 @@ const (
 	immediateNotice = 3 * time.Minute
 	// honouredShare of a setpoint must be admitted. The rest allows for rounding in the plans.
 	honouredShare = 0.99
+	// amendmentPrefix begins the request id of an amendment that has a document of its own.
+	amendmentPrefix = "openadr-amendment-"
 )
 
 func (s *server) event(ctx context.Context, id string) (linked, error) {
@@ -70,7 +72,7 @@ func (s *server) createEvent(ctx context.Context, r request) (event, error) {
 	idPrefix := fmt.Sprintf("openadr-%x-", digest[:12])
 	return transact(ctx, s, func(st stored) (event, error) {
 		for _, l := range st.events {
-			if l.isOpen(s.backend.Now()) && (strings.HasPrefix(l.first().Call.RequestID, idPrefix) || sameDocument(l.sent, sent)) {
+			if l.isOpen(s.backend.Now()) && (strings.HasPrefix(l.called().Call.RequestID, idPrefix) || sameDocument(l.sent, sent)) {
 				return s.answerRepeat(ctx, l)
 			}
 		}
@@ -155,20 +157,12 @@ func (st stored) callFor(sent eventRequest, fleet schema.Fleet, now time.Time) (
 	if err != nil {
 		return schema.Call{}, invalid("programID: %v", err)
 	}
-	call := schema.Call{Name: fmt.Sprintf("%.*s", maxNameLength, sent.Name), Scope: scopeOf(sent.Targets, program.Targets), Start: asked.start, DurationMin: int(asked.end.Sub(asked.start).Minutes())}
+	call := schema.Call{Name: fmt.Sprintf("%.*s", maxNameLength, sent.Name), Scope: scopeOf(sent.Targets, program.Targets)}
 	if err := cmp.Or(checkTargets(fleet, call.Scope), checkReports(sent, call.Scope, fleet)); err != nil {
 		return call, err
 	}
-	switch {
-	case asked.payload == payloadSimple:
-		call.AskKWPerHome = asked.value * kwPerHomePerLevel
-	case asked.value < leastKW || asked.value > control.MostAsked.KW()*float64(max(fleet.HomesIn(call.Scope), 1)):
-		return call, invalid("a setpoint is at least %g kW in all, and at most %g kW a home", leastKW, control.MostAsked.KW())
-	default:
-		// The standard has no answer that means "less than you asked", so a setpoint is met or refused.
-		call.AskKW, call.MinKW = asked.value, honouredShare*asked.value
-	}
-	return call, nil
+	err = asked.fill(&call, fleet.HomesIn(call.Scope))
+	return call, err
 }
 
 // scopeOf returns an event's targets, or else its program's, as a sorted set.
@@ -207,6 +201,9 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 				return event{}, err
 			}
 		}
+		if change.Amend != nil {
+			return s.amend(ctx, r.by, st, l, sent)
+		}
 		write := control.DocumentWrite{Value: encode(sent)}
 		if change.ByMin > 0 || !samePriority(sent.Priority, l.sent.Priority) {
 			if err := s.checkUpdatedPriority(ctx, st, l, sent.Priority, change.ByMin); err != nil {
@@ -224,6 +221,38 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 		l.sent, l.modified = sent, s.backend.Now()
 		return l.view(), nil
 	})
+}
+
+// amend gives an event that has yet to begin another start, or other values. Its document changes only if that is admitted.
+func (s *server) amend(ctx context.Context, by string, st stored, l linked, sent eventRequest) (event, error) {
+	fleet, err := s.backend.Fleet(ctx)
+	if err != nil {
+		return event{}, err
+	}
+	asked := sent
+	asked.Targets = l.first().Call.Scope
+	call, err := st.callFor(asked, fleet, s.backend.Now())
+	if err != nil {
+		return event{}, err
+	}
+	proposed := foreseen(call, fleet)
+	proposed.ID = l.live().ID
+	if err := st.checkPriority(sent.Priority, proposed, fleet, s.backend.Now()); err != nil {
+		return event{}, err
+	}
+	change := schema.ChangeRequest{RequestID: amendmentPrefix + rand.Text(), Amend: &schema.Amendment{
+		Start: call.Start, DurationMin: call.DurationMin, AskKW: call.AskKW, AskKWPerHome: call.AskKWPerHome, Shape: call.Shape, MinKW: call.MinKW,
+	}}
+	write := control.DocumentWrite{Key: control.EventDocuments + change.RequestID, Value: encode(sent), Needs: []string{l.key()}, Beside: control.EventDocuments}
+	made, err := s.commit(ctx, st, control.AmendCommand(by, l.live().ID, change), write)
+	if err != nil {
+		return event{}, err
+	}
+	if made.Decision == schema.Refused {
+		return event{}, schema.Errorf(schema.Conflict, "the change was refused: %s", made.Reason)
+	}
+	l.sent, l.documented, l.line = sent, len(l.line), append(l.line, control.ScopedEvent{Event: made})
+	return l.view(), nil
 }
 
 func (s *server) checkUpdatedPriority(ctx context.Context, st stored, l linked, priority *uint, byMin int) error {

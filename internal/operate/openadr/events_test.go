@@ -132,12 +132,10 @@ func TestAnEventIsFollowedThroughARestore(t *testing.T) {
 	}
 }
 
-func TestOnlyTheEndOfAnEventChanges(t *testing.T) {
+func TestAStartThatIsUnsetOrOnlyRoundedMovesNoEvent(t *testing.T) {
 	d := newDispatcher(t)
 	d.expect(201, "POST /events", d.event("2027-01-18T17:30:17Z", 60))
-	for _, start := range []string{"2027-01-18T16:30:17Z", "2027-01-18T17:10:17Z", atOnce} {
-		d.expect(409, "PUT /events/1", d.event(start, 60))
-	}
+	d.expect(409, "PUT /events/1", d.event(atOnce, 60))
 	d.expect(200, "PUT /events/1", d.part(`"intervalPeriod": {"start": "2027-01-18T17:31:00Z", "duration": "PT1H"}`,
 		`"intervals": [{"id": 0, "intervalPeriod": {"start": "`+atOnce+`", "duration": "PT0S"}, `+levelOne+`}]`))
 	d.expectCut(1, 60)

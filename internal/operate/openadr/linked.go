@@ -13,15 +13,21 @@ import (
 type linked struct {
 	sent     eventRequest
 	modified time.Time
-	// line is the event that was called, and then each that was made of it by confirming it after a restore.
+	// line is the event that was called, and then each that was made of it by amending it, or confirming it after a restore.
 	line []control.ScopedEvent
+	// documented is the position in line of the event that sent is stored with.
+	documented int
 }
 
 // first gives the event its identity, and live its cut.
 func (l linked) first() *control.ScopedEvent { return &l.line[0] }
 func (l linked) live() *control.ScopedEvent  { return &l.line[len(l.line)-1] }
 
-func (l linked) key() string { return control.EventDocuments + l.first().Call.RequestID }
+// sinceAmended returns the end of the line, from the last event that has a document of its own. An amendment from the control room has none.
+func (l linked) sinceAmended() []control.ScopedEvent { return l.line[l.documented:] }
+func (l linked) called() *control.ScopedEvent        { return &l.line[l.documented] }
+
+func (l linked) key() string { return control.EventDocuments + l.called().Call.RequestID }
 func (l linked) id() string  { return fmt.Sprint(l.first().ID) }
 
 // ids returns every number under which the console shows the event.
@@ -46,7 +52,7 @@ func (l linked) origin(sent eventRequest) time.Time {
 	epoch := time.Unix(0, 0)
 	asked, _ := signalOf(sent, epoch)
 	if wait := asked.start.Sub(epoch); wait >= 0 && wait < 365*24*time.Hour { // no event that gives its start is then
-		return l.first().Call.Start.Add(-wait)
+		return l.called().Call.Start.Add(-wait)
 	}
 	return time.Time{}
 }
@@ -64,12 +70,19 @@ func (l linked) view() event {
 	// Release 83ba994 stored any.
 	view.PayloadDescriptors = slices.DeleteFunc(slices.Clone(view.PayloadDescriptors), func(d descriptor) bool { return !d.sound(eventDescriptor) })
 	asked, _ := signalOf(l.sent, time.Unix(0, 0)) // no event starts then
-	if start, end := l.live().Call.Start, l.live().End; asked.value > 0 && (!asked.start.Equal(start) || !asked.end.Equal(end)) {
+	amended := slices.ContainsFunc(l.sinceAmended()[1:], func(e control.ScopedEvent) bool { return e.Replaces != 0 })
+	if start, end := l.live().Call.Start, l.live().End; asked.value > 0 && (amended || !asked.start.Equal(start) || !asked.end.Equal(end)) {
 		if !isZero(view.Duration) {
 			view.Duration = ""
 		}
 		view.Period = periodOf(start, max(end.Sub(start), 0))
-		view.Intervals = []interval{{Payloads: []valuesMap{payloadOf(asked.payload, asked.value)}}}
+		if amended || len(asked.levels) > 0 {
+			asked = signalFrom(l.live().Event, asked.payload)
+		}
+		view.Intervals = asked.within(start, end).intervals()
+		if asked.payload == payloadRelative && check(view.eventRequest, asked) != nil {
+			view.PayloadDescriptors = append(view.PayloadDescriptors, descriptor{ObjectType: eventDescriptor, PayloadType: payloadRelative, Units: "KW"})
+		}
 	}
 	return view
 }

@@ -25,11 +25,12 @@ const (
 	maxLength         = 12 * time.Hour
 )
 
-// signal is what an event's intervals ask for: one level over one span. A value of zero asks for nothing.
+// signal is what an event's intervals ask for: a value, and any that it changes to, over one span. A value of zero asks for nothing.
 type signal struct {
 	payload    string
 	value      float64
 	start, end time.Time
+	levels     []level
 }
 
 // signalOf reads an event, and widens or narrows nothing. A start that the standard spells as "now" becomes now.
@@ -45,8 +46,8 @@ func signalOf(e eventRequest, now time.Time) (asked signal, err error) {
 	}
 	first, round := parts[0].start, parts[len(parts)-1].end.Sub(parts[0].start)
 	end := first.Add(cmp.Or(whole, round))
-	// The intervals repeat until the event's duration is up. A third round could only be like the second.
-	for _, shift := range []time.Duration{0, round} {
+	// The intervals repeat until the event's duration is up. With one value, a third round could only be like the second.
+	for shift := time.Duration(0); shift < end.Sub(first) && (shift <= round || len(asked.levels) > 0); shift += round {
 		for _, part := range parts {
 			if part.start, part.end = part.start.Add(shift), earlier(part.end.Add(shift), end); !part.start.Before(end) {
 				break
@@ -59,7 +60,7 @@ func signalOf(e eventRequest, now time.Time) (asked signal, err error) {
 	if asked.value == 0 {
 		return signal{}, nil
 	}
-	if asked.end.Sub(asked.start) == 2*round {
+	if asked.end.Sub(asked.start) == 2*round && len(asked.levels) == 0 {
 		asked.end = end
 	}
 	return asked, check(e, asked)
@@ -100,7 +101,7 @@ func partsOf(e eventRequest, now time.Time) (parts []signal, err error) {
 	slices.SortStableFunc(parts, func(a, b signal) int { return a.start.Compare(b.start) })
 	for i := 1; i < len(parts); i++ {
 		if parts[i].start.Before(parts[i-1].end) {
-			return nil, invalid("the intervals overlap; an event is one level over one unbroken span")
+			return nil, invalid("the intervals overlap; an event has one value at a time")
 		}
 	}
 	return parts, nil
@@ -135,7 +136,7 @@ func appendParts(parts []signal, own period, payloads []valuesMap, next, now tim
 			return nil, invalid("a SIMPLE level is 0, 1, 2 or 3")
 		default:
 			end := next.Add(length / time.Duration(len(values)))
-			parts, next = append(parts, signal{payload, value, next, end}), end
+			parts, next = append(parts, signal{payload: payload, value: value, start: next, end: end}), end
 		}
 	}
 	return parts, nil
@@ -146,7 +147,7 @@ func (s signal) cut(from time.Time) (signal, error) {
 	if s.start.Before(from) {
 		s.start = from
 	}
-	s.start, s.end = schema.NextMinute(s.start), schema.NextMinute(s.end)
+	s = s.within(schema.NextMinute(s.start), schema.NextMinute(s.end))
 	if s.end.Sub(s.start) > maxLength {
 		return s, invalid("an event lasts %.0f hours at most", maxLength.Hours())
 	}
@@ -160,8 +161,13 @@ func (s signal) then(next signal) (signal, error) {
 		return s, nil
 	case s.value == 0:
 		return next, nil
-	case next.payload != s.payload || next.value != s.value || !next.start.Equal(s.end):
-		return s, invalid("an event is one level over one unbroken span; send each level as an event of its own")
+	case next.payload != s.payload || !next.start.Equal(s.end):
+		return s, invalid("an event has one type of payload over one unbroken span; send each span as an event of its own")
+	case next.value == s.at(next.start):
+	case len(s.levels)+1 == schema.MaxSteps:
+		return s, invalid("an event has at most %d values in turn", schema.MaxSteps)
+	default:
+		s.levels = append(s.levels, level{next.start, next.value})
 	}
 	s.end = next.end
 	return s, nil

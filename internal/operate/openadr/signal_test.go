@@ -3,6 +3,7 @@ package openadr
 import (
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -47,7 +48,7 @@ func TestWhatCanBeHonoured(t *testing.T) {
 		{start, "PT1H", []float64{1}, `"intervals": [` + unset + `]`, "1 from 17:30 to 18:30"},
 		{"", "PT1H", []float64{1}, `"intervals": [` + unset + `]`, "1 from 17:00 to 18:00"},
 		{start, "PT1H", nil, setpoint, "with the units KW"},
-		{start, "PT1H", []float64{1, 2}, "", "one level"},
+		{start, "PT1H", []float64{1, 2}, "", "1 from 17:30 to 19:30"},
 		{start, "PT1H", []float64{1, 0, 1}, "", "unbroken"},
 		{start, "PT1H", []float64{1.5}, "", "0, 1, 2 or 3"},
 		{start, "PT1H", []float64{1}, `"duration": "P9999Y"`, "12 hours at most"},
@@ -85,6 +86,7 @@ func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
 	if change, err := current.changeTo(current.view().eventRequest, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
 		t.Errorf("writing back what was read gave %+v, %v", change, err)
 	}
+	amend := schema.ChangeRequest{Amend: new(schema.Amendment)}
 	for name, c := range map[string]struct {
 		sent eventRequest
 		want schema.ChangeRequest
@@ -95,15 +97,15 @@ func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
 		"only a name":     {sent: eventRequest{Name: "renamed"}},
 		"only a duration": {sent: eventRequest{Duration: "PT1H"}, want: schema.ChangeRequest{ByMin: -90}},
 		"no intervals":    {sent: eventRequest{Intervals: []interval{}}, want: schema.ChangeRequest{Cancel: true}},
-		"other start":     {sent: body(t, "2027-01-18T17:20:00Z", "PT2H", []float64{2}, ""), code: schema.Conflict},
+		"other start":     {sent: body(t, "2027-01-18T17:20:00Z", "PT2H", []float64{2}, ""), want: amend},
 		"zeroed tail":     {sent: body(t, start, "PT1H", []float64{2, 0}, ""), want: schema.ChangeRequest{ByMin: -90}},
 		"zero level":      {sent: body(t, start, "PT2H", []float64{0}, ""), want: schema.ChangeRequest{Cancel: true}},
 		"zero period":     {sent: body(t, "0001-01-01", "PT0S", []float64{2}, ""), want: schema.ChangeRequest{Cancel: true}},
 		"zero duration":   {sent: body(t, start, "PT2H", []float64{2}, `"duration": "PT0S"`), want: schema.ChangeRequest{Cancel: true}},
-		"other level":     {sent: body(t, start, "PT2H", []float64{3}, ""), code: schema.Conflict},
+		"other level":     {sent: body(t, start, "PT2H", []float64{3}, ""), want: amend},
 		"other targets":   {sent: body(t, start, "PT2H", []float64{2}, `"targets": ["east"]`), code: schema.Conflict},
 	} {
-		if change, err := current.changeTo(current.sent.updatedBy(c.sent), nil, halfPastFive); change != c.want || schema.CodeOf(err) != c.code {
+		if change, err := current.changeTo(current.sent.updatedBy(c.sent), nil, halfPastFive); !reflect.DeepEqual(change, c.want) || schema.CodeOf(err) != c.code {
 			t.Errorf("%s: got %+v, %v", name, change, err)
 		}
 	}

@@ -54,7 +54,12 @@ func (s *server) read(ctx context.Context) (st stored, err error) {
 	slices.SortFunc(st.programs, func(a, b program) int { return cmp.Or(a.Created.Compare(b.Created), cmp.Compare(a.ID, b.ID)) })
 	for _, e := range st.shelf.Events {
 		l := linked{line: st.lineOf(e)}
-		if document, ok := st.shelf.Documents[l.key()]; ok && e.Decision != schema.Refused {
+		for i, later := range l.line {
+			if later.Replaces != 0 && strings.HasPrefix(later.Call.RequestID, amendmentPrefix) {
+				l.documented = i
+			}
+		}
+		if document, ok := st.shelf.Documents[l.key()]; ok && e.Decision != schema.Refused && e.Replaces == 0 {
 			if err := st.decode(l.key(), &l.sent); err != nil {
 				return st, err
 			}

@@ -82,7 +82,7 @@ func (e eventRequest) updatedBy(update eventRequest) eventRequest {
 	return update
 }
 
-// changeTo returns the change that turns the event into sent, which may be none. inherited are its program's targets.
+// changeTo returns the change that turns the event into sent, which may be none. An amendment is left empty. inherited are its program's targets.
 func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (none schema.ChangeRequest, err error) {
 	origin := l.origin(l.sent)
 	if origin.IsZero() {
@@ -101,8 +101,13 @@ func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (
 	switch err = cmp.Or(err, sent.checkForm()); {
 	case err != nil:
 		return none, err
-	case asked.payload != was.payload || asked.value != was.value || !l.sameStart(was.start, asked.start) || !sameTargets:
-		return none, schema.Errorf(schema.Conflict, "only an event's end can change; delete it and create another")
+	case !sameTargets:
+		return none, schema.Errorf(schema.Conflict, "an event's targets cannot change; delete it and create another")
+	case !l.sameStart(was.start, asked.start) && !l.origin(sent).IsZero():
+		// Many clients write an unset time so, and a cut must not be brought forward by accident.
+		return none, schema.Errorf(schema.Conflict, "an event cannot be moved to a start that means now; give the time")
+	case !was.sameLevels(asked) || !l.sameStart(was.start, asked.start):
+		return schema.ChangeRequest{Amend: new(schema.Amendment)}, nil
 	case schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)):
 		return none, nil // so a client that repeats itself undoes nothing that the control room has done
 	}
@@ -111,11 +116,11 @@ func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (
 }
 
 func (l linked) sameStart(was, asked time.Time) bool {
-	for _, e := range l.line {
+	for _, e := range l.sinceAmended() {
 		if schema.NextMinute(asked).Equal(e.Call.Start) {
 			return true
 		}
 	}
 	// An event that had begun when it was posted may be said to start at any time before its cut did.
-	return asked.Equal(was) || was.Before(l.first().CalledAt) && asked.Before(l.first().Call.Start)
+	return asked.Equal(was) || was.Before(l.called().CalledAt) && asked.Before(l.called().Call.Start)
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -15,9 +16,8 @@ import (
 )
 
 const (
-	// maxNotice is how far ahead an event may start, and maxCut how long it may last with all its extensions.
-	maxNotice = protocol.Horizon
-	maxCut    = protocol.Horizon / 2
+	// maxCut is how long an event may last with all its extensions.
+	maxCut = protocol.Horizon / 2
 	// maxPending bounds the calls that wait for a decision.
 	maxPending = 64
 )
@@ -43,42 +43,76 @@ func ShedCommand(by, transformer string, shed schema.Shed) *Command {
 	return &Command{By: by, RequestID: shed.RequestID, Change: &Call{Call: call, Shed: transformer}}
 }
 
+// MaxNotice returns how far ahead an event may start. A call that format 4 refused must stay refused when it is replayed.
+func (s *State) MaxNotice() protocol.Minute {
+	if s.Level.Has(wire.Format5) {
+		return protocol.Minute(schema.MaxNotice.Minutes())
+	}
+	return protocol.Horizon
+}
+
 func (k *Call) apply(s *State, c *Command) (Outcome, error) {
+	e, err := k.event(s, c)
+	if err = cmp.Or(err, s.checkPending()); err != nil {
+		return Outcome{}, err
+	}
+	return s.enter(c, e), nil
+}
+
+// event checks a call, and returns its event, which has no id yet.
+func (k *Call) event(s *State, c *Command) (*event, error) {
 	call := *k
 	call.Scope = distinct(k.Scope) // it is kept for as long as the event
 	if k.Shed != "" {
 		call.Start = (c.At.Minute() + 1).Start().Time()
 		if err := s.followSheds(&call, c.At.Minute()+1); err != nil {
-			return Outcome{}, err
+			return nil, err
 		}
 	}
 	call.Start = schema.NextMinute(call.Start).UTC()
-	order, reach, err := s.OrderFor(call, c.At, maxNotice)
+	order, reach, err := s.OrderFor(call, c.At, s.MaxNotice())
 	if err != nil {
-		return Outcome{}, err
+		return nil, err
 	}
-	if n := len(s.events); n >= maxPending && s.events[n-maxPending].decision == schema.Pending {
-		return Outcome{}, schema.Errorf(schema.Unavailable, "%d calls are already waiting for a decision; try again shortly", maxPending)
-	}
-	s.lastEvent++
-	order.Event, order.Generation = s.lastEvent, s.generation
-	s.events = append(s.events, &event{
+	call.DurationMin = call.Length()
+	return &event{
 		order: order, call: call, shards: reach.Shards, homes: reach.Homes, decision: schema.Pending,
 		revisions: []revision{{requestID: c.RequestID, by: c.By, at: c.At, end: order.End}},
-	})
-	row := action{verb: schema.VerbShed, event: order.Event, transformer: k.Shed, detail: fmt.Sprintf("for %d minutes", k.DurationMin)}
+	}, nil
+}
+
+func (s *State) checkPending() error {
+	if n := len(s.events); n >= maxPending && s.events[n-maxPending].decision == schema.Pending {
+		return schema.Errorf(schema.Unavailable, "%d calls are already waiting for a decision; try again shortly", maxPending)
+	}
+	return nil
+}
+
+// enter gives an event its id, and has it wait for a decision.
+func (s *State) enter(c *Command, e *event) Outcome {
+	s.lastEvent++
+	e.order.Event, e.order.Generation = s.lastEvent, s.generation
+	s.events = append(s.events, e)
+	k := &e.call
+	row := action{verb: schema.VerbShed, event: e.order.Event, transformer: k.Shed, detail: fmt.Sprintf("for %d minutes", k.DurationMin)}
 	if k.Shed == "" {
 		ask := fmt.Sprintf("%.3f kW a home", k.AskKWPerHome)
-		if k.AskKW > 0 {
+		switch {
+		case k.AskKW > 0:
 			ask = megawatts(k.AskKW)
-		} else if k.AllAvailable {
+		case k.AllAvailable:
 			ask = "all that is available"
+		case len(k.Shape) > 0:
+			ask = fmt.Sprintf("up to %s in %s", megawatts(e.round().Asked().KW()), schema.Count(len(k.Shape), "step"))
 		}
 		row.verb, row.detail = schema.VerbCall, fmt.Sprintf("%s from %s, for %d minutes from %v",
-			ask, cmp.Or(strings.Join(call.Scope, ", "), "the whole fleet"), k.DurationMin, readable(order.Start))
+			ask, cmp.Or(strings.Join(k.Scope, ", "), "the whole fleet"), k.DurationMin, readable(e.order.Start))
+	}
+	if e.order.Replaces != 0 {
+		row.detail += fmt.Sprintf(", in place of event %d", e.order.Replaces)
 	}
 	s.noteUnsettled(c, row)
-	return Outcome{Event: order.Event, Revision: 1}, nil
+	return Outcome{Event: e.order.Event, Revision: 1}
 }
 
 // distinct returns the first of each name. It leaves the scope as it was sent, since a retry is known by that.
@@ -98,6 +132,12 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	if err != nil {
 		return shard.Order{}, Reach{}, err
 	}
+	if len(call.Shape) > 0 {
+		if err := checkShape(call.Call); err != nil {
+			return shard.Order{}, Reach{}, err
+		}
+		call.DurationMin = call.Length()
+	}
 	start := protocol.InstantOf(schema.NextMinute(call.Start))
 	order := shard.Order{
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
@@ -108,10 +148,15 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		order.AskPerHome = protocol.Watts(min(math.Ceil(1000*call.AskKW/float64(max(reach.Homes, 1))), float64(MostAsked)))
 	} else if call.AllAvailable {
 		order.AskPerHome = MostAsked
+	} else if round.shaped() {
+		round.shapeOrder(&order)
 	}
+	round, _ = round.Flattened(commitment.Offer{})
 	switch {
 	case start < now.Minute().Start():
 		err = schema.Errorf(schema.Invalid, "the start has passed, by %s; choose a later one", schema.Count(max(1, int(now.Minute()-order.Start)), "minute"))
+	case start > (now.Minute()+notice).Start() && s.Level.Has(wire.Format5):
+		err = schema.Errorf(schema.Invalid, "the start is over %d days ahead; ask again nearer the time", notice/protocol.Horizon)
 	case start > (now.Minute() + notice).Start():
 		err = schema.Errorf(schema.Invalid, "the start is over %d hours ahead; ask again nearer the time", notice/60)
 	case call.DurationMin < 1 || call.DurationMin > int(maxCut):
@@ -191,6 +236,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 			e.decision, e.reason = schema.Refused, fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(firm), megawatts(*shown))
 		}
 	}
+	s.checkReplaced(e, c.At.Minute())
 	e.call.ShownKW = nil // it must not bind the confirming of this event after a restore
 	if e.decision != schema.Refused {
 		offer := &e.revision(1).offer
@@ -198,6 +244,9 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 			offer.Firm = min(offer.Firm, e.round().Asked())
 			if e.asShown {
 				offer.Firm = d.Answer.Firm
+			}
+			if e.round().shaped() && d.Answer != nil {
+				offer.Firm, offer.Shaped = d.Answer.Firm, d.Answer.Shaped
 			}
 			e.spare(offer)
 			e.total(offer.Firm)
@@ -207,9 +256,11 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	s.orderChanged(e)
 	s.settle(func(row *action) bool {
 		if row.event == d.Event {
-			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), e.revision(1).offer.Firm.KW())
+			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), e.admitted().KW())
 		}
 		return row.event == d.Event
 	})
+	s.cancelReplaced(e, c.At)
+	s.continueSeries(e, c.At)
 	return Outcome{Event: d.Event, Revision: 1}, nil
 }

@@ -167,7 +167,7 @@ func TestAStartWithSecondsMovesToTheNextMinute(t *testing.T) {
 func TestAFaultyCallChangesNothing(t *testing.T) {
 	for name, spoil := range map[string]func(*schema.Call){
 		"has passed":         func(c *schema.Call) { c.Start = c.Start.Add(-time.Hour) },
-		"over 24 hours":      func(c *schema.Call) { c.Start = c.Start.AddDate(9000, 0, 0) },
+		"over 7 days":        func(c *schema.Call) { c.Start = c.Start.AddDate(9000, 0, 0) },
 		"from 1 to 720":      func(c *schema.Call) { c.DurationMin = 721 },
 		"at least 0.001":     func(c *schema.Call) { c.AskKWPerHome = 0.0001 },
 		"at most 100 kW":     func(c *schema.Call) { c.AskKWPerHome = 1e12 },

@@ -17,10 +17,16 @@ type Answer struct {
 	Decision schema.Decision  `wire:"1"`
 	Reason   string           `wire:"2"`
 	Firm     commitment.Watts `wire:"3"`
+	// Shaped is what a shaped call is promised, and AsShown means that it was kept to the figure that its operator confirmed.
+	Shaped  commitment.Profile `wire:"950"`
+	AsShown bool               `wire:"951"`
 }
 
 // Answer judges a call's last round of offers.
 func (s *State) Answer(round Round, order *shard.Order, offers *Decide, now protocol.Minute) *Answer {
+	if round.shaped() {
+		return s.answerShaped(round, order, offers, now)
+	}
 	a, shown := &Answer{Firm: offers.Offer.Firm}, round.Call.ShownKW
 	if order.Shed == "" && !round.Call.AllAvailable {
 		a.Firm = min(a.Firm, round.Asked())
@@ -69,7 +75,7 @@ func (e *event) take(d *Decide, frozen bool, now protocol.Minute) {
 		e.call.AllAvailable, e.call.AskKW = false, a.Firm.KW()
 		e.order.OwnAsk = protocol.Watts((a.Firm-1)/commitment.Watts(e.homes) + 1)
 	}
-	e.asShown = a.Firm < min(d.Offer.Firm, e.round().Asked())
+	e.asShown = a.AsShown || len(a.Shaped) == 0 && a.Firm < min(d.Offer.Firm, e.round().Asked())
 }
 
 // NextEvent returns the id that the next call will get.

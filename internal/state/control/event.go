@@ -29,13 +29,21 @@ type event struct {
 	// hosts are the other shards to which its homes may have moved.
 	hosts     []grid.Shard `wire:"19"`
 	shortfall *Shortfall   `wire:"20"`
-	// successor is the event that a Confirm made of this one, whose predecessor this is.
+	// successor is the event that a Confirm or an Amend made of this one. Only a Confirm's has a predecessor.
 	successor   protocol.EventID `wire:"90"`
 	predecessor protocol.EventID `wire:"91"`
 	// carriedTo are the feeders that its transformers have joined, or been renamed to, since it was called.
 	carriedTo []string `wire:"240"`
 	// asShown means that it could have had more, and was kept to the figure that its operator confirmed.
 	asShown bool `wire:"800,since5"`
+
+	// series is the first event of its series, and place its position among the peaks as they were sent.
+	series protocol.EventID `wire:"950,since5"`
+	place  int              `wire:"951,since5"`
+	// queued are the later peaks of that series, until this one is decided.
+	queued []*event `wire:"952,since5"`
+	// replacedRevision is the revision that the event had which its order replaces.
+	replacedRevision int `wire:"953,since5"`
 }
 
 // revision is one acknowledged version of an event's order.
@@ -180,7 +188,7 @@ func (s *State) markPending(view *schema.Event) {
 			continue
 		}
 		change := &view.Changes[i]
-		if change.Pending = change.ByMin > 0 && change.AdmittedKW < view.AdmittedKW; !change.Pending {
+		if change.Pending = change.ByMin > 0 && change.AdmittedKW < view.LastAdmittedKW(); !change.Pending {
 			continue
 		}
 		added := change.End.Add(-time.Duration(change.ByMin) * time.Minute)
@@ -198,8 +206,10 @@ func (e *event) view(now protocol.Instant) schema.Event {
 		ID: e.order.Event, Call: e.call.Call, Shed: e.call.Shed, CalledBy: called.by, CalledAt: called.at.Time(),
 		Decision: e.decision, Reason: e.reason, Phase: e.phase(now.Minute()),
 		End: e.latest().end.Start().Time(), Cancelled: e.cancelled(), Revision: len(e.revisions),
-		Homes: e.homes, AskedKW: e.round().Asked().KW(), AdmittedKW: called.offer.Firm.KW(),
+		Homes: e.homes, AskedKW: e.round().Asked().KW(), AdmittedKW: e.admitted().KW(),
+		Series: e.series, Replaces: e.order.Replaces,
 	}
+	e.viewShape(&view)
 	view.Promises = e.promises(commitment.Span{From: e.order.Start, Until: e.latest().end})
 	if view.Call.AskKW > 0 {
 		view.Call.AskKWPerHome = e.round().each(e.round().Asked())

@@ -57,6 +57,13 @@ func (e *event) most() commitment.Profile {
 	for i := range e.revisions {
 		called.Until = min(called.Until, e.revisions[i].end)
 	}
+	if round := e.round(); round.shaped() {
+		had := e.lastStepOn(e.revision(1).offer.Shaped).Within(commitment.Span{From: e.order.Start, Until: e.latest().end})
+		if e.asShown {
+			return had
+		}
+		return had.Plus(round.Shape().Within(called).Over(had))
+	}
 	had, _ := e.promised().Peak()
 	had = max(had, e.revision(1).offer.Firm)
 	extended := commitment.Span{From: called.Until, Until: e.latest().end}

@@ -59,8 +59,13 @@ type Round struct {
 
 func (e *event) round() Round { return Round{e.call.Call, e.homes, e.raises, e.order.AskPerHome} }
 
-// Asked returns what the operator asked of the whole scope.
-func (r Round) Asked() commitment.Watts { return r.ofAll(r.Call.AskKW, r.Call.AskKWPerHome) }
+// Asked returns what the operator asked of the whole scope, in the deepest step if there is a shape.
+func (r Round) Asked() commitment.Watts {
+	if deepest, _ := r.Shape().Peak(); deepest > 0 {
+		return deepest
+	}
+	return r.ofAll(r.Call.AskKW, r.Call.AskKWPerHome)
+}
 
 // Minimum returns the least that the operator will take.
 func (r Round) Minimum() commitment.Watts { return r.ofAll(r.Call.MinKW, r.Call.MinKWPerHome) }

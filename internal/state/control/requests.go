@@ -138,6 +138,8 @@ func fingerprint(change Change) string {
 	case *Call:
 		plain := *asked
 		plain.ShownKW, change = nil, &plain
+	case *Amend:
+		change = &Amend{Event: asked.Event, To: asked.To}
 	}
 	// What a later level only adds to a request is left out too, so that a retry is known as the level rises.
 	encoded, err := wire.Encode(&Command{Level: wire.Format4, Change: change})

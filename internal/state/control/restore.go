@@ -125,6 +125,8 @@ func (e *event) unconfirmed(now protocol.Minute) bool {
 // explainSuspension adds to the view of an event that a restore suspended.
 func (e *event) explainSuspension(view *schema.Event, now protocol.Minute) {
 	switch view.ContinuedAs = e.successor; {
+	case e.replaced():
+		view.Reason = fmt.Sprintf("Its start or ask was changed, and it goes on as event %d.", e.successor)
 	case !e.latest().suspends:
 	case e.successor != 0:
 		view.Reason = fmt.Sprintf("It was confirmed after a restore, and goes on as event %d.", e.successor)
@@ -156,6 +158,7 @@ func (k *Confirm) apply(s *State, c *Command) (Outcome, error) {
 	}
 	call, start := e.call, max(e.order.Start, c.At.Minute()+1)
 	call.RequestID, call.Start, call.DurationMin = c.RequestID, start.Start().Time(), int(e.suspendedEnd()-start)
+	call.Shape = reshaped(call.Shape, int(start-e.order.Start), int(e.suspendedEnd()-e.order.Start))
 	outcome, err := call.apply(s, c)
 	if err == nil {
 		e.successor, s.event(outcome.Event).predecessor = outcome.Event, k.Event
@@ -165,6 +168,9 @@ func (k *Confirm) apply(s *State, c *Command) (Outcome, error) {
 }
 
 func (e *event) errContinued() error {
+	if e.replaced() {
+		return schema.Errorf(schema.Conflict, "event %d has been amended, and goes on as event %d", e.order.Event, e.successor)
+	}
 	return schema.Errorf(schema.Conflict, "event %d has been confirmed, and goes on as event %d", e.order.Event, e.successor)
 }
 

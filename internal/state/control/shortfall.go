@@ -59,6 +59,9 @@ func (e *event) promised() (promised commitment.Profile) {
 	for i := range e.revisions {
 		r := &e.revisions[i]
 		added := commitment.Flat(commitment.Span{From: max(end, r.offer.From), Until: r.end}, e.extended(r))
+		if i == 0 && e.round().shaped() {
+			added = r.offer.Shaped
+		}
 		end = r.end
 		promised = promised.Plus(added).Plus(r.joined).Within(commitment.Span{From: e.order.Start, Until: end})
 	}
@@ -67,7 +70,12 @@ func (e *event) promised() (promised commitment.Profile) {
 
 // extended returns what is promised for the minutes that a revision adds. It is no more than for the call.
 func (e *event) extended(r *revision) commitment.Watts {
-	return min(r.offer.Firm+r.offer.Moving, e.revision(1).offer.Firm)
+	called := &e.revision(1).offer
+	if e.round().shaped() {
+		most, _ := e.lastStepOn(called.Shaped).Least(commitment.Span{From: r.end - r.byMin, Until: r.end})
+		return min(r.offer.Firm+r.offer.Moving, most)
+	}
+	return min(r.offer.Firm+r.offer.Moving, called.Firm)
 }
 
 // An event falls short when ShortPct of its promise is missing in some minute, and is whole again under WholePct.

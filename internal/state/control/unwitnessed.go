@@ -94,6 +94,16 @@ func (s *State) ShardsCalled(c *Command) []grid.Shard {
 	case *Call:
 		reach, _ := s.reachOf(*change) // a scope that is wrong is refused when it is applied
 		return slices.Clone(reach.Shards)
+	case *CallSeries:
+		var shards []grid.Shard
+		for _, call := range change.Calls {
+			reach, _ := s.reachOf(call)
+			shards = append(shards, reach.Shards...)
+		}
+		return slices.Compact(slices.Sorted(slices.Values(shards)))
+	case *Amend:
+		shards, _ := s.EventShards(change.Event)
+		return shards
 	case *Confirm:
 		shards, _ := s.EventShards(change.Event)
 		return shards

@@ -55,8 +55,8 @@ func megawatts(kW float64) string {
 
 // Foresee returns the answer that a call would get now, if its offers were those of a preview.
 func (s *State) Foresee(round Round, order *shard.Order, offers *Decide, now protocol.Minute) (schema.Decision, string) {
-	if order.Start > now+maxNotice {
-		return schema.Refused, fmt.Sprintf("The start is over %d hours ahead, so it cannot be called yet.", maxNotice/60)
+	if order.Start > now+s.MaxNotice() {
+		return schema.Refused, fmt.Sprintf("The start is over %d hours ahead, so it cannot be called yet.", s.MaxNotice()/60)
 	}
 	answer := s.Answer(round, order, offers, now)
 	return answer.Decision, answer.Reason

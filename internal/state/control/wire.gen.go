@@ -11,10 +11,12 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(AcknowledgeAlarms),
+		new(Amend),
 		new(Answer),
 		new(BackedUp),
 		new(Batch),
 		new(Call),
+		new(CallSeries),
 		new(Command),
 		new(Confirm),
 		new(ContinueImport),
@@ -322,6 +324,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *CallSeries:
+		w.Needs(5, "CallSeries", func() {
+			at := w.Begin(950)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Amend:
+		w.Needs(5, "Amend", func() {
+			at := w.Begin(951)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -524,6 +538,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(SetPastOverrides)
 			*v = m
 			r.Member(m)
+		case 950:
+			m := new(CallSeries)
+			*v = m
+			r.Member(m)
+		case 951:
+			m := new(Amend)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -573,6 +595,47 @@ func (m *AcknowledgeAlarms) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Amend) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	{
+		at := w.Enter(2)
+		(*public.Amendment)(&m.To).WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.ShownKW != nil {
+		w.Float64(3, float64((*m.ShownKW)))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Amend) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			end := r.Enter()
+			(*public.Amendment)(&m.To).ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.New(&m.ShownKW)
+			wire.ReadFloat64(r, m.ShownKW)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Amend) ClearWire() {
+	wire.Zero(&m.Event)
+	(*public.Amendment)(&m.To).ClearWire()
+	wire.Zero(&m.ShownKW)
+}
+
+// WriteWire is for package wire.
 func (m *Answer) WriteWire(w *wire.Writer) {
 	if m.Decision != "" {
 		w.String(1, string(m.Decision))
@@ -582,6 +645,17 @@ func (m *Answer) WriteWire(w *wire.Writer) {
 	}
 	if m.Firm != 0 {
 		w.Int(3, int64(m.Firm))
+	}
+	if len(m.Shaped) > 0 {
+		for i := range m.Shaped {
+			at := w.Begin(950)
+			m.Shaped[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.AsShown {
+		w.Bool(951, bool(m.AsShown))
 	}
 }
 
@@ -595,6 +669,13 @@ func (m *Answer) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Reason)
 		case 3:
 			wire.ReadInt(r, &m.Firm)
+		case 950:
+			next := wire.Next(r, &m.Shaped)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 951:
+			wire.ReadBool(r, &m.AsShown)
 		default:
 			r.Skip()
 		}
@@ -606,6 +687,8 @@ func (m *Answer) ClearWire() {
 	wire.Zero(&m.Decision)
 	wire.Zero(&m.Reason)
 	wire.Zero(&m.Firm)
+	wire.Zero(&m.Shaped)
+	wire.Zero(&m.AsShown)
 }
 
 // WriteWire is for package wire.
@@ -706,6 +789,38 @@ func (m *Call) ReadWire(r *wire.Reader) {
 func (m *Call) ClearWire() {
 	(*public.Call)(&m.Call).ClearWire()
 	wire.Zero(&m.Shed)
+}
+
+// WriteWire is for package wire.
+func (m *CallSeries) WriteWire(w *wire.Writer) {
+	if len(m.Calls) > 0 {
+		for i := range m.Calls {
+			at := w.Begin(1)
+			m.Calls[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *CallSeries) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Calls)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *CallSeries) ClearWire() {
+	wire.Zero(&m.Calls)
 }
 
 // WriteWire is for package wire.
@@ -4376,6 +4491,31 @@ func (m *event) WriteWire(w *wire.Writer) {
 			w.Bool(800, bool(m.asShown))
 		}
 	}
+	if w.Has(5) {
+		if m.series != 0 {
+			w.Uint(950, uint64(m.series))
+		}
+	}
+	if w.Has(5) {
+		if m.place != 0 {
+			w.Int(951, int64(m.place))
+		}
+	}
+	if w.Has(5) {
+		if len(m.queued) > 0 {
+			for i := range m.queued {
+				at := w.Begin(952)
+				m.queued[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
+		if m.replacedRevision != 0 {
+			w.Int(953, int64(m.replacedRevision))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4427,6 +4567,18 @@ func (m *event) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 800:
 			wire.ReadBool(r, &m.asShown)
+		case 950:
+			wire.ReadUint(r, &m.series)
+		case 951:
+			wire.ReadInt(r, &m.place)
+		case 952:
+			next := wire.Next(r, &m.queued)
+			wire.New(next)
+			end := r.Enter()
+			(*next).ReadWire(r)
+			r.Leave(end)
+		case 953:
+			wire.ReadInt(r, &m.replacedRevision)
 		default:
 			r.Skip()
 		}
@@ -4449,6 +4601,10 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.predecessor)
 	wire.Zero(&m.carriedTo)
 	wire.Zero(&m.asShown)
+	wire.Zero(&m.series)
+	wire.Zero(&m.place)
+	wire.Zero(&m.queued)
+	wire.Zero(&m.replacedRevision)
 }
 
 // WriteWire is for package wire.

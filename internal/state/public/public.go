@@ -19,8 +19,18 @@ type Note protocol.Note
 
 // Call stands in for schema.Call.
 //
-//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180 AllAvailable=800,needs5
+//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180 AllAvailable=800,needs5 Shape=950,needs5
 type Call schema.Call
+
+// AskStep stands in for schema.AskStep.
+//
+//wire:fields ForMin=1 AskKWPerHome=2 AskKW=3
+type AskStep schema.AskStep
+
+// Amendment stands in for schema.Amendment.
+//
+//wire:fields Start=1 DurationMin=2 AskKWPerHome=3 AskKW=4 Shape=5 MinKWPerHome=6 MinKW=7
+type Amendment schema.Amendment
 
 // Limit stands in for schema.Limit.
 //

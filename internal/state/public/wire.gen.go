@@ -9,6 +9,8 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Amendment),
+		new(AskStep),
 		new(Call),
 		new(Error),
 		new(Freeze),
@@ -21,6 +23,110 @@ func WireMessages() []wire.Message {
 		new(Step),
 		new(Unused),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Amendment) WriteWire(w *wire.Writer) {
+	if !m.Start.IsZero() {
+		w.Time(1, m.Start)
+	}
+	if m.DurationMin != 0 {
+		w.Int(2, int64(m.DurationMin))
+	}
+	if m.AskKWPerHome != 0 {
+		w.Float64(3, float64(m.AskKWPerHome))
+	}
+	if m.AskKW != 0 {
+		w.Float64(4, float64(m.AskKW))
+	}
+	if len(m.Shape) > 0 {
+		for i := range m.Shape {
+			at := w.Begin(5)
+			(*AskStep)(&m.Shape[i]).WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.MinKWPerHome != 0 {
+		w.Float64(6, float64(m.MinKWPerHome))
+	}
+	if m.MinKW != 0 {
+		w.Float64(7, float64(m.MinKW))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Amendment) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			r.Time(&m.Start)
+		case 2:
+			wire.ReadInt(r, &m.DurationMin)
+		case 3:
+			wire.ReadFloat64(r, &m.AskKWPerHome)
+		case 4:
+			wire.ReadFloat64(r, &m.AskKW)
+		case 5:
+			next := wire.Next(r, &m.Shape)
+			end := r.Enter()
+			(*AskStep)(next).ReadWire(r)
+			r.Leave(end)
+		case 6:
+			wire.ReadFloat64(r, &m.MinKWPerHome)
+		case 7:
+			wire.ReadFloat64(r, &m.MinKW)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Amendment) ClearWire() {
+	wire.Zero(&m.Start)
+	wire.Zero(&m.DurationMin)
+	wire.Zero(&m.AskKWPerHome)
+	wire.Zero(&m.AskKW)
+	wire.Zero(&m.Shape)
+	wire.Zero(&m.MinKWPerHome)
+	wire.Zero(&m.MinKW)
+}
+
+// WriteWire is for package wire.
+func (m *AskStep) WriteWire(w *wire.Writer) {
+	if m.ForMin != 0 {
+		w.Int(1, int64(m.ForMin))
+	}
+	if m.AskKWPerHome != 0 {
+		w.Float64(2, float64(m.AskKWPerHome))
+	}
+	if m.AskKW != 0 {
+		w.Float64(3, float64(m.AskKW))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *AskStep) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.ForMin)
+		case 2:
+			wire.ReadFloat64(r, &m.AskKWPerHome)
+		case 3:
+			wire.ReadFloat64(r, &m.AskKW)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *AskStep) ClearWire() {
+	wire.Zero(&m.ForMin)
+	wire.Zero(&m.AskKWPerHome)
+	wire.Zero(&m.AskKW)
 }
 
 // WriteWire is for package wire.
@@ -66,6 +172,16 @@ func (m *Call) WriteWire(w *wire.Writer) {
 			w.Bool(800, bool(m.AllAvailable))
 		}
 	})
+	w.Needs(5, "Call.Shape", func() {
+		if len(m.Shape) > 0 {
+			for i := range m.Shape {
+				at := w.Begin(950)
+				(*AskStep)(&m.Shape[i]).WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -98,6 +214,11 @@ func (m *Call) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, m.ShownKW)
 		case 800:
 			wire.ReadBool(r, &m.AllAvailable)
+		case 950:
+			next := wire.Next(r, &m.Shape)
+			end := r.Enter()
+			(*AskStep)(next).ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -118,6 +239,7 @@ func (m *Call) ClearWire() {
 	wire.Zero(&m.MinKW)
 	wire.Zero(&m.ShownKW)
 	wire.Zero(&m.AllAvailable)
+	wire.Zero(&m.Shape)
 }
 
 // WriteWire is for package wire.

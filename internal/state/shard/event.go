@@ -41,6 +41,21 @@ type Order struct {
 	Undated bool `wire:"630"`
 	// Lost means that the control group has lost it, so that no minute of its cut may lie ahead. Only an Overrule sets it.
 	Lost bool `wire:"631"`
+
+	// Shape, unless empty, is the ask by minute, in which WholeStep stands for AskPerHome.
+	Shape commitment.Profile `wire:"950,needs5"`
+	// Peers are the undecided peaks of its series that spend the same heat, and must be left their share.
+	Peers []Order `wire:"951,needs5"`
+	// Replaces is the event that is cancelled if this one is admitted.
+	Replaces protocol.EventID `wire:"952,needs5"`
+}
+
+// WholeStep is the value of an order's Shape in its deepest step.
+const WholeStep commitment.Watts = 1 << 20
+
+// Shaped returns what is asked in each minute if so much is in the deepest step, or nil if the order has no shape.
+func (o *Order) Shaped(deepest protocol.Watts) commitment.Profile {
+	return o.Shape.Share(commitment.Watts(deepest), WholeStep).Within(o.Cut())
 }
 
 // Cut returns the minutes of the cut.

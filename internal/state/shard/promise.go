@@ -29,6 +29,8 @@ type Promise struct {
 	Away int `wire:"584"`
 	// Again says that it raises the promise for the commitment's open minutes to Firm, where that is more.
 	Again bool `wire:"585"`
+	// Asked is the section's part of a shaped order's ask. No minute is promised more.
+	Asked commitment.Profile `wire:"950,needs5"`
 }
 
 // Span returns the minutes that p is for.
@@ -37,6 +39,15 @@ func (p *Promise) Span(s *State, section int32, now protocol.Minute) commitment.
 		return commitment.Span{From: max(s.Event(p.Order.Event).Commitment(section).OpenFrom, p.Order.Start, now+Notice), Until: p.Order.End}
 	}
 	return s.Promisable(&p.Order, section, now)
+}
+
+// Over returns what p promises for some minutes.
+func (p *Promise) Over(span commitment.Span) commitment.Profile {
+	firm := commitment.Flat(span, commitment.Watts(p.Firm))
+	if len(p.Order.Shape) == 0 {
+		return firm
+	}
+	return firm.Under(p.Asked)
 }
 
 // Unanswered returns the minutes of an order's cut that a section has yet to answer for.
@@ -71,9 +82,9 @@ func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
 	} else if p.Firm == 0 || span.Empty() {
 		return nil
 	}
-	total := commitment.Flat(span, commitment.Watts(p.Firm))
+	total := p.Over(span)
 	for _, e := range s.Events {
-		if e.Event == p.Order.Event || e.End <= now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
+		if e.Event == p.Order.Event || e.Event == p.Order.Replaces || e.End <= now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
 			continue
 		}
 		promised := e.Promised(section)
@@ -110,7 +121,7 @@ func (p *Promise) enter(a *applier, section int32) {
 	span := p.Span(a.State, section, a.now)
 	c := a.event(&p.Order).commitmentOf(section)
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
-	c.Promised = c.Promised.Within(c.Cut).Plus(commitment.Flat(span, commitment.Watts(p.Firm)).Over(c.Promised))
+	c.Promised = c.Promised.Within(c.Cut).Plus(p.Over(span).Over(c.Promised))
 	switch {
 	case p.Again:
 		c.Away = p.Away

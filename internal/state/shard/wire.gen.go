@@ -2359,6 +2359,31 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Lost {
 		w.Bool(631, bool(m.Lost))
 	}
+	w.Needs(5, "Order.Shape", func() {
+		if len(m.Shape) > 0 {
+			for i := range m.Shape {
+				at := w.Begin(950)
+				m.Shape[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
+	w.Needs(5, "Order.Peers", func() {
+		if len(m.Peers) > 0 {
+			for i := range m.Peers {
+				at := w.Begin(951)
+				m.Peers[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
+	w.Needs(5, "Order.Replaces", func() {
+		if m.Replaces != 0 {
+			w.Uint(952, uint64(m.Replaces))
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -2400,6 +2425,18 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Undated)
 		case 631:
 			wire.ReadBool(r, &m.Lost)
+		case 950:
+			next := wire.Next(r, &m.Shape)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 951:
+			next := wire.Next(r, &m.Peers)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 952:
+			wire.ReadUint(r, &m.Replaces)
 		default:
 			r.Skip()
 		}
@@ -2425,6 +2462,9 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Lacking)
 	wire.Zero(&m.Undated)
 	wire.Zero(&m.Lost)
+	wire.Zero(&m.Shape)
+	wire.Zero(&m.Peers)
+	wire.Zero(&m.Replaces)
 }
 
 // WriteWire is for package wire.
@@ -2838,6 +2878,16 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 	if m.Again {
 		w.Bool(585, bool(m.Again))
 	}
+	w.Needs(5, "Promise.Asked", func() {
+		if len(m.Asked) > 0 {
+			for i := range m.Asked {
+				at := w.Begin(950)
+				m.Asked[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -2870,6 +2920,11 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Away)
 		case 585:
 			wire.ReadBool(r, &m.Again)
+		case 950:
+			next := wire.Next(r, &m.Asked)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2887,6 +2942,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Whole)
 	wire.Zero(&m.Away)
 	wire.Zero(&m.Again)
+	wire.Zero(&m.Asked)
 }
 
 // WriteWire is for package wire.

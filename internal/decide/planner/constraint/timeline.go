@@ -20,7 +20,7 @@ const (
 	// Phases is the number of minutes over which transformers spread their changes of turn.
 	Phases = 5
 	// MaxSteps bounds a timeline.
-	MaxSteps = 128
+	MaxSteps = 256
 	// PlanLength is the longest time that one plan covers.
 	PlanLength = protocol.Horizon - FineMargin
 

@@ -106,6 +106,8 @@ export const preview = (preview, unwanted) => planned('/previews', preview, unwa
 export const callEvent = event => planned('/events', event);
 /** @type {(event: {id: number, revision?: number}, asked: API.ChangeRequest) => Promise<API.ChangeResult>} */
 export const changeEvent = (event, asked) => change('POST', path`/events/${event.id}/changes`, { requestID: asked.request_id, version: event.revision }, asked);
+/** @type {(series: API.Series) => Promise<API.SeriesResult>} */
+export const callSeries = series => planned('/series', series);
 /** @type {() => Promise<API.Event[]>} */
 export const events = () => call('GET', '/events');
 /** @type {(id: string) => Promise<API.EventStatus>} */

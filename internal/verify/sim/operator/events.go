@@ -49,43 +49,6 @@ func (o *Operator) event(name string) *event {
 	return o.events[name]
 }
 
-func (o *Operator) call(ctx context.Context, index int) {
-	step, exchange := &o.world.Timeline[index], o.begin(index, judge.Call)
-	start := o.world.Instant(step.Start)
-	names := o.scope(step.Scope, exchange)
-	call := schema.Call{
-		RequestID: exchange.RequestID, Name: step.Event, Scope: names, Start: start.Time(), DurationMin: step.DurationMin,
-		AskKWPerHome: step.AskKWPerHome, MinKWPerHome: step.MinKWPerHome, ReboundCeilingPct: step.CeilingPct,
-	}
-	o.locked(func() {
-		o.event(step.Event).calls++
-		exchange.Start, exchange.CeilingPct = start.Minute(), step.CeilingPct
-		exchange.AskPerHome = protocol.WattsOf(step.AskKWPerHome)
-	})
-	var answer schema.Event
-	err := o.persist(step, func(c Client) (err error) {
-		o.host.Called(c)
-		defer o.host.Called(c)
-		answer, err = c.Call(ctx, call)
-		return err
-	})
-	var fresh *event
-	o.locked(func() {
-		o.conclude(exchange, &answer, err)
-		exchange.AdmittedKW = answer.AdmittedKW
-		e := o.event(step.Event)
-		e.calls--
-		if err == nil && answer.ID != e.id {
-			fresh = &event{step.Event, answer.ID, e.calls, start.Minute(), exchange.End}
-			o.events[step.Event] = fresh
-		}
-	})
-	if fresh != nil && answer.Decision != schema.Refused {
-		o.host.Go(func() { o.watch(ctx, fresh) })
-		o.host.Go(func() { o.lookAgain(ctx, exchange) })
-	}
-}
-
 // lookAgain reads a call's promise in the last moments in which a rise still counts.
 func (o *Operator) lookAgain(ctx context.Context, call *judge.Exchange) {
 	const allowed = 20 * protocol.Second // for the answer
@@ -95,7 +58,7 @@ func (o *Operator) lookAgain(ctx context.Context, call *judge.Exchange) {
 	events, _ := o.host.Client(Name, "any").Events(ctx) // with no answer, the first figure stands
 	for _, e := range events {
 		if e.ID == call.ID && len(e.Changes) == 0 {
-			o.locked(func() { call.Later = &judge.Look{At: o.host.Now(), AdmittedKW: e.AdmittedKW} })
+			o.locked(func() { call.Later = &judge.Look{At: o.host.Now(), AdmittedKW: e.AdmittedKW, StepsKW: stepsKW(&e)} })
 		}
 	}
 }

@@ -29,6 +29,7 @@ const (
 // Client is the part of the operator API that a timeline uses. *client.Client is one.
 type Client interface {
 	Call(ctx context.Context, call schema.Call) (schema.Event, error)
+	CallSeries(ctx context.Context, series schema.Series) (schema.SeriesResult, error)
 	Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
 	Events(ctx context.Context) ([]schema.Event, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
@@ -82,11 +83,7 @@ func New(w *world.World, host Host) *Operator {
 func (o *Operator) Perform(ctx context.Context, index int) {
 	switch step := &o.world.Timeline[index]; step.Do {
 	case scenario.CallEvent:
-		if len(step.Shape) > 0 || len(o.world.Together(index)) != 1 {
-			o.Skip(index, "the dispatcher takes one flat ask at a time")
-			return
-		}
-		o.call(ctx, index)
+		o.call(ctx, o.world.Together(index))
 	case scenario.Protect:
 		o.Skip(index, "the dispatcher takes no such order")
 	case scenario.ExtendEvent, scenario.CancelEvent:

@@ -83,6 +83,11 @@ func (c *client) Call(ctx context.Context, call schema.Call) (schema.Event, erro
 	return through(ctx, c, func(ctx context.Context) (schema.Event, error) { return c.backend.Call(ctx, c.by, call) })
 }
 
+// CallSeries implements operator.Client.
+func (c *client) CallSeries(ctx context.Context, series schema.Series) (schema.SeriesResult, error) {
+	return through(ctx, c, func(ctx context.Context) (schema.SeriesResult, error) { return c.backend.CallSeries(ctx, c.by, series) })
+}
+
 // Change implements operator.Client.
 func (c *client) Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
 	return through(ctx, c, func(ctx context.Context) (schema.ChangeResult, error) { return c.backend.Change(ctx, c.by, id, change) })

@@ -98,10 +98,13 @@ func (y *yardstick) finish(_ context.Context, run *judge.Run) error {
 
 // Call implements operator.Client.
 func (y *yardstick) Call(_ context.Context, call schema.Call) (schema.Event, error) {
-	if i := slices.IndexFunc(y.events, func(e *yardstickEvent) bool { return e.Call.RequestID == call.RequestID }); i >= 0 {
+	if i := slices.IndexFunc(y.events, func(e *yardstickEvent) bool { return e.Call.RequestID == call.RequestID && e.Call.Name == call.Name }); i >= 0 {
 		return y.events[i].Event, nil
 	}
 	start := protocol.InstantOf(call.Start)
+	for _, step := range call.Shape { // it cuts flat, as deep as the deepest step
+		call.AskKWPerHome = max(call.AskKWPerHome, step.AskKWPerHome)
+	}
 	if start < y.now || call.DurationMin < 1 || call.DurationMin > int(protocol.Horizon/2) || call.AskKWPerHome <= 0 {
 		return schema.Event{}, schema.Errorf(schema.Invalid, "an event needs a start that is to come, a length of up to 12 hours, and an ask")
 	}
@@ -119,7 +122,27 @@ func (y *yardstick) Call(_ context.Context, call schema.Call) (schema.Event, err
 		h.events = append(h.events, e)
 		y.sendPlans(h)
 	}
+	e.admitSteps()
 	return e.Event, nil
+}
+
+// admitSteps gives each step of a shape the lesser of its ask and the flat cut, and the event their mean.
+func (e *yardstickEvent) admitSteps() {
+	flat := e.AdmittedKW
+	for _, part := range e.Call.Shape {
+		step := schema.AnsweredStep{AdmittedKW: min(flat, part.AskKWPerHome*float64(e.Homes))}
+		e.Steps = append(e.Steps, step)
+		e.AdmittedKW -= (flat - step.AdmittedKW) * float64(part.ForMin) / float64(e.Call.DurationMin)
+	}
+}
+
+// CallSeries implements operator.Client. Each peak is a call by itself.
+func (y *yardstick) CallSeries(ctx context.Context, series schema.Series) (result schema.SeriesResult, err error) {
+	result.Events = make([]schema.Event, len(series.Peaks))
+	for i := 0; i < len(series.Peaks) && err == nil; i++ {
+		result.Events[i], err = y.Call(ctx, series.Peaks[i].Call(series.RequestID))
+	}
+	return result, err
 }
 
 // choose takes homes at random, from those that no other event has at the time, until they add up to the ask, or to the rival's share.

@@ -48,7 +48,7 @@ export function changeName({ call, changes }, change) {
   if (cancel) return 'Cancelled';
   if (by_min > 0) return `Extended by ${length(by_min)}`;
   const previous = changes?.[changes.indexOf(change) - 1];
-  const before = previous ? Date.parse(previous.end) : Date.parse(call.start) + call.duration_min * minuteMs;
+  const before = previous ? Date.parse(previous.end) : Date.parse(call.start) + (call.duration_min ?? 0) * minuteMs;
   return `Shortened by ${length(Math.min(-by_min, Math.ceil((before - Date.parse(end)) / minuteMs)))}`;
 }
 

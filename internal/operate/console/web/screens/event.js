@@ -7,6 +7,7 @@ import { clock, count, inOneUnit, length, minuteMs, moment, number, percent, per
 import { now } from '../session.js';
 import { ago, control, empty, heading, link, panel, table, tile } from '../widgets.js';
 import { cancel, changeName, confirmEvent, move } from './changes.js';
+import { amend } from './peaks.js';
 import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
 import { settlementPanel } from './settlement.js';
 import { alarmPanel, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
@@ -31,6 +32,7 @@ export async function event(_, id) {
         control('button.confirm', 'Confirm event…', () => confirmEvent(event)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))],
       open && [
+        event.phase === 'scheduled' && !event.shed && control('button.amend', 'Amend…', () => amend(event)),
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),
@@ -70,7 +72,7 @@ function powerTiles({ event, as_of, at_risk_kw }, reduction) {
   const [parts, { write }] = [event.promises ?? [], unitOf(event)];
   const admitted = cutting ? admittedBetween(event, at, at + 1) : admittedBetween(event, 0, Infinity);
   return [
-    event.shed ? tile('Asked', 'all', 'that can be shed') : tile('Asked', write(event.asked_kw), perHome(event.call.ask_kw_per_home ?? 0)),
+    event.shed ? tile('Asked', 'all', 'that can be shed') : tile(event.steps ? 'Asked, mean' : 'Asked', write(event.asked_kw), event.steps?.map(step => h('div', {}, `${write(step.asked_kw)} from ${clock(step.from)}`)) ?? perHome(event.call.ask_kw_per_home ?? 0)),
     parts.length === 0
       ? tile('Admitted', '–', event.admitted_kw > 0 ? `no cut is left; it was ${write(event.admitted_kw)}` : 'there is no cut')
       : tile(cutting ? 'Admitted now' : parts.length > 1 ? 'Admitted, mean' : 'Admitted', write(admitted),
@@ -152,7 +154,7 @@ function feederPanel(event, reduction) {
 /** @param {API.EventStatus} status */
 function historyPanel({ event, homes, moving_kw, recovered_by }) {
   const orders = [
-    { at: event.called_at, by: event.called_by, what: `Called for ${length(event.call.duration_min)}` },
+    { at: event.called_at, by: event.called_by, what: `Called for ${length(event.call.duration_min ?? 0)}` },
     ...(event.changes ?? []).map(change => ({ at: change.at, by: change.by, what: changeName(event, change) })),
   ];
   return panel('Orders', [homes.planned > 0 && moving_kw > 0 && `${power(moving_kw)} still moving · `, recovered_by && `last plan ${Date.parse(recovered_by) <= now() ? 'ended' : 'ends'} ${moment(recovered_by)}`],

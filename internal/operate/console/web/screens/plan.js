@@ -7,6 +7,7 @@ import { byID, h, update } from '../dom.js';
 import { asWritten, clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now } from '../session.js';
 import { ago, control, empty, explain, facts, field, heading, inZone, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
+import { callSeries, parseShape, shapeHint, stepLines } from './peaks.js';
 import { eventName, incomplete, scopeName } from './shared.js';
 
 const noticeMin = 10;
@@ -21,6 +22,7 @@ function readForm(query) {
   return {
     name: query.get('name') ?? '',
     minutes: Number(query.get('minutes') ?? 120),
+    shape: () => parseShape(query.get('shape') ?? ''),
     askKW: 1000 * Number(query.get('mw')),
     asksForNothing: Boolean(query.get('mw')) && !(Number(query.get('mw')) > 0),
     /** What a preview and a call have in common. A blank start moves on with the clock. */
@@ -37,11 +39,11 @@ function readForm(query) {
 
 /** @param {Form} form @param {number} minutes @param {number} askKW zero for all that is available @param {AbortSignal} [unwanted] */
 async function previewOf(form, minutes, askKW, unwanted) {
-  const terms = form.terms();
-  const preview = await api.preview({ ...terms, durations_min: [minutes], ask_kw: askKW }, unwanted);
+  const [terms, shape] = [form.terms(), form.shape()];
+  const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW }) }, unwanted);
   const [offer] = preview.offers ?? [];
   // Rounded up, the figure would be more than a call could get.
-  const firmKW = askKW && offer.firm_kw >= askKW - 0.001 ? offer.firm_kw : Math.max(asWritten(offer.firm_kw), Math.min(terms.min_kw, offer.firm_kw));
+  const firmKW = shape || askKW && offer.firm_kw >= askKW - 0.001 ? offer.firm_kw : Math.max(asWritten(offer.firm_kw), Math.min(terms.min_kw, offer.firm_kw));
   return { ...preview, terms, offer, firmKW };
 }
 
@@ -58,7 +60,8 @@ export async function plan(query) {
   const fleet = await api.fleet();
   setTimeout(() => location.hash.startsWith('#/plan') && formNow() && showOutlook());
   return [
-    heading('Plan and call', 'The real planner works this out, and reserves nothing until you call.'),
+    heading('Plan and call', 'The real planner works this out, and reserves nothing until you call.',
+      control('button.series', 'Call a series of peaks…', () => callSeries(queryOf(formNow()).getAll('scope')))),
     h('div.with-side', {}, formOf(query, fleet), h('div.stack', { id: 'outlook' })),
   ];
 }
@@ -107,6 +110,7 @@ function formOf(query, fleet) {
     field(inZone('Start'), [input('start', { type: 'datetime-local' }), h('span.muted', {}, `Blank is ${noticeMin} minutes after the call.`)]),
     field('Length, minutes', input('minutes', { type: 'number', min: 1, max: 720, value: readForm(query).minutes, required: true })),
     field('Ask, MW', input('mw', { type: 'number', min: 0.001, max: mostMW, step: 'any', placeholder: 'all that is available' })),
+    field('Or a shape', [input('shape', {}), h('span.muted', {}, shapeHint)]),
     field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, max: mostMW, step: 'any', placeholder: 'no minimum' })),
     field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })),
     h('fieldset', {}, h('legend.label', {}, 'Scope: none ticked is the whole fleet'), h('div.choices', {},
@@ -125,18 +129,18 @@ async function outlook(form, unwanted) {
   const preview = await previewOf(form, form.minutes, form.askKW, unwanted);
   const { offer } = preview;
   const known = form.askKW ? [] : [preview];
-  setTimeout(() => addLengths(form, known, unwanted));
+  if (!offer.steps) setTimeout(() => addLengths(form, known, unwanted));
   return [
     incomplete(preview.missing_shards),
     h('p.muted', { id: 'preview-age' }, 'This preview was worked out ', ago(preview.as_of), '.'),
     ...remarks(offer),
     h('div.tiles', {},
-      tile(`Firm for ${length(form.minutes)}`, mw(preview.firmKW), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(preview.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
+      tile(`Firm for ${length(offer.duration_min)}${offer.steps ? ', mean' : ''}`, mw(preview.firmKW), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(preview.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
       tile('Homes given a plan', plannedHomes(offer), `of ${number(preview.homes)} in scope`),
       tile('Cut from', clock(preview.start), `${day(preview.start)}${offer.recovered_by ? `; last plan ends ${moment(offer.recovered_by)}` : ''}`),
       h('div.tile.centred', { id: 'call' }, control('button.primary.large', 'Call this event…', () => call(form, preview.firmKW)))),
     h('div.columns.even', {},
-      panel('Available against length', 'firm in every 15 minutes', h('div', { id: 'lengths' }, lengthChart(form, known))),
+      offer.steps ? panel('Steps', 'firm, of what is asked', stepLines(offer.steps)) : panel('Available against length', 'firm in every 15 minutes', h('div', { id: 'lengths' }, lengthChart(form, known))),
       loadPanel(offer, Date.parse(preview.start))),
     limitPanel(offer),
   ];
@@ -226,9 +230,9 @@ function call(form, previewedKW) {
       shown = preview;
       const { offer: chosen, firmKW, homes, start, terms, missing_shards } = preview;
       const refused = chosen.decision === 'refused';
-      const ask = form.askKW ? { ask_kw: form.askKW } : { all_available: true };
+      const ask = chosen.steps ? { shape: form.shape() } : form.askKW ? { ask_kw: form.askKW } : { all_available: true };
       /** @type {API.Call} */
-      const request = { ...terms, ...ask, request_id: requestID, name: form.name, duration_min: form.minutes, shown_kw: firmKW };
+      const request = { ...terms, ...ask, request_id: requestID, name: form.name, duration_min: chosen.duration_min, shown_kw: firmKW };
       return {
         changed,
         lapsesAt: Date.parse(preview.as_of) + quoteMs,
@@ -236,8 +240,8 @@ function call(form, previewedKW) {
           facts({
             Name: form.name !== '' && form.name,
             Scope: `${scopeName(terms.scope)}, ${count(homes, 'home')}`,
-            Cut: `${moment(start)} to ${clock(Date.parse(start) + form.minutes * minuteMs)}`,
-            Asked: form.askKW ? mw(form.askKW) : 'all that is available',
+            Cut: `${moment(start)} to ${clock(Date.parse(start) + chosen.duration_min * minuteMs)}`,
+            Asked: chosen.steps ? stepLines(chosen.steps) : form.askKW ? mw(form.askKW) : 'all that is available',
             'Refused below': terms.min_kw > 0 && mw(terms.min_kw),
             Expected: !refused && mw(firmKW),
             'Homes given a plan': !refused && plannedHomes(chosen),

@@ -1,0 +1,37 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// scheduleOf puts a shaped ask in the planner's terms.
+func scheduleOf(shape commitment.Profile) (schedule protocol.Schedule) {
+	for i, step := range shape {
+		if i == len(shape)-1 {
+			return schedule.Then(step.From, protocol.Free)
+		}
+		schedule = schedule.Then(step.From, narrow(step.Watts))
+	}
+	return nil
+}
+
+// peers returns those of an order's peers that want something of the section.
+func (s *section) peers(order *shard.Order) (peers []planner.Order) {
+	for i := range order.Peers {
+		if peer := &order.Peers[i]; s.owner.state.Covers(peer, s.index) {
+			planned, _ := s.order(peer)
+			peers = append(peers, planned)
+		}
+	}
+	return peers
+}
+
+// beside returns the orders that a new one must be planned on top of.
+func (s *section) beside(order planner.Order) []planner.Order {
+	return slices.DeleteFunc(s.admitted(order.Event), func(other planner.Order) bool { return other.Event == order.Replaces })
+}

@@ -1,0 +1,82 @@
+package operator
+
+import (
+	"context"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// call makes the calls at some steps in one request. There are none at a step that another books.
+func (o *Operator) call(ctx context.Context, indices []int) {
+	if len(indices) == 0 {
+		return
+	}
+	exchanges, series := make([]*judge.Exchange, len(indices)), schema.Series{RequestID: o.requestID(indices[0])}
+	for i, index := range indices {
+		exchanges[i] = o.begin(index, judge.Call)
+		series.Peaks = append(series.Peaks, o.peak(index, exchanges[i]))
+		o.locked(func() { exchanges[i].RequestID, exchanges[i].Asked = series.RequestID, exchanges[0].Asked })
+	}
+	answers := make([]schema.Event, len(indices))
+	err := o.persist(&o.world.Timeline[indices[0]], func(c Client) (err error) {
+		o.host.Called(c)
+		defer o.host.Called(c)
+		if len(indices) == 1 {
+			answers[0], err = c.Call(ctx, series.Peaks[0].Call(series.RequestID))
+			return err
+		}
+		result, err := c.CallSeries(ctx, series)
+		copy(answers, result.Events)
+		return err
+	})
+	for i, exchange := range exchanges {
+		o.answered(ctx, exchange, &answers[i], err)
+	}
+}
+
+// peak returns what the call at a step asks for, and notes that in its exchange.
+func (o *Operator) peak(index int, exchange *judge.Exchange) schema.Peak {
+	step := &o.world.Timeline[index]
+	start := o.world.Instant(step.Start)
+	peak := schema.Peak{
+		Name: step.Event, Scope: o.scope(step.Scope, exchange), Start: start.Time(), DurationMin: step.DurationMin,
+		AskKWPerHome: step.AskKWPerHome, MinKWPerHome: step.MinKWPerHome, ReboundCeilingPct: step.CeilingPct,
+	}
+	o.locked(func() {
+		o.event(step.Event).calls++
+		exchange.Start, exchange.CeilingPct, exchange.AskPerHome = start.Minute(), step.CeilingPct, protocol.WattsOf(step.AskKWPerHome)
+		for _, part := range step.Shape {
+			peak.AskKWPerHome, peak.Shape = 0, append(peak.Shape, schema.AskStep{ForMin: part.ForMin, AskKWPerHome: part.AskKWPerHome})
+			exchange.Shape = append(exchange.Shape, judge.AskStep{Minutes: protocol.Minute(part.ForMin), AskPerHome: protocol.WattsOf(part.AskKWPerHome)})
+		}
+	})
+	return peak
+}
+
+// answered writes down the answer to a call, and begins to watch its event.
+func (o *Operator) answered(ctx context.Context, exchange *judge.Exchange, answer *schema.Event, err error) {
+	var fresh *event
+	o.locked(func() {
+		o.conclude(exchange, answer, err)
+		exchange.AdmittedKW, exchange.StepsKW = answer.AdmittedKW, stepsKW(answer)
+		e := o.event(exchange.Event)
+		e.calls--
+		if err == nil && answer.ID != e.id {
+			fresh = &event{exchange.Event, answer.ID, e.calls, exchange.Start, exchange.End}
+			o.events[exchange.Event] = fresh
+		}
+	})
+	if fresh != nil && answer.Decision != schema.Refused {
+		o.host.Go(func() { o.watch(ctx, fresh) })
+		o.host.Go(func() { o.lookAgain(ctx, exchange) })
+	}
+}
+
+func stepsKW(event *schema.Event) (kw []float64) {
+	for _, step := range event.Steps {
+		kw = append(kw, step.AdmittedKW)
+	}
+	return kw
+}
