@@ -177,6 +177,7 @@ var reasonWords = map[string]string{
 	"feeder_ceiling":       "a deeper cut would take the feeder above its ceiling in recovery",
 	"promised":             "the rest is promised to other events, which spend the same heat",
 	"not_yet_plannable":    "with the events around it, the cut lies too far ahead to be planned yet",
+	ReasonProgramme:        "its homes would pass their programme's limit on events or hours",
 	ReasonRestorePending:   "some device has yet to say which plan it holds since the restore",
 	CauseUnavailable:       "devices are silent, overridden, opted out or excluded",
 	CauseWithdrawn:         "homes have since been excluded, opted out, unenrolled or moved",

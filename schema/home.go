@@ -11,6 +11,7 @@ type Home struct {
 	ID          string `json:"id"`
 	Transformer string `json:"transformer"`
 	Feeder      string `json:"feeder"`
+	Account     string `json:"account,omitempty"`
 
 	FloorBelowC float64   `json:"floor_below_c"`
 	Medical     bool      `json:"medical,omitempty"`
@@ -23,6 +24,9 @@ type Home struct {
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"Whether a confirmed change has yet to reach it."`
 
 	Ahead []EventAhead `json:"ahead,omitempty" doc:"The events that have it in scope, and have yet to start."`
+
+	Season     *HomeSeason        `json:"season,omitempty" doc:"Absent outside any programme's season."`
+	SparedFrom []protocol.EventID `json:"spared_from,omitempty" doc:"The events of the last two days, and those to come, that its programme's limits keep it out of."`
 
 	OptOuts     []OptOut        `json:"opt_outs,omitempty" doc:"All of them, in order of time."`
 	Corrections HomeCorrections `json:"corrections,omitzero"`
@@ -39,6 +43,7 @@ type EventAhead struct {
 type Matches struct {
 	Homes        []string `json:"homes"`
 	Transformers []string `json:"transformers"`
+	Accounts     []string `json:"accounts,omitempty"`
 }
 
 // HomeCorrections says where operators have overruled a home's imported row.

@@ -34,6 +34,7 @@ type HomeRow struct {
 	OptOuts     []OptOut    `json:"opt_outs,omitempty"`
 	Status      RowStatus   `json:"status" enum:"active,removed"`
 	InForce     HomeInForce `json:"in_force"`
+	Account     string      `json:"account_number,omitempty"`
 }
 
 // HomeInForce is what holds of a home after operators' corrections.

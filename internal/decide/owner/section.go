@@ -108,9 +108,11 @@ func (s *section) Read(position int, into *planner.Transformer) {
 			excluded := stored.Home
 			excluded.Medical, home.Enrolment = true, &excluded
 		}
+		use := o.state.UseOf(stored, o.now.Minute())
 		for _, slot := range stored.Devices {
 			if o.state.Devices[slot].Transformer == index && o.state.Account(slot) != nil {
 				home.Devices = append(home.Devices, o.readDevice(slot, barred))
+				home.Devices[len(home.Devices)-1].Use = use
 			}
 		}
 	}

@@ -48,7 +48,7 @@ func Rehearse(problem Problem) map[grid.Slot]*protocol.Plan {
 // under leaves out the orders that a device may not be cut for.
 func (s served) under(home *grid.Home, d *Device) served {
 	if !d.RecoverOnly {
-		return s.within(home)
+		return s.allowed(d).within(home)
 	}
 	s = servedBy(slices.DeleteFunc(slices.Clone(s.orders), func(o Order) bool {
 		return !slices.ContainsFunc(d.MayCut, func(cut commitment.Span) bool { return cut.From == o.Start && cut.Until <= o.End })
@@ -136,7 +136,7 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 	switch {
 	case d.RecoverOnly:
 		m.own = new(own)
-	case own.claim != s.claim:
+	case own.claim != s.claim || len(own.standing) < len(s.standing):
 		m.own = new(own)
 		u.MayCut = slices.Collect(m.own.cuts)
 		// Neighbours that must all be free by then leave at different times.

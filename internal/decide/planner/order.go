@@ -65,6 +65,9 @@ type served struct {
 	// claim is when their plans may apply, from any preheating until the last home is free, or the whole of a cut under way.
 	claim grid.Span
 
+	// spared means that a home's programme allows it none of them.
+	spared bool
+
 	// The rest is what it was made from.
 	orders   []Order
 	position int
@@ -124,7 +127,7 @@ func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin
 
 // enrolled reports whether the resident lets the device be held for the orders, their recovery included.
 func (s served) enrolled(home *grid.Home, d *Device, origin protocol.Minute) bool {
-	return !home.Medical && d.OverriddenUntil <= origin && !home.OptOuts.Overlaps(s.claim.From, s.claim.Until)
+	return !s.spared && !home.Medical && d.OverriddenUntil <= origin && !home.OptOuts.Overlaps(s.claim.From, s.claim.Until)
 }
 
 // lot returns a device's draw, from 0 to 1, for the newest event. Steps of the golden

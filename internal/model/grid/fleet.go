@@ -38,6 +38,8 @@ type Home struct {
 	Medical bool `wire:"4"`
 	// The resident has opted out of events that overlap these minutes.
 	OptOuts Spans `wire:"7"`
+	// Account is the customer's number with the utility. Shards are not told it.
+	Account string `wire:"1060,needs5"`
 }
 
 // NoOptOuts, in a row to import, ends the opt-outs of earlier imports. A row that merely lists none ends none.
@@ -46,7 +48,7 @@ var NoOptOuts = Spans{{}}
 // Equal reports whether two rows are the same.
 func (h Home) Equal(other Home) bool {
 	return h.ID == other.ID && h.Transformer == other.Transformer && h.FloorBelow == other.FloorBelow &&
-		h.Medical == other.Medical && slices.Equal(h.OptOuts, other.OptOuts)
+		h.Medical == other.Medical && h.Account == other.Account && slices.Equal(h.OptOuts, other.OptOuts)
 }
 
 // MaxHomeDevices is how many devices a home may have in all: a thermostat in every room of a mansion.

@@ -91,7 +91,12 @@ type HomeRow struct {
 	Home   `wire:"1"`
 	Status Status `wire:"2"`
 	Blank  Cells  `wire:"3"`
+	// AccountFrom is when its account takes over, if that is a new one. Zero means now.
+	AccountFrom protocol.Minute `wire:"1060,needs5"`
 }
+
+// NoAccount, in a row to import, ends a home's account. An empty one keeps it.
+const NoAccount = "none"
 
 // DeviceRow is one row of devices.
 type DeviceRow struct {
@@ -168,6 +173,8 @@ func (r *HomeRow) Over(old *Home) Home {
 	keep(r.Blank.Has(TransformerCell), &h.Transformer, old.Transformer)
 	keep(r.Blank.Has(MedicalCell), &h.Medical, old.Medical)
 	keep(r.Blank.Has(FloorCell), &h.FloorBelow, old.FloorBelow)
+	keep(r.Account == "", &h.Account, old.Account)
+	keep(r.Account == NoAccount, &h.Account, "")
 	return h
 }
 

@@ -427,6 +427,11 @@ func (m *Home) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	w.Needs(5, "Home.Account", func() {
+		if m.Account != "" {
+			w.String(1060, string(m.Account))
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -446,6 +451,8 @@ func (m *Home) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1060:
+			wire.ReadString(r, &m.Account)
 		default:
 			r.Skip()
 		}
@@ -459,6 +466,7 @@ func (m *Home) ClearWire() {
 	wire.Zero(&m.FloorBelow)
 	wire.Zero(&m.Medical)
 	wire.Zero(&m.OptOuts)
+	wire.Zero(&m.Account)
 }
 
 // WriteWire is for package wire.
@@ -474,6 +482,11 @@ func (m *HomeRow) WriteWire(w *wire.Writer) {
 	if m.Blank != 0 {
 		w.Uint(3, uint64(m.Blank))
 	}
+	w.Needs(5, "HomeRow.AccountFrom", func() {
+		if m.AccountFrom != 0 {
+			w.Int(1060, int64(m.AccountFrom))
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -488,6 +501,8 @@ func (m *HomeRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Status)
 		case 3:
 			wire.ReadUint(r, &m.Blank)
+		case 1060:
+			wire.ReadInt(r, &m.AccountFrom)
 		default:
 			r.Skip()
 		}
@@ -499,6 +514,7 @@ func (m *HomeRow) ClearWire() {
 	m.Home.ClearWire()
 	wire.Zero(&m.Status)
 	wire.Zero(&m.Blank)
+	wire.Zero(&m.AccountFrom)
 }
 
 // WriteWire is for package wire.

@@ -50,6 +50,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeImports()
 	s.routeTransformers()
 	s.routeHomes()
+	s.routeProgrammes()
 	s.routeOperations()
 	s.routeCluster()
 	s.routeHealth(mux)

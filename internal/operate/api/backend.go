@@ -26,6 +26,7 @@ type Backend interface {
 	Events
 	Grid
 	Corrections
+	Programmes
 	Operations
 	Cluster
 	openadr.Store

@@ -10,9 +10,9 @@ import (
 // These import back unchanged. An import does not read the columns of what is in force.
 var (
 	homeSheet = sheet[schema.HomeRow]{
-		header: append(fleetcsv.Columns(schema.TableHomes), "in_force_enrolled", "in_force_transformer_id", "in_force_medical"),
+		header: append(fleetcsv.HomeColumns(), "in_force_enrolled", "in_force_transformer_id", "in_force_medical", "account_number"),
 		cells: func(h schema.HomeRow) []string {
-			return append(fleetcsv.HomeCells(h), fleetcsv.YesNo(h.InForce.Enrolled), fleetcsv.Text(h.InForce.Transformer), fleetcsv.YesNo(h.InForce.Medical))
+			return append(fleetcsv.HomeCells(h), fleetcsv.YesNo(h.InForce.Enrolled), fleetcsv.Text(h.InForce.Transformer), fleetcsv.YesNo(h.InForce.Medical), fleetcsv.Text(h.Account))
 		},
 	}
 	deviceSheet = sheet[schema.DeviceRow]{header: fleetcsv.Columns(schema.TableDevices), cells: fleetcsv.DeviceCells}

@@ -151,6 +151,9 @@ func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *co
 		}
 		return s.EventShards(id)
 	})
+	if err == nil {
+		err = b.checkLimits(ctx, command.Change)
+	}
 	if err != nil {
 		return schema.ChangeResult{}, err
 	}

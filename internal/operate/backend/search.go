@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -21,13 +22,15 @@ func (b *Backend) Search(ctx context.Context, text string) (schema.Matches, erro
 	keepIn := func(ids *[]string) func(string) error {
 		return func(id string) error {
 			if strings.Contains(strings.ToLower(id), text) {
-				at, _ := slices.BinarySearchFunc(*ids, id, closer)
-				*ids = slices.Insert(*ids, at, id)[:min(len(*ids)+1, mostMatches)]
+				if at, listed := slices.BinarySearchFunc(*ids, id, closer); !listed && id != "" {
+					*ids = slices.Insert(*ids, at, id)[:min(len(*ids)+1, mostMatches)]
+				}
 			}
 			return ctx.Err()
 		}
 	}
-	if err := listRows(ctx, b, (*control.Directory).HomeIDs, keepIn(&found.Homes)); err != nil {
+	keepHome, keepAccount := keepIn(&found.Homes), keepIn(&found.Accounts)
+	if err := listRows(ctx, b, (*control.Directory).Payees, func(p season.Payee) error { return cmp.Or(keepHome(p.Home), keepAccount(p.Account)) }); err != nil {
 		return found, err
 	}
 	err := listRows(ctx, b, (*control.Directory).TransformerIDs, keepIn(&found.Transformers))

@@ -1,6 +1,8 @@
 // Generated from the OpenAPI document by: go test ./internal/operate/api -update
 declare namespace API {
   interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; notes?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
+  interface Account { account: string; events: AccountEvent[] | null; former_homes?: string[] | null; homes: string[] | null }
+  interface AccountEvent { amount: string; currency: string; end: string; event: number; home: string; overrode: boolean; settled_kwh: number; start: string; statement?: string }
   interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; kw?: number; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
@@ -46,13 +48,15 @@ declare namespace API {
   interface GatewayLinks { format?: number; missing?: string[] | null; name: string; up: boolean; version?: string }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
-  interface Home { ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; transformer: string; unenrolled?: boolean; version?: number }
+  interface Home { account?: string; ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
   interface HomeInForce { enrolled: boolean; medical: boolean; transformer_id: string }
-  interface HomeRow { floor_below_c: number; home_id: string; in_force: HomeInForce; medical: boolean; opt_outs?: OptOut[] | null; status: 'active' | 'removed'; transformer_id: string }
+  interface HomeRow { account_number?: string; floor_below_c: number; home_id: string; in_force: HomeInForce; medical: boolean; opt_outs?: OptOut[] | null; status: 'active' | 'removed'; transformer_id: string }
+  interface HomeSeason { events: number; hours: number; programme: Programme }
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; needs_confirming?: NeedsConfirming; notes?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; skipped_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
+  interface Issue { from?: string; programme: string; shown_amount?: string; until: string }
   interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
   interface Ledger { as_of: string; devices: DeviceState[] | null; events?: Event[] | null; forecast?: LedgerForecast[] | null; from: string; limits?: LedgerLimit[] | null; minutes: LedgerMinute[] | null; not_kept?: Gap[] | null; transformer: Transformer; until: string }
   interface LedgerForecast { from: string; load_kw: number; until: string }
@@ -60,7 +64,7 @@ declare namespace API {
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; booked: boolean; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Matches { homes: string[] | null; transformers: string[] | null }
+  interface Matches { accounts?: string[] | null; homes: string[] | null; transformers: string[] | null }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
@@ -78,6 +82,7 @@ declare namespace API {
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
+  interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
@@ -89,6 +94,8 @@ declare namespace API {
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string }
+  interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
+  interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; statements: Statement[] | null; until: string }
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
   interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
@@ -99,6 +106,8 @@ declare namespace API {
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
+  interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; until: string }
+  interface StatementLine { account: string; amount: string; currency: string; events: number; homes: string[] | null; overrides: number; settled_kwh: number }
   interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }
   interface Step { from: number; watts: number }
   interface Story { absent?: string; home: Home; lines: StoryLine[] | null }

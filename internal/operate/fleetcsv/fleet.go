@@ -27,7 +27,7 @@ var (
 		add:      (*Reader).addTransformer,
 	}
 	homeTable = table{
-		columns:  []string{"home_id", "transformer_id", "medical", "floor_below_c", "opt_out_from", "opt_out_until", "status"},
+		columns:  []string{"home_id", "transformer_id", "medical", "floor_below_c", "opt_out_from", "opt_out_until", "status", "account_number", "account_from"},
 		required: []string{"home_id"},
 		add:      (*Reader).addHome,
 	}
@@ -127,6 +127,14 @@ func (r *Reader) addHome(row *row) {
 		FloorBelow:  scaled[protocol.CentiC](row.number("floor_below_c", bounds{0, 20}), 100),
 		OptOuts:     readOptOuts(row),
 	}}
+	if home.Account = row.optionalName("account_number", ""); row.clears("account_number") {
+		home.Account = grid.NoAccount
+	}
+	if from := row.minutes("account_from"); len(from) == 1 && home.Account != "" {
+		home.AccountFrom = from[0]
+	} else if len(from) > 0 {
+		row.fail("account_from is one time, and goes with an account_number")
+	}
 	if !row.has("medical") {
 		home.Blank |= grid.MedicalColumn
 	}

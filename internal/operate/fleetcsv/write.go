@@ -85,7 +85,12 @@ func WriteFleet(fleet grid.Fleet) Files {
 	return files
 }
 
-// HomeCells returns a listed home under Columns(schema.TableHomes), as it imports back unchanged.
+// HomeColumns lists a home's columns, but for those of its account.
+func HomeColumns() []string {
+	return slices.DeleteFunc(Columns(schema.TableHomes), func(column string) bool { return strings.HasPrefix(column, "account_") })
+}
+
+// HomeCells returns a listed home under HomeColumns, as it imports back unchanged.
 func HomeCells(h schema.HomeRow) []string {
 	var from, until []string
 	for _, optOut := range h.OptOuts {

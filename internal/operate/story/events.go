@@ -101,6 +101,7 @@ func (t Teller) obstacle(event schema.Event, home schema.Home, scope []string) s
 		{home.Unenrolled, "It is unenrolled."},
 		{home.Medical, "It is excluded as a medical home."},
 		{optOut != "", optOut},
+		{slices.Contains(home.SparedFrom, event.ID), "The event would take it past its programme's limit on events or hours."},
 		{len(home.Devices) == 0, "It has no device."},
 	} {
 		if o.applies {

@@ -101,6 +101,8 @@ type Outcome struct {
 	Index  uint64           `wire:"180"`
 	At     protocol.Instant `wire:"181"`
 	Answer string           `wire:"182"`
+	// Statement is the id of the one that was issued.
+	Statement string `wire:"1060,since5"`
 }
 
 const (

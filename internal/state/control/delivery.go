@@ -61,7 +61,7 @@ func (b *builder) add(key mark) {
 	b.rows++
 	switch s, u := b.state, b.update; key.kind {
 	case SettingsKey:
-		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained, PastOverrides: s.pastOverrides}
+		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained, Seasons: s.books.seasons(), PastOverrides: s.pastOverrides}
 	case OrderKey:
 		if e := s.event(key.event); e != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict())
@@ -85,6 +85,7 @@ func (b *builder) addHome(id string) {
 		return
 	}
 	row, devices, enrolled := s.Directory.enrolment(id)
+	row.Account = ""
 	home := shard.HomeUpdate{Home: row, Devices: devices, Unenrolled: !enrolled, Passwords: s.passwordsOf(devices)}
 	if pending := s.desired.actions.get(id); pending != nil {
 		for _, action := range pending.list {

@@ -22,7 +22,7 @@ func (s *State) DescribeHome(view *schema.Home, now protocol.Instant) {
 	row := sources.inForce()
 	view.Transformer, view.Feeder = row.Transformer, s.Directory.transformers.get(row.Transformer).Feeder
 	view.FloorBelowC, view.Medical, view.Unenrolled = row.FloorBelow.C(), row.Medical, home.unenrolled
-	view.Corrections.Medical = sources.medical
+	view.Account, view.Corrections.Medical = row.Account, sources.medical
 	if sources.transformer != "" {
 		view.Corrections.ImportedTransformer = sources.imported.Transformer
 	}

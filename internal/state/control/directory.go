@@ -20,6 +20,8 @@ type Directory struct {
 	// enrolledDevices counts the present devices of enrolled homes.
 	enrolledDevices int   `wire:"5"`
 	alike           alike `wire:"-"`
+
+	tenancies table[tenancies, *tenancies] `wire:"1060,since5"`
 }
 
 type transformerRow struct {

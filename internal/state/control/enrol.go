@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -85,6 +86,7 @@ func (s *State) importHome(c *Command, home *homeRow, row *grid.HomeRow) {
 	before := home.sources()
 	after := before.withImport(row.Over(&before.imported))
 	changes := sourceChanges(before, after)
+	d.changeAccount(home, after.imported.Account, cmp.Or(row.AccountFrom, c.At.Minute()))
 	compare(&changes, "status", home.status(), home.statusAfter(row))
 	wasEnrolled := !home.unenrolled
 	d.importStatus(home, row.Status)

@@ -79,6 +79,7 @@ func transformerChanges(before, after grid.Transformer) (changes fieldChanges) {
 
 func homeChanges(before, after grid.Home) (changes fieldChanges) {
 	compare(&changes, "transformer", before.Transformer, after.Transformer)
+	compare(&changes, "account_number", before.Account, after.Account)
 	compare(&changes, "medical", before.Medical, after.Medical)
 	compare(&changes, "floor_below_c", before.FloorBelow, after.FloorBelow)
 	compare(&changes, "opt_outs", optOutsCell(before.OptOuts), optOutsCell(after.OptOuts))

@@ -90,6 +90,7 @@ func (s *State) WriteRows(rows record.Writer) {
 		rows.DeleteRange(homeChangePrefix(0, ""), homeChangePrefix(h.keepFrom, ""))
 	}
 	h.unwritten, h.keepFrom = nil, 0
+	s.books.writeRows(rows)
 }
 
 // HomeChanges returns a function that reads a home's changes from the stored rows, oldest first. It does not need the state.

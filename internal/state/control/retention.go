@@ -76,7 +76,7 @@ func (s *State) expire(now protocol.Instant) {
 		return
 	}
 	s.firstAct = cmp.Or(s.firstUse(), now)
-	before := now.Add(-day * protocol.Millis(s.RetentionInForce()))
+	before := s.books.spare(now.Add(-day*protocol.Millis(s.RetentionInForce())), now)
 	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
 		s.subjects.remove(subjectOfEvent(s.events[0].order.Event).String())
 		s.events = s.events[1:]

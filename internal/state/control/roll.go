@@ -13,7 +13,7 @@ func (d *Directory) ListHomes(from int) (homes []schema.HomeRow, next int) {
 		sources := h.sources()
 		imported, inForce := sources.imported, sources.inForce()
 		row := schema.HomeRow{
-			ID: h.ID, Transformer: imported.Transformer, Medical: imported.Medical, FloorBelowC: imported.FloorBelow.C(), Status: h.status(),
+			ID: h.ID, Account: imported.Account, Transformer: imported.Transformer, Medical: imported.Medical, FloorBelowC: imported.FloorBelow.C(), Status: h.status(),
 			InForce: schema.HomeInForce{Enrolled: !h.unenrolled, Transformer: inForce.Transformer, Medical: inForce.Medical},
 		}
 		for _, span := range imported.OptOuts {
@@ -44,15 +44,7 @@ func (d *Directory) ListDevices(from int) (devices []schema.DeviceRow, next int)
 	return devices, next
 }
 
-// HomeIDs is ListHomes for their ids alone.
-func (d *Directory) HomeIDs(from int) (ids []string, next int) {
-	for next = from; next < min(from+SliceRows, len(d.homes.rows)); next++ {
-		ids = append(ids, d.homes.rows[next].ID)
-	}
-	return ids, next
-}
-
-// TransformerIDs is HomeIDs for transformers.
+// TransformerIDs is ListHomes for the ids of transformers.
 func (d *Directory) TransformerIDs(from int) (ids []string, next int) {
 	for next = from; next < min(from+SliceRows, len(d.transformers.rows)); next++ {
 		ids = append(ids, d.transformers.rows[next].ID)

@@ -82,6 +82,7 @@ type State struct {
 	sparedUntil protocol.Instant `wire:"201"`
 
 	webhook webhook `wire:"70"`
+	books   books   `wire:"1060,since5"`
 
 	nodes          table[node, *node] `wire:"17"`
 	lastInvitation uint64             `wire:"18"`

@@ -33,6 +33,7 @@ func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	s.shortening.advance(c.At, now)
 	s.expire(now)
 	s.dropStrayDocuments()
+	s.sweepBooks(now)
 	for i := len(s.requests.rows) - 1; i >= 0; i-- {
 		if r := &s.requests.rows[i]; now.Sub(r.at) > requestsKept && s.event(r.outcome.Event) == nil {
 			s.requests.remove(r.id)

@@ -17,6 +17,7 @@ func WireMessages() []wire.Message {
 		new(Batch),
 		new(Call),
 		new(CallSeries),
+		new(Close),
 		new(Command),
 		new(Confirm),
 		new(ContinueImport),
@@ -26,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(Derate),
 		new(Directory),
 		new(DocumentWrite),
+		new(FilePages),
 		new(Forced),
 		new(Found),
 		new(FreeHome),
@@ -47,7 +49,9 @@ func WireMessages() []wire.Message {
 		new(OptOut),
 		new(Outcome),
 		new(Pad),
+		new(Paper),
 		new(Posted),
+		new(Programme),
 		new(PutOperator),
 		new(Raise),
 		new(RaiseLevel),
@@ -55,6 +59,7 @@ func WireMessages() []wire.Message {
 		new(Redate),
 		new(Reenrol),
 		new(RemoveOperator),
+		new(RemoveProgramme),
 		new(RetireNode),
 		new(Revise),
 		new(Revoke),
@@ -70,6 +75,7 @@ func WireMessages() []wire.Message {
 		new(Stage),
 		new(StartClock),
 		new(State),
+		new(Statement),
 		new(Sweep),
 		new(Tally),
 		new(Timer),
@@ -84,6 +90,7 @@ func WireMessages() []wire.Message {
 		new(action),
 		new(alarm),
 		new(askedAction),
+		new(books),
 		new(custody),
 		new(datedCommand),
 		new(dating),
@@ -93,6 +100,7 @@ func WireMessages() []wire.Message {
 		new(doneRelease),
 		new(event),
 		new(fieldChange),
+		new(filing),
 		new(followingChange),
 		new(given),
 		new(homeActions),
@@ -114,6 +122,7 @@ func WireMessages() []wire.Message {
 		new(subject),
 		new(subjectIndex),
 		new(suspension),
+		new(tenancies),
 		new(transformerRow),
 		new(webhook),
 		new(zone),
@@ -336,6 +345,36 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *FilePages:
+		w.Needs(5, "FilePages", func() {
+			at := w.Begin(1060)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Programme:
+		w.Needs(5, "Programme", func() {
+			at := w.Begin(1061)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *RemoveProgramme:
+		w.Needs(5, "RemoveProgramme", func() {
+			at := w.Begin(1062)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Close:
+		w.Needs(5, "Close", func() {
+			at := w.Begin(1063)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Statement:
+		w.Needs(5, "Statement", func() {
+			at := w.Begin(1064)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -544,6 +583,26 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 951:
 			m := new(Amend)
+			*v = m
+			r.Member(m)
+		case 1060:
+			m := new(FilePages)
+			*v = m
+			r.Member(m)
+		case 1061:
+			m := new(Programme)
+			*v = m
+			r.Member(m)
+		case 1062:
+			m := new(RemoveProgramme)
+			*v = m
+			r.Member(m)
+		case 1063:
+			m := new(Close)
+			*v = m
+			r.Member(m)
+		case 1064:
+			m := new(Statement)
 			*v = m
 			r.Member(m)
 		default:
@@ -821,6 +880,74 @@ func (m *CallSeries) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *CallSeries) ClearWire() {
 	wire.Zero(&m.Calls)
+}
+
+// WriteWire is for package wire.
+func (m *Close) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	{
+		at := w.Enter(2)
+		m.Book.WriteWire(w)
+		w.Leave(2, at)
+	}
+	{
+		at := w.Enter(3)
+		m.Sum.WriteWire(w)
+		w.Leave(3, at)
+	}
+	if m.MeanKW != 0 {
+		w.Float64(4, float64(m.MeanKW))
+	}
+	if m.FirmKW != 0 {
+		w.Float64(5, float64(m.FirmKW))
+	}
+	if m.CutKWh != 0 {
+		w.Float64(6, float64(m.CutKWh))
+	}
+	if m.ReboundKWh != 0 {
+		w.Float64(7, float64(m.ReboundKWh))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Close) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			end := r.Enter()
+			m.Book.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			end := r.Enter()
+			m.Sum.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			wire.ReadFloat64(r, &m.MeanKW)
+		case 5:
+			wire.ReadFloat64(r, &m.FirmKW)
+		case 6:
+			wire.ReadFloat64(r, &m.CutKWh)
+		case 7:
+			wire.ReadFloat64(r, &m.ReboundKWh)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Close) ClearWire() {
+	wire.Zero(&m.Event)
+	m.Book.ClearWire()
+	m.Sum.ClearWire()
+	wire.Zero(&m.MeanKW)
+	wire.Zero(&m.FirmKW)
+	wire.Zero(&m.CutKWh)
+	wire.Zero(&m.ReboundKWh)
 }
 
 // WriteWire is for package wire.
@@ -1241,6 +1368,16 @@ func (m *Directory) WriteWire(w *wire.Writer) {
 	if m.enrolledDevices != 0 {
 		w.Int(5, int64(m.enrolledDevices))
 	}
+	if w.Has(5) {
+		if len(m.tenancies.rows) > 0 {
+			for i := range m.tenancies.rows {
+				at := w.Begin(1060)
+				m.tenancies.rows[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1266,6 +1403,11 @@ func (m *Directory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadInt(r, &m.enrolledDevices)
+		case 1060:
+			next := wire.Next(r, &m.tenancies.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1279,6 +1421,7 @@ func (m *Directory) ClearWire() {
 	wire.Zero(&m.homes)
 	wire.Zero(&m.devices)
 	wire.Zero(&m.enrolledDevices)
+	wire.Zero(&m.tenancies)
 }
 
 // FinishWire is for package wire.
@@ -1291,6 +1434,9 @@ func (m *Directory) FinishWire(r *wire.Reader) {
 	}
 	if !r.Failed() {
 		m.devices.afterDecode()
+	}
+	if !r.Failed() {
+		m.tenancies.afterDecode()
 	}
 	if !r.Failed() {
 		m.afterDecode()
@@ -1353,6 +1499,46 @@ func (m *DocumentWrite) ClearWire() {
 	wire.Zero(&m.Needs)
 	wire.Zero(&m.Beside)
 	wire.Zero(&m.Replaces)
+}
+
+// WriteWire is for package wire.
+func (m *FilePages) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.Digest) {
+		w.Bytes(1, m.Digest[:])
+	}
+	if m.From != 0 {
+		w.Int(2, int64(m.From))
+	}
+	if len(m.Pages) > 0 {
+		for i := range m.Pages {
+			w.Bytes(3, m.Pages[i])
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *FilePages) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			r.ByteArray(m.Digest[:])
+		case 2:
+			wire.ReadInt(r, &m.From)
+		case 3:
+			next := wire.Next(r, &m.Pages)
+			wire.ReadBytes(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *FilePages) ClearWire() {
+	wire.Zero(&m.Digest)
+	wire.Zero(&m.From)
+	wire.Zero(&m.Pages)
 }
 
 // WriteWire is for package wire.
@@ -2133,6 +2319,11 @@ func (m *Outcome) WriteWire(w *wire.Writer) {
 	if m.Answer != "" {
 		w.String(182, string(m.Answer))
 	}
+	if w.Has(5) {
+		if m.Statement != "" {
+			w.String(1060, string(m.Statement))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2158,6 +2349,8 @@ func (m *Outcome) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.At)
 		case 182:
 			wire.ReadString(r, &m.Answer)
+		case 1060:
+			wire.ReadString(r, &m.Statement)
 		default:
 			r.Skip()
 		}
@@ -2174,6 +2367,7 @@ func (m *Outcome) ClearWire() {
 	wire.Zero(&m.Index)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Answer)
+	wire.Zero(&m.Statement)
 }
 
 // WriteWire is for package wire.
@@ -2192,6 +2386,36 @@ func (m *Pad) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Pad) ClearWire() {
+}
+
+// WriteWire is for package wire.
+func (m *Paper) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.Digest) {
+		w.Bytes(1, m.Digest[:])
+	}
+	if m.Pages != 0 {
+		w.Int(2, int64(m.Pages))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Paper) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			r.ByteArray(m.Digest[:])
+		case 2:
+			wire.ReadInt(r, &m.Pages)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Paper) ClearWire() {
+	wire.Zero(&m.Digest)
+	wire.Zero(&m.Pages)
 }
 
 // WriteWire is for package wire.
@@ -2234,6 +2458,50 @@ func (m *Posted) ClearWire() {
 	wire.Zero(&m.Refused)
 	wire.Zero(&m.Failure)
 	wire.Zero(&m.Early)
+}
+
+// WriteWire is for package wire.
+func (m *Programme) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+	{
+		at := w.Enter(2)
+		m.Limits.WriteWire(w)
+		w.Leave(2, at)
+	}
+	{
+		at := w.Enter(3)
+		m.Rate.WriteWire(w)
+		w.Leave(3, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Programme) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		case 2:
+			end := r.Enter()
+			m.Limits.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			end := r.Enter()
+			m.Rate.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Programme) ClearWire() {
+	wire.Zero(&m.Name)
+	m.Limits.ClearWire()
+	m.Rate.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2452,6 +2720,30 @@ func (m *RemoveOperator) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *RemoveOperator) ClearWire() {
+	wire.Zero(&m.Name)
+}
+
+// WriteWire is for package wire.
+func (m *RemoveProgramme) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *RemoveProgramme) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *RemoveProgramme) ClearWire() {
 	wire.Zero(&m.Name)
 }
 
@@ -3163,6 +3455,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Leave(910, at)
 		}
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1060)
+			m.books.WriteWire(w)
+			w.Leave(1060, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3327,6 +3626,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.pastOverrides.ReadWire(r)
 			r.Leave(end)
+		case 1060:
+			end := r.Enter()
+			m.books.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3373,6 +3676,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.word)
 	wire.Zero(&m.trust)
 	m.pastOverrides.ClearWire()
+	m.books.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -3397,6 +3701,103 @@ func (m *State) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.subjects.afterDecode()
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Statement) WriteWire(w *wire.Writer) {
+	if m.Programme != "" {
+		w.String(1, string(m.Programme))
+	}
+	if m.From != 0 {
+		w.Int(2, int64(m.From))
+	}
+	if m.Until != 0 {
+		w.Int(3, int64(m.Until))
+	}
+	{
+		at := w.Enter(4)
+		m.Rate.WriteWire(w)
+		w.Leave(4, at)
+	}
+	if len(m.Events) > 0 {
+		at := w.Begin(5)
+		for i := range m.Events {
+			w.PutUint(uint64(m.Events[i]))
+		}
+		w.End(at)
+	}
+	{
+		at := w.Enter(6)
+		m.Paper.WriteWire(w)
+		w.Leave(6, at)
+	}
+	if m.Lines != 0 {
+		w.Int(7, int64(m.Lines))
+	}
+	{
+		at := w.Enter(8)
+		m.Total.WriteWire(w)
+		w.Leave(8, at)
+	}
+	if m.at != 0 {
+		w.Int(9, int64(m.at))
+	}
+	if m.by != "" {
+		w.String(10, string(m.by))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Statement) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Programme)
+		case 2:
+			wire.ReadInt(r, &m.From)
+		case 3:
+			wire.ReadInt(r, &m.Until)
+		case 4:
+			end := r.Enter()
+			m.Rate.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			rows := wire.Extend(&m.Events, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 6:
+			end := r.Enter()
+			m.Paper.ReadWire(r)
+			r.Leave(end)
+		case 7:
+			wire.ReadInt(r, &m.Lines)
+		case 8:
+			end := r.Enter()
+			m.Total.ReadWire(r)
+			r.Leave(end)
+		case 9:
+			wire.ReadInt(r, &m.at)
+		case 10:
+			wire.ReadString(r, &m.by)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Statement) ClearWire() {
+	wire.Zero(&m.Programme)
+	wire.Zero(&m.From)
+	wire.Zero(&m.Until)
+	m.Rate.ClearWire()
+	wire.Zero(&m.Events)
+	m.Paper.ClearWire()
+	wire.Zero(&m.Lines)
+	m.Total.ClearWire()
+	wire.Zero(&m.at)
+	wire.Zero(&m.by)
 }
 
 // WriteWire is for package wire.
@@ -4042,6 +4443,80 @@ func (m *askedAction) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *books) WriteWire(w *wire.Writer) {
+	if len(m.programmes) > 0 {
+		for i := range m.programmes {
+			at := w.Begin(1)
+			m.programmes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.closed) > 0 {
+		for i := range m.closed {
+			at := w.Begin(2)
+			m.closed[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.statements) > 0 {
+		for i := range m.statements {
+			at := w.Begin(3)
+			m.statements[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.papers) > 0 {
+		for i := range m.papers {
+			at := w.Begin(4)
+			m.papers[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *books) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.programmes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.closed)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.statements)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			next := wire.Next(r, &m.papers)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *books) ClearWire() {
+	wire.Zero(&m.programmes)
+	wire.Zero(&m.closed)
+	wire.Zero(&m.statements)
+	wire.Zero(&m.papers)
+}
+
+// WriteWire is for package wire.
 func (m *custody) WriteWire(w *wire.Writer) {
 	if m.home != "" {
 		w.String(1, string(m.home))
@@ -4641,6 +5116,40 @@ func (m *fieldChange) ClearWire() {
 	wire.Zero(&m.field)
 	wire.Zero(&m.old)
 	wire.Zero(&m.new)
+}
+
+// WriteWire is for package wire.
+func (m *filing) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Paper.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.at != 0 {
+		w.Int(2, int64(m.at))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *filing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Paper.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.at)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *filing) ClearWire() {
+	m.Paper.ClearWire()
+	wire.Zero(&m.at)
 }
 
 // WriteWire is for package wire.
@@ -5655,6 +6164,44 @@ func (m *suspension) ReadWire(r *wire.Reader) {
 func (m *suspension) ClearWire() {
 	wire.Zero(&m.event)
 	wire.Zero(&m.revision)
+}
+
+// WriteWire is for package wire.
+func (m *tenancies) WriteWire(w *wire.Writer) {
+	if m.home != "" {
+		w.String(1, string(m.home))
+	}
+	if len(m.list) > 0 {
+		for i := range m.list {
+			at := w.Begin(2)
+			m.list[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *tenancies) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.home)
+		case 2:
+			next := wire.Next(r, &m.list)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *tenancies) ClearWire() {
+	wire.Zero(&m.home)
+	wire.Zero(&m.list)
 }
 
 // WriteWire is for package wire.

@@ -19,7 +19,7 @@ func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 	events := a.servedBy(d, plan)
 	d.serve(plan.Version, events)
 	a.mention(events, func(e *Event) {
-		if !a.endsBefore(plan, slot, e) {
+		if !a.endsBefore(plan, slot, e) && !a.Spared(&a.Homes[d.home], e, a.now) {
 			e.Planned.add(slot)
 		}
 		e.PlansEnd = max(e.PlansEnd, plan.End())

@@ -14,6 +14,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
@@ -55,6 +56,9 @@ type State struct {
 	FirstEvent protocol.EventID `wire:"9"`
 	Filed      Filed            `wire:"45"`
 	Recent     []MeterMinute    `wire:"180,columns,delta"`
+
+	// Seasons has the limits of every programme.
+	Seasons []season.Limits `wire:"1060,since5"`
 
 	Sections     []*Section     `wire:"10"`
 	Transformers []*Transformer `wire:"11"`

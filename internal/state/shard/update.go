@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/schema"
 )
 
@@ -40,6 +41,8 @@ type Update struct {
 type Settings struct {
 	Freeze Freeze `wire:"1"`
 	Retain Retain `wire:"2"`
+
+	Seasons []season.Limits `wire:"1060,since5"`
 
 	PastOverrides PastOverrides `wire:"910,since5"`
 }
@@ -103,6 +106,7 @@ func (u *Update) apply(a *applier) error {
 	}
 	if u.Settings != nil && u.Version > a.SettingsVersion {
 		a.SettingsVersion, a.PastOverrides = u.Version, u.Settings.PastOverrides
+		a.Seasons = u.Settings.Seasons
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
 	}
 	for _, zone := range u.Weather {

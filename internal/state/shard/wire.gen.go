@@ -3503,6 +3503,16 @@ func (m *Settings) WriteWire(w *wire.Writer) {
 			w.Leave(910, at)
 		}
 	}
+	if w.Has(5) {
+		if len(m.Seasons) > 0 {
+			for i := range m.Seasons {
+				at := w.Begin(1060)
+				m.Seasons[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3521,6 +3531,11 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.PastOverrides.ReadWire(r)
 			r.Leave(end)
+		case 1060:
+			next := wire.Next(r, &m.Seasons)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3532,6 +3547,7 @@ func (m *Settings) ClearWire() {
 	m.Freeze.ClearWire()
 	m.Retain.ClearWire()
 	m.PastOverrides.ClearWire()
+	wire.Zero(&m.Seasons)
 }
 
 // WriteWire is for package wire.
@@ -3744,6 +3760,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Leave(910, at)
 		}
 	}
+	if w.Has(5) {
+		if len(m.Seasons) > 0 {
+			for i := range m.Seasons {
+				at := w.Begin(1060)
+				m.Seasons[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3861,6 +3887,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.PastOverrides.ReadWire(r)
 			r.Leave(end)
+		case 1060:
+			next := wire.Next(r, &m.Seasons)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3894,6 +3925,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Reminded)
 	wire.Zero(&m.Undated)
 	m.PastOverrides.ClearWire()
+	wire.Zero(&m.Seasons)
 }
 
 // FinishWire is for package wire.

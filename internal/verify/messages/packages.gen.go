@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/public"
@@ -45,6 +46,7 @@ var ByFolder = map[string][]wire.Message{
 	"internal/edge/relay":              relay.WireMessages(),
 	"internal/model/commitment":        commitment.WireMessages(),
 	"internal/model/grid":              grid.WireMessages(),
+	"internal/model/season":            season.WireMessages(),
 	"internal/state/control":           control.WireMessages(),
 	"internal/state/ledger":            ledger.WireMessages(),
 	"internal/state/public":            public.WireMessages(),

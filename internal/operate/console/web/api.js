@@ -153,6 +153,21 @@ export const unenrol = (home, conditions) => change('DELETE', path`/homes/${home
 /** @type {(home: string, conditions: Conditions) => Promise<void>} */
 export const enrol = (home, conditions) => change('POST', path`/homes/${home}/enrol`, conditions);
 
+/** @type {() => Promise<API.Programme[]>} */
+export const programmes = () => call('GET', '/programmes');
+/** @type {(name: string, terms: API.Programme, conditions: Conditions) => Promise<void>} */
+export const setProgramme = (name, terms, conditions) => change('PUT', path`/programmes/${name}`, conditions, terms);
+/** @type {(name: string, conditions: Conditions) => Promise<void>} */
+export const removeProgramme = (name, conditions) => change('DELETE', path`/programmes/${name}`, conditions);
+/** @type {(name: string, period: string) => Promise<API.SeasonReport>} */
+export const seasonReport = (name, period) => call('GET', `${path`/programmes/${name}/report`}?${period}`);
+/** @type {(issue: API.Issue) => Promise<API.Statement>} */
+export const foreseeStatement = issue => call('POST', '/statements?dry_run=true', issue);
+/** @type {(issue: API.Issue, requestID: string) => Promise<API.Statement>} */
+export const issueStatement = (issue, requestID) => planned(path`/statements?request_id=${requestID}`, issue);
+/** @type {(account: string) => Promise<API.Account>} */
+export const account = account => call('GET', path`/accounts/${account}`);
+
 /** It has no time limit, since a large event's record takes long to sort. @type {(event: string, kind: string, after: string) => Promise<API.RecordPage>} */
 export const recordPage = (event, kind, after) => request('GET', path`/record/page?event=${event}&kind=${kind}&after=${after}`, readJSON);
 

@@ -43,6 +43,19 @@ function timeAxis(span, x, bottom) {
   return svg('g', {}, marks);
 }
 
+/** Grid lines that cover some values and zero. @param {number[]} all @param {string} unit @param {number} left @param {number} width @param {number} bottom */
+function valueAxis(all, unit, left, width, bottom) {
+  const { values, digits } = levels(Math.min(0, ...all), Math.max(0, ...all));
+  const y = (/** @type {number} */ value) =>
+    Math.round(10 * (bottom - ((bottom - margin.top) * (value - values[0])) / (values[values.length - 1] - values[0]))) / 10;
+  const axis = [
+    svg('text.end', { x: left - 8, y: 11 }, unit),
+    svg('g', {}, values.map(value => [
+      svg(value === 0 ? 'line.zero' : 'line.grid', { x1: left, x2: width - margin.right, y1: y(value), y2: y(value) }),
+      svg('text.end', { x: left - 8, y: y(value) + 4 }, number(value, digits))]))];
+  return { y, digits, axis };
+}
+
 /** @param {Series} series @param {(at: number) => number} x @param {(value: number) => number} y */
 function outline({ steps, area, smooth }, x, y) {
   if (area) return steps.map(s => `M${x(s.from)},${y(s.low ?? 0)}V${y(s.value)}H${x(s.until)}V${y(s.low ?? 0)}Z`).join('');
@@ -66,16 +79,11 @@ export function legend(series) {
 export function timeChart({ unit, span, series, share, height = 280, shaded, left = margin.left }) {
   const [width, bottom] = [widthOf(share), height - margin.bottom];
   const all = series.flatMap(s => s.steps.flatMap(step => [step.value, step.low ?? 0]));
-  const { values, digits } = levels(Math.min(0, ...all), Math.max(0, ...all));
+  const { y, digits, axis } = valueAxis(all, unit, left, width, bottom);
   const x = timeScale(span, left, width - margin.right);
-  const y = (/** @type {number} */ value) =>
-    Math.round(10 * (bottom - ((bottom - margin.top) * (value - values[0])) / (values[values.length - 1] - values[0]))) / 10;
   return svg('svg.chart', { viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': series.map(s => s.name).join(', ') },
     svg('rect.shaded', shaded ? { x: x(shaded.from), width: Math.max(0, x(shaded.until) - x(shaded.from)), y: margin.top, height: bottom - margin.top } : {}),
-    svg('text.end', { x: left - 8, y: 11 }, unit),
-    svg('g', {}, values.map(value => [
-      svg(value === 0 ? 'line.zero' : 'line.grid', { x1: left, x2: width - margin.right, y1: y(value), y2: y(value) }),
-      svg('text.end', { x: left - 8, y: y(value) + 4 }, number(value, digits))])),
+    axis,
     timeAxis(span, x, bottom),
     series.map(s => svg(`path.${s.area ? 'area' : 'line'}.${s.look}`, { d: outline(s, x, y) })),
     readings(span, series, x, bottom, value => `${number(value, digits + 1)} ${unit}`));
@@ -131,4 +139,21 @@ export function columnChart(columns) {
       svg('text.middle.strong', { x: middle, y: top - 8 }, column.text),
       svg('text.middle', { x: middle, y: bottom + 17 }, column.label));
   }));
+}
+
+/**
+ * Bars side by side, a group for each of some things in order.
+ * @param {{unit: string, looks: {name: string, look: string}[], groups: {label: string, title: string, values: number[]}[]}} chart
+ */
+export function pairedBars({ unit, looks, groups }) {
+  const [width, height, labelWidth] = [widthOf(1), 220, 90];
+  const bottom = height - margin.bottom;
+  const { y, digits, axis } = valueAxis(groups.flatMap(group => group.values), unit, margin.left, width, bottom);
+  const pitch = Math.min(labelWidth, (width - margin.left - margin.right) / groups.length);
+  const bar = (0.8 * pitch) / looks.length;
+  return svg('svg.chart', { viewBox: `0 0 ${width} ${height}`, role: 'img', 'aria-label': looks.map(each => each.name).join(', ') }, axis,
+    groups.map(({ label, title, values }, i) => svg('g', { transform: `translate(${margin.left + (i + 0.1) * pitch})` },
+      svg('title', {}, [`${title}, ${label}`, ...values.map((value, k) => `${looks[k].name}: ${number(value, digits + 1)} ${unit}`)].join('\n')),
+      values.map((value, k) => svg(`rect.area.${looks[k].look}`, { x: k * bar, width: bar, y: y(Math.max(0, value)), height: Math.abs(y(value) - y(0)) })),
+      i % Math.ceil(labelWidth / pitch) === 0 && svg('text.middle', { x: 0.4 * pitch, y: bottom + 17 }, label))));
 }

@@ -76,6 +76,9 @@ const momentWithYear = timeFormat({ year: 'numeric', day: 'numeric', month: 'sho
 const year = timeFormat({ year: 'numeric' });
 /** Names the year unless it is this one. @param {string | number | undefined} at */
 export const moment = at => (year(at) === year(now()) ? momentThisYear : momentWithYear)(at);
+export const wholeDate = timeFormat({ year: 'numeric', day: 'numeric', month: 'short' });
+/** A moment's local day, as a date field has it. @param {number} at */
+export const dateOf = at => new Date(at + offsetAt(at)).toISOString().slice(0, 10);
 const offsetName = timeFormat({ timeZoneName: 'longOffset' });
 
 /** @param {string | undefined} at */

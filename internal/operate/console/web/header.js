@@ -10,7 +10,9 @@ const tabs = /** @type {const} */ ([
   ['/plan', 'Plan and call', /^#\/plan/],
   ['/transformers', 'Transformers', /^#\/transformers/],
   ['/quality', 'Data', /^#\/quality/],
-  ['/record', 'Record', /^#\/(record|homes)/],
+  ['/residents', 'Residents', /^#\/(residents|homes|accounts)/],
+  ['/season', 'Season', /^#\/season/],
+  ['/record', 'Record', /^#\/record/],
   ['/cluster', 'Cluster', /^#\/cluster/],
 ]);
 
@@ -41,7 +43,6 @@ export function header() {
   const { health } = status;
   return [
     brand,
-    h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
     readout('Fleet load', lostContact() ? 'unknown' : fleetLoad(status)),
     readout(`${day(now())}${status.speed ? ` · simulated ×${status.speed}` : ''}`, clockToSecond(now())),
     readout('Data from', status.as_of ? age(status.as_of) : 'none',
@@ -50,6 +51,7 @@ export function header() {
       ? readout('Cluster', 'no contact', 'critical')
       : readout('Cluster', `${health.state} · ${health.servers_up} of ${health.servers}`, healthTones[health.state]),
     h('button.readout.operator', { onclick: signOut, title: `Sign out ${operator.name}` }, h('div.label', {}, `${operator.role} · sign out`), operator.name),
+    h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
   ];
 }
 

@@ -13,6 +13,8 @@ import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
 import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
+import { account, residents } from './screens/residents.js';
+import { season } from './screens/season.js';
 import { transformers } from './screens/transformers.js';
 import { session } from './session.js';
 import { empty, explain, field, keepCurrent, reportPartialEdit } from './widgets.js';
@@ -26,6 +28,9 @@ const serversMs = 60_000;
 const routes = [
   [/^\/plan$/, plan],
   [/^\/record$/, record],
+  [/^\/season$/, season],
+  [/^\/residents$/, residents],
+  [/^\/accounts\/(.+)$/, account],
   [/^\/events\/(.+)$/, event, 'live'],
   [/^\/homes\/(.+)$/, home, 'live'],
   [/^\/transformers\/(.+)$/, ledger, 'live'],

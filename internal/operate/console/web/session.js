@@ -30,9 +30,10 @@ export function serversOffset(at) {
   return session.status?.zone_offsets?.find(span => Date.parse(span.from) <= at && at < Date.parse(span.until));
 }
 
-export function mayOperate() {
-  return session.operator !== undefined && session.operator.role !== 'viewer';
-}
+/** @param {string[]} roles */
+export const hasRole = (...roles) => roles.includes(session.operator?.role ?? '');
+
+export const mayOperate = () => hasRole('operator', 'admin');
 
 /** Asks for the screen to be drawn again now. */
 export function refresh() {

@@ -92,9 +92,12 @@ export function search(name, route, ...content) {
   return h(name, { onsubmit }, ...content);
 }
 
-/** A button that changes something, and so is not for viewers. @param {string} name @param {string} text @param {() => unknown} onclick */
-export function control(name, text, onclick) {
-  return h(name, { type: 'button', onclick, disabled: !mayOperate(), title: mayOperate() ? undefined : 'Needs the role operator' }, text);
+/**
+ * A button that changes something, and so is not for every role.
+ * @param {string} name @param {string} text @param {() => unknown} onclick @param {string} lacking the role that it needs, unless that is had
+ */
+export function control(name, text, onclick, lacking = mayOperate() ? '' : 'operator') {
+  return h(name, { type: 'button', onclick, disabled: lacking !== '', title: lacking ? `Needs the role ${lacking}` : undefined }, text);
 }
 
 /**

@@ -7,6 +7,7 @@ import { count, kw, minuteMs, moment, number, words } from '../format.js';
 import { now } from '../session.js';
 import { ago, badge, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
 import { during, enrolment, optOutsOf } from './corrections.js';
+import { programmePanel } from './residents.js';
 import { outstanding } from './shared.js';
 
 /** By the protocol's number. @type {[string, import('../widgets.js').Tone][]} */
@@ -38,6 +39,7 @@ export async function home(query, id) {
       '#Reading': device => (device.silent && reading(device) !== '–' ? `was ${reading(device)}` : reading(device)),
     }, 'No devices are enrolled.')),
     enrolment(home),
+    programmePanel(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
       [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, `record-home-${id}${event && `-event-${event}`}`)],
       story(lines ?? [], absent, query.has('all'), api.path`/homes/${id}?event=${event}`)),

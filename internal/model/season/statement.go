@@ -1,0 +1,129 @@
+package season
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/protocol"
+)
+
+// Tenancy is an account that a home had until some minute.
+type Tenancy struct {
+	Account string          `wire:"1"`
+	Until   protocol.Minute `wire:"2"`
+}
+
+// Payee says whom a home's earnings go to.
+type Payee struct {
+	Home, Account string
+	Enrolled      bool
+	// Former is oldest first.
+	Former []Tenancy
+}
+
+// At returns the account that is paid for an event that starts in some minute.
+func (p *Payee) At(start protocol.Minute) string {
+	for _, former := range p.Former {
+		if start < former.Until {
+			return former.Account
+		}
+	}
+	return p.Account
+}
+
+// Succeed returns a home's former accounts, once the present one is replaced from some minute on. An earlier
+// minute than some former change corrects that too. A home's first account is paid for all its past.
+func Succeed(former []Tenancy, present string, from protocol.Minute) []Tenancy {
+	if i := slices.IndexFunc(former, func(t Tenancy) bool { return t.Until >= from }); i >= 0 {
+		former, present = former[:i], former[i].Account
+	}
+	if present == "" {
+		return former
+	}
+	return append(slices.Clip(former), Tenancy{present, from})
+}
+
+// Line is one account's part of a statement. A home that has no account has a line to itself.
+type Line struct {
+	Account string   `wire:"1"`
+	Homes   []string `wire:"2"`
+	Sum     `wire:"3"`
+}
+
+// Sheet is a page of a statement.
+type Sheet struct {
+	Lines []Line `wire:"1"`
+}
+
+// Tally adds up books by account.
+type Tally struct {
+	payees []Payee // by position
+	sums   []Sum
+	former map[tenant]*Sum
+}
+
+type tenant struct {
+	home    int32
+	account string
+}
+
+// NewTally returns an empty tally for all the directory's homes, in order of position.
+func NewTally(payees []Payee) *Tally {
+	return &Tally{payees: payees, sums: make([]Sum, len(payees)), former: map[tenant]*Sum{}}
+}
+
+// Add counts a page of the book of an event.
+func (t *Tally) Add(page *Page, start protocol.Minute, rate Rate) {
+	for _, row := range page.Rows {
+		sum := &t.sums[row.Home]
+		if payee := &t.payees[row.Home]; len(payee.Former) > 0 && payee.At(start) != payee.Account {
+			key := tenant{row.Home, payee.At(start)}
+			if sum = t.former[key]; sum == nil {
+				sum = new(Sum)
+				t.former[key] = sum
+			}
+		}
+		sum.Count(row, rate.Pay(row.Wh))
+	}
+}
+
+// Lines returns, in order of account, a line for each that is enrolled or has a row.
+func (t *Tally) Lines() []Line {
+	lines := make([]Line, 0, len(t.payees)+len(t.former))
+	for i, payee := range t.payees {
+		if payee.Enrolled || t.sums[i].Rows > 0 {
+			lines = append(lines, Line{payee.Account, []string{payee.Home}, t.sums[i]})
+		}
+	}
+	for key, sum := range t.former {
+		lines = append(lines, Line{key.account, []string{t.payees[key.home].Home}, *sum})
+	}
+	slices.SortFunc(lines, func(a, b Line) int {
+		if a.Account != b.Account {
+			return cmp.Compare(a.Account, b.Account)
+		}
+		return cmp.Compare(a.Homes[0], b.Homes[0])
+	})
+	joined := lines[:0]
+	for _, line := range lines {
+		if n := len(joined) - 1; n >= 0 && line.Account != "" && joined[n].Account == line.Account {
+			joined[n].Homes = append(joined[n].Homes, line.Homes...)
+			joined[n].Add(line.Sum)
+		} else {
+			joined = append(joined, line)
+		}
+	}
+	return joined
+}
+
+// Print returns the pages of a statement, and its total.
+func Print(lines []Line) (pages [][]byte, total Sum) {
+	for chunk := range slices.Chunk(lines, PageRows) {
+		pages = append(pages, wire.Append(nil, &Sheet{chunk}))
+	}
+	for i := range lines {
+		total.Add(lines[i].Sum)
+	}
+	return pages, total
+}

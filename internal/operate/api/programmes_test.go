@@ -1,0 +1,22 @@
+package api_test
+
+import (
+	"context"
+
+	"northmere.example/rebound/schema"
+)
+
+func (b *slowReads) Programmes(context.Context) ([]schema.Programme, error) { return nil, b.work() }
+func (b *slowReads) Statements(context.Context) ([]schema.Statement, error) { return nil, b.work() }
+func (b *slowReads) SeasonReport(context.Context, string, schema.Period) (none schema.SeasonReport, _ error) {
+	return none, b.work()
+}
+func (b *slowReads) DraftLines(context.Context, string, schema.Period, func(schema.StatementLine) error) error {
+	return b.work()
+}
+func (b *slowReads) StatementLines(context.Context, string, func(schema.StatementLine) error) error {
+	return b.work()
+}
+func (b *slowReads) Account(context.Context, string) (none schema.Account, _ error) {
+	return none, b.work()
+}

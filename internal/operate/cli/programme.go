@@ -1,0 +1,190 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/schema"
+)
+
+func newProgrammeCommand() *cobra.Command {
+	return family("programme", "Set a season's rate and limits, and report on it",
+		timed(&cobra.Command{Use: "list", Short: "List programmes"}, listProgrammes),
+		onProgramme(newSetProgrammeCommand()),
+		onProgramme(confirming(changing(&cobra.Command{Use: "remove NAME", Short: "Remove a programme that has no statement"}, func(s *session, args []string) error {
+			if err := s.confirmThat("Its limits will no longer hold, and its events will earn nothing."); err != nil {
+				return err
+			}
+			return s.done(s.change().RemoveProgramme(s.ctx, args[0]), "Programme %s is removed.", args[0])
+		}))),
+		onProgramme(exporting(periodFlags(timed(&cobra.Command{Use: "report NAME", Short: "Set what each event promised beside what it delivered; with --out, as CSV"}, reportSeason)))),
+	)
+}
+
+func onProgramme(command *cobra.Command) *cobra.Command {
+	return completing(command, func(s *session) (names []string, err error) {
+		programmes, err := s.Programmes(s.ctx)
+		for _, p := range programmes {
+			names = append(names, p.Name)
+		}
+		return names, err
+	})
+}
+
+func periodFlags(command *cobra.Command) *cobra.Command {
+	command.Flags().String("from", "", "only events that start from this `time`; a date alone is the start of that day")
+	command.Flags().String("until", "", "only events that start before this `time`")
+	return command
+}
+
+func listProgrammes(s *session, _ []string) error {
+	programmes, err := s.Programmes(s.ctx)
+	return s.show(programmes, err, func(p page) {
+		if len(programmes) == 0 {
+			p.line("There is no programme. Add one with 'rebound programme set'.")
+			return
+		}
+		p.heading("NAME", "FROM", "UNTIL", "A KWH EARNS", "A HOME'S LIMITS")
+		for _, each := range programmes {
+			p.row(each.Name, s.format(each.From, dated), s.format(each.Until, dated), each.RatePerKWh+" "+each.Currency, limitsOf(each))
+		}
+	})
+}
+
+// dated is the layout of a time that may be in another year.
+const dated = "2 Jan 2006 15:04 MST"
+
+func limitsOf(p schema.Programme) string {
+	var parts []string
+	add := func(most float64, noun, per string) {
+		if most == 1 {
+			parts = append(parts, fmt.Sprintf("1 %s a %s", noun, per))
+		} else if most != 0 {
+			parts = append(parts, fmt.Sprintf("%.5g %ss a %s", most, noun, per))
+		}
+	}
+	add(float64(p.MaxEvents), "event", "season")
+	add(p.MaxHours, "hour", "season")
+	add(float64(p.MaxEventsPerDay), "event", "day")
+	add(p.MaxHoursPerDay, "hour", "day")
+	if len(parts) == 0 {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}
+
+func newSetProgrammeCommand() *cobra.Command {
+	var given schema.Programme
+	command := changing(&cobra.Command{Use: "set NAME", Short: "Add a programme, or change the terms that you give"}, withClock(func(s *session, args []string) error {
+		programmes, err := s.Programmes(s.ctx)
+		span, unread := s.span()
+		if err = errors.Join(err, unread); err != nil {
+			return err
+		}
+		terms := schema.Programme{Name: args[0]}
+		if i := slices.IndexFunc(programmes, func(p schema.Programme) bool { return p.Name == args[0] }); i >= 0 {
+			terms = programmes[i]
+		}
+		overlay(s, "from", &terms.From, span.From)
+		overlay(s, "until", &terms.Until, span.Until)
+		overlay(s, "rate", &terms.RatePerKWh, given.RatePerKWh)
+		overlay(s, "currency", &terms.Currency, given.Currency)
+		overlay(s, "max-events", &terms.MaxEvents, given.MaxEvents)
+		overlay(s, "max-hours", &terms.MaxHours, given.MaxHours)
+		overlay(s, "max-events-per-day", &terms.MaxEventsPerDay, given.MaxEventsPerDay)
+		overlay(s, "max-hours-per-day", &terms.MaxHoursPerDay, given.MaxHoursPerDay)
+		if terms.From.IsZero() || terms.Until.IsZero() || terms.RatePerKWh == "" || terms.Currency == "" {
+			return exitError{2, fmt.Errorf("no programme is named %q, and a new one needs --from, --until, --rate and --currency", args[0])}
+		}
+		if !s.command.Flags().Changed("request-id") { // or its own first attempt would have changed the version
+			s.shown = terms.Version
+		}
+		return s.done(s.change().SetProgramme(s.ctx, terms), "Programme %s runs from %s until %s, and pays %s %s a kWh. A home's limits: %s.",
+			terms.Name, s.format(terms.From, dated), s.format(terms.Until, dated), terms.RatePerKWh, strings.ToUpper(terms.Currency), limitsOf(terms))
+	}))
+	flags := command.Flags()
+	flags.String("from", "", "the season's first `day`, such as 2026-12-01")
+	flags.String("until", "", "the `day` after its last")
+	flags.StringVar(&given.RatePerKWh, "rate", "", "what a kWh earns, as a `decimal` such as 0.55")
+	flags.StringVar(&given.Currency, "currency", "", "its ISO `code`, such as USD")
+	flags.IntVar(&given.MaxEvents, "max-events", 0, "for each home, in the season; 0 for no limit")
+	flags.Float64Var(&given.MaxHours, "max-hours", 0, "of cut for each home, in the season")
+	flags.IntVar(&given.MaxEventsPerDay, "max-events-per-day", 0, "for each home")
+	flags.Float64Var(&given.MaxHoursPerDay, "max-hours-per-day", 0, "of cut for each home")
+	return command
+}
+
+// overlay sets a field if its flag was given.
+func overlay[T any](s *session, flag string, field *T, value T) {
+	if s.command.Flags().Changed(flag) {
+		*field = value
+	}
+}
+
+func reportSeason(s *session, args []string) error {
+	span, err := s.span()
+	if err != nil {
+		return err
+	}
+	period := schema.Period(span)
+	if s.command.Flags().Changed("out") {
+		return s.export(func(format client.Format, w io.Writer) error {
+			return s.ExportSeasonReport(s.ctx, args[0], period, format, w)
+		})
+	}
+	r, err := s.SeasonReport(s.ctx, args[0], period)
+	return s.show(r, err, func(p page) {
+		p.line("Programme %s, from %s until %s.", r.Programme.Name, s.format(r.From, dated), s.format(r.Until, dated))
+		p.line("Final events promised %.1f kWh, and delivered %.1f.", r.PromisedKWh, tenths(r.DeliveredKWh))
+		p.line("Homes earned %s.", earnings(r.Earnings, r.Programme.Currency))
+		if r.Pending > 0 {
+			p.line("That leaves out %s, not yet final.", schema.Count(r.Pending, "event"))
+		}
+		p.gap()
+		p.heading("EVENT", "NAME", "START", "LENGTH", "PROMISED", "DELIVERED", "WORST 15 MIN", "OVERRIDES", "SETTLED KWH", "AMOUNT", "STATE")
+		for _, e := range r.Events {
+			measured, earned := []any{"-", "-"}, []any{"-", "-", "-"}
+			if e.Measured {
+				measured = []any{power(e.DeliveredKW), power(e.FirmKW)}
+			}
+			if e.Final {
+				earned = []any{e.Overrides, e.SettledKWh, e.Amount}
+			}
+			p.row(slices.Concat([]any{fmt.Sprint(e.Event), e.Name, s.local(e.Start), fmt.Sprintf("%.0f min", max(0, e.End.Sub(e.Start).Minutes())), power(e.PromisedKW)}, measured, earned, []any{standingOf(e)})...)
+		}
+	})
+}
+
+func standingOf(e schema.SeasonEvent) string {
+	switch {
+	case e.Decision == schema.Refused:
+		return "refused"
+	case e.Final && !e.End.After(e.Start):
+		return "cancelled"
+	case e.Statement != "":
+		return "in statement " + e.Statement
+	case e.Final:
+		return "final"
+	}
+	return "not final"
+}
+
+func earnings(e schema.Earnings, currency string) string {
+	return grouped.Sprintf("%s %s for %.3f kWh, in %s with %s", e.Amount, currency, e.SettledKWh, schema.Count(e.Rows, "settlement row"), schema.Count(e.Overrides, "override"))
+}
+
+// writeSeason says whom a home pays, and how much of its limits it has used.
+func writeSeason(p page, home schema.Home) {
+	if home.Account != "" {
+		p.line("Its account is %s.", home.Account)
+	}
+	if used := home.Season; used != nil {
+		p.line("In programme %s it has served or is booked for %s and %.1f hours. Its limits: %s.", used.Programme.Name, schema.Count(used.Events, "event"), used.Hours, limitsOf(used.Programme))
+	}
+}

@@ -1,0 +1,108 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/schema"
+)
+
+func newStatementCommand() *cobra.Command {
+	issue := confirming(changing(&cobra.Command{Use: "issue PROGRAMME", Short: "Fix a period's statement for good"}, withClock(issueStatement)))
+	issue.Flags().String("from", "", "`time` (default the end of the last statement, or the start of the season)")
+	issue.Flags().String("until", "", "pay for events that start before this `time`; a date alone is the start of that day")
+	return family("statement", "Pay accounts for what their homes gave",
+		onProgramme(exporting(periodFlags(timed(&cobra.Command{Use: "draft PROGRAMME", Short: "Export what each account has earned in any period, as things stand"}, draftStatement)))),
+		onProgramme(required(issue, "until")),
+		timed(&cobra.Command{Use: "list", Short: "List the statements that have been issued"}, listStatements),
+		exporting(remote(&cobra.Command{Use: "export ID", Short: "Export an issued statement, one row an account"}, func(s *session, args []string) error {
+			return s.export(func(format client.Format, w io.Writer) error { return s.ExportStatement(s.ctx, args[0], format, w) })
+		})),
+	)
+}
+
+func draftStatement(s *session, args []string) error {
+	span, err := s.span()
+	if err != nil {
+		return err
+	}
+	period := schema.Period(span)
+	report, err := s.SeasonReport(s.ctx, args[0], period)
+	if err != nil {
+		return err
+	}
+	if report.Pending > 0 {
+		fmt.Fprintf(s.command.ErrOrStderr(), "This leaves out %s, not yet final.\n", schema.Count(report.Pending, "event"))
+	}
+	return s.export(func(format client.Format, w io.Writer) error {
+		return s.ExportDraftStatement(s.ctx, args[0], period, format, w)
+	})
+}
+
+func issueStatement(s *session, args []string) error {
+	span, err := s.span()
+	if err != nil {
+		return err
+	}
+	issue := schema.Issue{Programme: args[0], From: span.From, Until: span.Until}
+	if !s.command.Flags().Changed("request-id") { // a repeat would be refused its dry run, if the first attempt took effect
+		err = s.confirm(func(w io.Writer) error {
+			foreseen, err := s.WithRequestID(client.NewRequestID()).IssueStatement(s.ctx, issue, true)
+			if issue.ShownAmount = foreseen.Amount; err == nil {
+				_, err = fmt.Fprintf(w, "It pays %s\nOnce issued, it can never be changed or withdrawn.\n", s.describeStatement(foreseen))
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return err
+	}
+	issued, err := s.change().IssueStatement(s.ctx, issue, false)
+	return s.show(issued, err, func(p page) {
+		p.line("Statement %s pays %s", issued.ID, s.describeStatement(issued))
+		p.line("For its %s, run: rebound statement export %s --out statement.csv", schema.Count(issued.Lines, "line"), issued.ID)
+	})
+}
+
+func (s *session) describeStatement(t schema.Statement) string {
+	return fmt.Sprintf("%s, from %s until %s: %s.", "for "+schema.Count(len(t.Events), "event"), s.format(t.From, dated), s.format(t.Until, dated), earnings(t.Earnings, t.Currency))
+}
+
+func listStatements(s *session, _ []string) error {
+	all, err := s.Statements(s.ctx)
+	return s.show(all, err, func(p page) {
+		if len(all) == 0 {
+			p.line("No statement has been issued.")
+			return
+		}
+		p.heading("ID", "PROGRAMME", "FROM", "UNTIL", "EVENTS", "LINES", "SETTLED KWH", "AMOUNT", "ISSUED", "BY")
+		for _, t := range all {
+			p.row(t.ID, t.Programme, s.format(t.From, dated), s.format(t.Until, dated), len(t.Events), t.Lines, t.SettledKWh, t.Amount+" "+t.Currency, s.local(t.IssuedAt), t.IssuedBy)
+		}
+	})
+}
+
+func newAccountCommand() *cobra.Command {
+	return timed(&cobra.Command{Use: "account NUMBER", Short: "Find a customer's homes, and what they have earned"}, func(s *session, args []string) error {
+		account, err := s.Account(s.ctx, args[0])
+		return s.show(account, err, func(p page) {
+			p.row("Homes", cmp.Or(strings.Join(account.Homes, ", "), "none now"))
+			if len(account.FormerHomes) > 0 {
+				p.row("Former homes", strings.Join(account.FormerHomes, ", "))
+			}
+			if p.gap(); len(account.Events) == 0 {
+				p.line("It has no row in any final event of a programme.")
+				return
+			}
+			p.heading("EVENT", "HOME", "START", "SETTLED KWH", "AMOUNT", "STATEMENT", "NOTES")
+			for _, e := range account.Events {
+				p.row(fmt.Sprint(e.Event), e.Home, s.local(e.Start), fmt.Sprintf("%.3f", e.SettledKWh), e.Amount+" "+e.Currency, cmp.Or(e.Statement, "not yet"), marks(map[string]bool{"overrode": e.Overrode}))
+			}
+		})
+	})
+}

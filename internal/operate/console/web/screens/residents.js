@@ -1,0 +1,70 @@
+// Finding a resident by account or home, and what an account has earned.
+
+import * as api from '../api.js';
+import { h } from '../dom.js';
+import { count, moment, number } from '../format.js';
+import { badge, facts, field, heading, homeLink, link, panel, search, table } from '../widgets.js';
+import { limitsOf, money } from './terms.js';
+
+/** @param {string} account */
+export const accountLink = account => link(api.path`/accounts/${account}`, account);
+
+/** @param {URLSearchParams} query */
+export async function residents(query) {
+  const typed = query.get('find') ?? '';
+  return [
+    heading('Residents', 'Find a home, to see its peaks and its pay, release it, opt it out, mark it medical or unenrol it.'),
+    search('form.panel.row', '/residents', field('Account number or home', h('input', { name: 'find', value: typed, autofocus: true })), h('button.primary', {}, 'Find')),
+    typed !== '' && await matches(typed),
+  ];
+}
+
+/** Leaves for the one home that was meant, if that is clear. @param {string} typed */
+async function matches(typed) {
+  const asked = location.hash;
+  const found = await api.search(typed);
+  const [accounts, homes] = [found.accounts ?? [], found.homes ?? []];
+  const [account, home] = [accounts, homes].map(ids => ids.filter(id => id.toLowerCase() === typed.toLowerCase()));
+  if (account.length + home.length === 1) {
+    const own = home.length ? home : (await api.account(account[0])).homes ?? [];
+    if (location.hash === asked) location.replace(own.length === 1 ? api.path`#/homes/${own[0]}` : api.path`#/accounts/${account[0]}`);
+  }
+  // Search has only present accounts, and a resident who has moved out may still ask about their pay.
+  const former = account.length === 0 && await api.account(typed).catch(() => undefined);
+  if (former) accounts.unshift(typed);
+  if (accounts.length + homes.length === 0) return h('p.problem', {}, `No account or home has "${typed}" in it.`);
+  return panel(`With “${typed}” in them`, 'the closest first', facts({
+    Accounts: accounts.length > 0 && h('div.actions.matches', {}, accounts.map(accountLink)),
+    Homes: homes.length > 0 && h('div.actions.matches', {}, homes.map(homeLink)),
+  }));
+}
+
+/** @param {URLSearchParams} _ @param {string} id */
+export async function account(_, id) {
+  const { homes, former_homes: former, events } = await api.account(id);
+  return [
+    heading(`Account ${id}`, ''),
+    panel('Homes', '', facts({
+      Now: homes?.length ? h('div.actions', {}, homes.map(homeLink)) : 'none',
+      Before: Boolean(former?.length) && h('div.actions', {}, former?.map(homeLink)),
+    })),
+    panel('Earnings', 'An event is here once it is final, 12 to 24 hours after its cut.', table(events, {
+      Start: each => moment(each.start),
+      Event: each => each.event,
+      Home: each => link(api.path`/homes/${each.home}?event=${each.event}`, each.home),
+      '#Settled': each => `${number(each.settled_kwh, 3)} kWh`,
+      '#Amount': each => money(each.amount, each.currency),
+      Statement: each => each.statement ?? 'not yet',
+      Notes: each => each.overrode && badge('overrode', 'warning'),
+    }, 'It has no row in any final event of a programme.')),
+  ];
+}
+
+/** Whom a home pays, and how much of its limits it has used. @param {API.Home} home */
+export function programmePanel({ account, season }) {
+  return Boolean(account || season) && panel(season ? `Programme ${season.programme.name}` : 'Programme', '', facts({
+    Account: account ? [accountLink(account), h('span.muted', {}, ' has its earnings')] : 'none',
+    'Served or booked': season ? `${count(season.events, 'event')}, ${number(season.hours, 1)} hours` : false,
+    Limits: season ? limitsOf(season.programme) : false,
+  }));
+}

@@ -1,0 +1,98 @@
+// A programme's season: what was promised beside what was delivered, and the statements that pay for it. It prints as the season's report.
+
+import * as api from '../api.js';
+import { legend, pairedBars } from '../chart.js';
+import { h } from '../dom.js';
+import { alwaysMW, count, day, kw, length, minuteMs, moment, number, percent, startOfDay, wholeDate } from '../format.js';
+import { hasRole, now } from '../session.js';
+import { badge, control, empty, exportButtons, field, heading, link, panel, search, select, table, tile } from '../widgets.js';
+import { editProgramme, issueStatement, kwh, lastDay, limitsOf, money, removeProgramme } from './terms.js';
+
+const looks = [{ name: 'Promised', look: 'allowance' }, { name: 'Delivered', look: 'granted' }];
+
+/** @param {string} name @param {string} text @param {() => unknown} onclick */
+const billing = (name, text, onclick) => control(name, text, onclick, hasRole('admin') ? '' : 'admin');
+
+/** @param {URLSearchParams} query */
+export async function season(query) {
+  const programmes = await api.programmes();
+  const chosen = programmes.find(each => each.name === query.get('programme')) ?? programmes.findLast(each => Date.parse(each.from) <= now()) ?? programmes[0];
+  const add = billing('button', 'New programme…', () => editProgramme());
+  if (!chosen) return [heading('Season', 'A programme sets a season’s dates, what a kWh earns, and how often a home may be called on.', add), empty('There is no programme yet.')];
+  const [name, first, last] = [chosen.name ?? '', query.get('first') ?? '', query.get('last') ?? ''];
+  const period = api.path`from=${first && new Date(startOfDay(first)).toISOString()}&until=${last && new Date(startOfDay(last, 1)).toISOString()}`;
+  const report = await api.seasonReport(name, period);
+  const [events, { currency }] = [report.events ?? [], chosen];
+  return [
+    heading(`Season ${name}`,
+      `${wholeDate(report.from)} to ${lastDay(report.until)} · ${chosen.rate_per_kwh} ${currency} a kWh · a home’s limits: ${limitsOf(chosen)} · as of ${moment(report.as_of)}`,
+      h('button', { type: 'button', onclick: () => print() }, 'Print'), billing('button', 'Change terms…', () => editProgramme(chosen)),
+      billing('button', 'Remove…', () => removeProgramme(chosen)), add),
+    search('form.panel.row', '/season',
+      field('Programme', select('programme', programmes.map(each => [each.name ?? '', each.name ?? '']), name)),
+      field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last })),
+      h('button.primary', {}, 'Show')),
+    h('div.tiles', {},
+      tile('Final events', number(events.filter(each => each.final && each.measured).length), report.pending ? `${number(report.pending)} more not yet final, and in no total` : 'none is waiting'),
+      tile('Promised', kwh(report.promised_kwh)),
+      tile('Delivered', kwh(report.delivered_kwh), `${percent(report.delivered_kwh, report.promised_kwh)} of what was promised`),
+      tile('Settled', kwh(report.settled_kwh), `${count(report.rows, 'row')}, ${count(report.overrides, 'override')}`),
+      tile('Earned', money(report.amount, currency))),
+    comparison(events),
+    panel('Statements',
+      [h('span', {}, 'Draft of this period'), ...exportButtons(`${api.path`/programmes/${name}/accounts`}?${period}&`, `draft-${name}`),
+        billing('button.small', 'Issue a statement…', () => issueStatement(chosen))],
+      statementTable(report.statements ?? [])),
+    panel('Events', exportButtons(`${api.path`/programmes/${name}/events`}?${period}&`, `season-${name}`), eventTable(events, currency)),
+  ];
+}
+
+/** @param {API.SeasonEvent[]} events */
+function comparison(events) {
+  const measured = events.filter(each => each.measured);
+  const scale = measured.some(each => each.promised_kw >= 1000) ? 1000 : 1;
+  return measured.length > 0 && panel('Promised and delivered, on average', legend(looks), pairedBars({
+    unit: scale > 1 ? 'MW' : 'kW', looks,
+    groups: measured.map(each => ({ label: day(each.start), title: `Event ${each.event}`, values: [each.promised_kw / scale, each.delivered_kw / scale] })),
+  }));
+}
+
+/** @param {API.Statement[]} statements */
+function statementTable(statements) {
+  return table(statements, {
+    Statement: each => each.id,
+    From: each => moment(each.from),
+    Until: each => moment(each.until),
+    '#Events': each => each.events?.length ?? 0,
+    '#Accounts': each => number(each.lines),
+    '#Settled': each => kwh(each.settled_kwh),
+    '#Amount': each => money(each.amount, each.currency),
+    Issued: each => h('span.wraps', {}, `${moment(each.issued_at)} by ${each.issued_by}`),
+    ' ': each => h('span.actions.unwrapped', {}, exportButtons(api.path`/statements/${each.id}/accounts?`, `statement-${each.id}`)),
+  }, 'None has been issued for this period.');
+}
+
+/** @param {API.SeasonEvent} event */
+function standing({ decision, final, start, end, statement }) {
+  if (decision === 'refused') return badge('refused', 'critical');
+  if (final && Date.parse(end) <= Date.parse(start)) return badge('cancelled');
+  if (statement) return badge('issued', 'good');
+  return final ? badge('final') : badge(Date.parse(start) > now() ? 'booked' : 'provisional', 'active');
+}
+
+/** @param {API.SeasonEvent[]} events @param {string} currency */
+function eventTable(events, currency) {
+  const power = events.some(each => each.promised_kw >= 1000) ? alwaysMW : kw;
+  return table(events, {
+    Event: each => link(`/events/${each.event}`, `${each.event}${each.name ? ` · ${each.name}` : ''}`),
+    Start: each => moment(each.start),
+    '#Length': each => length(Math.max(0, Date.parse(each.end) - Date.parse(each.start)) / minuteMs),
+    '#Promised': each => power(each.promised_kw),
+    '#Delivered': each => (each.measured ? power(each.delivered_kw) : '–'),
+    '#Worst 15 min': each => (each.measured ? power(each.firm_kw) : '–'),
+    '#Overrides': each => (each.final ? number(each.overrides) : '–'),
+    '#Settled': each => (each.final ? kwh(each.settled_kwh) : '–'),
+    '#Amount': each => (each.final ? money(each.amount, currency) : '–'),
+    State: standing,
+  }, 'No event starts in this period.');
+}

@@ -1,0 +1,93 @@
+// A programme's terms and its money: how they are written, and the dialogs that change them.
+
+import * as api from '../api.js';
+import { confirmAction } from '../dialog.js';
+import { h } from '../dom.js';
+import { count, dateOf, moment, number, startOfDay, wholeDate } from '../format.js';
+import { now } from '../session.js';
+import { facts, field } from '../widgets.js';
+
+/** An amount is grouped as text, since a float could lose a cent. @param {string} amount @param {string} currency */
+export const money = (amount, currency) => `${amount.replace(/^\d+/, whole => BigInt(whole).toLocaleString('en'))} ${currency}`;
+/** @param {number} value */
+export const kwh = value => `${number(value, Math.abs(value) < 100_000 ? 1 : 0)} kWh`;
+/** The day on which a period ends. @param {string} until */
+export const lastDay = until => wholeDate(Date.parse(until) - 1);
+
+/** @param {API.Programme} programme */
+export function limitsOf({ max_events, max_hours, max_events_per_day, max_hours_per_day }) {
+  /** @param {number | undefined} most @param {string} noun @param {string} per */
+  const limit = (most, noun, per) => most && `${Number(most.toFixed(2))} ${noun}${most === 1 ? '' : 's'} a ${per}`;
+  return [limit(max_events, 'event', 'season'), limit(max_hours, 'hour', 'season'), limit(max_events_per_day, 'event', 'day'), limit(max_hours_per_day, 'hour', 'day')]
+    .filter(Boolean).join(', ') || 'none';
+}
+
+/** @param {API.Programme} [old] */
+export function editProgramme(old) {
+  const [first, last] = old ? [dateOf(Date.parse(old.from)), dateOf(Date.parse(old.until) - 1)] : [];
+  /** @param {string} label @param {'max_events' | 'max_hours' | 'max_events_per_day' | 'max_hours_per_day'} name */
+  const limit = (label, name) => field(label, h('input', { name, type: 'number', min: 0, step: 'any', value: old?.[name], placeholder: 'no limit' }));
+  /** @param {Node[]} fields */
+  const pair = (...fields) => h('div.pair', {}, fields);
+  confirmAction({
+    title: old ? `Programme ${old.name}` : 'New programme',
+    fields: [
+      !old && field('Name', h('input', { name: 'name', maxlength: 64 })),
+      pair(field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last }))),
+      pair(field('A kWh earns', h('input', { name: 'rate', inputmode: 'decimal', placeholder: '0.55', value: old?.rate_per_kwh })),
+        field('Currency', h('input', { name: 'currency', maxlength: 3, placeholder: 'USD', value: old?.currency }))),
+      pair(limit('Most events for a home', 'max_events'), limit('Most hours', 'max_hours')),
+      pair(limit('Most events in a day', 'max_events_per_day'), limit('Most hours in a day', 'max_hours_per_day'))],
+    prepare: async (values, requestID) => {
+      const name = old?.name ?? values.name.trim();
+      if (!name || !values.first || !values.last || !values.rate || !values.currency) return { consequences: h('p.muted', {}, 'It needs a name, its days, a rate and a currency.'), verb: 'Save', act: false };
+      if (!old && (await api.programmes()).some(each => each.name === name)) throw new Error('a programme already has that name');
+      /** @type {API.Programme} */
+      const terms = {
+        from: old && values.first === first ? old.from : new Date(startOfDay(values.first)).toISOString(),
+        until: old && values.last === last ? old.until : new Date(startOfDay(values.last, 1)).toISOString(),
+        rate_per_kwh: values.rate.trim(), currency: values.currency.toUpperCase(),
+        max_events: Number(values.max_events), max_hours: Number(values.max_hours), max_events_per_day: Number(values.max_events_per_day), max_hours_per_day: Number(values.max_hours_per_day),
+      };
+      return {
+        consequences: h('p', {}, `Every event from ${wholeDate(terms.from)} to ${lastDay(terms.until)} that is in no issued statement pays ${terms.rate_per_kwh} ${terms.currency} a kWh. `,
+          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`),
+        verb: 'Save',
+        act: () => api.setProgramme(name, terms, { requestID, version: old?.version }).then(() => { location.hash = api.path`/season?programme=${name}`; }),
+      };
+    },
+  });
+}
+
+/** @param {API.Programme} programme */
+export function removeProgramme({ name = '', version }) {
+  confirmAction({
+    title: `Remove programme ${name}`,
+    grave: true,
+    prepare: async (_, requestID) => ({
+      consequences: h('p', {}, 'Its limits will no longer hold, and its events will earn nothing.'), verb: 'Remove', act: () => api.removeProgramme(name, { requestID, version }),
+    }),
+  });
+}
+
+/** @param {API.Programme} programme */
+export function issueStatement({ name = '', until: seasonEnds }) {
+  confirmAction({
+    title: 'Issue a statement',
+    fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(Math.min(startOfDay(dateOf(now())), Date.parse(seasonEnds)) - 1) })),
+    prepare: async ({ last }, requestID) => {
+      const until = new Date(Math.min(startOfDay(last, 1), Date.parse(seasonEnds))).toISOString();
+      const foreseen = await api.foreseeStatement({ programme: name, until });
+      return {
+        consequences: [facts({
+          Period: `from ${moment(foreseen.from)} until ${moment(foreseen.until)}`,
+          Events: number(foreseen.events?.length ?? 0),
+          Settled: `${kwh(foreseen.settled_kwh)} in ${count(foreseen.rows, 'row')}, with ${count(foreseen.overrides, 'override')}`,
+          Amount: money(foreseen.amount, foreseen.currency),
+        }), h('p', {}, 'Once issued, it can never be changed or withdrawn.')],
+        verb: `Issue for ${money(foreseen.amount, foreseen.currency)}`,
+        act: () => api.issueStatement({ programme: name, from: foreseen.from, until, shown_amount: foreseen.amount }, requestID),
+      };
+    },
+  });
+}

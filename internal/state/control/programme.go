@@ -1,0 +1,195 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/model/season"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// maxProgrammes is a century of winters and summers.
+const maxProgrammes = 200
+
+const programmeSubject = "programme"
+
+// books is the programmes, and what has been earned and paid under them.
+type books struct {
+	programmes []Programme `wire:"1"` // in order of their seasons
+	closed     []Close     `wire:"2"`
+	statements []Statement `wire:"3"` // in order of issue
+	papers     []filing    `wire:"4"`
+	// dropped waits for WriteRows.
+	dropped []Paper `wire:"-"`
+}
+
+// Programme adds one, or replaces its terms.
+//
+//wire:kind 1061 needs5
+type Programme struct {
+	Name          string `wire:"1"`
+	season.Limits `wire:"2"`
+	Rate          season.Rate `wire:"3"`
+}
+
+func (p *Programme) apply(s *State, c *Command) (Outcome, error) {
+	b := &s.books
+	others := b.without(p.Name)
+	if len(others) >= maxProgrammes {
+		return Outcome{}, schema.Errorf(schema.TooLarge, "there are already %d programmes; remove some first", maxProgrammes)
+	}
+	for _, other := range others {
+		if span := other.Season(); span.Overlaps(p.Season()) {
+			return Outcome{}, schema.Errorf(schema.Conflict, "programme %q runs from %s until %s, and seasons cannot overlap", other.Name, readable(span.From), readable(span.Until))
+		}
+	}
+	for _, issued := range b.statements {
+		if issued.Programme == p.Name && (issued.Rate.Currency != p.Rate.Currency || !p.Has(issued.From) || !p.Has(issued.Until-1)) {
+			return Outcome{}, schema.Errorf(schema.Conflict, "statement %s has been issued in %s, from %s until %s, so the programme must keep that currency and that period",
+				issued.ID(), issued.Rate.Currency, readable(issued.From), readable(issued.Until))
+		}
+	}
+	b.programmes = slices.Insert(others, 0, *p)
+	slices.SortFunc(b.programmes, func(a, b Programme) int { return cmp.Compare(a.Days[0], b.Days[0]) })
+	s.settingsChanged()
+	s.note(c, action{verb: schema.VerbAdmin, detail: fmt.Sprintf("set programme %s: from %s until %s, %s %s a kWh; a home's limits, with 0 for none, are %d events and %d minutes, and in a day %d and %d",
+		p.Name, readable(p.Season().From), readable(p.Season().Until), p.Rate, p.Rate.Currency, p.Events, p.Minutes, p.DayEvents, p.DayMinutes)})
+	return Outcome{}, nil
+}
+
+func (b *books) without(name string) []Programme {
+	return slices.DeleteFunc(slices.Clone(b.programmes), func(p Programme) bool { return p.Name == name })
+}
+
+// RemoveProgramme drops one for which nothing has been issued. Its events stay.
+//
+//wire:kind 1062 needs5
+type RemoveProgramme struct {
+	Name string `wire:"1"`
+}
+
+func (r *RemoveProgramme) apply(s *State, c *Command) (Outcome, error) {
+	if _, err := s.FindProgramme(r.Name); err != nil {
+		return Outcome{}, err
+	}
+	if issued := s.Statements(r.Name); len(issued) > 0 {
+		return Outcome{}, schema.Errorf(schema.Conflict, "statement %s has been issued under programme %q, so it cannot be removed", issued[0].ID(), r.Name)
+	}
+	s.books.programmes = s.books.without(r.Name)
+	s.settingsChanged()
+	s.note(c, action{verb: schema.VerbAdmin, detail: "removed programme " + r.Name})
+	return Outcome{}, nil
+}
+
+// FindProgramme returns one by name.
+func (s *State) FindProgramme(name string) (Programme, error) {
+	if i := slices.IndexFunc(s.books.programmes, func(p Programme) bool { return p.Name == name }); i >= 0 {
+		return s.books.programmes[i], nil
+	}
+	return Programme{}, schema.Errorf(schema.NotFound, "no programme is named %q", name)
+}
+
+// ProgrammeAt returns the one whose season has a minute.
+func (s *State) ProgrammeAt(m protocol.Minute) (Programme, bool) {
+	if i := slices.IndexFunc(s.books.programmes, func(p Programme) bool { return p.Has(m) }); i >= 0 {
+		return s.books.programmes[i], true
+	}
+	return Programme{}, false
+}
+
+// Programmes describes them all, in order of their seasons.
+func (s *State) Programmes() (all []schema.Programme) {
+	for _, p := range s.books.programmes {
+		all = append(all, s.DescribeProgramme(p))
+	}
+	return all
+}
+
+// DescribeProgramme puts one in the API's terms.
+func (s *State) DescribeProgramme(p Programme) schema.Programme {
+	return schema.Programme{
+		Name: p.Name, From: p.Season().From.Start().Time(), Until: p.Season().Until.Start().Time(), Currency: p.Rate.Currency, RatePerKWh: p.Rate.String(),
+		MaxEvents: int(p.Events), MaxHours: float64(p.Minutes) / 60, MaxEventsPerDay: int(p.DayEvents), MaxHoursPerDay: float64(p.DayMinutes) / 60,
+		Version: s.version(subject{programmeSubject, p.Name}),
+	}
+}
+
+func (b *books) seasons() (all []season.Limits) {
+	for _, p := range b.programmes {
+		all = append(all, p.Limits)
+	}
+	return all
+}
+
+// spare moves back the time before which retention erases, so that a season is whole while its limits count and for a month in which to pay.
+func (b *books) spare(before, now protocol.Instant) protocol.Instant {
+	for _, p := range b.programmes {
+		if span := p.Season(); now < span.Until.Start().Add(31*day) {
+			before = min(before, span.From.Start())
+		}
+	}
+	return before
+}
+
+// Payees is ListHomes for whom they pay.
+func (d *Directory) Payees(from int) (payees []season.Payee, next int) {
+	next = min(from+SliceRows, len(d.homes.rows))
+	payees = make([]season.Payee, 0, next-from)
+	for i := from; i < next; i++ {
+		payees = append(payees, d.payee(&d.homes.rows[i]))
+	}
+	return payees, next
+}
+
+func (d *Directory) payee(h *homeRow) season.Payee {
+	payee := season.Payee{Home: h.ID, Account: h.sources().imported.Account, Enrolled: !h.unenrolled}
+	if former := d.tenancies.get(h.ID); former != nil {
+		payee.Former = former.list
+	}
+	return payee
+}
+
+// Payee returns whom a known home pays, and its position.
+func (d *Directory) Payee(home string) (_ season.Payee, position int32, known bool) {
+	if position, known = d.homes.index[home]; !known {
+		return season.Payee{}, 0, false
+	}
+	return d.payee(&d.homes.rows[position]), position, true
+}
+
+// HomesOf returns the homes that have an account, or once had it.
+func (d *Directory) HomesOf(account string) (homes []string) {
+	for i := range d.homes.rows {
+		if h := &d.homes.rows[i]; h.apart == nil && h.Account == account || h.apart != nil && h.apart.imported.Account == account {
+			homes = append(homes, h.ID)
+		}
+	}
+	for _, former := range d.tenancies.rows {
+		if slices.ContainsFunc(former.list, func(t season.Tenancy) bool { return t.Account == account }) {
+			homes = append(homes, former.home)
+		}
+	}
+	slices.Sort(homes)
+	return slices.Compact(homes)
+}
+
+// tenancies are a home's former accounts. The list is never changed in place.
+type tenancies struct {
+	home string           `wire:"1"`
+	list []season.Tenancy `wire:"2"`
+}
+
+func (t *tenancies) key() string { return t.home }
+
+// changeAccount keeps the account that an import replaces from some minute on, for the events before that.
+func (d *Directory) changeAccount(home *homeRow, account string, from protocol.Minute) {
+	if payee := d.payee(home); payee.Account != account {
+		if former := season.Succeed(payee.Former, payee.Account, from); len(former) > 0 {
+			d.tenancies.put(tenancies{home.ID, former})
+		} else {
+			d.tenancies.remove(home.ID)
+		}
+	}
+}

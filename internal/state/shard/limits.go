@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
+	"northmere.example/rebound/protocol"
+)
+
+// UseOf returns what a home has used of its programmes' limits, or nil if none has any.
+func (s *State) UseOf(home *Home, now protocol.Minute) *season.Use {
+	if !slices.ContainsFunc(s.Seasons, func(l season.Limits) bool { return l.Any() }) {
+		return nil
+	}
+	return s.Served(home, now)
+}
+
+// Served counts the events for which a home has had a plan. It then counts those to come, in the order of their calls and as far as
+// the limits allow, since they may have no plans yet and a later call must not take what they were promised. A shed is an emergency, and free.
+func (s *State) Served(home *Home, now protocol.Minute) *season.Use {
+	use := &season.Use{Seasons: s.Seasons}
+	var ahead []*Event
+	for _, e := range s.Events {
+		switch {
+		case !s.limited(e):
+		case slices.ContainsFunc(home.Devices, e.Planned.Has):
+			use.Add(e.Event, grid.Span(e.Cut()), now-2*protocol.Horizon)
+		case e.End > now && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
+			ahead = append(ahead, e)
+		}
+	}
+	for _, e := range ahead {
+		if use.Allows(e.Event, grid.Span(e.Cut())) {
+			use.Add(e.Event, grid.Span(e.Cut()), 0)
+		}
+	}
+	return use
+}
+
+func (s *State) limited(e *Event) bool {
+	return e.Stage == Admitted && e.Start < e.End && e.Shed == "" && season.SeasonOf(s.Seasons, e.Start) != nil
+}
+
+// Spared reports whether its programme's limits keep a home out of an event.
+func (s *State) Spared(home *Home, e *Event, now protocol.Minute) bool {
+	return s.limited(e) && !slices.ContainsFunc(home.Devices, e.Planned.Has) && !s.UseOf(home, now).Allows(e.Event, grid.Span(e.Cut()))
+}
+
+// countsOn reports whether an event's roll is still needed, for the limits of a season that has not ended by some minute.
+func (s *State) countsOn(e *Event, now protocol.Minute) bool {
+	limits := season.SeasonOf(s.Seasons, e.Start)
+	return limits != nil && now < limits.Season().Until
+}
+
+// Overstayers counts the homes in an event that would pass a limit if it ended at some minute, and returns the latest end that suits them all.
+func (s *State) Overstayers(e *Event, end, now protocol.Minute) (homes int, latest protocol.Minute) {
+	latest = end
+	for i := 0; s.limited(e) && i < len(s.Homes); i++ {
+		use := s.UseOf(&s.Homes[i], now)
+		if use == nil || s.Homes[i].Standing != Enrolled || !use.Has(e.Event) {
+			continue
+		}
+		if limit := e.Start + use.Room(e.Event, e.Start); limit < end {
+			homes, latest = homes+1, min(latest, limit)
+		}
+	}
+	return homes, latest
+}

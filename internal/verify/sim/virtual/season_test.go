@@ -1,0 +1,197 @@
+package virtual
+
+import (
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func must[T any](t *testing.T) func(T, error) T {
+	return func(value T, err error) T {
+		if t.Helper(); err != nil {
+			t.Error(err)
+		}
+		return value
+	}
+}
+
+func collect[T any](t *testing.T, each func(yield func(T) error) error) (all []T) {
+	t.Helper()
+	return must[[]T](t)(func() ([]T, error) {
+		err := each(func(item T) error { all = append(all, item); return nil })
+		return all, err
+	}())
+}
+
+func winter(b *backend.Backend, limits schema.Programme) schema.Programme {
+	limits.Name, limits.Currency, limits.RatePerKWh = "winter", "USD", "0.555"
+	limits.From, limits.Until = b.Now().Add(-time.Hour), b.Now().AddDate(0, 1, 0)
+	return limits
+}
+
+func settledHomes(t *testing.T, b *backend.Backend, event protocol.EventID) (homes []string) {
+	for _, row := range collect(t, func(yield func(schema.Settlement) error) error { return b.Settlement(t.Context(), event, yield) }) {
+		homes = append(homes, row.Home)
+	}
+	return homes
+}
+
+// The west uses up its day in the morning, so the evening is left to the east. The next day is fresh, and the last of the season.
+func TestNoHomeServesMoreThanItsProgrammeAllows(t *testing.T) {
+	t.Parallel()
+	result := watch(t, `
+run: {start: d1 05:00, end: d2 12:00}
+grid:
+  limit_x_nameplate: 1.4
+  feeders:
+  - {name: west, home_mix: typical, transformers: [{count: 2, kva: 50, homes_each: 15}]}
+  - {name: east, home_mix: typical, transformers: [{count: 2, kva: 50, homes_each: 15}]}
+timeline:
+- {at: d1 05:20, do: call_event, event: morning, scope: west, start: d1 07:00, duration_min: 120, ask_kw_per_home: 1.5}
+- {at: d1 06:00, do: call_event, event: evening, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.5}
+- {at: d1 22:00, do: call_event, event: next, start: d2 07:00, duration_min: 60, ask_kw_per_home: 1.5}
+`, func(minutes protocol.Minute, b *backend.Backend) {
+		ctx := t.Context()
+		switch minutes {
+		case 5:
+			must[int](t)(0, b.SetProgramme(ctx, "ana", winter(b, schema.Programme{MaxEvents: 2, MaxHoursPerDay: 2.5})))
+		case 150:
+			for _, dryRun := range []bool{true, false} {
+				_, err := b.Change(ctx, "ana", 1, schema.ChangeRequest{RequestID: "longer", ByMin: 31, DryRun: dryRun})
+				if schema.CodeOf(err) != schema.Conflict || !strings.Contains(err.Error(), "30 minutes to spare") {
+					t.Errorf("an extension past the day's hours: %v", err)
+				}
+			}
+			must[schema.ChangeResult](t)(b.Change(ctx, "ana", 1, schema.ChangeRequest{RequestID: "enough", ByMin: 30}))
+			if home := must[schema.Home](t)(b.Home(ctx, "h0")); home.Season == nil || home.Season.Events != 1 || !slices.Equal(home.SparedFrom, []protocol.EventID{2}) {
+				t.Errorf("a home in the west has used %+v, and is spared %v", home.Season, home.SparedFrom)
+			}
+		case 30 * 60:
+			morning, evening, next := settledHomes(t, b, 1), settledHomes(t, b, 2), settledHomes(t, b, 3)
+			if len(morning) < 24 || len(evening) < 24 || len(next) < 48 || slices.ContainsFunc(morning, func(home string) bool { return slices.Contains(evening, home) }) {
+				t.Errorf("the morning had %q, the evening %q and the next day %d homes", morning, evening, len(next))
+			}
+			third := must[schema.Event](t)(b.Call(ctx, "ana", schema.Call{RequestID: "third", Start: b.Now().Add(6 * time.Hour), DurationMin: 30, AskKWPerHome: 1, MinKWPerHome: 0.3}))
+			if third.Decision != schema.Refused || !strings.Contains(third.Reason, "programme's limit") {
+				t.Errorf("a third event of the season is %s: %s", third.Decision, third.Reason)
+			}
+		}
+	})
+	if len(result.GuardsFailed) > 0 {
+		t.Errorf("guards failed: %q", result.Findings)
+	}
+}
+
+func TestAStatementPaysTheEventsRowsAndNeverChanges(t *testing.T) {
+	t.Parallel()
+	var issued schema.Statement
+	var lines []schema.StatementLine
+	watch(t, `
+run: {start: d1 14:00, end: d2 19:00}
+grid:
+  limit_x_nameplate: 1.4
+  feeders:
+  - {name: west, home_mix: typical, transformers: [{count: 2, kva: 50, homes_each: 12}]}
+  - {name: east, home_mix: typical, transformers: [{count: 1, kva: 50, homes_each: 12}]}
+timeline:
+- {at: d1 14:30, do: call_event, event: first, start: d1 15:00, duration_min: 60, ask_kw_per_home: 1}
+- {at: d1 15:10, do: override_wave, scope: west, pct_of_homes: 30, within_min: 5}
+- {at: d1 16:30, do: call_event, event: second, start: d1 17:00, duration_min: 60, ask_kw_per_home: 1}
+- {at: d2 04:05, do: kill_servers, which: {pick: busiest}, restart_after_s: 600}
+`, func(minutes protocol.Minute, b *backend.Backend) {
+		ctx := t.Context()
+		giveAccounts := func(account func(home int) string) {
+			var rows grid.Rows
+			for i := range 30 {
+				rows.Homes = append(rows.Homes, grid.HomeRow{Home: grid.Home{ID: fmt.Sprint("h", i), Account: account(i)}, Blank: math.MaxUint32})
+			}
+			must[schema.ImportResult](t)(b.ImportFleet(ctx, "ana", rows, schema.ImportOptions{Confirm: true}))
+		}
+		issue := func(shown string) (schema.Statement, error) {
+			return b.IssueStatement(ctx, "ana", schema.Issue{Programme: "winter", Until: b.Now().Add(-time.Minute), ShownAmount: shown}, false)
+		}
+		linesOf := func(id string) []schema.StatementLine {
+			return collect(t, func(yield func(schema.StatementLine) error) error { return b.StatementLines(ctx, id, yield) })
+		}
+		must[int](t)(0, b.CloseEvents(ctx))
+		switch minutes {
+		case 5:
+			must[int](t)(0, b.SetProgramme(ctx, "ana", winter(b, schema.Programme{})))
+			giveAccounts(func(home int) string { return fmt.Sprintf("%03d", home/2) })
+		case 140: // the first two homes change hands between the events
+			giveAccounts(func(home int) string { return map[int]string{0: "new", 1: "new"}[home] })
+		case 600:
+			if _, err := issue(""); schema.CodeOf(err) != schema.Conflict || !strings.Contains(err.Error(), "event 1 is not final") {
+				t.Errorf("provisional figures were issued: %v", err)
+			}
+		case 28*60 + 30:
+			if _, err := issue("0.01"); schema.CodeOf(err) != schema.Conflict {
+				t.Errorf("another amount than was shown was issued: %v", err)
+			}
+			issued = must[schema.Statement](t)(issue(""))
+			lines = linesOf(issued.ID)
+			checkStatement(t, b, issued, lines)
+		case 28*60 + 40:
+			terms := must[[]schema.Programme](t)(b.Programmes(ctx))[0]
+			terms.RatePerKWh = "9"
+			must[int](t)(0, b.SetProgramme(ctx, "ana", terms))
+			giveAccounts(func(int) string { return "other" })
+			report := must[schema.SeasonReport](t)(b.SeasonReport(ctx, "winter", schema.Period{}))
+			if !reflect.DeepEqual(linesOf(issued.ID), lines) || report.Earnings != issued.Earnings || !reflect.DeepEqual(report.Statements, []schema.Statement{issued}) {
+				t.Errorf("the statement changed; the season now has %+v", report)
+			}
+			_, again := b.IssueStatement(ctx, "ana", schema.Issue{Programme: "winter", From: issued.From, Until: issued.Until}, false)
+			terms.Currency = "EUR"
+			for _, err := range []error{again, b.SetProgramme(ctx, "ana", terms), b.RemoveProgramme(ctx, "ana", "winter")} {
+				if schema.CodeOf(err) != schema.Conflict {
+					t.Errorf("an issued statement was not defended: %v", err)
+				}
+			}
+		}
+	})
+	if issued.Rows < 50 || issued.Overrides == 0 || len(issued.Events) != 2 {
+		t.Errorf("the statement is %+v", issued)
+	}
+}
+
+// checkStatement works each account's pay out afresh from the events' own rows.
+func checkStatement(t *testing.T, b *backend.Backend, issued schema.Statement, lines []schema.StatementLine) {
+	cents, total, kWh := map[string]int{}, 0, 0.0
+	for _, event := range issued.Events {
+		kWh += must[schema.SettlementTotal](t)(b.SettlementTotal(t.Context(), event)).SettledKWh
+		for _, row := range collect(t, func(yield func(schema.Settlement) error) error { return b.Settlement(t.Context(), event, yield) }) {
+			var home int
+			must[int](t)(fmt.Sscanf(row.Home, "h%d", &home))
+			payee := fmt.Sprintf("%03d", home/2)
+			if home >= 30 {
+				payee = row.Home
+			} else if home < 2 && event == 2 {
+				payee = "new"
+			}
+			earned := (max(0, int(math.Round(1000*row.ReductionKWh)))*555 + 5000) / 10_000
+			cents[payee], total = cents[payee]+earned, total+earned
+		}
+	}
+	dollars := func(cents int) string { return fmt.Sprintf("%d.%02d", cents/100, cents%100) }
+	if issued.Amount != dollars(total) || math.Abs(issued.SettledKWh-kWh) > 1e-6 || len(lines) != 15+1+6 {
+		t.Errorf("the statement is %+v, and the rows come to %s for %.3f kWh", issued, dollars(total), kWh)
+	}
+	for _, line := range lines {
+		if payee := map[bool]string{true: line.Homes[0], false: line.Account}[line.Account == ""]; line.Amount != dollars(cents[payee]) {
+			t.Errorf("the line %+v is owed %s", line, dollars(cents[payee]))
+		}
+	}
+	account := must[schema.Account](t)(b.Account(t.Context(), "000"))
+	if len(account.Homes) > 0 || len(account.FormerHomes) != 2 || len(account.Events) == 0 || account.Events[0].Event != 1 || account.Events[0].Statement != issued.ID {
+		t.Errorf("the account that moved out is %+v", account)
+	}
+}
