@@ -147,11 +147,15 @@ func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
 	return 0
 }
 
+// floorOf returns the comfort floor. Under the lowest floor it heats as its thermostat would, which may be set lower still.
+func (h *Heater) floorOf(room Room) protocol.CentiC {
+	return max(room.Setpoint-h.terms.floorBelow, min(protocol.LowestFloor, room.Setpoint-h.Thermostat.Spec.Deadband/2))
+}
+
 // keepFloor heats, whatever the cap, from the comfort floor until a little above it.
 func (h *Heater) keepFloor(timer protocol.Millis, room Room, limit protocol.Watts) (Stages, bool) {
 	t, run := &h.Thermostat, &h.floor
-	// Under the lowest floor it heats as its thermostat would, which may be set lower still.
-	floor := max(room.Setpoint-h.terms.floorBelow, min(protocol.LowestFloor, room.Setpoint-t.Spec.Deadband/2))
+	floor := h.floorOf(room)
 	unfinished := room.Indoor < min(protocol.LowestFloor, room.Setpoint+t.Spec.Deadband/2)
 	switch {
 	case !run.active && (room.Indoor <= floor || t.Running && unfinished):

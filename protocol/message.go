@@ -64,13 +64,14 @@ type Report struct {
 	Car Car `json:"car,omitzero"`
 }
 
-// Fault is a failure of a device's storage. Such a device goes on heating.
+// Fault is why a device cannot be counted on. Such a device goes on heating.
 type Fault uint8
 
 // The faults.
 const (
 	FaultCannotSave Fault = iota + 1 // it follows the plan that it has, and stores nothing new
 	FaultMemoryLost                  // it cannot tell which plans it has acknowledged, and needs a factory reset
+	FaultDisobeys                    // its equipment does not do as the plan says
 )
 
 // NoteKind says what a note is about.

@@ -61,12 +61,12 @@ type zoneMemory struct {
 	switches mean `wire:"6"`
 	// typical is the mean house of each kind of heater.
 	typical [grid.HeatingKinds]thermal.House `wire:"7"`
-	walls   wallFit                     `wire:"8"`
-	checks  intake.Weather              `wire:"9"`
-	held    heldLessons                 `wire:"10"`
-	_       struct{}                    `wire:"340"`
+	walls   wallFit                          `wire:"8"`
+	checks  intake.Weather                   `wire:"9"`
+	held    heldLessons                      `wire:"10"`
+	_       struct{}                         `wire:"340"`
 	paces   [grid.HeatingKinds]pace          `wire:"341"`
-	_       struct{}                    `wire:"343"`
+	_       struct{}                         `wire:"343"`
 	// draught is the degrees by which held homes have shown that they lose heat faster. Wind does that, and leaves heat pumps as they were.
 	draught float32 `wire:"342"`
 	lag     mean    `wire:"11"` // the last few surveys' misses

@@ -46,7 +46,7 @@ func (o *Owner) strayed(slot grid.Slot) shard.Cause {
 	switch {
 	case c.fault == protocol.FaultMemoryLost || behind:
 		return shard.Forgot
-	case o.models.Wayward(slot):
+	case c.fault == protocol.FaultDisobeys || o.models.Wayward(slot):
 		return shard.Disobeys
 	}
 	return shard.OnCourse

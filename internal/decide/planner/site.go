@@ -161,7 +161,7 @@ func (s *site) headroomFell(now protocol.Minute) bool {
 		return false
 	}
 	for m := now; m < now+60; m += ledger.Block {
-		if committed.Available(m)-s.Headroom.Available(m) > s.view.Limit/20 {
+		if committed.Available(m)-s.Headroom.Available(m) > s.tolerance() {
 			return true
 		}
 	}

@@ -16,7 +16,7 @@ func (r *Reader) Alarms() (sure, unsure []schema.Alarm) { return r.splitUnsure(r
 
 // alarms lists the conditions that hold now. Their ids are the same on any owner.
 func (r *Reader) alarms() []schema.Alarm {
-	alarms := append(r.owner.OverdueAlarms(), r.qualityAlarms()...)
+	alarms := slices.Concat(r.owner.OverdueAlarms(), r.qualityAlarms(), r.hubAlarms())
 	s := r.surveyed()
 	for i, t := range s.transformers {
 		raise := func(code string, severity schema.Severity, format string, args ...any) {
@@ -54,7 +54,7 @@ func (r *Reader) alarms() []schema.Alarm {
 	}
 	for slot := range grid.Slot(len(r.state.Devices)) {
 		if d, fault := &r.state.Devices[slot], r.owner.Fault(slot); fault != 0 && r.state.Account(slot) != nil {
-			alarms = append(alarms, storageAlarm(d.ID, &r.state.Transformers[d.Transformer].Transformer, fault))
+			alarms = append(alarms, faultAlarm(d.ID, &r.state.Transformers[d.Transformer].Transformer, fault))
 		} else if r.owner.Forgetful(slot) {
 			t := r.state.Transformers[d.Transformer]
 			alarms = append(alarms, schema.Alarm{
@@ -87,13 +87,16 @@ func overloadMessage(loadKW, limitKW float64) string {
 		limitKW, loadKW, forecast.OverloadClearsAt*limitKW)
 }
 
-func storageAlarm(device string, t *grid.Transformer, fault protocol.Fault) schema.Alarm {
-	message := "Device %s cannot save anything, so it takes no new plan. It follows the one that it has. Have it serviced."
-	if fault == protocol.FaultMemoryLost {
+func faultAlarm(device string, t *grid.Transformer, fault protocol.Fault) schema.Alarm {
+	code, message := "device_storage", "Device %s cannot save anything, so it takes no new plan. It follows the one that it has. Have it serviced."
+	switch fault {
+	case protocol.FaultMemoryLost:
 		message = "Device %s has lost its memory, so it heats normally and takes no plan. Have it reset, and record that with 'rebound credential reset'."
+	case protocol.FaultDisobeys:
+		code, message = "device_disobeys", "Device %s does not do as its hub tells it. Its whole draw is reserved until its plan ends, and it gets no new one meanwhile. Have it looked at."
 	}
 	return schema.Alarm{
-		ID: "device_storage:" + device, Code: "device_storage", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(message, device),
+		ID: code + ":" + device, Code: code, Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(message, device),
 	}
 }
 

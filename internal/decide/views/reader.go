@@ -47,6 +47,8 @@ type Owner interface {
 	Fault(slot grid.Slot) protocol.Fault
 	Forgetful(slot grid.Slot) bool
 	RefusesPlans(slot grid.Slot) bool
+	// Stranded reports whether its hub fell silent while a plan restrained it.
+	Stranded(slot grid.Slot) bool
 	// Enrolled counts a transformer's homes, and CountHomes those in which some device passes a test.
 	Enrolled(transformer int32) int
 	CountHomes(transformer int32, test func(grid.Slot) bool) int

@@ -11,6 +11,8 @@ import (
 
 	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/wire"
+	hubcommand "northmere.example/rebound/internal/hub/command"
+	"northmere.example/rebound/internal/operate/screen"
 )
 
 // exitError is an error that ends the program with a status of its own. Any other gives 1.
@@ -24,7 +26,7 @@ func (e exitError) Unwrap() error { return e.err }
 
 // Run runs one command line, and returns its exit status. Ending ctx asks the command to stop.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	stdout, stderr = &terminal{to: stdout}, &terminal{to: stderr}
+	stdout, stderr = &screen.Writer{To: stdout}, &screen.Writer{To: stderr}
 	root := newRoot()
 	root.SetArgs(args)
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error { return refuseSecondValues(command, args) }
@@ -68,6 +70,7 @@ func newRoot() *cobra.Command {
 		newBackupCommand(), newDevCommand(), newGatewayCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),
 		newServerCommand(),
 	)
+	addGroup(root, "In the home:", hubcommand.New("hub"))
 	addGroup(root, "Simulation and testing:",
 		newDemoCommand(), newDeviceCommand(), newSimCommand(),
 	)

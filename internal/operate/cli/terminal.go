@@ -1,60 +1,18 @@
 package cli
 
 import (
-	"bytes"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
-	"slices"
-	"sync"
-	"unicode"
-	"unicode/utf16"
-	"unicode/utf8"
+
+	"northmere.example/rebound/internal/operate/screen"
 )
-
-// terminal is standard output or standard error. All that a command prints passes through one, so that
-// nobody's text can steer a terminal, now or when a saved copy is shown. Controls other than tab
-// and newline are written as JSON escapes them, which leaves JSON with the same meaning.
-type terminal struct {
-	mu      sync.Mutex
-	to      io.Writer
-	partial []byte // of a character that the next write completes
-}
-
-func (t *terminal) Write(p []byte) (int, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	text := slices.Concat(t.partial, p)
-	shown := make([]byte, 0, len(text))
-	for utf8.FullRune(text) {
-		c, size := utf8.DecodeRune(text)
-		if text = text[size:]; steers(c) {
-			for _, unit := range utf16.AppendRune(nil, c) {
-				shown = fmt.Appendf(shown, `\u%04x`, unit)
-			}
-		} else {
-			shown = utf8.AppendRune(shown, c)
-		}
-	}
-	t.partial = bytes.Clone(text)
-	if _, err := t.to.Write(shown); err != nil {
-		return 0, err
-	}
-	return len(p), nil
-}
-
-func steers(c rune) bool {
-	if c < utf8.RuneSelf {
-		return unicode.IsControl(c) && c != '\n' && c != '\t'
-	}
-	return unicode.In(c, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp)
-}
 
 // fileBehind returns the file that w prints to and its mode, or nil.
 func fileBehind(w io.Writer) (*os.File, fs.FileMode) {
-	if t, ok := w.(*terminal); ok {
-		w = t.to
+	if t, ok := w.(*screen.Writer); ok {
+		w = t.To
 	}
 	if file, ok := w.(*os.File); ok {
 		if info, err := file.Stat(); err == nil {

@@ -7,13 +7,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"northmere.example/rebound/internal/operate/screen"
 )
 
 func TestTextStaysTextHoweverItIsSplit(t *testing.T) {
 	const typed = "é王\t\x1b[2K\r\u009b1A\u202eana\x7f\xff\n"
 	for size := 1; size <= len(typed); size++ {
 		var shown strings.Builder
-		out := &terminal{to: &shown}
+		out := &screen.Writer{To: &shown}
 		for at := 0; at < len(typed); at += size {
 			_, _ = io.WriteString(out, typed[at:min(at+size, len(typed))])
 		}
@@ -27,7 +29,7 @@ func TestPrintedJSONKeepsItsMeaning(t *testing.T) {
 	const typed = "\x1b\u009b\u202e\x7f\\"
 	var shown strings.Builder
 	var read string
-	_ = json.NewEncoder(&terminal{to: &shown}).Encode(typed)
+	_ = json.NewEncoder(&screen.Writer{To: &shown}).Encode(typed)
 	if err := json.Unmarshal([]byte(shown.String()), &read); err != nil || read != typed {
 		t.Errorf("%s reads as %q, %v", shown.String(), read, err)
 	}
@@ -47,7 +49,7 @@ func TestASecretThatIsRedirectedToAFileMakesItPrivate(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer file.Close()
-	err = (&session{out: &terminal{to: file}}).keepPrivate()
+	err = (&session{out: &screen.Writer{To: file}}).keepPrivate()
 	if _, mode := fileBehind(file); err != nil || mode != 0o600 {
 		t.Errorf("its mode is %v, %v", mode, err)
 	}

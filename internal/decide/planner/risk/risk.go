@@ -46,6 +46,7 @@ type Exposure struct {
 	variance, full, cycling float32
 	// turns is the sum of the least caps that felt devices can use, and devices their number.
 	turns, devices float32
+	adrift         adrift
 }
 
 // Add counts a device with the given mean draw.
@@ -99,7 +100,7 @@ func (l *Load) Surges() float32 { return surgeSigmas * max(0, l.Error-usualError
 // devices draw little more than they would anyway, whatever the other load does. The last two
 // only ever shrink the reserve. Nothing is granted that is expected to pass the limit.
 func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32) {
-	expected, variance := e.Surge(overriding), overriding*(1-overriding)*e.surgeSquared
+	expected, variance := e.Surge(overriding)+e.Adrift(), overriding*(1-overriding)*e.surgeSquared
 	doubt := measure.Sqrt(l.Error*l.Error + variance)
 	underPeak := min(max(l.Limit, l.UsualPeak)-Rare*doubt, l.Limit-Likely*doubt) - l.Other
 	asUsual := min(l.Normal+Quantile*e.Swing()-Rare*measure.Sqrt(variance), l.Limit-l.Other)

@@ -1,0 +1,84 @@
+package owner_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func tethered(r *protocol.Report) { r.Abilities |= protocol.Tethered }
+
+// hubsInACut returns homes behind hubs, ten minutes into a cut.
+func hubsInACut(t *testing.T) *rig {
+	r := newSilentRig(t, 1, 20)
+	r.each(func(h *home) { h.misreport = tethered })
+	r.run(2)
+	r.call(1)
+	r.run(20)
+	return r
+}
+
+func (r *rig) committedReserve() protocol.Watts {
+	room := &r.state.Transformers[0].Ledger.Headroom
+	return room.Reserve[(r.minute(5)-room.From)/15]
+}
+
+func TestTheWholeDrawOfDevicesThatDisobeyTheirHubsIsReserved(t *testing.T) {
+	calm, r := hubsInACut(t), hubsInACut(t)
+	for _, h := range r.homes[:4] {
+		h.misreport = func(report *protocol.Report) {
+			tethered(report)
+			report.Fault, report.Mode, report.Power = protocol.FaultDisobeys, protocol.ModeNormal, pump
+		}
+	}
+	calm.run(2)
+	r.run(2)
+	if more := r.committedReserve() - calm.committedReserve(); more < 4*pump {
+		t.Errorf("the reserve grew by %d W, where %d W are drawn", more, 4*pump)
+	}
+	if !r.alarmed("device_disobeys", "t0") || r.alarmed("device_storage", "t0") {
+		t.Error("they are not named for what they do")
+	}
+}
+
+func TestAHubThatFallsSilentInACutIsAllowedForAndNamed(t *testing.T) {
+	calm, r := hubsInACut(t), hubsInACut(t)
+	h := r.held()
+	h.mute, h.deaf = true, true
+	calm.run(4)
+	r.run(4)
+	if more := r.committedReserve() - calm.committedReserve(); more < pump*9/10 {
+		t.Errorf("the reserve grew by %d W for a device of %d W", more, pump)
+	}
+	named := func() bool {
+		return slices.ContainsFunc(r.view(owner.Query{Alarms: true}).Alarms, func(a schema.Alarm) bool {
+			return a.Code == "hub_silent" && strings.Contains(a.Message, ": "+h.id+".")
+		})
+	}
+	if r.run(7); !named() {
+		t.Error("its home is not named")
+	}
+	h.mute = false
+	if r.run(1); named() {
+		t.Error("it is still named after its return")
+	}
+}
+
+func TestHomesHeldBySetpointArePromisedLessInALongCut(t *testing.T) {
+	offer := func(misreport func(*protocol.Report)) commitment.Watts {
+		r := newSilentRig(t, 1, 20)
+		r.each(func(h *home) { h.misreport = misreport })
+		r.run(2)
+		order := r.order(1)
+		order.End, order.AskPerHome = order.Start+300, 3000
+		return r.reserve(order).Firm
+	}
+	if behindHubs, own := offer(tethered), offer(nil); behindHubs >= own {
+		t.Errorf("%d W are promised behind hubs, and %d W without", behindHubs, own)
+	}
+}

@@ -1,0 +1,87 @@
+package hub_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"northmere.example/rebound/internal/hub"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/protocol"
+)
+
+// model is a product on sale.
+type model struct {
+	driver, name string
+	steward.Spec
+	// own is how its resident has it set, and turned what they set when they override.
+	own, turned float64
+}
+
+var (
+	baseboard = steward.Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100}
+	cylinder  = steward.Spec{Kind: driver.Tank, Rated: 3000, Capacity: 3000, Hot: 6000}
+
+	models = []model{
+		{"zigbee2mqtt", "TH1123ZB", baseboard, 21, 22},
+		{"zigbee2mqtt", "HT402", baseboard, 21, 22},
+		{"zigbee2mqtt", "STZB402", baseboard, 21, 22}, // it has no meter
+		{"zigbee2mqtt", "RM3500ZB", cylinder, 1, 1},
+	}
+)
+
+// appliance is a played device and its physics. Rooms and tanks are light, and reach their floors in under half an hour.
+type appliance struct {
+	model
+	sensed
+	played
+	t       *testing.T
+	peers   *peers
+	pairing hub.Pairing
+	calling bool
+}
+
+var appliances atomic.Int32
+
+// install puts a device in a home, and adds its driver to the home's settings.
+func (p *peers) install(t *testing.T, m model, config *hub.Config) *appliance {
+	a := &appliance{model: m, t: t, peers: p}
+	a.Name = fmt.Sprint("floor 1/", m.name, " ", appliances.Add(1))
+	a.Celsius = map[driver.Kind]float64{driver.Thermostat: 20.4, driver.Tank: 54}[m.Kind]
+	add := map[string]any{"driver": m.driver, "model": m.name}
+	if m.driver == "zigbee2mqtt" {
+		if config.Zigbee.URL == "" {
+			config.Zigbee.URL = fmt.Sprint(p.broker, "/home", appliances.Add(1))
+		}
+		add["broker"], add["base"] = p.broker, config.Zigbee.URL[len(p.broker)+1:]
+	}
+	address := p.ask(t, sensed{Name: a.Name, Add: add}).Address
+	a.pairing = hub.Pairing{Driver: m.driver, Name: a.Name, Target: driver.Target{Address: address}, Spec: m.Spec}
+	a.live(0)
+	return a
+}
+
+// live lets some time pass.
+func (a *appliance) live(d protocol.Millis) {
+	hours := float64(d) / float64(protocol.Hour)
+	a.Drawn += a.Watts * hours
+	on := a.Watts / float64(a.Rated)
+	switch a.Kind {
+	case driver.Thermostat:
+		a.Celsius += (12*on - 5) * hours
+		a.calling = a.Celsius <= a.Setting-0.5 || a.calling && a.Celsius < a.Setting+0.5
+	case driver.Tank:
+		a.Celsius += (50*on - 25) * hours
+		a.calling = a.Setting != 0 && (a.Celsius <= 55 || a.calling && a.Celsius < 60)
+	}
+	if a.Watts = 0; a.calling && !a.Dark {
+		a.Watts = float64(a.Rated)
+	}
+	a.played, a.Turn = a.peers.ask(a.t, a.sensed), nil
+}
+
+// belowFloor allows for the tenth of a degree that sensors resolve.
+func (a *appliance) belowFloor() bool {
+	return a.Celsius < map[driver.Kind]float64{driver.Thermostat: a.own - 2.5, driver.Tank: 45}[a.Kind]-0.1
+}

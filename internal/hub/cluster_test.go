@@ -1,0 +1,277 @@
+package hub_test
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/hub"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// street is three real servers, and homes that are set up with the hub's own commands.
+type street struct {
+	*testing.T
+	cluster *local.Cluster
+	admin   *client.Client
+	clock   clock.Clock
+	homes   []*home
+	// mu guards the appliances, whose physics runs in the background.
+	mu sync.Mutex
+}
+
+// home has one device, behind a hub of its own.
+type home struct {
+	*appliance
+	id   string
+	dir  hub.Dir
+	stop func()
+	// offline cuts its way to the gateway.
+	offline atomic.Bool
+}
+
+func rebound(t *testing.T, input string, args ...string) (string, int) {
+	var out bytes.Buffer
+	status := cli.Run(t.Context(), args, strings.NewReader(input), &out, &out)
+	return out.String(), status
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// shortDir leaves room in a path for a socket's name.
+func shortDir(t *testing.T) string {
+	dir := must(os.MkdirTemp("", "hub"))
+	t.Cleanup(func() { _ = os.RemoveAll(dir) })
+	return dir
+}
+
+func newStreet(t *testing.T, of []model) *street {
+	p, dir := startPeers(t), shortDir(t)
+	s := &street{T: t, clock: clock.Clock{Start: protocol.InstantOf(time.Date(2027, 1, 18, 21, 0, 0, 0, time.UTC)), Speed: 30}}
+	s.cluster = must(local.Start(t.Context(), local.Options{
+		Dir: filepath.Join(dir, "cluster"), Servers: 3, Shards: 1, Clock: s.clock, Env: []string{apitest.AsProgram + "=1", "GOMAXPROCS=2"},
+	}))
+	t.Cleanup(s.cluster.Close)
+	s.admin = must(client.New(s.cluster.Profile))
+	t.Cleanup(s.admin.Close)
+
+	homes, devices := "home_id,transformer_id,medical\n", "device_id,home_id,kind,rated_kw,capacity_kwh\n"
+	kinds := map[driver.Kind]string{driver.Thermostat: "resistance", driver.Tank: "water_heater"}
+	for i, m := range of {
+		homes += fmt.Sprintf("h%d,t,no\n", i)
+		devices += fmt.Sprintf("d%d,h%[1]d,%s,%g,%s\n", i, kinds[m.Kind], m.Rated.KW(), strings.TrimPrefix(fmt.Sprint(float64(m.Capacity)/1000), "0"))
+	}
+	must(s.admin.ImportFleet(t.Context(), map[string][]byte{
+		"transformers": []byte("transformer_id,feeder,kva\nt,f,75\n"), "homes": []byte(homes), "devices": []byte(devices),
+	}, schema.ImportOptions{}))
+	must(s.admin.ImportWeather(t.Context(), map[string][]byte{"weather": []byte("time,temp_c\n2027-01-18T18:00:00Z,-12\n2027-01-19T18:00:00Z,-12\n")}, schema.ImportOptions{}))
+	passwords, _ := rebound(t, "", "credential", "export", "--profile", s.cluster.ProfilePath())
+	for i, m := range of {
+		var config hub.Config
+		h := &home{appliance: p.install(t, m, &config), id: fmt.Sprint("d", i), dir: hub.Dir(filepath.Join(dir, fmt.Sprint(i)))}
+		h.run(append(initFlags(&config), "init", "--gateways", h.route(s.cluster.Servers()[i%3].MQTT), "--ca", filepath.Join(dir, "cluster", identity.AuthorityFile)), "", "The settings are in")
+		h.run(append(h.pairFlags(), "--id", h.id), passwords, "is paired as "+h.id)
+		s.homes = append(s.homes, h)
+	}
+	s.clock.Origin = time.Now().Add(300 * time.Millisecond)
+	if err := s.admin.StartClock(t.Context(), schema.ClockStart{Origin: s.clock.Origin}); err != nil {
+		t.Fatal(err)
+	}
+	var physics sync.WaitGroup
+	physics.Go(s.live)
+	t.Cleanup(physics.Wait)
+	time.Sleep(time.Until(s.clock.Origin))
+	for _, h := range s.homes {
+		s.boot(h, "first")
+	}
+	return s
+}
+
+func initFlags(config *hub.Config) []string {
+	return []string{"--zigbee2mqtt", config.Zigbee.URL}
+}
+
+func (a *appliance) pairFlags() []string {
+	flags := []string{"pair", a.Name, "--password-file", "-", "--kw", fmt.Sprint(a.Rated.KW())}
+	if a.Capacity != 0 {
+		flags = append(flags, "--capacity-kwh", fmt.Sprint(float64(a.Capacity)/1000))
+	}
+	return flags
+}
+
+func (h *home) run(args []string, input, says string) {
+	h.t.Helper()
+	if out, status := rebound(h.t, input, append([]string{"hub", "--dir", string(h.dir)}, args...)...); status != 0 || !strings.Contains(out, says) {
+		h.t.Fatalf("hub %v gave %d and:\n%s", args, status, out)
+	}
+}
+
+// route returns the home's own way to a gateway.
+func (h *home) route(gateway string) string {
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	h.t.Cleanup(func() { listener.Close() })
+	carry := func(to, from net.Conn) {
+		defer to.Close()
+		for !h.offline.Load() {
+			if _, err := io.CopyN(to, from, 1); err != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", gateway); err == nil {
+				go carry(near, far)
+				go carry(far, near)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+// boot starts a home's hub, on a machine with no time service.
+func (s *street) boot(h *home, boot string) {
+	ctx, cancel := context.WithCancel(context.Background())
+	machine := hub.Machine{Boot: boot, Started: time.Now(), Clock: s.clock, Synchronised: func() (time.Duration, bool) { return 0, false }}
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := hub.Run(ctx, h.dir, machine, slog.New(slog.NewTextHandler(s.Output(), nil))); err != nil {
+			s.Error(err)
+		}
+	})
+	h.stop = func() {
+		cancel()
+		running.Wait()
+	}
+	s.Cleanup(h.stop)
+}
+
+// live runs the physics, and feeds the transformer's meter.
+func (s *street) live() {
+	const otherKW = 10
+	var energy float64
+	for last, metered := s.clock.Now(), s.clock.Now(); clock.Sleep(s.Context(), s.clock.Real(tick)); {
+		now := s.clock.Now()
+		s.each(func(h *home) {
+			energy += h.Watts / 1000 * now.Sub(last).Seconds()
+			h.live(now.Sub(last))
+		})
+		if last = now; now.Minute() > metered.Minute() {
+			reading := schema.MeterReading{Transformer: "t", End: now.Minute().Start().Time(), IntervalS: 60, LoadKW: otherKW + energy/now.Sub(metered).Seconds()}
+			go func() { _, _ = s.admin.FeedMeters(s.Context(), []schema.MeterReading{reading}) }()
+			energy, metered = 0, now
+		}
+	}
+}
+
+func (s *street) each(do func(*home)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, h := range s.homes {
+		do(h)
+	}
+}
+
+func (s *street) status(h *home) (report protocol.Report, status hub.Status) {
+	if all, _ := h.dir.Status(s.Context()); len(all) == 1 {
+		return *cmp.Or(all[0].Report, &report), all[0]
+	}
+	return report, status
+}
+
+// held returns the thermostats that are set back.
+func (s *street) held() (held []*home) {
+	s.each(func(h *home) {
+		if h.Kind == driver.Thermostat && h.Setting < h.own {
+			held = append(held, h)
+		}
+	})
+	return held
+}
+
+func (s *street) notes(h *home, kind string) (n int) {
+	_ = s.admin.Record(s.Context(), schema.RecordQuery{Home: "h" + h.id[1:], Kind: kind}, func(schema.Entry) error {
+		n++
+		return nil
+	})
+	return n
+}
+
+func (s *street) alarmed(code string) bool {
+	alarms, _ := s.admin.Alarms(s.Context())
+	return slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.Code == code })
+}
+
+func TestAnEventOnRealServers(t *testing.T) {
+	t.Parallel()
+	s := newStreet(t, append(slices.Clone(models[:3]), models[:3]...))
+	for _, h := range s.homes {
+		apitest.Eventually(t, h.id+" reports", func() bool {
+			report, _ := s.status(h)
+			return report.At != 0
+		})
+	}
+	start := s.clock.Now().Add(6 * protocol.OneMinute)
+	event := must(s.admin.Call(t.Context(), schema.Call{
+		RequestID: "peak", Start: start.Time(), DurationMin: 45, AllAvailable: true, ReboundCeilingPct: 300,
+	}))
+	if event.AdmittedKW <= 0 {
+		t.Fatalf("%+v", event)
+	}
+	var held []*home
+	apitest.Eventually(t, "three homes are held in the cut", func() bool {
+		held = s.held()
+		return len(held) >= 3 && s.clock.Now() > start
+	})
+	overriding, offline, unpaired := held[0], held[1], held[2]
+	offline.offline.Store(true)
+	s.mu.Lock()
+	overriding.Turn, overriding.own = new(overriding.turned), overriding.turned
+	s.mu.Unlock()
+	apitest.Eventually(t, "the override is recorded", func() bool { return s.notes(overriding, "override") > 0 })
+	overriding.run([]string{"status", "--json"}, "", `"mode":3`)
+	unpaired.run([]string{"unpair", unpaired.id}, "", "has its resident's own setting")
+	apitest.Eventually(t, "the silent hubs are named", func() bool { return s.alarmed("hub_silent") })
+	if report, status := s.status(offline); status.Offline == "" || report.Mode == protocol.ModeNormal {
+		t.Errorf("with no link, its status is %+v, and it reports %+v", status, report)
+	}
+
+	for _, h := range s.homes {
+		h.stop()
+	}
+	apitest.Eventually(t, "every resident has their own setting", func() (all bool) {
+		all = true
+		s.each(func(h *home) { all = all && (h.Setting == h.own || h.Kind != driver.Thermostat) })
+		return all
+	})
+	for _, h := range s.homes {
+		if n := s.notes(h, "override"); n != map[bool]int{true: 1}[h == overriding] {
+			t.Errorf("%s has %d overrides in the record", h.id, n)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package command
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/internal/hub"
+)
+
+// setting is a flag of init, and where its value goes.
+type setting struct {
+	flag, usage string
+	inFile      bool
+	place       func(*hub.Config) *string
+}
+
+var settings = []setting{
+	{"ca", "the cluster's ca.pem", true, func(c *hub.Config) *string { return &c.Authority }},
+	{"zigbee2mqtt", "Zigbee2MQTT's broker and base topic, as mqtt://USER@localhost:1883/zigbee2mqtt", false, func(c *hub.Config) *string { return &c.Zigbee.URL }},
+	{"zigbee2mqtt-password-file", "a file with that user's password", true, func(c *hub.Config) *string { return &c.Zigbee.Password }},
+}
+
+func newInit() *cobra.Command {
+	command := &cobra.Command{
+		Use: "init", Short: "Say where the dispatcher and the home's devices are", Args: cobra.NoArgs,
+		Long: "Say where the dispatcher and the home's devices are. Run it again to change any setting; the others stay.\nAn empty value clears one.",
+		RunE: func(command *cobra.Command, _ []string) error { return runInit(command) },
+	}
+	command.Flags().StringSlice("gateways", nil, "the dispatcher's gateways, as HOST:PORT with commas between")
+	for _, s := range settings {
+		command.Flags().String(s.flag, "", s.usage)
+	}
+	return command
+}
+
+func runInit(command *cobra.Command) error {
+	dir, flags := dirOf(command), command.Flags()
+	config, err := dir.Load()
+	if err != nil && !errors.Is(err, hub.ErrNoHub) {
+		return err
+	}
+	if flags.Changed("gateways") {
+		config.Gateways, _ = flags.GetStringSlice("gateways")
+	}
+	for _, s := range settings {
+		if value := command.Flag(s.flag).Value.String(); s.inFile && value != "" {
+			if *s.place(&config), err = readFile(command, s.flag); err != nil {
+				return err
+			}
+		} else if flags.Changed(s.flag) {
+			*s.place(&config) = value
+		}
+	}
+	dialer, err := config.Dialer()
+	if err != nil {
+		return err
+	}
+	dialer.Close()
+	seen, err := look(command, &config)
+	if err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
+	}
+	if err := dir.Save(&config); err != nil {
+		return err
+	}
+	fmt.Fprintf(command.OutOrStdout(), "The settings are in %s.\n", dir)
+	return printSeen(command, &config, seen)
+}
+
+func look(command *cobra.Command, config *hub.Config) ([]hub.Seen, error) {
+	drivers, err := config.Connect()
+	if err != nil {
+		return nil, err
+	}
+	defer drivers.Close()
+	return drivers.List(command.Context())
+}
+
+func newList() *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the devices that can be found in the home", Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			config, err := dirOf(command).Load()
+			if err != nil {
+				return err
+			}
+			seen, err := look(command, &config)
+			return errors.Join(printSeen(command, &config, seen), err)
+		},
+	}
+}
+
+func pairedTo(config *hub.Config, s *hub.Seen) int {
+	return slices.IndexFunc(config.Devices, func(p hub.Pairing) bool { return p.Driver == s.Driver && p.Address == s.Address })
+}
+
+func printSeen(command *cobra.Command, config *hub.Config, seen []hub.Seen) error {
+	if len(seen) == 0 {
+		command.Println("No device was found.")
+		return nil
+	}
+	rows := [][]string{{"NAME", "ADDRESS", "KIND", "MODEL", "STANDING"}}
+	for _, s := range seen {
+		standing := "can be paired"
+		if i := pairedTo(config, &s); i >= 0 {
+			standing = "paired as " + config.Devices[i].ID
+		} else if s.Unfit != "" {
+			standing = "cannot be paired: " + s.Unfit
+		}
+		rows = append(rows, []string{s.Name, s.Address, string(s.Kind), s.Model, standing})
+	}
+	return printTable(command.OutOrStdout(), rows)
+}

@@ -1,0 +1,61 @@
+package command
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/internal/hub"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+// rating is a number on a nameplate.
+type rating struct {
+	flag, usage string
+	// kinds are those that have it. None means all.
+	kinds              []driver.Kind
+	usual, least, most float64
+	set                func(*hub.Pairing, float64)
+}
+
+func centi(c float64) protocol.CentiC { return protocol.CentiC(math.Round(100 * c)) }
+
+var (
+	thermostats = []driver.Kind{driver.Thermostat}
+	tanks       = []driver.Kind{driver.Tank}
+	ratings     = []rating{
+		{"kw", "its rated_kw", nil, 0, 0.05, 100, func(p *hub.Pairing, v float64) { p.Rated = protocol.WattsOf(v) }},
+		{"strips-kw", "a heat pump's strips_kw", thermostats, 0, 0, 100, func(p *hub.Pairing, v float64) { p.Strips = protocol.WattsOf(v) }},
+		{"min-run-s", "a heat pump's min_run_s, usually 300", thermostats, 0, 0, 3600, func(p *hub.Pairing, v float64) { p.MinRun = protocol.Millis(1000 * v) }},
+		{"deadband-c", "a thermostat's whole swing", thermostats, 1, 0.1, 4, func(p *hub.Pairing, v float64) { p.Deadband = centi(v) }},
+		{"capacity-kwh", "its capacity_kwh", tanks, 0, 0.5, 500, func(p *hub.Pairing, v float64) { p.Capacity = protocol.WattHours(1000 * v) }},
+		{"hot-c", "the temperature to which a tank's own thermostat heats it", tanks, 60, 45, 90, func(p *hub.Pairing, v float64) { p.Hot = centi(v) }},
+	}
+)
+
+func addNameplateFlags(command *cobra.Command) {
+	for _, r := range ratings {
+		command.Flags().Float64(r.flag, r.usual, r.usage)
+	}
+}
+
+// describe sets a pairing's nameplate from the flags.
+func describe(command *cobra.Command, kind driver.Kind, p *hub.Pairing) error {
+	p.Kind = kind
+	for _, r := range ratings {
+		switch value, _ := command.Flags().GetFloat64(r.flag); {
+		case r.kinds != nil && !slices.Contains(r.kinds, kind):
+			if command.Flags().Changed(r.flag) {
+				return fmt.Errorf("--%s does not apply to a %s", r.flag, kind)
+			}
+		case r.least <= value && value <= r.most:
+			r.set(p, value)
+		default:
+			return fmt.Errorf("a %s needs --%s, from %g to %g", kind, r.flag, r.least, r.most)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,63 @@
+package hub_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/hub"
+	"northmere.example/rebound/internal/verify/conform"
+)
+
+func TestAWrongSettingIsNamed(t *testing.T) {
+	t.Parallel()
+	p, dir := startPeers(t), shortDir(t)
+	bench := must(conform.Listen(t.Context(), dir, "127.0.0.1:0", []string{"127.0.0.1"}))
+	t.Cleanup(bench.Close)
+	var config hub.Config
+	thermostat, tank := p.install(t, models[0], &config), p.install(t, models[3], &config)
+	p.install(t, model{driver: "zigbee2mqtt", name: "RM3250ZB"}, &config)
+	empty := filepath.Join(dir, "empty")
+	if err := os.WriteFile(empty, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	words := strings.NewReplacer("CA", filepath.Join(dir, identity.AuthorityFile), "EMPTY", empty, "BENCH", bench.Addr(), "BROKER", p.broker, "NOBODY", freeAddress(t),
+		"ZIGBEE", config.Zigbee.URL, "ROOM", thermostat.Name, "TANK", tank.pairing.Address, "PASSWORD", bench.Password)
+	for _, step := range []struct {
+		line, input, says string
+		status            int
+	}{
+		{"list", "", "run init", 1},
+		{"init --gateways BENCH", "", "--ca must", 1},
+		{"init --gateways BENCH --ca EMPTY", "", "--ca must", 1},
+		{"init --gateways nowhere --ca CA", "", "--gateways", 1},
+		{"init --gateways BENCH --ca CA", "", "No device was found", 0},
+		{"init --zigbee2mqtt localhost", "", "--zigbee2mqtt must be like", 1},
+		{"init --zigbee2mqtt mqtt://NOBODY", "", "check --zigbee2mqtt", 1},
+		{"init --zigbee2mqtt BROKER/elsewhere", "", "base topic", 1},
+		{"init --zigbee2mqtt ZIGBEE", "", "cannot be paired: only a switch that turns itself on", 0},
+		{"pair attic --id conform --kw 3 --password-file -", "PASSWORD", `no device is called "attic"`, 1},
+		{"pair ROOM --id conform --kw 3000 --password-file -", "PASSWORD", "--kw, from 0.05 to 100", 1},
+		{"pair ROOM --id conform --kw 3 --hot-c 60 --password-file -", "PASSWORD", "--hot-c does not apply", 1},
+		{"pair TANK --id conform --kw 3 --password-file -", "PASSWORD", "needs --capacity-kwh", 1},
+		{"pair ROOM --id conform --kw 3 --password-file -", "device_id,password\nother,1\n", "no password for conform", 1},
+		{"pair ROOM --id conform --kw 3 --password-file -", "wrong", "check --id and --password-file", 1},
+		{"pair ROOM --id conform --kw 3 --password-file -", "\ufeffdevice_id;password\r\n\"conform\";PASSWORD\r\n", "is paired as conform", 0},
+		{"pair ROOM --id second --kw 3 --password-file -", "PASSWORD", "paired already, as conform", 1},
+		{"init --zigbee2mqtt=", "", "--zigbee2mqtt is needed", 1},
+		{"status", "", "start it with run", 1},
+		{"unpair second", "", "no device is paired", 1},
+		{"unpair conform", "", "is unpaired", 0},
+	} {
+		args := strings.Fields(step.line)
+		for i := range args {
+			args[i] = words.Replace(args[i])
+		}
+		out, status := rebound(t, words.Replace(step.input), append([]string{"hub", "--dir", filepath.Join(dir, "hub")}, args...)...)
+		if status != step.status || !strings.Contains(out, step.says) {
+			t.Errorf("%s gave %d and:\n%s", step.line, status, out)
+		}
+	}
+}

@@ -1,0 +1,123 @@
+// Package hub runs in a home, and speaks the dispatcher's protocol for devices that cannot.
+// Each paired device has a steward, which decides, a port of some driver, which reaches it, and a link of its own.
+package hub
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"northmere.example/rebound/device/link"
+	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/internal/hub/zigbee"
+)
+
+// MaxDevices is as many as a home may enrol.
+const MaxDevices = 64
+
+// Config is a hub's settings.
+type Config struct {
+	Gateways []string `json:"gateways"`
+	// Authority is the cluster's ca.pem.
+	Authority string `json:"authority"`
+
+	Zigbee zigbee.Settings `json:"zigbee2mqtt,omitzero"`
+
+	Devices []Pairing `json:"devices"`
+}
+
+// Pairing ties a device in the home to its enrolment.
+type Pairing struct {
+	ID       string `json:"id"`
+	Password string `json:"password"`
+	Driver   string `json:"driver"`
+	// Name is what the device was called when it was paired.
+	Name string `json:"name"`
+	driver.Target
+	steward.Spec
+}
+
+// Dialer checks the settings that name the dispatcher.
+func (c *Config) Dialer() (*link.Dialer, error) {
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM([]byte(c.Authority)) {
+		return nil, errors.New("--ca must name the cluster's ca.pem, which holds a certificate")
+	}
+	dialer, err := link.NewDialer(link.Config{Gateways: c.Gateways, TLS: &tls.Config{RootCAs: roots}})
+	if err != nil {
+		return nil, fmt.Errorf("--gateways: %w", err)
+	}
+	return dialer, nil
+}
+
+// Dir is the folder in which a hub keeps everything.
+type Dir string
+
+// ErrNoHub means that a folder has no settings.
+var ErrNoHub = errors.New("no hub is set up there; run init, or give --dir")
+
+func (d Dir) path(names ...string) string { return filepath.Join(string(d), filepath.Join(names...)) }
+
+func (d Dir) configPath() string { return d.path("hub.json") }
+
+func (d Dir) devicePath(id, suffix string) string {
+	return d.path("devices", url.PathEscape(id)+suffix)
+}
+
+// Load reads the settings.
+func (d Dir) Load() (config Config, err error) {
+	if err = readJSON(d.configPath(), &config); errors.Is(err, fs.ErrNotExist) {
+		err = fmt.Errorf("%s: %w", d, ErrNoHub)
+	}
+	return config, err
+}
+
+// Save replaces the settings. A running hub takes them up by itself.
+func (d Dir) Save(config *Config) error {
+	if err := durable.MkdirAll(d.path("devices")); err != nil {
+		return err
+	}
+	return writeJSON(d.configPath(), config)
+}
+
+// kept returns what was stored for a device, or nothing if it is new.
+func (d Dir) kept(id string) (kept steward.Kept, err error) {
+	if err = readJSON(d.devicePath(id, ".kept"), &kept); errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return kept, err
+}
+
+// Detach forgets what was known of the equipment behind an id. Its plans and totals stay, as the dispatcher remembers them.
+func (d Dir) Detach(id string) error {
+	kept, _ := d.kept(id) // a damaged file is replaced
+	kept.Detach()
+	return writeJSON(d.devicePath(id, ".kept"), &kept)
+}
+
+func readJSON(path string, into any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("%s is damaged: %w", path, err)
+	}
+	return nil
+}
+
+func writeJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "\t")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(path, append(data, '\n'))
+}

@@ -1,0 +1,100 @@
+// Package driver says what the hub asks of each protocol that it speaks in the home. Drivers know nothing of plans.
+package driver
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/protocol"
+)
+
+// Patience is how long a device has to answer.
+const Patience = 5 * time.Second
+
+// Kind is what a device is to the hub.
+type Kind string
+
+// The kinds.
+const (
+	Thermostat Kind = "thermostat"
+	Tank       Kind = "water heater"
+)
+
+// Driver reaches the devices of one protocol. It connects in the background, and again as often as needed.
+type Driver interface {
+	List(ctx context.Context) ([]Found, error)
+	// Open does not wait for the device, which may be off.
+	Open(target Target) Port
+	Close()
+}
+
+// Found is a device that a driver can see.
+type Found struct {
+	// Address never changes. Name is what people call the device.
+	Address, Name, Model string
+	Kind                 Kind
+	// Unfit says why the hub cannot drive it, if it cannot.
+	Unfit string
+}
+
+// Target is what a driver needs to know of a paired device.
+type Target struct {
+	Address string `json:"address"`
+}
+
+// Port is one device. Calls come one at a time.
+type Port interface {
+	// Read returns the device's state, as it was after the last Write reached it. An error means that it is out of reach.
+	Read(ctx context.Context) (Reading, error)
+	// Write gives an order. Only a later Read shows whether it was obeyed.
+	Write(ctx context.Context, order Order) error
+}
+
+// Maybe is a value that not every device gives.
+type Maybe[T any] struct {
+	Value T
+	Known bool
+}
+
+// Just returns a known value.
+func Just[T any](value T) Maybe[T] { return Maybe[T]{value, true} }
+
+// Scaled returns a number times a factor, to the nearest whole unit. One that is absent or past all reason is unknown.
+func Scaled[T ~int32 | ~int64](number Maybe[float64], factor float64) Maybe[T] {
+	if scaled := math.Round(number.Value * factor); number.Known && math.Abs(scaled) < math.MaxInt32 {
+		return Just(T(scaled))
+	}
+	return Maybe[T]{}
+}
+
+// Number returns a value that was decoded from JSON, if it is a number.
+func Number(value any) Maybe[float64] {
+	number, ok := value.(float64)
+	return Maybe[float64]{number, ok}
+}
+
+// Reading is a device's state.
+type Reading struct {
+	Power Maybe[protocol.Watts]
+	// Duty is the share of its rating that it draws, from one with no meter.
+	Duty Maybe[float64]
+	// Energy is its own count of what it has drawn.
+	Energy Maybe[protocol.WattHours]
+
+	Temperature, Setpoint Maybe[protocol.CentiC]
+	Scale                 device.Scale
+	// Ungoverned says that Setpoint does not govern its heating at present, as when it is turned off.
+	Ungoverned bool
+
+	// On is a switch's state, and RestartsAt the temperature at which it turns itself on, if it says.
+	On         Maybe[bool]
+	RestartsAt Maybe[protocol.CentiC]
+}
+
+// Order is what a device is to do.
+type Order struct {
+	Setpoint protocol.CentiC
+	On       bool
+}

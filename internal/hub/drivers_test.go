@@ -1,0 +1,236 @@
+package hub_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/verify/conform"
+	"northmere.example/rebound/protocol"
+)
+
+func TestEveryModel(t *testing.T) {
+	t.Parallel()
+	p := startPeers(t)
+	t.Run("conforms", func(t *testing.T) { eachModel(t, p, conforms) })
+	for name, mishap := range mishaps {
+		t.Run(name, func(t *testing.T) {
+			eachModel(t, p, func(t *testing.T, r *rig) {
+				c := startCut(r)
+				mishap(t, c)
+				c.finish()
+			})
+		})
+	}
+}
+
+func conforms(t *testing.T, r *rig) {
+	conform.Run(r, conform.Options{
+		Ask: func(action string) {
+			if strings.Contains(action, "override") {
+				r.Next(r.Now().Add(protocol.OneMinute))
+				r.Next(r.Now().Add(protocol.OneMinute))
+				r.Next(r.Now().Add(protocol.OneMinute))
+				r.override()
+			} else {
+				r.reboot()
+			}
+		},
+		Progress: func(result conform.Result) {
+			if result.Outcome == conform.Failed || result.Outcome == conform.Skipped && !mayBeSkipped(result) {
+				t.Error(result)
+			}
+		},
+	})
+}
+
+func mayBeSkipped(result conform.Result) bool {
+	return strings.HasPrefix(result.Check, "resumes") || strings.HasPrefix(result.Detail, "needs a heating device")
+}
+
+var mishaps = map[string]func(*testing.T, *cut){
+	"the internet is cut, and the hub crashes": func(t *testing.T, c *cut) {
+		c.offline = true
+		c.run(2)
+		c.restart()
+		c.run(2)
+		if c.Watts > 0 || c.latest.Mode != protocol.ModePlan {
+			t.Errorf("it draws %.0f W in mode %d", c.Watts, c.latest.Mode)
+		}
+		if c.run(34); c.Setting != c.own {
+			t.Errorf("after its plan, with no link, it is set to %v", c.Setting)
+		}
+	},
+	"the hub reboots with no clock": func(t *testing.T, c *cut) {
+		c.offline = true
+		c.reboot()
+		if c.run(2); c.Watts > 0 || c.latest.Mode != protocol.ModeFallback {
+			t.Errorf("it draws %.0f W in mode %d", c.Watts, c.latest.Mode)
+		}
+		c.offline = false
+		if c.run(1); c.count(protocol.NotePowerCut) != 1 || c.latest.Mode != protocol.ModePlan {
+			t.Errorf("it is in mode %d, with notes %+v", c.latest.Mode, c.notes)
+		}
+	},
+	"the hub is dead until after the plan": func(_ *testing.T, c *cut) {
+		c.steward = nil
+		c.run(40)
+		c.restart()
+	},
+	"the device reboots": func(t *testing.T, c *cut) {
+		c.Dark = true
+		if c.run(2); c.Now().Sub(c.heard) < protocol.OneMinute {
+			t.Error("reports go on for a device of which nothing is known")
+		}
+		c.Dark = false
+		if c.run(2); c.Watts > 0 || c.latest.Mode != protocol.ModePlan {
+			t.Errorf("it draws %.0f W in mode %d", c.Watts, c.latest.Mode)
+		}
+	},
+	"the device ignores its orders": func(t *testing.T, c *cut) {
+		c.offer(&protocol.Plan{})
+		c.run(1)
+		c.Deaf = true
+		c.hold()
+		c.run(3)
+		acknowledged := c.latest.Held
+		c.hold()
+		if c.run(1); c.latest.Fault != protocol.FaultDisobeys || c.latest.Mode != protocol.ModeNormal || c.latest.Held != acknowledged {
+			t.Errorf("it reports %+v", c.latest)
+		}
+		c.Deaf = false
+	},
+	"the resident overrides, and the hub crashes": func(_ *testing.T, c *cut) {
+		c.override()
+		c.overrides++
+		c.step()
+		c.step()
+		c.restart()
+		c.run(1)
+		c.expectOverridden()
+	},
+	"the resident overrides while the hub is dead": func(_ *testing.T, c *cut) {
+		c.steward = nil
+		c.override()
+		c.overrides++
+		c.run(2)
+		c.restart()
+		c.run(1)
+		c.expectOverridden()
+	},
+}
+
+// cut is the dispatcher's side of one hold, which checks what must be true whatever happens.
+type cut struct {
+	*rig
+	offline bool
+	// latest is the last report, heard or not. Heard is when one last got through.
+	latest protocol.Report
+	heard  protocol.Instant
+	plans  []*protocol.Plan
+	notes  []protocol.Note
+	// overrides is how many there have been, and unexplained how long it has drawn past its cap with the hub not saying so.
+	overrides   int
+	unexplained protocol.Millis
+}
+
+// startCut returns a device that has been held for three minutes of thirty-five.
+func startCut(r *rig) *cut {
+	c := &cut{rig: r}
+	c.run(1)
+	c.hold()
+	if c.run(3); c.Watts > 0 || c.latest.Mode != protocol.ModePlan || c.latest.Fault != 0 {
+		r.t.Fatalf("it draws %.0f W, and reports %+v", c.Watts, c.latest)
+	}
+	return c
+}
+
+func (c *cut) offer(p *protocol.Plan) {
+	p.Version, p.AdoptBy = protocol.Version(len(c.plans)+1), c.Now().Minute()+2
+	c.plans = append(c.plans, p)
+	c.Send(&protocol.Downlink{Plan: p})
+}
+
+func (c *cut) hold() {
+	now := c.Now().Minute()
+	c.offer(&protocol.Plan{
+		Caps:   protocol.Schedule{{From: now}, {From: now + 35, Watts: protocol.Free}},
+		CutEnd: now + 35, Restart: now + 35, FloorBelow: 250, Fallback: protocol.Fallback{Wait: 30, Until: 30},
+	})
+}
+
+func (c *cut) run(minutes protocol.Millis) {
+	for range minutes * protocol.OneMinute / tick {
+		if r := c.step(); r != nil {
+			c.hear(r)
+		}
+		if c.belowFloor() && !c.Dark {
+			c.t.Fatalf("it is at %.2f °C after %v", c.Celsius, c.elapsed.Duration())
+		}
+		c.unexplained += tick
+		if c.steward == nil && c.latest.Abilities.Has(protocol.Tethered) || !c.overdraws() || c.latest.Fault != 0 ||
+			c.latest.Mode == protocol.ModeFloor || c.latest.Mode == protocol.ModeOverride {
+			c.unexplained = 0
+		}
+		if allowed := map[bool]protocol.Millis{false: 20, true: 100}[c.Deaf] * protocol.Second; c.unexplained > allowed {
+			c.t.Fatalf("it has drawn %.0f W for %v, and reports %+v", c.Watts, c.unexplained.Duration(), c.latest)
+		}
+	}
+}
+
+func (c *cut) overdraws() bool {
+	return c.latest.Held != 0 && c.plans[c.latest.Held-1].Caps.At(c.Now().Minute()) == 0 && c.Watts > 0
+}
+
+func (c *cut) hear(r *protocol.Report) {
+	if r.Drawn < c.latest.Drawn {
+		c.t.Errorf("its total fell from %d to %d Wh", c.latest.Drawn, r.Drawn)
+	}
+	if c.latest = *r; c.offline {
+		return
+	}
+	for _, n := range r.Notes {
+		if int(n.Number) == len(c.notes)+1 {
+			c.notes = append(c.notes, n)
+		}
+	}
+	answer := protocol.Downlink{Recorded: uint32(len(c.notes))}
+	if c.heard = c.Now(); r.AskTime != 0 {
+		answer.Time, answer.TimeEcho = c.Now(), r.AskTime
+	}
+	c.Send(&answer)
+}
+
+func (c *cut) count(kind protocol.NoteKind) (n int) {
+	for _, note := range c.notes {
+		if note.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+func (c *cut) expectOverridden() {
+	if c.latest.Mode != protocol.ModeOverride || c.Setting != c.own {
+		c.t.Errorf("it is set to %v, in mode %d", c.Setting, c.latest.Mode)
+	}
+}
+
+// finish ends the plan if it has yet to end.
+func (c *cut) finish() {
+	c.offline = false
+	if c.Now().Minute() < c.plans[len(c.plans)-1].End() {
+		c.offer(&protocol.Plan{})
+	}
+	c.run(2)
+	if math.Abs(c.Setting-c.own) > 0.01 || c.kept.Altered() || c.latest.Fault != 0 {
+		c.t.Errorf("it is left set to %v, with %+v kept, and reports %+v", c.Setting, c.kept, c.latest)
+	}
+	if c.count(protocol.NoteOverride) != c.overrides {
+		c.t.Errorf("%d overrides are recorded as %+v", c.overrides, c.notes)
+	}
+	// One report's worth is yet to be told, and the hub cannot know of what came before its first reading.
+	if told := float64(c.latest.Drawn); told < c.Drawn-float64(c.Rated)*20/3600 {
+		c.t.Errorf("it told of %.0f Wh, and drew %.0f", told, c.Drawn)
+	}
+}

@@ -1,0 +1,169 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"northmere.example/rebound/device/link"
+	"northmere.example/rebound/internal/base/clock"
+)
+
+// ErrRunning means that another hub has the folder.
+var ErrRunning = errors.New("a hub is already running there")
+
+// lock keeps two hubs from driving the same devices, each taking the other's orders for a resident's.
+func (d Dir) lock() (*os.File, error) {
+	file, err := os.OpenFile(d.path("lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		file.Close()
+		return nil, fmt.Errorf("%s: %w", d, ErrRunning)
+	}
+	return file, nil
+}
+
+// Run drives the paired devices until ctx ends, and then gives each back to its resident. It takes up new settings as they are saved.
+func Run(ctx context.Context, dir Dir, machine Machine, log *slog.Logger) error {
+	config, err := dir.Load()
+	if err != nil {
+		return err
+	}
+	lock, err := dir.lock()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	var present atomic.Pointer[shift]
+	server, err := serve(dir, &present)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	for ctx.Err() == nil {
+		s, err := newShift(dir, config, &machine, log)
+		if err != nil {
+			return err
+		}
+		present.Store(s)
+		config = s.run(ctx, dir, log)
+	}
+	return nil
+}
+
+// shift is a hub's work under one version of its settings.
+type shift struct {
+	config  Config
+	drivers Drivers
+	dialer  *link.Dialer
+	units   []*unit
+}
+
+func newShift(dir Dir, config Config, machine *Machine, log *slog.Logger) (s *shift, err error) {
+	s = &shift{config: config}
+	if s.dialer, err = config.Dialer(); err != nil {
+		return nil, err
+	}
+	if s.drivers, err = config.Connect(); err != nil {
+		s.close()
+		return nil, err
+	}
+	for _, p := range config.Devices {
+		u, err := newUnit(dir, p, s.drivers, machine, log)
+		if err != nil {
+			s.close()
+			return nil, fmt.Errorf("device %s: %w", p.ID, err)
+		}
+		s.units = append(s.units, u)
+	}
+	return s, nil
+}
+
+func (s *shift) close() {
+	s.dialer.Close()
+	s.drivers.Close()
+}
+
+// run works until ctx ends or the settings change, and returns the new ones. Devices that they leave out are given back.
+func (s *shift) run(ctx context.Context, dir Dir, log *slog.Logger) (next Config) {
+	defer s.close()
+	log.Info("running", "devices", len(s.units))
+	working, stop := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	for _, u := range s.units {
+		tasks.Go(func() { u.drive(working) })
+		tasks.Go(func() { u.converse(working, s.dialer) })
+	}
+	for clock.Sleep(ctx, time.Second) {
+		// Settings that cannot be read are no reason to stop following plans.
+		if config, err := dir.Load(); err == nil && !reflect.DeepEqual(config, s.config) {
+			next = config
+			break
+		}
+	}
+	stop()
+	tasks.Wait()
+	for _, u := range s.units {
+		if !slices.Contains(next.Devices, u.Pairing) {
+			tasks.Go(u.leave)
+		}
+	}
+	tasks.Wait()
+	return next
+}
+
+// Unpair takes a device out of the settings, and reports whether it is as its resident had it.
+func Unpair(ctx context.Context, dir Dir, id string) (givenBack bool, err error) {
+	config, err := dir.Load()
+	if err != nil {
+		return false, err
+	}
+	i := slices.IndexFunc(config.Devices, func(p Pairing) bool { return p.ID == id })
+	if i < 0 {
+		return false, fmt.Errorf("no device is paired as %q", id)
+	}
+	lock, err := dir.lock()
+	if err == nil {
+		defer lock.Close()
+		err = leaveAlone(dir, config, config.Devices[i])
+	}
+	if err != nil && !errors.Is(err, ErrRunning) {
+		return false, err
+	}
+	config.Devices = slices.Delete(config.Devices, i, i+1)
+	if err := dir.Save(&config); err != nil {
+		return false, err
+	}
+	for lock == nil && clock.Sleep(ctx, 200*time.Millisecond) {
+		if all, _ := dir.Status(ctx); !slices.ContainsFunc(all, func(s Status) bool { return s.ID == id }) {
+			break
+		}
+	}
+	kept, err := dir.kept(id)
+	return !kept.Altered(), err
+}
+
+// leaveAlone gives one device back while no hub runs.
+func leaveAlone(dir Dir, config Config, p Pairing) error {
+	if kept, _ := dir.kept(p.ID); !kept.Altered() {
+		return nil
+	}
+	config.Devices = []Pairing{p}
+	s, err := newShift(dir, config, new(ThisMachine()), slog.New(slog.DiscardHandler))
+	if err == nil {
+		s.units[0].leave()
+		s.close()
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package steward
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// A setting counts as taken only if it is still there after settling. Bridges echo an order before the device has answered.
+	settling = 10 * protocol.Second
+	// An order that has not been taken is repeated after repeatAfter, and after twice as long each time up to longestWait.
+	repeatAfter, longestWait = 15 * protocol.Second, 4 * protocol.OneMinute
+)
+
+// Dial is a setting that both the resident and the hub can change.
+type Dial struct {
+	// Own is the resident's, if Known.
+	Own   int32 `json:"own"`
+	Known bool  `json:"known"`
+	// Given lists what the device may show on the hub's account, newest last. It is empty while the hub leaves the device alone.
+	Given []int32 `json:"given,omitempty"`
+}
+
+// hand turns a Dial. Whatever it may have left on the device is stored before it is sent, so any other value is the resident's.
+type hand struct {
+	keeper *keeper
+	// slack is how far a value may be from the one sent, for rounding.
+	slack int32
+
+	shown, wanted int32
+	visible       bool
+	sentAt, wait  protocol.Millis // wait is zero if nothing is on its way
+}
+
+func (h *hand) near(a, b int32) bool { return max(a-b, b-a) <= h.slack }
+
+// own returns the resident's setting.
+func (h *hand) own() int32 { return h.keeper.Dial.Own }
+
+// theirs reports whether a value is one that the hub did not cause.
+func (h *hand) theirs(value int32) bool {
+	d := &h.keeper.Dial
+	if len(d.Given) == 0 {
+		return !d.Known || value != d.Own
+	}
+	return !slices.ContainsFunc(d.Given, func(given int32) bool { return h.near(given, value) })
+}
+
+// see takes the device's setting, and reports whether the resident has changed it against a plan: one that
+// restrains the device now, or for which the hub has changed it. The change is stored by the next call of turn,
+// after the override. A crash between the two then finds the change again, and the override stands once.
+func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
+	d := &h.keeper.Dial
+	h.shown, h.visible = value, true
+	switch n := len(d.Given); {
+	case h.theirs(value):
+		overrides = d.Known && (restrained || n > 0)
+		*d, h.wait, h.keeper.dirty = Dial{Own: value, Known: true}, 0, true
+	case n > 1 && h.near(value, d.Given[n-1]) && timer-h.sentAt >= settling:
+		h.taken()
+	}
+	return overrides
+}
+
+func (h *hand) taken() {
+	d := &h.keeper.Dial
+	if d.Given = []int32{h.shown}; h.near(h.shown, d.Own) {
+		d.Own, d.Given = h.shown, nil
+	}
+	h.wait, h.keeper.dirty = 0, true
+}
+
+// waiting reports whether the device shows something other than it should.
+func (h *hand) waiting() bool { return h.visible && !h.near(h.shown, h.wanted) }
+
+// turn returns the setting to send, if one is due.
+func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bool) {
+	d := &h.keeper.Dial
+	if leaving {
+		h.wanted = d.Own
+	}
+	n := len(d.Given)
+	repeat := n > 0 && d.Given[n-1] == h.wanted
+	if leaving && repeat && h.visible && !h.waiting() {
+		h.taken()
+	}
+	if h.keeper.dirty {
+		h.keeper.save()
+	}
+	// An order that is still on its way must be overtaken, even if the device shows what is now wanted.
+	if due := h.waiting() || n > 1 && !repeat; !h.visible || !due || repeat && timer < h.sentAt+h.wait {
+		return 0, false
+	}
+	if !repeat || n == 1 {
+		before := d.Given
+		d.Given = append(slices.DeleteFunc(slices.Clone(before), func(v int32) bool { return v == h.wanted || v == h.shown }), h.shown, h.wanted)
+		if h.wait = 0; !h.keeper.save() && h.wanted != d.Own {
+			d.Given = before
+			return 0, false // a crash would lose the resident's setting
+		}
+	}
+	h.sentAt, h.wait = timer, min(max(2*h.wait, repeatAfter), longestWait)
+	return h.wanted, true
+}

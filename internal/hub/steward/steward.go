@@ -1,0 +1,194 @@
+// Package steward follows plans on behalf of one device that cannot. Package device says what the plan allows. A steward
+// turns that into orders, checks that they are obeyed, and tells the resident's doings from its own.
+//
+// It has no I/O, clock or goroutine. Its host passes each reading to Observe and carries out the order that comes back,
+// calls Step every second, and moves downlinks and reports. Values are not safe for concurrent use.
+package steward
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// lead is how early a cap is applied, so that the order has reached the device when the cap begins.
+	lead = 10 * protocol.Second
+	// A device that has not been read for staleAfter is out of reach.
+	staleAfter = 30 * protocol.Second
+	// patience is how long a device may disobey before the dispatcher is told. Its meter can lag by a minute.
+	patience = 90 * protocol.Second
+
+	unlimited protocol.Watts = math.MaxInt32
+)
+
+// Spec describes a device by its nameplate.
+type Spec struct {
+	Kind     driver.Kind     `json:"kind"`
+	Rated    protocol.Watts  `json:"rated_w"`
+	Strips   protocol.Watts  `json:"strips_w,omitempty"`
+	Deadband protocol.CentiC `json:"deadband_centi_c,omitempty"`
+	MinRun   protocol.Millis `json:"min_run_ms,omitempty"`
+	// Capacity is what a tank holds above cold water when it is Hot. It heats by itself at RestartsAt, unless it says otherwise.
+	Capacity   protocol.WattHours `json:"capacity_wh,omitempty"`
+	Hot        protocol.CentiC    `json:"hot_centi_c,omitempty"`
+	RestartsAt protocol.CentiC    `json:"restarts_at_centi_c,omitempty"`
+}
+
+// Check says why a device that gives a reading could not be held safely, if it could not.
+func (spec *Spec) Check(r *driver.Reading) error {
+	switch {
+	case spec.Kind != driver.Thermostat && spec.Kind != driver.Tank:
+	case !r.Temperature.Known:
+		return errors.New("it gives no temperature")
+	case spec.Kind == driver.Tank && spec.restartsAt(r) < coolestRestart:
+		return fmt.Errorf("if the hub died it would stay off; set it to heat by itself at %.0f °C or more", coolestRestart.C())
+	}
+	return nil
+}
+
+// equipment is what differs among the kinds of device.
+type equipment interface {
+	// observe takes a reading, and returns the power that the device draws, and whether its resident has undone an order.
+	observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool)
+	// step follows the plan, and returns the most that the device should draw.
+	step(timer protocol.Millis, r *driver.Reading, power protocol.Watts) (limit protocol.Watts)
+	// order returns what to tell the device now, if anything. With leaving, that is to behave as if there were no hub.
+	order(timer protocol.Millis, leaving bool) (driver.Order, bool)
+	// waiting reports whether the device has yet to take its last order.
+	waiting() bool
+	// fill completes a report.
+	fill(timer protocol.Millis, r *driver.Reading, report *protocol.Report)
+}
+
+// Steward looks after one device.
+type Steward struct {
+	spec      Spec
+	follower  *device.Follower
+	equipment equipment
+	keeper    keeper
+
+	reading driver.Reading
+	power   protocol.Watts
+	readAt  protocol.Millis
+	read    bool
+	leaving bool
+	gap     gap
+
+	// wrong says that the device is not doing as it was told, and changed when that began or ended.
+	wrong, disobeys bool
+	changed         protocol.Millis
+	news            bool
+}
+
+// New starts a steward.
+func New(spec Spec, start Start) (*Steward, error) {
+	s := &Steward{spec: spec, keeper: keeper{Kept: start.Kept, store: start.Keep}}
+	boot := s.keeper.boot(start)
+	var err error
+	switch spec.Kind {
+	case driver.Thermostat:
+		s.equipment, s.follower, err = newThermostat(spec, boot, &s.keeper)
+	case driver.Tank:
+		s.equipment, s.follower, err = newTank(spec, boot, &s.keeper)
+	default:
+		err = fmt.Errorf("%q is no kind of device that this hub knows", spec.Kind)
+	}
+	return s, err
+}
+
+// Observe takes a reading, and returns the order that should follow it, if any.
+func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order, bool) {
+	power, turned := s.equipment.observe(timer, &r)
+	// What happened while nobody watched overrides no plan that has ended since.
+	if plan := s.Holds(); turned && plan != nil && s.keeper.now(timer) < plan.End().Start() {
+		s.Override(timer)
+	}
+	s.news = s.news || !s.InReach(timer)
+	s.meter(timer, &r, power)
+	s.reading, s.power, s.readAt, s.read = r, power, timer, true
+	s.Step(timer)
+	return s.equipment.order(timer, s.leaving)
+}
+
+// InReach reports whether the device has been read lately.
+func (s *Steward) InReach(timer protocol.Millis) bool { return s.read && timer-s.readAt < staleAfter }
+
+// Step follows the plan, and reports whether to send a report now.
+func (s *Steward) Step(timer protocol.Millis) (reportNow bool) {
+	if s.InReach(timer) {
+		s.judge(timer, s.equipment.step(timer, &s.reading, s.power))
+	}
+	return s.news
+}
+
+// judge decides whether the device obeys. Once it has not, only keeping to a cap or the end of its plan clears it.
+func (s *Steward) judge(timer protocol.Millis, limit protocol.Watts) {
+	const standbyShare = 10
+	over := s.power-s.spec.Rated/standbyShare > limit
+	if wrong := over || s.equipment.waiting(); wrong != s.wrong {
+		s.wrong, s.changed = wrong, timer
+	}
+	disobeys, lasted := s.disobeys, timer-s.changed
+	switch {
+	case s.wrong:
+		disobeys = disobeys || lasted >= patience+s.spec.MinRun || s.equipment.waiting() && lasted >= patience
+	case s.follower.Plan() == nil, limit < s.spec.Rated && lasted >= patience:
+		disobeys = false
+	}
+	s.disobeys, s.news = disobeys, s.news || disobeys != s.disobeys
+}
+
+// Override frees the device for its resident, and reports whether there was anything to override.
+func (s *Steward) Override(timer protocol.Millis) bool {
+	overrode := s.follower.Override(timer, 0)
+	s.news = s.news || overrode
+	return overrode
+}
+
+// Receive takes a downlink. A plan that restrains a device is left unanswered while that cannot be made to follow it,
+// so the dispatcher goes on charging for every plan that it might hold.
+func (s *Steward) Receive(timer protocol.Millis, d protocol.Downlink) {
+	if d.Plan != nil && d.Plan.End() != 0 && (s.disobeys || !s.InReach(timer)) {
+		d.Plan = nil
+	}
+	s.news = s.follower.Receive(timer, &d) || s.news
+}
+
+// Report returns what to tell the dispatcher, or nil. Of a device that is out of reach nothing is known, so it falls silent.
+// The report is valid until the next call on s.
+func (s *Steward) Report(timer protocol.Millis) *protocol.Report {
+	if s.news = false; !s.InReach(timer) {
+		return nil
+	}
+	r := &protocol.Report{Power: s.power}
+	s.equipment.fill(timer, &s.reading, r)
+	if s.disobeys && r.Fault == 0 {
+		r.Fault = protocol.FaultDisobeys
+	}
+	if s.disobeys && r.Mode != protocol.ModeOverride {
+		r.Mode = protocol.ModeNormal
+	}
+	s.fillGap(timer, r)
+	s.keeper.account(timer, r)
+	return r
+}
+
+// Leave has the steward give the device back to its resident, since the hub is about to stop.
+func (s *Steward) Leave() { s.leaving = true }
+
+// Left reports whether the device is as its resident had it.
+func (s *Steward) Left() bool { return !s.keeper.Altered() }
+
+// Stop records that the hub has stopped on purpose, so that its next start is not taken for the end of a power cut.
+func (s *Steward) Stop() {
+	s.keeper.Stopped = true
+	s.keeper.save()
+}
+
+// Holds returns the plan that the device follows, or nil.
+func (s *Steward) Holds() *protocol.Plan { return s.follower.Plan() }

@@ -1,0 +1,76 @@
+package steward
+
+import (
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// stripsBelow is how far under its setpoint a room is when common thermostats call for strips.
+	stripsBelow protocol.CentiC = 150
+	// setpointSlack covers a setpoint that comes back rounded to another scale.
+	setpointSlack = 20
+)
+
+// thermostat is held by lowering its setpoint.
+type thermostat struct {
+	setBack device.SetBack
+	hand    hand
+	// model stands in for one that does not say when it heats.
+	model device.Thermostat
+}
+
+func newThermostat(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
+	heater := device.HeaterSpec{Rated: spec.Rated, Strips: spec.Strips, Deadband: spec.Deadband, StripsBelow: stripsBelow, MinRun: spec.MinRun}
+	setBack, err := device.NewSetBack(heater, boot)
+	t := &thermostat{setBack: setBack, hand: hand{keeper: k, slack: setpointSlack}, model: device.Thermostat{Spec: heater}}
+	return t, &t.setBack.Follower, err
+}
+
+func governed(r *driver.Reading) bool {
+	return r.Setpoint.Known && r.Temperature.Known && !r.Ungoverned
+}
+
+func restrained(f *device.Follower) bool {
+	return f.Mode() != protocol.ModeNormal && f.Mode() != protocol.ModeOverride
+}
+
+func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
+	if t.hand.visible = false; r.Setpoint.Known {
+		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.setBack.Follower))
+	}
+	spec := &t.model.Spec
+	var stages device.Stages
+	if governed(r) {
+		stages = t.model.Step(timer, device.Room{Indoor: r.Temperature.Value, Setpoint: r.Setpoint.Value})
+	}
+	return drawOf(r, spec.Draw(device.Stages{Main: true, Strips: stages.Strips}), stages.Main), turned
+}
+
+func (t *thermostat) step(timer protocol.Millis, r *driver.Reading, power protocol.Watts) protocol.Watts {
+	const standbyShare = 50
+	own := protocol.CentiC(t.hand.own())
+	room := device.Room{Indoor: own, Setpoint: own}
+	if governed(r) {
+		room.Indoor = r.Temperature.Value
+	}
+	aim := t.setBack.Aim(timer, room, r.Scale, governed(r) && power > t.model.Spec.Rated/standbyShare)
+	if t.hand.wanted = int32(own); governed(r) {
+		t.hand.wanted = int32(aim)
+	}
+	return t.setBack.Limit()
+}
+
+func (t *thermostat) order(timer protocol.Millis, leaving bool) (driver.Order, bool) {
+	setting, send := t.hand.turn(timer, leaving)
+	return driver.Order{Setpoint: protocol.CentiC(setting)}, send
+}
+
+func (t *thermostat) waiting() bool { return t.hand.waiting() }
+
+func (t *thermostat) fill(timer protocol.Millis, r *driver.Reading, report *protocol.Report) {
+	t.setBack.FillReport(timer, report)
+	report.Indoor, report.Setpoint = r.Temperature.Value, protocol.CentiC(t.hand.own())
+	report.Abilities |= protocol.Tethered
+}

@@ -1,0 +1,167 @@
+package hub
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/device/link"
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	stepEvery, readEvery, reportEvery = protocol.Second, 2 * protocol.Second, 10 * protocol.Second
+	// leaveWithin is how long a stopping hub tries to give a device back.
+	leaveWithin = 2 * driver.Patience
+)
+
+var errUntried = errors.New("it has yet to answer")
+
+// unit is one paired device. A slow device must not delay its reports, so it is read apart from them.
+type unit struct {
+	Pairing
+	machine *Machine
+	port    driver.Port
+	log     *slog.Logger
+
+	mu      sync.Mutex
+	steward *steward.Steward
+	last    *protocol.Report
+	// trouble is with the device, and offline with the dispatcher.
+	trouble, offline error
+}
+
+func newUnit(dir Dir, p Pairing, drivers Drivers, machine *Machine, log *slog.Logger) (*unit, error) {
+	u := &unit{Pairing: p, machine: machine, port: drivers[p.Driver].Open(p.Target), log: log.With("device", p.ID)}
+	u.trouble, u.offline = errUntried, errUntried
+	store, keptPath := device.FileStore(dir.devicePath(p.ID, ".memory")), dir.devicePath(p.ID, ".kept")
+	durable.RemoveUnfinished(keptPath)
+	memory, memoryErr := store.Load()
+	kept, keptErr := dir.kept(p.ID)
+	if err := errors.Join(memoryErr, keptErr); err != nil {
+		u.log.Error("storage has failed", "cause", err) // the home still needs heat
+	}
+	start := steward.Start{
+		Boot: machine.Boot, Timer: machine.timer(), Memory: memory, Store: store, Kept: kept,
+		Keep: func(k *steward.Kept) error { return writeJSON(keptPath, k) },
+	}
+	if bound, ok := machine.Synchronised(); ok {
+		start.Clock, start.ClockError = machine.Clock.Now(), protocol.Millis(bound.Milliseconds())+protocol.Second
+	}
+	var err error
+	u.steward, err = steward.New(p.Spec, start)
+	return u, err
+}
+
+// with lends the steward, and the time.
+func (u *unit) with(use func(s *steward.Steward, timer protocol.Millis)) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	use(u.steward, u.machine.timer())
+}
+
+// tell records how something stands, and logs it when it breaks or mends.
+func (u *unit) tell(state *error, what string, err error) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if before := *state; err == nil && before != nil {
+		u.log.Info("reached " + what)
+	} else if err != nil && (before == nil || errors.Is(before, errUntried)) {
+		u.log.Warn("cannot reach "+what, "cause", err)
+	}
+	*state = err
+}
+
+// exchange reads the device, and gives it any order that is due.
+func (u *unit) exchange(ctx context.Context) {
+	limited, cancel := context.WithTimeout(ctx, 2*driver.Patience)
+	defer cancel()
+	reading, err := u.port.Read(limited)
+	if err == nil {
+		var order driver.Order
+		var due bool
+		u.with(func(s *steward.Steward, timer protocol.Millis) { order, due = s.Observe(timer, reading) })
+		if due {
+			err = u.port.Write(limited, order)
+		}
+	}
+	if ctx.Err() == nil {
+		u.tell(&u.trouble, "the device", err)
+	}
+}
+
+func (u *unit) drive(ctx context.Context) {
+	for u.exchange(ctx); clock.Sleep(ctx, u.machine.Clock.Real(readEvery)); {
+		u.exchange(ctx)
+	}
+}
+
+// converse follows the plan, and deals with the dispatcher.
+func (u *unit) converse(ctx context.Context, dialer *link.Dialer) {
+	// The link must never wait. The dispatcher repeats whatever matters.
+	downlinks := make(chan protocol.Downlink, 16)
+	offer := func(d protocol.Downlink) {
+		select {
+		case downlinks <- d:
+		default:
+		}
+	}
+	up := make(chan struct{}, 1)
+	conn := dialer.Open(u.ID, u.Password, link.Handler{
+		Up: func() {
+			if u.tell(&u.offline, "the dispatcher", nil); len(up) == 0 {
+				up <- struct{}{}
+			}
+		},
+		Down: func(cause error) { u.tell(&u.offline, "the dispatcher", cause) },
+		Receive: func(payload []byte) {
+			if d, err := protocol.DecodeDownlink(payload); err == nil {
+				offer(d)
+			}
+		},
+	})
+	defer conn.Close()
+	steps := time.Tick(u.machine.Clock.Real(stepEvery))
+	for due := protocol.Millis(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-steps:
+		case <-up:
+			due = 0
+		case d := <-downlinks:
+			u.with(func(s *steward.Steward, timer protocol.Millis) { s.Receive(timer, d) })
+		}
+		var payload []byte
+		u.with(func(s *steward.Steward, timer protocol.Millis) {
+			if s.Step(timer) || timer >= due {
+				if due, u.last = timer+reportEvery-stepEvery/2, s.Report(timer); u.last != nil {
+					payload = protocol.AppendReport(nil, u.last)
+				}
+			}
+		})
+		if payload != nil {
+			_ = conn.Send(payload) // offline, the plan goes on and the next report says it all
+		}
+	}
+}
+
+// leave gives the device back to its resident. Nothing else may be using the unit.
+func (u *unit) leave() {
+	ctx, cancel := context.WithTimeout(context.Background(), leaveWithin)
+	defer cancel()
+	u.steward.Leave()
+	for !u.steward.Left() && clock.Sleep(ctx, 100*time.Millisecond) {
+		u.exchange(ctx)
+	}
+	if u.steward.Stop(); !u.steward.Left() {
+		u.log.Error("it could not be given back its resident's setting", "cause", u.trouble)
+	}
+}

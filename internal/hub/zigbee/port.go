@@ -1,0 +1,132 @@
+package zigbee
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+// port finds its device afresh each time, since a resident can rename it.
+type port struct {
+	bridge  *Bridge
+	address string
+	// askedAt is when the device last answered for its setting, or zero if that has been changed since.
+	askedAt time.Time
+}
+
+// Open implements driver.Driver.
+func (b *Bridge) Open(target driver.Target) driver.Port {
+	return &port{bridge: b, address: target.Address}
+}
+
+func (p *port) find(ctx context.Context) (name string, l layout, err error) {
+	devices, err := p.bridge.listing(ctx)
+	if err != nil {
+		return "", l, err
+	}
+	i := slices.IndexFunc(devices, func(d listed) bool { return d.Address == p.address })
+	if i < 0 {
+		return "", l, fmt.Errorf("device %s has left Zigbee2MQTT", p.address)
+	}
+	if l = devices[i].layout(); l.unfit != "" {
+		err = fmt.Errorf("%s cannot be driven: %s", devices[i].Name, l.unfit)
+	}
+	return devices[i].Name, l, err
+}
+
+// Read asks for the setting every so often, because Zigbee2MQTT repeats its cached value in every message, true or not.
+func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
+	name, l, err := p.find(ctx)
+	if err != nil {
+		return r, err
+	}
+	b, since := p.bridge, p.askedAt
+	if time.Since(since) >= b.Fresh {
+		since = time.Now()
+		if err := b.publish(ctx, name+"/get", p.wanted(&l)); err != nil {
+			return r, err
+		}
+	}
+	p.askedAt = time.Time{}
+	err = b.await(ctx, fmt.Errorf("%s does not answer Zigbee2MQTT; check its power, and that the bridge's output is json", name), func() bool {
+		s := b.states[p.address]
+		if s == nil || s.at.Before(since) || s.values[l.setting.Property] == nil {
+			return false
+		}
+		r = l.read(s.values)
+		return !slices.ContainsFunc([]feature{l.temperature, l.restartsAt}, func(f feature) bool {
+			_, told := s.values[f.Property]
+			return !told && f.Access&gettable != 0
+		})
+	})
+	if err == nil {
+		p.askedAt = since
+	}
+	return r, err
+}
+
+// wanted returns what to ask for: the setting, what a tank's safety rests on, and whatever else the device has yet to report by itself.
+func (p *port) wanted(l *layout) map[string]any {
+	p.bridge.mu.Lock()
+	defer p.bridge.mu.Unlock()
+	known := cmp.Or(p.bridge.states[p.address], new(state)).values
+	wanted := map[string]any{l.setting.Property: ""}
+	for _, f := range []feature{l.temperature, l.power, l.energy, l.mode, l.occupancy, l.restartsAt} {
+		if f.Access&gettable != 0 && (known[f.Property] == nil || f.Name == l.restartsAt.Name) {
+			wanted[f.Property] = ""
+		}
+	}
+	return wanted
+}
+
+func (l *layout) read(values map[string]any) driver.Reading {
+	number := func(f feature) driver.Maybe[float64] { return driver.Number(values[f.Property]) }
+	perUnit := map[string]float64{"W": 1, "kW": 1000, "Wh": 1, "kWh": 1000}
+	var r driver.Reading
+	if factor := perUnit[l.power.Unit]; factor != 0 {
+		r.Power = driver.Scaled[protocol.Watts](number(l.power), factor)
+	}
+	if factor := perUnit[l.energy.Unit]; factor != 0 {
+		r.Energy = driver.Scaled[protocol.WattHours](number(l.energy), factor)
+	}
+	// Zigbee's mark for no reading comes through as -327.68.
+	if t := number(l.temperature); t.Value > -273 {
+		r.Temperature = driver.Scaled[protocol.CentiC](t, 100)
+	}
+	if l.kind == driver.Tank {
+		state := values[l.setting.Property]
+		r.On = driver.Maybe[bool]{Value: state == "ON", Known: state == "ON" || state == "OFF"}
+		r.RestartsAt = driver.Just(driver.Scaled[protocol.CentiC](number(l.restartsAt), 100).Value)
+		return r
+	}
+	r.Setpoint = driver.Scaled[protocol.CentiC](number(l.setting), 100)
+	// The common converter rounds to half degrees, whatever step is declared.
+	r.Scale = device.Scale{Step: max(l.setting.Step, 0.5), Least: protocol.CentiC(100 * l.setting.Min), Most: protocol.CentiC(100 * l.setting.Max)}
+	mode, _ := values[l.mode.Property].(string)
+	r.Ungoverned = !slices.Contains([]string{"", "heat", "auto", "emergency_heating"}, mode) || values[l.occupancy.Property] == "unoccupied"
+	if demand := number(l.demand); demand.Known {
+		r.Duty = driver.Just(min(max(demand.Value/100, 0), 1))
+	} else if running, ok := values[l.running.Property].(string); ok {
+		r.Duty = driver.Just(map[string]float64{"heat": 1, "cool": 1}[running])
+	}
+	return r
+}
+
+func (p *port) Write(ctx context.Context, order driver.Order) error {
+	name, l, err := p.find(ctx)
+	if err != nil {
+		return err
+	}
+	p.askedAt = time.Time{}
+	var setting any = order.Setpoint.C()
+	if l.kind == driver.Tank {
+		setting = map[bool]string{true: "ON", false: "OFF"}[order.On]
+	}
+	return p.bridge.publish(ctx, name+"/set", map[string]any{l.setting.Property: setting})
+}
