@@ -16,3 +16,23 @@ func TestTheHeapIsKeptWellUnderAHardLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestGarbageIsGivenBackOnlyWhenThereIsMuchOfItAndTheServerIsCalm(t *testing.T) {
+	const gb = 1 << 30
+	before, tidied := heap{allocated: 9 * gb}, heap{held: 3 * gb}
+	for name, c := range map[string]struct {
+		heap
+		want bool
+	}{
+		"after a call": {heap{9*gb + gb/100, 5 * gb, 3 * gb}, true},
+		"in a call":    {heap{10 * gb, 5 * gb, 3 * gb}, false},
+		"at rest":      {heap{9*gb + gb/100, 3*gb + gb/10, 3 * gb}, false},
+	} {
+		if got := c.worthTidying(before, tidied); got != c.want {
+			t.Errorf("%s: %v", name, got)
+		}
+	}
+	if h := readHeap(); h.allocated == 0 || h.held == 0 || h.held < h.live {
+		t.Errorf("read %+v", h)
+	}
+}

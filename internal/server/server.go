@@ -102,6 +102,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	defer stop()
 	chores.Go(func() { b.WatchAlarms(ctx) })
 	chores.Go(func() { b.KeepBooks(ctx) })
+	chores.Go(func() { keepTidy(ctx) })
 	chores.Go(func() { n.certificates.keepFresh(ctx) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
 	chores.Go(func() { b.RetirePredecessors(ctx) })
