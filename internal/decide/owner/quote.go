@@ -10,7 +10,7 @@ import (
 )
 
 // A section keeps its latest offers with their plans. A call that was confirmed on a preview then gets the
-// preview's own figure with no planning, and a raise plans again only the sections that can give more.
+// preview's own figure with no planning, and a raise plans again only the sections that can give more, without sizing them again.
 const (
 	// quoteLife leaves a quote's plans at least a minute in which to be adopted.
 	quoteLife = protocol.OneMinute
@@ -35,15 +35,23 @@ func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*q
 	away, homes := s.away()
 	q := &quote{from: s.footing(), asked: asked, admitted: s.beside(asked), away: away, forecasts: s.owner.forecasts}
 	q.from.urgent = true
+	var sized *planner.Sizing
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
-		same := mayRepeat && old.answers(asked) && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
+		same := mayRepeat && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
 		same = same && slices.EqualFunc(old.from.transformers, q.from.transformers, func(a, b standing) bool { return a.basis == b.basis })
-		if same && !s.owner.elapsed(old.from.at, quoteLife) && s.fits(old.from, old.offer.Proposals) {
+		if !same || s.owner.elapsed(old.from.at, quoteLife) {
+			continue
+		}
+		if old.answers(asked) && s.fits(old.from, old.offer.Proposals) {
 			return old, nil
+		}
+		if sized == nil && old.sizes(asked) && s.standsOn(old.from) && 100*(old.away-away) <= homes {
+			sized = old.offer.Sizing
 		}
 	}
 	problem := s.problemFor(errand, asked)
+	problem.Sized = sized
 	return q, func() {
 		if q.offer = planner.Propose(problem, asked); q.offer.Firm == 0 && len(problem.Asks) > 0 && errand.books == nil {
 			// An offer of nothing leaves the other events out of a preview's load. A shed of no transformer has just theirs.
@@ -62,6 +70,13 @@ func (q *quote) answers(asked planner.Order) bool {
 		asked.Ask = min(asked.Ask, q.asked.Ask) // a shape rises with it, and is planned again
 	}
 	return reflect.DeepEqual(q.asked, asked)
+}
+
+// sizes reports whether the quote is for an order that differs only in how much it asks. A shape's steps bear on the capacity.
+func (q *quote) sizes(asked planner.Order) bool {
+	differs := asked.Ask != q.asked.Ask
+	asked.Ask = q.asked.Ask
+	return differs && reflect.DeepEqual(q.asked, asked)
 }
 
 // offerTo returns the offer as it answers an order. Its plans are still the quote's.

@@ -23,6 +23,12 @@ type pitch struct {
 	afresh bool
 }
 
+// Sizing is the part of an offer that does not depend on the ask, and takes most of the work.
+type Sizing struct {
+	pitch    pitch
+	capacity protocol.Watts
+}
+
 func offerIn(p Problem, order Order) Offer {
 	near := inReach(p.Now.Minute(), append(slices.Clip(p.Asks), order))
 	n, plan := around(p, order), func(at pitch) Offer { return firstPlans(p.with(near), at) }
@@ -44,25 +50,35 @@ func offerIn(p Problem, order Order) Offer {
 			whole.pitch.afresh = true
 			whole = beside(whole.pitch)
 		}
-	default:
+	case p.Sized == nil:
 		whole = plan(all)
+	default:
+		// The capacity's own plans are needed only if no lighter ones will do.
+		offer, lighter := lighten(Offer{Firm: order.Ask, Capacity: p.Sized.capacity, pitch: p.Sized.pitch}, &order, plan)
+		if !lighter {
+			offer = plan(p.Sized.pitch)
+		}
+		offer.Sizing = p.Sized
+		n.blamePromises(&offer, order)
+		return offer
 	}
-	offer := lighten(whole, &order, plan)
+	offer, _ := lighten(whole, &order, plan)
+	offer.Sizing = &Sizing{whole.pitch, whole.Capacity}
 	n.blamePromises(&offer, order)
 	return offer
 }
 
 // lighten gives an ask that is under the capacity plans which aim no deeper than it needs. The capacity's own are the last resort.
-func lighten(whole Offer, order *Order, plan func(pitch) Offer) Offer {
+func lighten(whole Offer, order *Order, plan func(pitch) Offer) (_ Offer, lighter bool) {
 	for i := 0; i < allocate.Tries && !order.Shed && 0 < order.Ask && order.Ask < whole.Capacity; i++ {
 		at := whole.pitch
 		at.aim = protocol.Watts(float64(order.Ask) * math.Pow(float64(whole.Capacity)/float64(order.Ask), float64(i*i)/(allocate.Tries*allocate.Tries)))
 		if light := plan(at); light.Firm == order.Ask {
 			light.Capacity = whole.Capacity
-			return whole.within(light)
+			return whole.within(light), true
 		}
 	}
-	return whole
+	return whole, false
 }
 
 // within returns an offer with other plans, which promises no more than either does.

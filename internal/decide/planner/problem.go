@@ -17,6 +17,8 @@ type Problem struct {
 	Limits []Limit
 	// Asks are the orders that have been admitted.
 	Asks []Ask
+	// Sized, if not nil, is from an offer to the same order with another ask, when the section stood as it does now.
+	Sized *Sizing
 
 	work *Work
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"reflect"
 	"testing"
 
 	"northmere.example/rebound/protocol"
@@ -50,6 +51,23 @@ func TestAnAskGetsTheLesserOfItselfAndOneCapacityAfterFewSimulations(t *testing.
 			offer := Propose(s.problem(), order)
 			if most == 0 || offer.Capacity != protocol.Watts(most) || offer.Firm != min(order.Ask, offer.Capacity) || offer.Work.Simulations > mostSimulations {
 				t.Errorf("under %d W the capacity is %d W, and an ask of %d gets %d of %d after %+v", limit, most, order.Ask, offer.Firm, offer.Capacity, offer.Work)
+			}
+		}
+	}
+}
+
+func TestAnOfferToAnotherAskIsTheSameWithTheSizingOfTheFirstAndTakesLessWork(t *testing.T) {
+	for _, limit := range []protocol.Watts{49_000, roomy} {
+		s := newStreet(t, 10, limit, 4)
+		sized := s.problem()
+		sized.Sized = Propose(s.problem(), s.order(10, 180, 100)).Sizing
+		for _, ask := range []protocol.Watts{150, 600, 3000} {
+			afresh, again := Propose(s.problem(), s.order(10, 180, ask)), Propose(sized, s.order(10, 180, ask))
+			if again.Work.Simulations >= afresh.Work.Simulations {
+				t.Errorf("under %d W an ask of %d took %+v, and %+v afresh", limit, ask, again.Work, afresh.Work)
+			}
+			if again.Work = afresh.Work; !reflect.DeepEqual(again, afresh) {
+				t.Errorf("under %d W an ask of %d gets %d W, and %d afresh, or other plans", limit, ask, again.Firm, afresh.Firm)
 			}
 		}
 	}
