@@ -118,4 +118,7 @@ func (c *Charger) FillReport(timer protocol.Millis, r *protocol.Report) {
 			r.Car.Due = r.At.Add(car.DueIn).Minute()
 		}
 	}
+	if c.car.Plugged && r.At != 0 {
+		r.Car.Since = r.At.Add(-c.car.Stayed).Minute()
+	}
 }

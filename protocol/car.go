@@ -6,6 +6,8 @@ type Car struct {
 	// Needs is the energy that it has yet to draw, and Due the minute by which it must have it, or zero if the charger has no clock.
 	Needs WattHours `json:"needs,omitempty"`
 	Due   Minute    `json:"due,omitempty"`
+	// Since is when it was plugged in, or zero if the charger has no clock.
+	Since Minute `json:"since,omitempty"`
 	// Least is the lowest cap under which it charges, and Most what it would draw with no cap. A cold car takes less than its charger's rating.
 	Least Watts `json:"least,omitempty"`
 	Most  Watts `json:"most,omitempty"`
@@ -39,7 +41,7 @@ func appendCar(b []byte, c *Car) []byte {
 	if c.Guessed {
 		b = appendUint(b, 25, uint8(1))
 	}
-	return b
+	return appendUint(b, 40, c.Since)
 }
 
 func (c *Car) decode(f *fields) {
@@ -56,5 +58,7 @@ func (c *Car) decode(f *fields) {
 		c.Most = Watts(f.value)
 	case 25:
 		c.Guessed = f.value != 0
+	case 40:
+		c.Since = Minute(f.value)
 	}
 }

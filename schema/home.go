@@ -56,16 +56,18 @@ type HomeCorrections struct {
 type DeviceState struct {
 	ID      string  `json:"id"`
 	Home    string  `json:"home"`
-	Kind    string  `json:"kind" enum:"heat_pump,resistance,furnace,battery"`
+	Kind    string  `json:"kind" enum:"heat_pump,resistance,furnace,battery,water_heater,car_charger"`
 	RatedKW float64 `json:"rated_kw"`
 
 	LastReport time.Time     `json:"last_report,omitzero"`
 	Silent     bool          `json:"silent,omitempty" doc:"Its mode and readings are then those of its last report."`
-	Mode       protocol.Mode `json:"mode" doc:"0 normal, 1 under a plan, 2 at the comfort floor, 3 overridden, 4 without a clock."`
+	Mode       protocol.Mode `json:"mode" doc:"0 normal, 1 under a plan, 2 running whatever its cap (at its floor, against legionella, or for a car that cannot wait), 3 overridden, 4 without a clock."`
 	PowerKW    float64       `json:"power_kw"`
 	IndoorC    float64       `json:"indoor_c,omitempty"`
 	SetpointC  float64       `json:"setpoint_c,omitempty"`
-	StoredKWh  float64       `json:"stored_kwh,omitempty"`
+	StoredKWh  float64       `json:"stored_kwh,omitempty" doc:"A battery's charge, or the heat in a tank."`
+	Car        *Car          `json:"car,omitempty" doc:"The car at a charger. Absent if none is plugged in."`
+	Reading    string        `json:"reading,omitempty" doc:"Its temperature, its charge or its car, in a few words."`
 
 	Held        protocol.Version `json:"held,omitempty" doc:"The last version acknowledged."`
 	Plans       []protocol.Plan  `json:"plans,omitempty" doc:"Every plan that it may hold, oldest first."`
@@ -76,6 +78,13 @@ type DeviceState struct {
 	Summary string `json:"summary,omitempty" doc:"Whether it is held and when that ends, in words. Given when one home is read."`
 
 	CredentialVersion Version `json:"credential_version,omitempty" doc:"Given when one home is read."`
+}
+
+// Car is what a charger says of the car at it.
+type Car struct {
+	State    string    `json:"state" enum:"wants,full,asleep" doc:"One that is asleep ignored a turn, and is under no cap until it is unplugged."`
+	NeedsKWh float64   `json:"needs_kwh,omitempty" doc:"Absent if it is full, or does not tell."`
+	Due      time.Time `json:"due,omitzero" doc:"When it must be full."`
 }
 
 // Course is what lies ahead of a device under a plan.

@@ -254,6 +254,8 @@ func (d *device) cost() float32 {
 	switch {
 	case d.standing.Trust != intake.SetAside:
 		return 0
+	case d.appliance != nil:
+		return d.normal
 	case d.plant.Heats():
 		return d.scale() * d.plant.Normal(d.house, celsius(d.setpoint), d.transformer.zone.now)
 	}

@@ -139,6 +139,8 @@ type deviceMemory struct {
 	flow    gridFlow     `wire:"763,since5"`
 	// mirror is nil unless its house has walls or its heater modulates.
 	mirror *mirror `wire:"840,since5"`
+	// appliance is nil in a heater or a battery.
+	appliance *applianceMemory `wire:"930,since5"`
 }
 
 // Observe stores a report, unless a newer one has been seen.
@@ -158,7 +160,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		at = now
 	}
 	during, late := max(at.Sub(cmp.Or(d.At, d.heard)), 0), d.energy.Late()
-	if rating := (intake.Rating{Most: d.most(), Supplies: !d.plant.Heats()}); d.At == 0 {
+	if rating := (intake.Rating{Most: d.most(), Supplies: d.plant.Kind.Supplies()}); d.At == 0 {
 		d.energy.Start(r, rating)
 	} else {
 		d.energy.Read(r, during, rating)
@@ -180,9 +182,12 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	if d.Clockless = r.At == 0; d.Clockless {
 		d.ClockBackAt = now.Minute()
 	}
-	if d.plant.Heats() {
+	switch {
+	case d.plant.Heats():
 		d.readRoom(r, during)
-	} else {
+	case d.appliance != nil:
+		d.appliance.model().read(d, r)
+	default:
 		d.readCharge(r)
 	}
 	d.takeNotes(r, slot, now)

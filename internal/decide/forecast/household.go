@@ -10,6 +10,7 @@ const mostHouseholds = 10
 
 // household is the devices of a home that has a battery.
 type household struct {
+	// heaters has its appliances too, after those that warm it. All their draw is known, and none is the household's.
 	heaters, batteries []grid.Slot
 	inverters          float32 // the batteries' ratings together
 }
@@ -25,7 +26,7 @@ func (s *section) groupHomes(t *transformer, homes map[string]*household) {
 		}
 	}
 	for _, slot := range t.slots {
-		if d := &devices[slot]; !d.plant.Heats() {
+		if d := &devices[slot]; d.plant.Kind.Supplies() {
 			h, seen := homes[d.home]
 			if h == nil {
 				h = new(household)
@@ -38,6 +39,15 @@ func (s *section) groupHomes(t *transformer, homes map[string]*household) {
 	for _, slot := range t.slots {
 		if h := homes[devices[slot].home]; h != nil && devices[slot].plant.Heats() {
 			h.heaters = append(h.heaters, slot)
+		}
+	}
+	for _, slot := range t.slots {
+		if d := &devices[slot]; d.appliance != nil {
+			h, seen := homes[d.home]
+			if h != nil {
+				h.heaters = append(h.heaters, slot)
+			}
+			homes[d.home], d.first, s.appliances = h, !seen, append(s.appliances, slot)
 		}
 	}
 	t.homes = int32(len(homes))

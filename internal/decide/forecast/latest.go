@@ -188,6 +188,8 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 			}
 			d.learnSchedule(l, l.power[i], l.indoor[i])
 			d.learnResting(l, l.power[i], l.indoor[i])
+		case d.appliance != nil:
+			d.appliance.model().teach(d, l, l.power[i])
 		default:
 			d.learnUse(l, l.power[i])
 		}

@@ -101,7 +101,7 @@ func (m *Models) SetDevice(slot grid.Slot, transformerID string, row grid.Device
 		t.slots = append(t.slots, slot)
 	}
 	if d.nameplate.Kind != plant.Kind {
-		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint}}
+		*d = device{deviceMemory: deviceMemory{plant: plant, nameplate: plant, indoor: usualSetpoint, setpoint: usualSetpoint, appliance: newAppliance(row.Kind)}}
 	}
 	d.id, d.home, d.transformer = row.ID, row.Home, t
 	d.rest, d.run, d.capacity, d.mayExport = 60*hours(row.MinRest), 60*hours(row.MinRun), row.Capacity, row.MayExport
@@ -154,6 +154,7 @@ func (m *Models) Tick(now protocol.Instant, held Held) {
 		if m.swept/lessonMinutes != last/lessonMinutes {
 			s.learn(now)
 			s.calibrate()
+			s.fitAppliances()
 		}
 		if s.scheduled {
 			s.prepare(now)

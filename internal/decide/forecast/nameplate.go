@@ -56,7 +56,7 @@ func (s *section) followNewRatings(z *zone) {
 
 // acquit takes back what was made of a device while its true draw was not believed.
 func (d *device) acquit() {
-	if d.energy.Acquit(intake.Rating{Most: d.most(), Supplies: !d.plant.Heats()}) {
+	if d.energy.Acquit(intake.Rating{Most: d.most(), Supplies: d.plant.Kind.Supplies()}) {
 		d.Drawn, d.Supplied, d.Power = d.energy.Drawn.Total, d.energy.Supplied.Total, d.energy.Power
 		d.lesson, d.sweptEnergy = checkpoint{}, d.Drawn-d.Supplied
 		d.conduct = conduct{cooling: d.conduct.cooling, startsAt: d.conduct.startsAt}

@@ -2,7 +2,6 @@ package forecast
 
 import (
 	"northmere.example/rebound/internal/decide/forecast/thermal"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -93,10 +92,11 @@ type Transformer struct {
 	// Allowance is headroom to hold back while its meter or its weather is doubted. It is no part of the expected load.
 	Allowance Blocks
 	// Metered is the meter's last usable reading, for the interval that ended at MeteredAt.
-	Metered   protocol.Watts
-	MeteredAt protocol.Instant
-	Heaters   []Heater
-	Batteries []Battery
+	Metered    protocol.Watts
+	MeteredAt  protocol.Instant
+	Heaters    []Heater
+	Batteries  []Battery
+	Appliances []Appliance
 }
 
 func celsius(t protocol.CentiC) float32 { return float32(t) / 100 }
@@ -132,7 +132,7 @@ func (m *Models) Survey(feeder string, now protocol.Instant) *Outlook {
 	return o
 }
 
-// outlookOfParts forecasts each transformer and device. So far, Load has only the batteries.
+// outlookOfParts forecasts each transformer and device. So far, Load has only the batteries and appliances.
 func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Outlook {
 	o := &Outlook{Start: later.Minute() - later.Minute()%BlockMinutes}
 	s := m.section(feeder)
@@ -166,7 +166,11 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		view, climate, first := &o.Transformers[i], &climates[t.zone.index], len(heaters)
 		for _, slot := range t.slots {
 			d := &m.devices[slot]
-			if d.plant.Kind == grid.Battery {
+			if d.appliance != nil {
+				view.Appliances = append(view.Appliances, d.describeAppliance(slot, o, now.Minute(), later.Minute()))
+				continue
+			}
+			if d.plant.Kind.Supplies() {
 				view.Batteries = append(view.Batteries, d.battery(slot, o, view, size))
 				continue
 			}

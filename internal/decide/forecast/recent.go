@@ -13,6 +13,8 @@ type Latest struct {
 	Indoor, Setpoint protocol.CentiC
 	Stored, Reserve  protocol.WattHours
 	HomeLoad         protocol.Watts
+	// Car is a charger's. Its Needs is zero if the car does not tell.
+	Car protocol.Car
 }
 
 // Latest returns a device's newest report.
@@ -22,6 +24,9 @@ func (m *Models) Latest(slot grid.Slot) Latest {
 	}
 	d := &m.devices[slot]
 	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad}
+	if a := d.appliance; a != nil && a.car != nil {
+		latest.Car = protocol.Car{State: a.car.state, Needs: a.car.needs, Due: a.routine.due}
+	}
 	if d.plant.Heats() {
 		if latest.Indoor, latest.Setpoint = d.indoor, d.setpoint; d.thermometer.Blind() {
 			latest.Indoor = d.cautiousIndoor()

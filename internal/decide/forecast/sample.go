@@ -15,6 +15,8 @@ type Sample struct {
 	// First is true of one device in each home.
 	First   bool
 	Battery bool
+	// Waits means that it is an appliance, which takes back just what was withheld. House has that debt.
+	Waits bool
 	// Rated is its compressor's, heater's or inverter's draw, and Most includes backup strips.
 	Rated, Most protocol.Watts
 	// Running is what a heater draws while it runs. That is less than Rated if it modulates.
@@ -78,6 +80,9 @@ func (d *device) raised() bool { return d.called != 0 && d.setpoint > d.called }
 // partner lumps a battery's share of its home's heaters into the first of them.
 func (d *device) partner() (p Partner) {
 	for heater := range d.heaters {
+		if !heater.plant.Heats() {
+			break
+		}
 		p.Slot = d.housemates.heaters[0]
 		p.Rated += protocol.Watts(d.share() * heater.scale() * heater.plant.Rated)
 		p.Normal += d.share() * heater.scale() * heater.normal
@@ -116,6 +121,9 @@ func (d *device) swing(z *zone) float32 {
 
 // houseState leaves out a heavy house, whose air tells little of its debt.
 func (d *device) houseState(swing float32) House {
+	if d.appliance != nil {
+		return House{Known: true, Debt: 60 * max(d.appliance.model().behind(d), 0)}
+	}
 	if d.heard == 0 || !d.plant.Heats() || d.house.Heavy() {
 		return House{}
 	}
@@ -162,8 +170,8 @@ func (m *Models) describeSite(t *transformer, sample *Sample) {
 func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	d := &m.devices[slot]
 	t := d.transformer
-	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.Kind == grid.Battery
-	sample.Device, sample.Home, sample.First = d.id, d.home, d.first
+	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.Kind.Supplies()
+	sample.Device, sample.Home, sample.First, sample.Waits = d.id, d.home, d.first, d.appliance != nil
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())

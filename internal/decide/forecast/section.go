@@ -17,11 +17,12 @@ type section struct {
 	zones        []*zone
 	cuts         []Span // its own, as of the last sweep
 
-	outages   int // that heaters have had since it was saved
-	forward   int // the hours by which the clocks were, at the last fit
-	batteries int
-	gains     intake.Gains // of its sound meters
-	scheduled bool         // some heater has had a schedule
+	outages    int // that heaters have had since it was saved
+	forward    int // the hours by which the clocks were, at the last fit
+	batteries  int
+	appliances []grid.Slot
+	gains      intake.Gains // of its sound meters
+	scheduled  bool         // some heater has had a schedule
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
@@ -89,6 +90,7 @@ func (s *section) prepare(now protocol.Instant) {
 	}
 	s.prepared = true
 	s.prepareSites()
+	s.fitAppliances()
 	var gains []float32
 	for _, t := range s.transformers {
 		t.surveyKept()
@@ -129,7 +131,7 @@ func (s *section) prepareSites() {
 		return
 	}
 	homes := map[string]*household{}
-	s.sited, s.regrouped, s.batteries = true, true, 0
+	s.sited, s.regrouped, s.batteries, s.appliances = true, true, 0, nil
 	for _, t := range s.transformers {
 		s.groupHomes(t, homes)
 		t.findSplits(s.models.devices)
@@ -190,9 +192,12 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		if d.Mode != protocol.ModeNormal || d.silent(now) && plan != nil && plan.Caps.At(now.Minute()) != protocol.Free {
 			d.disturbed = now
 		}
-		if d.plant.Heats() {
+		switch {
+		case d.plant.Heats():
 			d.shadowed = s.sweepHeater(d, now, elapsed, plan)
-		} else {
+		case d.appliance != nil:
+			d.shadowed = d.sweepAppliance(now, plan)
+		default:
 			d.shadowed = s.sweepBattery(d, now, elapsed, plan)
 		}
 		// What it usually reports and does not draw is left out of other load, until the outlook is made.
@@ -213,7 +218,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			if draw.add(d, metered, metered, metered); d.plant.Heats() {
 				s.watchOverride(d, plan)
 				d.reckon(now, power, elapsed, plan)
-			} else {
+			} else if d.appliance == nil {
 				d.watchHousehold(now, s)
 			}
 		}

@@ -15,6 +15,8 @@ func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed
 		switch {
 		case discharge > 0:
 			return min(last, 0)
+		case limit != protocol.Free && d.appliance != nil:
+			return min(float32(limit), d.plant.Rated, shadowed+60*d.behind())
 		case limit != protocol.Free && !d.plant.Heats():
 			return min(float32(limit), d.plant.Rated)
 		case float32(limit) >= d.plant.Rated:
@@ -22,6 +24,9 @@ func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed
 		case limit != protocol.Free:
 			return 0
 		}
+	}
+	if d.appliance != nil {
+		return min(d.plant.Rated, shadowed+60*d.behind())
 	}
 	if !d.undisturbed(now) && now.Sub(d.heard) < 20*protocol.OneMinute {
 		return last
@@ -32,6 +37,10 @@ func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed
 // coast carries a silent device's state forward, given what it probably drew.
 func (d *device) coast(watts, hours float32, plan *protocol.Plan) {
 	if d.heard == 0 {
+		return
+	}
+	if d.appliance != nil {
+		d.coastAppliance(watts, hours)
 		return
 	}
 	if !d.plant.Heats() {

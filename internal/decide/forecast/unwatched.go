@@ -25,6 +25,8 @@ func (s *section) likelyLoad(m protocol.Minute, now protocol.Instant) (load floa
 		air := t.zone.air(m)
 		for _, slot := range t.slots {
 			switch d := &s.models.devices[slot]; {
+			case d.appliance != nil:
+				load += d.appliance.model().noEvent(d, m)
 			case !d.plant.Heats():
 				load += max(-d.plant.Rated, min(0, d.wish(m, d.usualHomeLoad(perHome))))
 			case !d.conduct.leftAlone():

@@ -11,11 +11,15 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Saved),
 		new(anchor),
+		new(applianceMemory),
 		new(blockOfLoad),
 		new(calibration),
+		new(car),
+		new(charging),
 		new(clockChange),
 		new(conduct),
 		new(crest),
+		new(days),
 		new(deviceMemory),
 		new(frost),
 		new(gainsPart),
@@ -38,6 +42,7 @@ func WireMessages() []wire.Message {
 		new(profileHour),
 		new(readHour),
 		new(restingPoint),
+		new(routine),
 		new(savedDevice),
 		new(savedSection),
 		new(savedTransformer),
@@ -49,6 +54,7 @@ func WireMessages() []wire.Message {
 		new(soundState),
 		new(standIn),
 		new(tally),
+		new(tank),
 		new(taughtDay),
 		new(timekeeping),
 		new(transformerMemory),
@@ -128,6 +134,56 @@ func (m *anchor) ClearWire() {
 	wire.Zero(&m.minute)
 	wire.Zero(&m.outdoor)
 	wire.Zero(&m.usual)
+}
+
+// WriteWire is for package wire.
+func (m *applianceMemory) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.routine.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.tank != nil {
+		at := w.Begin(2)
+		m.tank.WriteWire(w)
+		w.End(at)
+	}
+	if m.car != nil {
+		at := w.Begin(3)
+		m.car.WriteWire(w)
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *applianceMemory) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.routine.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.New(&m.tank)
+			end := r.Enter()
+			m.tank.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.New(&m.car)
+			end := r.Enter()
+			m.car.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *applianceMemory) ClearWire() {
+	m.routine.ClearWire()
+	wire.Zero(&m.tank)
+	wire.Zero(&m.car)
 }
 
 // WriteWire is for package wire.
@@ -248,6 +304,170 @@ func (m *calibration) ClearWire() {
 	wire.Zero(&m.pairs)
 	wire.Zero(&m.errors)
 	wire.Zero(&m.usual)
+}
+
+// WriteWire is for package wire.
+func (m *car) WriteWire(w *wire.Writer) {
+	if m.state != 0 {
+		w.Uint(1, uint64(m.state))
+	}
+	if m.needs != 0 {
+		w.Int(2, int64(m.needs))
+	}
+	if m.since != 0 {
+		w.Int(3, int64(m.since))
+	}
+	if m.visit != 0 {
+		w.Int(5, int64(m.visit))
+	}
+	if m.present {
+		w.Bool(6, bool(m.present))
+	}
+	if m.taken != 0 {
+		w.Float32(7, float32(m.taken))
+	}
+	if m.left != 0 {
+		w.Float32(8, float32(m.left))
+	}
+	{
+		at := w.Enter(9)
+		m.run.WriteWire(w)
+		w.Leave(9, at)
+	}
+	{
+		at := w.Enter(10)
+		m.earlier.WriteWire(w)
+		w.Leave(10, at)
+	}
+	if m.freeAt != 0 {
+		w.Int(11, int64(m.freeAt))
+	}
+	if m.given != 0 {
+		w.Float32(12, float32(m.given))
+	}
+	if m.darkUntil != 0 {
+		w.Int(13, int64(m.darkUntil))
+	}
+	if m.rate != 0 {
+		w.Float32(14, float32(m.rate))
+	}
+	if m.sleptAt != 0 {
+		w.Int(15, int64(m.sleptAt))
+	}
+	if m.timed {
+		w.Bool(16, bool(m.timed))
+	}
+	if m.least != 0 {
+		w.Int(17, int64(m.least))
+	}
+	if m.most != 0 {
+		w.Int(18, int64(m.most))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *car) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.state)
+		case 2:
+			wire.ReadInt(r, &m.needs)
+		case 3:
+			wire.ReadInt(r, &m.since)
+		case 5:
+			wire.ReadInt(r, &m.visit)
+		case 6:
+			wire.ReadBool(r, &m.present)
+		case 7:
+			wire.ReadFloat32(r, &m.taken)
+		case 8:
+			wire.ReadFloat32(r, &m.left)
+		case 9:
+			end := r.Enter()
+			m.run.ReadWire(r)
+			r.Leave(end)
+		case 10:
+			end := r.Enter()
+			m.earlier.ReadWire(r)
+			r.Leave(end)
+		case 11:
+			wire.ReadInt(r, &m.freeAt)
+		case 12:
+			wire.ReadFloat32(r, &m.given)
+		case 13:
+			wire.ReadInt(r, &m.darkUntil)
+		case 14:
+			wire.ReadFloat32(r, &m.rate)
+		case 15:
+			wire.ReadInt(r, &m.sleptAt)
+		case 16:
+			wire.ReadBool(r, &m.timed)
+		case 17:
+			wire.ReadInt(r, &m.least)
+		case 18:
+			wire.ReadInt(r, &m.most)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *car) ClearWire() {
+	wire.Zero(&m.state)
+	wire.Zero(&m.needs)
+	wire.Zero(&m.since)
+	wire.Zero(&m.visit)
+	wire.Zero(&m.present)
+	wire.Zero(&m.taken)
+	wire.Zero(&m.left)
+	m.run.ClearWire()
+	m.earlier.ClearWire()
+	wire.Zero(&m.freeAt)
+	wire.Zero(&m.given)
+	wire.Zero(&m.darkUntil)
+	wire.Zero(&m.rate)
+	wire.Zero(&m.sleptAt)
+	wire.Zero(&m.timed)
+	wire.Zero(&m.least)
+	wire.Zero(&m.most)
+}
+
+// WriteWire is for package wire.
+func (m *charging) WriteWire(w *wire.Writer) {
+	if m.from != 0 {
+		w.Int(1, int64(m.from))
+	}
+	if m.until != 0 {
+		w.Int(2, int64(m.until))
+	}
+	if m.watts != 0 {
+		w.Float32(3, float32(m.watts))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *charging) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.from)
+		case 2:
+			wire.ReadInt(r, &m.until)
+		case 3:
+			wire.ReadFloat32(r, &m.watts)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *charging) ClearWire() {
+	wire.Zero(&m.from)
+	wire.Zero(&m.until)
+	wire.Zero(&m.watts)
 }
 
 // WriteWire is for package wire.
@@ -404,6 +624,82 @@ func (m *crest) ReadWire(r *wire.Reader) {
 func (m *crest) ClearWire() {
 	wire.Zero(&m.degrees)
 	wire.Zero(&m.shown)
+}
+
+// WriteWire is for package wire.
+func (m *days) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.hours) {
+		at := w.Begin(1)
+		{
+			at := w.Begin(1)
+			for i := range m.hours {
+				w.PutFloat32(float32(m.hours[i].value))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.hours {
+				w.PutFloat32(float32(m.hours[i].count))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	{
+		at := w.Enter(2)
+		m.visits.WriteWire(w)
+		w.Leave(2, at)
+	}
+	{
+		at := w.Enter(3)
+		m.squares.WriteWire(w)
+		w.Leave(3, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *days) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].value)
+					}
+				case 2:
+					rows := wire.Fill(r, m.hours[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].count)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.visits.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			end := r.Enter()
+			m.squares.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *days) ClearWire() {
+	wire.Zero(&m.hours)
+	m.visits.ClearWire()
+	m.squares.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -600,6 +896,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(5) {
+		if m.appliance != nil {
+			at := w.Begin(930)
+			m.appliance.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -749,6 +1052,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.mirror.ReadWire(r)
 			r.Leave(end)
+		case 930:
+			wire.New(&m.appliance)
+			end := r.Enter()
+			m.appliance.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -801,6 +1109,7 @@ func (m *deviceMemory) ClearWire() {
 	m.rests.ClearWire()
 	m.flow.ClearWire()
 	wire.Zero(&m.mirror)
+	wire.Zero(&m.appliance)
 }
 
 // WriteWire is for package wire.
@@ -2210,6 +2519,66 @@ func (m *restingPoint) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *routine) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.taught.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.seen.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.hour != 0 {
+		w.Int(3, int64(m.hour))
+	}
+	{
+		at := w.Enter(4)
+		m.running.WriteWire(w)
+		w.Leave(4, at)
+	}
+	if m.due != 0 {
+		w.Int(5, int64(m.due))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *routine) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.taught.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.seen.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadInt(r, &m.hour)
+		case 4:
+			end := r.Enter()
+			m.running.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			wire.ReadInt(r, &m.due)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *routine) ClearWire() {
+	m.taught.ClearWire()
+	m.seen.ClearWire()
+	wire.Zero(&m.hour)
+	m.running.ClearWire()
+	wire.Zero(&m.due)
+}
+
+// WriteWire is for package wire.
 func (m *savedDevice) WriteWire(w *wire.Writer) {
 	if m.Slot != 0 {
 		w.Uint(1, uint64(m.Slot))
@@ -3111,6 +3480,60 @@ func (m *tally) ClearWire() {
 	wire.Zero(&m.days)
 	wire.Zero(&m.rated)
 	wire.Zero(&m.since)
+}
+
+// WriteWire is for package wire.
+func (m *tank) WriteWire(w *wire.Writer) {
+	if m.lack != 0 {
+		w.Float32(1, float32(m.lack))
+	}
+	if m.on {
+		w.Bool(2, bool(m.on))
+	}
+	if m.stored != 0 {
+		w.Int(3, int64(m.stored))
+	}
+	if m.band != 0 {
+		w.Float32(4, float32(m.band))
+	}
+	if m.top != 0 {
+		w.Float32(5, float32(m.top))
+	}
+	if m.element != 0 {
+		w.Int(6, int64(m.element))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *tank) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.lack)
+		case 2:
+			wire.ReadBool(r, &m.on)
+		case 3:
+			wire.ReadInt(r, &m.stored)
+		case 4:
+			wire.ReadFloat32(r, &m.band)
+		case 5:
+			wire.ReadFloat32(r, &m.top)
+		case 6:
+			wire.ReadInt(r, &m.element)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *tank) ClearWire() {
+	wire.Zero(&m.lack)
+	wire.Zero(&m.on)
+	wire.Zero(&m.stored)
+	wire.Zero(&m.band)
+	wire.Zero(&m.top)
+	wire.Zero(&m.element)
 }
 
 // WriteWire is for package wire.

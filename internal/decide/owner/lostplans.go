@@ -147,6 +147,11 @@ func (o *Owner) bearsLifts(t *shard.Transformer) bool {
 				load += h.NoEvent(m)
 			}
 		}
+		for _, a := range expected.Appliances {
+			if noEvent += a.NoEvent(m); !disturbed[a.Slot] {
+				load += a.NoEvent(m)
+			}
+		}
 		worst, allowed = max(worst, load), max(allowed, noEvent)
 	}
 	return worst <= allowed

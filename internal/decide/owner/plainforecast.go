@@ -41,6 +41,11 @@ func (o *Owner) plainForecast(t *shard.Transformer) ledger.Booking {
 			booking.Normal[account], booking.Running[account] = h.Normal(now), ledger.RunningOf(t.Ledger.Accounts[account].Nameplate, h.Cap(now), h.Running(now))
 		}
 	}
+	for _, a := range expected.Appliances {
+		if account := t.Ledger.Find(a.Slot); account >= 0 {
+			booking.Normal[account], booking.Running[account] = a.Normal, ledger.RunningOf(t.Ledger.Accounts[account].Nameplate, a.Most, a.Most)
+		}
+	}
 	return booking
 }
 
@@ -51,6 +56,9 @@ func (o *Owner) plainReserve(expected *forecast.Transformer, t *shard.Transforme
 	for i := range expected.Heaters {
 		mean := expected.Heaters[i].Normal(now)
 		normal, variance = normal+float64(mean), variance+float64(mean)*float64(max(0, expected.Heaters[i].Running(now)-mean))
+	}
+	for _, a := range expected.Appliances {
+		normal, variance = normal+float64(a.Normal), variance+a.Variance(now)
 	}
 	spare := float64(t.Limit-max(0, expected.Other[block])) - normal - swingSigmas*math.Sqrt(variance)
 	return protocol.Watts(min(plainSigmas*float64(expected.Error[block]), max(0, spare)+leastReserve*float64(t.Limit)))

@@ -132,7 +132,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 func (o *Owner) burden(home *shard.Home) protocol.Minute {
 	var minutes protocol.Minute
 	for _, e := range o.recent {
-		if slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return e.Armed.Has(slot) && !o.state.Devices[slot].Kind.Supplies() }) {
+		if slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return e.Armed.Has(slot) && o.state.Devices[slot].Kind.Warms() }) {
 			minutes += max(0, e.End-e.Start)
 		}
 	}

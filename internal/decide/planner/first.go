@@ -97,7 +97,7 @@ func (s *site) newcomers(wishes []compile.Wish) []compile.Wish {
 
 // slack returns how much more a unit's home could go without than it does under its ideal, and stay off its floor.
 func (r *round) slack(u *allocate.Unit) compile.Course {
-	if !u.Felt {
+	if u.Supply != nil {
 		return nil
 	}
 	const trusted = 0.75 // the ledger's debt is on the low side in the coldest hours

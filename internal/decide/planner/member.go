@@ -62,7 +62,9 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 		u.Allowance = measure.KW(max(m.normal, d.Nameplate.Rated/4)) // the ledger believes no less
 		u.Favour, u.Rank = fullFavour*burden, measure.Clamp(u.Rank+burden/2, 0, 0.999)
 	}
-	u.Rank += u.Reluctance
+	if u.Rank += u.Reluctance; u.Waits {
+		m.normal, u.Allowance = u.Normal, measure.KW(u.Normal)
+	}
 
 	if m.plan != nil {
 		u.KeptUntil = r.idleUntil()
@@ -78,6 +80,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 		// shown since that it needs more than its turns give, or that it uses none while neighbours wait for them.
 		u.Outgrown = m.plan.FloorBelow > u.FloorBelow ||
 			u.Felt && !u.Divisible() && ledger.HasShortTurn(m.plan.Caps, r.Origin(), measure.Watts(u.Turn)) ||
+			u.Waits && (m.plan.Reserve < u.Reserve || ledger.HasShortTurn(m.plan.Caps, r.Origin(), measure.Watts(u.Least)-1)) ||
 			u.Stopped && u.KeptUntil == 0 && m.plan.End() > r.Origin()+2*constraint.FineStep
 	}
 	m.stale = d.Recalled || u.Outgrown || s.outdates(m.plan, enrolment, d, r.Origin())

@@ -92,10 +92,21 @@ func (r *round) loadUnits(s *site, outlook *forecast.Transformer) {
 	}
 }
 
+// appliances has what describes each kind of load that can wait.
+var appliances = map[grid.Kind]func(*grid.Device, *forecast.Appliance, resource.Reading, *resource.Times, []float32) resource.Store{
+	grid.WaterHeater: resource.Tank, grid.CarCharger: resource.Car,
+}
+
 // describer returns what describes a device as a store, or nil if it has no model. This is the one place that lists the kinds.
 func (r *round) describer(s *site, outlook *forecast.Transformer, home *Home, d *Device, guess int) func(resource.Reading) resource.Store {
 	slot := s.view.Ledger.Accounts[d.Account].Slot
-	if d.Nameplate.Kind == grid.Battery {
+	if describe := appliances[d.Nameplate.Kind]; describe != nil {
+		if model := find(outlook.Appliances, 0, func(a *forecast.Appliance) bool { return a.Slot == slot }); model != nil {
+			return func(now resource.Reading) resource.Store {
+				return describe(d.Nameplate, model, now, &r.times, s.Baseline)
+			}
+		}
+	} else if d.Nameplate.Kind.Supplies() {
 		if model := find(outlook.Batteries, guess, func(b *forecast.Battery) bool { return b.Slot == slot }); model != nil {
 			return func(now resource.Reading) resource.Store {
 				return resource.Battery(d.Nameplate, model, now, &r.times, s.Baseline)
@@ -147,7 +158,7 @@ func (s *site) normal() []protocol.Watts {
 		normal[i] = accounts[i].Normal
 	}
 	for i := range s.members {
-		if u := &s.Units[i]; u.Felt {
+		if u := &s.Units[i]; u.Supply == nil {
 			normal[s.members[i].account] = s.members[i].normal
 		}
 	}

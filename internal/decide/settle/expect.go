@@ -39,6 +39,8 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		e.loose = freed || plan == nil || m >= plan.CutEnd || plan.Caps.At(m) == protocol.Free || g.reachedFloor(m)
 		e.draw, e.supply = g.expected(m, baseline, freed, calling)
 		switch {
+		case g.sample.Waits:
+			e.draw = g.waited(m, baseline+owed, freed)
 		case freed || g.sample.Battery || g.powerCut(m) || g.lostClock(m):
 			freeFor = 0
 		case g.build != nil:
@@ -200,7 +202,7 @@ func (g *gap) heaterDraw(m protocol.Minute) float32 {
 
 // overriddenDraw is the mean draw of devices overridden at unknown times. Most heaters are still catching up.
 func (g *gap) overriddenDraw(baseline float32) float32 {
-	if g.sample.Battery {
+	if g.sample.Battery || g.sample.Waits {
 		return baseline
 	}
 	return (baseline + 3*g.sample.Running) / 4

@@ -58,6 +58,9 @@ func (r *Reader) estimatedLoad(outlook *forecast.Outlook, t *forecast.Transforme
 		b := &t.Batteries[i]
 		add(b.Slot, b.Heard, b.Power, 0)
 	}
+	for _, a := range t.Appliances {
+		add(a.Slot, a.Heard, a.Power, a.NoEvent(now))
+	}
 	return load, source
 }
 
@@ -109,11 +112,14 @@ func noEventLoad(outlook *forecast.Outlook, t *forecast.Transformer, m protocol.
 			variance += float64(mean) * float64(max(0, h.Running(m)-mean))
 		}
 	}
+	for _, a := range t.Appliances {
+		load, variance = load+a.NoEvent(m), variance+a.Variance(m)
+	}
 	return load, protocol.Watts(math.Sqrt(variance))
 }
 
-// pickup returns the load when a power cut ends. Cold houses all call at once, heat pumps for their strips too, and batteries
-// refill. Nobody knows when that will be, so other load is taken at its highest.
+// pickup returns the load when a power cut ends. Cold houses all call at once, heat pumps for their strips too, and batteries,
+// tanks and cars refill. Nobody knows when that will be, so other load is taken at its highest.
 func (r *Reader) pickup(outlook *forecast.Outlook, t *forecast.Transformer) (load protocol.Watts) {
 	now := r.owner.Now().Minute()
 	for _, other := range t.Other[outlook.Block(now):outlook.Block(now+surveyAhead)] {
@@ -126,6 +132,9 @@ func (r *Reader) pickup(outlook *forecast.Outlook, t *forecast.Transformer) (loa
 	}
 	for i := range t.Batteries {
 		load += r.state.Devices[t.Batteries[i].Slot].Rated
+	}
+	for _, a := range t.Appliances {
+		load += a.Most
 	}
 	return load
 }

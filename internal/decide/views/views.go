@@ -154,6 +154,8 @@ func (r *Reader) deviceView(account *ledger.Account, unmet []grid.Slot) schema.D
 		if d.Kind.Warms() {
 			view.IndoorC, view.SetpointC = latest.Indoor.C(), latest.Setpoint.C()
 		}
+		view.Car = carView(latest.Car)
+		view.Reading = reading(d.Kind, &view)
 	}
 	if view.PlanUnknown = r.planUnknown(account.Slot); view.PlanUnknown {
 		view.Held = 0

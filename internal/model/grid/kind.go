@@ -1,6 +1,8 @@
 package grid
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 )
@@ -39,6 +41,8 @@ type Traits struct {
 	Visits bool
 	// Arrived is the first format that can hold it, or zero if all can.
 	Arrived wire.Level
+	// ReservePct is the share of its capacity that is its reserve, if its first row gives none.
+	ReservePct protocol.WattHours
 	// Largest is the most that a home's is rated at. A furnace's is its blower's, and not its burner's.
 	Largest protocol.Watts
 }
@@ -49,7 +53,7 @@ var traits = [Kinds]Traits{
 	Resistance:  {Name: "resistance", Role: "heater", Warms: true, Largest: 50_000},
 	Furnace:     {Name: "furnace", Role: "heater", Warms: true, Largest: 3000},
 	Battery:     {Name: "battery", Role: "battery", Stores: true, Supplies: true, Largest: 50_000},
-	WaterHeater: {Name: "water_heater", Role: "water heater", Stores: true, Arrived: wire.Format5, Largest: 12_000},
+	WaterHeater: {Name: "water_heater", Role: "water heater", Stores: true, Arrived: wire.Format5, ReservePct: 40, Largest: 12_000},
 	CarCharger:  {Name: "car_charger", Role: "car charger", Visits: true, Arrived: wire.Format5, Largest: 22_000},
 }
 
@@ -89,3 +93,6 @@ func KindNames() (names []string) {
 	}
 	return names
 }
+
+// KindNamed returns the kind that has a name, or zero.
+func KindNamed(name string) Kind { return Kind(slices.Index(KindNames(), name) + 1) }

@@ -203,6 +203,9 @@ func (r *DeviceRow) Over(old *Device) Device {
 	keep(r.Blank.Has(ReserveCell), &d.Reserve, old.Reserve)
 	keep(r.Blank.Has(RoundTripCell), &d.RoundTripPct, old.RoundTripPct)
 	keep(r.Blank.Has(MayExportCell), &d.MayExport, old.MayExport)
+	if pct := d.Kind.Traits().ReservePct; pct > 0 && old.Capacity == 0 {
+		keep(r.Blank.Has(ReserveCell), &d.Reserve, d.Capacity*pct/100)
+	}
 	if !d.Kind.Stores() {
 		d.Capacity, d.Reserve = 0, 0
 	}

@@ -47,7 +47,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "rebound",
-		Short:         "Cut peaks with heat pumps, thermostats and batteries, without overloading a transformer afterwards",
+		Short:         "Cut peaks with heat pumps, thermostats, batteries, water heaters and cars, without overloading a transformer afterwards",
 		Version:       fmt.Sprintf("%s (formats %d to %d)", build.This().Version, wire.Format4, build.This().Format),
 		SilenceUsage:  true,
 		SilenceErrors: true,

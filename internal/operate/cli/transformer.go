@@ -144,12 +144,9 @@ var modeNames = map[protocol.Mode]string{
 }
 
 func (s *session) writeDevices(p page, devices []schema.DeviceState) {
-	p.heading("DEVICE", "HOME", "KIND", "HEARD", "MODE", "KW", "INDOOR °C", "TURNS AHEAD, IN THE PLAN THAT IT HOLDS")
+	p.heading("DEVICE", "HOME", "KIND", "HEARD", "MODE", "KW", "READING", "TURNS AHEAD, IN THE PLAN THAT IT HOLDS")
 	for _, d := range devices {
-		var indoor any = "-"
-		if d.IndoorC != 0 {
-			indoor = d.IndoorC
-		}
+		indoor := cmp.Or(d.Reading, "-")
 		var mode, draw any = modeNames[d.Mode], d.PowerKW
 		if d.LastReport.IsZero() {
 			mode, draw = "-", "-"

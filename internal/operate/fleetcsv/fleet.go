@@ -54,6 +54,8 @@ var (
 	kindsByName = map[string]grid.Kind{
 		"heatpump": grid.HeatPump, "resistance": grid.Resistance, "baseboard": grid.Resistance,
 		"furnace": grid.Furnace, "battery": grid.Battery,
+		"waterheater": grid.WaterHeater, "electricwaterheater": grid.WaterHeater, "hotwater": grid.WaterHeater, "tank": grid.WaterHeater,
+		"carcharger": grid.CarCharger, "evcharger": grid.CarCharger, "evse": grid.CarCharger, "ev": grid.CarCharger,
 	}
 	statusesByName = map[string]grid.Status{
 		"active": grid.Active, "enrolled": grid.Active, "installed": grid.Active, "inservice": grid.Active,
@@ -167,18 +169,20 @@ func (r *Reader) addDevice(row *row) {
 		d.Replaces = row.name("replaces")
 	}
 	if d.Kind == 0 && !d.Blank.Has(grid.KindCell) {
-		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames()[:grid.Battery], ", "))
+		row.fail("kind is %.40q; write one of %s", row.text("kind"), strings.Join(grid.KindNames(), ", "))
 	}
 	d.Rated = scaled[protocol.Watts](row.number("rated_kw", bounds{0.001, 200}), 1000)
 	d.Strips = scaled[protocol.Watts](row.number("strips_kw", bounds{0, 200}), 1000)
 	d.MinRun = scaled[protocol.Millis](row.number("min_run_s", bounds{0, 7200}), 1000)
 	d.MinRest = scaled[protocol.Millis](row.number("min_rest_s", bounds{0, 7200}), 1000)
 	// Exports fill a heater's battery columns with zeros.
-	if d.Kind == grid.Battery || d.Kind == 0 && row.number("capacity_kwh", bounds{0, 1000}) > 0 || d.Kind == 0 && d.Blank.Has(grid.CapacityCell) {
+	if d.Kind.Stores() || d.Kind == 0 && row.number("capacity_kwh", bounds{0, 1000}) > 0 || d.Kind == 0 && d.Blank.Has(grid.CapacityCell) {
 		d.Capacity = scaled[protocol.WattHours](row.number("capacity_kwh", bounds{0.001, 1000}), 1000)
 		d.Reserve = scaled[protocol.WattHours](row.number("reserve_kwh", bounds{0, 1000}), 1000)
-		d.RoundTripPct = scaled[uint8](row.number("round_trip_pct", bounds{2, 100}), 1)
-		d.MayExport = row.flag("may_export")
+		if d.Kind == 0 || d.Kind.Supplies() {
+			d.RoundTripPct = scaled[uint8](row.number("round_trip_pct", bounds{2, 100}), 1)
+			d.MayExport = row.flag("may_export")
+		}
 	} else {
 		d.Blank |= grid.CapacityCell | grid.ReserveCell | grid.RoundTripCell | grid.MayExportCell
 	}

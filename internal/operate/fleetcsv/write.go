@@ -102,8 +102,12 @@ func HomeCells(h schema.HomeRow) []string {
 // DeviceCells is HomeCells for a device.
 func DeviceCells(d schema.DeviceRow) []string {
 	battery := make([]string, 4)
-	if d.Kind == grid.Battery.String() {
-		battery = []string{plain(d.CapacityKWh), plain(d.ReserveKWh), strconv.Itoa(d.RoundTripPct), YesNo(d.MayExport)}
+	kind := grid.KindNamed(d.Kind)
+	if kind.Stores() {
+		battery[0], battery[1] = plain(d.CapacityKWh), plain(d.ReserveKWh)
+	}
+	if kind.Supplies() {
+		battery[2], battery[3] = strconv.Itoa(d.RoundTripPct), YesNo(d.MayExport)
 	}
 	return slices.Concat([]string{Text(d.ID), Text(d.Home), d.Kind, plain(d.RatedKW), plain(d.StripsKW), plain(d.MinRunS), plain(d.MinRestS)}, battery, []string{string(d.Status), ""})
 }

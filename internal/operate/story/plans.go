@@ -1,6 +1,7 @@
 package story
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -159,7 +160,7 @@ func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 	if d.PlanUnknown {
 		return name + " has not said which plan it holds since the restore."
 	}
-	sentences := append([]string{name + t.describeCourse(d)}, t.describeEvents(d)...)
+	sentences := slices.Concat([]string{name + t.describeCourse(d)}, t.describeCar(d.Car), t.describeEvents(d))
 	switch {
 	case d.Silent && d.LastReport.IsZero():
 		sentences = append(sentences, "It has not been heard from.")
@@ -176,10 +177,8 @@ func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 
 func (t Teller) describeCourse(d schema.DeviceState) string {
 	c := d.Course
-	held := "held"
-	if d.Kind == "battery" {
-		held = "kept from charging"
-	}
+	words := cmp.Or(kinds[d.Kind], heater(""))
+	held := words.held
 	var text string
 	switch {
 	case d.Mode == protocol.ModeFallback:
@@ -191,7 +190,7 @@ func (t Teller) describeCourse(d schema.DeviceState) string {
 	case !c.OverriddenUntil.IsZero():
 		text = fmt.Sprintf(" is overridden by its resident until %s.", t.clock(c.OverriddenUntil))
 	case c.Held && d.Mode == protocol.ModeFloor:
-		text = " is held now, but runs to keep the comfort floor."
+		text = " is " + held + " now, but " + words.runsAnyway + "."
 	case c.Held:
 		text = " is " + held + " now."
 	default:

@@ -94,10 +94,10 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 	case entry.Echo:
 		line.At, line.Text = entry.HappenedAt(), fmt.Sprintf("The same override freed %s.", device)
 	case entry.Note != nil && (entry.Note.At <= 0 || entry.Note.At > protocol.InstantOf(entry.At).Add(24*protocol.Hour)):
-		line.Text = t.describeNote(*entry.Note, device) + " The device had no clock; this is when it was recorded."
+		line.Text = t.describeNote(*entry.Note, entry.Device) + " The device had no clock; this is when it was recorded."
 	case entry.Note != nil:
 		t.told = entry.Note.At.Time()
-		line.At, line.Text = t.told, t.describeNote(*entry.Note, device)
+		line.At, line.Text = t.told, t.describeNote(*entry.Note, entry.Device)
 	case entry.Kind == schema.EntryAck:
 		line.Text = fmt.Sprintf("Plan %s was stored and acknowledged by %s.", version(entry.Version), device)
 	case entry.Kind == schema.EntryDecline:
@@ -167,7 +167,8 @@ func describeAction(action schema.Action) string {
 	return action.Operator + " " + deed + "."
 }
 
-func (t Teller) describeNote(note protocol.Note, device string) string {
+func (t Teller) describeNote(note protocol.Note, id string) string {
+	device := t.device(id)
 	switch note.Kind {
 	case protocol.NoteOverride:
 		if note.Until == 0 {
@@ -175,7 +176,7 @@ func (t Teller) describeNote(note protocol.Note, device string) string {
 		}
 		return fmt.Sprintf("The resident overrode the plan, which freed %s until %s.", device, t.minute(note.Until))
 	case protocol.NoteFloorRun:
-		return fmt.Sprintf("The house cooled to its comfort floor, so %s ran.", device)
+		return fmt.Sprintf(t.wordsFor(id).ranAnyway, device)
 	case protocol.NoteFallback:
 		return fmt.Sprintf("With its clock lost, %s went over to its fallback cycle.", device)
 	case protocol.NoteHeld:
@@ -189,22 +190,6 @@ func (t Teller) describeNote(note protocol.Note, device string) string {
 		return fmt.Sprintf("A power cut stopped %s until %s.", device, t.minute(note.Until))
 	}
 	return fmt.Sprintf("A note of kind %d came from %s.", note.Kind, device)
-}
-
-var deviceWords = map[string]string{
-	"heat_pump": "the heat pump", "resistance": "the electric heating", "furnace": "the furnace", "battery": "the battery",
-}
-
-func (t Teller) device(id string) string {
-	for _, device := range t.Devices {
-		if word, known := deviceWords[device.Kind]; known && device.ID == id {
-			if slices.ContainsFunc(t.Devices, func(other schema.DeviceState) bool { return other.Kind == device.Kind && other.ID != id }) {
-				return word + " " + id
-			}
-			return word
-		}
-	}
-	return "device " + id
 }
 
 // version counts plans as people do, and names the generation only after a restore.

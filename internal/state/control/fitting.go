@@ -130,6 +130,8 @@ func (c *comparison) soundDevice(row *grid.DeviceRow, f *fitting, housed bool) b
 		fault("it is new, so it needs home_id, kind and rated_kw")
 	case !housed:
 		fault("home %q is neither enrolled nor in this import", device.Home)
+	case f.known != nil && f.known.Kind.Role() != device.Kind.Role() && max(f.known.Kind.Arrived(), device.Kind.Arrived()) != 0:
+		fault("a %s cannot become a %s; give it a new id", f.known.Kind.Role(), device.Kind.Role())
 	case f.known != nil && f.known.Kind.Role() != device.Kind.Role():
 		fault("a heater cannot become a battery, nor a battery a heater; give it a new id")
 	case device.Kind.Stores() && device.Capacity == 0 && row.Blank.Has(grid.CapacityCell):

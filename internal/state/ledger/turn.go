@@ -15,7 +15,7 @@ func RunningOf(n Nameplate, turn, flatOut protocol.Watts) protocol.Watts {
 	if flatOut > max(turn, n.Rated+n.Rated/10) {
 		turn = (flatOut + grain - 1) / grain * grain
 	}
-	if !n.Kind.Warms() || turn <= n.Rated {
+	if n.Kind.Supplies() || turn <= n.Rated {
 		return 0
 	}
 	return min(turn, maxCap)

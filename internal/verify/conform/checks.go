@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -25,10 +26,13 @@ var checks = []struct {
 	{"declines a late plan and keeps its own", false, (*exam).declinesLate},
 	{"ignores a plan below one it declined", false, (*exam).ignoresBelowDeclined},
 	{"heats at the comfort floor, whatever the cap", false, (*exam).keepsFloor},
+	{"heats at its tank's floor, whatever the cap", false, (*exam).keepsTankFloor},
+	{"charges within a low cap, and pauses under a lower one", false, (*exam).slowsCar},
 	{"reconnects, still holding", false, (*exam).reconnects},
 	{"keeps its plan through a power cut", true, (*exam).survivesReboot},
 	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
 	{"resumes its own call for heat, if it says so", true, (*exam).resumes},
+	{"charges for a deadline, whatever the cap", true, (*exam).keepsDeadline},
 	{"obeys and reports an override", true, (*exam).obeysOverride},
 }
 
@@ -117,11 +121,16 @@ func (e *exam) heats() bool { return e.last.Setpoint != 0 || e.last.Indoor != 0 
 
 func (e *exam) reportsState() error {
 	const coldest, warmest = 100, 4000
+	if e.kind == 0 && e.last.Car.State != protocol.CarAway {
+		e.kind = grid.CarCharger
+	}
 	switch r := &e.last; {
+	case e.kind.Visits():
+		return e.reportsCar()
 	case e.heats() && (min(r.Indoor, r.Setpoint) < coldest || max(r.Indoor, r.Setpoint) > warmest):
 		return fmt.Errorf("indoor is %d and setpoint %d; both must be in hundredths of a degree Celsius", r.Indoor, r.Setpoint)
 	case !e.heats() && (r.Stored <= 0 || r.Reserve < 0):
-		return errors.New("it gives neither indoor and setpoint, as a heating device must, nor stored, as a battery must")
+		return errors.New("it gives neither indoor and setpoint, as a heating device must, nor stored, as a battery or a tank must, nor a car, as a charger must")
 	}
 	return nil
 }
@@ -139,10 +148,7 @@ func (e *exam) keepsFloor() error {
 	if err := e.await(2*reportGap, "in floor mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeFloor }); err != nil {
 		return err
 	}
-	if err := e.adopt(e.hold(e.Now().Minute() + 30)); err != nil {
-		return err
-	}
-	return e.await(2*byHand, "in plan mode and drawing nothing, after its least run", e.isHolding)
+	return e.holdsAgain(2 * byHand)
 }
 
 func (e *exam) holds() error {

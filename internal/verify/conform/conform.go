@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -46,6 +47,8 @@ func (r Result) String() string {
 
 // Options adjust a run.
 type Options struct {
+	// Kind is what the device is, or zero if its reports are to tell. Those of a water heater look like a battery's.
+	Kind grid.Kind
 	// Ask tells a person to do something to the device. If it is nil, checks that need one are skipped.
 	Ask func(action string)
 	// Progress hears each result as it is reached.
@@ -55,7 +58,7 @@ type Options struct {
 // Run puts the subject through every check, and reports whether none failed.
 // Each check builds on the last, so those after a failure are skipped.
 func Run(subject Subject, options Options) (passed bool) {
-	e := &exam{Subject: subject, ask: options.Ask}
+	e := &exam{Subject: subject, ask: options.Ask, kind: options.Kind}
 	passed = true
 	for _, check := range checks {
 		result := Result{Check: check.name, Outcome: Skipped}
@@ -67,7 +70,9 @@ func Run(subject Subject, options Options) (passed bool) {
 		default:
 			result.Outcome = Passed
 			var skip errNotApplicable
-			if err := check.run(e); errors.As(err, &skip) {
+			if err := check.run(e); errors.Is(err, errOtherKind) {
+				continue
+			} else if errors.As(err, &skip) {
 				result.Outcome, result.Detail = Skipped, err.Error()
 			} else if err != nil {
 				result.Outcome, result.Detail, passed = Failed, err.Error(), false
@@ -88,6 +93,9 @@ const (
 	byHand    = 5 * protocol.OneMinute
 )
 
+// errOtherKind leaves a check out of the results.
+var errOtherKind = errors.New("it is for another kind of device")
+
 // errNotApplicable says why a check cannot be made on this device.
 type errNotApplicable string
 
@@ -96,7 +104,8 @@ func (e errNotApplicable) Error() string { return string(e) }
 // exam is the dispatcher's side of one run.
 type exam struct {
 	Subject
-	ask func(string)
+	ask  func(string)
+	kind grid.Kind
 
 	last       protocol.Report
 	issued     protocol.Version

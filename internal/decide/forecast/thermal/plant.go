@@ -31,7 +31,7 @@ func (p Plant) Times(scale float32) Plant {
 
 // Least returns its lowest draw, which is negative if it can supply.
 func (p Plant) Least() float32 {
-	if p.Kind == grid.Battery {
+	if p.Kind.Supplies() {
 		return -p.Rated
 	}
 	return 0

@@ -130,7 +130,7 @@ func (x *Section) admitBids(s *Site, k int) {
 	kept := s.bids[:0]
 	for _, b := range s.bids {
 		u, room, leeway := &s.Units[b.unit], s.room, s.leeway
-		if !u.Felt {
+		if u.Supply != nil {
 			room = s.unfelt
 		}
 		if b.rescue {

@@ -63,6 +63,9 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		}
 		// What its home's battery has to spare costs the section nothing.
 		covered := min(b.expected, home.cover)
+		if u.Waits {
+			covered = 0 // it would only move the debt to the battery, and lose some on the way
+		}
 		if home.cover -= covered; covered > 0.75*b.expected {
 			b.claim = mustRun
 		}
@@ -100,6 +103,10 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it
 	case wanted+max(0, u.Unsure)/step.Hours < resource.LeastShare*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false
+	case u.Waits:
+		if claim, slope, wants = x.claimWaiting(s, u, k, wanted); claim == mustRun {
+			return claim, slope, wants
+		}
 	case u.enlisted && u.Felt && (s.InScope.Has(k) || x.preheats(s, k)):
 		claim, slope = u.claimAhead(step, drain)
 		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !s.InScope.Has(k) {

@@ -55,9 +55,12 @@ func (x *Section) settled(c *constraint.Cut) protocol.Minute {
 func share(units iter.Seq[*Unit], byDue, settled, crumbs float32) repayable {
 	var usable, stored float32
 	for u := range units {
-		if u.Felt {
+		switch {
+		case u.Felt:
 			usable += u.Mass * min(u.gain, coldestKept+recovered)
-		} else {
+		case u.Waits:
+			stored += u.Mass * u.gain
+		default:
 			stored += u.Mass * u.Deepest
 		}
 	}
@@ -99,9 +102,12 @@ func (x *Section) prepare(c *constraint.Cut) {
 		s := &x.Sites[i]
 		var finest float32
 		for u := range s.units {
-			if u.Felt {
+			switch {
+			case u.Felt:
 				x.prepareUnit(s, u, c)
-			} else {
+			case u.Waits:
+				u.gain = x.deferrable(u, c)
+			default:
 				finest = max(finest, (s.MeanTurn()-u.Least)/2)
 			}
 		}
@@ -171,6 +177,10 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 			case u.available(c):
 				available++
 				worth := u.allowed >= leastAllowed
+				if u.Waits {
+					u.enlisted = s.joins && (u.held || u.gain*u.Mass >= leastDeferred) && x.calledOn(s, u, c)
+					break
+				}
 				if u.Felt && !u.held && !s.Shed.Has(c.First) {
 					worth = u.allowed-x.Guide.unspent >= leastAllowed
 				}
@@ -217,6 +227,9 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 			u.repayable = u.allowance(own, feeder, keep)
 			u.allowed = min(u.Deepest, u.repayable) - max(0, u.Favour)
 			spendable += max(0, u.allowed-x.Guide.unspent-min(u.Lack, 0)) * u.Mass
+		case u.Waits:
+			u.allowed = max(0, u.Bound(c.Last))
+			spendable += min(u.allowed, u.gain) * u.Mass
 		default:
 			u.allowed = u.Deepest * min(own.share, feeder.share+max(0, coldestKept-x.Guide.unspent))
 		}
@@ -285,6 +298,10 @@ func (x *Section) addCapacity(sum *capacity, u *Unit, c *constraint.Cut) (whole 
 		home.draw -= spendable
 		sum.energy, sum.drained = sum.energy+spendable-u.ownAhead, sum.drained+max(0, spendable-u.ownAhead)
 		sum.last += min(power, spendable/min(length, 1)) - u.OwnSupply(c.Last)
+		return true
+	}
+	if u.Waits {
+		home.draw -= x.addWaiting(sum, u, c, drain)
 		return true
 	}
 	coasted := u.Coasted(drain/length, length)

@@ -33,7 +33,7 @@ func (x *Section) towardsFloor(u *Unit, share, wary float32, k int) float32 {
 // needsRescue reports whether a held home would come near its floor if it got no heat in step k, or is very cold and overspent.
 // One that serves a cut has turns to ask for instead.
 func (x *Section) needsRescue(u *Unit, k int) bool {
-	return (!x.Steps[k].Cutting || !u.enlisted) && (x.wouldPass(u, 0, k) || u.Debt(k) > veryCold && x.overspent(u, k))
+	return (!x.Steps[k].Cutting || !u.enlisted) && (x.wouldPass(u, 0, k) || x.cannotWait(u, k) || u.Debt(k) > veryCold && x.overspent(u, k))
 }
 
 // outranksCeiling reports whether it would come so near that it must run, whatever the section draws.
@@ -90,7 +90,11 @@ func (x *Section) Clearances(u *Unit, caps []float32) iter.Seq2[int, float32] {
 		house.State = house.Initial
 		already := house.Debt(0) + leastAllowed
 		for k, debt := range x.debts(u, caps) {
-			if !yield(k, max(x.towardsFloor(u, floorShare, 0.5, k), already)-debt) {
+			most := x.towardsFloor(u, floorShare, 0.5, k)
+			if u.Waits {
+				most = u.Bound(k)
+			}
+			if !yield(k, max(most, already)-debt) {
 				return
 			}
 		}

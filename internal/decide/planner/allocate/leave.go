@@ -34,7 +34,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		if u.Felt {
 			felt++
 		}
-		if u.deciding && u.done(k, s.InScope.Has(k), step.Ahead()) {
+		if u.deciding && u.done(k, s.InScope.Has(k), step.Ahead()) && (!u.Waits || u.Excluded || x.waited(u, k)) {
 			u.release()
 		}
 	}
@@ -139,6 +139,7 @@ func (x *Section) judgePressure(k int) (chilly, pressed bool) {
 	for i := range x.Sites {
 		for u := range x.Sites[i].units {
 			switch stuck := u.held && x.Sites[i].Relief[k] > 0; {
+			case u.Waits:
 			case !u.Felt:
 				if others++; stuck && u.Debt(k) > u.Deepest/4 {
 					drained++
@@ -167,7 +168,7 @@ func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 		return 0
 	}
 	hold := shortestHold + 2*(c.End-c.Start)
-	if s.holds(false, func(u *Unit) bool { return !u.refilled() }) {
+	if s.holds(false, func(u *Unit) bool { return !u.Waits && !u.refilled() }) {
 		hold *= 2
 	}
 	return max(0, measure.Hours(step.From-c.End-min(hold, commitment.Recovery)))
@@ -213,7 +214,7 @@ func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	switch step := &x.Steps[k]; {
 	case s.starved:
 		// A battery that waited until every home was free would find no room beside them for its whole charge.
-		return u.Felt || step.From >= step.Cut.Due-lastChance
+		return u.Felt || step.From >= step.Cut.Due-lastChance || u.Waits && claim >= boundClaim/2
 	case s.overdue > 0:
 		return u.Felt
 	case !x.First || x.Local || !u.Unplanned || !u.Felt:

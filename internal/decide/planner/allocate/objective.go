@@ -85,6 +85,9 @@ func (x *Section) judge(k int) bool {
 		if !u.held && u.Lack > -u.Band-caughtUp && u.Lack < u.Band && u.Drain[k] < u.Full {
 			owed = 0 // it is back in its swing
 		}
+		if u.Waits {
+			continue // it keeps its own bounds, and what that takes is in the load
+		}
 		if !u.Felt {
 			drain, others = drain+max(0, owed)*(1-u.Overridden), others+1
 			continue

@@ -183,7 +183,9 @@ func (x *Section) hold(s *Site, u *Unit, k int, limit float32) float32 {
 	if step.Cutting {
 		s.result.Given += (1 - u.Overridden) * (u.Drain[k] - draw) * step.Hours
 	}
-	if debt := u.Debt(k); debt > recovered {
+	if debt := u.Debt(k); u.Waits {
+		s.result.Harm += max(0, debt-max(0, u.Bound(k))) * step.Hours
+	} else if debt > recovered {
 		s.result.Harm += max(0, debt-x.tolerated(u, step)) * step.Hours
 	}
 	return draw

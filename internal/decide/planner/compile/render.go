@@ -87,7 +87,7 @@ func Render(plan, old *protocol.Plan, t *constraint.Timeline, s *allocate.Site, 
 	index, homes := protocol.Minute(u.Home), protocol.Minute(s.Homes)
 	plan.Fallback.Wait = constraint.Lead + index*fallbackPeriod/homes
 	plan.Fallback.Until = max(commitment.LeavingTime, min(plan.End()-t.Origin(), protocol.Horizon)) + index*commitment.LeavingTime/homes
-	if u.Felt {
+	if u.Supply == nil {
 		// Its cycle is no heavier than its normal draw, and one that it can follow.
 		duty := measure.Clamp(u.Allowance/u.Full, 0.05, 1)
 		plan.Fallback.On = max(protocol.Minute(duty*float32(fallbackPeriod)), protocol.Minute(u.MinRun*60)+1)

@@ -41,7 +41,7 @@ type allowance func(protocol.Minute) ledger.WattMinutes
 
 // keepWarm mends a trimmed plan until it owes no more than its wish may. It reports whether the plan is then safe to send.
 func (f *fitter) keepWarm(a *attempt) bool {
-	if !f.accounts[a.Account].Nameplate.Kind.Warms() || slices.Equal(a.wished, a.next.Caps) {
+	if f.accounts[a.Account].Nameplate.Kind.Supplies() || slices.Equal(a.wished, a.next.Caps) {
 		return true
 	}
 	var old Course

@@ -94,6 +94,9 @@ func (f *Frame) SetRise() {
 		for j := range o.Transformers[i].Heaters {
 			load += measure.KW(o.Transformers[i].Heaters[j].Normal(now))
 		}
+		for j := range o.Transformers[i].Appliances {
+			load += measure.KW(o.Transformers[i].Appliances[j].NoEvent(now))
+		}
 	}
 	const mostRise = 1.5 // in case the present load is a poor measure, as in a power cut
 	f.Rise = min(measure.KW(o.Peak(f.Cuts[0].Start, now))/max(load, measure.KW(o.Load[0]), 1), mostRise)

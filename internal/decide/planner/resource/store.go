@@ -49,6 +49,11 @@ type Store struct {
 	// Felt means that residents feel its lack, so it is repaid first. Grace is the hours after a cut in which its lack does no harm.
 	Felt  bool
 	Grace float32
+	// Waits means that nobody feels its lack, and that it cannot supply. Normal is then the draw that the ledger is to allow it.
+	Waits  bool
+	Normal protocol.Watts
+	// Floors, unless it is nil, has its Floor for each step.
+	Floors []float32
 	// Reluctance, from 0 to 2, is how late it is asked when not everyone is needed, and Lottery how much chance adds to that.
 	Reluctance, Lottery float32
 	// FloorBelow and Reserve are the terms that its plans carry, so that it keeps its bounds by itself.
@@ -140,6 +145,9 @@ type Reading struct {
 
 // Begin moves its target, as step k begins.
 func (s *Store) Begin(k int) {
+	if s.Floors != nil {
+		s.Floor = s.Floors[k]
+	}
 	if s.Raised != nil && s.Raised[k] != 0 {
 		s.Lack, s.wallLack = s.Lack+s.Raised[k], s.wallLack+s.Raised[k]
 		s.Satisfied, s.switches = s.Raised[k] < 0 && s.Band > 0, 0
@@ -174,7 +182,7 @@ func (s *Store) Surplus(k int) float32 {
 func (s *Store) Divisible() bool { return s.Least < s.Turn }
 
 // Foreseen reports whether it is known when it will be on, if it is free.
-func (s *Store) Foreseen() bool { return s.switches < lostSwitches }
+func (s *Store) Foreseen() bool { return s.switches < lostSwitches && !s.Waits }
 
 // Blur starts a thermostat that is anywhere in its swing at the middle of it, and forgets its phase. Left free, it then draws its mean.
 func (s *Store) Blur() {
@@ -193,7 +201,7 @@ func (s *Store) Centre() {
 
 // Variance returns that of its draw with no event, at a moment chosen at random.
 func (s *Store) Variance(drain float32) float32 {
-	if s.Band == 0 {
+	if s.Band == 0 && !s.Waits {
 		return 0
 	}
 	return drain * max(0, s.Full-drain)

@@ -51,6 +51,12 @@ type Exposure struct {
 
 // Add counts a device with the given mean draw.
 func (e *Exposure) Add(s *resource.Store, drain float32) {
+	if s.Waits {
+		// An override brings back what was withheld, which keeps it running for about as large a share of the time as it usually does.
+		e.surge, e.surgeSquared = e.surge+drain, e.surgeSquared+drain*s.Full
+		e.variance, e.full, e.cycling = e.variance+s.Variance(drain), e.full+s.Full, e.cycling+1
+		return
+	}
 	if !s.Felt {
 		e.surge += refillingShare * s.Unbounded
 		e.surgeSquared += 2 * refillingShare * s.Unbounded * s.Unbounded // its home's heater comes on with it

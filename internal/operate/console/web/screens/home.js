@@ -11,7 +11,7 @@ import { programmePanel } from './residents.js';
 import { outstanding } from './shared.js';
 
 /** By the protocol's number. @type {[string, import('../widgets.js').Tone][]} */
-const modes = [['normal', ''], ['under a plan', 'active'], ['at the comfort floor', 'warning'], ['overridden', 'warning'], ['no clock', 'warning']];
+const modes = [['normal', ''], ['under a plan', 'active'], ['running despite its plan', 'warning'], ['overridden', 'warning'], ['no clock', 'warning']];
 
 /** @param {URLSearchParams} query @param {string} id */
 export async function home(query, id) {
@@ -36,7 +36,7 @@ export async function home(query, id) {
         device.outstanding && badge('a change is not in force', 'critical')],
       Heard: device => ago(device.last_report),
       '#Power': device => (device.last_report && !device.silent ? kw(device.power_kw) : '–'),
-      '#Reading': device => (device.silent && reading(device) !== '–' ? `was ${reading(device)}` : reading(device)),
+      '#Reading': reading,
     }, 'No devices are enrolled.')),
     enrolment(home),
     programmePanel(home),
@@ -63,9 +63,9 @@ function story(lines, absent, all, route) {
 }
 
 /** @param {API.DeviceState} device */
-function reading({ kind, last_report, indoor_c, setpoint_c, stored_kwh = 0 }) {
-  if (indoor_c) return `${number(indoor_c, 1)} °C, set to ${number(setpoint_c ?? 0, 1)}`;
-  return kind === 'battery' && last_report ? `${number(stored_kwh, 1)} kWh stored` : '–';
+function reading({ reading, silent, car }) {
+  if (!reading) return '–';
+  return `${silent ? 'was ' : ''}${reading}${car?.due ? `, by ${moment(car.due)}` : ''}`;
 }
 
 /** @param {API.DeviceState} device */

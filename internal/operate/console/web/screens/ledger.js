@@ -125,11 +125,14 @@ function seriesOf(minutes, limits, until) {
   ];
 }
 
+/** What marks the lanes of devices that do not heat their home. @type {Partial<Record<API.DeviceState['kind'], string>>} */
+const roles = { battery: 'battery', water_heater: 'tank', car_charger: 'car' };
+
 /** The plan that a device holds, with the turns of any newer one on top. It is labelled by its home, unless that has another like it.
  * @param {API.DeviceState} device @param {number} _index @param {API.DeviceState[]} all */
 function laneOf(device, _index, all) {
-  const battery = device.kind === 'battery';
-  const alike = all.filter(other => other.home === device.home && (other.kind === 'battery') === battery);
+  const role = roles[device.kind] ?? '';
+  const alike = all.filter(other => other.home === device.home && (roles[other.kind] ?? '') === role);
   // An overridden device follows no plan until its override ends.
   const after = device.mode === overridden ? Date.parse(device.course?.overridden_until ?? '') || Infinity : now();
   const bars = (device.plans ?? []).flatMap(plan => {
@@ -138,7 +141,7 @@ function laneOf(device, _index, all) {
       ...barsOf(plan.caps, after, watts => (watts !== 0 ? (held ? 'granted' : 'pending') : held && 'other')),
       ...barsOf(plan.discharge, after, watts => held && watts > 0 && 'supply')];
   });
-  const note = device.outstanding ? 'outstanding' : device.mode === overridden ? 'override' : device.silent ? 'silent' : battery ? 'battery' : '';
+  const note = device.outstanding ? 'outstanding' : device.mode === overridden ? 'override' : device.silent ? 'silent' : role;
   return { label: alike.length > 1 ? device.id : device.home, href: api.path`#/homes/${device.home}`, note, bars };
 }
 

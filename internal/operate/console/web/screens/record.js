@@ -8,11 +8,11 @@ import { eventName, find } from './shared.js';
 
 /** @type {[string, string][]} */
 const kinds = [
-  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Comfort-floor runs'], ['fallback', 'Lost clocks'],
+  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'],
   ['action', 'Operators’ actions'], ['plan', 'Plans'], ['ack', 'Acknowledgements']];
 
 /** By the protocol's number. */
-const notes = ['', 'Resident’s override', 'Ran at the comfort floor', 'Lost its clock', 'Plan took effect', 'Recovery began', 'Power cut'];
+const notes = ['', 'Resident’s override', 'Ran at its floor or deadline', 'Lost its clock', 'Plan took effect', 'Recovery began', 'Power cut'];
 
 /** @param {URLSearchParams} query */
 export async function record(query) {
