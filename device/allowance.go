@@ -36,8 +36,8 @@ func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) pr
 	limit := f.capFor(timer, f.tick)
 	if limit != unlimited {
 		f.mode = protocol.ModePlan
-		if !m.Engaged {
-			m.Engaged = true
+		if !m.Engaged || f.terms.began > m.EngagedIn {
+			m.Engaged, m.EngagedIn = true, f.terms.began
 			f.note(timer, protocol.Note{Kind: protocol.NoteHeld})
 			f.save()
 		}
@@ -52,6 +52,9 @@ func (f *Follower) passTime(timer protocol.Millis) {
 	earliest, _ := f.clock.bounds(timer)
 	before, planned, overridden := m.Passed, f.Plan() != nil, f.overridden()
 	m.Passed = earliest.Add(-protocol.ClockTolerance).Minute()
+	if m.Passed < f.terms.began || before < f.terms.episodeEnd && f.terms.episodeEnd <= m.Passed {
+		f.terms = f.termsOf(m.Plan)
+	}
 	stale := planned && m.Passed/passedEvery != before/passedEvery || m.Passed < before-1
 	if stale || planned != (f.Plan() != nil) || overridden != f.overridden() || m.Clockless != 0 {
 		m.Clockless = 0
@@ -128,13 +131,19 @@ func (f *Follower) noteRestart(timer protocol.Millis) {
 type terms struct {
 	end, cutEnd, dischargeEnd, boostUntil protocol.Minute
 	boost, floorBelow                     protocol.CentiC
+	// began and episodeEnd bound the episode that cutEnd is of.
+	began, episodeEnd protocol.Minute
 }
 
-func termsOf(p *protocol.Plan) terms {
+func (f *Follower) termsOf(p *protocol.Plan) terms {
 	if p == nil {
 		return terms{}
 	}
-	return terms{p.End(), p.CutEnd, p.Discharge.End(), p.BoostUntil, p.Boost, p.FloorBelow}
+	episode, began := protocol.Episode{CutEnd: p.CutEnd}, protocol.Minute(0)
+	if f.abilities.Has(protocol.Episodes) {
+		episode, began = p.EpisodeAt(f.memory.Passed)
+	}
+	return terms{p.End(), episode.CutEnd, p.Discharge.End(), p.BoostUntil, p.Boost, p.FloorBelow, began, episode.End}
 }
 
 // cursor remembers the step of the caps that was last in force, as most ticks fall within it.

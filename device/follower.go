@@ -66,8 +66,8 @@ func newFollower(boot Boot) (Follower, error) {
 	if boot.Tick <= 0 || boot.Store == nil {
 		return Follower{}, fmt.Errorf("device: Boot needs a Store and a positive Tick")
 	}
-	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer}
-	if f.terms, f.savedNote = termsOf(f.memory.Plan), f.memory.LastNote; f.memory.Unread {
+	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer, abilities: protocol.Episodes &^ boot.Without}
+	if f.terms, f.savedNote = f.termsOf(f.memory.Plan), f.memory.LastNote; f.memory.Unread {
 		f.unread = new(boot)
 	}
 	f.memory.Boots++
@@ -165,7 +165,7 @@ func (f *Follower) decide(timer protocol.Millis) bool {
 	if f.unsaved, f.savedNote = false, next.LastNote; next.Held == plan.Version {
 		f.fullUntil = 0
 	}
-	f.memory, f.caps, f.terms = next, cursor{}, termsOf(next.Plan)
+	f.memory, f.caps, f.terms = next, cursor{}, f.termsOf(next.Plan)
 	return true
 }
 
@@ -178,11 +178,11 @@ func (f *Follower) spoilsOverride(timer protocol.Millis, plan *protocol.Plan) bo
 }
 
 // Override frees the device at once, until the given minute or the end of its
-// plan, whichever is later. Newer plans do not end it. It reports whether
+// plan's episode, whichever is later. Newer plans do not end it. It reports whether
 // there was anything to override; if so, send a report now.
 func (f *Follower) Override(timer protocol.Millis, until protocol.Minute) bool {
-	if plan := f.Plan(); plan != nil {
-		until = max(until, plan.End())
+	if f.Plan() != nil {
+		until = max(until, f.OverrideEnd(timer))
 	}
 	if until <= max(f.memory.OverrideUntil, f.memory.Passed) {
 		return false
@@ -191,6 +191,19 @@ func (f *Follower) Override(timer protocol.Millis, until protocol.Minute) bool {
 	f.note(timer, protocol.Note{Kind: protocol.NoteOverride, Until: until})
 	f.save()
 	return true
+}
+
+// OverrideEnd returns when an override that began now would end, or zero if there is no plan. With no clock, that is with the whole plan.
+func (f *Follower) OverrideEnd(timer protocol.Millis) protocol.Minute {
+	plan := f.Plan()
+	if plan == nil {
+		return 0
+	}
+	if !f.abilities.Has(protocol.Episodes) || !f.clock.known {
+		return plan.End()
+	}
+	_, latest := f.clock.bounds(timer)
+	return plan.OverrideEnd(latest.Minute())
 }
 
 // FillReport sets every field of r that is not a measurement. r.Notes is valid until the next call on f.

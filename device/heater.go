@@ -46,7 +46,7 @@ func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 	if boot.Memory.Boots > 0 || boot.PowerLost != 0 || follower.Fault() != 0 {
 		thermostat.settles += spec.MinRest
 	}
-	follower.abilities = protocol.Resumes &^ boot.Without
+	follower.abilities |= protocol.Resumes &^ boot.Without
 	if spec.MinRun > 0 {
 		follower.runNeeds = spec.MinRest + spec.MinRun + protocol.OneMinute
 	}

@@ -27,6 +27,8 @@ type Memory struct {
 	// Engaged and RestartedAfter keep NoteHeld and NoteRestart from being made twice.
 	Engaged        bool            `json:"engaged"`
 	RestartedAfter protocol.Minute `json:"restarted_after"`
+	// EngagedIn is when the episode began in which Engaged was set.
+	EngagedIn protocol.Minute `json:"engaged_in,omitempty"`
 	// Notes are those not known to be recorded. The newest has the number LastNote.
 	Notes    []protocol.Note `json:"notes"`
 	LastNote uint32          `json:"last_note"`

@@ -44,6 +44,7 @@ func (f *Follower) readAgain(timer protocol.Millis) {
 		return
 	}
 	*f, _ = newFollower(boot) // it was accepted before
+	f.abilities = before.abilities
 	if f.fallback, f.reports, f.runNeeds = timer, before.reports, before.runNeeds; before.clock.confirmed {
 		f.clock = before.clock
 		f.dateNotes(timer)

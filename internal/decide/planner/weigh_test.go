@@ -114,13 +114,14 @@ func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
 
 func TestCallBeyondWhatCanBeSimulatedIsRefusedWithThatReason(t *testing.T) {
 	s := newStreet(t, 5, roomy, 0)
-	s.call(s.order(10, 720, 100))
-	if offer := s.call(s.order(23*60, 720, 100)); offer.Firm > 0 || offer.Shares[0].Bound != BoundReach {
-		t.Errorf("a second cut of 12 hours was promised %d W, bound by %v", offer.Firm, offer.Shares[0].Bound)
+	s.call(s.order(120, 720, 100))
+	s.call(s.order(49*60+30, 720, 100))
+	if offer := s.call(s.order(25*60+45, 720, 100)); offer.Firm > 0 || offer.Shares[0].Bound != BoundReach {
+		t.Errorf("a cut of 12 hours between two others was promised %d W, bound by %v", offer.Firm, offer.Shares[0].Bound)
 	}
 	s.orders = s.orders[:1]
-	if offer := s.call(s.order(23*60, 180, 100)); offer.Firm == 0 {
-		t.Errorf("a cut of three hours was refused, bound by %v", offer.Shares[0].Bound)
+	if offer := s.call(s.order(23*60, 720, 100)); offer.Firm == 0 {
+		t.Errorf("a second cut of 12 hours was refused, bound by %v", offer.Shares[0].Bound)
 	}
 }
 

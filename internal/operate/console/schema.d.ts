@@ -31,6 +31,7 @@ declare namespace API {
   interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; echo?: boolean; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
+  interface Episode { cut_end: number; end: number; restart: number }
   interface Event { admitted_kw: number; admitted_kw_per_home: number; asked_kw: number; call: Call; called_at: string; called_by: string; cancelled?: boolean; changes?: Change[] | null; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; end: string; expected_kw: number; homes: number; id: number; limits?: Limit[] | null; phase: 'reserving' | 'scheduled' | 'cutting' | 'recovering' | 'ended'; promises?: Promise[] | null; reason?: string; replaces?: number; revision: number; series?: number; shed?: string; shortfall?: Shortfall; steps?: AnsweredStep[] | null; unconfirmed?: boolean; unconfirmed_end?: string }
   interface EventAhead { event: number; summary: string }
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; late_homes?: number; late_recovery?: string; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
@@ -79,7 +80,7 @@ declare namespace API {
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
-  interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
+  interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }

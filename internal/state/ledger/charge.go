@@ -17,27 +17,17 @@ type Span struct {
 func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protocol.Watts, now, until protocol.Minute) []Span {
 	var room [6]course
 	courses, d, owed := room[:0], a.debtor(normal), a.Owes(now)
-	restarts := restartRange{earliest: Never}
-	for i := 0; i <= len(a.Plans); i++ {
-		p := next
-		if i < len(a.Plans) {
-			p = a.Plans[i]
-		}
-		if p == nil {
-			continue
-		}
-		if courses = append(courses, newCourse(p, owed)); p.End() > now {
-			restarts.include(p)
-		}
+	for p := range a.plansWith(next) {
+		courses = append(courses, newCourse(p, owed))
 	}
-	var between cursor
-	if restarts.earliest < restarts.latest {
-		between = restarts.cursor(&[2]protocol.Step{})
-	}
+	var few [2]restartRange
+	restarts := a.appendRestartRanges(few[:0], next, now)
 	unplanned := a.Acknowledged() == nil
 	for from := now; from < until; {
-		span, free := Span{From: from, Until: min(until, between.advance(from))}, unplanned
-		span.Granted = between.watts
+		span, free := Span{From: from, Until: until}, unplanned
+		for i := range restarts {
+			restarts[i].charge(&span)
+		}
 		for i := range courses {
 			c := &courses[i]
 			span.Until = min(span.Until, c.enter(&d, from))
@@ -116,21 +106,4 @@ func (c *cursor) advance(m protocol.Minute) protocol.Minute {
 		c.watts, c.rest = c.rest[0].Watts, c.rest[1:]
 	}
 	return Never
-}
-
-// restartRange is the restart slots that a set of plans names, and their largest restart load.
-type restartRange struct {
-	earliest, latest protocol.Minute
-	load             protocol.Watts
-}
-
-func (r *restartRange) include(p *protocol.Plan) {
-	r.earliest, r.latest = min(r.earliest, p.Restart), max(r.latest, p.Restart)
-	r.load = max(r.load, p.RestartLoad())
-}
-
-// cursor charges the load from the earliest slot through the latest, and is zero elsewhere.
-func (r *restartRange) cursor(steps *[2]protocol.Step) cursor {
-	steps[0], steps[1] = protocol.Step{From: r.earliest, Watts: r.load}, protocol.Step{From: r.latest + 1}
-	return cursor{rest: steps[:]}
 }

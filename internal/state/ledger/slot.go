@@ -16,12 +16,12 @@ func FirstTurn(p *protocol.Plan, from protocol.Minute) protocol.Minute {
 }
 
 // EarliestSlot returns the earliest restart slot that p may name as the device's next plan. That is its first
-// turn after its cut, or else the slot of a plan in force: taking a turn away must not need room to move the slot.
+// turn after its cut, or else the slot that a plan in force has in that episode: taking a turn away must not need room to move the slot.
 func (a *Account) EarliestSlot(p *protocol.Plan, now protocol.Minute) protocol.Minute {
 	earliest := min(FirstTurn(p, p.CutEnd), p.End())
 	for _, held := range a.Plans {
-		if held.End() > now {
-			earliest = min(earliest, held.Restart)
+		if slot, rivals := a.Rival(held, p, p.CutEnd); rivals && held.End() > now {
+			earliest = min(earliest, slot)
 		}
 	}
 	return earliest

@@ -33,6 +33,7 @@ var checks = []struct {
 	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
 	{"resumes its own call for heat, if it says so", true, (*exam).resumes},
 	{"charges for a deadline, whatever the cap", true, (*exam).keepsDeadline},
+	{"makes notes for each episode, if it says so", false, (*exam).notesEpisodes},
 	{"obeys and reports an override", true, (*exam).obeysOverride},
 }
 
@@ -278,13 +279,43 @@ func (e *exam) resumes() error {
 	})
 }
 
+// then returns a hold with a second episode, which begins and holds from one minute until another.
+func then(first *protocol.Plan, from, until protocol.Minute) *protocol.Plan {
+	first.Earlier = []protocol.Episode{{CutEnd: first.CutEnd, Restart: first.Restart, End: from}}
+	first.CutEnd, first.Restart, first.Caps = until, until, first.Caps.Then(from, 0).Then(until, protocol.Free)
+	return first
+}
+
+// notesEpisodes holds a device through two episodes with no break, so only the episodes tell it that a second hold has begun.
+func (e *exam) notesEpisodes() error {
+	if !e.last.Abilities.Has(protocol.Episodes) {
+		return errNotApplicable("it does not declare that ability")
+	}
+	second := e.Now().Add(2*reportGap).Minute() + 1
+	if err := e.adopt(then(e.hold(second), second, second+30)); err != nil {
+		return err
+	}
+	return e.await(second.Start().Sub(e.Now())+2*reportGap, "with a Held note for the second episode", func(r *protocol.Report) bool {
+		return slices.ContainsFunc(r.Notes, func(n protocol.Note) bool { return n.Kind == protocol.NoteHeld && n.At >= second.Start() })
+	})
+}
+
 func (e *exam) obeysOverride() error {
-	if err := e.adopt(e.hold(e.Now().Add(byHand).Minute() + 2)); err != nil {
+	end := e.Now().Add(byHand).Minute() + 2
+	plan, episodic := e.hold(end), e.last.Abilities.Has(protocol.Episodes)
+	if episodic {
+		end += protocol.LeastOverride
+		plan = then(plan, end, end+1)
+	}
+	if err := e.adopt(plan); err != nil {
 		return err
 	}
 	e.ask("press the device's override")
 	if err := e.await(byHand, "with an Override note", hasNote(protocol.NoteOverride)); err != nil {
 		return err
+	}
+	if episodic && slices.ContainsFunc(e.last.Notes, func(n protocol.Note) bool { return n.Kind == protocol.NoteOverride && n.Until != end }) {
+		return fmt.Errorf("its override should end with its episode, in minute %d, but it reported %s", end, describe(&e.last))
 	}
 	return e.await(reportGap, "in override mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeOverride })
 }

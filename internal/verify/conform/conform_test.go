@@ -139,6 +139,7 @@ func TestEachPlantedBugFailsItsCheck(t *testing.T) {
 			}
 		}),
 		"resumes its own call for heat, if it says so": {without: protocol.Resumes, report: func(r *protocol.Report) { r.Abilities = protocol.Resumes }},
+		"makes notes for each episode, if it says so":  {without: protocol.Episodes, report: func(r *protocol.Report) { r.Abilities |= protocol.Episodes }},
 		"obeys and reports an override": {report: func(r *protocol.Report) {
 			if r.Mode == protocol.ModeOverride {
 				r.Mode = protocol.ModePlan

@@ -114,9 +114,12 @@ func (h *home) planEnd() protocol.Minute {
 	return end
 }
 
-// override frees all of a home's devices until its plan would have ended.
+// override frees all of a home's devices until its plan, or the episode of it, would have ended.
 func (p *Partition) override(h *home) {
-	until := h.planEnd()
+	var until protocol.Minute
+	for n := range h.nodes {
+		until = max(until, n.follower.OverrideEnd(p.timerOf(n)))
+	}
 	if until.Start() <= p.now || p.now < h.overrideUntil {
 		return
 	}
