@@ -36,8 +36,12 @@ func (s *section) followFreeze() {
 // replanOrders returns what the planner must carry out, given the orders that are admitted.
 func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 	o, now := s.owner, s.owner.now.Minute()
+	cancelled := slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Cut().Empty() && o.state.Covers(&e.Order, s.index) })
 	claims := func(order planner.Order) bool {
-		return !order.Shed && commitment.Held(commitment.Span{From: order.Start, Until: order.End}).Has(now+shard.Notice)
+		if cancelled { // homes that are held this early may be so for that one
+			order.Preheat = 0
+		}
+		return !order.Shed && order.Held().Has(now+shard.Notice)
 	}
 	if !o.state.Frozen && slices.ContainsFunc(orders, claims) {
 		return orders

@@ -43,7 +43,7 @@ func (s *site) outdated() bool {
 
 // choose says for each site whether its ideal should replace its plans. Sites go
 // first for their own sake, and then as many more as bring the section's load near the ideal.
-func (r *round) choose(rested func(*site) bool) []bool {
+func (r *round) choose(rested, pressing func(*site) bool) []bool {
 	chosen := make([]bool, len(r.sites))
 	load := r.Total(func(s *allocate.Site) []float32 { return s.Following.Load })
 	ideal := r.Total(func(s *allocate.Site) []float32 { return s.Ideal.Load })
@@ -56,7 +56,7 @@ func (r *round) choose(rested func(*site) bool) []bool {
 	var others []int
 	for i := range r.sites {
 		switch s := &r.sites[i]; {
-		case s.outdated() || s.overloaded() || rested(s) && r.gainsMaterially(s):
+		case s.outdated() || pressing(s) || rested(s) && (s.overloaded() || r.gainsMaterially(s)):
 			take(i)
 		case rested(s):
 			others = append(others, i)

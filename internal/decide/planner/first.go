@@ -21,14 +21,11 @@ const fewHomes = 0.3
 
 // simulateWarm simulates first plans, with no more homes than they can keep off their floors.
 func (r *round) simulateWarm() {
+	r.Flatten()
 	for try, before := 1, math.MaxInt; ; try++ {
 		r.Simulate(allocate.Afresh, r.Overrides.Feared())
-		spent := r.Steady()
-		if spent && try == 1 {
-			continue
-		}
 		chilled, count, homes := r.chilled()
-		last := try == 2*allocate.Tries || float32(count) <= max(1, allocate.MostCold*float32(homes)) && (!spent || try >= allocate.Tries)
+		last := try == 2*allocate.Tries || float32(count) <= max(1, allocate.MostCold*float32(homes))
 		// Where leaving homes out has only chilled others, more of it would too.
 		if !last && count > 0 && count >= before && !r.Local {
 			r.Shallower()
@@ -49,6 +46,7 @@ func (r *round) simulateWarm() {
 		if last {
 			return
 		}
+		r.Flatten()
 	}
 }
 
@@ -108,11 +106,17 @@ func (r *round) slack(u *allocate.Unit) compile.Course {
 	return slack
 }
 
-// firstPlans makes the offer to the last of a problem's orders, which are all in reach. It promises what the plans give as the ledger takes them.
+// firstPlans makes the offer to the last of a problem's orders, which are all in reach.
+// With short notice it promises what the plans give as the ledger takes them.
 func firstPlans(p Problem, at pitch) Offer {
 	r := newRound(p.pitched(at), p.Section.Outlook())
 	defer r.close()
-	r.simulateFirst(at)
+	var offer Offer
+	if r.sizeFirst(at); r.hasNotice(r.newOrder()) {
+		r.simulateLater()
+		offer, r.First = r.offer(at), true
+	}
+	r.simulateWarm()
 	var proposals []Proposal
 	for i := range r.sites {
 		s := &r.sites[i]
@@ -133,8 +137,10 @@ func firstPlans(p Problem, at pitch) Offer {
 			proposals = append(proposals, proposal)
 		}
 	}
-	r.SimulateBooked()
-	offer := r.offer(at)
+	if !r.hasNotice(r.newOrder()) {
+		r.SimulateBooked()
+		offer = r.offer(at)
+	}
 	if offer.Proposals = proposals; offer.Firm == 0 && !r.newOrder().Shed {
 		offer.Proposals, offer.Load = nil, r.loadAsPlanned()
 	}

@@ -142,11 +142,16 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		// Neighbours that must all be free by then leave at different times.
 		u.FreeBy = own.claim.Until - min(commitment.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 	}
-	if d.Borne {
+	if u.WarmFrom = r.warmFrom(&own, home, d); d.Borne {
 		return
 	}
 	if u.Dismissed = s.dismissed; m.own != nil {
 		u.Dismissed = r.unclaimed(m.own)
+	}
+	for k := 0; k < len(r.Steps) && r.Steps[k].From < own.claim.From; k++ {
+		if r.Steps[k].From >= u.WarmFrom {
+			u.Dismissed.Remove(k)
+		}
 	}
 	// A plan that cannot be made afresh has no other use for the minutes that were given up.
 	for k := 0; d.RecoverOnly && d.GivenUp != nil && k < len(r.Steps); k++ {
@@ -157,6 +162,23 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 			u.Dismissed.Add(k)
 		}
 	}
+}
+
+// warmFrom returns the minute from which a device may be warmed for the next cut that it serves, if that is sooner than any may.
+// A cancel frees a thermostat at once only if it resumes its own call. Any other would wait for hours more.
+func (r *round) warmFrom(own *served, home *grid.Home, d *Device) protocol.Minute {
+	if !d.Abilities.Has(protocol.Resumes) {
+		return ledger.Never
+	}
+	from := own.warmFrom
+	for _, spans := range [...][]grid.Span{home.OptOuts, d.Recalls} {
+		for _, barred := range spans {
+			if barred.From < own.claim.From+commitment.Preheat {
+				from = max(from, barred.Until)
+			}
+		}
+	}
+	return from
 }
 
 // unclaimed returns the steps in which no cut that is served gives any reason to hold a home.

@@ -66,9 +66,6 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 		m.normal, u.Allowance = u.Normal, measure.KW(u.Normal)
 	}
 
-	if m.plan != nil {
-		u.KeptUntil = r.idleUntil()
-	}
 	acknowledged := account.Acknowledged()
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
 	r.applyMandate(s, u, &m, enrolment, d)
@@ -76,6 +73,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	// But first plans may be the last, and nothing would then correct a run that was expected and comes a rest later.
 	u.Resumes = u.Resumes && (r.First || u.Recalled && u.Dismissed.Has(1))
 	if m.plan != nil {
+		u.KeptUntil = r.idleUntil(u)
 		// A resident may turn the heat down so far that the plan's floor is too low. A heater may have
 		// shown since that it needs more than its turns give, or that it uses none while neighbours wait for them.
 		u.Outgrown = m.plan.FloorBelow > u.FloorBelow ||
@@ -90,13 +88,17 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	u.Movable = d.reachable(account, now) && (m.plan != nil || !d.RecoverOnly) && (account.Pending() == 0 || s.members[last].stale)
 }
 
-// idleUntil returns the step in which homes may first be warmed for a cut, if that is the first and is still far off, and otherwise zero.
-// Until then no order gives any reason to hold them, so what their plans say is left as it is, for the reconciler to withdraw.
-func (r *round) idleUntil() int {
-	if len(r.Cuts) == 0 || r.Cuts[0].Start-commitment.Preheat <= r.Origin() {
+// idleUntil returns the step in which a unit may first be warmed for a cut, if that is the first and is still far off, and otherwise zero.
+// Until then no order gives any reason to hold it, so what its plan says is left as it is, for the reconciler to withdraw.
+func (r *round) idleUntil(u *allocate.Unit) int {
+	if len(r.Cuts) == 0 {
 		return 0
 	}
-	return max(0, slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.From >= r.Cuts[0].Start-commitment.Preheat }))
+	from := min(u.WarmFrom, r.Cuts[0].Start-commitment.Preheat)
+	if from <= r.Origin() {
+		return 0
+	}
+	return max(0, slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.From >= from }))
 }
 
 // running returns what the ledger should take each account's device to draw flat out.

@@ -47,6 +47,14 @@ func (o *Order) wantedAt(m protocol.Minute) protocol.Watts {
 
 func (o *Order) cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
 
+// warmFrom returns the first minute in which homes may be warmed for the order.
+func (o *Order) warmFrom() protocol.Minute { return o.Start - max(o.Preheat, commitment.Preheat) }
+
+// Held returns the time in which the order's plans may apply.
+func (o *Order) Held() commitment.Span {
+	return commitment.Span{From: o.warmFrom(), Until: commitment.Held(o.cut()).Until}
+}
+
 func (o *Order) touches(other Order) bool { return commitment.Touch(o.cut(), other.cut()) }
 
 // served is what one transformer's plans should say of the orders.
@@ -64,6 +72,8 @@ type served struct {
 	near bool
 	// claim is when their plans may apply, from any preheating until the last home is free, or the whole of a cut under way.
 	claim grid.Span
+	// warmFrom is when the homes that may be warmed soonest are, for the next cut.
+	warmFrom protocol.Minute
 
 	// spared means that a home's programme allows it none of them.
 	spared bool
@@ -76,7 +86,7 @@ type served struct {
 }
 
 func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
-	s.orders, s.position, s.now = orders, position, now
+	s.orders, s.position, s.now, s.warmFrom = orders, position, now, ledger.Never
 	var named []*Order
 	first, ahead := ledger.Never, ledger.Never
 	for i := range orders {
@@ -86,7 +96,7 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 				s.cutEnd, s.near = o.End, o.Start <= now+constraint.FineMargin
 			}
 			if first = min(first, o.Start); o.End > now {
-				ahead = min(ahead, o.Start)
+				ahead, s.warmFrom = min(ahead, o.Start), min(s.warmFrom, o.warmFrom())
 			}
 		}
 	}
@@ -120,7 +130,7 @@ func (s served) outdates(plan *protocol.Plan, home *grid.Home, d *Device, origin
 	if d.RecoverOnly {
 		return plan != nil && plan.CutEnd > s.cutEnd
 	}
-	return plan == nil || plan.CutEnd != s.cutEnd || home.OptOuts.Overlaps(s.claim.From, plan.End()) ||
+	return plan == nil || plan.CutEnd != s.cutEnd || home.OptOuts.Overlaps(min(s.claim.From, max(origin, plan.Start())), plan.End()) ||
 		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(s.standing, id) }) ||
 		slices.ContainsFunc(s.due, func(id protocol.EventID) bool { return !slices.Contains(plan.Events, id) })
 }

@@ -74,6 +74,8 @@ type notes struct {
 	waves int
 	// passedOver lists the devices that the last round could have given a plan, and had no use for, in rising order.
 	passedOver []grid.Slot
+	// overload is what its plans were expected to cause when a whole round last replaced them, if it has lasted since.
+	overload float32
 	// The rest is as it was when it was last simulated.
 	limit               protocol.Watts
 	overrides, accounts int
@@ -211,8 +213,18 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	p.steer(r, changed)
 	p.homes = r.Feeder.Homes
 	rested := func(s *site) bool { return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval }
-	for i, replace := range r.choose(rested) {
+	// Plans that are for recovery alone cannot mend every overload, and one that the last replan left is no reason for another so soon.
+	pressing := func(s *site) bool {
+		left := p.notes[s.position].overload
+		return s.overloaded() && (!s.view.Recovering || s.Following.Overload < left || s.Following.Overload > left+materialOverload*s.Limit)
+	}
+	for i, replace := range r.choose(rested, pressing) {
 		s := &r.sites[i]
+		if n := &p.notes[s.position]; !s.overloaded() {
+			n.overload = 0
+		} else if replace {
+			n.overload = s.Following.Overload
+		}
 		if changed {
 			p.notes[s.position].left = nil
 		}
@@ -236,6 +248,7 @@ func (p *Planner) steer(r *round, changed bool) {
 	if !changed && (begun || next.Start-r.Origin() > brink && p.sized != 0) {
 		r.Guide.Keep(&p.guide)
 		if next == nil || next.Last <= 0 || next.End-r.Origin() < brink || !r.AtRisk() {
+			r.KeepFlat()
 			r.simulate(allocate.Afresh)
 			p.guide = r.Guide
 			return

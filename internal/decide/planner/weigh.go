@@ -45,16 +45,16 @@ func around(p Problem, order Order) *neighbourhood {
 
 // vantage returns the time from which an order is weighed with those that it touches, and when the last of them ends.
 func vantage(now protocol.Instant, admitted []Order, order Order) (at protocol.Instant, lastEnd protocol.Minute) {
-	first, lastEnd := order.Start, order.End
+	first, lastEnd := order.warmFrom(), order.End
 	for _, o := range admitted {
 		if order.touches(o) {
-			first, lastEnd = min(first, o.Start), max(lastEnd, o.End)
+			first, lastEnd = min(first, o.warmFrom()), max(lastEnd, o.End)
 		}
 	}
 	if lastEnd <= now.Minute()+protocol.Horizon {
 		return now, lastEnd
 	}
-	return max(now, (first - commitment.Preheat - constraint.FineMargin).Start()), lastEnd
+	return max(now, (first - constraint.FineMargin).Start()), lastEnd
 }
 
 // with returns the neighbourhood's problem with one more order, which comes last.
@@ -133,10 +133,14 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 	aimAtPromises(p.Asks[:len(n.others)])
 	r := n.round(p)
 	defer r.close()
-	r.simulateFirst(at)
+	if r.sizeFirst(at); r.hasNotice(&order) {
+		r.simulateLater()
+	} else {
+		r.simulateWarm()
+	}
 	offer := r.offer(at)
 	for i := range r.orders {
-		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.Start-commitment.Preheat))
+		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.warmFrom()))
 	}
 	if !n.reaches(r) && !order.Shed {
 		offer.Firm, offer.Capacity = 0, 0

@@ -30,8 +30,10 @@ func (s Span) Has(m protocol.Minute) bool { return s.From <= m && m < s.Until }
 func (s Span) Overlaps(t Span) bool { return max(s.From, t.From) < min(s.Until, t.Until) }
 
 const (
-	// Preheat is how long before a cut homes may be warmed for it.
+	// Preheat is how long before a cut any home may be warmed for it.
 	Preheat protocol.Minute = 2 * 60
+	// LongPreheat is how long before it a home may be, if a cancel could free it at once. In deep cold a heat pump needs that long.
+	LongPreheat protocol.Minute = 8 * 60
 	// Recovery is how long after a cut its homes are given to be as warm, and its batteries as full, as before.
 	Recovery protocol.Minute = 9 * 60
 	// margin allows for a recovery that runs late.

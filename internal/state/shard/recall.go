@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -36,6 +37,14 @@ type Recall struct {
 	Borne bool             `wire:"143"`
 	// Needed, unless zero, is the first version whose holds beside a cut that stands are all needed for that cut's promise.
 	Needed protocol.Version `wire:"300"`
+}
+
+// RecalledSpans returns the minutes that events have given up of the device's cuts.
+func (d *Device) RecalledSpans() (spans []grid.Span) {
+	for _, r := range d.Recalls {
+		spans = append(spans, grid.Span{From: r.From, Until: r.Until})
+	}
+	return spans
 }
 
 // BorneBy reports whether the device has made some of the cut all the same, as one does that is out of reach.
@@ -125,18 +134,28 @@ func (a *applier) need(newest Seen) {
 	a.result.Devices = append(a.result.Devices, newest.Slot)
 }
 
+// Preheat returns how long before a cut its plans may warm homes. A server of format 4 would not take back what begins sooner than two hours.
+func (s *State) Preheat() protocol.Minute {
+	if s.Level.Has(wire.Format5) {
+		return commitment.LongPreheat
+	}
+	return commitment.Preheat
+}
+
 // recalledParts divides a plan's minutes, from the first that a recall concerns, around the cuts that stand.
 func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon protocol.Minute) (parts []Excess) {
 	from := r.From
 	if e := s.Event(r.Event); e != nil && !e.cuts() {
-		from -= commitment.Preheat
+		from -= s.Preheat()
 	}
 	from = max(from, soon)
 	for _, e := range s.cutsOf(d, plan) {
 		// Homes may be warmed for a cut that stands, but not in minutes that were to be another's cut.
-		until := e.Start - commitment.Preheat
+		until := e.Start - s.Preheat()
 		if r.From < e.Start && plan.Version <= r.Through {
 			until = max(until, min(r.Until, e.Start))
+		} else if r.From < e.Start {
+			until = max(until, min(r.Until, e.Start-commitment.Preheat))
 		}
 		if from < until {
 			parts = append(parts, Excess{From: from, Until: until, Event: r.Event})

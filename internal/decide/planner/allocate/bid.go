@@ -69,9 +69,7 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		if home.cover -= covered; covered > 0.75*b.expected {
 			b.claim = mustRun
 		}
-		if b.expected = (1 - u.Overridden) * (b.expected - covered); claim == mustRun && x.overspent(u, k) {
-			x.forced += b.expected
-		}
+		b.expected = (1 - u.Overridden) * (b.expected - covered)
 		s.bids = append(s.bids, b)
 	}
 }

@@ -32,7 +32,7 @@ type Verdict struct {
 	Cold, Late float32
 	// Debt and Drain are the mean levels still owed by felt stores and by the others, when debts are judged.
 	Debt, Drain float32
-	// Sag is the greatest share by which a cut misses a promise, or falls short because it has spent its homes.
+	// Sag is the greatest share by which a cut misses a promise.
 	Sag float32
 
 	done bool
@@ -49,13 +49,8 @@ func (v Verdict) Strain() float32 {
 
 // judgeCut notes by how many kW the section passes its ceiling in step k, if that is in a cut.
 func (x *Section) judgeCut(k int, over float32) {
-	forced := x.forced
-	x.forced = 0
-	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Cutting && aimed > 0 {
-		size := max(aimed, x.Feeder.Swing())
-		if x.Verdict.Sag = max(x.Verdict.Sag, min(over, forced)/size-nearEnough); x.Steps[k].Promised > 0 && !x.offering {
-			x.Verdict.Sag = max(x.Verdict.Sag, (over-aimed+x.aim(k, 0))/size)
-		}
+	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Promised > 0 && aimed > 0 && !x.offering {
+		x.Verdict.Sag = max(x.Verdict.Sag, (over-aimed+x.aim(k, 0))/max(aimed, x.Feeder.Swing()))
 	}
 }
 
@@ -137,9 +132,10 @@ func (x *Section) probe(share, bound float32) probe {
 }
 
 func (x *Section) deepestShare(bound float32) float32 {
-	whole := x.probe(1, bound)
+	top := x.flatShare()
+	whole := x.probe(top, bound)
 	if whole.strain <= 1 {
-		return 1
+		return top
 	}
 	low, high, most, bracketed := probe{}, whole, float32(1), false
 	bearable := whole.strain <= Alarming && x.Verdict.Sag == 0
@@ -147,7 +143,7 @@ func (x *Section) deepestShare(bound float32) float32 {
 	for range Tries + 1 {
 		tried, last := x.probe(next, bound), high
 		if bearable && !bracketed && tried.strain >= whole.strain {
-			return 1 // a shallower cut does not ease it
+			return top // a shallower cut does not ease it
 		}
 		if next == 0 {
 			// Strain that there is with only the promises is no reason to give nothing, unless it is alarming.
@@ -155,7 +151,7 @@ func (x *Section) deepestShare(bound float32) float32 {
 				x.Guide.strained = x.Verdict.Cold > MostCold
 				return 0
 			} else if whole.strain <= most {
-				return 1
+				return top
 			} else if high.strain <= most {
 				tried, high = high, whole
 			}

@@ -98,7 +98,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
 	movable = movable && x.obey(s, u, k)
-	warming := u.enlisted && u.Felt && x.preheats(s, k) && !u.Dismissed.Has(k)
+	warming := u.enlisted && u.Felt && x.warms(s, u, k)
 	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)

@@ -80,7 +80,10 @@ type usage struct {
 // A step has three parts. Each site advances the devices whose turns are not in
 // question, and keeps those bids of the others that fit its transformer. The
 // auction picks the winners for the whole section. Then the bidders advance too.
-func (x *Section) Simulate(mode Mode, rate float32) {
+func (x *Section) Simulate(mode Mode, rate float32) { x.simulate(mode, rate, false) }
+
+// simulate is Simulate, and may stop as the last cut ends.
+func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	if x.Simulating != nil {
 		units := 0
 		for i := range x.Sites {
@@ -92,7 +95,7 @@ func (x *Section) Simulate(mode Mode, rate float32) {
 	x.Simulations++
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
-		if mode == Sizing && x.judge(k) || mode == asBooked && !step.Ahead() {
+		if mode == Sizing && x.judge(k) || cutsOnly && !step.Ahead() {
 			return
 		}
 		if c := step.Cut; deciding && c != nil && c.Last > 0 && (k == c.First || k == c.Warming) {
@@ -139,7 +142,7 @@ func (x *Section) SimulateBooked() {
 		}
 	}
 	swap()
-	x.Simulate(asBooked, x.Overrides.Feared())
+	x.simulate(asBooked, x.Overrides.Feared(), true)
 	swap()
 }
 

@@ -31,6 +31,8 @@ const (
 // Ask is one order's part in a timeline.
 type Ask struct {
 	commitment.Span
+	// WarmFrom is the first minute in which homes may be warmed for it.
+	WarmFrom protocol.Minute
 	// Changes lists the minutes in which what it wants or is promised changes.
 	Changes []protocol.Minute
 }
@@ -53,8 +55,8 @@ type Step struct {
 // Cut is an unbroken period in which some order is in force.
 type Cut struct {
 	Start, End protocol.Minute
-	// Due is when homes should have recovered.
-	Due protocol.Minute
+	// WarmFrom is when homes may first be warmed for it, and Due when they should have recovered.
+	WarmFrom, Due protocol.Minute
 	// First and Last are the steps that remain of it. If it is over, Last is below First.
 	First, Last int
 	// Warming is the first step in which homes may be preheated, or zero if there is none.
@@ -82,6 +84,11 @@ type Timeline struct {
 func NewTimeline(now, length protocol.Minute, asks []Ask) Timeline {
 	t := Timeline{Cuts: mergeCuts(asks)}
 	origin := now + Lead
+	for i := 1; i < len(t.Cuts); i++ {
+		if c := &t.Cuts[i]; t.Cuts[i-1].End > origin { // a plan has one boost, and it is the earlier cut's
+			c.WarmFrom = c.Start - commitment.Preheat
+		}
+	}
 	edges := []protocol.Minute{origin}
 	for _, a := range asks {
 		if !a.Empty() {
@@ -120,7 +127,7 @@ func mergeCuts(asks []Ask) []Cut {
 	var cuts []Cut
 	for _, a := range asks {
 		if !a.Empty() {
-			cuts = append(cuts, Cut{Start: a.From, End: a.Until, Due: a.Until + RecoveryTime, Last: -1})
+			cuts = append(cuts, Cut{Start: a.From, End: a.Until, WarmFrom: a.WarmFrom, Due: a.Until + RecoveryTime, Last: -1})
 		}
 	}
 	slices.SortFunc(cuts, func(a, b Cut) int { return int(a.Start - b.Start) })
@@ -140,7 +147,7 @@ func mergeCuts(asks []Ask) []Cut {
 func (t *Timeline) horizon(origin, length protocol.Minute) protocol.Minute {
 	begins := origin
 	if len(t.Cuts) > 0 {
-		begins = max(origin, t.Cuts[0].Start-commitment.Preheat)
+		begins = max(origin, t.Cuts[0].WarmFrom)
 	}
 	end := max(t.CutEnd()+commitment.LongestHold+commitment.LeavingTime, origin+FineMargin)
 	return min(end, begins+length, origin+2*length)
@@ -153,7 +160,7 @@ func (t *Timeline) stride(now, from protocol.Minute) protocol.Minute {
 		}
 	}
 	switch {
-	case len(t.Cuts) > 0 && from+FineMargin+commitment.Preheat < t.Cuts[0].Start:
+	case len(t.Cuts) > 0 && from+FineMargin < t.Cuts[0].WarmFrom:
 		return FineMargin
 	case from < now+FineMargin:
 		return FineStep
@@ -170,7 +177,7 @@ func (t *Timeline) add(from, until protocol.Minute, sharp bool) {
 	}
 	if c := s.Cut; c != nil {
 		s.Cutting = c.Start <= from && from < c.End
-		if k > 0 && c.Warming == 0 && c.Start-commitment.Preheat <= from && from <= c.Start-FineStep {
+		if k > 0 && c.Warming == 0 && c.WarmFrom <= from && from <= c.Start-FineStep {
 			c.Warming = k
 		}
 	}

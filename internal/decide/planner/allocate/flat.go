@@ -1,0 +1,109 @@
+package allocate
+
+import (
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/risk"
+)
+
+// A cut is worth its worst step. One that aims too deep spends its batteries and its light homes early, and falls short at the end.
+// What it gave on average could have been given throughout, so that is the next aim.
+
+// flatEnough is the share of its aim by which a step may fall short.
+const flatEnough = 0.015
+
+// lasting goes by the last simulation. It returns the least share of its aim that a cut gave in any step, and the share that it could have kept up.
+func (x *Section) lasting(c *constraint.Cut) (worst, kept float32) {
+	load := x.Load()
+	var aimed, missing, most, deepest float32
+	for k := c.First; k <= c.Last; k++ {
+		aim, hours := x.Feeder.Baseline[k]-x.Ceiling[k], x.Steps[k].Hours
+		if aim <= 0 {
+			continue
+		}
+		// Nothing can be saved up for the first step.
+		if aimed += aim * hours; k > c.First {
+			short := max(0, load[k]-x.Ceiling[k])
+			missing, most, deepest = missing+short*hours, max(most, short), max(deepest, aim)
+		}
+	}
+	if worst = max(0, 1-most/max(deepest, 1e-3)); most <= x.Feeder.LargestTurn+flatEnough*deepest {
+		return worst, 1
+	}
+	return worst, max(worst, 1-missing/aimed-flatEnough)
+}
+
+// flatten lowers a cut's aim, from that of the last simulation, for as long as its worst step gains at least a part of what the others lose.
+// A cut that only lacks the power at its end is left as it is, since that may have been underrated.
+// It returns the share of the aim that it chose. Try simulates another share.
+func (x *Section) flatten(c *constraint.Cut, least float32, try func(share float32)) float32 {
+	share := float32(1)
+	worst, kept := x.lasting(c)
+	for i := 0; i < Tries && kept < 1; i++ {
+		lower := share * kept
+		try(lower)
+		before := share * worst
+		if worst, kept = x.lasting(c); lower*worst-before < least*(share-lower) {
+			break
+		}
+		share = lower
+	}
+	return share
+}
+
+// hoped returns the rate of overrides at which a cut must last. One that began too deep can still be lowered, but none can be raised.
+func (x *Section) hoped() float32 { return max(0, x.Overrides.Rate-risk.Likely*x.Overrides.Error) }
+
+// flatShare returns the greatest share of what the allowances give at which every cut lasts.
+func (x *Section) flatShare() float32 {
+	try := func(share float32) {
+		x.Guide.Ease = 1 - share
+		x.simulate(Sizing, x.hoped(), true)
+	}
+	share := float32(1)
+	try(share)
+	for i := range x.Cuts {
+		from := min(share, x.Depths[i].Used)
+		if part := x.flatten(&x.Cuts[i], 0.5, func(part float32) { try(from * part) }); part < 1 {
+			// The simulation lacks the silent, who will soon be back.
+			share = min(share, from*part*(1+flatEnough+min(x.awaited(), passingSilence)))
+		}
+	}
+	return share
+}
+
+// KeepFlat lowers the level of a cut under way, if it would otherwise not last.
+func (x *Section) KeepFlat() {
+	c := x.Steps[1].Cut
+	if c == nil || c.Last <= 0 || c.Start >= x.Steps[0].From || x.Guide.Level == 0 {
+		return
+	}
+	x.simulate(Sizing, x.hoped(), true)
+	level := min(x.Guide.Level, x.deepestAim(c, x.Guide.Level))
+	kept := x.Guide.Level
+	if share := x.flatten(c, 1, func(share float32) {
+		x.Guide.Level = share * level
+		x.simulate(Sizing, x.hoped(), true)
+	}); share < 1 {
+		kept = share * level
+	}
+	x.Guide.Level = kept
+}
+
+// Flatten has later simulations aim at a depth that the last cut can keep up, if overrides are as many as feared.
+// They aim that deep even with fewer homes.
+func (x *Section) Flatten() {
+	if x.Local || len(x.Cuts) == 0 || x.Cuts[len(x.Cuts)-1].Last <= 0 {
+		return
+	}
+	c := &x.Cuts[len(x.Cuts)-1]
+	x.simulate(Afresh, x.Overrides.Feared(), true)
+	x.steady = *x.DepthOf(c)
+	level := min(x.steady.Level, x.deepestAim(c, x.steady.Level))
+	x.steady.Level = level * x.flatten(c, 0.25, func(share float32) {
+		x.steady.Level = share * level
+		x.simulate(Afresh, x.Overrides.Feared(), true)
+	})
+}
+
+// Shallower has later simulations aim a good deal less deep than Flatten chose.
+func (x *Section) Shallower() { x.steady.Level /= Alarming }
