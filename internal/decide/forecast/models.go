@@ -18,8 +18,10 @@ type Models struct {
 	swept        protocol.Minute // when Tick last did its work
 	// clockInDoubt says that the dispatcher's own time may be wrong.
 	clockInDoubt bool
-	timeZone     *time.Location
-	clocks       clocks
+	// supposed is nil but in OutlookAt.
+	supposed *protocol.CentiC
+	timeZone *time.Location
+	clocks   clocks
 	// pastOverrides is the programme's own count, and cuts are in order of their starts.
 	pastOverrides overrides
 	cuts          []Span

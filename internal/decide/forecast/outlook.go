@@ -149,6 +149,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	climates := make([]climate, len(s.zones))
 	for i, z := range s.zones {
 		climates[i] = z.climate(now.Minute(), o.Start)
+		climates[i].suppose(z, m.supposed)
 		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))
 	}
 	for i, t := range s.transformers {

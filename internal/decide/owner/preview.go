@@ -92,6 +92,9 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 	if asked.Event == 0 && o.state.Event(r.NextEvent) == nil {
 		asked.Event = r.NextEvent
 	}
+	if r.Estimate != nil {
+		return s.estimate(errand, r, asked, total)
+	}
 	// The section may have other members by the time that the offer is there.
 	now, was := o.now, &section{owner: o, index: s.index, members: slices.Clone(s.members)}
 	var beside []protocol.EventID

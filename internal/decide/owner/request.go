@@ -39,6 +39,8 @@ type Request struct {
 	Quoted bool `wire:"801,since5"`
 	// NextEvent goes with the Preview of a call. It is the id that the call would get, on which its plans depend.
 	NextEvent protocol.EventID `wire:"802,since5"`
+	// Estimate goes with the Preview of a call.
+	Estimate *Estimate `wire:"1060,since5"`
 }
 
 // Revised names a revision of an event's order.

@@ -11,12 +11,38 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Estimate),
 		new(Loan),
 		new(Reply),
 		new(Request),
 		new(Revised),
 		new(Room),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Estimate) WriteWire(w *wire.Writer) {
+	if m.Outdoor != nil {
+		w.Int(1, int64((*m.Outdoor)))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Estimate) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.New(&m.Outdoor)
+			wire.ReadInt(r, m.Outdoor)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Estimate) ClearWire() {
+	wire.Zero(&m.Outdoor)
 }
 
 // WriteWire is for package wire.
@@ -262,6 +288,13 @@ func (m *Request) WriteWire(w *wire.Writer) {
 			w.Uint(802, uint64(m.NextEvent))
 		}
 	}
+	if w.Has(5) {
+		if m.Estimate != nil {
+			at := w.Begin(1060)
+			m.Estimate.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -309,6 +342,11 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Quoted)
 		case 802:
 			wire.ReadUint(r, &m.NextEvent)
+		case 1060:
+			wire.New(&m.Estimate)
+			end := r.Enter()
+			m.Estimate.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -329,6 +367,7 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.SoFar)
 	wire.Zero(&m.Quoted)
 	wire.Zero(&m.NextEvent)
+	wire.Zero(&m.Estimate)
 }
 
 // WriteWire is for package wire.

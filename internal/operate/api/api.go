@@ -51,6 +51,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeTransformers()
 	s.routeHomes()
 	s.routeProgrammes()
+	s.routeOutlooks()
 	s.routeOperations()
 	s.routeCluster()
 	s.routeHealth(mux)

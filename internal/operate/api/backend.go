@@ -27,6 +27,7 @@ type Backend interface {
 	Grid
 	Corrections
 	Programmes
+	Outlooks
 	Operations
 	Cluster
 	openadr.Store

@@ -20,3 +20,9 @@ func (b *slowReads) StatementLines(context.Context, string, func(schema.Statemen
 func (b *slowReads) Account(context.Context, string) (none schema.Account, _ error) {
 	return none, b.work()
 }
+func (b *slowReads) Week(context.Context, schema.WeekQuery) (none schema.Week, _ error) {
+	return none, b.work()
+}
+func (b *slowReads) Capacity(context.Context, schema.CapacityQuery) (none schema.Capacity, _ error) {
+	return none, b.work()
+}

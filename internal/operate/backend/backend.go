@@ -36,10 +36,13 @@ type Backend struct {
 	Log     *slog.Logger
 	// Faults is nil unless the cluster was founded for simulation.
 	Faults *Faults
+	// SampledHomes, unless zero, is about how many homes an outlook simulates for each figure.
+	SampledHomes int
 	// GatewayCertificates, if set, returns when those end that gateways have failed to renew.
 	GatewayCertificates func() map[string]time.Time
 
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
+	surveys      surveys
 }
 
 // Faults is the disk and the network of a simulation's server.

@@ -62,7 +62,7 @@ func newRoot() *cobra.Command {
 		newAlarmCommand(), newConsoleCommand(), newEventCommand(), newFreezeCommand(), newHomeCommand(),
 		newPreviewCommand(), newQualityCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),
 	)
-	addGroup(root, "Programmes and pay:", newAccountCommand(), newProgrammeCommand(), newStatementCommand())
+	addGroup(root, "Programmes and pay:", newAccountCommand(), newCapacityCommand(), newProgrammeCommand(), newStatementCommand(), newWeekCommand())
 	addGroup(root, "Administration:",
 		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newOperatorCommand(), newSettingsCommand(),
 	)

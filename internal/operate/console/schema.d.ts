@@ -14,6 +14,8 @@ declare namespace API {
   interface BackupSaved { age_s?: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
   interface Call { all_available?: boolean; ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
+  interface Capacity { cells: CapacityCell[] | null; homes: number; pending: number; problem?: string; sampled_homes: number }
+  interface CapacityCell { duration_min: number; firm_kw?: number; hour: number; outdoor_c: number }
   interface Car { due?: string; needs_kwh?: number; state: 'wants' | 'full' | 'asleep' }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; pending?: boolean; request_id: string }
   interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
@@ -123,5 +125,7 @@ declare namespace API {
   interface Unused { id: string; message: string; readings: number; reason: string }
   interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }
   interface Weather { points: Temperature[] | null; zone: string }
+  interface Week { duration_min: number; events: Event[] | null; homes: number; hours: WeekHour[] | null; pending: number; problem?: string; sampled_homes: number }
+  interface WeekHour { as_of?: string; events?: number[] | null; firm_kw?: number; load_kw?: number; outdoor_c?: number; promised_kw: number; start: string }
   interface ZoneOffset { from: string; name: string; offset_s: number; until: string }
 }

@@ -165,6 +165,10 @@ export const seasonReport = (name, period) => call('GET', `${path`/programmes/${
 export const foreseeStatement = issue => call('POST', '/statements?dry_run=true', issue);
 /** @type {(issue: API.Issue, requestID: string) => Promise<API.Statement>} */
 export const issueStatement = (issue, requestID) => planned(path`/statements?request_id=${requestID}`, issue);
+/** @type {(scope: string, minutes: number) => Promise<API.Week>} */
+export const week = (scope, minutes) => call('GET', path`/outlook/week?duration_min=${minutes}` + (scope && path`&scope=${scope}`));
+/** @type {(parameters: string[][]) => Promise<API.Capacity>} */
+export const capacity = parameters => call('GET', `/outlook/capacity?${new URLSearchParams(parameters)}`);
 /** @type {(account: string) => Promise<API.Account>} */
 export const account = account => call('GET', path`/accounts/${account}`);
 

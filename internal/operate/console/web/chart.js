@@ -1,7 +1,7 @@
 // Charts over time, as SVG. A series' look comes from its class in the style sheet.
 
 import { h, svg } from './dom.js';
-import { clock, minuteMs, number, offsetAt } from './format.js';
+import { clock, day, minuteMs, number, offsetAt } from './format.js';
 import { now } from './session.js';
 
 /** @typedef {{from: number, until: number}} Span in milliseconds */
@@ -10,6 +10,7 @@ import { now } from './session.js';
 
 const margin = { left: 64, right: 12, top: 22, bottom: 24 };
 const mostStrips = 180;
+const dayMs = 1440 * minuteMs;
 
 /** The drawing width of a chart that takes a share of the screen, so that its text is drawn at about its true size. */
 const widthOf = (/** @type {number} */ share) => Math.max(520, Math.min(innerWidth, 1900) * (innerWidth < 1100 ? 1 : share) - 80);
@@ -30,11 +31,12 @@ function levels(least, most) {
 
 /** Grid lines on round local times, and a mark for now. @param {Span} span @param {(at: number) => number} x @param {number} bottom */
 function timeAxis(span, x, bottom) {
-  const step = minuteMs * ([5, 15, 30, 60, 120, 180].find(minutes => x(span.from + minutes * minuteMs) - x(span.from) > 56) ?? 360);
+  const step = minuteMs * ([5, 15, 30, 60, 120, 180, 360].find(minutes => x(span.from + minutes * minuteMs) - x(span.from) > 56) ?? (span.until - span.from > 4 * dayMs ? 1440 : 360));
+  const label = (/** @type {number} */ at) => (step === dayMs ? day(at + dayMs / 2).replace(/,.* /, ' ') : clock(at));
   const offset = offsetAt(span.from);
   const marks = [];
   for (let at = Math.ceil((span.from + offset) / step) * step - offset; at < span.until; at += step) {
-    marks.push(svg('line.grid', { x1: x(at), x2: x(at), y1: margin.top, y2: bottom }), svg('text.middle', { x: x(at), y: bottom + 17 }, clock(at)));
+    marks.push(svg('line.grid', { x1: x(at), x2: x(at), y1: margin.top, y2: bottom }), svg('text.middle', { x: x(at), y: bottom + 17 }, label(at)));
   }
   const present = now();
   if (present > span.from && present < span.until) {

@@ -7,6 +7,7 @@ import { now, session } from './session.js';
 
 const tabs = /** @type {const} */ ([
   ['/', 'Events', /^(#\/?)?$|^#\/(events|alarms)/],
+  ['/week', 'Week ahead', /^#\/(week|capacity)/],
   ['/plan', 'Plan and call', /^#\/plan/],
   ['/transformers', 'Transformers', /^#\/transformers/],
   ['/quality', 'Data', /^#\/quality/],

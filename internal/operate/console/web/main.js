@@ -16,6 +16,7 @@ import { record } from './screens/record.js';
 import { account, residents } from './screens/residents.js';
 import { season } from './screens/season.js';
 import { transformers } from './screens/transformers.js';
+import { capacity, week } from './screens/week.js';
 import { session } from './session.js';
 import { empty, explain, field, keepCurrent, reportPartialEdit } from './widgets.js';
 
@@ -28,6 +29,8 @@ const serversMs = 60_000;
 const routes = [
   [/^\/plan$/, plan],
   [/^\/record$/, record],
+  [/^\/week$/, week, 'live'],
+  [/^\/capacity$/, capacity, 'live'],
   [/^\/season$/, season],
   [/^\/residents$/, residents],
   [/^\/accounts\/(.+)$/, account],
