@@ -117,25 +117,27 @@ type Verb string
 
 // The verbs.
 const (
-	VerbCall     Verb = "call"
-	VerbExtend   Verb = "extend"
-	VerbShorten  Verb = "shorten"
-	VerbCancel   Verb = "cancel"
-	VerbReassess Verb = "reassess" // by the dispatcher itself: an event is expected to fall short, or no longer, or is promised more
-	VerbShed     Verb = "shed"
-	VerbDerate   Verb = "derate"
-	VerbRelease  Verb = "release" // an override made on the resident's behalf
-	VerbMove     Verb = "move"
-	VerbUnenrol  Verb = "unenrol"
-	VerbEnrol    Verb = "enrol" // after an unenrolment
-	VerbOptOut   Verb = "opt_out"
-	VerbMedical  Verb = "medical"
-	VerbRevoke   Verb = "revoke"
-	VerbReset    Verb = "reset"
-	VerbFreeze   Verb = "freeze"
-	VerbUnfreeze Verb = "unfreeze"
-	VerbImport   Verb = "import"
-	VerbAdmin    Verb = "admin" // operators, settings and membership
+	VerbCall      Verb = "call"
+	VerbExtend    Verb = "extend"
+	VerbShorten   Verb = "shorten"
+	VerbCancel    Verb = "cancel"
+	VerbReassess  Verb = "reassess" // by the dispatcher itself: an event is expected to fall short, or no longer, or is promised more
+	VerbShed      Verb = "shed"
+	VerbDerate    Verb = "derate"
+	VerbRelease   Verb = "release" // an override made on the resident's behalf
+	VerbMove      Verb = "move"
+	VerbUnenrol   Verb = "unenrol"
+	VerbEnrol     Verb = "enrol" // after an unenrolment
+	VerbOptOut    Verb = "opt_out"
+	VerbMedical   Verb = "medical"
+	VerbRevoke    Verb = "revoke"
+	VerbReset     Verb = "reset"
+	VerbFreeze    Verb = "freeze"
+	VerbUnfreeze  Verb = "unfreeze"
+	VerbProtect   Verb = "protect"
+	VerbUnprotect Verb = "unprotect" // the end of a protection order
+	VerbImport    Verb = "import"
+	VerbAdmin     Verb = "admin" // operators, settings and membership
 
 	VerbReleaseRefused Verb = "release_refused" // the home was under no plan, or its transformer had no room
 )

@@ -37,7 +37,8 @@ func (d *enrolledDraw) add(from *device, least, likely, most float32) {
 func (m *meter) noteSwitch(d *device, now protocol.Instant) {
 	const prompt = 40 * protocol.Second
 	if d.plant.Heats() && (!d.inferred() || d.standIn.why == intake.DeviceSharedMeter) && now.Sub(d.At) <= prompt && now.Sub(d.sweptAt) <= protocol.OneMinute+prompt {
-		m.switched += float32(d.lastPower() - d.sweptPower)
+		change := float32(d.lastPower() - d.sweptPower)
+		m.switched, m.crossed = m.switched+change, m.crossed+max(change, -change)
 	}
 	d.sweptPower = d.lastPower()
 }
@@ -85,6 +86,8 @@ type meter struct {
 	// switched sums the heaters' changes of power, and switchedBefore is what it was a minute ago.
 	switched       float32 `wire:"-"`
 	switchedBefore float32 `wire:"-"`
+	// crossed sums the sizes of this minute's changes, and swapped is how much of the last minute's cancelled out.
+	crossed, swapped float32 `wire:"-"`
 	// watched is for how many minutes this owner has had devices reporting. Until it has, it cannot miss a reading.
 	watched protocol.Minute `wire:"-"`
 }
@@ -182,7 +185,10 @@ func (m *meter) take(now protocol.Instant, r reading) bool {
 func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw, devices int) {
 	// A heater that switches does so, on average, in the middle of the minute.
 	draw.Heaters = (m.switched + m.switchedBefore) / 2
-	m.switchedBefore = m.switched
+	net := m.switched - m.switchedBefore
+	swapped := (m.crossed - max(net, -net)) / 2
+	draw.Swapped = max(swapped, m.swapped)
+	m.switchedBefore, m.crossed, m.swapped = m.switched, 0, swapped
 	draw.minute, draw.Heard = minute, draw.Heard/float32(max(devices, 1))
 	if m.watched++; draw.Heard == 0 && devices > 0 {
 		m.watched = 0 // the power may be off, and the meter with it

@@ -164,7 +164,8 @@ func (m *Meter) Check(now protocol.Minute, r *Reading) Use {
 		return Ignore
 	}
 	spike := m.followLevel(now, r)
-	if r.Devices.Heard < 0.5 && r.Devices.Most > 0 {
+	// Where homes take turns the load stays level, and each report that is late makes a step that no sound meter shows.
+	if r.Devices.Heard < 0.5 && r.Devices.Most > 0 || r.Devices.Swapped > r.Rating/largestStep {
 		m.lose()
 	} else {
 		m.followGain(r)

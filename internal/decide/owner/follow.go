@@ -98,6 +98,7 @@ func (o *Owner) followFleet(result *shard.Result) {
 		// Both ends of a move are saved soon, so that a new owner finds the home's stays joined up.
 		section := o.sections[s.Transformers[t].Section]
 		section.urgent, section.totalledAt, section.plansEnd = true, 0, max(section.plansEnd, s.Transformers[t].Ledger.End())
+		o.lookAgain(t)
 		section.modelsDue, section.joined = section.modelsDue || moved, section.joined || moved
 	}
 	for _, slot := range result.Devices {
@@ -117,6 +118,7 @@ func (o *Owner) followSections() {
 		}
 		if section := o.sections[i]; !slices.Equal(section.members, stored.Transformers) {
 			// A planner knows transformers by position.
+			section.protection.known = false
 			section.members, section.planner = slices.Clone(stored.Transformers), new(planner.Crew)
 			for position, t := range section.members {
 				o.transformers[t].position = position
@@ -160,6 +162,7 @@ func (o *Owner) followDevices(slots []grid.Slot) {
 		o.transformers[t].changed()
 		if s, account := o.sections[o.state.Transformers[t].Section], o.state.Account(slot); account != nil {
 			s.plansEnd = max(s.plansEnd, account.End())
+			s.noteProtectingPlans(account)
 		}
 	}
 }

@@ -25,10 +25,15 @@ type job struct {
 func (o *Owner) Request(now protocol.Instant, r *Request) {
 	o.now = now
 	switch {
+	case r.Query != nil && r.Query.Overloads != nil:
+		o.previews = append(o.previews, o.foresee(r))
 	case r.Query != nil:
 		view, err := o.view(r.Query)
 		o.reply(r.ID, Reply{View: view}, err)
 	case r.Readings != nil:
+		for _, reading := range r.Readings {
+			o.watchLimit(reading)
+		}
 		o.reply(r.ID, Reply{Unused: o.models.ObserveMeters(now, r.Readings).List}, nil)
 	case r.DryRun:
 		o.reply(r.ID, Reply{Unused: o.models.CheckHistory(now, r.History).List}, nil)

@@ -15,7 +15,9 @@ import (
 // This file puts cancels, freezes, restores and reservations in the planner's terms. None of them stops it: it runs while any plan is live.
 
 // live reports whether the section may have anything to plan.
-func (s *section) live() bool { return len(s.owner.active) > 0 || s.plansEnd > s.owner.now.Minute() }
+func (s *section) live() bool {
+	return len(s.owner.active) > 0 || s.plansEnd > s.owner.now.Minute() || s.protective()
+}
 
 // followFreeze notes that a freeze has begun or ended. Operators freeze because they distrust data, so the forecasts from before it are kept.
 func (s *section) followFreeze() {
@@ -50,7 +52,7 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 	for position, t := range s.members {
 		shed := slices.ContainsFunc(orders, func(order planner.Order) bool { return order.Shed && slices.Contains(order.Only, position) })
 		for _, a := range o.state.Transformers[t].Ledger.Accounts {
-			if plan := a.Newest(); !a.Departed && plan != nil && plan.End() > now {
+			if plan := a.Newest(); !a.Departed && plan != nil && plan.End() > now && !planner.Protective(plan) {
 				if cutEnd = max(cutEnd, plan.CutEnd); !shed && plan.Start() <= now+shard.Notice {
 					madeUntil = max(madeUntil, min(now, cmp.Or(plan.CutEnd, now)))
 				}
@@ -89,7 +91,8 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 	state, now := s.owner.state, s.owner.now.Minute()
 	t := state.Transformers[s.members[position]]
 	ordered := slices.ContainsFunc(s.orders, func(o planner.Order) bool { return o.Only == nil || slices.Contains(o.Only, position) })
-	if into.Recovering = !ordered || s.barred() || state.Barred(t, now); into.Recovering {
+	into.Closed = s.barred() || state.Barred(t, now)
+	if into.Recovering = !ordered || into.Closed; into.Recovering {
 		into.Ledger = new(ledger.Ledger)
 		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)
 	}

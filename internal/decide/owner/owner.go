@@ -181,6 +181,7 @@ func (o *Owner) Take() Effects {
 // Meter takes a transformer's reading. Readings for other shards are ignored.
 func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 	o.models.ObserveMeter(now, reading)
+	o.watchLimit(reading)
 }
 
 // Tick does what is due, but books at most one section, so that one booking

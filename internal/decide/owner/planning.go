@@ -64,6 +64,7 @@ func (s *section) plan() {
 		return
 	}
 	s.followFreeze()
+	s.passOnAlerts()
 	if s.owed() == nil && (s.barred() || s.nextAnswer() == nil) && !s.due(s.replanOrders(s.admitted(0))).Any() {
 		s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
 		return
@@ -88,7 +89,7 @@ func (s *section) rank() Rank {
 func (s *section) due(orders []planner.Order) planner.Reading {
 	// A reservation is decided within seconds, and only what an operator has changed cannot wait for that.
 	listed := func(t int32) bool { return s.owner.transformers[t].listed }
-	if len(orders) == 0 || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
+	if len(orders) == 0 && !s.protective() || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
 		return planner.Reading{}
 	}
 	return s.planner.Due(s.problem(nil, orders))
@@ -148,7 +149,7 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 	}
 	book := &shard.Book{Section: s.index, Basis: from.basis, Promise: promise, Parts: make([]shard.Part, 0, len(proposals))}
 	recovery := &shard.Book{Section: s.index, Withdrawal: true, Planned: true}
-	var cutEnd protocol.Minute
+	cutEnd := s.protectedUntil()
 	for _, order := range orders {
 		if cutEnd = max(cutEnd, order.End); order.Event != 0 {
 			book.Events = append(book.Events, order.Event)

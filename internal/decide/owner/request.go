@@ -89,6 +89,7 @@ type Query struct {
 	Settlement   protocol.EventID
 	Outstanding  *schema.OutstandingQuery `json:",omitempty"`
 	Quality      *views.QualityQuery      `json:",omitempty"`
+	Overloads    *OverloadQuery           `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Settled names an event, whose settlement is added up.
@@ -124,6 +125,7 @@ type View struct {
 	Emigrants    []shard.Emigrant     `json:",omitempty"`
 	Outstanding  *schema.Outstanding  `json:",omitempty"`
 	Quality      *views.Quality       `json:",omitempty"`
+	Overloads    *schema.Overloads    `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

@@ -51,7 +51,8 @@ type section struct {
 	// pause is how long after plannedAt its turn comes.
 	pause protocol.Millis
 	// failedAt is when the log last lost or refused a booking for no reason of ours.
-	failedAt protocol.Instant
+	failedAt   protocol.Instant
+	protection protectionNotes
 	// expected has an entry for each of its commitments whose cut is not over.
 	expected []expectation
 }
@@ -74,7 +75,7 @@ func (s *section) Len() int { return len(s.members) }
 
 // problem poses the section with some orders, for an errand to take a snapshot of.
 func (s *section) problem(e *Errand, orders []planner.Order) planner.Problem {
-	return planner.Problem{Now: s.owner.now, Section: onErrand{s, e}, Asks: orders}
+	return planner.Problem{Now: s.owner.now, Section: onErrand{s, e}, Asks: orders, Limits: s.protectingLimits(), Protective: s.protective()}
 }
 
 // onErrand completes planner.Section, so that nothing can be simulated but on an errand.

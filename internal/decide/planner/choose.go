@@ -34,7 +34,7 @@ func (s *site) fixAllButStale() {
 // outdated reports whether the orders have changed under any plan that could be replaced.
 func (s *site) outdated() bool {
 	for i, m := range s.members {
-		if s.Units[i].Movable && m.stale && m.plan != nil {
+		if s.Units[i].Movable && m.stale && m.plan != nil && (!Protective(m.plan) || s.planned(i)) {
 			return true
 		}
 	}

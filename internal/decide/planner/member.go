@@ -86,6 +86,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	last := len(s.members) - 1
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())
 	u.Movable = d.reachable(account, now) && (m.plan != nil || !d.RecoverOnly) && (account.Pending() == 0 || s.members[last].stale)
+	r.deferToProtection(s, last)
 }
 
 // idleUntil returns the step in which a unit may first be warmed for a cut, if that is the first and is still far off, and otherwise zero.
@@ -116,13 +117,16 @@ func (s *site) running() []protocol.Watts {
 
 // planned reports whether a site's unit holds a plan, or the last simulation with new plans gave it one.
 func (s *site) planned(i int) bool {
+	if Protective(s.members[i].plan) {
+		return !s.Units[i].Unneeded()
+	}
 	return s.members[i].plan != nil || slices.ContainsFunc(s.Units[i].Ideal.Caps, func(limit float32) bool { return limit != allocate.Free })
 }
 
 // slotInCut reports whether a unit's plan names a restart slot that an extension or a new event has left inside the cut.
 func (s *site) slotInCut(i int, origin protocol.Minute) bool {
 	plan, u, own := s.members[i].plan, &s.Units[i], s.servedBy(i)
-	return plan != nil && !u.Excluded && !u.Overriding && own.cutEnd > origin && plan.Restart < own.cutEnd && own.near
+	return plan != nil && !Protective(plan) && !u.Excluded && !u.Overriding && own.cutEnd > origin && plan.Restart < own.cutEnd && own.near
 }
 
 // overriding reports whether its resident has overridden it, or an operator has on their behalf.

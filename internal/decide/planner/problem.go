@@ -15,6 +15,8 @@ type Problem struct {
 	Section Section
 	// Limits bound the load, beside each transformer's own limit and each order's ceiling.
 	Limits []Limit
+	// Protective means that some limit Holds, or that plans made for one may still be in force.
+	Protective bool
 	// Asks are the orders that have been admitted.
 	Asks []Ask
 	// Sized, if not nil, is from an offer to the same order with another ask, when the section stood as it does now.
@@ -32,6 +34,8 @@ type Limit struct {
 	Only []int
 	// Watts is Free where it sets no bound.
 	Watts protocol.Schedule
+	// Holds means that homes are held for it with no event too. See Protecting.
+	Holds bool
 }
 
 // Work is how much simulation an answer took. Its time goes with Steps.

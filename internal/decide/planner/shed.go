@@ -12,11 +12,13 @@ import (
 // Crew plans one section, with a Planner for each transformer that is shed and one for all the rest. The zero value is ready for use.
 type Crew struct {
 	Planner
-	sheds map[int]*Planner // by position
+	sheds     map[int]*Planner // by position
+	protector protector
 }
 
 // Touch is Planner.Touch.
 func (c *Crew) Touch(transformer int) {
+	c.protector.touch(transformer)
 	if p := c.sheds[transformer]; p != nil {
 		p.Touch(transformer)
 	} else {
@@ -27,6 +29,7 @@ func (c *Crew) Touch(transformer int) {
 // Retry is Planner.Retry.
 func (c *Crew) Retry() {
 	c.Planner.Retry()
+	c.protector.retry()
 	for _, p := range c.sheds {
 		p.Retry()
 	}
@@ -34,6 +37,7 @@ func (c *Crew) Retry() {
 
 // Due takes note of a problem's orders, and returns all that Solve would read of its section. It simulates nothing.
 func (c *Crew) Due(problem Problem) (due Reading) {
+	due = c.protector.due(problem)
 	c.each(problem, func(p *Planner, _ part, own Problem) {
 		reads := p.due(own)
 		due = Reading{due.Whole || reads.Whole, append(due.Positions, reads.Positions...)}
@@ -54,7 +58,7 @@ func (c *Crew) replan(problem Problem) (proposals []Proposal) {
 			}
 		}
 	})
-	return proposals
+	return c.protector.replan(problem, proposals)
 }
 
 // each gives every planner that the orders call for its part of the section, and its orders.

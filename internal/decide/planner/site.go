@@ -50,6 +50,7 @@ func (r *round) load(s *site, position int) bool {
 	s.Ideal = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	r.loadUnits(s, outlook)
 	s.Close(&r.Frame, outlook, r.overriding, r.First, r.section.Len(), func(m protocol.Minute) protocol.Watts { return r.problem.limitOn(position, m) })
+	r.obeyProtection(s)
 	r.keepSlack(s)
 	r.shareExports(s)
 

@@ -46,6 +46,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.turns, s.compressing = newTurns(), make(chan struct{}, compressors)
 	s.api.UseMiddleware(s.authorize, s.takeInHand, s.readConditions)
 	s.routeEvents()
+	s.routeProtections()
 	s.routeFleet()
 	s.routeImports()
 	s.routeTransformers()

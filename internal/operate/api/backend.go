@@ -26,6 +26,7 @@ type Backend interface {
 	Events
 	Grid
 	Corrections
+	Protections
 	Programmes
 	Outlooks
 	Operations

@@ -197,6 +197,12 @@ func (b *slowReads) SafeToStop(context.Context, string) (none schema.SafeToStop,
 	return none, b.work()
 }
 func (b *slowReads) Events(context.Context) (none []schema.Event, _ error) { return none, b.work() }
+func (b *slowReads) Protections(context.Context) (none []schema.Protection, _ error) {
+	return none, b.work()
+}
+func (b *slowReads) Protection(context.Context, int) (none schema.Protection, _ error) {
+	return none, b.work()
+}
 func (b *slowReads) EventStatus(context.Context, protocol.EventID) (none schema.EventStatus, _ error) {
 	return none, b.work()
 }

@@ -19,6 +19,7 @@ import (
 func newTransformerCommand() *cobra.Command {
 	return family("transformer", "Read ledgers, derate and shed",
 		newTransformerListCommand(), newLedgerCommand(), newDerateCommand(), newShedCommand(),
+		newOverloadsCommand("tonight", "List those that will pass their limits in the next 24 hours, and which protection would save"),
 		exporting(remote(&cobra.Command{Use: "heating [TRANSFORMER]", Short: "Export hot spots, loss of life and proposed winter ratings"}, exportHeating)),
 	)
 }
@@ -226,7 +227,7 @@ func newDerateCommand() *cobra.Command {
 func (s *session) overLimit(transformer string) string {
 	ledger, err := s.Ledger(s.ctx, transformer, schema.Span{})
 	if t := ledger.Transformer; err == nil && t.LoadSource != schema.LoadForecast && t.LoadKW > t.LimitKW {
-		return fmt.Sprintf(" It carries %s now, which is more. A limit holds back only homes that are in an event; to lower the load now, shed it.", power(t.LoadKW))
+		return fmt.Sprintf(" It carries %s now, which is more. A limit holds back only homes that are protected or in an event; to lower the load now, protect it or shed it.", power(t.LoadKW))
 	}
 	return ""
 }

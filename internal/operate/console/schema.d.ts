@@ -80,6 +80,9 @@ declare namespace API {
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
+  interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond'; transformer: string; until?: string }
+  interface OverloadRequest { duration_min?: number; limit?: number; scope?: string[] | null; start?: string }
+  interface Overloads { as_of: string; held_homes: number; homes: number; likely: number; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; reserve?: number; restart: number; version: number }
@@ -88,6 +91,8 @@ declare namespace API {
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
+  interface Protect { duration_min?: number; name?: string; request_id: string; scope?: string[] | null; start?: string }
+  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; name?: string; operator: string; request_id: string; scope?: string[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended' }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -23,6 +24,9 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 	}
 	if supply := t.describeSupply(plan.Discharge, issued); supply != "" {
 		parts = append(parts, supply)
+	}
+	if ledger.Slotless(plan) {
+		return strings.Join(append(parts, t.describeTurns(plan, issued), "run normally from "+t.minute(plan.End())), ", ")
 	}
 	caps := plan.Caps[max(0, plan.Caps.Index(issued)):]
 	from := func(step protocol.Step, begun, ahead string) string {
@@ -56,6 +60,22 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 		parts = append(parts, turns)
 	}
 	return strings.Join(append(parts, "run normally from "+t.minute(plan.End())), ", ")
+}
+
+// describeTurns words a plan that protects a transformer.
+func (t Teller) describeTurns(plan *protocol.Plan, issued protocol.Minute) string {
+	var held, longest protocol.Minute
+	for i, step := range plan.Caps {
+		if step.Watts == 0 {
+			minutes := max(0, plan.Caps[i+1].From-max(step.From, issued))
+			held, longest = held+minutes, max(longest, minutes)
+		}
+	}
+	turns := fmt.Sprintf("take turns from %s to keep its transformer under its limit", t.minute(max(plan.Start(), issued)))
+	if held == 0 {
+		return turns
+	}
+	return fmt.Sprintf("%s, waiting for %s in all and at most %d at a time", turns, schema.Count(int(held), "minute"), longest)
 }
 
 // shortPause is the longest break in a battery's supply that is not worth telling.

@@ -35,7 +35,7 @@ func (t Teller) Tell(entries []schema.Entry, events []schema.Event) []schema.Sto
 	replaced := replacedPlans(entries)
 	for _, entry := range entries {
 		// An action on no home in particular is a call or a change, and is told already.
-		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryAction || entry.Home != "") {
+		if entry.Kind != schema.EntryHeadroom && (entry.Kind != schema.EntryAction || entry.Home != "" || protects(entry.Action)) {
 			line := t.Line(entry)
 			line.Replaced = replaced[planOf(entry)]
 			if a := entry.Action; a != nil && len(a.Changes) == 0 && (a.Verb == schema.VerbOptOut || a.Verb == schema.VerbMedical) {
@@ -150,7 +150,14 @@ var deeds = map[schema.Verb]string{
 	schema.VerbUnfreeze: "allowed new plans again",
 	schema.VerbImport:   "imported data",
 
+	schema.VerbProtect:   "gave an order to keep transformers under their limits",
+	schema.VerbUnprotect: "ended protection",
+
 	schema.VerbReleaseRefused: "tried to release the home, which changed nothing",
+}
+
+func protects(action *schema.Action) bool {
+	return action.Verb == schema.VerbProtect || action.Verb == schema.VerbUnprotect
 }
 
 func describeAction(action schema.Action) string {

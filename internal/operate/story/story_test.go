@@ -130,7 +130,10 @@ func TestAnOfflineDeviceIsToldByThePlanThatItHolds(t *testing.T) {
 	const held = "The heat pump is held now. Its next turn is from 02:00 EST to 02:20 EST. It runs normally from 05:00 EST. It was last heard at 00:05 EST."
 	for change, newer := range map[string]protocol.Plan{
 		"run normally": {Version: 2},
-		"go on holding back, recover from 01:00 EST at up to 3.0 kW, run normally from 04:00 EST": {Version: 2, Caps: caps(0, 0, 60, 3000, 240, free)},
+		"go on holding back, recover from 01:00 EST at up to 3.0 kW, run normally from 04:00 EST": {Version: 2, Restart: protocol.InstantOf(timeAt(60)).Minute(), Caps: caps(0, 0, 60, 3000, 240, free)},
+		"take turns from 00:30 EST to keep its transformer under its limit, waiting for 45 minutes in all and at most 30 at a time, run normally from 04:00 EST": {
+			Version: 2, Caps: caps(0, 0, 60, 3000, 120, 0, 135, 3000, 240, free),
+		},
 	} {
 		d.Plans = []protocol.Plan{holds, newer}
 		got := story.Teller{Zone: eastern, Devices: []schema.DeviceState{d}}.Summary(d, timeAt(30))

@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -28,6 +29,8 @@ type action struct {
 	number shard.Version `wire:"11"`
 	// left is the transformer from which a home was moved.
 	left string `wire:"550"`
+	// protection is the order that it gave or ended.
+	protection protection.ID `wire:"980,since5"`
 }
 
 func (a *action) entry() schema.Entry {
@@ -122,7 +125,7 @@ func (s *State) Actions(query schema.RecordQuery, served []protocol.EventID) []s
 		ofEvent := a.event != 0 && (a.event == query.Event || query.Event == 0 && slices.Contains(served, a.event))
 		ofHome := a.home != "" && a.home == query.Home && !a.filed
 		ofTransformer := query.Transformer != "" && (a.transformer == query.Transformer || a.left == query.Transformer) && !inShard
-		if !everything && !ofEvent && !ofHome && !ofTransformer {
+		if !everything && !ofEvent && !ofHome && !ofTransformer && !s.protectionConcerns(a.protection, query) {
 			continue
 		}
 		entries = append(entries, a.entry())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -70,7 +71,7 @@ type Timer struct {
 // A change that ends a cut sooner is taken, and dated later.
 func (c *Command) NeedsTrustedClock() bool {
 	switch change := c.Change.(type) {
-	case *Call, *Confirm, *CallSeries, *Amend:
+	case *Call, *Confirm, *CallSeries, *Amend, *Protect:
 		return true
 	case *Revise:
 		return change.ByMin > 0
@@ -94,6 +95,8 @@ type Outcome struct {
 	Revision int32            `wire:"2"`
 	// Version is zero unless the shards have something to do. State.Awaited says whether they have done it.
 	Version shard.Version `wire:"3"`
+	// Protection is set by a Protect.
+	Protection protection.ID `wire:"980,since5"`
 	// Imported is set by an Import, and Nonce is the command's.
 	Imported *Tally `wire:"10"`
 	Nonce    string `wire:"11"`

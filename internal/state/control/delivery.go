@@ -62,6 +62,7 @@ func (b *builder) add(key mark) {
 	switch s, u := b.state, b.update; key.kind {
 	case SettingsKey:
 		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained, Seasons: s.books.seasons(), PastOverrides: s.pastOverrides}
+		u.Settings.Protections = s.protectionsOwed()
 	case OrderKey:
 		if e := s.event(key.event); e != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict())

@@ -21,6 +21,7 @@ package control
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -55,6 +56,9 @@ type State struct {
 	// word and trust are nil until there has been one.
 	word  *Word        `wire:"700,since5"`
 	trust *TrustClocks `wire:"701,since5"`
+	// protections is in rising order of id.
+	protections    []protectionRow `wire:"980,since5"`
+	lastProtection protection.ID   `wire:"981,since5"`
 
 	pastOverrides shard.PastOverrides `wire:"910,since5"`
 

@@ -27,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(Derate),
 		new(Directory),
 		new(DocumentWrite),
+		new(EndProtection),
 		new(FilePages),
 		new(Forced),
 		new(Found),
@@ -52,6 +53,7 @@ func WireMessages() []wire.Message {
 		new(Paper),
 		new(Posted),
 		new(Programme),
+		new(Protect),
 		new(PutOperator),
 		new(Raise),
 		new(RaiseLevel),
@@ -113,6 +115,7 @@ func WireMessages() []wire.Message {
 		new(mark),
 		new(node),
 		new(password),
+		new(protectionRow),
 		new(refusal),
 		new(request),
 		new(revision),
@@ -342,6 +345,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 	case *Amend:
 		w.Needs(5, "Amend", func() {
 			at := w.Begin(951)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Protect:
+		w.Needs(5, "Protect", func() {
+			at := w.Begin(980)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *EndProtection:
+		w.Needs(5, "EndProtection", func() {
+			at := w.Begin(981)
 			v.WriteWire(w)
 			w.End(at)
 		})
@@ -583,6 +598,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 951:
 			m := new(Amend)
+			*v = m
+			r.Member(m)
+		case 980:
+			m := new(Protect)
+			*v = m
+			r.Member(m)
+		case 981:
+			m := new(EndProtection)
 			*v = m
 			r.Member(m)
 		case 1060:
@@ -1502,6 +1525,30 @@ func (m *DocumentWrite) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *EndProtection) WriteWire(w *wire.Writer) {
+	if m.ID != 0 {
+		w.Int(1, int64(m.ID))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *EndProtection) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.ID)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *EndProtection) ClearWire() {
+	wire.Zero(&m.ID)
+}
+
+// WriteWire is for package wire.
 func (m *FilePages) WriteWire(w *wire.Writer) {
 	if !wire.IsZero(&m.Digest) {
 		w.Bytes(1, m.Digest[:])
@@ -2320,6 +2367,11 @@ func (m *Outcome) WriteWire(w *wire.Writer) {
 		w.String(182, string(m.Answer))
 	}
 	if w.Has(5) {
+		if m.Protection != 0 {
+			w.Int(980, int64(m.Protection))
+		}
+	}
+	if w.Has(5) {
 		if m.Statement != "" {
 			w.String(1060, string(m.Statement))
 		}
@@ -2349,6 +2401,8 @@ func (m *Outcome) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.At)
 		case 182:
 			wire.ReadString(r, &m.Answer)
+		case 980:
+			wire.ReadInt(r, &m.Protection)
 		case 1060:
 			wire.ReadString(r, &m.Statement)
 		default:
@@ -2367,6 +2421,7 @@ func (m *Outcome) ClearWire() {
 	wire.Zero(&m.Index)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Answer)
+	wire.Zero(&m.Protection)
 	wire.Zero(&m.Statement)
 }
 
@@ -2502,6 +2557,52 @@ func (m *Programme) ClearWire() {
 	wire.Zero(&m.Name)
 	m.Limits.ClearWire()
 	m.Rate.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Protect) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+	if len(m.Scope) > 0 {
+		for i := range m.Scope {
+			w.String(2, string(m.Scope[i]))
+			w.Break()
+		}
+	}
+	if m.Start != 0 {
+		w.Int(3, int64(m.Start))
+	}
+	if m.Minutes != 0 {
+		w.Int(4, int64(m.Minutes))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Protect) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		case 2:
+			next := wire.Next(r, &m.Scope)
+			wire.ReadString(r, next)
+		case 3:
+			wire.ReadInt(r, &m.Start)
+		case 4:
+			wire.ReadInt(r, &m.Minutes)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Protect) ClearWire() {
+	wire.Zero(&m.Name)
+	wire.Zero(&m.Scope)
+	wire.Zero(&m.Start)
+	wire.Zero(&m.Minutes)
 }
 
 // WriteWire is for package wire.
@@ -3456,6 +3557,21 @@ func (m *State) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
+		if len(m.protections) > 0 {
+			for i := range m.protections {
+				at := w.Begin(980)
+				m.protections[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
+		if m.lastProtection != 0 {
+			w.Int(981, int64(m.lastProtection))
+		}
+	}
+	if w.Has(5) {
 		{
 			at := w.Enter(1060)
 			m.books.WriteWire(w)
@@ -3626,6 +3742,13 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.pastOverrides.ReadWire(r)
 			r.Leave(end)
+		case 980:
+			next := wire.Next(r, &m.protections)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 981:
+			wire.ReadInt(r, &m.lastProtection)
 		case 1060:
 			end := r.Enter()
 			m.books.ReadWire(r)
@@ -3676,6 +3799,8 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.word)
 	wire.Zero(&m.trust)
 	m.pastOverrides.ClearWire()
+	wire.Zero(&m.protections)
+	wire.Zero(&m.lastProtection)
 	m.books.ClearWire()
 }
 
@@ -4292,6 +4417,11 @@ func (m *action) WriteWire(w *wire.Writer) {
 	if m.left != "" {
 		w.String(550, string(m.left))
 	}
+	if w.Has(5) {
+		if m.protection != 0 {
+			w.Int(980, int64(m.protection))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4322,6 +4452,8 @@ func (m *action) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.number)
 		case 550:
 			wire.ReadString(r, &m.left)
+		case 980:
+			wire.ReadInt(r, &m.protection)
 		default:
 			r.Skip()
 		}
@@ -4342,6 +4474,7 @@ func (m *action) ClearWire() {
 	wire.Zero(&m.filed)
 	wire.Zero(&m.number)
 	wire.Zero(&m.left)
+	wire.Zero(&m.protection)
 }
 
 // WriteWire is for package wire.
@@ -5717,6 +5850,80 @@ func (m *password) ReadWire(r *wire.Reader) {
 func (m *password) ClearWire() {
 	wire.Zero(&m.number)
 	wire.Zero(&m.reset)
+}
+
+// WriteWire is for package wire.
+func (m *protectionRow) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.order.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.named) > 0 {
+		for i := range m.named {
+			w.String(2, string(m.named[i]))
+			w.Break()
+		}
+	}
+	if m.name != "" {
+		w.String(3, string(m.name))
+	}
+	if m.requestID != "" {
+		w.String(4, string(m.requestID))
+	}
+	if m.by != "" {
+		w.String(5, string(m.by))
+	}
+	if m.at != 0 {
+		w.Int(6, int64(m.at))
+	}
+	if m.endedBy != "" {
+		w.String(7, string(m.endedBy))
+	}
+	if m.over {
+		w.Bool(8, bool(m.over))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *protectionRow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.order.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.named)
+			wire.ReadString(r, next)
+		case 3:
+			wire.ReadString(r, &m.name)
+		case 4:
+			wire.ReadString(r, &m.requestID)
+		case 5:
+			wire.ReadString(r, &m.by)
+		case 6:
+			wire.ReadInt(r, &m.at)
+		case 7:
+			wire.ReadString(r, &m.endedBy)
+		case 8:
+			wire.ReadBool(r, &m.over)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *protectionRow) ClearWire() {
+	m.order.ClearWire()
+	wire.Zero(&m.named)
+	wire.Zero(&m.name)
+	wire.Zero(&m.requestID)
+	wire.Zero(&m.by)
+	wire.Zero(&m.at)
+	wire.Zero(&m.endedBy)
+	wire.Zero(&m.over)
 }
 
 // WriteWire is for package wire.

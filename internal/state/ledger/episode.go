@@ -43,7 +43,9 @@ func episodes(p *protocol.Plan) func(func(protocol.Episode) bool) {
 				return
 			}
 		}
-		yield(protocol.Episode{CutEnd: p.CutEnd, Restart: p.Restart, End: p.End()})
+		if !Slotless(p) {
+			yield(protocol.Episode{CutEnd: p.CutEnd, Restart: p.Restart, End: p.End()})
+		}
 	}
 }
 

@@ -15,9 +15,17 @@ func FirstTurn(p *protocol.Plan, from protocol.Minute) protocol.Minute {
 	return p.Caps.End()
 }
 
+// Slotless reports whether a plan serves no cut, and so has no restart slot. Its turns are charged like any others.
+func Slotless(p *protocol.Plan) bool {
+	return p.Restart == 0 && p.CutEnd == 0 && len(p.Events) == 0 && len(p.Caps) > 0
+}
+
 // EarliestSlot returns the earliest restart slot that p may name as the device's next plan. That is its first
 // turn after its cut, or else the slot that a plan in force has in that episode: taking a turn away must not need room to move the slot.
 func (a *Account) EarliestSlot(p *protocol.Plan, now protocol.Minute) protocol.Minute {
+	if Slotless(p) {
+		return 0
+	}
 	earliest := min(FirstTurn(p, p.CutEnd), p.End())
 	for _, held := range a.Plans {
 		if slot, rivals := a.Rival(held, p, p.CutEnd); rivals && held.End() > now {

@@ -164,6 +164,9 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 			return fmt.Errorf("grant for account %d is unknown or empty", g.Account)
 		}
 		account := &t.Ledger.Accounts[g.Account]
+		if ledger.Slotless(g.Plan) && g.Plan.End() > a.now && !a.Level.Has(wire.Format5) {
+			return errors.New("a plan with no restart slot needs format 5")
+		}
 		if generation := a.NextVersion(account).Generation(); g.Plan.Version.Generation() != generation {
 			return fmt.Errorf("plan is of generation %d, not %d", g.Plan.Version.Generation(), generation)
 		}

@@ -14,6 +14,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -40,6 +41,8 @@ type State struct {
 	Reminded bool `wire:"361"`
 	// Frozen stops all booking but withdrawals. Plans already issued are still served.
 	Frozen bool `wire:"3"`
+	// Protections are the orders to keep transformers under their limits. The array is never changed in place.
+	Protections []protection.Order `wire:"980,since5"`
 	// Clock is the time of the last command.
 	Clock protocol.Instant `wire:"4"`
 	// SettingsVersion is that of the freeze, the retention and the past overrides.

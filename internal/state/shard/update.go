@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/schema"
 )
@@ -45,6 +46,8 @@ type Settings struct {
 	Seasons []season.Limits `wire:"1060,since5"`
 
 	PastOverrides PastOverrides `wire:"910,since5"`
+	// Protections has every order that may still be in force.
+	Protections []protection.Order `wire:"980,since5"`
 }
 
 // HomeUpdate is a home as its holder should have it.
@@ -108,6 +111,7 @@ func (u *Update) apply(a *applier) error {
 		a.SettingsVersion, a.PastOverrides = u.Version, u.Settings.PastOverrides
 		a.Seasons = u.Settings.Seasons
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
+		a.Protections = u.Settings.Protections
 	}
 	for _, zone := range u.Weather {
 		a.putWeather(zone, u.Version)

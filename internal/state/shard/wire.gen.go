@@ -3504,6 +3504,16 @@ func (m *Settings) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
+		if len(m.Protections) > 0 {
+			for i := range m.Protections {
+				at := w.Begin(980)
+				m.Protections[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
 		if len(m.Seasons) > 0 {
 			for i := range m.Seasons {
 				at := w.Begin(1060)
@@ -3531,6 +3541,11 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.PastOverrides.ReadWire(r)
 			r.Leave(end)
+		case 980:
+			next := wire.Next(r, &m.Protections)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 1060:
 			next := wire.Next(r, &m.Seasons)
 			end := r.Enter()
@@ -3547,6 +3562,7 @@ func (m *Settings) ClearWire() {
 	m.Freeze.ClearWire()
 	m.Retain.ClearWire()
 	m.PastOverrides.ClearWire()
+	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
 }
 
@@ -3761,6 +3777,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
+		if len(m.Protections) > 0 {
+			for i := range m.Protections {
+				at := w.Begin(980)
+				m.Protections[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
 		if len(m.Seasons) > 0 {
 			for i := range m.Seasons {
 				at := w.Begin(1060)
@@ -3887,6 +3913,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.PastOverrides.ReadWire(r)
 			r.Leave(end)
+		case 980:
+			next := wire.Next(r, &m.Protections)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 1060:
 			next := wire.Next(r, &m.Seasons)
 			end := r.Enter()
@@ -3925,6 +3956,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Reminded)
 	wire.Zero(&m.Undated)
 	m.PastOverrides.ClearWire()
+	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
 }
 

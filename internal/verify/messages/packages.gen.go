@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/ledger"
@@ -46,6 +47,7 @@ var ByFolder = map[string][]wire.Message{
 	"internal/edge/relay":              relay.WireMessages(),
 	"internal/model/commitment":        commitment.WireMessages(),
 	"internal/model/grid":              grid.WireMessages(),
+	"internal/model/protection":        protection.WireMessages(),
 	"internal/model/season":            season.WireMessages(),
 	"internal/state/control":           control.WireMessages(),
 	"internal/state/ledger":            ledger.WireMessages(),

@@ -97,7 +97,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
-	movable = movable && x.obey(s, u, k)
+	movable = movable && !x.staysProtected(s, u, k) && x.obey(s, u, k)
 	warming := u.enlisted && u.Felt && x.warms(s, u, k)
 	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0

@@ -28,6 +28,12 @@ type fitter struct {
 	keptFrom, keptUntil protocol.Minute
 }
 
+func newFitter(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, now protocol.Minute) fitter {
+	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
+	draft.SpendsReserve = b.SpendsReserve
+	return fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + constraint.Lead, keptFrom: ledger.Never}
+}
+
 // attempt is a wish on its way into the ledger.
 type attempt struct {
 	Wish
@@ -54,9 +60,7 @@ func NextWave(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes [
 
 // fit is NextWave, with or without room kept for slots that are waiting to move. It also reports whether any is waiting.
 func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute, keepRoom bool) (grants []ledger.Grant, left []Wish, kept bool) {
-	draft.Open(l, l.ForecastOf(b), b.Normal, now, max(now+protocol.Horizon, min(now+ledger.Reach, l.End()))+ledger.LongestCatchUp)
-	draft.SpendsReserve = b.SpendsReserve
-	f := fitter{Draft: draft, accounts: l.Accounts, now: now, origin: now + constraint.Lead, keptFrom: ledger.Never}
+	f := newFitter(draft, l, b, now)
 	attempts := make([]attempt, len(wishes))
 	for i, w := range wishes {
 		if attempts[i] = f.begin(w); attempts[i].next != nil {
@@ -124,7 +128,7 @@ func (f *fitter) begin(w Wish) attempt {
 func (f *fitter) chooseSlot(a *attempt) {
 	plan, old := a.next, a.old
 	wanted := ledger.FirstTurn(plan, plan.CutEnd)
-	if plan.Restart = wanted; old == nil {
+	if plan.Restart = wanted; old == nil || ledger.Slotless(old) {
 		return
 	}
 	// A slot that is early does no harm, unless an extension has left it inside the cut.

@@ -82,6 +82,9 @@ type Timeline struct {
 
 // NewTimeline looks up to the given length beyond the preheating of the first cut.
 func NewTimeline(now, length protocol.Minute, asks []Ask) Timeline {
+	if len(asks) == 0 {
+		return evenTimeline(now, length)
+	}
 	t := Timeline{Cuts: mergeCuts(asks)}
 	origin := now + Lead
 	for i := 1; i < len(t.Cuts); i++ {

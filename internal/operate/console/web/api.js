@@ -130,6 +130,15 @@ export const useImportedLimit = (id, conditions) => change('DELETE', path`/trans
 /** @type {(id: string, shed: API.Shed) => Promise<API.Event>} */
 export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, shed);
 
+/** @type {(request: API.OverloadRequest) => Promise<API.Overloads>} */
+export const overloads = request => planned('/overloads', request);
+/** @type {() => Promise<API.Protection[]>} */
+export const protections = () => call('GET', '/protections');
+/** @type {(order: API.Protect) => Promise<API.Protection>} */
+export const protect = order => call('POST', '/protections', order);
+/** @type {(id: number, conditions: Conditions) => Promise<API.Protection>} */
+export const endProtection = (id, conditions) => change('POST', path`/protections/${id}/end`, conditions);
+
 /** @type {(text: string) => Promise<API.Matches>} */
 export const search = text => call('GET', path`/search?text=${text}`);
 /** @type {(id: string) => Promise<API.Home>} */

@@ -10,6 +10,7 @@ const tabs = /** @type {const} */ ([
   ['/week', 'Week ahead', /^#\/(week|capacity)/],
   ['/plan', 'Plan and call', /^#\/plan/],
   ['/transformers', 'Transformers', /^#\/transformers/],
+  ['/protection', 'Protection', /^#\/protection/],
   ['/quality', 'Data', /^#\/quality/],
   ['/residents', 'Residents', /^#\/(residents|homes|accounts)/],
   ['/season', 'Season', /^#\/season/],

@@ -11,6 +11,7 @@ import { home } from './screens/home.js';
 import { ledger } from './screens/ledger.js';
 import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
+import { protection } from './screens/protection.js';
 import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { account, residents } from './screens/residents.js';
@@ -28,6 +29,7 @@ const serversMs = 60_000;
 /** A live screen is redrawn all the time; the others ask costly questions, once. @type {[RegExp, Screen, 'live'?][]} */
 const routes = [
   [/^\/plan$/, plan],
+  [/^\/protection$/, protection],
   [/^\/record$/, record],
   [/^\/week$/, week, 'live'],
   [/^\/capacity$/, capacity, 'live'],

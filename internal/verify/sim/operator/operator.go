@@ -33,6 +33,7 @@ type Client interface {
 	Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
 	Events(ctx context.Context) ([]schema.Event, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
+	Protect(ctx context.Context, order schema.Protect) (schema.Protection, error)
 	Derate(ctx context.Context, transformer string, derate schema.Derate) error
 	MoveHome(ctx context.Context, home string, move schema.Move) error
 	UnenrolHome(ctx context.Context, home string) error
@@ -85,7 +86,7 @@ func (o *Operator) Perform(ctx context.Context, index int) {
 	case scenario.CallEvent:
 		o.call(ctx, o.world.Together(index))
 	case scenario.Protect:
-		o.Skip(index, "the dispatcher takes no such order")
+		o.protect(ctx, index)
 	case scenario.ExtendEvent, scenario.CancelEvent:
 		o.change(ctx, index)
 	default:

@@ -103,6 +103,11 @@ func (c *client) Reduction(ctx context.Context, id protocol.EventID, query schem
 	return through(ctx, c, func(ctx context.Context) (schema.Reduction, error) { return c.backend.Reduction(ctx, id, query) })
 }
 
+// Protect implements operator.Client.
+func (c *client) Protect(ctx context.Context, order schema.Protect) (schema.Protection, error) {
+	return through(ctx, c, func(ctx context.Context) (schema.Protection, error) { return c.backend.Protect(ctx, c.by, order) })
+}
+
 // Derate implements operator.Client.
 func (c *client) Derate(ctx context.Context, transformer string, derate schema.Derate) error {
 	return c.do(ctx, func(ctx context.Context) error { return c.backend.Derate(ctx, c.by, transformer, derate) })

@@ -16,7 +16,7 @@ import (
 )
 
 // notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one, or have a test of their own.
-var notKinds = strings.Fields("all-electric defaults double-surge month rest separate-machines speed speed-cold surge thin-morning")
+var notKinds = strings.Fields("all-electric defaults double-surge month protect-three-nights rest separate-machines speed speed-cold surge thin-morning")
 
 // everyKind returns the name of each scenario, so that a new file is judged unless it is listed above.
 func everyKind(t *testing.T) []string {
@@ -59,6 +59,8 @@ func loadKind(t *testing.T, name string) *scenario.Scenario {
 		return load(t, name, scenario.Options{Scale: 0.02})
 	case "untidy", "deep-cold":
 		return load(t, name, scenario.Options{Scale: 0.01})
+	case "protect", "protect-cars", "protect-deep-cold", "protect-no-servers":
+		return load(t, name, scenario.Options{Scale: 0.003})
 	case "real-homes", "real-homes-cold":
 		return load(t, name, scenario.Options{Scale: 0.4})
 	case "ckt24":

@@ -264,6 +264,11 @@ func (y *yardstick) Reduction(context.Context, protocol.EventID, schema.Reductio
 	return schema.Reduction{}, schema.Errorf(schema.NotFound, "a yardstick makes no reports")
 }
 
+// Protect implements operator.Client.
+func (y *yardstick) Protect(context.Context, schema.Protect) (schema.Protection, error) {
+	return schema.Protection{}, schema.Errorf(schema.Invalid, "a yardstick knows nothing of transformers")
+}
+
 // Derate implements operator.Client. A yardstick takes no notice of the grid.
 func (y *yardstick) Derate(context.Context, string, schema.Derate) error { return nil }
 

@@ -1,0 +1,101 @@
+package owner
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/schema"
+)
+
+// OverloadQuery asks what an order would do for the transformers in its scope.
+type OverloadQuery struct {
+	Order protection.Order
+	// Limit is how many to list.
+	Limit int
+}
+
+// foresee answers one with an errand for each section, and books nothing.
+func (o *Owner) foresee(r *Request) *job {
+	q, sections := r.Query.Overloads, slices.Clone(o.sections)
+	j, parts := &job{id: r.ID}, make([]schema.Overloads, len(sections))
+	j.step = func() (bool, *Reply) {
+		if i := len(j.errands); i < len(sections) {
+			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(errand *Errand) (work, then func()) {
+				return sections[i].foresee(errand, &q.Order, &parts[i])
+			}}))
+			return true, nil
+		}
+		if slices.ContainsFunc(j.errands, (*Errand).open) {
+			return false, nil
+		}
+		return false, &Reply{View: &View{Overloads: SumOverloads(parts, q.Limit)}}
+	}
+	return j
+}
+
+// SumOverloads adds up the parts of an answer, and lists so many of their worst transformers.
+func SumOverloads(parts []schema.Overloads, limit int) *schema.Overloads {
+	sum := &schema.Overloads{List: []schema.Overload{}}
+	for i := range parts {
+		sum.Add(parts[i].OverloadTotals)
+		sum.List = append(sum.List, parts[i].List...)
+	}
+	slices.SortFunc(sum.List, schema.CompareOverloads)
+	sum.List = sum.List[:min(len(sum.List), limit)]
+	return sum
+}
+
+func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.Overloads) (work, then func()) {
+	o, limit := s.owner, s.limitOf(order)
+	if limit.Only == nil {
+		return nil, nil
+	}
+	rows := make([]schema.Overload, len(s.members))
+	for position, index := range s.members {
+		t := o.state.Transformers[index]
+		covers := func(other protection.Order) bool {
+			return other.Until > o.now.Minute() && other.Scope.Covers(&t.Transformer)
+		}
+		rows[position] = schema.Overload{
+			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(), Protected: slices.ContainsFunc(o.state.Protections, covers),
+		}
+	}
+	problem := s.problem(errand, nil)
+	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
+	var prospects []planner.Prospect
+	return func() { prospects = planner.Foresee(problem, limit) }, func() {
+		for _, p := range prospects {
+			addProspect(into, rows[p.Transformer], p)
+		}
+	}
+}
+
+func addProspect(into *schema.Overloads, row schema.Overload, p planner.Prospect) {
+	rounded := func(x float32, per float64) float64 { return math.Round(per*float64(x)) / per }
+	row.Chance, row.MeanKW, row.PeakKW, row.PeakAt = rounded(p.Chance, 100), rounded(p.Mean, 10), rounded(p.Peak, 10), p.PeakAt.Start().Time()
+	row.OverMin, row.ProtectedOverMin, row.HeldHomes = rounded(p.Minutes, 10), rounded(min(p.Protected, p.Minutes), 10), p.HeldHomes
+	if row.Chance > 0 {
+		row.From, row.Until = p.From.Start().Time(), p.Until.Start().Time()
+	}
+	// Less than half a step over the limit is more likely none.
+	const negligible, eased = 7.5, 0.75
+	switch {
+	case p.Unavoidable < negligible && p.Protected < max(negligible, p.Minutes/2):
+		row.Remedy = schema.RemedySaved
+	case p.Protected <= eased*p.Minutes:
+		row.Remedy = schema.RemedyEased
+	default:
+		row.Remedy = schema.RemedyBeyond
+	}
+	one := schema.OverloadTotals{Transformers: 1, Homes: row.Homes, OverMin: row.OverMin, ProtectedOverMin: row.ProtectedOverMin, TakingTurns: min(1, p.HeldHomes), HeldHomes: p.HeldHomes}
+	if p.Chance > 0.5 {
+		if one.Likely = 1; row.Remedy == schema.RemedySaved {
+			one.Saved = 1
+		}
+	}
+	if into.Add(one); one.Likely+one.TakingTurns > 0 {
+		into.List = append(into.List, row)
+	}
+}

@@ -1,0 +1,111 @@
+package owner
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// This file puts orders to protect transformers in the planner's terms.
+
+// protectionNotes is what a section keeps about protection.
+type protectionNotes struct {
+	// limits has one for each order that covers any of it, and ordersEnd is when the last of those ends.
+	// If known, they follow from the settings of this version.
+	limits    []planner.Limit
+	ordersEnd protocol.Minute
+	known     bool
+	version   shard.Version
+	// plansEnd is no earlier than the end of its last protecting plan.
+	plansEnd protocol.Minute
+	// alerts has, by transformer, the highest reading above its limit that the planner has yet to be told of.
+	alerts map[int32]protocol.Watts
+}
+
+// protectingLimits returns the section's limits. The result is never changed.
+func (s *section) protectingLimits() []planner.Limit {
+	n, state := &s.protection, s.owner.state
+	if n.known && n.version == state.SettingsVersion {
+		return n.limits
+	}
+	n.limits, n.ordersEnd, n.known, n.version = nil, 0, true, state.SettingsVersion
+	for i := range state.Protections {
+		if limit := s.limitOf(&state.Protections[i]); limit.Only != nil {
+			n.limits, n.ordersEnd = append(n.limits, limit), max(n.ordersEnd, state.Protections[i].Until)
+		}
+	}
+	return n.limits
+}
+
+// limitOf returns an order's limit on the section. Its Only is nil if the order covers none of it.
+func (s *section) limitOf(order *protection.Order) planner.Limit {
+	var positions []int
+	for position, t := range s.members {
+		if order.Scope.Covers(&s.owner.state.Transformers[t].Transformer) {
+			positions = append(positions, position)
+		}
+	}
+	return planner.Protecting(positions, order.Span())
+}
+
+// protective reports whether the section has an order that is not over, or plans that were made for one.
+func (s *section) protective() bool {
+	s.protectingLimits()
+	return max(s.protection.ordersEnd, s.protection.plansEnd) > s.owner.now.Minute()
+}
+
+// protectedUntil returns now if the section is protective, since a plan may then last for a day from now. Otherwise it returns zero.
+func (s *section) protectedUntil() protocol.Minute {
+	if s.protective() {
+		return s.owner.now.Minute()
+	}
+	return 0
+}
+
+func (s *section) noteProtectingPlans(account *ledger.Account) {
+	if slices.ContainsFunc(account.Plans, planner.Protective) {
+		s.protection.plansEnd = max(s.protection.plansEnd, account.End())
+	}
+}
+
+// watchLimit has a protected transformer looked at soon if its meter is over its limit.
+func (o *Owner) watchLimit(reading grid.MeterReading) {
+	if len(o.state.Protections) == 0 {
+		return
+	}
+	if i, known := o.state.FindTransformer(reading.Transformer); known && reading.Load > o.state.Transformers[i].Limit {
+		o.alert(i, reading.Load)
+	}
+}
+
+// lookAgain is for a transformer whose limit or homes have changed.
+func (o *Owner) lookAgain(transformer int32) {
+	o.sections[o.state.Transformers[transformer].Section].protection.known = false
+	if len(o.state.Protections) > 0 {
+		o.alert(transformer, math.MaxInt32)
+	}
+}
+
+func (o *Owner) alert(transformer int32, load protocol.Watts) {
+	n := &o.sections[o.state.Transformers[transformer].Section].protection
+	if n.alerts == nil {
+		n.alerts = map[int32]protocol.Watts{}
+	}
+	n.alerts[transformer] = max(n.alerts[transformer], load)
+}
+
+// passOnAlerts must be called only while no errand has the planner.
+func (s *section) passOnAlerts() {
+	for t, load := range s.protection.alerts {
+		if position := slices.Index(s.members, t); position >= 0 {
+			s.planner.Alert(position, load)
+		}
+	}
+	s.protection.alerts = nil
+}

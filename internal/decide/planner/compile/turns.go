@@ -1,0 +1,88 @@
+package compile
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// maxReverts bounds the work spent on fitting one plan that serves no cut.
+const maxReverts = 200
+
+// RenderTurns is Render for a plan that serves no cut. Its turns change with the steps, and it ends at a minute of its own.
+func RenderTurns(plan *protocol.Plan, t *constraint.Timeline, s *allocate.Site, u *allocate.Unit) {
+	Render(plan, nil, t, s, u)
+	plan.Caps = nil
+	k := 1
+	for ; k < len(t.Steps) && len(plan.Caps) < mostSteps; k++ {
+		plan.Caps = plan.Caps.Then(t.Boundary(k, s.Phase), inWatts(u.Ideal.Caps[k]))
+	}
+	if plan.Caps = plan.Caps.Then(t.Boundary(k, s.Phase), protocol.Free); len(plan.Caps) > 0 {
+		plan.Caps[len(plan.Caps)-1].From += protocol.Minute(u.Home % staggerMinutes)
+	}
+}
+
+// NextTurns is NextWave for plans that serve no cut. They have no restart slot to move. And with no promise to keep,
+// a device that has no room for a turn yet goes on as it would have, where NextWave would hold it off.
+func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish, now protocol.Minute) (grants []ledger.Grant, left []Wish) {
+	f := newFitter(draft, l, b, now)
+	for _, w := range wishes {
+		a := f.begin(w)
+		if a.next != nil {
+			a.next.Events, a.next.Earlier, a.next.CutEnd, a.next.Restart = nil, nil, 0, 0
+			if len(a.next.Caps) == 0 {
+				a.next.Restart = a.next.End()
+			}
+			// A withdrawal only lifts caps, so it leaves no home colder.
+			if !f.revertUntilFits(&a, l.ForecastOf(b).From) || !b.SpendsReserve && !f.keepWarm(&a) || !f.finish(&a) {
+				f.Undo(a.Account)
+			} else {
+				grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
+			}
+		}
+		if a.next == nil || !slices.Equal(a.wished, a.next.Caps) {
+			left = append(left, w)
+		}
+	}
+	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
+	return grants, left
+}
+
+// revertUntilFits gives a plan the old one's cap in each block that has no room for its own, and reports whether it then fits. Blocks are counted from a minute.
+func (f *fitter) revertUntilFits(a *attempt, blocksFrom protocol.Minute) bool {
+	var old protocol.Schedule
+	if a.old != nil {
+		old = a.old.Caps
+	}
+	for range maxReverts {
+		full, fits := f.Try(a.Account, a.next)
+		if fits {
+			return true
+		}
+		from := full - (full-blocksFrom)%ledger.Block
+		if full < f.origin || full >= f.now+protocol.Horizon-ledger.Block {
+			break
+		}
+		free := a.next.Caps.At(full) == protocol.Free
+		reverted := ledger.Rewrite(a.next.Caps, max(from, f.origin), from+ledger.Block, func(m protocol.Minute, wished protocol.Watts) protocol.Watts {
+			switch was := old.At(m); {
+			case wished == protocol.Free && free:
+				return max(0, was) // it has no room to catch up
+			case wished > 0 && was == protocol.Free && !free:
+				return was
+			case wished > 0 && was != protocol.Free:
+				return min(wished, was)
+			}
+			return wished
+		})
+		if slices.Equal(reverted, a.next.Caps) || len(reverted) > protocol.MaxSteps {
+			break
+		}
+		a.next.Caps = reverted
+	}
+	a.next = nil
+	return false
+}

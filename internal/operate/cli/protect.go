@@ -1,0 +1,169 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"northmere.example/rebound/schema"
+)
+
+// protectFlags is an order as typed.
+type protectFlags struct {
+	schema.OverloadRequest
+	length string
+}
+
+func (f *protectFlags) addTo(command *cobra.Command) {
+	scopeFlag(command, &f.Scope)
+	command.Flags().Lookup("scope").Usage = "region, feeder and transformer `names` (default the whole fleet)"
+	command.Flags().String("start", "", "`time`: "+timeForms+" (default now)")
+	command.Flags().StringVar(&f.length, "for", "", "`length`, such as 6h (default until it is ended)")
+}
+
+func (f *protectFlags) resolve(s *session) (err error) {
+	if f.Start, err = s.moment("start"); err != nil || f.length == "" {
+		return err
+	}
+	f.DurationMin, err = parseMinutes(f.length)
+	return err
+}
+
+func newProtectCommand() *cobra.Command {
+	var typed protectFlags
+	var name string
+	command := changing(&cobra.Command{
+		Use: "protect", Short: "Keep transformers under their limits, with no event",
+		Long:    "Keep transformers under their limits, with no event. Homes take turns only where and when a limit is at risk.",
+		Example: "  rebound protect\n  rebound protect --scope valley,T-1041 --start 16:00 --for 6h",
+	}, withClock(func(s *session, _ []string) error {
+		if err := typed.resolve(s); err != nil {
+			return err
+		}
+		if err := s.confirm(func(w io.Writer) error { return s.writeProtectConsequences(w, typed.OverloadRequest) }); err != nil {
+			return err
+		}
+		order, err := s.change().Protect(s.ctx, schema.Protect{Name: name, Scope: typed.Scope, Start: typed.Start, DurationMin: typed.DurationMin})
+		return s.show(order, err, func(p page) {
+			s.writeProtections(p, order)
+			p.line("To end it, run 'rebound protect end %d'.", order.ID)
+		})
+	}))
+	typed.addTo(command)
+	command.Flags().StringVar(&name, "name", "", "a name to know it by")
+	command.AddCommand(
+		newOverloadsCommand("preview", "Show what an order would do in the next 24 hours"),
+		timed(&cobra.Command{Use: "list", Short: "List orders, newest first"}, func(s *session, _ []string) error {
+			orders, err := s.Protections(s.ctx)
+			return s.show(orders, err, func(p page) { s.writeProtections(p, orders...) })
+		}),
+		confirming(changing(&cobra.Command{Use: "end ORDER", Short: "End an order, and let its homes go one at a time"}, withClock(endProtection))),
+	)
+	return confirming(command)
+}
+
+func (s *session) writeProtectConsequences(w io.Writer, request schema.OverloadRequest) error {
+	request.Limit = 1
+	overloads, err := s.Overloads(s.ctx, request)
+	if err != nil {
+		return err
+	}
+	lasts := "It stands until it is ended."
+	if request.DurationMin > 0 {
+		lasts = fmt.Sprintf("It lasts %s.", schema.Count(request.DurationMin, "minute"))
+	}
+	return saying(nil, "%s\n%s", strings.Join(describeOverloads(overloads), "\n"), lasts)(w)
+}
+
+func endProtection(s *session, args []string) error {
+	id, err := strconv.Atoi(args[0])
+	if err != nil || id < 1 {
+		return fmt.Errorf("%q is not the number of an order; 'rebound protect list' lists them", args[0])
+	}
+	err = s.confirm(func(w io.Writer) error {
+		order, err := s.Protection(s.ctx, id)
+		if err != nil {
+			return err
+		}
+		return saying(nil, "Order %d protects %s. Its homes will be let go one at a time, over two hours, unless another order covers them.", id, scopeInWords(order.Scope))(w)
+	})
+	if err != nil {
+		return err
+	}
+	order, err := s.change().EndProtection(s.ctx, id)
+	return s.show(order, err, func(p page) { s.writeProtections(p, order) })
+}
+
+func scopeInWords(scope schema.Scope) string {
+	const shown = 4
+	if len(scope) > shown {
+		return fmt.Sprintf("%s and %d more", strings.Join(scope[:shown], ", "), len(scope)-shown)
+	}
+	return cmp.Or(strings.Join(scope, ", "), "the whole fleet")
+}
+
+func (s *session) writeProtections(p page, orders ...schema.Protection) {
+	if len(orders) == 0 {
+		p.line("There is no protection order. 'rebound protect preview' shows what one would do.")
+		return
+	}
+	p.heading("ORDER", "NAME", "STATE", "SCOPE", "FROM", "UNTIL", "GIVEN BY", "ENDED BY")
+	for _, o := range orders {
+		until := "it is ended"
+		if !o.End.IsZero() {
+			until = s.local(o.End)
+		}
+		p.row(o.ID, cmp.Or(o.Name, "-"), strings.ReplaceAll(string(o.State), "_", " "), scopeInWords(o.Scope), s.local(o.Start), until, o.Operator, cmp.Or(o.EndedBy, "-"))
+	}
+}
+
+func newOverloadsCommand(use, short string) *cobra.Command {
+	var typed protectFlags
+	command := timed(&cobra.Command{Use: use, Short: short}, func(s *session, _ []string) error {
+		if err := typed.resolve(s); err != nil {
+			return err
+		}
+		overloads, err := s.Overloads(s.ctx, typed.OverloadRequest)
+		return s.show(overloads, err, func(p page) { s.writeOverloads(p, overloads) })
+	})
+	typed.addTo(command)
+	command.Flags().IntVar(&typed.Limit, "limit", 20, "how many transformers to list")
+	return command
+}
+
+func describeOverloads(o schema.Overloads) []string {
+	if o.Likely+o.TakingTurns == 0 {
+		return []string{fmt.Sprintf("Of %s, none is likely to pass its limit in the next 24 hours, and no home would be held.", schema.Count(o.Transformers, "transformer"))}
+	}
+	return []string{
+		fmt.Sprintf("Of %s, %d would likely pass a limit in the next 24 hours. Protection would save %d of them.", schema.Count(o.Transformers, "transformer"), o.Likely, o.Saved),
+		fmt.Sprintf("It would cut the time over the limit from %.0f minutes in all to %.0f, with %d of %s taking turns.", o.OverMin, o.ProtectedOverMin, o.HeldHomes, schema.Count(o.Homes, "home")),
+	}
+}
+
+var remedies = map[schema.Remedy]string{schema.RemedySaved: "saves it", schema.RemedyEased: "eases it", schema.RemedyBeyond: "cannot save it"}
+
+func (s *session) writeOverloads(p page, o schema.Overloads) {
+	for _, line := range describeOverloads(o) {
+		p.line("%s", line)
+	}
+	if len(o.List) > 0 {
+		p.gap()
+		p.heading("TRANSFORMER", "FEEDER", "LIMIT KW", "PEAK KW", "CHANCE", "MOST AT RISK", "MIN OVER", "IF PROTECTED", "PROTECTION")
+	}
+	for _, t := range o.List {
+		when, remedy := "-", remedies[t.Remedy]
+		if !t.From.IsZero() {
+			when = s.format(t.From, "Mon 15:04") + " to " + s.format(t.Until, "Mon 15:04")
+		}
+		if t.Protected {
+			remedy += ", and is on"
+		}
+		p.row(t.Transformer, t.Feeder, t.LimitKW, t.PeakKW, fmt.Sprintf("%.0f%%", 100*t.Chance), when, int(t.OverMin+0.5), int(t.ProtectedOverMin+0.5), remedy)
+	}
+	p.missing(o.MissingShards)
+}

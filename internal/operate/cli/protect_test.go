@@ -1,0 +1,36 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/operate/api/apitest"
+)
+
+// The steps follow docs/protection.md.
+func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
+	town := apitest.Start(t)
+	admin := terminal{t, town.ProfilePath()}
+	admin.run("transformer derate t4 --limit-kw 42 --yes", "is changed")
+	admin.run("protect list", "There is no protection order")
+	admin.run("transformer tonight --scope east", "Of 3 transformers", "t4 ", "quarry")
+	admin.expect(1, "", "protect --scope nowhere --yes", `no region, feeder or transformer is named "nowhere"`)
+	admin.expect(1, "", "protect --for 0m --yes", "not a length")
+	admin.expect(1, "n\n", "protect --scope t4", "Of 1 transformer", "It stands until it is ended", "nothing was changed")
+
+	const order = "protect --scope t4 --name elm --request-id p1 --yes"
+	admin.run(order, "1 ", "elm", "in force", "it is ended", "admin")
+	admin.run(order, "protect end 1")
+	admin.run("protect --scope west --start +2h --for 3h --yes", "2 ", "scheduled")
+	admin.run("protect preview --scope t4", ", and is on")
+
+	const home = "h62" // the third behind t4
+	apitest.Eventually(t, "a home's story has its turns", func() bool {
+		story, _ := admin.typed("", "home story "+home)
+		return strings.Contains(story, "to keep its transformer under its limit") && strings.Contains(story, "admin gave an order")
+	})
+	admin.expect(1, "", "protect end 9 --yes", "there is no protection order 9")
+	admin.expect(0, "y\n", "protect end 1", "one at a time", "ended")
+	admin.run("protect end 1 --yes", "ended")
+	admin.run("record --transformer t4 --kind action", "order 1 protects t4", "ended order 1")
+}

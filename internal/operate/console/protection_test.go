@@ -1,0 +1,35 @@
+package console_test
+
+import (
+	"os/exec"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/schema"
+)
+
+func TestAnOperatorProtectsATransformerFromTonightsList(t *testing.T) {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	town := apitest.Start(t)
+	if err := town.Admin.Derate(t.Context(), "t4", schema.Derate{LimitKW: 42, Confirm: true}); err != nil {
+		t.Fatal(err)
+	}
+	b := openBrowser(t, chromium)
+	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "ana", schema.RoleOperator)))
+	b.click("nav a", "Protection")
+	b.await("td a", "t4")
+	b.click("button", "Protect…")
+	b.do(chromedp.SendKeys(chromedp.CSS("dialog [name=name]"), "<b>elm</b>"), chromedp.SendKeys(chromedp.CSS("dialog [name=scope]"), "t4"))
+	b.await("dialog dd", "t4: 1 transformer")
+	b.click("dialog button", "Protect")
+	b.await("td", "1 · <b>elm</b>")
+	b.await("td", "in force")
+	b.click("td button", "End…")
+	b.click("dialog button", "End protection")
+	b.await("td", "ended by ana")
+}

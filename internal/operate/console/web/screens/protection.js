@@ -1,0 +1,106 @@
+// Tonight's overloads, and the orders that keep transformers under their limits.
+
+import * as api from '../api.js';
+import { confirmAction } from '../dialog.js';
+import { h } from '../dom.js';
+import { count, kw, length, moment, number, parseLocal, words } from '../format.js';
+import { badge, control, facts, field, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { incomplete, scopeName } from './shared.js';
+
+const most = 100;
+
+/** @type {Record<API.Overload['remedy'], [string, import('../widgets.js').Tone]>} */
+const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Cannot save it', 'critical'] };
+
+/** @param {string} typed */
+const namesIn = typed => typed.split(',').map(name => name.trim()).filter(name => name !== '');
+
+/** @param {URLSearchParams} query */
+export async function protection(query) {
+  const typed = query.get('scope') ?? '';
+  const [orders, overloads] = await Promise.all([api.protections(), api.overloads({ scope: namesIn(typed), limit: most })]);
+  const list = overloads.list ?? [];
+  return [
+    heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.', control('button.primary', 'Protect…', () => protect(typed))),
+    panel('Orders', '', orderTable(orders)),
+    search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
+    incomplete(overloads.missing_shards),
+    h('div.tiles', {},
+      tile('Likely to pass a limit', number(overloads.likely), `of ${count(overloads.transformers, 'transformer')}, until ${moment(overloads.until)}`, overloads.likely > 0 ? 'warning' : ''),
+      tile('Protection would save', number(overloads.saved), 'of those'),
+      tile('Minutes over, in all', number(overloads.over_min), `${number(overloads.protected_over_min)} with protection`),
+      tile('Homes that would take turns', number(overloads.held_homes), `of ${number(overloads.homes)}`)),
+    panel(list.length < most ? 'The next 24 hours' : `The worst ${most} in the next 24 hours`, 'with no protection', overloadTable(list)),
+  ];
+}
+
+/** @param {string} value */
+const scopeInput = value => h('input', { name: 'scope', placeholder: 'the whole fleet', value });
+
+/** @param {API.Protection[]} orders */
+const orderTable = orders => table(orders, {
+  Order: order => `${order.id}${order.name ? ` · ${order.name}` : ''}`,
+  State: order => badge(words(order.state), order.state === 'in_force' ? 'active' : ''),
+  Scope: order => scopeName(order.scope),
+  From: order => moment(order.start),
+  Until: order => (order.end ? moment(order.end) : 'it is ended'),
+  'Given by': order => order.operator,
+  '': order => (order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}` : control('button.small', 'End…', () => end(order))),
+}, 'No transformer is protected.');
+
+/** @param {API.Overload[]} list */
+const overloadTable = list => table(list, {
+  Transformer: t => transformerLink(t.transformer),
+  Feeder: t => t.feeder,
+  '#Limit': t => kw(t.limit_kw),
+  '#Peak': t => kw(t.peak_kw),
+  '#Chance': t => `${number(100 * t.chance)}%`,
+  'Most at risk': t => (t.from && t.until ? `${moment(t.from)} to ${moment(t.until)}` : '–'),
+  '#Minutes over': t => number(t.over_min),
+  '#If protected': t => number(t.protected_over_min),
+  Protection: t => [badge(...remedies[t.remedy]), t.protected && badge('on', 'active')],
+}, 'None is likely to pass its limit.');
+
+/** @param {string} scope */
+function protect(scope) {
+  confirmAction({
+    title: 'Protect transformers',
+    fields: [
+      field('Regions, feeders or transformers', scopeInput(scope)),
+      field(inZone('Start, if not now'), h('input', { name: 'start', type: 'datetime-local' })),
+      field('Hours, unless it is to stand', h('input', { name: 'hours', type: 'number', min: 0.25, max: 8784, step: 0.25 })),
+      field('Name', h('input', { name: 'name', maxlength: 128 })),
+    ],
+    prepare: async (values, requestID) => {
+      const start = values.start ? new Date(parseLocal(values.start)).toISOString() : undefined;
+      const order = { scope: namesIn(values.scope), start, duration_min: Math.round(60 * Number(values.hours)) };
+      const overloads = await api.overloads({ ...order, limit: 1 });
+      return {
+        consequences: [
+          facts({
+            Scope: `${scopeName(order.scope)}: ${count(overloads.transformers, 'transformer')}`,
+            Lasts: order.duration_min ? length(order.duration_min) : 'Until it is ended',
+            'In the next 24 hours': `${number(overloads.likely)} would likely pass a limit, and this would save ${number(overloads.saved)}`,
+            'Taking turns': `${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
+          }),
+          h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),
+        ],
+        changed: '', // these are forecasts, and promise nothing
+        verb: 'Protect',
+        act: () => api.protect({ ...order, name: values.name, request_id: requestID }),
+      };
+    },
+  });
+}
+
+/** @param {API.Protection} order */
+function end(order) {
+  confirmAction({
+    title: `End order ${order.id}`,
+    prepare: async (_, requestID) => ({
+      consequences: [facts({ Scope: scopeName(order.scope) }), h('p', {}, 'Its homes will be let go one at a time, over two hours, unless another order covers them.')],
+      verb: 'End protection',
+      act: () => api.endProtection(order.id, { requestID, version: undefined }),
+    }),
+  });
+}
