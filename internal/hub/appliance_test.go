@@ -2,6 +2,7 @@ package hub_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -22,12 +23,15 @@ type model struct {
 var (
 	baseboard = steward.Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100}
 	cylinder  = steward.Spec{Kind: driver.Tank, Rated: 3000, Capacity: 3000, Hot: 6000}
+	wallbox   = steward.Spec{Kind: driver.Charger, Rated: 7200, Least: 1440}
 
 	models = []model{
 		{"zigbee2mqtt", "TH1123ZB", baseboard, 21, 22},
 		{"zigbee2mqtt", "HT402", baseboard, 21, 22},
 		{"zigbee2mqtt", "STZB402", baseboard, 21, 22}, // it has no meter
 		{"zigbee2mqtt", "RM3500ZB", cylinder, 1, 1},
+		{"ocpp", "amperes", wallbox, 7200, 7200},
+		{"ocpp", "watts", wallbox, 7200, 7200}, // it has room for one period, and no meter
 	}
 )
 
@@ -46,7 +50,7 @@ var appliances atomic.Int32
 
 // install puts a device in a home, and adds its driver to the home's settings.
 func (p *peers) install(t *testing.T, m model, config *hub.Config) *appliance {
-	a := &appliance{model: m, t: t, peers: p}
+	a := &appliance{model: m, t: t, peers: p, sensed: sensed{Now: epoch}}
 	a.Name = fmt.Sprint("floor 1/", m.name, " ", appliances.Add(1))
 	a.Celsius = map[driver.Kind]float64{driver.Thermostat: 20.4, driver.Tank: 54}[m.Kind]
 	add := map[string]any{"driver": m.driver, "model": m.name}
@@ -56,8 +60,13 @@ func (p *peers) install(t *testing.T, m model, config *hub.Config) *appliance {
 		}
 		add["broker"], add["base"] = p.broker, config.Zigbee.URL[len(p.broker)+1:]
 	}
-	address := p.ask(t, sensed{Name: a.Name, Add: add}).Address
-	a.pairing = hub.Pairing{Driver: m.driver, Name: a.Name, Target: driver.Target{Address: address}, Spec: m.Spec}
+	a.pairing = hub.Pairing{Driver: m.driver, Name: a.Name, Spec: m.Spec}
+	if m.driver == hub.OCPP {
+		a.Name, config.OCPP.Listen = strings.ReplaceAll(a.Name, "/", " "), freeAddress(t)
+		a.pairing.Target = driver.Target{Secret: "00ff10203040", Supply: driver.Supply{Volts: 240, Amps: 30, Phases: 1}}
+		add["url"], a.Password = config.OCPP.URL(), a.pairing.Secret
+	}
+	a.pairing.Address = p.ask(t, sensed{Name: a.Name, Add: add}).Address
 	a.live(0)
 	return a
 }
@@ -65,7 +74,7 @@ func (p *peers) install(t *testing.T, m model, config *hub.Config) *appliance {
 // live lets some time pass.
 func (a *appliance) live(d protocol.Millis) {
 	hours := float64(d) / float64(protocol.Hour)
-	a.Drawn += a.Watts * hours
+	a.Now, a.Drawn = a.Now.Add(d), a.Drawn+a.Watts*hours
 	on := a.Watts / float64(a.Rated)
 	switch a.Kind {
 	case driver.Thermostat:
@@ -78,10 +87,13 @@ func (a *appliance) live(d protocol.Millis) {
 	if a.Watts = 0; a.calling && !a.Dark {
 		a.Watts = float64(a.Rated)
 	}
+	if a.Kind == driver.Charger && !a.Dark {
+		a.Watts = a.Setting
+	}
 	a.played, a.Turn = a.peers.ask(a.t, a.sensed), nil
 }
 
 // belowFloor allows for the tenth of a degree that sensors resolve.
 func (a *appliance) belowFloor() bool {
-	return a.Celsius < map[driver.Kind]float64{driver.Thermostat: a.own - 2.5, driver.Tank: 45}[a.Kind]-0.1
+	return a.Celsius != 0 && a.Celsius < map[driver.Kind]float64{driver.Thermostat: a.own - 2.5, driver.Tank: 45}[a.Kind]-0.1
 }

@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/ocpp"
 	"northmere.example/rebound/internal/hub/steward"
 	"northmere.example/rebound/internal/hub/zigbee"
 )
@@ -30,6 +31,7 @@ type Config struct {
 	Authority string `json:"authority"`
 
 	Zigbee zigbee.Settings `json:"zigbee2mqtt,omitzero"`
+	OCPP   ocpp.Settings   `json:"ocpp,omitzero"`
 
 	Devices []Pairing `json:"devices"`
 }

@@ -6,16 +6,21 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/ocpp"
 	"northmere.example/rebound/internal/hub/zigbee"
 )
+
+// OCPP names the driver whose devices connect to the hub, and so are not found by looking.
+const OCPP = "ocpp"
 
 // Drivers are those that a hub is set up for, by name.
 type Drivers map[string]driver.Driver
 
 // Connect starts the drivers. It fails only for a setting that could never work.
-func (c *Config) Connect() (Drivers, error) {
+func (c *Config) Connect(now func() time.Time) (Drivers, error) {
 	drivers := Drivers{}
 	var failed error
 	add := func(name string, wanted bool, connect func() (driver.Driver, error)) {
@@ -27,6 +32,7 @@ func (c *Config) Connect() (Drivers, error) {
 		}
 	}
 	add("zigbee2mqtt", c.Zigbee.URL != "", func() (driver.Driver, error) { return zigbee.Connect(c.Zigbee) })
+	add(OCPP, c.OCPP.Listen != "", func() (driver.Driver, error) { return ocpp.New(c.OCPP, now) })
 	for _, p := range c.Devices {
 		if drivers[p.Driver] == nil && failed == nil {
 			failed = fmt.Errorf("device %s is paired through %s, so --%[2]s is needed", p.ID, p.Driver)

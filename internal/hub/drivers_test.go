@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/verify/conform"
 	"northmere.example/rebound/protocol"
 )
@@ -72,9 +73,14 @@ var mishaps = map[string]func(*testing.T, *cut){
 			t.Errorf("it is in mode %d, with notes %+v", c.latest.Mode, c.notes)
 		}
 	},
-	"the hub is dead until after the plan": func(_ *testing.T, c *cut) {
+	"the hub is dead until after the plan": func(t *testing.T, c *cut) {
 		c.steward = nil
-		c.run(40)
+		if c.run(31); c.Kind == driver.Charger && c.Watts > 0 {
+			t.Error("it has not kept its schedule")
+		}
+		if c.run(9); !c.hasControls() && c.Setting != c.own {
+			t.Error("its own timer has not freed it")
+		}
 		c.restart()
 	},
 	"the device reboots": func(t *testing.T, c *cut) {
@@ -110,6 +116,9 @@ var mishaps = map[string]func(*testing.T, *cut){
 		c.expectOverridden()
 	},
 	"the resident overrides while the hub is dead": func(_ *testing.T, c *cut) {
+		if !c.hasControls() {
+			return
+		}
 		c.steward = nil
 		c.override()
 		c.overrides++

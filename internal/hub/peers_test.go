@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/protocol"
 )
 
 func TestMain(m *testing.M) { apitest.Main(m) }
@@ -32,9 +33,11 @@ type sensed struct {
 	Name string         `json:"name"`
 	Add  map[string]any `json:"add,omitempty"`
 
-	Celsius float64 `json:"celsius"`
-	Watts   float64 `json:"watts"`
-	Drawn   float64 `json:"drawn"`
+	Now      protocol.Instant `json:"now"`
+	Password string           `json:"password,omitempty"`
+	Celsius  float64          `json:"celsius"`
+	Watts    float64          `json:"watts"`
+	Drawn    float64          `json:"drawn"`
 	// Turn is a setting that its resident gives it.
 	Turn *float64 `json:"turn,omitempty"`
 	// One that is Dark has no power, and one that is Deaf accepts orders and does nothing.

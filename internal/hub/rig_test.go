@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,13 +31,15 @@ type rig struct {
 	kept    steward.Kept
 
 	elapsed, bootedAt, due protocol.Millis
+	// wallClock is the hub's own, which is a day behind.
+	wallClock atomic.Int64
 }
 
 func newRig(t *testing.T, p *peers, m model) *rig {
 	var config hub.Config
 	r := &rig{appliance: p.install(t, m, &config)}
 	config.Devices = []hub.Pairing{r.pairing}
-	drivers, err := config.Connect()
+	drivers, err := config.Connect(func() time.Time { return protocol.Instant(r.wallClock.Load()).Time() })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,6 +48,9 @@ func newRig(t *testing.T, p *peers, m model) *rig {
 		bridge.Fresh = 0
 	}
 	r.port = drivers[m.driver].Open(r.pairing.Target)
+	if m.driver == hub.OCPP {
+		_, _ = r.port.Read(t.Context()) // which makes it listen
+	}
 	r.restart()
 	return r
 }
@@ -85,6 +91,7 @@ func (r *rig) reboot() {
 // step lets a tick pass, and returns any report that is due.
 func (r *rig) step() *protocol.Report {
 	r.elapsed += tick
+	r.wallClock.Store(int64(r.Now().Add(-24 * protocol.Hour)))
 	if r.live(tick); r.steward == nil {
 		return nil
 	}
@@ -141,5 +148,11 @@ func (r *rig) Send(sent *protocol.Downlink) {
 
 // override has the resident take their device back, by its own controls if it has any.
 func (r *rig) override() {
-	r.Turn, r.own = new(r.turned), r.turned
+	if r.hasControls() {
+		r.Turn, r.own = new(r.turned), r.turned
+	} else {
+		r.steward.Override(r.timer())
+	}
 }
+
+func (r *rig) hasControls() bool { return r.Kind == driver.Thermostat || r.Kind == driver.Tank }

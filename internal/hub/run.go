@@ -75,7 +75,7 @@ func newShift(dir Dir, config Config, machine *Machine, log *slog.Logger) (s *sh
 	if s.dialer, err = config.Dialer(); err != nil {
 		return nil, err
 	}
-	if s.drivers, err = config.Connect(); err != nil {
+	if s.drivers, err = config.Connect(func() time.Time { return machine.Clock.Now().Time() }); err != nil {
 		s.close()
 		return nil, err
 	}

@@ -9,11 +9,11 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// hubAlarms names the homes that a dead hub may have left set back. A battery's own timer frees it.
+// hubAlarms names the homes that a dead hub may have left set back. Batteries and chargers have timers that free them.
 func (r *Reader) hubAlarms() (alarms []schema.Alarm) {
 	homes := make([][]string, len(r.state.Transformers))
 	for slot := range grid.Slot(len(r.state.Devices)) {
-		if d := &r.state.Devices[slot]; r.owner.Stranded(slot) && !d.Kind.Supplies() && r.state.Account(slot) != nil {
+		if d := &r.state.Devices[slot]; r.owner.Stranded(slot) && !d.Kind.Supplies() && !d.Kind.Visits() && r.state.Account(slot) != nil {
 			homes[d.Transformer] = append(homes[d.Transformer], d.Home)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -21,6 +22,9 @@ var settings = []setting{
 	{"ca", "the cluster's ca.pem", true, func(c *hub.Config) *string { return &c.Authority }},
 	{"zigbee2mqtt", "Zigbee2MQTT's broker and base topic, as mqtt://USER@localhost:1883/zigbee2mqtt", false, func(c *hub.Config) *string { return &c.Zigbee.URL }},
 	{"zigbee2mqtt-password-file", "a file with that user's password", true, func(c *hub.Config) *string { return &c.Zigbee.Password }},
+	{"ocpp", "where car chargers connect: this computer's address in the home and a port, as 192.168.1.20:9000", false, func(c *hub.Config) *string { return &c.OCPP.Listen }},
+	{"ocpp-certificate", "a certificate that the chargers trust, to serve them by wss", true, func(c *hub.Config) *string { return &c.OCPP.Certificate }},
+	{"ocpp-key", "its key", true, func(c *hub.Config) *string { return &c.OCPP.Key }},
 }
 
 func newInit() *cobra.Command {
@@ -71,7 +75,7 @@ func runInit(command *cobra.Command) error {
 }
 
 func look(command *cobra.Command, config *hub.Config) ([]hub.Seen, error) {
-	drivers, err := config.Connect()
+	drivers, err := config.Connect(time.Now)
 	if err != nil {
 		return nil, err
 	}
@@ -98,6 +102,9 @@ func pairedTo(config *hub.Config, s *hub.Seen) int {
 }
 
 func printSeen(command *cobra.Command, config *hub.Config, seen []hub.Seen) error {
+	if config.OCPP.Listen != "" {
+		defer command.Println("Car chargers are not listed. Pair each by its OCPP identity, with --charger.")
+	}
 	if len(seen) == 0 {
 		command.Println("No device was found.")
 		return nil

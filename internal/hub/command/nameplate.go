@@ -12,6 +12,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// A charger can signal only these currents to a car.
+const leastAmps, mostAmps = 6, 80
+
 // rating is a number on a nameplate.
 type rating struct {
 	flag, usage string
@@ -26,6 +29,7 @@ func centi(c float64) protocol.CentiC { return protocol.CentiC(math.Round(100 * 
 var (
 	thermostats = []driver.Kind{driver.Thermostat}
 	tanks       = []driver.Kind{driver.Tank}
+	chargers    = []driver.Kind{driver.Charger}
 	ratings     = []rating{
 		{"kw", "its rated_kw", nil, 0, 0.05, 100, func(p *hub.Pairing, v float64) { p.Rated = protocol.WattsOf(v) }},
 		{"strips-kw", "a heat pump's strips_kw", thermostats, 0, 0, 100, func(p *hub.Pairing, v float64) { p.Strips = protocol.WattsOf(v) }},
@@ -33,6 +37,8 @@ var (
 		{"deadband-c", "a thermostat's whole swing", thermostats, 1, 0.1, 4, func(p *hub.Pairing, v float64) { p.Deadband = centi(v) }},
 		{"capacity-kwh", "its capacity_kwh", tanks, 0, 0.5, 500, func(p *hub.Pairing, v float64) { p.Capacity = protocol.WattHours(1000 * v) }},
 		{"hot-c", "the temperature to which a tank's own thermostat heats it", tanks, 60, 45, 90, func(p *hub.Pairing, v float64) { p.Hot = centi(v) }},
+		{"volts", "a charger's voltage, on each phase", chargers, 240, 100, 280, func(p *hub.Pairing, v float64) { p.Supply.Volts = protocol.Watts(v) }},
+		{"phases", "a charger's phases", chargers, 1, 1, 3, func(p *hub.Pairing, v float64) { p.Supply.Phases = int(v) }},
 	}
 )
 
@@ -55,6 +61,12 @@ func describe(command *cobra.Command, kind driver.Kind, p *hub.Pairing) error {
 			r.set(p, value)
 		default:
 			return fmt.Errorf("a %s needs --%s, from %g to %g", kind, r.flag, r.least, r.most)
+		}
+	}
+	if perAmp := p.Supply.PerAmp(); kind == driver.Charger {
+		p.Least, p.Supply.Amps = leastAmps*perAmp, (p.Rated+perAmp/2)/perAmp
+		if p.Supply.Amps < leastAmps || p.Supply.Amps > mostAmps {
+			return fmt.Errorf("--kw, --volts and --phases come to %d A, and a charger gives %d to %d", p.Supply.Amps, leastAmps, mostAmps)
 		}
 	}
 	return nil

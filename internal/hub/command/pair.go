@@ -2,7 +2,9 @@ package command
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/csv"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,6 +27,8 @@ func newPair() *cobra.Command {
 	}
 	command.Flags().String("id", "", "its device_id")
 	command.Flags().String("password-file", "", "a file with its password, or what 'rebound credential export' wrote; - is standard input")
+	command.Flags().Bool("charger", false, "DEVICE is a car charger's OCPP identity")
+	command.Flags().String("charger-password-file", "", "a password for the charger to sign in with, if it cannot take one of 32 characters")
 	addNameplateFlags(command)
 	for _, flag := range []string{"id", "password-file", "kw"} {
 		cobra.CheckErr(command.MarkFlagRequired(flag))
@@ -45,12 +49,13 @@ func runPair(command *cobra.Command, name string) error {
 	case len(config.Devices) >= hub.MaxDevices:
 		return fmt.Errorf("a hub drives at most %d devices", hub.MaxDevices)
 	}
-	drivers, err := config.Connect()
+	drivers, err := config.Connect(time.Now)
 	if err != nil {
 		return err
 	}
 	defer drivers.Close()
-	seen, err := choose(ctx, &config, drivers, name)
+	isCharger, _ := command.Flags().GetBool("charger")
+	seen, err := choose(ctx, &config, drivers, name, isCharger)
 	if err != nil {
 		return err
 	}
@@ -61,7 +66,11 @@ func runPair(command *cobra.Command, name string) error {
 	if p.Password, err = readPassword(command, id); err != nil {
 		return err
 	}
-	if err := try(ctx, drivers[p.Driver].Open(p.Target), &p); err != nil {
+	if isCharger {
+		if p.Secret, err = chargerKey(command); err != nil {
+			return err
+		}
+	} else if err := try(ctx, drivers[p.Driver].Open(p.Target), &p); err != nil {
 		return fmt.Errorf("%s cannot be paired: %w", p.Name, err)
 	}
 	unchecked := signIn(ctx, &config, &p)
@@ -75,12 +84,26 @@ func runPair(command *cobra.Command, name string) error {
 	if command.Printf("%s is paired as %s.\n", p.Name, id); unchecked != nil {
 		command.Printf("Its password could not be tried: %v. If the network is up, check --gateways and --ca.\n", unchecked)
 	}
+	if isCharger {
+		command.Printf("Give the charger these, and run the hub:\n  address   %s\n  identity  %s\n  password  %s\n", config.OCPP.URL(), p.Address, p.Secret)
+	}
 	return nil
 }
 
 // choose finds the one device that has a name or an address.
-func choose(ctx context.Context, config *hub.Config, drivers hub.Drivers, name string) (hub.Seen, error) {
-	seen, err := drivers.List(ctx)
+func choose(ctx context.Context, config *hub.Config, drivers hub.Drivers, name string, isCharger bool) (hub.Seen, error) {
+	var seen []hub.Seen
+	var err error
+	switch {
+	case !isCharger:
+		seen, err = drivers.List(ctx)
+	case drivers[hub.OCPP] == nil:
+		return hub.Seen{}, errors.New("--charger needs a place for chargers to connect; run init with --ocpp")
+	case name == "" || strings.ContainsAny(name, ":/"):
+		return hub.Seen{}, errors.New("a charger's identity has no : or /")
+	default:
+		seen = []hub.Seen{{Driver: hub.OCPP, Found: driver.Found{Address: name, Name: name, Kind: driver.Charger}}}
+	}
 	seen = slices.DeleteFunc(seen, func(s hub.Seen) bool { return s.Name != name && s.Address != name })
 	switch {
 	case len(seen) == 0:
@@ -94,6 +117,21 @@ func choose(ctx context.Context, config *hub.Config, drivers hub.Drivers, name s
 		return hub.Seen{}, fmt.Errorf("%s is paired already, as %s", name, config.Devices[i].ID)
 	}
 	return seen[0], nil
+}
+
+// chargerKey returns what a charger is to sign in with: by default the 16 bytes in hexadecimal that the standard asks for.
+func chargerKey(command *cobra.Command) (string, error) {
+	const flag, shortest = "charger-password-file", 12
+	if !command.Flags().Changed(flag) {
+		var key [16]byte
+		_, _ = rand.Read(key[:]) // it never fails
+		return hex.EncodeToString(key[:]), nil
+	}
+	key, err := readFile(command, flag)
+	if err == nil && len(key) < shortest {
+		err = fmt.Errorf("--%s must hold at least %d characters", flag, shortest)
+	}
+	return key, err
 }
 
 // try reads a device until it has said all that the hub needs, which may come in pieces.

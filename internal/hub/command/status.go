@@ -18,6 +18,9 @@ var (
 		protocol.ModeNormal: "normal", protocol.ModePlan: "following its plan", protocol.ModeFloor: "at its floor",
 		protocol.ModeOverride: "overridden", protocol.ModeFallback: "waiting its turn, with no clock",
 	}
+	cars = map[protocol.CarState]string{
+		protocol.CarAway: "no car", protocol.CarWants: "its car wants power", protocol.CarFull: "its car wants no more", protocol.CarAsleep: "its car ignored a turn, and is left free",
+	}
 	faults = map[protocol.Fault]string{
 		protocol.FaultCannotSave: "the hub cannot save its plans; check the disk",
 		protocol.FaultMemoryLost: "its stored plans are damaged; delete its .memory file, and have the utility reset its credential",
@@ -62,7 +65,10 @@ func statusRow(s *hub.Status) []string {
 }
 
 func state(kind driver.Kind, r *protocol.Report) string {
-	if kind != driver.Thermostat {
+	switch kind {
+	case driver.Charger:
+		return cars[r.Car.State]
+	case driver.Tank:
 		return fmt.Sprintf("%.1f kWh stored", float64(r.Stored)/1000)
 	}
 	return fmt.Sprintf("%.1f °C, resident's setpoint %.1f °C", r.Indoor.C(), r.Setpoint.C())

@@ -20,6 +20,7 @@ type Kind string
 const (
 	Thermostat Kind = "thermostat"
 	Tank       Kind = "water heater"
+	Charger    Kind = "car charger"
 )
 
 // Driver reaches the devices of one protocol. It connects in the background, and again as often as needed.
@@ -42,7 +43,32 @@ type Found struct {
 // Target is what a driver needs to know of a paired device.
 type Target struct {
 	Address string `json:"address"`
+	// Secret is what a device that connects to the hub signs in with.
+	Secret string `json:"secret,omitempty"`
+	Supply Supply `json:"supply,omitzero"`
 }
+
+// Supply is a charger's wiring. Volts and Amps are for each phase.
+type Supply struct {
+	Volts  protocol.Watts `json:"volts"`
+	Amps   protocol.Watts `json:"amps"`
+	Phases int            `json:"phases"`
+}
+
+// PerAmp returns the power that each ampere gives.
+func (s Supply) PerAmp() protocol.Watts { return s.Volts * protocol.Watts(s.Phases) }
+
+// Car is what a charger knows of a car.
+type Car uint8
+
+// The states.
+const (
+	NoCar  Car = iota
+	Parked     // it is plugged in, with no session
+	Charging
+	Waiting   // for the charger
+	Declining // what it is offered
+)
 
 // Port is one device. Calls come one at a time.
 type Port interface {
@@ -63,7 +89,7 @@ func Just[T any](value T) Maybe[T] { return Maybe[T]{value, true} }
 
 // Scaled returns a number times a factor, to the nearest whole unit. One that is absent or past all reason is unknown.
 func Scaled[T ~int32 | ~int64](number Maybe[float64], factor float64) Maybe[T] {
-	if scaled := math.Round(number.Value * factor); number.Known && math.Abs(scaled) < math.MaxInt32 {
+	if scaled := math.Round(number.Value * factor); number.Known && math.Abs(scaled) < 1e15 && float64(T(scaled)) == scaled {
 		return Just(T(scaled))
 	}
 	return Maybe[T]{}
@@ -91,10 +117,20 @@ type Reading struct {
 	// On is a switch's state, and RestartsAt the temperature at which it turns itself on, if it says.
 	On         Maybe[bool]
 	RestartsAt Maybe[protocol.CentiC]
+
+	// Taken is the Serial of the order that a charger has, or zero if it may have lost that.
+	Taken uint32
+	Car   Car
 }
 
 // Order is what a device is to do.
 type Order struct {
 	Setpoint protocol.CentiC
 	On       bool
+
+	Serial uint32
+	// Offers is the most that a charger may offer, from the minute of Now on. Unless it is Dated, Now is not the true time.
+	Offers protocol.Schedule
+	Now    protocol.Instant
+	Dated  bool
 }

@@ -13,6 +13,8 @@ const (
 	repeatAfter, longestWait = 15 * protocol.Second, 4 * protocol.OneMinute
 )
 
+func backOff(wait protocol.Millis) protocol.Millis { return min(max(2*wait, repeatAfter), longestWait) }
+
 // Dial is a setting that both the resident and the hub can change.
 type Dial struct {
 	// Own is the resident's, if Known.
@@ -100,6 +102,6 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 			return 0, false // a crash would lose the resident's setting
 		}
 	}
-	h.sentAt, h.wait = timer, min(max(2*h.wait, repeatAfter), longestWait)
+	h.sentAt, h.wait = timer, backOff(h.wait)
 	return h.wanted, true
 }

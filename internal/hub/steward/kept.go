@@ -33,8 +33,11 @@ type Start struct {
 
 // Kept is what must survive a restart, beside the memory of package device.
 type Kept struct {
-	Dial  Dial  `json:"dial"`
-	Drawn Tally `json:"drawn"`
+	Dial Dial `json:"dial"`
+	// Limited says that the device may be under limits of ours.
+	Limited bool  `json:"limited"`
+	Visit   Visit `json:"visit,omitzero"`
+	Drawn   Tally `json:"drawn"`
 	// Mean is the device's recent mean draw, in watts.
 	Mean float64 `json:"mean_w"`
 	// In the machine's run Boot, the dispatcher's time was At when the timer read Timer. At is zero if that was never learned.
@@ -45,7 +48,7 @@ type Kept struct {
 }
 
 // Altered reports whether the device may be other than as its resident had it.
-func (k *Kept) Altered() bool { return len(k.Dial.Given) > 0 }
+func (k *Kept) Altered() bool { return len(k.Dial.Given) > 0 || k.Limited }
 
 // Detach forgets the equipment, since other equipment may take its place.
 func (k *Kept) Detach() { *k = Kept{Drawn: Tally{Total: k.Drawn.Total, Ceiling: k.Drawn.Ceiling}} }

@@ -23,6 +23,9 @@ const (
 	// patience is how long a device may disobey before the dispatcher is told. Its meter can lag by a minute.
 	patience = 90 * protocol.Second
 
+	// A device that draws no more than a standbyShare of its rating is idle.
+	standbyShare = 50
+
 	unlimited protocol.Watts = math.MaxInt32
 )
 
@@ -37,6 +40,8 @@ type Spec struct {
 	Capacity   protocol.WattHours `json:"capacity_wh,omitempty"`
 	Hot        protocol.CentiC    `json:"hot_centi_c,omitempty"`
 	RestartsAt protocol.CentiC    `json:"restarts_at_centi_c,omitempty"`
+	// Least is the lowest power that a charger can offer.
+	Least protocol.Watts `json:"least_w,omitempty"`
 }
 
 // Check says why a device that gives a reading could not be held safely, if it could not.
@@ -95,6 +100,8 @@ func New(spec Spec, start Start) (*Steward, error) {
 		s.equipment, s.follower, err = newThermostat(spec, boot, &s.keeper)
 	case driver.Tank:
 		s.equipment, s.follower, err = newTank(spec, boot, &s.keeper)
+	case driver.Charger:
+		s.equipment, s.follower, err = newCharger(spec, boot, &s.keeper)
 	default:
 		err = fmt.Errorf("%q is no kind of device that this hub knows", spec.Kind)
 	}
@@ -128,8 +135,8 @@ func (s *Steward) Step(timer protocol.Millis) (reportNow bool) {
 
 // judge decides whether the device obeys. Once it has not, only keeping to a cap or the end of its plan clears it.
 func (s *Steward) judge(timer protocol.Millis, limit protocol.Watts) {
-	const standbyShare = 10
-	over := s.power-s.spec.Rated/standbyShare > limit
+	const toleratedShare = 10
+	over := s.power-s.spec.Rated/toleratedShare > limit
 	if wrong := over || s.equipment.waiting(); wrong != s.wrong {
 		s.wrong, s.changed = wrong, timer
 	}
@@ -167,6 +174,7 @@ func (s *Steward) Report(timer protocol.Millis) *protocol.Report {
 	}
 	r := &protocol.Report{Power: s.power}
 	s.equipment.fill(timer, &s.reading, r)
+	r.Abilities |= protocol.Tethered
 	if s.disobeys && r.Fault == 0 {
 		r.Fault = protocol.FaultDisobeys
 	}

@@ -78,5 +78,4 @@ func (t *tank) waiting() bool { return t.hand.waiting() }
 
 func (t *tank) fill(timer protocol.Millis, _ *driver.Reading, report *protocol.Report) {
 	t.tank.FillReport(timer, report)
-	report.Abilities |= protocol.Tethered
 }

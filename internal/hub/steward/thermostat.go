@@ -49,7 +49,6 @@ func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power pr
 }
 
 func (t *thermostat) step(timer protocol.Millis, r *driver.Reading, power protocol.Watts) protocol.Watts {
-	const standbyShare = 50
 	own := protocol.CentiC(t.hand.own())
 	room := device.Room{Indoor: own, Setpoint: own}
 	if governed(r) {
@@ -72,5 +71,4 @@ func (t *thermostat) waiting() bool { return t.hand.waiting() }
 func (t *thermostat) fill(timer protocol.Millis, r *driver.Reading, report *protocol.Report) {
 	t.setBack.FillReport(timer, report)
 	report.Indoor, report.Setpoint = r.Temperature.Value, protocol.CentiC(t.hand.own())
-	report.Abilities |= protocol.Tethered
 }

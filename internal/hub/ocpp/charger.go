@@ -1,0 +1,233 @@
+package ocpp
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// profileID tells the hub's profile from any other.
+	profileID = 7403
+	// A schedule starts early, lest a charger whose clock is slow have no limit meanwhile.
+	backdated = time.Minute
+	// clockSlack is how far the hub's time may move before the charger is asked to take it afresh.
+	clockSlack = 5 * time.Second
+)
+
+// charger is a driver.Port.
+type charger struct {
+	server *Server
+	target driver.Target
+
+	mu      sync.Mutex
+	session *session
+	// refused is why it was last turned away.
+	refused string
+	// life counts its connections and boots. After each, it is asked what it can do, and given its profile again.
+	life, prepared int
+	abilities      abilities
+	reading        driver.Reading
+	told           bool // of its status
+	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
+	taken   uint32
+	renewAt time.Time
+	// ahead is how far the dispatcher's time is ahead of this computer's.
+	ahead time.Duration
+}
+
+type abilities struct {
+	inWatts bool
+	periods int
+}
+
+func (c *charger) attach(s *session) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.session != nil {
+		c.session.conn.Close()
+	}
+	c.session, c.refused = s, ""
+	c.forget()
+}
+
+func (c *charger) forget() { c.life, c.taken = c.life+1, 0 }
+
+func (c *charger) refuse(why string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refused = why
+}
+
+// connected returns its session and present life, or why it has none.
+func (c *charger) connected() (*session, int, error) {
+	if err := c.server.listen(); err != nil {
+		return nil, 0, err
+	}
+	c.server.mu.Lock()
+	stranger := c.server.stranger
+	c.server.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.session != nil && c.session.open():
+		return c.session, c.life, nil
+	case c.refused != "":
+		return nil, 0, errors.New("the charger was turned away: " + c.refused)
+	case stranger != "":
+		return nil, 0, fmt.Errorf("charger %q has not connected, but one called %.64q has tried", c.target.Address, stranger)
+	}
+	return nil, 0, fmt.Errorf("the charger has not connected to %s", c.server.settings.URL())
+}
+
+func (c *charger) Read(ctx context.Context) (driver.Reading, error) {
+	s, life, err := c.connected()
+	if err == nil && life != c.prepared {
+		if err = c.prepare(ctx, s); err == nil {
+			c.prepared = life
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.renewAt.IsZero() && !c.server.now().Before(c.renewAt) {
+		c.taken, c.renewAt = 0, time.Time{}
+	}
+	r := c.reading
+	if r.Taken = c.taken; r.Car != driver.Charging {
+		r.Power = driver.Just[protocol.Watts](0) // it sends samples only during a transaction
+	}
+	return r, err
+}
+
+// prepare learns what the charger can do, and asks to be kept informed. It may refuse any of that.
+func (c *charger) prepare(ctx context.Context, s *session) error {
+	const units, periods, connectors, features = "ChargingScheduleAllowedChargingRateUnit", "ChargingScheduleMaxPeriods", "NumberOfConnectors", "SupportedFeatureProfiles"
+	values := map[string]string{}
+	for _, key := range []string{units, periods, connectors, features} { // a charger may take only one key at a time
+		var answer struct{ ConfigurationKey []struct{ Key, Value string } }
+		if err := s.call(ctx, "GetConfiguration", object{"key": []string{key}}, &answer); err != nil && !errors.Is(err, errRefused) {
+			return err
+		}
+		for _, pair := range answer.ConfigurationKey {
+			values[strings.ToLower(pair.Key)] = strings.ToLower(strings.TrimSpace(pair.Value))
+		}
+	}
+	value := func(key string) string { return values[strings.ToLower(key)] }
+	if n, _ := strconv.Atoi(value(connectors)); n > 1 {
+		return fmt.Errorf("it has %d connectors, and the hub drives chargers that have one", n)
+	}
+	if value(features) != "" && !strings.Contains(value(features), "smartcharging") {
+		return errors.New("it lacks OCPP's Smart Charging, so it takes no limit")
+	}
+	c.abilities = abilities{inWatts: value(units) == "power" || value(units) == "w", periods: protocol.MaxSteps}
+	if n, _ := strconv.Atoi(value(periods)); n > 0 {
+		c.abilities.periods = n
+	}
+	var err error
+	try := func(action string, request object) (status string) {
+		if err == nil || errors.Is(err, errRefused) {
+			status, err = s.ask(ctx, action, request)
+		}
+		return status
+	}
+	for _, measurand := range []string{"Power.Active.Import", "Current.Import"} {
+		if try("ChangeConfiguration", object{"key": "MeterValuesSampledData", "value": energyRegister + "," + measurand}) == "Accepted" {
+			break
+		}
+	}
+	try("ChangeConfiguration", object{"key": "MeterValueSampleInterval", "value": "10"})
+	try("TriggerMessage", object{"requestedMessage": "StatusNotification", "connectorId": 1})
+	try("TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": 1})
+	if errors.Is(err, errRefused) {
+		return nil
+	}
+	return err
+}
+
+func (c *charger) Write(ctx context.Context, order driver.Order) error {
+	s, life, err := c.connected()
+	if err != nil {
+		return err
+	}
+	now := c.keepTime(ctx, s, order)
+	action, request, lasts := "ClearChargingProfile", object{"id": profileID}, time.Duration(0)
+	if len(order.Offers) > 0 {
+		action = "SetChargingProfile"
+		request, lasts = c.profile(order, now)
+	}
+	status, err := s.ask(ctx, action, request)
+	if err == nil && status != "Accepted" && status != "Unknown" { // there was none to clear
+		err = fmt.Errorf("%s: the charger answered %q", action, status)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && life == c.life {
+		if c.taken, c.renewAt = order.Serial, (time.Time{}); lasts > 0 {
+			c.renewAt = c.server.now().Add(max(lasts-time.Minute, lasts/2))
+		}
+	}
+	return err
+}
+
+// keepTime returns the time as the charger should have it. A small computer's own may be days behind.
+func (c *charger) keepTime(ctx context.Context, s *session, order driver.Order) time.Time {
+	now := c.server.now()
+	c.mu.Lock()
+	before := c.ahead
+	if order.Dated {
+		c.ahead = order.Now.Time().Sub(now)
+	}
+	ahead := c.ahead
+	c.mu.Unlock()
+	if (ahead - before).Abs() > clockSlack {
+		_, _ = s.ask(ctx, "TriggerMessage", object{"requestedMessage": "Heartbeat"}) // or it learns at its next
+	}
+	return now.Add(ahead)
+}
+
+// profile returns the request that stores an order's schedule. If the charger lacks room for all of it, lasts is how long the rest does.
+//
+// It is a default for transactions. The charger's maximum profile may hold the limit of its wiring, which another would replace.
+func (c *charger) profile(order driver.Order, now time.Time) (request object, lasts time.Duration) {
+	steps := order.Offers
+	if steps[0].From > order.Now.Minute() {
+		steps = append(protocol.Schedule{{From: order.Now.Minute(), Watts: protocol.Free}}, steps...)
+	}
+	until := func(step protocol.Step) time.Duration { return step.From.Start().Sub(order.Now).Duration() }
+	second := func(step protocol.Step) int { return int((backdated + until(step)).Round(time.Second).Seconds()) }
+	kept := min(len(steps)-1, c.abilities.periods)
+	if kept < len(steps)-1 {
+		lasts = until(steps[kept])
+	}
+	periods := make([]object, kept)
+	for i, step := range steps[:kept] {
+		periods[i] = object{"startPeriod": min(i, 1) * second(step), "limit": c.limit(step.Watts), "numberPhases": c.target.Supply.Phases}
+	}
+	return object{"connectorId": 0, "csChargingProfiles": object{
+		"chargingProfileId": profileID, "stackLevel": 0, "chargingProfilePurpose": "TxDefaultProfile", "chargingProfileKind": "Absolute",
+		"chargingSchedule": object{
+			"startSchedule": stamp(now.Add(-backdated).Round(time.Second)), "duration": second(steps[kept]),
+			"chargingRateUnit": map[bool]string{false: "A", true: "W"}[c.abilities.inWatts], "chargingSchedulePeriod": periods,
+		},
+	}}, lasts
+}
+
+// limit rounds down to the tenth that the standard allows. A period cannot be left without one, so a free one has the charger's rating.
+func (c *charger) limit(watts protocol.Watts) float64 {
+	perAmp := c.target.Supply.PerAmp()
+	if watts == protocol.Free {
+		watts = c.target.Supply.Amps * perAmp
+	}
+	if c.abilities.inWatts {
+		return float64(watts)
+	}
+	return math.Floor(10*float64(watts)/float64(perAmp)) / 10
+}
