@@ -61,7 +61,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, drawing boo
 		s.floorRunEnds = timer + pulseGap
 		return min(own, max(held, scale.Up(floor+t.Spec.Deadband)))
 	case s.limit < t.Needs():
-		s.watchFloor(timer, drawing && room.Indoor <= held+t.Spec.Deadband/2)
+		s.watchFloor(timer, drawing && room.Indoor <= scale.Up(held+t.Spec.Deadband/2)) // it may show the room on that scale too
 		return held
 	case !drawing && !s.runFits(timer):
 		return held

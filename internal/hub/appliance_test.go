@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/hub"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -20,10 +21,15 @@ type model struct {
 	own, turned float64
 }
 
+func (m model) hasControls() bool { return m.Kind == driver.Thermostat || m.Kind == driver.Tank }
+
 var (
 	baseboard = steward.Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100}
-	cylinder  = steward.Spec{Kind: driver.Tank, Rated: 3000, Capacity: 3000, Hot: 6000}
+	cylinder  = steward.Spec{Kind: driver.Tank, Rated: 3000, Capacity: 3000, Hot: 6000, RestartsAt: 4500}
 	wallbox   = steward.Spec{Kind: driver.Charger, Rated: 7200, Least: 1440}
+	cabinet   = steward.Spec{Kind: driver.Battery, Rated: 5000, Capacity: 50_000}
+
+	kinds = map[driver.Kind]grid.Kind{driver.Thermostat: grid.Resistance, driver.Tank: grid.WaterHeater, driver.Charger: grid.CarCharger, driver.Battery: grid.Battery}
 
 	models = []model{
 		{"zigbee2mqtt", "TH1123ZB", baseboard, 21, 22},
@@ -32,6 +38,12 @@ var (
 		{"zigbee2mqtt", "RM3500ZB", cylinder, 1, 1},
 		{"ocpp", "amperes", wallbox, 7200, 7200},
 		{"ocpp", "watts", wallbox, 7200, 7200}, // it has room for one period, and no meter
+		{"sunspec", "hybrid", cabinet, 5000, 5000},
+		{"sunspec", "plain", cabinet, 5000, 5000},
+		{"home-assistant", "climate", baseboard, 21, 22},
+		{"home-assistant", "climate with a range in °F", baseboard, (70 - 32) / 1.8, (72 - 32) / 1.8},
+		{"home-assistant", "water_heater", cylinder, 60, 59},
+		{"home-assistant", "switch", cylinder, 1, 1},
 	}
 )
 
@@ -66,6 +78,20 @@ func (p *peers) install(t *testing.T, m model, config *hub.Config) *appliance {
 		a.pairing.Target = driver.Target{Secret: "00ff10203040", Supply: driver.Supply{Volts: 240, Amps: 30, Phases: 1}}
 		add["url"], a.Password = config.OCPP.URL(), a.pairing.Secret
 	}
+	if m.driver == "sunspec" {
+		config.SunSpec = freeAddress(t)
+		add["address"] = config.SunSpec
+	}
+	if m.driver == hub.HomeAssistant {
+		address := freeAddress(t)
+		add["address"], config.HomeAssistant.URL, config.HomeAssistant.Token = address, "http://"+address, "token"
+	}
+	switch m.name {
+	case "switch":
+		a.pairing.TemperatureSensor = "sensor.water"
+	case "water_heater":
+		a.pairing.PowerSensor = "sensor.power"
+	}
 	a.pairing.Address = p.ask(t, sensed{Name: a.Name, Add: add}).Address
 	a.live(0)
 	return a
@@ -82,12 +108,13 @@ func (a *appliance) live(d protocol.Millis) {
 		a.calling = a.Celsius <= a.Setting-0.5 || a.calling && a.Celsius < a.Setting+0.5
 	case driver.Tank:
 		a.Celsius += (50*on - 25) * hours
-		a.calling = a.Setting != 0 && (a.Celsius <= 55 || a.calling && a.Celsius < 60)
+		top := map[bool]float64{true: 60, false: a.Setting}[a.Setting == 1]
+		a.calling = a.Celsius <= top-5 || a.calling && a.Celsius < top
 	}
 	if a.Watts = 0; a.calling && !a.Dark {
 		a.Watts = float64(a.Rated)
 	}
-	if a.Kind == driver.Charger && !a.Dark {
+	if (a.Kind == driver.Charger || a.Kind == driver.Battery) && !a.Dark {
 		a.Watts = a.Setting
 	}
 	a.played, a.Turn = a.peers.ask(a.t, a.sensed), nil

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"log/slog"
+	"math"
 	"net"
 	"os"
 	"path/filepath"
@@ -81,7 +81,6 @@ func newStreet(t *testing.T, of []model) *street {
 	t.Cleanup(s.admin.Close)
 
 	homes, devices := "home_id,transformer_id,medical\n", "device_id,home_id,kind,rated_kw,capacity_kwh\n"
-	kinds := map[driver.Kind]string{driver.Thermostat: "resistance", driver.Tank: "water_heater"}
 	for i, m := range of {
 		homes += fmt.Sprintf("h%d,t,no\n", i)
 		devices += fmt.Sprintf("d%d,h%[1]d,%s,%g,%s\n", i, kinds[m.Kind], m.Rated.KW(), strings.TrimPrefix(fmt.Sprint(float64(m.Capacity)/1000), "0"))
@@ -94,8 +93,10 @@ func newStreet(t *testing.T, of []model) *street {
 	for i, m := range of {
 		var config hub.Config
 		h := &home{appliance: p.install(t, m, &config), id: fmt.Sprint("d", i), dir: hub.Dir(filepath.Join(dir, fmt.Sprint(i)))}
-		h.run(append(initFlags(&config), "init", "--gateways", h.route(s.cluster.Servers()[i%3].MQTT), "--ca", filepath.Join(dir, "cluster", identity.AuthorityFile)), "", "The settings are in")
-		h.run(append(h.pairFlags(), "--id", h.id), passwords, "is paired as "+h.id)
+		h.run(append(initFlags(&config), "init", "--gateways", h.route(s.cluster.Servers()[i%3].MQTT), "--ca", filepath.Join(dir, "cluster", identity.AuthorityFile)), "token", "The settings are in")
+		if _, key, ok := strings.Cut(h.run(append(h.pairFlags(), "--id", h.id), passwords, "is paired as "+h.id), "  password  "); ok {
+			h.Password = strings.TrimSpace(key)
+		}
 		s.homes = append(s.homes, h)
 	}
 	s.clock.Origin = time.Now().Add(300 * time.Millisecond)
@@ -113,7 +114,10 @@ func newStreet(t *testing.T, of []model) *street {
 }
 
 func initFlags(config *hub.Config) []string {
-	return []string{"--zigbee2mqtt", config.Zigbee.URL}
+	return []string{
+		"--zigbee2mqtt", config.Zigbee.URL, "--ocpp", config.OCPP.Listen, "--sunspec", config.SunSpec,
+		"--home-assistant", config.HomeAssistant.URL, "--home-assistant-token-file", "-",
+	}
 }
 
 func (a *appliance) pairFlags() []string {
@@ -121,14 +125,22 @@ func (a *appliance) pairFlags() []string {
 	if a.Capacity != 0 {
 		flags = append(flags, "--capacity-kwh", fmt.Sprint(float64(a.Capacity)/1000))
 	}
+	if a.Kind == driver.Charger {
+		flags = append(flags, "--charger")
+	}
+	if a.pairing.TemperatureSensor != "" {
+		flags = append(flags, "--temperature-sensor", a.pairing.TemperatureSensor, "--restarts-at-c", "45")
+	}
 	return flags
 }
 
-func (h *home) run(args []string, input, says string) {
+func (h *home) run(args []string, input, says string) string {
 	h.t.Helper()
-	if out, status := rebound(h.t, input, append([]string{"hub", "--dir", string(h.dir)}, args...)...); status != 0 || !strings.Contains(out, says) {
+	out, status := rebound(h.t, input, append([]string{"hub", "--dir", string(h.dir)}, args...)...)
+	if status != 0 || !strings.Contains(out, says) {
 		h.t.Fatalf("hub %v gave %d and:\n%s", args, status, out)
 	}
+	return out
 }
 
 // route returns the home's own way to a gateway.
@@ -137,10 +149,12 @@ func (h *home) route(gateway string) string {
 	h.t.Cleanup(func() { listener.Close() })
 	carry := func(to, from net.Conn) {
 		defer to.Close()
-		for !h.offline.Load() {
-			if _, err := io.CopyN(to, from, 1); err != nil {
+		for data := make([]byte, 4096); ; {
+			n, err := from.Read(data)
+			if err != nil || h.offline.Load() {
 				return
 			}
+			_, _ = to.Write(data[:n])
 		}
 	}
 	go func() {
@@ -197,21 +211,17 @@ func (s *street) each(do func(*home)) {
 	}
 }
 
+func (s *street) await(what string, condition func() bool) {
+	s.Helper()
+	apitest.Eventually(s.T, what, condition)
+	s.Logf("%s: %s", s.clock.Now().Time().Format(time.TimeOnly), what)
+}
+
 func (s *street) status(h *home) (report protocol.Report, status hub.Status) {
 	if all, _ := h.dir.Status(s.Context()); len(all) == 1 {
 		return *cmp.Or(all[0].Report, &report), all[0]
 	}
 	return report, status
-}
-
-// held returns the thermostats that are set back.
-func (s *street) held() (held []*home) {
-	s.each(func(h *home) {
-		if h.Kind == driver.Thermostat && h.Setting < h.own {
-			held = append(held, h)
-		}
-	})
-	return held
 }
 
 func (s *street) notes(h *home, kind string) (n int) {
@@ -222,16 +232,16 @@ func (s *street) notes(h *home, kind string) (n int) {
 	return n
 }
 
-func (s *street) alarmed(code string) bool {
+func (s *street) alarmed(code, says string) bool {
 	alarms, _ := s.admin.Alarms(s.Context())
-	return slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.Code == code })
+	return slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.Code == code && strings.Contains(a.Message, says) })
 }
 
 func TestAnEventOnRealServers(t *testing.T) {
 	t.Parallel()
-	s := newStreet(t, append(slices.Clone(models[:3]), models[:3]...))
+	s := newStreet(t, slices.Concat(models[:5], models[6:7], models[8:]))
 	for _, h := range s.homes {
-		apitest.Eventually(t, h.id+" reports", func() bool {
+		s.await(h.id+" reports", func() bool {
 			report, _ := s.status(h)
 			return report.At != 0
 		})
@@ -243,20 +253,34 @@ func TestAnEventOnRealServers(t *testing.T) {
 	if event.AdmittedKW <= 0 {
 		t.Fatalf("%+v", event)
 	}
-	var held []*home
-	apitest.Eventually(t, "three homes are held in the cut", func() bool {
-		held = s.held()
-		return len(held) >= 3 && s.clock.Now() > start
-	})
-	overriding, offline, unpaired := held[0], held[1], held[2]
+	var used []*home
+	next := func(what string, is func(*home, protocol.Report) bool) *home {
+		s.await(what, func() bool {
+			i := slices.IndexFunc(s.homes, func(h *home) bool {
+				report, _ := s.status(h)
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				return !slices.Contains(used, h) && report.Mode == protocol.ModePlan && is(h, report)
+			})
+			if i >= 0 {
+				used = append(used, s.homes[i])
+			}
+			return i >= 0
+		})
+		return used[len(used)-1]
+	}
+	offline := next("a thermostat is set back", func(h *home, _ protocol.Report) bool { return h.Kind == driver.Thermostat && h.Setting < h.own-1 })
+	s.await("that is recorded", func() bool { return s.notes(offline, "held") > 0 })
 	offline.offline.Store(true)
+	unpaired := next("the battery covers its home", func(h *home, r protocol.Report) bool { return h.Watts < 0 && r.Power < 0 })
+	overriding := next("another thermostat follows a plan", func(h *home, _ protocol.Report) bool { return h.Kind == driver.Thermostat })
 	s.mu.Lock()
 	overriding.Turn, overriding.own = new(overriding.turned), overriding.turned
 	s.mu.Unlock()
-	apitest.Eventually(t, "the override is recorded", func() bool { return s.notes(overriding, "override") > 0 })
+	s.await("the override is recorded", func() bool { return s.notes(overriding, "override") > 0 })
 	overriding.run([]string{"status", "--json"}, "", `"mode":3`)
 	unpaired.run([]string{"unpair", unpaired.id}, "", "has its resident's own setting")
-	apitest.Eventually(t, "the silent hubs are named", func() bool { return s.alarmed("hub_silent") })
+	s.await("the silent hub is named", func() bool { return s.alarmed("hub_silent", "in: h"+offline.id[1:]+".") })
 	if report, status := s.status(offline); status.Offline == "" || report.Mode == protocol.ModeNormal {
 		t.Errorf("with no link, its status is %+v, and it reports %+v", status, report)
 	}
@@ -264,9 +288,9 @@ func TestAnEventOnRealServers(t *testing.T) {
 	for _, h := range s.homes {
 		h.stop()
 	}
-	apitest.Eventually(t, "every resident has their own setting", func() (all bool) {
+	s.await("every resident has their own setting", func() (all bool) {
 		all = true
-		s.each(func(h *home) { all = all && (h.Setting == h.own || h.Kind != driver.Thermostat) })
+		s.each(func(h *home) { all = all && math.Abs(h.Setting-h.own) < 0.01 })
 		return all
 	})
 	for _, h := range s.homes {

@@ -19,12 +19,14 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 	var config hub.Config
 	thermostat, tank := p.install(t, models[0], &config), p.install(t, models[3], &config)
 	p.install(t, model{driver: "zigbee2mqtt", name: "RM3250ZB"}, &config)
+	p.install(t, models[6], &config)
+	p.install(t, models[len(models)-1], &config)
 	empty := filepath.Join(dir, "empty")
 	if err := os.WriteFile(empty, nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	words := strings.NewReplacer("CA", filepath.Join(dir, identity.AuthorityFile), "EMPTY", empty, "BENCH", bench.Addr(), "BROKER", p.broker, "NOBODY", freeAddress(t),
-		"ZIGBEE", config.Zigbee.URL, "ROOM", thermostat.Name, "TANK", tank.pairing.Address, "PASSWORD", bench.Password)
+		"INVERTER", config.SunSpec, "ASSISTANT", config.HomeAssistant.URL, "ZIGBEE", config.Zigbee.URL, "ROOM", thermostat.Name, "TANK", tank.pairing.Address, "PASSWORD", bench.Password)
 	for _, step := range []struct {
 		line, input, says string
 		status            int
@@ -50,6 +52,24 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 		{"status", "", "start it with run", 1},
 		{"unpair second", "", "no device is paired", 1},
 		{"unpair conform", "", "is unpaired", 0},
+		{"init --sunspec INVERTER/first", "", "--sunspec must be like", 1},
+		{"init --sunspec NOBODY", "", "check --sunspec", 1},
+		{"init --sunspec INVERTER/7", "", "unit 7 has no SunSpec map", 1},
+		{"init --sunspec INVERTER/1/9", "", "no grid meter at unit 1 or 9", 0},
+		{"init --home-assistant ASSISTANT", "", "needs --home-assistant-token-file", 1},
+		{"init --home-assistant ASSISTANT --home-assistant-token-file -", "wrong", "refused the token", 1},
+		{"init --home-assistant ASSISTANT/lovelace --home-assistant-token-file -", "token", "with no path", 1},
+		{"init --home-assistant ASSISTANT --home-assistant-token-file -", "token\n", "with --temperature-sensor", 0},
+		{"pair switch.device --id conform --kw 3 --capacity-kwh 9 --temperature-sensor sensor.water --password-file -", "PASSWORD", "needs --restarts-at-c", 1},
+		{"pair switch.device --id conform --kw 3 --capacity-kwh 9 --temperature-sensor sensor.power --restarts-at-c 45 --password-file -", "PASSWORD", "--temperature-sensor gives no reading", 1},
+		{"pair box --charger --id conform --kw 7 --password-file -", "PASSWORD", "run init with --ocpp", 1},
+		{"init --ocpp :9000", "", "--ocpp must be", 1},
+		{"init --ocpp NOBODY --ocpp-key CA", "", "--ocpp-certificate and --ocpp-key", 1},
+		{"init --ocpp NOBODY", "", "with --charger", 0},
+		{"pair box --charger --id conform --kw 22 --password-file -", "PASSWORD", "--volts and --phases come to 92 A", 1},
+		{"pair box --charger --id conform --kw 7 --password-file -", "PASSWORD", "identity  box", 0},
+		{"ready-by conform 7pm", "", "not a time like", 1},
+		{"ready-by conform 06:30", "", "is due at 06:30", 0},
 	} {
 		args := strings.Fields(step.line)
 		for i := range args {

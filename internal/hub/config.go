@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/homeassistant"
 	"northmere.example/rebound/internal/hub/ocpp"
 	"northmere.example/rebound/internal/hub/steward"
 	"northmere.example/rebound/internal/hub/zigbee"
@@ -30,8 +31,10 @@ type Config struct {
 	// Authority is the cluster's ca.pem.
 	Authority string `json:"authority"`
 
-	Zigbee zigbee.Settings `json:"zigbee2mqtt,omitzero"`
-	OCPP   ocpp.Settings   `json:"ocpp,omitzero"`
+	Zigbee        zigbee.Settings        `json:"zigbee2mqtt,omitzero"`
+	OCPP          ocpp.Settings          `json:"ocpp,omitzero"`
+	SunSpec       string                 `json:"sunspec,omitempty"`
+	HomeAssistant homeassistant.Settings `json:"home_assistant,omitzero"`
 
 	Devices []Pairing `json:"devices"`
 }

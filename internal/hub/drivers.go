@@ -9,12 +9,17 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/homeassistant"
 	"northmere.example/rebound/internal/hub/ocpp"
+	"northmere.example/rebound/internal/hub/sunspec"
 	"northmere.example/rebound/internal/hub/zigbee"
 )
 
 // OCPP names the driver whose devices connect to the hub, and so are not found by looking.
 const OCPP = "ocpp"
+
+// HomeAssistant names the driver whose devices may have their sensors apart.
+const HomeAssistant = "home-assistant"
 
 // Drivers are those that a hub is set up for, by name.
 type Drivers map[string]driver.Driver
@@ -33,6 +38,8 @@ func (c *Config) Connect(now func() time.Time) (Drivers, error) {
 	}
 	add("zigbee2mqtt", c.Zigbee.URL != "", func() (driver.Driver, error) { return zigbee.Connect(c.Zigbee) })
 	add(OCPP, c.OCPP.Listen != "", func() (driver.Driver, error) { return ocpp.New(c.OCPP, now) })
+	add("sunspec", c.SunSpec != "", func() (driver.Driver, error) { return sunspec.New(c.SunSpec) })
+	add(HomeAssistant, c.HomeAssistant.URL != "", func() (driver.Driver, error) { return homeassistant.New(c.HomeAssistant) })
 	for _, p := range c.Devices {
 		if drivers[p.Driver] == nil && failed == nil {
 			failed = fmt.Errorf("device %s is paired through %s, so --%[2]s is needed", p.ID, p.Driver)

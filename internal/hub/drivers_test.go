@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/steward"
 	"northmere.example/rebound/internal/verify/conform"
 	"northmere.example/rebound/protocol"
 )
@@ -14,6 +15,7 @@ func TestEveryModel(t *testing.T) {
 	t.Parallel()
 	p := startPeers(t)
 	t.Run("conforms", func(t *testing.T) { eachModel(t, p, conforms) })
+	t.Run("takes its turns", func(t *testing.T) { eachModel(t, p, takesTurns) })
 	for name, mishap := range mishaps {
 		t.Run(name, func(t *testing.T) {
 			eachModel(t, p, func(t *testing.T, r *rig) {
@@ -27,13 +29,18 @@ func TestEveryModel(t *testing.T) {
 
 func conforms(t *testing.T, r *rig) {
 	conform.Run(r, conform.Options{
+		Kind: kinds[r.Kind],
 		Ask: func(action string) {
-			if strings.Contains(action, "override") {
-				r.Next(r.Now().Add(protocol.OneMinute))
-				r.Next(r.Now().Add(protocol.OneMinute))
-				r.Next(r.Now().Add(protocol.OneMinute))
+			switch {
+			case strings.Contains(action, "override"):
+				for range 3 { // a person sees the hold before undoing it
+					r.Next(r.Now().Add(protocol.OneMinute))
+				}
 				r.override()
-			} else {
+			case strings.Contains(action, "deadline"):
+				r.ReadyBy = r.Now().Add(5 * protocol.OneMinute).Time().Local().Format(steward.TimeOfDay)
+				r.restart()
+			default:
 				r.reboot()
 			}
 		},
@@ -47,6 +54,33 @@ func conforms(t *testing.T, r *rig) {
 
 func mayBeSkipped(result conform.Result) bool {
 	return strings.HasPrefix(result.Check, "resumes") || strings.HasPrefix(result.Detail, "needs a heating device")
+}
+
+// takesTurns follows a plan of several steps, in which a battery also covers its home.
+func takesTurns(t *testing.T, r *rig) {
+	c := startCut(r)
+	now, turn := c.Now().Minute(), c.Rated
+	if !c.hasControls() {
+		turn = 2400
+	}
+	c.offer(&protocol.Plan{
+		Caps:      protocol.Schedule{{From: now}, {From: now + 8, Watts: turn}, {From: now + 11}, {From: now + 15, Watts: protocol.Free}},
+		Discharge: protocol.Schedule{{From: now, Watts: 3000}, {From: now + 3, Watts: 1000}, {From: now + 6, Watts: protocol.Free}},
+		CutEnd:    now + 8, Restart: now + 8, FloorBelow: 400,
+	})
+	expected := map[protocol.Minute]protocol.Watts{1: 0, 4: 0, 7: 0, 9: turn, 12: 0, 16: c.Rated}
+	if c.Kind == driver.Battery {
+		expected[1], expected[4] = -2000, -1000
+	}
+	for c.Now().Minute() <= now+16 {
+		c.run(1)
+		if want, ok := expected[c.Now().Minute()-now]; ok && (c.Watts != float64(want) || c.latest.Fault != 0) {
+			t.Errorf("in minute %d it draws %.0f W, and not %d, and reports %+v", c.Now().Minute()-now, c.Watts, want, c.latest)
+		}
+	}
+	if c.finish(); c.Kind == driver.Battery && (c.latest.HomeLoad == 0 || c.latest.Supplied < 100) {
+		t.Errorf("it reports %+v", c.latest)
+	}
 }
 
 var mishaps = map[string]func(*testing.T, *cut){

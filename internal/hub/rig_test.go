@@ -154,5 +154,3 @@ func (r *rig) override() {
 		r.steward.Override(r.timer())
 	}
 }
-
-func (r *rig) hasControls() bool { return r.Kind == driver.Thermostat || r.Kind == driver.Tank }

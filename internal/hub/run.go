@@ -115,7 +115,7 @@ func (s *shift) run(ctx context.Context, dir Dir, log *slog.Logger) (next Config
 	stop()
 	tasks.Wait()
 	for _, u := range s.units {
-		if !slices.Contains(next.Devices, u.Pairing) {
+		if !slices.ContainsFunc(next.Devices, func(p Pairing) bool { return p.ID == u.ID && p.Target == u.Target }) {
 			tasks.Go(u.leave)
 		}
 	}

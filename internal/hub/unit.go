@@ -29,6 +29,7 @@ type unit struct {
 	Pairing
 	machine *Machine
 	port    driver.Port
+	link    *link.Link // once it converses
 	log     *slog.Logger
 
 	mu      sync.Mutex
@@ -114,7 +115,7 @@ func (u *unit) converse(ctx context.Context, dialer *link.Dialer) {
 		}
 	}
 	up := make(chan struct{}, 1)
-	conn := dialer.Open(u.ID, u.Password, link.Handler{
+	u.link = dialer.Open(u.ID, u.Password, link.Handler{
 		Up: func() {
 			if u.tell(&u.offline, "the dispatcher", nil); len(up) == 0 {
 				up <- struct{}{}
@@ -127,7 +128,6 @@ func (u *unit) converse(ctx context.Context, dialer *link.Dialer) {
 			}
 		},
 	})
-	defer conn.Close()
 	steps := time.Tick(u.machine.Clock.Real(stepEvery))
 	for due := protocol.Millis(0); ; {
 		select {
@@ -139,17 +139,18 @@ func (u *unit) converse(ctx context.Context, dialer *link.Dialer) {
 		case d := <-downlinks:
 			u.with(func(s *steward.Steward, timer protocol.Millis) { s.Receive(timer, d) })
 		}
-		var payload []byte
 		u.with(func(s *steward.Steward, timer protocol.Millis) {
 			if s.Step(timer) || timer >= due {
-				if due, u.last = timer+reportEvery-stepEvery/2, s.Report(timer); u.last != nil {
-					payload = protocol.AppendReport(nil, u.last)
-				}
+				due = timer + reportEvery - stepEvery/2
+				u.report(s, timer)
 			}
 		})
-		if payload != nil {
-			_ = conn.Send(payload) // offline, the plan goes on and the next report says it all
-		}
+	}
+}
+
+func (u *unit) report(s *steward.Steward, timer protocol.Millis) {
+	if u.last = s.Report(timer); u.last != nil && u.link != nil {
+		_ = u.link.Send(protocol.AppendReport(nil, u.last)) // offline, the plan goes on and the next report says it all
 	}
 }
 
@@ -161,6 +162,7 @@ func (u *unit) leave() {
 	for !u.steward.Left() && clock.Sleep(ctx, 100*time.Millisecond) {
 		u.exchange(ctx)
 	}
+	u.with(u.report) // so that its home is not taken to be left held
 	if u.steward.Stop(); !u.steward.Left() {
 		u.log.Error("it could not be given back its resident's setting", "cause", u.trouble)
 	}

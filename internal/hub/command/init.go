@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -25,6 +26,9 @@ var settings = []setting{
 	{"ocpp", "where car chargers connect: this computer's address in the home and a port, as 192.168.1.20:9000", false, func(c *hub.Config) *string { return &c.OCPP.Listen }},
 	{"ocpp-certificate", "a certificate that the chargers trust, to serve them by wss", true, func(c *hub.Config) *string { return &c.OCPP.Certificate }},
 	{"ocpp-key", "its key", true, func(c *hub.Config) *string { return &c.OCPP.Key }},
+	{"sunspec", "batteries' inverters, as HOST:502/UNIT/METER_UNIT with commas between", false, func(c *hub.Config) *string { return &c.SunSpec }},
+	{"home-assistant", "Home Assistant's address, as http://homeassistant.local:8123", false, func(c *hub.Config) *string { return &c.HomeAssistant.URL }},
+	{"home-assistant-token-file", "a file with a long-lived access token", true, func(c *hub.Config) *string { return &c.HomeAssistant.Token }},
 }
 
 func newInit() *cobra.Command {
@@ -116,6 +120,8 @@ func printSeen(command *cobra.Command, config *hub.Config, seen []hub.Seen) erro
 			standing = "paired as " + config.Devices[i].ID
 		} else if s.Unfit != "" {
 			standing = "cannot be paired: " + s.Unfit
+		} else if len(s.Needs) > 0 {
+			standing += " with --" + strings.Join(s.Needs, " and --")
 		}
 		rows = append(rows, []string{s.Name, s.Address, string(s.Kind), s.Model, standing})
 	}

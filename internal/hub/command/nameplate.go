@@ -35,8 +35,9 @@ var (
 		{"strips-kw", "a heat pump's strips_kw", thermostats, 0, 0, 100, func(p *hub.Pairing, v float64) { p.Strips = protocol.WattsOf(v) }},
 		{"min-run-s", "a heat pump's min_run_s, usually 300", thermostats, 0, 0, 3600, func(p *hub.Pairing, v float64) { p.MinRun = protocol.Millis(1000 * v) }},
 		{"deadband-c", "a thermostat's whole swing", thermostats, 1, 0.1, 4, func(p *hub.Pairing, v float64) { p.Deadband = centi(v) }},
-		{"capacity-kwh", "its capacity_kwh", tanks, 0, 0.5, 500, func(p *hub.Pairing, v float64) { p.Capacity = protocol.WattHours(1000 * v) }},
+		{"capacity-kwh", "its capacity_kwh", []driver.Kind{driver.Tank, driver.Battery}, 0, 0.5, 500, func(p *hub.Pairing, v float64) { p.Capacity = protocol.WattHours(1000 * v) }},
 		{"hot-c", "the temperature to which a tank's own thermostat heats it", tanks, 60, 45, 90, func(p *hub.Pairing, v float64) { p.Hot = centi(v) }},
+		{"restarts-at-c", "in Home Assistant, the setpoint that holds a tank, or the temperature at which its switch turns itself on", tanks, 45, 35, 65, func(p *hub.Pairing, v float64) { p.RestartsAt = centi(v) }},
 		{"volts", "a charger's voltage, on each phase", chargers, 240, 100, 280, func(p *hub.Pairing, v float64) { p.Supply.Volts = protocol.Watts(v) }},
 		{"phases", "a charger's phases", chargers, 1, 1, 3, func(p *hub.Pairing, v float64) { p.Supply.Phases = int(v) }},
 	}
@@ -46,11 +47,29 @@ func addNameplateFlags(command *cobra.Command) {
 	for _, r := range ratings {
 		command.Flags().Float64(r.flag, r.usual, r.usage)
 	}
+	command.Flags().Bool("may-export", false, "a battery's may_export")
+	command.Flags().String("temperature-sensor", "", "in Home Assistant, the entity that gives its temperature")
+	command.Flags().String("power-sensor", "", "in Home Assistant, the entity that gives its power")
 }
 
 // describe sets a pairing's nameplate from the flags.
-func describe(command *cobra.Command, kind driver.Kind, p *hub.Pairing) error {
-	p.Kind = kind
+func describe(command *cobra.Command, seen *hub.Seen, p *hub.Pairing) error {
+	kind, flags := seen.Kind, command.Flags()
+	for _, flag := range seen.Needs {
+		if !flags.Changed(flag) {
+			return fmt.Errorf("%s needs --%s", seen.Name, flag)
+		}
+	}
+	for flag, applies := range map[string]bool{
+		"may-export": kind == driver.Battery, "charger-password-file": kind == driver.Charger,
+		"temperature-sensor": seen.Driver == hub.HomeAssistant, "power-sensor": seen.Driver == hub.HomeAssistant, "restarts-at-c": seen.Driver == hub.HomeAssistant,
+	} {
+		if flags.Changed(flag) && !applies {
+			return fmt.Errorf("--%s does not apply to a %s through %s", flag, kind, seen.Driver)
+		}
+	}
+	p.Kind, p.TemperatureSensor, p.PowerSensor = kind, flags.Lookup("temperature-sensor").Value.String(), flags.Lookup("power-sensor").Value.String()
+	p.MayExport, _ = flags.GetBool("may-export")
 	for _, r := range ratings {
 		switch value, _ := command.Flags().GetFloat64(r.flag); {
 		case r.kinds != nil && !slices.Contains(r.kinds, kind):

@@ -60,7 +60,7 @@ func runPair(command *cobra.Command, name string) error {
 		return err
 	}
 	p := hub.Pairing{ID: id, Driver: seen.Driver, Name: seen.Name, Target: driver.Target{Address: seen.Address}}
-	if err := describe(command, seen.Kind, &p); err != nil {
+	if err := describe(command, &seen, &p); err != nil {
 		return err
 	}
 	if p.Password, err = readPassword(command, id); err != nil {
@@ -141,7 +141,12 @@ func try(ctx context.Context, port driver.Port, p *hub.Pairing) error {
 		if err != nil {
 			return err
 		}
-		if err = p.Check(&reading); err == nil || tries == 4 || !clock.Sleep(ctx, 500*time.Millisecond) {
+		if err = p.Check(&reading); p.PowerSensor != "" && !reading.Power.Known {
+			err = errors.New("--power-sensor gives no reading in W or kW")
+		} else if p.TemperatureSensor != "" && !reading.Temperature.Known {
+			err = errors.New("--temperature-sensor gives no reading in °C or °F")
+		}
+		if err == nil || tries == 4 || !clock.Sleep(ctx, 500*time.Millisecond) {
 			return err
 		}
 	}

@@ -68,7 +68,7 @@ func state(kind driver.Kind, r *protocol.Report) string {
 	switch kind {
 	case driver.Charger:
 		return cars[r.Car.State]
-	case driver.Tank:
+	case driver.Tank, driver.Battery:
 		return fmt.Sprintf("%.1f kWh stored", float64(r.Stored)/1000)
 	}
 	return fmt.Sprintf("%.1f °C, resident's setpoint %.1f °C", r.Indoor.C(), r.Setpoint.C())

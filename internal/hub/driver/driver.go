@@ -13,6 +13,9 @@ import (
 // Patience is how long a device has to answer.
 const Patience = 5 * time.Second
 
+// Lease is how long a battery keeps to a Range that is not given again.
+const Lease = protocol.OneMinute
+
 // Kind is what a device is to the hub.
 type Kind string
 
@@ -21,6 +24,7 @@ const (
 	Thermostat Kind = "thermostat"
 	Tank       Kind = "water heater"
 	Charger    Kind = "car charger"
+	Battery    Kind = "battery"
 )
 
 // Driver reaches the devices of one protocol. It connects in the background, and again as often as needed.
@@ -38,6 +42,8 @@ type Found struct {
 	Kind                 Kind
 	// Unfit says why the hub cannot drive it, if it cannot.
 	Unfit string
+	// Needs names the flags that pairing it takes, beyond the usual ones.
+	Needs []string
 }
 
 // Target is what a driver needs to know of a paired device.
@@ -46,6 +52,9 @@ type Target struct {
 	// Secret is what a device that connects to the hub signs in with.
 	Secret string `json:"secret,omitempty"`
 	Supply Supply `json:"supply,omitzero"`
+	// The sensors that go with a device which has none of its own.
+	TemperatureSensor string `json:"temperature_sensor,omitempty"`
+	PowerSensor       string `json:"power_sensor,omitempty"`
 }
 
 // Supply is a charger's wiring. Volts and Amps are for each phase.
@@ -118,9 +127,13 @@ type Reading struct {
 	On         Maybe[bool]
 	RestartsAt Maybe[protocol.CentiC]
 
-	// Taken is the Serial of the order that a charger has, or zero if it may have lost that.
+	// Taken is the Serial of the order that a charger or a battery has, or zero if it may have lost that.
 	Taken uint32
 	Car   Car
+
+	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
+	Charged, Reserved float64
+	HomeLoad          protocol.Watts
 }
 
 // Order is what a device is to do.
@@ -133,4 +146,8 @@ type Order struct {
 	Offers protocol.Schedule
 	Now    protocol.Instant
 	Dated  bool
+	Range  Range
 }
+
+// Range bounds what a battery draws. Below zero it supplies.
+type Range struct{ Least, Most Maybe[protocol.Watts] }

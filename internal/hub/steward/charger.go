@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"time"
+
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
@@ -70,10 +72,28 @@ func (c *charger) step(timer protocol.Millis, _ *driver.Reading, power protocol.
 		} else if now != 0 {
 			car.Stayed = now.Sub(k.Visit.Since)
 		}
+		car.DueIn, car.HasDue = c.dueIn(k.now(timer))
 		car.Given = protocol.WattHours(k.Drawn.Total - k.Visit.Drawn)
 	}
 	c.offer = c.charger.Step(timer, car)
 	return c.offer
+}
+
+// TimeOfDay is the layout of Spec.ReadyBy.
+const TimeOfDay = "15:04"
+
+// dueIn returns the time until the first ReadyBy of the car's stay.
+func (c *charger) dueIn(now protocol.Instant) (protocol.Millis, bool) {
+	clock, err := time.Parse(TimeOfDay, c.spec.ReadyBy)
+	if err != nil || now == 0 {
+		return 0, false
+	}
+	since := c.keeper.Visit.Since.Time().Local()
+	due := time.Date(since.Year(), since.Month(), since.Day(), clock.Hour(), clock.Minute(), 0, 0, time.Local)
+	if due.Before(since) {
+		due = due.AddDate(0, 0, 1)
+	}
+	return protocol.InstantOf(due).Sub(now), true
 }
 
 func (c *charger) order(timer protocol.Millis, leaving bool) (driver.Order, bool) {

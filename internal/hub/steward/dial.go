@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -49,13 +50,22 @@ func (h *hand) theirs(value int32) bool {
 	return !slices.ContainsFunc(d.Given, func(given int32) bool { return h.near(given, value) })
 }
 
+// rounded reports whether a value could be a coarse copy of one of our orders.
+func (h *hand) rounded(value int32) bool {
+	d := &h.keeper.Dial
+	return slices.ContainsFunc(d.Given, func(given int32) bool { return given != d.Own && max(given-value, value-given) <= 2*h.slack })
+}
+
 // see takes the device's setting, and reports whether the resident has changed it against a plan: one that
 // restrains the device now, or for which the hub has changed it. The change is stored by the next call of turn,
 // after the override. A crash between the two then finds the change again, and the override stands once.
 func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
 	d := &h.keeper.Dial
-	h.shown, h.visible = value, true
+	h.shown, h.visible, h.sentAt = value, true, cmp.Or(h.sentAt, timer) // an order from before a crash may be on its way
 	switch n := len(d.Given); {
+	case n > 1 && h.theirs(value) && h.rounded(value):
+		// A thermostat with coarser steps than it claims has rounded our order. Taking that for the resident's would lose their own setting.
+		d.Given, h.keeper.dirty = slices.Insert(d.Given, 0, value), true
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
 		*d, h.wait, h.keeper.dirty = Dial{Own: value, Known: true}, 0, true

@@ -35,9 +35,10 @@ type Start struct {
 type Kept struct {
 	Dial Dial `json:"dial"`
 	// Limited says that the device may be under limits of ours.
-	Limited bool  `json:"limited"`
-	Visit   Visit `json:"visit,omitzero"`
-	Drawn   Tally `json:"drawn"`
+	Limited  bool  `json:"limited"`
+	Visit    Visit `json:"visit,omitzero"`
+	Drawn    Tally `json:"drawn"`
+	Supplied Tally `json:"supplied"`
 	// Mean is the device's recent mean draw, in watts.
 	Mean float64 `json:"mean_w"`
 	// In the machine's run Boot, the dispatcher's time was At when the timer read Timer. At is zero if that was never learned.
@@ -51,7 +52,9 @@ type Kept struct {
 func (k *Kept) Altered() bool { return len(k.Dial.Given) > 0 || k.Limited }
 
 // Detach forgets the equipment, since other equipment may take its place.
-func (k *Kept) Detach() { *k = Kept{Drawn: Tally{Total: k.Drawn.Total, Ceiling: k.Drawn.Ceiling}} }
+func (k *Kept) Detach() {
+	*k = Kept{Drawn: Tally{Total: k.Drawn.Total, Ceiling: k.Drawn.Ceiling}, Supplied: k.Supplied}
+}
 
 // Tally is a lifetime total of energy.
 type Tally struct {
@@ -72,12 +75,12 @@ func (t *Tally) add(counter driver.Maybe[protocol.WattHours], estimate float64) 
 	t.Total, t.Counter = t.Total+estimate, counter
 }
 
-// show returns the total to report, and whether the ceiling had to be raised for it.
-func (t *Tally) show() (total protocol.WattHours, raised bool) {
+// show returns the total to report, and raises the ceiling if need be.
+func (t *Tally) show() protocol.WattHours {
 	if t.shown = max(t.shown, protocol.WattHours(t.Total)); t.shown > t.Ceiling {
-		t.Ceiling, raised = t.shown+tallyLead, true
+		t.Ceiling = t.shown + tallyLead
 	}
-	return t.shown, raised
+	return t.shown
 }
 
 type keeper struct {
@@ -104,7 +107,7 @@ func (k *keeper) now(timer protocol.Millis) protocol.Instant {
 // But its timer outlives the hub's process, and so carries the dispatcher's time across a crash.
 func (k *keeper) boot(start Start) device.Boot {
 	boot := device.Boot{Timer: start.Timer, Tick: lead, Store: start.Store, Memory: start.Memory, Clock: start.Clock, ClockError: start.ClockError}
-	k.Drawn.shown = k.Drawn.Ceiling
+	k.Drawn.shown, k.Supplied.shown = k.Drawn.Ceiling, k.Supplied.Ceiling
 	switch since := start.Timer - k.Timer; {
 	case start.Boot != k.Boot || start.Boot == "" || since < 0:
 		if !k.Stopped && start.Boot != k.Boot {
@@ -121,8 +124,9 @@ func (k *keeper) boot(start Start) device.Boot {
 
 // account adds the totals to a report, and stores them and the time when that is due.
 func (k *keeper) account(timer protocol.Millis, r *protocol.Report) {
-	var due bool
-	r.Drawn, due = k.Drawn.show()
+	ceilings := k.Drawn.Ceiling + k.Supplied.Ceiling
+	r.Drawn, r.Supplied = k.Drawn.show(), k.Supplied.show()
+	due := k.Drawn.Ceiling+k.Supplied.Ceiling > ceilings
 	if r.At != 0 && r.AskTime == 0 {
 		due = due || k.At == 0
 		k.At, k.Timer = r.At, timer

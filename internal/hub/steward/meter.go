@@ -18,6 +18,9 @@ func drawOf(r *driver.Reading, running protocol.Watts, calling bool) protocol.Wa
 	return 0
 }
 
+// catchingUp is how long after its plan a device that nobody watched is taken to run flat out.
+const catchingUp = protocol.Hour
+
 // gap is a time in which nobody watched a device that has no counter. It ended when the timer read until.
 type gap struct {
 	from    protocol.Instant
@@ -31,10 +34,11 @@ func (s *Steward) meter(timer protocol.Millis, r *driver.Reading, power protocol
 	var estimate float64
 	if s.InReach(timer) {
 		estimate = energy(float64(max(s.power, 0)), since)
+		k.Supplied.Total += energy(float64(max(-s.power, 0)), since)
 		k.Mean += (float64(max(power, 0)) - k.Mean) * float64(since) / float64(protocol.Hour)
 	} else if k.At != 0 && (!r.Energy.Known || !k.Drawn.Counter.Known) {
 		if s.gap = (gap{from: k.At, until: timer}); s.Holds() != nil {
-			s.gap.planEnd = s.Holds().End().Start()
+			s.gap.planEnd = s.Holds().End().Start().Add(catchingUp)
 		}
 	}
 	k.Drawn.add(r.Energy, estimate)

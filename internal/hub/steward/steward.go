@@ -36,12 +36,15 @@ type Spec struct {
 	Strips   protocol.Watts  `json:"strips_w,omitempty"`
 	Deadband protocol.CentiC `json:"deadband_centi_c,omitempty"`
 	MinRun   protocol.Millis `json:"min_run_ms,omitempty"`
-	// Capacity is what a tank holds above cold water when it is Hot. It heats by itself at RestartsAt, unless it says otherwise.
+	// Capacity is what a battery holds, or a tank above cold water when it is Hot. It heats by itself at RestartsAt, unless it says otherwise.
 	Capacity   protocol.WattHours `json:"capacity_wh,omitempty"`
 	Hot        protocol.CentiC    `json:"hot_centi_c,omitempty"`
 	RestartsAt protocol.CentiC    `json:"restarts_at_centi_c,omitempty"`
 	// Least is the lowest power that a charger can offer.
 	Least protocol.Watts `json:"least_w,omitempty"`
+	// ReadyBy is the time of day, in the hub's zone, by which its car must be charged, or empty.
+	ReadyBy   string `json:"ready_by,omitempty"`
+	MayExport bool   `json:"may_export,omitempty"`
 }
 
 // Check says why a device that gives a reading could not be held safely, if it could not.
@@ -50,7 +53,7 @@ func (spec *Spec) Check(r *driver.Reading) error {
 	case spec.Kind != driver.Thermostat && spec.Kind != driver.Tank:
 	case !r.Temperature.Known:
 		return errors.New("it gives no temperature")
-	case spec.Kind == driver.Tank && spec.restartsAt(r) < coolestRestart:
+	case spec.Kind == driver.Tank && r.On.Known && spec.restartsAt(r) < coolestRestart:
 		return fmt.Errorf("if the hub died it would stay off; set it to heat by itself at %.0f °C or more", coolestRestart.C())
 	}
 	return nil
@@ -102,6 +105,8 @@ func New(spec Spec, start Start) (*Steward, error) {
 		s.equipment, s.follower, err = newTank(spec, boot, &s.keeper)
 	case driver.Charger:
 		s.equipment, s.follower, err = newCharger(spec, boot, &s.keeper)
+	case driver.Battery:
+		s.equipment, s.follower, err = newBattery(spec, boot, &s.keeper)
 	default:
 		err = fmt.Errorf("%q is no kind of device that this hub knows", spec.Kind)
 	}
@@ -111,8 +116,8 @@ func New(spec Spec, start Start) (*Steward, error) {
 // Observe takes a reading, and returns the order that should follow it, if any.
 func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order, bool) {
 	power, turned := s.equipment.observe(timer, &r)
-	// What happened while nobody watched overrides no plan that has ended since.
-	if plan := s.Holds(); turned && plan != nil && s.keeper.now(timer) < plan.End().Start() {
+	// What happened while nobody watched overrides no episode that has ended since.
+	if plan := s.Holds(); turned && plan != nil && s.keeper.now(timer) < plan.OverrideEnd(s.keeper.At.Minute()).Start() {
 		s.Override(timer)
 	}
 	s.news = s.news || !s.InReach(timer)
@@ -128,7 +133,10 @@ func (s *Steward) InReach(timer protocol.Millis) bool { return s.read && timer-s
 // Step follows the plan, and reports whether to send a report now.
 func (s *Steward) Step(timer protocol.Millis) (reportNow bool) {
 	if s.InReach(timer) {
+		wasRestrained := restrained(s.follower)
 		s.judge(timer, s.equipment.step(timer, &s.reading, s.power))
+		// If the hub dies, its last report is how the operator knows that the device may be held.
+		s.news = s.news || restrained(s.follower) != wasRestrained
 	}
 	return s.news
 }
@@ -178,7 +186,7 @@ func (s *Steward) Report(timer protocol.Millis) *protocol.Report {
 	if s.disobeys && r.Fault == 0 {
 		r.Fault = protocol.FaultDisobeys
 	}
-	if s.disobeys && r.Mode != protocol.ModeOverride {
+	if (s.disobeys || s.leaving && s.Left()) && r.Mode != protocol.ModeOverride {
 		r.Mode = protocol.ModeNormal
 	}
 	s.fillGap(timer, r)

@@ -21,12 +21,17 @@ func (spec *Spec) restartsAt(r *driver.Reading) protocol.CentiC {
 	return spec.RestartsAt
 }
 
+// heldAt returns the setpoint that holds a tank, whose thermostat calls a deadband below that at the latest.
+func (spec *Spec) heldAt(r *driver.Reading) protocol.CentiC {
+	return r.Scale.Up(spec.RestartsAt + tankDeadband)
+}
+
 // heatOf returns the heat that a tank holds in so many degrees.
 func (spec *Spec) heatOf(degrees protocol.CentiC) protocol.WattHours {
 	return spec.Capacity * protocol.WattHours(degrees) / protocol.WattHours(spec.Hot-coldWater)
 }
 
-// tank is held by a switch in its supply, but only while it is known to be warm, and would start by itself once it was not.
+// tank is held by a switch in its supply or by its setpoint, but only while it is known to be warm, and would start by itself once it was not.
 type tank struct {
 	spec Spec
 	tank device.Tank
@@ -47,7 +52,11 @@ func (t *tank) water(r *driver.Reading) device.Water {
 }
 
 func (t *tank) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
-	if t.hand.visible = false; r.On.Known {
+	t.hand.visible, t.hand.slack = false, 0
+	if r.Setpoint.Known {
+		t.hand.slack = setpointSlack
+		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.tank.Follower))
+	} else if r.On.Known {
 		var setting int32
 		if r.On.Value {
 			setting = 1
@@ -55,15 +64,24 @@ func (t *tank) observe(timer protocol.Millis, r *driver.Reading) (power protocol
 		water := t.water(r)
 		turned = t.hand.see(timer, setting, restrained(&t.tank.Follower)) && (water.Stored > water.Floor || !r.On.Value)
 	}
-	return drawOf(r, t.spec.Rated, r.On.Value && t.tank.Calling), turned
+	heats := r.On.Value || r.Setpoint.Value > r.Temperature.Value
+	return drawOf(r, t.spec.Rated, heats && t.tank.Calling), turned
 }
 
-func (t *tank) step(timer protocol.Millis, r *driver.Reading, _ protocol.Watts) protocol.Watts {
+func (t *tank) step(timer protocol.Millis, r *driver.Reading, power protocol.Watts) protocol.Watts {
+	water := t.water(r)
+	if held := t.spec.heldAt(r); r.Setpoint.Known && r.Temperature.Value <= held && power > t.spec.Rated/standbyShare && t.hand.wanted != t.hand.own() {
+		water.Floor = water.Stored + 1 // its own thermostat has begun a floor run
+	}
 	t.hand.wanted = t.hand.own()
-	if t.tank.Step(timer, t.water(r)) || !restrained(&t.tank.Follower) {
+	if t.tank.Step(timer, water) || !restrained(&t.tank.Follower) {
 		return unlimited
 	}
-	if t.spec.Check(r) == nil {
+	switch {
+	case t.spec.Check(r) != nil:
+	case r.Setpoint.Known:
+		t.hand.wanted = min(t.hand.wanted, int32(t.spec.heldAt(r)))
+	default:
 		t.hand.wanted = 0
 	}
 	return 0
@@ -71,7 +89,7 @@ func (t *tank) step(timer protocol.Millis, r *driver.Reading, _ protocol.Watts) 
 
 func (t *tank) order(timer protocol.Millis, leaving bool) (driver.Order, bool) {
 	setting, send := t.hand.turn(timer, leaving)
-	return driver.Order{On: setting != 0}, send
+	return driver.Order{On: setting != 0, Setpoint: protocol.CentiC(setting)}, send
 }
 
 func (t *tank) waiting() bool { return t.hand.waiting() }

@@ -10,7 +10,7 @@ const (
 	// stripsBelow is how far under its setpoint a room is when common thermostats call for strips.
 	stripsBelow protocol.CentiC = 150
 	// setpointSlack covers a setpoint that comes back rounded to another scale.
-	setpointSlack = 20
+	setpointSlack = 30
 )
 
 // thermostat is held by lowering its setpoint.

@@ -1,0 +1,169 @@
+package homeassistant
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+// The bits of supported_features.
+const takesTarget, takesRange = 1, 2
+
+type entity struct {
+	ID         string `json:"entity_id"`
+	State      string
+	Attributes map[string]any
+}
+
+func (e *entity) domain() string {
+	domain, _, _ := strings.Cut(e.ID, ".")
+	return domain
+}
+
+func (e *entity) number(attribute string) driver.Maybe[float64] {
+	return driver.Number(e.Attributes[attribute])
+}
+
+func (e *entity) text(attribute string) string {
+	text, _ := e.Attributes[attribute].(string)
+	return text
+}
+
+func (e *entity) hasMode(wanted ...string) bool {
+	modes, _ := e.Attributes["hvac_modes"].([]any)
+	return slices.ContainsFunc(wanted, func(mode string) bool { return slices.Contains(modes, any(mode)) })
+}
+
+// heatingTarget names the attribute that governs its heating now, if any does. In other modes the same one is a setpoint for cooling, or for frost.
+func (e *entity) heatingTarget() string {
+	switch {
+	case e.State == "off":
+	case e.domain() == "water_heater", e.State == "heat" && e.number("temperature").Known:
+		return "temperature"
+	case e.number("target_temp_low").Known && slices.Contains([]string{"heat", "heat_cool", "auto"}, e.State):
+		return "target_temp_low"
+	case e.State == "auto" && !e.hasMode("cool"):
+		return "temperature"
+	}
+	return ""
+}
+
+// unit is a scale of temperature: Celsius is origin plus degree times a reading.
+type unit struct{ origin, degree, usualStep float64 }
+
+var units = map[string]unit{"°C": {0, 1, 0.5}, "°F": {-32 / 1.8, 1 / 1.8, 1}}
+
+func (u unit) celsius(reading driver.Maybe[float64]) driver.Maybe[protocol.CentiC] {
+	reading.Value = u.origin + u.degree*reading.Value
+	return driver.Scaled[protocol.CentiC](reading, 100)
+}
+
+func (u unit) reading(t protocol.CentiC) float64 {
+	return math.Round(10*(t.C()-u.origin)/u.degree) / 10
+}
+
+// port is a driver.Port.
+type port struct {
+	*Instance
+	target driver.Target
+	last   entity
+	// unit is that of every climate and water-heater entity, as of unitAt.
+	unit   unit
+	unitAt time.Time
+}
+
+// Open implements driver.Driver.
+func (h *Instance) Open(target driver.Target) driver.Port { return &port{Instance: h, target: target} }
+
+func (p *port) state(ctx context.Context, id string) (e entity, err error) {
+	if err = p.call(ctx, "states/"+url.PathEscape(id), nil, &e); errors.Is(err, errNotFound) {
+		err = fmt.Errorf("%s has no entity %s", p.base, id)
+	}
+	return e, err
+}
+
+// sensor returns a sensor's value and unit. One that has failed or gone costs only its reading.
+func (p *port) sensor(ctx context.Context, id string) (driver.Maybe[float64], string) {
+	if id == "" {
+		return driver.Maybe[float64]{}, ""
+	}
+	e, _ := p.state(ctx, id)
+	value, err := strconv.ParseFloat(e.State, 64)
+	return driver.Maybe[float64]{Value: value, Known: err == nil}, e.text("unit_of_measurement")
+}
+
+func (p *port) learnUnit(ctx context.Context) error {
+	if time.Since(p.unitAt) < time.Minute {
+		return nil
+	}
+	var config struct {
+		UnitSystem struct{ Temperature string } `json:"unit_system"`
+	}
+	if err := p.call(ctx, "config", nil, &config); err != nil {
+		return err
+	}
+	if p.unit = units[config.UnitSystem.Temperature]; p.unit.degree == 0 {
+		return fmt.Errorf("%s gives temperatures in %q", p.base, config.UnitSystem.Temperature)
+	}
+	p.unitAt = time.Now()
+	return nil
+}
+
+func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
+	if err = p.learnUnit(ctx); err == nil {
+		p.last, err = p.state(ctx, p.target.Address)
+	}
+	e := &p.last
+	if err == nil && e.State == "unavailable" {
+		err = fmt.Errorf("%s is unavailable", e.ID)
+	}
+	if err != nil {
+		p.unitAt = time.Time{}
+		return r, err
+	}
+	r.Temperature, r.Setpoint = p.unit.celsius(e.number("current_temperature")), p.unit.celsius(e.number(e.heatingTarget()))
+	r.Scale = device.Scale{
+		Origin: p.unit.origin, Step: p.unit.degree * max(e.number("target_temp_step").Value, p.unit.usualStep),
+		Least: p.unit.celsius(e.number("min_temp")).Value, Most: p.unit.celsius(e.number("max_temp")).Value,
+	}
+	if action := e.text("hvac_action"); action != "" {
+		r.Duty = driver.Just(map[string]float64{"heating": 1, "preheating": 1, "defrosting": 1, "cooling": 1, "drying": 1}[action])
+	}
+	if e.domain() == "switch" {
+		r.On = driver.Maybe[bool]{Value: e.State == "on", Known: e.State == "on" || e.State == "off"}
+	}
+	if value, name := p.sensor(ctx, p.target.TemperatureSensor); p.target.TemperatureSensor != "" {
+		value.Known = value.Known && units[name].degree != 0
+		r.Temperature = units[name].celsius(value)
+	}
+	if value, name := p.sensor(ctx, p.target.PowerSensor); name == "W" || name == "kW" {
+		r.Power = driver.Scaled[protocol.Watts](value, map[string]float64{"W": 1, "kW": 1000}[name])
+	}
+	return r, nil
+}
+
+func (p *port) Write(ctx context.Context, order driver.Order) error {
+	e := &p.last
+	service, data := "set_temperature", map[string]any{"entity_id": e.ID}
+	switch target := e.heatingTarget(); {
+	case e.domain() == "switch":
+		service = map[bool]string{true: "turn_on", false: "turn_off"}[order.On]
+	case target == "target_temp_low":
+		data["target_temp_high"] = e.Attributes["target_temp_high"] // the service takes both or neither
+		fallthrough
+	default:
+		data[target] = p.unit.reading(order.Setpoint)
+	}
+	return p.call(ctx, "services/"+e.domain()+"/"+service, data, new(json.RawMessage))
+}

@@ -1,0 +1,56 @@
+package steward
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Orders are lost, late or rounded, the disk fails and the hub crashes, while the resident does nothing.
+func TestNothingThatTheHubDoesIsTakenForTheResident(t *testing.T) {
+	const own = 2100
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		one := func(in int) bool { return random.IntN(in) == 0 }
+		var disk Kept
+		calm := false
+		store := func(k *Kept) error {
+			if !calm && one(10) && seed%3 == 0 {
+				return errors.New("full")
+			}
+			disk, disk.Dial.Given = *k, slices.Clone(k.Dial.Given)
+			return nil
+		}
+		h := hand{keeper: &keeper{store: store}, slack: setpointSlack}
+		shown, onItsWay, wanted := int32(own), int32(0), int32(own)
+		for timer := protocol.Hour; timer < 2*protocol.Hour; timer += 2 * protocol.Second {
+			if calm = timer > 110*protocol.OneMinute; calm {
+				wanted = own
+			} else if one(15) {
+				wanted = []int32{own, 1900, 1950, 2000, 2150}[random.IntN(5)]
+			}
+			if !calm && one(50) {
+				h = hand{keeper: &keeper{Kept: disk, store: store}, slack: setpointSlack}
+			}
+			// The resident's own setting is sent even if that cannot be stored, and after a crash it then looks like an override.
+			if h.see(timer, shown, true) && seed%3 != 0 || h.own() != own {
+				t.Fatalf("seed %d: %d is taken for the resident's, with %+v stored", seed, shown, disk.Dial)
+			}
+			if onItsWay != 0 {
+				shown, onItsWay = onItsWay, 0
+			}
+			h.wanted = wanted
+			if setting, send := h.turn(timer, false); send && (calm || !one(4)) {
+				if onItsWay = setting; seed%2 == 0 {
+					onItsWay = setting / 100 * 100
+				}
+			}
+		}
+		if shown != own || disk.Altered() {
+			t.Fatalf("seed %d: it is left at %d, with %+v stored", seed, shown, disk.Dial)
+		}
+	}
+}

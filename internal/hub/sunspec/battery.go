@@ -1,0 +1,196 @@
+package sunspec
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/simonvetter/modbus"
+
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+// The points of model 124, by their offsets.
+const (
+	storageModel = 124
+
+	wChaMax, storCtlMod, minRsvPct, chaState, outWRte, inWRte, rvrtTms = 0, 3, 5, 6, 10, 11, 13
+	wChaMaxSF, minRsvPctSF, chaStateSF, inOutWRteSF                    = 16, 19, 20, 23
+
+	// The bits of StorCtl_Mod.
+	limitsCharge, limitsDischarge = 1, 2
+)
+
+var meters = []uint16{201, 202, 203, 204, 211, 212, 213, 214}
+
+// battery is a driver.Port.
+type battery struct {
+	place
+	client *modbus.ModbusClient // nil while it is not connected
+	models []model
+	// storage is as last read, and given what the order of that serial left there.
+	storage block
+	given   controls
+	serial  uint32
+}
+
+// controls are the registers that an order sets.
+type controls struct{ mode, out, in, revert uint16 }
+
+// shownBy reports whether a storage model holds them. With no limit in force, the rest means nothing.
+func (c controls) shownBy(storage block) bool {
+	shown := controls{storage[storCtlMod], storage[outWRte], storage[inWRte], storage[rvrtTms]}
+	return shown == c || c.mode == 0 && shown.mode == 0
+}
+
+// find returns the first model that has one of the ids, or a zero one, which reads as empty.
+func (b *battery) find(ids ...uint16) model {
+	if i := slices.IndexFunc(b.models, func(m model) bool { return slices.Contains(ids, m.id) }); i >= 0 {
+		return b.models[i]
+	}
+	return model{}
+}
+
+func (b *battery) Read(context.Context) (r driver.Reading, err error) {
+	if err = b.connect(); err == nil {
+		r, err = b.read()
+	}
+	if err != nil {
+		b.hangUp()
+	}
+	return r, err
+}
+
+func (b *battery) read() (r driver.Reading, err error) {
+	if b.storage, err = b.find(storageModel).read(b.client); err != nil {
+		return r, err
+	}
+	charged := b.storage.unsigned(chaState, chaStateSF)
+	switch revert, _ := b.storage.at(rvrtTms); {
+	case b.storage.unsigned(wChaMax, wChaMaxSF).Value == 0:
+		return r, errors.New("it shows no battery in SunSpec's storage model, 124")
+	case !charged.Known || !b.storage.factor(inOutWRteSF).Known:
+		return r, errors.New("it does not give its charge, or takes no limit on its power")
+	case revert == math.MaxUint16:
+		return r, errors.New("it has no revert timer, so a dead hub would leave it limited")
+	}
+	power, err := b.power()
+	if err != nil {
+		return r, err
+	}
+	grid, err := b.watts(b.find(meters...))
+	if err != nil {
+		return r, err
+	}
+	if !power.Known {
+		return r, errors.New("it does not give its battery's power")
+	} else if !grid.Known {
+		return r, fmt.Errorf("there is no grid meter at unit %d or %d; give its unit in --sunspec", b.unit, b.meter)
+	}
+	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
+	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
+	if b.given.shownBy(b.storage) {
+		r.Taken = b.serial
+	}
+	return r, nil
+}
+
+// watts reads the point W of a meter, an inverter or a battery.
+func (b *battery) watts(m model) (driver.Maybe[float64], error) {
+	points, err := m.read(b.client)
+	switch m.id / 10 {
+	case 10:
+		return points.signed(12, 13), err
+	case 11:
+		return points.float(20), err
+	case 20:
+		return points.signed(16, 20), err
+	case 21:
+		return points.float(26), err
+	}
+	return points.signed(45, 61), err
+}
+
+// power returns what the battery draws. Model 124 does not say, and a hybrid inverter's own figure includes its panels.
+func (b *battery) power() (driver.Maybe[float64], error) {
+	const bankModel, inputsModel = 802, 160
+	source := b.find(bankModel)
+	if source.id == 0 && b.find(inputsModel).id != 0 {
+		inputs, err := b.find(inputsModel).read(b.client)
+		return storageInputs(inputs), err
+	} else if source.id == 0 {
+		source = b.find(101, 102, 103, 111, 112, 113)
+	}
+	supplied, err := b.watts(source)
+	supplied.Value = -supplied.Value
+	return supplied, err
+}
+
+// storageInputs finds the battery among an inverter's inputs, where it is one that charges and one that discharges.
+func storageInputs(inputs block) (drawn driver.Maybe[float64]) {
+	const first, size, label, dcw, dcwSF = 8, 20, 1, 11, 2
+	for at := first; at+size <= len(inputs); at += size {
+		name := strings.ToUpper(strings.ReplaceAll(inputs.text(at+label, 8), " ", ""))
+		for prefix, sign := range map[string]float64{"STCHA": 1, "STDISCHA": -1} {
+			if strings.HasPrefix(name, prefix) {
+				drawn = driver.Just(drawn.Value + sign*inputs.unsigned(at+dcw, dcwSF).Value) // an idle one may give no figure
+			}
+		}
+	}
+	return drawn
+}
+
+// Write gives a range as two rates, in percent of WChaMax. A negative rate of charge makes it discharge, and the other way about.
+func (b *battery) Write(_ context.Context, order driver.Order) error {
+	if b.client == nil {
+		return errors.New("the inverter is not connected")
+	}
+	full, unit := b.storage.unsigned(wChaMax, wChaMaxSF).Value, b.storage.factor(inOutWRteSF).Value
+	c := controls{revert: uint16(driver.Lease / protocol.Second)}
+	rate := func(limit driver.Maybe[protocol.Watts], sign float64, bit uint16) uint16 {
+		percent := 100.0
+		if limit.Known {
+			percent, c.mode = min(max(100*sign*float64(limit.Value)/full, -100), 100), c.mode|bit
+		}
+		return uint16(int16(max(min(percent/unit, math.MaxInt16), -math.MaxInt16))) // towards zero
+	}
+	c.out, c.in = rate(order.Range.Least, -1, limitsDischarge), rate(order.Range.Most, 1, limitsCharge)
+	b.given, b.serial = c, order.Serial
+	m := b.find(storageModel)
+	if c.mode == 0 {
+		return b.explain(errors.Join(m.write(b.client, storCtlMod, 0), m.write(b.client, outWRte, c.out, c.in)))
+	}
+	// No limit goes in before its timer. The rates go together, since an inverter refuses a range whose ends have crossed.
+	err := m.write(b.client, rvrtTms, c.revert)
+	if err == nil {
+		err = b.checkTimer(m, c.revert)
+	}
+	if err == nil {
+		err = m.write(b.client, outWRte, c.out, c.in)
+	}
+	if err == nil {
+		err = m.write(b.client, storCtlMod, c.mode)
+	}
+	return b.explain(err)
+}
+
+// checkTimer reads the timer back, since some inverters accept any write.
+func (b *battery) checkTimer(m model, seconds uint16) error {
+	m.start, m.size = m.start+rvrtTms, 1
+	shown, err := m.read(b.client)
+	if err == nil && shown[0] != seconds {
+		err = errors.New("its revert timer cannot be set")
+	}
+	return err
+}
+
+func (b *battery) explain(err error) error {
+	if err != nil {
+		err = fmt.Errorf("the inverter at %s took no limit: %w; check that it allows control by Modbus", b.host, err)
+	}
+	return err
+}
