@@ -112,6 +112,11 @@ func (c *Client) MoveShards(ctx context.Context, move schema.ShardMove) error {
 	return c.do(ctx, post(pathOf("cluster", "moves"), move))
 }
 
+// SafeToStopSite says whether the cluster can do without every node of a site now.
+func (c *Client) SafeToStopSite(ctx context.Context, name string) (schema.SafeToStop, error) {
+	return fetch[schema.SafeToStop](ctx, c, get(pathOf("cluster", "sites", name, "safe-to-stop"), nil))
+}
+
 // SafeToStop says whether the cluster can do without a server now.
 func (c *Client) SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error) {
 	return fetch[schema.SafeToStop](ctx, c, get(pathOf("cluster", "members", name, "safe-to-stop"), nil))

@@ -29,6 +29,8 @@ type Cluster struct {
 	Gateways   []string `json:"gateways,omitempty" doc:"Those invited and not removed, running or not."`
 	Shards     []Shard  `json:"shards"`
 
+	Sites []Site `json:"sites,omitempty" doc:"The data centres that the nodes name."`
+
 	Time TimeStatus `json:"time"`
 
 	GatewayLinks []GatewayLinks `json:"gateway_links,omitempty" doc:"The state of each of the gateways."`
@@ -36,6 +38,15 @@ type Cluster struct {
 	LastBackup time.Time `json:"last_backup,omitzero" doc:"When the latest backup that was sent whole was taken."`
 
 	Upgrade Upgrade `json:"upgrade"`
+}
+
+// Site is one data centre.
+type Site struct {
+	Name     string   `json:"name"`
+	Servers  []string `json:"servers,omitempty"`
+	Gateways []string `json:"gateways,omitempty" doc:"Those that are up."`
+	Outlived bool     `json:"outlived" doc:"If it were lost now, a majority of the servers would be left, and the other gateways have room for every device."`
+	Reason   string   `json:"reason"`
 }
 
 // Upgrade says where an upgrade stands. None is under way if Level is Latest.
@@ -64,6 +75,7 @@ type GatewayLinks struct {
 type Member struct {
 	Name    string `json:"name"`
 	Address string `json:"address" doc:"For other servers."`
+	Site    string `json:"site,omitempty"`
 	URL     string `json:"url,omitempty" doc:"For operators. Absent until it has been heard."`
 	Version string `json:"version,omitempty"`
 	Format  int    `json:"format,omitempty" doc:"The highest level that it can work at."`
@@ -116,9 +128,10 @@ type ShardMove struct {
 	To     string `json:"to,omitempty" doc:"If absent, each goes to some other server."`
 }
 
-// SafeToStop says whether the cluster can do without a server now.
+// SafeToStop says whether the cluster can do without a server, or a whole site, now.
 type SafeToStop struct {
-	Server string `json:"server"`
+	Server string `json:"server" doc:"Empty if a site was asked about."`
+	Site   string `json:"site,omitempty"`
 	Safe   bool   `json:"safe"`
 	Reason string `json:"reason"`
 }

@@ -33,6 +33,11 @@ const (
 	// A gateway has connectTimeout to answer. On a link that proves slower it gets more, up to longestTimeout.
 	connectTimeout = 15 * time.Second
 	longestTimeout = 8 * time.Minute
+	// A site that has lost its power or its network answers nothing, not even with a reset. So while other gateways
+	// are untried, a host has quickTimeout to answer at all, and what is sent must be taken within unacknowledgedFor.
+	quickTimeout      = 3 * time.Second
+	quickTries        = 6
+	unacknowledgedFor = 20 * time.Second
 )
 
 // Handler is told what happens on a link. Any field may be nil. Calls for one
@@ -137,7 +142,11 @@ func (l *Link) connect() {
 
 // dial shakes hands, and sends CONNECT and SUBSCRIBE together to save a round trip.
 func (l *Link) dial(g gateway) (*poll.Conn, error) {
-	ctx, cancel := context.WithTimeout(l.dialer.ctx, connectTimeout)
+	choice, timeout := len(l.dialer.gateways) > 1, connectTimeout
+	if choice && l.failures < quickTries && l.patience() == connectTimeout {
+		timeout = quickTimeout
+	}
+	ctx, cancel := context.WithTimeout(l.dialer.ctx, timeout)
 	defer cancel()
 	tcp, err := l.dialer.config.Dial(ctx, "tcp", g.address)
 	if err != nil {
@@ -147,6 +156,9 @@ func (l *Link) dial(g gateway) (*poll.Conn, error) {
 	if !ok {
 		tcp.Close()
 		return nil, fmt.Errorf("link: Dial returned a %T, which has no file descriptor", tcp)
+	}
+	if choice {
+		limitUnacknowledged(transport, max(unacknowledgedFor, l.patience()))
 	}
 	ctx, cancel = context.WithTimeout(l.dialer.ctx, l.patience())
 	defer cancel()

@@ -21,6 +21,7 @@ type node struct {
 	config      setup.Config
 	credentials *identity.Credentials
 	log         *slog.Logger
+	dialRelay   dialFunc
 	// certificates is nil on a gateway.
 	certificates *certificates
 	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
@@ -54,7 +55,9 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 	log = log.With("node", config.Name)
 	log.Info("starting", "role", role, "version", build.This().Version, "format", build.This().Format, "simulation", config.Cluster.Clock.Simulated())
 	revoked := make(chan struct{})
-	return &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}, nil
+	n := &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}
+	n.dialRelay = n.relayDial()
+	return n, nil
 }
 
 func (n *node) relays() []string { return relaysIn(n.config) }
@@ -79,7 +82,7 @@ func relaysIn(config setup.Config) (addresses []string) {
 
 // startGateway starts the node's gateway. On a server it reaches local through memory. It leaves so many files to the rest of the node.
 func (n *node) startGateway(local *relay.Hub, kept int) (*gateway.Gateway, error) {
-	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: n.closeRevoked}
+	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: n.closeRevoked, Dial: n.dialRelay, Post: relay.Post{Site: n.config.Site}}
 	if local == nil {
 		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
 	}

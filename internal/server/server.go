@@ -73,6 +73,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 		return err
 	}
 	defer relays.Close()
+	b.Server.Hub.Dial = n.dialRelay
 	go b.Server.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
 	devices, err := n.startGateway(b.Server.Hub, storeFiles())
 	if err != nil {
@@ -144,7 +145,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Latest: secrets.BackupLatest, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
 		Describe: func() host.Description {
-			return host.Description{Relay: n.config.Relay, API: n.config.API, Version: build.This().Version, CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
+			return host.Description{Site: n.config.Site, Relay: n.config.Relay, API: n.config.API, Version: build.This().Version, CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
 		RenewCertificate: n.certificates.renew,
 	}
@@ -160,6 +161,9 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 	}
 	if faults != nil {
 		config.Replica.FS, config.Replica.Dial = faults.Disk, faults.Network.Dial
+		if distance := n.distance(); distance != nil {
+			faults.Network.Underlying = distance.Dial
+		}
 	}
 	return host.Open(config)
 }

@@ -167,8 +167,8 @@ func CountVoters(status replica.Status, without string) (voters, ready int) {
 }
 
 // CountSoundVoters is CountVoters for those that also keep up, and so can be relied on.
-func CountSoundVoters(status replica.Status, without string) (voters, sound int) {
-	return countVoters(status, func(m replica.MemberStatus) bool { return m.Sound() && m.Name != without })
+func CountSoundVoters(status replica.Status, without ...string) (voters, sound int) {
+	return countVoters(status, func(m replica.MemberStatus) bool { return m.Sound() && !slices.Contains(without, m.Name) })
 }
 
 func countVoters(status replica.Status, works func(replica.MemberStatus) bool) (voters, ready int) {

@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -41,6 +42,9 @@ type Description struct {
 	// Format is the highest level that it can work at. GatewayBuilds goes with Gateways.
 	Format        wire.Level    `wire:"900,since5"`
 	GatewayBuilds []build.Build `wire:"901,since5"`
+	// Site is its data centre, if it names one. GatewayPosts goes with Gateways too.
+	Site         string       `wire:"1110,since5"`
+	GatewayPosts []relay.Post `wire:"1111,since5"`
 	// Strayed and Disputed are its replica.Status's.
 	Strayed  []replica.GroupID `wire:"902,since5"`
 	Disputed []replica.GroupID `wire:"903,since5"`

@@ -127,7 +127,7 @@ func (s *Server) refreshControl() error {
 func (s *Server) describeMachine() Description {
 	d := s.config.Describe()
 	d.Gateways = s.Hub.Connected()
-	d.GatewayBuilds = s.Hub.Builds(d.Gateways)
+	d.GatewayBuilds, d.GatewayPosts = s.Hub.Told(d.Gateways)
 	return d
 }
 

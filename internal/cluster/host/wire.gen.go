@@ -97,6 +97,21 @@ func (m *Description) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(5) {
+		if m.Site != "" {
+			w.String(1110, string(m.Site))
+		}
+	}
+	if w.Has(5) {
+		if len(m.GatewayPosts) > 0 {
+			for i := range m.GatewayPosts {
+				at := w.Begin(1111)
+				m.GatewayPosts[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -146,6 +161,13 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 1110:
+			wire.ReadString(r, &m.Site)
+		case 1111:
+			next := wire.Next(r, &m.GatewayPosts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -169,6 +191,8 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.GatewayBuilds)
 	wire.Zero(&m.Strayed)
 	wire.Zero(&m.Disputed)
+	wire.Zero(&m.Site)
+	wire.Zero(&m.GatewayPosts)
 }
 
 // WriteWire is for package wire.

@@ -33,6 +33,10 @@ type Options struct {
 	// and killing a server drops its unsynced writes. With no Origin the clock
 	// stands at Start until it is started through the API.
 	Clock clock.Clock
+	// Sites, if set, says how many of the servers each data centre has. Later nodes are dealt among them likewise.
+	// With a Clock, they are RoundTripMs apart.
+	Sites       []int
+	RoundTripMs float64
 	// FirstPort is the first server's first port; each node gets ten. Zero picks free ones.
 	FirstPort int
 
@@ -110,8 +114,15 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 
 func (c *Cluster) found() (err error) {
 	founders := make([]setup.Founder, max(c.options.Servers, 0))
+	var sites *setup.SimulatedSites
+	if c.options.Sites != nil {
+		sites = &setup.SimulatedSites{RoundTripMs: c.options.RoundTripMs, Of: map[string]string{}}
+	}
 	for i := range founders {
-		founders[i].Name = fmt.Sprintf("server%d", i+1)
+		founders[i].Name, founders[i].Site = fmt.Sprintf("server%d", i+1), c.siteName(i)
+		if sites != nil {
+			sites.Of[founders[i].Name] = founders[i].Site
+		}
 		if founders[i].Addresses, err = c.ports.take(); err != nil {
 			return err
 		}
@@ -120,8 +131,25 @@ func (c *Cluster) found() (err error) {
 		Shards:   cmp.Or(c.options.Shards, setup.DefaultShards),
 		TimeZone: cmp.Or(c.options.TimeZone, "UTC"),
 		Clock:    c.options.Clock,
+		Sites:    sites,
 	}, founders)
 	return err
+}
+
+// SiteOf returns the site of a cluster's node with the given number, from 0, if the sites have so many servers each.
+func SiteOf(servers []int, node int) int {
+	for site := 0; ; site = (site + 1) % len(servers) {
+		if node -= servers[site]; node < 0 {
+			return site
+		}
+	}
+}
+
+func (c *Cluster) siteName(node int) string {
+	if c.options.Sites == nil {
+		return ""
+	}
+	return fmt.Sprintf("site%d", SiteOf(c.options.Sites, node)+1)
 }
 
 // ProfilePath returns the file that holds Profile.
@@ -146,6 +174,7 @@ func (c *Cluster) Add(ctx context.Context, name string, role identity.NodeRole) 
 		return nil, err
 	}
 	dir := filepath.Join(c.options.Dir, name)
+	node.Config.Site = c.siteName(len(c.Nodes()))
 	if err := node.Join(dir); err != nil {
 		return nil, err
 	}

@@ -152,6 +152,15 @@ func (r *run) stopped() bool {
 	})
 }
 
+// CutOff cuts the node's gateway off from other sites, or ends that. The cluster must have a Clock and Sites.
+func (p *Process) CutOff(cut bool) {
+	if cut {
+		p.run().signal(setup.CutOffSignal)
+	} else {
+		p.run().signal(setup.RejoinSignal)
+	}
+}
+
 // Resume wakes a paused process.
 func (p *Process) Resume() { p.run().signal(syscall.SIGCONT) }
 

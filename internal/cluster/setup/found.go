@@ -32,7 +32,7 @@ var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,252}$`)
 type Founder struct {
 	Name string
 	Addresses
-	ListenHost string
+	ListenHost, Site string
 	// Invitation is the number in its certificate. It is zero unless a restore gives it a name that was revoked.
 	Invitation uint64
 }
@@ -82,7 +82,7 @@ func found(dir string, cluster Cluster, secrets Secrets, founders []Founder, fur
 		profile.Servers = append(profile.Servers, "https://"+f.API)
 	}
 	for _, f := range founders {
-		node, err := secrets.Issue(Config{Name: f.Name, Invitation: f.Invitation, Role: identity.Server, Addresses: f.Addresses, ListenHost: f.ListenHost, Servers: contacts, Cluster: cluster})
+		node, err := secrets.Issue(Config{Name: f.Name, Invitation: f.Invitation, Role: identity.Server, Addresses: f.Addresses, ListenHost: f.ListenHost, Site: f.Site, Servers: contacts, Cluster: cluster})
 		if err != nil {
 			return client.Config{}, err
 		}
@@ -117,7 +117,7 @@ func checkFounding(dir string, cluster Cluster, founders []Founder) error {
 	}
 	taken := map[string]bool{}
 	for _, f := range founders {
-		if err := checkName(f.Name); err != nil {
+		if err := errors.Join(checkName(f.Name), CheckSite(f.Site)); err != nil {
 			return err
 		}
 		for _, unique := range []string{f.Name, f.Peer, f.Relay, f.API, f.MQTT} {

@@ -1,6 +1,7 @@
 package setup
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -10,8 +11,9 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 )
 
-// rejoin gives the gateway in dir a new key. What its administrator chose stays: where it listens, and whose its files are.
+// rejoin gives the gateway in dir a new key. What its administrator chose stays: its site, where it listens, and whose its files are.
 func (n Node) rejoin(dir string, old Config) error {
+	n.Config.Site = cmp.Or(n.Config.Site, old.Site)
 	if n.Config.ListenHost == "" {
 		n.Config.ListenHost = old.ListenHost
 	}

@@ -43,6 +43,8 @@ type Config struct {
 	// Invitation is the number of the one with which it joined, by which its certificates are revoked.
 	Invitation uint64 `json:"invitation,omitempty"`
 	Addresses
+	// Site names the data centre that it is in, if the cluster spans several.
+	Site string `json:"site,omitempty"`
 	// ListenHost, if set, is bound in place of each address's own host: 0.0.0.0 behind a NAT, for example.
 	ListenHost string `json:"listen_host,omitempty"`
 	// Servers are the founders, or the members when this node was invited. It learns of the rest from them.
@@ -73,6 +75,8 @@ type Cluster struct {
 	TimeZone string `json:"time_zone"`
 	// Clock is simulated only in a cluster founded for simulation, which also accepts injected faults.
 	Clock clock.Clock `json:"clock,omitzero"`
+	// Sites counts only in such a cluster.
+	Sites *SimulatedSites `json:"simulated_sites,omitempty"`
 }
 
 // Secrets is what every server holds, and no gateway.
@@ -165,7 +169,10 @@ func LoadConfig(dir string) (config Config, err error) {
 		return config, err
 	}
 	if err = decodeJSON(data, &config); err == nil && !config.Checksum.admits(config.sum()) {
-		err = errors.New("its name, role, invitation or cluster has changed, and only addresses may")
+		err = errors.New("its name, role, invitation or cluster has changed, and only its addresses and site may")
+	}
+	if err == nil {
+		err = CheckSite(config.Site)
 	}
 	if err != nil {
 		return config, fmt.Errorf("%s is damaged: %w; put it right, or replace the node with 'rebound cluster add'", path, err)

@@ -68,6 +68,7 @@ func Start(config Config) (*Gateway, error) {
 	// Resuming saves little next to what a ticket costs to make, and would not work across gateways.
 	g.tls.SessionTicketsDisabled = true
 	g.devices = newRegistry(connections, &g.drops)
+	config.Upstream.Post.Room = connections
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = poll.New(g.afterTurn)
 	g.running.Go(g.accept)

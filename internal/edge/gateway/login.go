@@ -38,7 +38,7 @@ func (g *Gateway) accept() {
 			time.Sleep(acceptPause)
 			continue
 		}
-		if g.relay.Servers() == 0 {
+		if g.unavailable() {
 			if time.Since(apologised) < apologyInterval {
 				g.count(mqtt.ServerUnavailable)
 				conn.Close()
@@ -92,6 +92,9 @@ func growStack() {
 
 // logIn starts a session, or returns the mqtt.Reason for not doing so.
 func (g *Gateway) logIn(conn *poll.Conn, connect mqtt.Connect) error {
+	if g.unavailable() {
+		return mqtt.ServerUnavailable
+	}
 	grant, err := g.relay.Authenticate(connect.UserName, connect.Password)
 	switch {
 	case errors.Is(err, relay.ErrRefused):
@@ -124,3 +127,6 @@ func (g *Gateway) logIn(conn *poll.Conn, connect mqtt.Connect) error {
 	g.poller.Attach(conn, s) // the owner is told after the loop's next turn
 	return nil
 }
+
+// unavailable reports whether a device would be better off anywhere else.
+func (g *Gateway) unavailable() bool { return g.relay.Servers() == 0 || g.relay.CutOff() > 0 }

@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
 	"net"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -170,6 +173,31 @@ func TestStrandedDevicesAreSentAwayGradually(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAGatewayThatIsCutOffSendsItsDevicesAwaySoon(t *testing.T) {
+	for name, c := range map[string]struct {
+		silent int
+		away   bool
+	}{"most servers give no sign": {2, true}, "most are merely down": {1, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			servers := []string{"a", "b", "c"}
+			g := &Gateway{relay: relay.Dial(relay.Upstream{Servers: servers, Dial: func(ctx context.Context, _, address string) (net.Conn, error) {
+				if slices.Index(servers, address) >= c.silent {
+					return nil, syscall.ECONNREFUSED
+				}
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}}, nil, new(relay.Drops))}
+			defer g.relay.Close()
+			g.relay.Announce(relay.Grant{}, true)
+			time.Sleep(30 * time.Second)
+			last := &session{gateway: g, grant: relay.Grant{Route: grid.Route{Slot: 63}}}
+			if away := last.grace(30*time.Second) < 0; away != c.away {
+				t.Errorf("%s: the last device is sent away: %t", name, away)
+			}
+		})
+	}
 }
 
 func TestADroppedReportIsNotAcknowledgedBeforeMQTT5(t *testing.T) {

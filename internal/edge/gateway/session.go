@@ -15,8 +15,11 @@ import (
 
 // A gateway that cannot reach a device's owner may be the one that is cut off,
 // so it sends the device elsewhere: after a wait that outlasts any election,
-// and spread out, in case the owner is gone for everyone.
+// and spread out, in case the owner is gone for everyone. One that has
+// signs of being cut off does so sooner, as fast as the others take a surge.
 const (
+	cutOffAfter    = 3 * time.Second
+	cutOffSpread   = 20 * time.Second
 	strandedAfter  = 15 * time.Second
 	strandedSpread = 105 * time.Second
 )
@@ -209,8 +212,8 @@ func (s *session) Tick(now time.Time) time.Duration {
 
 // grace returns the least time until the device is stranded, which is negative if it is.
 func (s *session) grace(age time.Duration) time.Duration {
-	wait := strandedAfter + strandedSpread*time.Duration(s.grant.Slot%64)/64
-	return wait - min(age, s.gateway.relay.Ownerless(s.grant.Shard))
+	place, relay := time.Duration(s.grant.Slot%64), s.gateway.relay
+	return min(strandedAfter+strandedSpread*place/64-min(age, relay.Ownerless(s.grant.Shard)), cutOffAfter+cutOffSpread*place/64-relay.CutOff())
 }
 
 // Closed implements poll.Handler.

@@ -9,6 +9,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -31,6 +32,8 @@ type Upstream struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Local is the hub in this process, if any. It is reached through memory.
 	Local *Hub
+	// Post is told to each server.
+	Post Post
 	// Revoked, if set, is called when a server says that this node's certificate is revoked.
 	Revoked func()
 	// Renewed, if set, is kept fresh by the servers.
@@ -58,13 +61,15 @@ type Client struct {
 	// renewing is held while a certificate is saved, since every server offers one.
 	renewing sync.Mutex
 
-	mu        sync.Mutex
-	dialling  map[string]bool
-	servers   []*serverStream // those that have sent a status
-	shards    map[grid.Shard]*shardQueue
-	speed     float64
-	lastLogin uint64
-	detourDue map[string]time.Time // by address
+	mu          sync.Mutex
+	dialling    map[string]bool
+	servers     []*serverStream // those that have sent a status
+	shards      map[grid.Shard]*shardQueue
+	speed       float64
+	lastLogin   uint64
+	detourDue   map[string]time.Time // by address
+	silent      map[string]bool      // likewise
+	cutOffSince atomic.Pointer[time.Time]
 }
 
 // Dial starts a client, which keeps trying to reach every server until it is closed.
@@ -75,7 +80,7 @@ func Dial(upstream Upstream, devices Devices, drops *Drops) *Client {
 	if upstream.Local != nil {
 		upstream.Servers = append(slices.Clip(upstream.Servers), upstream.Local.address)
 	}
-	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, detourDue: map[string]time.Time{}, shards: map[grid.Shard]*shardQueue{}}
+	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, silent: map[string]bool{}, detourDue: map[string]time.Time{}, shards: map[grid.Shard]*shardQueue{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -100,7 +105,7 @@ func (c *Client) Servers() int {
 func (c *Client) Served() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.ContainsFunc(c.servers, func(s *serverStream) bool { return !s.status.Unready })
+	return c.served()
 }
 
 // Speed returns how many times faster than real time the cluster's clock runs.
@@ -123,6 +128,9 @@ func (c *Client) keepStream(address string) {
 	logged, mismatched := false, false // an outage is logged once, and again if it turns out to be a matter of releases
 	for c.stillWanted(address) {
 		reached, err := c.runStream(address)
+		c.mu.Lock()
+		c.noteFailure(address, err)
+		c.mu.Unlock()
 		if identity.IsRevoked(err) && c.upstream.Revoked != nil {
 			c.upstream.Revoked()
 		}
@@ -159,6 +167,7 @@ func (c *Client) stillWanted(address string) bool {
 	}
 	delete(c.dialling, address)
 	delete(c.detourDue, address)
+	delete(c.silent, address)
 	return false
 }
 
@@ -196,6 +205,8 @@ func (c *Client) setStatus(server *serverStream, s *status) {
 		c.speed = s.Speed
 	}
 	c.discover(s.Servers)
+	delete(c.silent, server.address)
+	c.reckonCutOff()
 	c.chooseOwners()
 }
 

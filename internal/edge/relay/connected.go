@@ -8,10 +8,13 @@ import (
 )
 
 // identify notes the name in the gateway's certificate. It must follow a read, which completes the handshake.
-func (g *gatewayStream) identify(told *build.Build) {
+func (g *gatewayStream) identify(told *build.Build, post *Post) {
 	if conn, secure := g.conn.(*tls.Conn); secure && g.name.Load() == nil {
 		if told != nil {
 			g.build = *told
+		}
+		if post != nil {
+			g.post = *post
 		}
 		if chain := conn.ConnectionState().PeerCertificates; len(chain) > 0 {
 			g.name.Store(&chain[0].Subject.CommonName)
@@ -32,22 +35,24 @@ func (h *Hub) Connected() (names []string) {
 	return slices.Compact(names)
 }
 
-// Builds returns what each of some gateways runs. That is zero for one that has not said, or is not connected.
-func (h *Hub) Builds(names []string) []build.Build {
+// Told returns what each of some gateways runs, and where. Both are zero for one that has not said, or is not connected.
+func (h *Hub) Told(names []string) ([]build.Build, []Post) {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	told := map[string]build.Build{}
+	told := map[string]*gatewayStream{}
 	for gateway := range h.gateways {
 		// One that has just gone back to an earlier release may still have a stream from before.
 		if name := gateway.name.Load(); name != nil {
-			if other, twice := told[*name]; !twice || gateway.build.Format < other.Format {
-				told[*name] = gateway.build
+			if other, twice := told[*name]; !twice || gateway.build.Format < other.build.Format {
+				told[*name] = gateway
 			}
 		}
 	}
-	builds := make([]build.Build, len(names))
+	builds, posts := make([]build.Build, len(names)), make([]Post, len(names))
 	for i, name := range names {
-		builds[i] = told[name]
+		if gateway := told[name]; gateway != nil {
+			builds[i], posts[i] = gateway.build, gateway.post
+		}
 	}
-	return builds
+	return builds, posts
 }

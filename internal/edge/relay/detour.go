@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/quiet"
 )
 
 // A gateway that has no link to a server asks another to pass its connection on. It says so by the name in its
@@ -165,7 +164,7 @@ func (h *Hub) passOn(caller net.Conn) {
 	}
 	ctx, cancel := context.WithTimeout(h.ctx, silenceLimit)
 	defer cancel()
-	server, err := quiet.Dial(ctx, "tcp", string(address))
+	server, err := h.Dial(ctx, "tcp", string(address))
 	if err != nil {
 		return
 	}

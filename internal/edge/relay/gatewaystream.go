@@ -24,6 +24,7 @@ type gatewayStream struct {
 	hub      *Hub
 	name     atomic.Pointer[string] // nil until it has been heard over a link of its own
 	build    build.Build            // is set before name
+	post     Post
 	detoured bool
 
 	hasDownlinks atomic.Bool
@@ -87,7 +88,7 @@ func (g *gatewayStream) receive(frame []byte) error {
 	g.renew(message.Certificate)
 	g.detoured = g.detoured || message.Detoured
 	if !g.detoured {
-		g.identify(message.Build)
+		g.identify(message.Build, message.Post)
 	}
 	g.authenticate(message.Logins)
 	directory := g.hub.directory(message.Shard)

@@ -9,12 +9,16 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
 // Hub is a server's end of the relay. Its methods are safe for concurrent use, and never wait for the network.
 type Hub struct {
+	// Dial makes the connections of detours. It may be replaced before Serve.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+
 	cluster Cluster
 	address string
 	renew   Renewer
@@ -38,7 +42,7 @@ type Hub struct {
 func NewHub(cluster Cluster, address string) *Hub {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &Hub{
-		cluster: cluster, address: address, ctx: ctx, cancel: cancel,
+		Dial: quiet.Dial, cluster: cluster, address: address, ctx: ctx, cancel: cancel,
 		owned: map[grid.Shard]*directory{}, gateways: map[*gatewayStream]struct{}{},
 	}
 }

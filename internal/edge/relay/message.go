@@ -17,8 +17,15 @@ type upward struct {
 	Certificate *term      `wire:"20"`
 	// Detoured means that the stream passes through another server.
 	Detoured bool `wire:"160"`
-	// Build is in a stream's first frame.
+	// Build and Post are in a stream's first frame.
 	Build *build.Build `wire:"900,since5"`
+	Post  *Post        `wire:"1110,since5"`
+}
+
+// Post says where a gateway stands, and how many connections it has room for.
+type Post struct {
+	Site string `wire:"1"`
+	Room int    `wire:"2"`
 }
 
 // downward is one frame from a server. An empty one is a heartbeat.

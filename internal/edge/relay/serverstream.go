@@ -100,7 +100,7 @@ func (s *serverStream) collect(b []byte) []byte {
 	defer s.client.mu.Unlock()
 	first := upward{Logins: s.logins, Certificate: s.termDue(), Detoured: s.detoured}
 	if !s.toldBuild {
-		first.Build, s.toldBuild = new(build.This()), true
+		first.Build, first.Post, s.toldBuild = new(build.This()), &s.client.upstream.Post, true
 	}
 	b = appendFrame(b, &first)
 	s.logins, s.hasUrgent, s.hasRoutine = nil, false, false

@@ -10,6 +10,7 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Grant),
+		new(Post),
 		new(claim),
 		new(downward),
 		new(login),
@@ -59,6 +60,36 @@ func (m *Grant) ClearWire() {
 	m.Route.ClearWire()
 	wire.Zero(&m.Serial)
 	wire.Zero(&m.Mark)
+}
+
+// WriteWire is for package wire.
+func (m *Post) WriteWire(w *wire.Writer) {
+	if m.Site != "" {
+		w.String(1, string(m.Site))
+	}
+	if m.Room != 0 {
+		w.Int(2, int64(m.Room))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Post) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Site)
+		case 2:
+			wire.ReadInt(r, &m.Room)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Post) ClearWire() {
+	wire.Zero(&m.Site)
+	wire.Zero(&m.Room)
 }
 
 // WriteWire is for package wire.
@@ -370,6 +401,13 @@ func (m *upward) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(5) {
+		if m.Post != nil {
+			at := w.Begin(1110)
+			m.Post.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -404,6 +442,11 @@ func (m *upward) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Build.ReadWire(r)
 			r.Leave(end)
+		case 1110:
+			wire.New(&m.Post)
+			end := r.Enter()
+			m.Post.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -420,6 +463,7 @@ func (m *upward) ClearWire() {
 	wire.Zero(&m.Certificate)
 	wire.Zero(&m.Detoured)
 	wire.Zero(&m.Build)
+	wire.Zero(&m.Post)
 }
 
 // WriteWire is for package wire.

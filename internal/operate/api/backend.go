@@ -158,6 +158,7 @@ type Cluster interface {
 	DrainMember(ctx context.Context, by, name string, drain bool) error
 	RemoveMember(ctx context.Context, by, name string) error
 	MoveShards(ctx context.Context, by string, move schema.ShardMove) error
+	SafeToStopSite(ctx context.Context, name string) (schema.SafeToStop, error)
 	SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error)
 	// ForceGate acts on this server, and works while it is gated. Without acceptLoss it only reports.
 	ForceGate(ctx context.Context, by string, acceptLoss bool) (schema.Gate, error)

@@ -21,6 +21,10 @@ func (s *service) routeCluster() {
 		func(ctx context.Context, in *namePath) (schema.SafeToStop, error) {
 			return s.backend.SafeToStop(ctx, in.Name)
 		})
+	answer(s, operation("GET /v1/cluster/sites/{name}/safe-to-stop", schema.RoleViewer, "safe-to-stop-site", "Ask whether a whole site can be stopped now"),
+		func(ctx context.Context, in *namePath) (schema.SafeToStop, error) {
+			return s.backend.SafeToStopSite(ctx, in.Name)
+		})
 	answer(s, operation("POST /v1/cluster/members", schema.RoleAdmin, "add-member", "Invite a new node"),
 		func(ctx context.Context, in *body[schema.NewMember]) (schema.Invitation, error) {
 			return s.backend.AddMember(ctx, caller(ctx), in.Body)

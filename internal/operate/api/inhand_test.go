@@ -255,3 +255,7 @@ func (b *slowReads) Ledger(context.Context, string, schema.Span) (none schema.Le
 func (b *slowReads) Shelf(context.Context) (none control.Shelf, _ error) {
 	return none, b.work()
 }
+
+func (b *slowReads) SafeToStopSite(ctx context.Context, name string) (schema.SafeToStop, error) {
+	return b.SafeToStop(ctx, name)
+}

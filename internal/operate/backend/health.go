@@ -123,29 +123,6 @@ func Leaderless(status replica.Status) (n int) {
 	return n
 }
 
-// SafeToStop implements api.Cluster.
-func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error) {
-	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
-		return schema.SafeToStop{}, err
-	}
-	status := b.Host.RollCall(ctx)
-	if _, err := member(status, name); err != nil {
-		return schema.SafeToStop{}, err
-	}
-	voters, ready := host.CountSoundVoters(status, name)
-	verdict := schema.SafeToStop{Server: name, Safe: ready >= replica.Majority(voters)}
-	verdict.Reason = fmt.Sprintf("%d of %d servers would be left up and in touch, and a majority is %d", ready, voters, replica.Majority(voters))
-	for _, m := range status.Members {
-		if trouble(m) != "" && m.Name != name {
-			verdict.Reason += "; " + trouble(m)
-		}
-		if verdict.Safe && m.Stage != replica.Voting && m.Name != name {
-			verdict.Safe, verdict.Reason = false, fmt.Sprintf("%s is still %v, so the majority is changing", m.Name, m.Stage)
-		}
-	}
-	return verdict, nil
-}
-
 // member returns the newest member with a name. An older one is on its way out.
 func member(status replica.Status, name string) (replica.MemberStatus, error) {
 	for _, m := range slices.Backward(status.Members) {
@@ -168,11 +145,12 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		cluster.Shards = s.Directory.Placement()
 	})
 	cluster.GatewayLinks, cluster.Upgrade = b.GatewayLinks(), b.upgrade(status.Members)
+	cluster.Sites = b.layout(status).sites()
 	cluster.Time = b.Host.TimeStatus()
 	for _, m := range status.Members {
 		said := b.Host.Description(m.ID)
 		row := schema.Member{
-			Name: m.Name, Address: m.Address, Version: said.Version,
+			Name: m.Name, Address: m.Address, Site: said.Site, Version: said.Version,
 			Up: m.Reachable, Voter: m.Stage == replica.Voting, Gated: m.Reachable && !m.Ready && !m.Hung, DiskHung: m.Hung, Draining: m.Draining,
 			Control: status.Groups[host.ControlGroup].Leader == m.ID,
 		}

@@ -17,7 +17,7 @@ func newClusterCommand() *cobra.Command {
 	return family("cluster", "Inspect, grow, shrink and back up the cluster",
 		timed(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
 		remote(&cobra.Command{Use: "shards", Short: "List the shards and their owners"}, showShards),
-		onMember("safe-to-stop", "Ask whether a server can be stopped now; the exit status is 0 only if so", askSafeToStop),
+		newSafeToStopCommand(),
 		onMember("drain", "Move all ownership off a server, and keep it off", func(s *session, name string) error {
 			return s.done(s.DrainMember(s.ctx, name, true), "%s is draining. It still votes.", name)
 		}),
@@ -68,6 +68,13 @@ func showCluster(s *session, _ []string) error {
 			})
 			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
 		}
+		if len(cluster.Sites) > 0 {
+			p.gap()
+			p.heading("SITE", "NODES", "IF IT WERE LOST NOW")
+		}
+		for _, site := range cluster.Sites {
+			p.row(site.Name, strings.Join(slices.Concat(site.Servers, site.Gateways), ", "), map[bool]string{true: "outlived: ", false: "NOT outlived: "}[site.Outlived]+site.Reason)
+		}
 		p.gap()
 		writeTimeStatus(p, cluster.Time)
 		p.line("Last backup: %s", s.local(cluster.LastBackup))
@@ -93,17 +100,26 @@ func showShards(s *session, _ []string) error {
 	})
 }
 
-func askSafeToStop(s *session, name string) error {
-	answer, err := s.SafeToStop(s.ctx, name)
-	err = s.show(answer, err, func(p page) {
-		if answer.Safe {
-			p.line("It is safe to stop %s: %s.", name, answer.Reason)
+func newSafeToStopCommand() *cobra.Command {
+	var site bool
+	command := onMember("safe-to-stop", "Ask whether a server can be stopped now; the exit status is 0 only if so", func(s *session, name string) error {
+		ask := s.SafeToStop
+		if site {
+			ask = s.SafeToStopSite
 		}
+		answer, err := ask(s.ctx, name)
+		err = s.show(answer, err, func(p page) {
+			if answer.Safe {
+				p.line("It is safe to stop %s: %s.", name, answer.Reason)
+			}
+		})
+		if err == nil && !answer.Safe {
+			return fmt.Errorf("it is not safe to stop %s: %s", name, answer.Reason)
+		}
+		return err
 	})
-	if err == nil && !answer.Safe {
-		return fmt.Errorf("it is not safe to stop %s: %s", name, answer.Reason)
-	}
-	return err
+	command.Flags().BoolVar(&site, "site", false, "the name is a site's, all of whose nodes would stop")
+	return command
 }
 
 func removeMember(s *session, name string) error {

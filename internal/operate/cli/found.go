@@ -3,8 +3,10 @@ package cli
 import (
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,6 +57,7 @@ func founding(command *cobra.Command, found func(dir string, founders []setup.Fo
 	servers := flags.StringArray("server", []string{defaultServerName + "=127.0.0.1"},
 		fmt.Sprintf("`name=host[:port]` of a server, which takes four ports from %d or the one given; repeat for each", setup.DefaultPort))
 	listen := flags.String("listen", "", listenUsage)
+	sites := flags.StringToString("site", nil, "`server=site` names the data centre that a server is in; repeat for each")
 	command.RunE = func(command *cobra.Command, args []string) error {
 		var founders []setup.Founder
 		for _, server := range *servers {
@@ -63,7 +66,11 @@ func founding(command *cobra.Command, found func(dir string, founders []setup.Fo
 			if err != nil {
 				return exitError{2, fmt.Errorf("--server %s is not name=host[:port]: %w", server, err)}
 			}
-			founders = append(founders, setup.Founder{Name: name, Addresses: addresses, ListenHost: *listen})
+			founders = append(founders, setup.Founder{Name: name, Addresses: addresses, ListenHost: *listen, Site: (*sites)[name]})
+			delete(*sites, name)
+		}
+		if len(*sites) > 0 {
+			return exitError{2, fmt.Errorf("--site: no --server is named %s", slices.Sorted(maps.Keys(*sites))[0])}
 		}
 		if err := found(*dir, founders, args); err != nil {
 			return err
@@ -80,7 +87,7 @@ func founding(command *cobra.Command, found func(dir string, founders []setup.Fo
 }
 
 func newJoinCommand() *cobra.Command {
-	var dir, listen string
+	var dir, listen, site string
 	command := &cobra.Command{
 		Use: "join INVITATION-FILE", Short: "Make a new node's directory from an invitation; - reads standard input", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
@@ -88,7 +95,10 @@ func newJoinCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			node.Config.ListenHost = listen
+			if err := setup.CheckSite(site); err != nil {
+				return exitError{2, err}
+			}
+			node.Config.ListenHost, node.Config.Site = listen, site
 			if err := node.Join(dir); err != nil {
 				return err
 			}
@@ -98,6 +108,7 @@ func newJoinCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the `directory` to make")
 	command.Flags().StringVar(&listen, "listen", "", listenUsage)
+	command.Flags().StringVar(&site, "site", "", "the `name` of the data centre that it is in")
 	return required(command, "dir")
 }
 

@@ -174,6 +174,9 @@ func (d *Directory) Resolve(scope schema.Scope) (Reach, error) {
 	return reach, nil
 }
 
+// EnrolledDevices counts the present devices of enrolled homes.
+func (d *Directory) EnrolledDevices() int { return d.enrolledDevices }
+
 // DevicesIn lists the devices of the enrolled homes within reach.
 func (d *Directory) DevicesIn(reach Reach) []string {
 	var ids []string

@@ -40,13 +40,19 @@ func (s *servers) perform(d *desk, index int) error {
 		})
 	}
 	if step.Do == scenario.PartitionServers {
-		cut := &split{chosen, step.OneWay}
+		cut := &split{cutOff: chosen, oneWay: step.OneWay}
+		if step.Which.Pick == scenario.PickSite {
+			cut.gateways = s.withGateways(chosen)
+		}
 		undoAfter(step.ForS, func() error {
 			s.locked(func() { s.splits = slices.DeleteFunc(s.splits, func(sp *split) bool { return sp == cut }) })
 			return s.applySplits()
 		})
 		s.locked(func() { s.splits = append(s.splits, cut) })
 		return s.applySplits()
+	}
+	if step.Which.Pick == scenario.PickSite && slices.Contains([]scenario.Action{scenario.KillServers, scenario.PowerLossServers, scenario.PauseServers}, step.Do) {
+		chosen = s.withGateways(chosen)
 	}
 	results := make(chan error)
 	for _, p := range chosen {
@@ -101,8 +107,15 @@ func (s *servers) setPaused(p *local.Process, change int) {
 	})
 }
 
-// applySplits tells each server whom it may not send to.
+// applySplits tells each node whom it may not send to.
 func (s *servers) applySplits() (err error) {
+	for _, p := range s.cluster.Nodes() {
+		if p.Site != "" {
+			s.locked(func() {
+				p.CutOff(slices.ContainsFunc(s.splits, func(sp *split) bool { return slices.Contains(sp.gateways, p) }))
+			})
+		}
+	}
 	members := s.members()
 	for _, from := range members {
 		block := []string{}

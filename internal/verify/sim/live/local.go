@@ -95,6 +95,9 @@ func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cl
 	spec := options.Cluster
 	spec.Dir = filepath.Join(options.Out, "cluster")
 	spec.Servers = w.Run.Servers
+	if sites := w.Run.Sites; sites != nil {
+		spec.Sites, spec.RoundTripMs = sites.Servers, sites.RoundTripMS
+	}
 	spec.TimeZone = w.Run.TimeZone
 	spec.Clock = ClockFor(w)
 	if err := clearCluster(spec.Dir); err != nil {

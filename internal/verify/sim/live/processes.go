@@ -16,7 +16,7 @@ const (
 )
 
 // processesFor returns how many simulator and gateway processes the open-file limit
-// needs for a world. The gateways suffice with only a majority of the servers up.
+// needs for a world.
 func processesFor(w *world.World) (parts, gateways int, err error) {
 	var files syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
@@ -33,7 +33,7 @@ func processesFor(w *world.World) (parts, gateways int, err error) {
 	for parts = needed; parts < len(devices) && fullestPart(w, devices, parts) > each; {
 		parts++
 	}
-	return parts, max(needed-(w.Run.Servers+1)/2, 0), nil
+	return parts, gatewaysFor(&w.Run, needed), nil
 }
 
 func fullestPart(w *world.World, devices []int, parts int) (most int) {

@@ -28,6 +28,8 @@ type servers struct {
 type split struct {
 	cutOff []*local.Process
 	oneWay bool
+	// gateways are the nodes whose gateways are cut off too, as a whole site's are.
+	gateways []*local.Process
 }
 
 func newServers(cluster *local.Cluster) *servers {
@@ -106,12 +108,16 @@ func (s *servers) pick(d *desk, index int) ([]*local.Process, error) {
 				weight[p.Name] = 1
 			}
 		}
-	case "busiest":
+	case "busiest", scenario.PickSite:
 		if err := s.weigh(d, which.Scope, weight); err != nil {
 			return nil, err
 		}
 	}
 	slices.SortStableFunc(candidates, func(a, b *local.Process) int { return cmp.Compare(weight[b.Name], weight[a.Name]) })
+	if which.Pick == scenario.PickSite && len(candidates) > 0 {
+		site := candidates[0].Site
+		return slices.DeleteFunc(candidates, func(p *local.Process) bool { return p.Site != site }), nil
+	}
 	return candidates[:min(which.Count, len(candidates))], nil
 }
 

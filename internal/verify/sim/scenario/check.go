@@ -43,6 +43,15 @@ func (c checker) checkRun() (err error) {
 	if c.Location, err = localtime.NewZone(c.Run.TimeZone); err != nil {
 		return c.errorAt("run.time_zone", "%q is not a time zone such as America/New_York", c.Run.TimeZone)
 	}
+	if sites := c.Run.Sites; sites != nil {
+		if len(sites.Servers) == 0 {
+			return c.errorAt("run.sites.servers", "say how many servers each site has, such as [2, 2, 1]")
+		}
+		c.Run.Servers = 0
+		for _, servers := range sites.Servers {
+			c.Run.Servers += servers
+		}
+	}
 	c.Start, c.End = c.Instant(c.Run.Start).Minute().Start(), nextWholeMinute(c.Instant(c.Run.End))
 	if c.End <= c.Start || c.End.Sub(c.Start) > maxDays*24*protocol.Hour {
 		return c.errorAt("run.end", "%s must be after the start, %s, by at most %d days", c.Run.End, c.Run.Start, maxDays)
@@ -172,6 +181,9 @@ func (c checker) checkTimeline() error {
 	for _, step := range c.Timeline {
 		if step.With != "" && !slices.ContainsFunc(c.Timeline, func(other Step) bool { return other.books(&step) }) {
 			return &Error{step.Line, "with", fmt.Sprintf("no call of an event %q has the same at, and no with of its own", step.With)}
+		}
+		if step.Which.Pick == PickSite && c.Run.Sites == nil {
+			return &Error{step.Line, "which", "pick: site needs run.sites"}
 		}
 		first := &step
 		for hops := 0; first.At.After != ""; hops++ {

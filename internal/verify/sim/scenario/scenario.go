@@ -44,7 +44,14 @@ type Run struct {
 	Date     Date    `key:"date"` // of day 1
 	TimeZone string  `key:"time_zone"`
 	Speedup  float64 `key:"clock_speedup_x" range:"0.01,100000"`
-	Servers  int     `key:"servers" range:"1,99"`
+	Servers  int     `key:"servers" range:"1,99"` // the sum of Sites', if there are any
+	Sites    *Sites  `key:"sites"`
+}
+
+// Sites says how many servers each data centre has, and how far any two are apart. Gateways divide among them likewise.
+type Sites struct {
+	Servers     []int   `key:"servers" required:"true" range:"1,99"`
+	RoundTripMS float64 `key:"round_trip_ms" range:"0,10000"`
 }
 
 // Weather is the true outdoor temperature, and how wrong its forecast is.

@@ -166,7 +166,7 @@ var words = map[string][]string{
 	"connections": {"silent", "reset"},
 	"clock":       {"kept", "lost"},
 	"disks":       {"kept", "empty", "old"},
-	"pick":        {"random", "busiest", "last_called"},
+	"pick":        {"random", "busiest", "last_called", PickSite},
 }
 
 func checkWords(entries []entry) error {
@@ -275,10 +275,13 @@ func (s *Scope) decode(v value) error {
 	return nil
 }
 
+// PickSite takes every server and gateway in the busiest server's site.
+const PickSite = "site"
+
 // Which chooses servers.
 type Which struct {
 	All   bool
-	Pick  string `key:"pick"` // random, busiest or last_called
+	Pick  string `key:"pick"` // random, busiest, last_called or site
 	Count int    `key:"count" range:"1,99"`
 	Scope Scope  `key:"scope"`
 }

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/chance"
+	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/timed"
 	"northmere.example/rebound/protocol"
 )
@@ -32,9 +34,11 @@ type cluster struct {
 	noMajority []judge.Span
 	lastCalled *server
 	partitions int
+	roundTrip  protocol.Millis // between sites
 }
 
 type server struct {
+	site int
 	// It takes no part before it is up again, and does not vote until it has caught up.
 	upAt, caughtUpAt protocol.Instant
 	// Until apartUntil it reaches only servers on the same side.
@@ -65,6 +69,17 @@ func newCluster(servers, groups int, now protocol.Instant, stream chance.Stream)
 		c.seats[i].fillAt = now
 	}
 	c.advance(now)
+	return c
+}
+
+// spread puts the servers in their sites.
+func (c *cluster) spread(sites *scenario.Sites) *cluster {
+	if sites != nil && len(sites.Servers) > 1 {
+		c.roundTrip = protocol.Millis(sites.RoundTripMS)
+		for i, s := range c.servers {
+			s.site = local.SiteOf(sites.Servers, i)
+		}
+	}
 	return c
 }
 
@@ -159,7 +174,7 @@ func (c *cluster) commitDelay() protocol.Millis {
 		}
 	}
 	slices.Sort(syncs[:len(c.working)])
-	return 2*hop + syncs[len(c.servers)/2]
+	return max(2*hop, c.roundTrip) + syncs[len(c.servers)/2]
 }
 
 func (c *cluster) seatsOf(s *server) (count int) {
@@ -197,7 +212,7 @@ func (c *cluster) move(group int) {
 // heal gives every group an owner at once, so that the record can be read after the run.
 func (c *cluster) heal() {
 	for _, s := range c.servers {
-		*s = server{stepped: s.stepped, skew: s.skew}
+		*s = server{site: s.site, stepped: s.stepped, skew: s.skew}
 	}
 	for i := range c.seats {
 		c.seats[i].fillAt = c.now

@@ -70,7 +70,7 @@ func (c *cluster) choose(which scenario.Which, inScope []int) []*server {
 	}
 	merit := map[*server]int{}
 	switch which.Pick {
-	case "busiest":
+	case "busiest", scenario.PickSite:
 		for group, s := range c.seats {
 			merit[s.owner] += inScope[group]
 		}
@@ -80,6 +80,9 @@ func (c *cluster) choose(which scenario.Which, inScope []int) []*server {
 	slices.SortStableFunc(servers, func(a, b *server) int {
 		return cmp.Or(merit[b]-merit[a], cmp.Compare(max(a.upAt, c.now), max(b.upAt, c.now)))
 	})
+	if site := servers[0].site; which.Pick == scenario.PickSite {
+		return slices.DeleteFunc(servers, func(s *server) bool { return s.site != site })
+	}
 	return servers[:min(which.Count, len(servers))]
 }
 
@@ -115,7 +118,7 @@ func (c *cluster) join(replaced *server) {
 			c.join(replaced)
 			return
 		}
-		c.servers = append(c.servers, &server{})
+		c.servers = append(c.servers, &server{site: cmp.Or(replaced, c.servers[0]).site})
 		c.after(0, func() { c.leave(replaced) })
 	})
 }

@@ -51,7 +51,7 @@ type product struct {
 func newProduct(s *simulation) *product {
 	root, log := chance.New(s.world.Seed).Named("servers"), slog.New(slog.DiscardHandler)
 	p := &product{
-		simulation: s, cluster: newCluster(s.world.Run.Servers, shardCount+1, s.now, root),
+		simulation: s, cluster: newCluster(s.world.Run.Servers, shardCount+1, s.now, root).spread(s.world.Run.Sites),
 		log: commitLog{chance: root.For(0)}, rows: rows{}, changed: make(chan struct{}),
 	}
 	for number := 1; number <= shardCount; number++ {

@@ -6,7 +6,7 @@ import { number } from '../format.js';
 import { badge, heading, panel, table } from '../widgets.js';
 
 export async function cluster() {
-  const { health, members, shards, generation, time, gateway_links: gateways } = await api.cluster();
+  const { health, members, shards, generation, time, sites, gateway_links: gateways } = await api.cluster();
   return [
     heading('Cluster', `As ${health.server} sees it · generation ${generation}`),
     panel('Servers', `${health.servers_up} of ${health.servers} up${time.doubt ? ` · the time is not known, since ${time.doubt}` : ''}`, table(members, {
@@ -25,6 +25,11 @@ export async function cluster() {
       '#Transformers': member => number(member.transformers),
       Version: member => member.version ?? '–',
       'Certificate ends': member => member.certificate_expires?.slice(0, 10) ?? '–',
+    })),
+    sites && panel('Sites', '', table(sites, {
+      Site: site => site.name,
+      Nodes: site => h('span.prose', {}, [...site.servers ?? [], ...site.gateways ?? []].join(', ')),
+      'If it were lost now': site => [site.outlived ? badge('outlived', 'good') : badge('not outlived', 'warning'), h('span.prose', {}, site.reason)],
     })),
     gateways && panel('Gateways', '', table(gateways, {
       Gateway: gateway => gateway.name,

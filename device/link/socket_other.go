@@ -2,6 +2,11 @@
 
 package link
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 func sharePorts(string, string, syscall.RawConn) error { return nil }
+
+func limitUnacknowledged(syscall.Conn, time.Duration) {}
