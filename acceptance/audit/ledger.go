@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -212,7 +211,7 @@ func (l *ledger) mostFreed(rated map[string]protocol.Watts, now protocol.Minute)
 }
 
 // charge returns one device's part: the largest cap among the plans that it may
-// hold, and its full load from the earliest restart slot through the latest.
+// hold, and its full load from the earliest restart slot through the latest of each episode.
 func charge(plans []*protocol.Plan, now protocol.Minute) []protocol.Watts {
 	var byMinute []protocol.Watts
 	raise := func(from, until protocol.Minute, watts protocol.Watts) {
@@ -223,8 +222,14 @@ func charge(plans []*protocol.Plan, now protocol.Minute) []protocol.Watts {
 			byMinute[m-now] = max(byMinute[m-now], watts)
 		}
 	}
-	var full protocol.Watts
-	earliest, latest := protocol.Minute(math.MaxInt32), protocol.Minute(0)
+	var ends []protocol.Minute // of the earlier episodes, which divide the cuts
+	for _, plan := range plans {
+		for _, e := range plan.Earlier {
+			ends = append(ends, e.End)
+		}
+	}
+	slices.Sort(ends)
+	slots, full := make([][]protocol.Minute, len(ends)+1), make([]protocol.Watts, len(ends)+1)
 	for _, plan := range plans {
 		if endOf(plan.Caps) <= now {
 			continue
@@ -232,11 +237,16 @@ func charge(plans []*protocol.Plan, now protocol.Minute) []protocol.Watts {
 		for i, step := range plan.Caps[:len(plan.Caps)-1] {
 			raise(step.From, plan.Caps[i+1].From, step.Watts)
 		}
-		full = max(full, peakOf(plan.Caps))
-		earliest, latest = min(earliest, plan.Restart), max(latest, plan.Restart)
+		for _, e := range append(slices.Clip(plan.Earlier), protocol.Episode{CutEnd: plan.CutEnd, Restart: plan.Restart, End: endOf(plan.Caps)}) {
+			if i, _ := slices.BinarySearch(ends, e.CutEnd); e.End > now && (e.CutEnd != 0 || e.Restart != 0) {
+				slots[i], full[i] = append(slots[i], e.Restart), max(full[i], peakOf(plan.Caps))
+			}
+		}
 	}
-	if earliest < latest {
-		raise(earliest, latest+1, full)
+	for i, named := range slots {
+		if len(named) > 0 && slices.Min(named) < slices.Max(named) {
+			raise(slices.Min(named), slices.Max(named)+1, full[i])
+		}
 	}
 	return byMinute
 }

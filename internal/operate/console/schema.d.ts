@@ -21,7 +21,7 @@ declare namespace API {
   interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; preview?: Preview; recovered_by?: string; unchanged?: boolean }
   interface ClockStart { origin: string }
-  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; time: TimeStatus; upgrade: Upgrade }
+  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade }
   interface Confirmation { outstanding: Outstanding }
   interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
   interface Credential { device: string; password: string }
@@ -69,7 +69,7 @@ declare namespace API {
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
   interface Matches { accounts?: string[] | null; homes: string[] | null; transformers: string[] | null }
-  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
+  interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; site?: string; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
@@ -102,7 +102,7 @@ declare namespace API {
   interface ReleaseResult { outstanding: Outstanding; released: boolean }
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
-  interface SafeToStop { reason: string; safe: boolean; server: string }
+  interface SafeToStop { reason: string; safe: boolean; server: string; site?: string }
   interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
   interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; statements: Statement[] | null; until: string }
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
@@ -114,6 +114,7 @@ declare namespace API {
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
+  interface Site { gateways?: string[] | null; name: string; outlived: boolean; reason: string; servers?: string[] | null }
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; until: string }
   interface StatementLine { account: string; amount: string; currency: string; events: number; homes: string[] | null; overrides: number; settled_kwh: number }

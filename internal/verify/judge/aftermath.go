@@ -93,7 +93,10 @@ func (c *conclusion) peakPct(load, limit series, from protocol.Minute) float64 {
 
 // orders returns what has given the dispatcher leave to act: each event that ran, from its call, and each protection.
 func (c *conclusion) orders() []order {
-	orders := slices.Clone(c.protections)
+	var orders []order
+	for _, p := range c.protections {
+		orders = append(orders, order{p.scope, p.from, p.from}) // it answers for a transformer as long as its plans there do
+	}
 	for _, e := range c.events {
 		if e.ran() {
 			orders = append(orders, order{e.scope, e.called(), e.end})

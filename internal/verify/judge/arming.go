@@ -6,6 +6,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// sendingTakes is how long after a call's answer its own plans may still be leaving.
+const sendingTakes = 10 * protocol.Second
+
 // Arming is how one device came to hold a plan for one event.
 type Arming struct {
 	Sent      protocol.Instant `json:"s"`
@@ -57,7 +60,7 @@ func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
 				a.Committed = run.End.Start()
 			}
 			waits = append(waits, max(a.Committed.Sub(e.call.Asked)-a.Delay, 0))
-			if a.Sent <= e.call.Answered {
+			if a.Sent <= e.call.Answered.Add(sendingTakes) {
 				firstWaits = append(firstWaits, waits[len(waits)-1])
 			}
 		}

@@ -89,20 +89,6 @@ func (d *deviceLog) match(at protocol.Instant, plan *protocol.Plan, tally *Tally
 	d.earlier = append(d.earlier, plan)
 }
 
-// honestSlot returns a plan's first turn after its cut, and reports whether its slot is that, or is no earlier
-// than the slot of a plan that it replaces. Any other would escape the charge from earliest slot through latest.
-func (d *deviceLog) honestSlot(plan *protocol.Plan, now protocol.Minute) (first protocol.Minute, ok bool) {
-	first = min(max(plan.CutEnd, plan.Caps.End()), plan.End())
-	for i, step := range plan.Caps {
-		if step.Watts > 0 && i+1 < len(plan.Caps) && plan.Caps[i+1].From > plan.CutEnd {
-			first = max(step.From, plan.CutEnd)
-			break
-		}
-	}
-	inherited := slices.ContainsFunc(d.earlier, func(p *protocol.Plan) bool { return p.End() > now && servesCut(p) && p.Restart <= plan.Restart })
-	return first, plan.End() <= now || !servesCut(plan) || plan.Restart == first || plan.Restart < first && inherited
-}
-
 func (l *ledgerLog) judgeBookings(at protocol.Instant, tally *Tally) {
 	for _, b := range l.unjudged {
 		b.judge(at, tally)
@@ -202,8 +188,8 @@ func (p *party) before(length int, from protocol.Minute) []demand {
 			}
 		}
 	}
-	for k := 0; k < length && len(inForce) > 1; k++ {
-		granted, _ := chargeOf(inForce, from+protocol.Minute(k))
+	for k, charges := 0, chargesOf(inForce, from); k < length && len(inForce) > 1; k++ {
+		granted, _ := charges.at(from + protocol.Minute(k))
 		minutes[k].atLeast(float64(granted), float64(granted), 0)
 	}
 	if !acknowledged {

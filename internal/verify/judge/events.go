@@ -87,7 +87,8 @@ func (c *conclusion) gatherEvents() {
 
 // bookedTogether tells the calls of one request from a repeat of it.
 func bookedTogether(a, b *Exchange) bool {
-	return a.Asked == b.Asked && a.Event != b.Event && a.Start != b.Start
+	return a.Asked == b.Asked && a.Event != b.Event &&
+		(a.Start != b.Start || !slices.Equal(a.Feeders, b.Feeders) || !slices.Equal(a.Transformers, b.Transformers))
 }
 
 func (c *conclusion) applyExchange(e *event, x *Exchange) {

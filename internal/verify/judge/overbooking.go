@@ -1,7 +1,6 @@
 package judge
 
 import (
-	"math"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -51,9 +50,9 @@ func (l *ledgerLog) audit(tally *Tally) {
 	var room [8]*protocol.Plan
 	for _, d := range l.devices {
 		plans := d.mayHold(l, now, room[:0])
-		var before protocol.Watts
+		charges, before := chargesOf(plans, now), protocol.Watts(0)
 		for m := now; len(plans) > 0 && m < now+protocol.Minute(len(rise)); {
-			charge, next := chargeOf(plans, m)
+			charge, next := charges.at(m)
 			rise[m-now] += int64(charge - before)
 			before, last, m = charge, max(last, m), next
 		}
@@ -75,39 +74,4 @@ func (l *ledgerLog) audit(tally *Tally) {
 				"%s: %d W granted against %d W of headroom at %s", l.id, charged, headroom, stamp(m.Start()))
 		}
 	}
-}
-
-// chargeOf returns the most that a device holding any of the plans counts for
-// in minute m, and the next minute in which that could change.
-func chargeOf(plans []*protocol.Plan, m protocol.Minute) (charge protocol.Watts, next protocol.Minute) {
-	next = math.MaxInt32
-	earliest, latest := next, protocol.Minute(0)
-	for _, plan := range plans {
-		i := plan.Caps.Index(m)
-		if i >= 0 {
-			charge = max(charge, plan.Caps[i].Watts)
-		}
-		if i+1 < len(plan.Caps) {
-			next = min(next, plan.Caps[i+1].From)
-		}
-		if servesCut(plan) {
-			earliest, latest = min(earliest, plan.Restart), max(latest, plan.Restart)
-		}
-	}
-	switch {
-	case earliest >= latest || m > latest:
-	case m < earliest:
-		next = min(next, earliest)
-	default:
-		next = min(next, latest+1)
-		for _, plan := range plans {
-			charge = max(charge, plan.Caps.Peak())
-		}
-	}
-	return charge, next
-}
-
-// servesCut reports whether a plan must name a restart slot. One that only protects a transformer has no cut, and so none.
-func servesCut(plan *protocol.Plan) bool {
-	return plan.Restart != 0 || plan.CutEnd != 0 || len(plan.Events) > 0
 }

@@ -119,12 +119,27 @@ func TestAFeederThatDrawsMoreInACutIsNamed(t *testing.T) {
 func TestOnlyAPlanWithNoCutHasNoSlot(t *testing.T) {
 	protecting := turn(2, 70)
 	protecting.Events, protecting.CutEnd, protecting.Restart = nil, 0, 0
-	if charge, _ := chargeOf([]*protocol.Plan{turn(1, 50), protecting}, zero+30); charge != 0 {
+	if charge, _ := chargesOf([]*protocol.Plan{turn(1, 50), protecting}, zero).at(zero + 30); charge != 0 {
 		t.Errorf("a hold in both plans is charged %d W", charge)
 	}
 	evasive := turn(2, 70)
 	evasive.Restart = 0
 	if _, ok := new(deviceLog).honestSlot(evasive, zero); ok {
 		t.Error("a cut's plan got by with no slot")
+	}
+}
+
+func TestSlotsAreRivalsOnlyWithinAnEpisode(t *testing.T) {
+	twoCuts := func(first, second protocol.Minute) *protocol.Plan {
+		p := turn(2, first)
+		p.Earlier = []protocol.Episode{{CutEnd: p.CutEnd, Restart: p.Restart, End: zero + 200}}
+		p.CutEnd, p.Restart, p.Caps = zero+300, zero+second, p.Caps.Then(zero+250, 0).Then(zero+second, 3000).Then(zero+second+10, protocol.Free)
+		return p
+	}
+	charges := chargesOf([]*protocol.Plan{turn(1, 50), twoCuts(90, 310), twoCuts(90, 350)}, zero)
+	for m, want := range map[protocol.Minute]protocol.Watts{45: 0, 75: 3000, 150: 0, 280: 0, 335: 3000} {
+		if got, _ := charges.at(zero + m); got != want {
+			t.Errorf("minute %d is charged %d W, want %d", m, got, want)
+		}
 	}
 }

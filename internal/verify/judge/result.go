@@ -73,7 +73,7 @@ type EventResult struct {
 	ArmedP50        *float64 `json:"armed_p50_s"`
 	ArmedP99        *float64 `json:"armed_p99_s"`
 	ArmedByStartPct *float64 `json:"armed_by_start_pct"`
-	// JoinedLaterPct is the share of the devices behind ArmedP99 whose first plan left after the call's answer. ArmedP99OfFirst leaves them out.
+	// JoinedLaterPct is the share of the devices behind ArmedP99 whose first plan left over 10 s after the call's answer. ArmedP99OfFirst leaves them out.
 	JoinedLaterPct  *float64 `json:"joined_later_pct"`
 	ArmedP99OfFirst *float64 `json:"armed_p99_s_without_later_joiners"`
 	// ArmedOfAllPct also counts, as unarmed, the devices that were first sent a plan after the start.

@@ -59,9 +59,9 @@ func (j *Judge) LoadIfFreed(transformer string, f *Figures, device string, stanc
 	// One that has moved away still has the turns of plans that were booked here.
 	ledger := j.ledger(transformer)
 	for _, d := range slices.DeleteFunc(slices.Clone(ledger.devices), func(d *deviceLog) bool { return listed[d] || stance(d.id) == Yields }) {
-		plans := d.mayHold(ledger, now, nil)
-		for k := 0; k < len(loads) && len(plans) > 0; k++ {
-			turn, _ := chargeOf(plans, now+protocol.Minute(k))
+		charges := chargesOf(d.mayHold(ledger, now, nil), now)
+		for k := range loads {
+			turn, _ := charges.at(now + protocol.Minute(k))
 			loads[k] += float64(turn)
 		}
 	}
