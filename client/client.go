@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -68,6 +69,10 @@ func New(config Config) (*Client, error) {
 		TLSHandshakeTimeout: config.AttemptTimeout,
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     time.Minute,
+	}
+	if len(config.Servers) > 1 {
+		// The hosts of a lost data centre answer nothing, and several may come in a row.
+		transport.DialContext = (&net.Dialer{Timeout: config.AttemptTimeout / 4}).DialContext
 	}
 	if config.CAPEM != "" {
 		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
