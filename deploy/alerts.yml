@@ -66,3 +66,33 @@ groups:
     for: 5m
     labels: {severity: warning, runbook: the-cluster-is-overloaded}
     annotations: {summary: Acknowledgements are being dropped for want of capacity.}
+  - alert: ReboundEventShort
+    expr: max(rebound_shortfall_watts and on(instance) rebound_ready == 1) > 0
+    for: 5m
+    labels: {severity: warning, runbook: an-event-is-short}
+    annotations: {summary: "Events are expected to give {{ $value }} W less than was promised."}
+  - alert: ReboundChangeOutstanding
+    expr: sum(rebound_outstanding_homes{state="reachable"}) > 0
+    for: 10m
+    labels: {severity: warning, runbook: a-change-is-outstanding}
+    annotations: {summary: "A confirmed change has yet to reach {{ $value }} homes that are within reach."}
+  - alert: ReboundTransformerOverloaded
+    expr: max(rebound_alarms{code="overload"} and on(instance) rebound_ready == 1) > 0
+    for: 5m
+    labels: {severity: critical, runbook: a-transformer-is-overloaded}
+    annotations: {summary: "{{ $value }} transformers are over their limits."}
+  - alert: ReboundNoticesFailing
+    expr: max(rebound_alarms{code="notices_failing"} and on(instance) rebound_ready == 1) > 0
+    for: 5m
+    labels: {severity: warning, runbook: residents-notices-are-failing}
+    annotations: {summary: "Residents' notices are not getting out."}
+  - alert: ReboundBackupFailing
+    expr: max(rebound_alarms{code="backup_failing"} and on(instance) rebound_ready == 1) > 0
+    for: 10m
+    labels: {severity: warning, runbook: the-backup-is-old}
+    annotations: {summary: "Scheduled backups are failing."}
+  - alert: ReboundOwnCertificateExpiring
+    expr: rebound_api_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+    for: 1m
+    labels: {severity: warning, runbook: a-certificate-is-expiring}
+    annotations: {summary: "The utility's certificate on {{ $labels.instance }} runs out within 14 days."}

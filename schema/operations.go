@@ -6,10 +6,10 @@ import (
 	"time"
 )
 
-// Role says what an operator may do. Each includes those before it.
+// Role says what an operator may do.
 type Role string
 
-// The roles.
+// These roles each include those before them.
 const (
 	RoleMetrics  Role = "metrics"  // reads /metrics, and nothing else
 	RoleViewer   Role = "viewer"   // reads and previews
@@ -17,8 +17,22 @@ const (
 	RoleAdmin    Role = "admin"    // changes the fleet, credentials, operators and the cluster
 )
 
+// These are for one job each. The OpenAPI document names the routes that they may use.
+const (
+	RoleFeeds   Role = "feeds"   // sends meter readings and weather
+	RoleBackup  Role = "backup"  // takes encrypted backups
+	RoleAgent   Role = "agent"   // answers residents
+	RoleBilling Role = "billing" // is a viewer who also sets programmes and issues statements
+)
+
+// NarrowRoles lists those.
+var NarrowRoles = []Role{RoleFeeds, RoleBackup, RoleAgent, RoleBilling}
+
 // Allows reports whether r includes needed.
 func (r Role) Allows(needed Role) bool {
+	if r == RoleBilling {
+		r = RoleViewer
+	}
 	order := []Role{RoleMetrics, RoleViewer, RoleOperator, RoleAdmin}
 	rank := slices.Index(order, needed)
 	return rank >= 0 && slices.Index(order, r) >= rank
@@ -27,7 +41,7 @@ func (r Role) Allows(needed Role) bool {
 // Operator is a named person or system.
 type Operator struct {
 	Name string `json:"name" minLength:"1" maxLength:"64"`
-	Role Role   `json:"role" enum:"metrics,viewer,operator,admin"`
+	Role Role   `json:"role" enum:"metrics,viewer,operator,admin,feeds,backup,agent,billing"`
 
 	Expires time.Time `json:"expires,omitzero" doc:"When the token stops working. Absent means never."`
 	Version Version   `json:"version,omitempty" readOnly:"true" doc:"Given in the list of operators."`

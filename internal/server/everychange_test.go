@@ -77,6 +77,9 @@ var everyChange = []struct {
 	{route: "PUT /v1/programmes/{programme}", path: "/v1/programmes/summer", body: `{"from":"2026-07-01T00:00:00Z","until":"2026-08-01T00:00:00Z","currency":"USD","rate_per_kwh":"0.5"}`},
 	{route: "DELETE /v1/programmes/{programme}", path: "/v1/programmes/summer"},
 	{route: "POST /v1/statements", body: `{"programme":"autumn","until":"2026-11-01T00:00:00Z"}`, guard: undoesNothing},
+	{route: "PUT /v1/settings/notices", body: `{}`},
+	{route: "PUT /v1/settings/sign-on", body: `{}`},
+	{route: "PUT /v1/settings/backups", body: `{}`},
 	{route: "PUT /v1/settings", body: `{"time_zone":"UTC"}`},
 	{route: "POST /v1/operators", body: `{"name":"bob","role":"viewer"}`},
 	{route: "DELETE /v1/operators/{name}", path: "/v1/operators/bob"},
@@ -98,6 +101,7 @@ var everyChange = []struct {
 // keepNothing are the routes that are no GET, and yet have no first answer to give again.
 var keepNothing = map[string]string{
 	"POST /v1/previews":                    "only reads",
+	"DELETE /v1/me/session":                "ends its own token",
 	"POST /v1/tickets":                     "gives a fresh ticket",
 	"POST /v1/cluster/backup":              "gives a fresh backup",
 	"POST /v1/cluster/members":             "gives a fresh invitation: see TestALateInvitationOrRemovalUndoesNoLaterOne",

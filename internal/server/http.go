@@ -38,7 +38,7 @@ func (n *node) serveHTTP(routes http.Handler) (stop func(), err error) {
 		return nil, err
 	}
 	web := &http.Server{
-		Handler: routes, TLSConfig: n.credentials.PublicTLS(), ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
+		Handler: routes, TLSConfig: n.apiTLS(), ErrorLog: slog.NewLogLogger(n.log.Handler(), slog.LevelDebug),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout,
 	}
 	door := callers.Guard(web, operatorConnections())

@@ -67,6 +67,9 @@ func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
 	s, stats := samples(out), c.devices.Stats()
 	s.add(prometheus.GaugeValue, "build_info", "The node's release and role.", 1, prometheus.Labels{"version": build.This().Version, "role": string(c.config.Role)})
 	s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(c.credentials.Expires().Unix()))
+	if own := c.own.current(); own != nil {
+		s.gauge("api_certificate_expiry_timestamp_seconds", "When the utility's own certificate runs out.", float64(own.Leaf.NotAfter.Unix()))
+	}
 	s.gauge("gateway_connections", "Devices connected.", float64(stats.Connections))
 	s.gauge("gateway_max_connections", "The most devices that it can hold.", float64(stats.MaxConnections))
 	s.gauge("gateway_servers", "Servers within the gateway's reach.", float64(stats.Servers))
@@ -111,5 +114,8 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 		s.gauge("devices_reporting", "Those of them that are not silent.", float64(fleet.Reporting))
 		s.gauge("load_watts", "The load on those shards' transformers.", fleet.LoadKW*1000)
 		s.gauge("at_risk_watts", "Grants in those shards that exceed fallen headroom.", fleet.AtRiskKW*1000)
+		for state, homes := range map[string]int{"reachable": fleet.Outstanding.Reachable, "silent": fleet.Outstanding.Silent} {
+			s.add(prometheus.GaugeValue, "outstanding_homes", "Homes in those shards that a confirmed change has yet to reach.", float64(homes), prometheus.Labels{"state": state})
+		}
 	}
 }

@@ -22,6 +22,7 @@ type node struct {
 	credentials *identity.Credentials
 	log         *slog.Logger
 	dialRelay   dialFunc
+	own         ownCertificate
 	// certificates is nil on a gateway.
 	certificates *certificates
 	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
@@ -56,7 +57,7 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 	log.Info("starting", "role", role, "version", build.This().Version, "format", build.This().Format, "simulation", config.Cluster.Clock.Simulated())
 	revoked := make(chan struct{})
 	n := &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}
-	n.dialRelay = n.relayDial()
+	n.dialRelay, n.own.dir, n.own.log = n.relayDial(), dir, log
 	return n, nil
 }
 

@@ -84,7 +84,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 	routes := http.NewServeMux()
 	routes.Handle("/", api.New(b, n.log))
 	limitHeap() // after the API has taken its budgets from the limits that were given
-	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b})))
+	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b}, eventCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, requireMajority(b, profiles())))
 	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, requireMajority(b, commits(b.Server))))
 	stopHTTP, err := n.serveHTTP(routes)
@@ -103,6 +103,8 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	defer stop()
 	chores.Go(func() { b.WatchAlarms(ctx) })
 	chores.Go(func() { b.KeepBooks(ctx) })
+	chores.Go(func() { b.TellResidents(ctx) })
+	chores.Go(func() { b.TakeBackups(ctx) })
 	chores.Go(func() { keepTidy(ctx) })
 	chores.Go(func() { n.certificates.keepFresh(ctx) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })

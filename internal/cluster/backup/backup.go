@@ -9,6 +9,8 @@ import (
 	"os"
 	"time"
 
+	"filippo.io/age"
+
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
@@ -48,8 +50,8 @@ type Contents struct {
 }
 
 // Verify reads all of a backup as a restore would, and fails unless it is whole.
-func Verify(path string) (Contents, error) {
-	header, data, err := setup.OpenBackup(path)
+func Verify(path string, keys ...age.Identity) (Contents, error) {
+	header, data, err := setup.OpenBackup(path, keys...)
 	if err != nil {
 		return Contents{}, err
 	}
@@ -83,11 +85,11 @@ func Verify(path string) (Contents, error) {
 }
 
 // Restore makes the directories of a cluster that starts from the backup at path, which must be the one that has these contents.
-func (c *Contents) Restore(dir, path string, founders []setup.Founder) error {
+func (c *Contents) Restore(dir, path string, founders []setup.Founder, keys ...age.Identity) error {
 	for i := range founders {
 		founders[i].Invitation = c.founderNumber(founders[i].Name)
 	}
-	_, err := setup.Restore(dir, path, c.Latest, founders)
+	_, err := setup.Restore(dir, path, c.Latest, founders, keys...)
 	return err
 }
 

@@ -12,6 +12,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"filippo.io/age"
+
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/protocol"
 )
@@ -19,6 +21,7 @@ import (
 const (
 	restoreFile    = "restore.bin"
 	backupMagic    = "rebound backup 1"
+	encryptedMagic = "age-encryption.org/"
 	maxHeaderBytes = 64 << 10
 )
 
@@ -50,20 +53,22 @@ func WriteBackupHeader(w io.Writer, header BackupHeader) error {
 // BackupData reads what follows a backup's header.
 type BackupData struct {
 	io.Reader
-	file  *os.File
-	start int64
+	file *os.File
 }
 
 // Close closes the backup.
 func (d *BackupData) Close() error { return d.file.Close() }
 
-// OpenBackup checks a backup's header, and returns it with the data. It may be a pipe.
-func OpenBackup(path string) (header BackupHeader, data *BackupData, err error) {
+// OpenBackup checks a backup's header, and returns it with the data. It may be a pipe. One that is encrypted needs one of its keys.
+func OpenBackup(path string, keys ...age.Identity) (header BackupHeader, data *BackupData, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return header, nil, err
 	}
-	rest := bufio.NewReaderSize(file, maxHeaderBytes)
+	rest, err := decrypt(file, keys)
+	if err != nil {
+		return header, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
+	}
 	line, err := rest.ReadSlice('\n')
 	switch {
 	case !bytes.Contains(line, []byte(backupMagic)) && !bytes.Contains(line, []byte(`"secrets"`)):
@@ -74,16 +79,34 @@ func OpenBackup(path string) (header BackupHeader, data *BackupData, err error) 
 	if err != nil {
 		return header, nil, errors.Join(err, file.Close())
 	}
-	return header, &BackupData{rest, file, int64(len(line))}, nil
+	return header, &BackupData{rest, file}, nil
 }
+
+func decrypt(file io.Reader, keys []age.Identity) (*bufio.Reader, error) {
+	stored := bufio.NewReaderSize(file, maxHeaderBytes)
+	if start, _ := stored.Peek(len(encryptedMagic)); string(start) != encryptedMagic { // a short one fails as its header is read
+		return stored, nil
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("the backup is encrypted; give the file of its secret key with --key")
+	}
+	plain, err := age.Decrypt(stored, keys...)
+	if err != nil {
+		return nil, fmt.Errorf("the backup is damaged, or that is not its key: %w", err)
+	}
+	return bufio.NewReaderSize(plain, maxHeaderBytes), nil
+}
+
+// BackupsDir returns where the server in dir puts scheduled backups.
+func BackupsDir(dir string) string { return filepath.Join(dir, "backups") }
 
 // Restore is Found for a cluster that starts from a backup, with the same keys. Each server's directory gets a copy of the data.
 // Only the header is checked here. latest is the latest time in any of its shards.
-func Restore(dir, backup string, latest protocol.Instant, founders []Founder) (client.Config, error) {
+func Restore(dir, backup string, latest protocol.Instant, founders []Founder, keys ...age.Identity) (client.Config, error) {
 	if info, err := os.Stat(backup); err == nil && !info.Mode().IsRegular() {
 		return client.Config{}, fmt.Errorf("%s is not a plain file, and a restore reads it several times; save it first", backup)
 	}
-	header, source, err := OpenBackup(backup)
+	header, source, err := OpenBackup(backup, keys...)
 	if err != nil {
 		return client.Config{}, err
 	}
@@ -92,14 +115,16 @@ func Restore(dir, backup string, latest protocol.Instant, founders []Founder) (c
 	secrets.RestoredAt, secrets.BackupTaken, secrets.Salvaged = time.Now().UTC(), header.Taken, header.Salvaged
 	secrets.BackupLatest = latest
 	return found(dir, header.Cluster, secrets, founders, func(serverDir string) error {
-		if _, err := source.file.Seek(source.start, io.SeekStart); err != nil {
+		_, again, err := OpenBackup(backup, keys...)
+		if err != nil {
 			return err
 		}
+		defer again.Close()
 		data, err := os.OpenFile(filepath.Join(serverDir, restoreFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(data, source.file)
+		_, err = io.Copy(data, again)
 		return errors.Join(err, data.Sync(), data.Close())
 	})
 }

@@ -6,6 +6,8 @@
 //	node.pem       the node's certificate and key
 //	restore.bin    a backup's data, until the cluster has been founded from it
 //	recovery.hash  only while an admin's access is being recovered
+//	api.crt        the utility's own certificate for the API, if it has one, with its key in api.key
+//	backups/       those that this server has taken on schedule
 //	store/         the replicated data; servers only
 package setup
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -57,6 +58,8 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeCluster()
 	s.routeHealth(mux)
 	s.routeTickets(mux)
+	s.routeSettings()
+	s.routeSignOn(mux)
 	describeConditions(s.api.OpenAPI())
 	checkListsByItem(s.api.OpenAPI())
 	mux.Handle(openadr.Root+"/", openadr.New(backend, s))
@@ -91,9 +94,13 @@ const roleExtension = "x-role"
 // operation describes a route, given as "METHOD /path".
 func operation(route string, role schema.Role, id, summary string) huma.Operation {
 	method, path, _ := strings.Cut(route, " ")
+	needs := string(role)
+	for _, narrow := range alsoAdmitted(id) {
+		needs += " or " + string(narrow)
+	}
 	return huma.Operation{
 		OperationID: id, Method: method, Path: path, Summary: summary,
-		Description:     "Needs the role " + string(role) + ".",
+		Description:     "Needs the role " + needs + ".",
 		Extensions:      map[string]any{roleExtension: role},
 		BodyReadTimeout: bodyTimeout,
 	}
@@ -120,6 +127,9 @@ func (s *service) authorize(ctx huma.Context, next func(huma.Context)) {
 	request, w := humago.Unwrap(ctx)
 	needed, _ := ctx.Operation().Extensions[roleExtension].(schema.Role)
 	operator, err := s.Admit(request, needed)
+	if schema.CodeOf(err) == schema.Forbidden && slices.Contains(narrowRoles[operator.Role], ctx.Operation().OperationID) {
+		err = nil
+	}
 	if schema.CodeOf(err) == schema.Unauthenticated && ctx.Operation().Metadata[endsTokens] == true {
 		if name, ok := s.backend.Repeater(request.Context(), ctx.Query(requestIDParameter)); ok {
 			operator, err = schema.Operator{Name: name, Role: needed}, nil

@@ -29,6 +29,8 @@ type Backend interface {
 	Protections
 	Programmes
 	Outlooks
+	Settings
+	Sessions
 	Operations
 	Cluster
 	openadr.Store

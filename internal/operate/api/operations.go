@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/url"
 
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/schema"
@@ -56,11 +55,8 @@ func (s *service) setSettings(ctx context.Context, in *settingsInput) error {
 	if _, err := localtime.NewZone(settings.TimeZone); err != nil {
 		return schema.Errorf(schema.Invalid, "time_zone: %v", err)
 	}
-	if settings.AlarmWebhook != "" {
-		hook, err := url.Parse(settings.AlarmWebhook)
-		if err != nil || hook.Host == "" || hook.Scheme != "https" && hook.Scheme != "http" {
-			return schema.Errorf(schema.Invalid, "alarm_webhook must be an http or https URL")
-		}
+	if err := checkURL("alarm_webhook", settings.AlarmWebhook, "https", "http"); err != nil {
+		return err
 	}
 	return s.backend.SetSettings(ctx, caller(ctx), settings, in.Confirm)
 }

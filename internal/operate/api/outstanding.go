@@ -64,6 +64,9 @@ func outstandingHeader(answer any) string {
 }
 
 func (s *service) release(ctx context.Context, in *homeInput[schema.Release]) (schema.ReleaseResult, error) {
+	if in.Body.Force && !operatorOf(ctx).Role.Allows(schema.RoleOperator) {
+		return schema.ReleaseResult{}, schema.Errorf(schema.Forbidden, "to force a release can overload a transformer, so it needs the role operator; the resident can always override at the device")
+	}
 	released, err := s.backend.Release(ctx, caller(ctx), in.Home, in.Body)
 	if err != nil {
 		return schema.ReleaseResult{}, err

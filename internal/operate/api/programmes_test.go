@@ -26,3 +26,10 @@ func (b *slowReads) Week(context.Context, schema.WeekQuery) (none schema.Week, _
 func (b *slowReads) Capacity(context.Context, schema.CapacityQuery) (none schema.Capacity, _ error) {
 	return none, b.work()
 }
+func (b *slowReads) NoticeWebhook(context.Context) (none schema.NoticeWebhook, _ error) {
+	return none, b.work()
+}
+func (b *slowReads) SignOn(context.Context) (none schema.SignOn, _ error) { return none, b.work() }
+func (b *slowReads) BackupPolicy(context.Context) (none schema.BackupPolicy, _ error) {
+	return none, b.work()
+}

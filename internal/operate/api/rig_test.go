@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +32,7 @@ type backend struct {
 }
 
 func (b *backend) Authenticate(_ context.Context, token string) (schema.Operator, error) {
-	if role := schema.Role(token); role.Allows(schema.RoleMetrics) {
+	if role := schema.Role(token); role.Allows(schema.RoleMetrics) || slices.Contains(schema.NarrowRoles, role) {
 		return schema.Operator{Name: "the " + token, Role: role}, nil
 	}
 	return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "unknown token")

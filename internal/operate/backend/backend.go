@@ -43,6 +43,7 @@ type Backend struct {
 
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 	surveys      surveys
+	discovered   atomic.Pointer[discovered]
 }
 
 // Faults is the disk and the network of a simulation's server.

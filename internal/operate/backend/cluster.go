@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/cluster/replica"
-	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
@@ -108,10 +107,7 @@ func destination(status replica.Status, id grid.Shard, name string) (replica.Ser
 func (b *Backend) Backup(ctx context.Context, by string, tentative bool, to io.Writer) error {
 	return b.administer(ctx, by, "take a backup", func() error {
 		taken := b.Host.Clock.Now()
-		if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: b.Secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
-			return err
-		}
-		if err := b.Server.Node.Backup(ctx, to); err != nil || tentative {
+		if err := b.sendBackup(ctx, to); err != nil || tentative {
 			return err
 		}
 		// A backup is never more wanted than when the cluster fails straight after it.

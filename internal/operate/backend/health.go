@@ -180,7 +180,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 func (b *Backend) serverAlarms() (alarms []schema.Alarm) {
 	b.Host.PeekControl(func(s *control.State) {
 		now := b.Host.Clock.Now()
-		alarms = append(s.RetentionAlarms(), s.RestoreAlarms(now.Minute())...)
+		alarms = slices.Concat(s.RetentionAlarms(), s.RestoreAlarms(now.Minute()), s.SettingAlarms())
 		if inEarnest := b.Server != nil && !b.Config.Cluster.Clock.Simulated(); inEarnest || s.LastBackup() != 0 {
 			alarms = append(alarms, s.BackupAlarms(now)...)
 		}

@@ -23,17 +23,23 @@ const (
 )
 
 func newBackupCommand() *cobra.Command {
-	return family("backup", "Verify a backup, or make one from a stopped server; 'rebound cluster backup' takes them", newVerifyCommand(), newSalvageCommand())
+	return family("backup", "Schedule, encrypt and verify backups, or make one from a stopped server; 'rebound cluster backup' takes one now",
+		newBackupPolicyCommand(), newKeygenCommand(), newVerifyCommand(), newSalvageCommand())
 }
 
 func newVerifyCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use: "verify BACKUP", Short: "Check every byte of a backup, and say what a restore would bring back", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			contents, err := backup.Verify(args[0])
-			return (&session{out: command.OutOrStdout(), json: asJSON}).show(contents, err, func(p page) { writeContents(p, contents) })
-		},
+	}
+	readKeys := keyFlag(command)
+	command.RunE = func(command *cobra.Command, args []string) error {
+		keys, err := readKeys()
+		if err != nil {
+			return err
+		}
+		contents, err := backup.Verify(args[0], keys...)
+		return (&session{out: command.OutOrStdout(), json: asJSON}).show(contents, err, func(p page) { writeContents(p, contents) })
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	return command
@@ -82,11 +88,16 @@ func newRestoreCommand() *cobra.Command {
 
 Everything after the backup is lost, so never let devices reach both this and the old cluster. Devices keep their
 passwords. Nothing is granted on a transformer until its devices have said which plans they hold.
-Events that had not begun wait to be confirmed, and the alarm webhook is turned off, so a drill tells nobody.`,
+Events that had not begun wait to be confirmed, and both webhooks are turned off, so a drill tells nobody.`,
 	}
 	clockIsRight := command.Flags().Bool("clock-is-right", false, "go ahead though the backup is dated later than now")
+	readKeys := keyFlag(command)
 	founding(command, func(dir string, founders []setup.Founder, args []string) error {
-		contents, err := backup.Verify(args[0])
+		keys, err := readKeys()
+		if err != nil {
+			return err
+		}
+		contents, err := backup.Verify(args[0], keys...)
 		if err != nil {
 			return err
 		}
@@ -94,7 +105,7 @@ Events that had not begun wait to be confirmed, and the alarm webhook is turned 
 		if now.Add(clockSlack).Before(contents.RealTime) && !*clockIsRight {
 			return fmt.Errorf("this machine's clock says %s, which is before the backup was taken; correct it, or if the cluster's was wrong, add --clock-is-right", now.Format(backupTimeLayout))
 		}
-		if err := contents.Restore(dir, args[0], founders); err != nil {
+		if err := contents.Restore(dir, args[0], founders, keys...); err != nil {
 			return err
 		}
 		return writePage(command.OutOrStdout(), func(p page) {

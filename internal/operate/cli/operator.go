@@ -42,12 +42,15 @@ func newOperatorAddCommand() *cobra.Command {
 	var given newOperator
 	command := changing(&cobra.Command{Use: "add NAME", Short: "Add an operator, or give one a new role and token"}, revealing(given.add))
 	flags := command.Flags()
-	flags.StringVar(&given.role, "role", "", "metrics, viewer, operator or admin")
+	flags.StringVar(&given.role, "role", "", "metrics, viewer, operator or admin; or for one job, feeds, backup, agent or billing")
 	flags.String("expires", "", "the `time` at which the token stops working, such as 2027-04-01 or +12h (default never)")
 	flags.StringVarP(&given.profile, "out", "o", "", "write their profile to this `file` instead of printing the token")
 	flags.StringVar(&given.tokenFile, "token-out", "", "write just the token to this `file`, as Prometheus wants it")
 	command.MarkFlagsMutuallyExclusive("out", "token-out")
 	roles := []string{string(schema.RoleMetrics), string(schema.RoleViewer), string(schema.RoleOperator), string(schema.RoleAdmin)}
+	for _, role := range schema.NarrowRoles {
+		roles = append(roles, string(role))
+	}
 	cobra.CheckErr(command.RegisterFlagCompletionFunc("role", cobra.FixedCompletions(roles, cobra.ShellCompDirectiveNoFileComp)))
 	return required(command, "role")
 }

@@ -64,7 +64,7 @@ func newRoot() *cobra.Command {
 	)
 	addGroup(root, "Programmes and pay:", newAccountCommand(), newCapacityCommand(), newProgrammeCommand(), newStatementCommand(), newWeekCommand())
 	addGroup(root, "Administration:",
-		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newOperatorCommand(), newSettingsCommand(),
+		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newLoginCommand(), newNoticesCommand(), newOperatorCommand(), newSettingsCommand(), newSignOnCommand(),
 	)
 	addGroup(root, "Running servers:",
 		newBackupCommand(), newDevCommand(), newGatewayCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),

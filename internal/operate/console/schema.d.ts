@@ -11,6 +11,7 @@ declare namespace API {
   interface Amendment { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; shape?: AskStep[] | null; start?: string }
   interface AnsweredStep { admitted_kw: number; asked_kw: number; from: string; until: string }
   interface AskStep { ask_kw?: number; ask_kw_per_home?: number; for_min: number }
+  interface BackupPolicy { every_hours?: number; failure?: string; keep?: number; last?: ScheduledBackup; recipients?: string[] | null; version?: number }
   interface BackupSaved { age_s?: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
   interface Call { all_available?: boolean; ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
@@ -50,6 +51,7 @@ declare namespace API {
   interface Gap { from: string; until: string }
   interface Gate { missing?: string[] | null; open: boolean; server: string }
   interface GatewayLinks { format?: number; missing?: string[] | null; name: string; up: boolean; version?: string }
+  interface GroupRole { group: string; role: 'viewer' | 'agent' | 'billing' | 'operator' | 'admin' }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
   interface Home { account?: string; ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
@@ -75,9 +77,10 @@ declare namespace API {
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
+  interface NoticeWebhook { failure?: string; secret?: string; url?: string; version?: number }
   interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
-  interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; version?: number }
-  interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin'; token: string; version?: number }
+  interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; version?: number }
+  interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond'; transformer: string; until?: string }
@@ -103,6 +106,7 @@ declare namespace API {
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string; site?: string }
+  interface ScheduledBackup { bytes: number; path: string; server: string; taken: string }
   interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
   interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; statements: Statement[] | null; until: string }
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
@@ -114,6 +118,7 @@ declare namespace API {
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
+  interface SignOn { ca_pem?: string; client_id?: string; client_secret?: string; groups_claim?: string; issuer?: string; name_claim?: string; roles?: GroupRole[] | null; scopes?: string; session_hours?: number; sessions?: Operator[] | null; version?: number }
   interface Site { gateways?: string[] | null; name: string; outlived: boolean; reason: string; servers?: string[] | null }
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; until: string }

@@ -273,11 +273,15 @@ func post(ctx context.Context, address string, notices []control.Notice) (status
 	for i, notice := range notices {
 		alarms[i] = notice.JSON
 	}
-	body := fmt.Appendf(nil, `{"alarms":[%s]}`, bytes.Join(alarms, []byte(",")))
+	return postJSON(ctx, address, fmt.Appendf(nil, `{"alarms":[%s]}`, bytes.Join(alarms, []byte(","))), http.Header{})
+}
+
+func postJSON(ctx context.Context, address string, body []byte, header http.Header) (status int, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, bytes.NewReader(body))
 	if err != nil {
 		return 0, errors.New("its URL is malformed")
 	}
+	request.Header = header
 	request.Header.Set("Content-Type", "application/json")
 	response, err := client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok {

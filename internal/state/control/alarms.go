@@ -155,3 +155,13 @@ func (s *State) Annotate(alarms []schema.Alarm, now protocol.Instant) (news Trac
 }
 
 func (a *alarm) key() string { return a.id }
+
+// AlarmCounts counts the alarms as they were last tracked, by the code with which each id begins.
+func (s *State) AlarmCounts() map[string]int {
+	counts := map[string]int{}
+	for i := range s.alarms.rows {
+		code, _, _ := strings.Cut(s.alarms.rows[i].id, ":")
+		counts[code]++
+	}
+	return counts
+}

@@ -157,3 +157,6 @@ func (s *State) act(c *Command, home string, action shard.Action) {
 	pending.list = append(pending.list, askedAction{action, c.By})
 	s.homeChanged(home, "", Urgent)
 }
+
+// LastMove returns the version at which a home last set out for another shard.
+func (s *State) LastMove() shard.Version { return s.desired.lastMove }

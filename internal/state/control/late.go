@@ -100,10 +100,8 @@ func subjectOf(change Change) (_ subject, changes bool) {
 		return subject{kind: timeSubject}, true
 	case *TrustClocks:
 		return subject{kind: trustSubject}, true
-	case *Programme:
-		return subject{programmeSubject, change.Name}, true
-	case *RemoveProgramme:
-		return subject{programmeSubject, change.Name}, true
+	case interface{ subject() subject }:
+		return change.subject(), true
 	case *PutOperator:
 		return subject{operatorSubject, change.Name}, true
 	case *RemoveOperator:

@@ -83,6 +83,7 @@ type RemoveOperator struct {
 
 func (r *RemoveOperator) apply(s *State, c *Command) (Outcome, error) {
 	switch {
+	case !s.lastAdmin(r.Name) && s.endSessions(func(i *SignIn) bool { return i.Name == r.Name }):
 	case s.operators.get(r.Name) == nil:
 		return Outcome{}, schema.Errorf(schema.NotFound, "no operator is named %q", r.Name)
 	case s.lastAdmin(r.Name):
@@ -106,6 +107,11 @@ func (s *State) lastAdmin(name string) bool {
 // Authenticate returns the holder of the token that has the given hash, or an Unauthenticated error.
 // A change of role comes with a new token, so one that is still good has the role that it was admitted with.
 func (s *State) Authenticate(hash []byte, at protocol.Instant) (schema.Operator, error) {
+	if session := s.signOn.sessions.get(string(hash)); session != nil && session.expired(at) {
+		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "the session has ended; sign in again")
+	} else if session != nil {
+		return session.view(), nil
+	}
 	for i := range s.operators.rows {
 		switch o := &s.operators.rows[i]; {
 		case !bytes.Equal(o.TokenHash, hash):
@@ -114,6 +120,9 @@ func (s *State) Authenticate(hash []byte, at protocol.Instant) (schema.Operator,
 		default:
 			return o.view(), nil
 		}
+	}
+	if s.signOn.settings.Issuer != "" {
+		return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "the token is unknown or has ended; sign in again, or ask an admin for a new one")
 	}
 	return schema.Operator{}, schema.Errorf(schema.Unauthenticated, "the token is unknown or has been replaced; ask an admin for a new one")
 }

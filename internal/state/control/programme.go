@@ -34,6 +34,8 @@ type Programme struct {
 	Rate          season.Rate `wire:"3"`
 }
 
+func (p *Programme) subject() subject { return subject{programmeSubject, p.Name} }
+
 func (p *Programme) apply(s *State, c *Command) (Outcome, error) {
 	b := &s.books
 	others := b.without(p.Name)
@@ -69,6 +71,8 @@ func (b *books) without(name string) []Programme {
 type RemoveProgramme struct {
 	Name string `wire:"1"`
 }
+
+func (r *RemoveProgramme) subject() subject { return subject{programmeSubject, r.Name} }
 
 func (r *RemoveProgramme) apply(s *State, c *Command) (Outcome, error) {
 	if _, err := s.FindProgramme(r.Name); err != nil {
@@ -112,7 +116,7 @@ func (s *State) DescribeProgramme(p Programme) schema.Programme {
 	return schema.Programme{
 		Name: p.Name, From: p.Season().From.Start().Time(), Until: p.Season().Until.Start().Time(), Currency: p.Rate.Currency, RatePerKWh: p.Rate.String(),
 		MaxEvents: int(p.Events), MaxHours: float64(p.Minutes) / 60, MaxEventsPerDay: int(p.DayEvents), MaxHoursPerDay: float64(p.DayMinutes) / 60,
-		Version: s.version(subject{programmeSubject, p.Name}),
+		Version: s.version(p.subject()),
 	}
 }
 

@@ -20,6 +20,8 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 	// Nothing tells a drill from the real thing, and a drill must wake nobody.
 	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""
 	s.settings.AlarmWebhook = ""
+	s.notices.silence()
+	s.signOn.sessions = table[SignIn, *SignIn]{} // some may have been ended since
 	s.spareRecord(now)
 	s.touch(subject{kind: settingsSubject})
 	s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})

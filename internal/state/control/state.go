@@ -87,6 +87,9 @@ type State struct {
 
 	webhook webhook `wire:"70"`
 	books   books   `wire:"1060,since5"`
+	notices notices `wire:"1061,since5"`
+	signOn  signOn  `wire:"1062,since5"`
+	backups backups `wire:"1063,since5"`
 
 	nodes          table[node, *node] `wire:"17"`
 	lastInvitation uint64             `wire:"18"`

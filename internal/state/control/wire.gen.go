@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(Answer),
 		new(BackedUp),
 		new(Batch),
+		new(Briefing),
 		new(Call),
 		new(CallSeries),
 		new(Close),
@@ -67,12 +68,17 @@ func WireMessages() []wire.Message {
 		new(Revoke),
 		new(RevokeNode),
 		new(Series),
+		new(SetBackupPolicy),
 		new(SetFreeze),
 		new(SetMedical),
+		new(SetNoticeWebhook),
 		new(SetPastOverrides),
 		new(SetSettings),
+		new(SetSignOn),
 		new(SetWeather),
 		new(Shortfall),
+		new(SignIn),
+		new(SignOut),
 		new(Slice),
 		new(Stage),
 		new(StartClock),
@@ -81,6 +87,8 @@ func WireMessages() []wire.Message {
 		new(Sweep),
 		new(Tally),
 		new(Timer),
+		new(Told),
+		new(TookBackup),
 		new(TrackAlarms),
 		new(TrustClocks),
 		new(Unenrol),
@@ -92,6 +100,7 @@ func WireMessages() []wire.Message {
 		new(action),
 		new(alarm),
 		new(askedAction),
+		new(backups),
 		new(books),
 		new(custody),
 		new(datedCommand),
@@ -114,12 +123,14 @@ func WireMessages() []wire.Message {
 		new(lane),
 		new(mark),
 		new(node),
+		new(notices),
 		new(password),
 		new(protectionRow),
 		new(refusal),
 		new(request),
 		new(revision),
 		new(shortening),
+		new(signOn),
 		new(skip),
 		new(staging),
 		new(subject),
@@ -390,6 +401,48 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *SetNoticeWebhook:
+		w.Needs(5, "SetNoticeWebhook", func() {
+			at := w.Begin(1065)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Told:
+		w.Needs(5, "Told", func() {
+			at := w.Begin(1066)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *SetSignOn:
+		w.Needs(5, "SetSignOn", func() {
+			at := w.Begin(1067)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *SignIn:
+		w.Needs(5, "SignIn", func() {
+			at := w.Begin(1068)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *SignOut:
+		w.Needs(5, "SignOut", func() {
+			at := w.Begin(1069)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *SetBackupPolicy:
+		w.Needs(5, "SetBackupPolicy", func() {
+			at := w.Begin(1070)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *TookBackup:
+		w.Needs(5, "TookBackup", func() {
+			at := w.Begin(1071)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -628,6 +681,34 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(Statement)
 			*v = m
 			r.Member(m)
+		case 1065:
+			m := new(SetNoticeWebhook)
+			*v = m
+			r.Member(m)
+		case 1066:
+			m := new(Told)
+			*v = m
+			r.Member(m)
+		case 1067:
+			m := new(SetSignOn)
+			*v = m
+			r.Member(m)
+		case 1068:
+			m := new(SignIn)
+			*v = m
+			r.Member(m)
+		case 1069:
+			m := new(SignOut)
+			*v = m
+			r.Member(m)
+		case 1070:
+			m := new(SetBackupPolicy)
+			*v = m
+			r.Member(m)
+		case 1071:
+			m := new(TookBackup)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -837,6 +918,48 @@ func (m *Batch) ClearWire() {
 	wire.Zero(&m.Lane)
 	wire.Zero(&m.Until)
 	wire.Zero(&m.Version)
+}
+
+// WriteWire is for package wire.
+func (m *Briefing) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.End != 0 {
+		w.Int(2, int64(m.End))
+	}
+	if len(m.Told) > 0 {
+		w.Bytes(3, m.Told)
+	}
+	if len(m.Stale) > 0 {
+		w.Bytes(4, m.Stale)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Briefing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.End)
+		case 3:
+			wire.ReadBytes(r, &m.Told)
+		case 4:
+			wire.ReadBytes(r, &m.Stale)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Briefing) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.End)
+	wire.Zero(&m.Told)
+	wire.Zero(&m.Stale)
 }
 
 // WriteWire is for package wire.
@@ -3017,6 +3140,46 @@ func (m *Series) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *SetBackupPolicy) WriteWire(w *wire.Writer) {
+	if len(m.Recipients) > 0 {
+		for i := range m.Recipients {
+			w.String(1, string(m.Recipients[i]))
+			w.Break()
+		}
+	}
+	if m.EveryHours != 0 {
+		w.Int(2, int64(m.EveryHours))
+	}
+	if m.Keep != 0 {
+		w.Int(3, int64(m.Keep))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SetBackupPolicy) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Recipients)
+			wire.ReadString(r, next)
+		case 2:
+			wire.ReadInt(r, &m.EveryHours)
+		case 3:
+			wire.ReadInt(r, &m.Keep)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SetBackupPolicy) ClearWire() {
+	wire.Zero(&m.Recipients)
+	wire.Zero(&m.EveryHours)
+	wire.Zero(&m.Keep)
+}
+
+// WriteWire is for package wire.
 func (m *SetFreeze) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3072,6 +3235,36 @@ func (m *SetMedical) ReadWire(r *wire.Reader) {
 func (m *SetMedical) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.Medical)
+}
+
+// WriteWire is for package wire.
+func (m *SetNoticeWebhook) WriteWire(w *wire.Writer) {
+	if m.URL != "" {
+		w.String(1, string(m.URL))
+	}
+	if m.Secret != "" {
+		w.String(2, string(m.Secret))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SetNoticeWebhook) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.URL)
+		case 2:
+			wire.ReadString(r, &m.Secret)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SetNoticeWebhook) ClearWire() {
+	wire.Zero(&m.URL)
+	wire.Zero(&m.Secret)
 }
 
 // WriteWire is for package wire.
@@ -3134,6 +3327,34 @@ func (m *SetSettings) ReadWire(r *wire.Reader) {
 func (m *SetSettings) ClearWire() {
 	(*public.Settings)(&m.Settings).ClearWire()
 	wire.Zero(&m.Unconfirmed)
+}
+
+// WriteWire is for package wire.
+func (m *SetSignOn) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		(*public.SignOn)(&m.SignOn).WriteWire(w)
+		w.Leave(1, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SetSignOn) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			(*public.SignOn)(&m.SignOn).ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SetSignOn) ClearWire() {
+	(*public.SignOn)(&m.SignOn).ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3226,6 +3447,64 @@ func (m *Shortfall) ClearWire() {
 	wire.Zero(&m.Causes)
 	wire.Zero(&m.Since)
 	wire.Zero(&m.Missing)
+}
+
+// WriteWire is for package wire.
+func (m *SignIn) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.PutOperator.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Settings != 0 {
+		w.Uint(2, uint64(m.Settings))
+	}
+	if m.Group != "" {
+		w.String(3, string(m.Group))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SignIn) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.PutOperator.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Settings)
+		case 3:
+			wire.ReadString(r, &m.Group)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SignIn) ClearWire() {
+	m.PutOperator.ClearWire()
+	wire.Zero(&m.Settings)
+	wire.Zero(&m.Group)
+}
+
+// WriteWire is for package wire.
+func (m *SignOut) WriteWire(w *wire.Writer) {
+}
+
+// ReadWire is for package wire.
+func (m *SignOut) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SignOut) ClearWire() {
 }
 
 // WriteWire is for package wire.
@@ -3578,6 +3857,27 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Leave(1060, at)
 		}
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1061)
+			m.notices.WriteWire(w)
+			w.Leave(1061, at)
+		}
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1062)
+			m.signOn.WriteWire(w)
+			w.Leave(1062, at)
+		}
+	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1063)
+			m.backups.WriteWire(w)
+			w.Leave(1063, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3753,6 +4053,18 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.books.ReadWire(r)
 			r.Leave(end)
+		case 1061:
+			end := r.Enter()
+			m.notices.ReadWire(r)
+			r.Leave(end)
+		case 1062:
+			end := r.Enter()
+			m.signOn.ReadWire(r)
+			r.Leave(end)
+		case 1063:
+			end := r.Enter()
+			m.backups.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3802,6 +4114,9 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.protections)
 	wire.Zero(&m.lastProtection)
 	m.books.ClearWire()
+	m.notices.ClearWire()
+	m.signOn.ClearWire()
+	m.backups.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -3826,6 +4141,7 @@ func (m *State) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.subjects.afterDecode()
 	}
+	m.signOn.FinishWire(r)
 }
 
 // WriteWire is for package wire.
@@ -4051,6 +4367,122 @@ func (m *Timer) ReadWire(r *wire.Reader) {
 func (m *Timer) ClearWire() {
 	wire.Zero(&m.Run)
 	wire.Zero(&m.Elapsed)
+}
+
+// WriteWire is for package wire.
+func (m *Told) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.End != 0 {
+		w.Int(2, int64(m.End))
+	}
+	if m.Type != "" {
+		w.String(3, string(m.Type))
+	}
+	if len(m.Homes) > 0 {
+		at := w.Begin(4)
+		for i := range m.Homes {
+			step := m.Homes[i]
+			if i > 0 {
+				step -= m.Homes[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
+	if m.Failure != "" {
+		w.String(5, string(m.Failure))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Told) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.End)
+		case 3:
+			wire.ReadString(r, &m.Type)
+		case 4:
+			rows := wire.Extend(&m.Homes, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
+		case 5:
+			wire.ReadString(r, &m.Failure)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Told) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.End)
+	wire.Zero(&m.Type)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Failure)
+}
+
+// WriteWire is for package wire.
+func (m *TookBackup) WriteWire(w *wire.Writer) {
+	if m.Taken != 0 {
+		w.Int(1, int64(m.Taken))
+	}
+	if m.Server != "" {
+		w.String(2, string(m.Server))
+	}
+	if m.Path != "" {
+		w.String(3, string(m.Path))
+	}
+	if m.Bytes != 0 {
+		w.Int(4, int64(m.Bytes))
+	}
+	if m.Failure != "" {
+		w.String(5, string(m.Failure))
+	}
+	if m.Policy != 0 {
+		w.Uint(6, uint64(m.Policy))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *TookBackup) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Taken)
+		case 2:
+			wire.ReadString(r, &m.Server)
+		case 3:
+			wire.ReadString(r, &m.Path)
+		case 4:
+			wire.ReadInt(r, &m.Bytes)
+		case 5:
+			wire.ReadString(r, &m.Failure)
+		case 6:
+			wire.ReadUint(r, &m.Policy)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *TookBackup) ClearWire() {
+	wire.Zero(&m.Taken)
+	wire.Zero(&m.Server)
+	wire.Zero(&m.Path)
+	wire.Zero(&m.Bytes)
+	wire.Zero(&m.Failure)
+	wire.Zero(&m.Policy)
 }
 
 // WriteWire is for package wire.
@@ -4573,6 +5005,51 @@ func (m *askedAction) ReadWire(r *wire.Reader) {
 func (m *askedAction) ClearWire() {
 	m.Action.ClearWire()
 	wire.Zero(&m.by)
+}
+
+// WriteWire is for package wire.
+func (m *backups) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.policy.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.last != nil {
+		at := w.Begin(2)
+		m.last.WriteWire(w)
+		w.End(at)
+	}
+	if m.failure != "" {
+		w.String(3, string(m.failure))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *backups) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.policy.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.New(&m.last)
+			end := r.Enter()
+			m.last.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadString(r, &m.failure)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *backups) ClearWire() {
+	m.policy.ClearWire()
+	wire.Zero(&m.last)
+	wire.Zero(&m.failure)
 }
 
 // WriteWire is for package wire.
@@ -5823,6 +6300,73 @@ func (m *node) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *notices) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.hook.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.formerSecret != "" {
+		w.String(2, string(m.formerSecret))
+	}
+	if m.formerUntil != 0 {
+		w.Int(3, int64(m.formerUntil))
+	}
+	if len(m.events) > 0 {
+		for i := range m.events {
+			at := w.Begin(4)
+			m.events[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.posts != 0 {
+		w.Uint(5, uint64(m.posts))
+	}
+	if m.failure != "" {
+		w.String(6, string(m.failure))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *notices) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.hook.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadString(r, &m.formerSecret)
+		case 3:
+			wire.ReadInt(r, &m.formerUntil)
+		case 4:
+			next := wire.Next(r, &m.events)
+			wire.New(next)
+			end := r.Enter()
+			(*next).ReadWire(r)
+			r.Leave(end)
+		case 5:
+			wire.ReadUint(r, &m.posts)
+		case 6:
+			wire.ReadString(r, &m.failure)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *notices) ClearWire() {
+	m.hook.ClearWire()
+	wire.Zero(&m.formerSecret)
+	wire.Zero(&m.formerUntil)
+	wire.Zero(&m.events)
+	wire.Zero(&m.posts)
+	wire.Zero(&m.failure)
+}
+
+// WriteWire is for package wire.
 func (m *password) WriteWire(w *wire.Writer) {
 	if m.number != 0 {
 		w.Uint(1, uint64(m.number))
@@ -6183,6 +6727,55 @@ func (m *shortening) ReadWire(r *wire.Reader) {
 func (m *shortening) ClearWire() {
 	wire.Zero(&m.due)
 	wire.Zero(&m.former)
+}
+
+// WriteWire is for package wire.
+func (m *signOn) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.settings.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.sessions.rows) > 0 {
+		for i := range m.sessions.rows {
+			at := w.Begin(2)
+			m.sessions.rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *signOn) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.settings.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.sessions.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *signOn) ClearWire() {
+	m.settings.ClearWire()
+	wire.Zero(&m.sessions)
+}
+
+// FinishWire is for package wire.
+func (m *signOn) FinishWire(r *wire.Reader) {
+	if !r.Failed() {
+		m.sessions.afterDecode()
+	}
 }
 
 // WriteWire is for package wire.

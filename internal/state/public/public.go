@@ -71,3 +71,13 @@ type Freeze schema.Freeze
 //
 //wire:fields ID=1 Readings=2 Reason=3 Message=4
 type Unused schema.Unused
+
+// SignOn stands in for schema.SignOn.
+//
+//wire:fields Issuer=1 ClientID=2 ClientSecret=3 CAPEM=4 Scopes=5 NameClaim=6 GroupsClaim=7 Roles=8 SessionHours=9 Sessions=- Version=-
+type SignOn schema.SignOn
+
+// GroupRole stands in for schema.GroupRole.
+//
+//wire:fields Group=1 Role=2
+type GroupRole schema.GroupRole

@@ -14,12 +14,14 @@ func WireMessages() []wire.Message {
 		new(Call),
 		new(Error),
 		new(Freeze),
+		new(GroupRole),
 		new(Limit),
 		new(LoadPoint),
 		new(Note),
 		new(Operator),
 		new(RowError),
 		new(Settings),
+		new(SignOn),
 		new(Step),
 		new(Unused),
 	}
@@ -317,6 +319,36 @@ func (m *Freeze) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *GroupRole) WriteWire(w *wire.Writer) {
+	if m.Group != "" {
+		w.String(1, string(m.Group))
+	}
+	if m.Role != "" {
+		w.String(2, string(m.Role))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *GroupRole) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Group)
+		case 2:
+			wire.ReadString(r, &m.Role)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *GroupRole) ClearWire() {
+	wire.Zero(&m.Group)
+	wire.Zero(&m.Role)
+}
+
+// WriteWire is for package wire.
 func (m *Limit) WriteWire(w *wire.Writer) {
 	if m.Transformer != "" {
 		w.String(1, string(m.Transformer))
@@ -560,6 +592,86 @@ func (m *Settings) ClearWire() {
 	wire.Zero(&m.TimeZone)
 	wire.Zero(&m.AlarmWebhook)
 	wire.Zero(&m.RetentionDays)
+}
+
+// WriteWire is for package wire.
+func (m *SignOn) WriteWire(w *wire.Writer) {
+	if m.Issuer != "" {
+		w.String(1, string(m.Issuer))
+	}
+	if m.ClientID != "" {
+		w.String(2, string(m.ClientID))
+	}
+	if m.ClientSecret != "" {
+		w.String(3, string(m.ClientSecret))
+	}
+	if m.CAPEM != "" {
+		w.String(4, string(m.CAPEM))
+	}
+	if m.Scopes != "" {
+		w.String(5, string(m.Scopes))
+	}
+	if m.NameClaim != "" {
+		w.String(6, string(m.NameClaim))
+	}
+	if m.GroupsClaim != "" {
+		w.String(7, string(m.GroupsClaim))
+	}
+	if len(m.Roles) > 0 {
+		for i := range m.Roles {
+			at := w.Begin(8)
+			(*GroupRole)(&m.Roles[i]).WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.SessionHours != 0 {
+		w.Int(9, int64(m.SessionHours))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SignOn) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Issuer)
+		case 2:
+			wire.ReadString(r, &m.ClientID)
+		case 3:
+			wire.ReadString(r, &m.ClientSecret)
+		case 4:
+			wire.ReadString(r, &m.CAPEM)
+		case 5:
+			wire.ReadString(r, &m.Scopes)
+		case 6:
+			wire.ReadString(r, &m.NameClaim)
+		case 7:
+			wire.ReadString(r, &m.GroupsClaim)
+		case 8:
+			next := wire.Next(r, &m.Roles)
+			end := r.Enter()
+			(*GroupRole)(next).ReadWire(r)
+			r.Leave(end)
+		case 9:
+			wire.ReadInt(r, &m.SessionHours)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SignOn) ClearWire() {
+	wire.Zero(&m.Issuer)
+	wire.Zero(&m.ClientID)
+	wire.Zero(&m.ClientSecret)
+	wire.Zero(&m.CAPEM)
+	wire.Zero(&m.Scopes)
+	wire.Zero(&m.NameClaim)
+	wire.Zero(&m.GroupsClaim)
+	wire.Zero(&m.Roles)
+	wire.Zero(&m.SessionHours)
 }
 
 // WriteWire is for package wire.

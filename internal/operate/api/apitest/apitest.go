@@ -48,7 +48,18 @@ type Town struct {
 // Each of more is another line of its scenario.
 func Start(t *testing.T, more ...string) Town {
 	t.Helper()
-	s, err := scenario.Parse([]byte(string(town)+strings.Join(more, "\n")), "", scenario.Options{})
+	running := Run(t, string(town)+strings.Join(more, "\n"))
+	Eventually(t, "the scenario's event is admitted", func() bool {
+		events, _ := running.Admin.Events(t.Context())
+		return len(events) > 0 && events[0].AdmittedKW > 0
+	})
+	return running
+}
+
+// Run runs any scenario until the test ends.
+func Run(t *testing.T, text string) Town {
+	t.Helper()
+	s, err := scenario.Parse([]byte(text), "", scenario.Options{})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -75,10 +86,6 @@ func Start(t *testing.T, more ...string) Town {
 		t.Fatal(err)
 	}
 	t.Cleanup(running.Admin.Close)
-	Eventually(t, "the scenario's event is admitted", func() bool {
-		events, _ := running.Admin.Events(t.Context())
-		return len(events) > 0 && events[0].AdmittedKW > 0
-	})
 	return running
 }
 

@@ -16,13 +16,19 @@ export const token = {
   forget: () => sessionStorage.removeItem('token'),
 };
 
-/** Exchanges the ticket of a sign-in link for its token. @param {string} ticket */
-export async function redeem(ticket) {
-  const response = await fetch('/sign-in', { method: 'POST', headers: { Ticket: ticket } });
+/** Asks a route that needs no token. @param {string} target @param {RequestInit} [options] */
+async function anonymously(target, options) {
+  const response = await fetch(target, options);
   const answer = await response.json();
   if (!response.ok) throw new Refusal(answer.code, answer.message);
-  token.set(answer.token);
+  return answer;
 }
+
+/** Exchanges the ticket of a sign-in link for its token. @param {string} ticket */
+export const redeem = async ticket => token.set((await anonymously('/sign-in', { method: 'POST', headers: { Ticket: ticket } })).token);
+export const signOnOffer = () => anonymously('/sign-on');
+/** Exchanges what the provider has sent back for a token. @param {object} code */
+export const signOn = async code => token.set((await anonymously('/sign-on', { method: 'POST', body: JSON.stringify(code) })).token);
 
 /** Escapes what is put into a path or a query. @param {TemplateStringsArray} parts @param {(string | number)[]} values */
 export function path(parts, ...values) {
@@ -178,6 +184,20 @@ export const issueStatement = (issue, requestID) => planned(path`/statements?req
 export const week = (scope, minutes) => call('GET', path`/outlook/week?duration_min=${minutes}` + (scope && path`&scope=${scope}`));
 /** @type {(parameters: string[][]) => Promise<API.Capacity>} */
 export const capacity = parameters => call('GET', `/outlook/capacity?${new URLSearchParams(parameters)}`);
+/** @type {() => Promise<void>} */
+export const signOut = () => request('DELETE', '/me/session', readJSON, undefined, AbortSignal.timeout(2000));
+/** @type {() => Promise<API.SignOn>} */
+export const signOnSettings = () => call('GET', '/settings/sign-on');
+/** @type {() => Promise<API.NoticeWebhook>} */
+export const noticeWebhook = () => call('GET', '/settings/notices');
+/** @type {() => Promise<API.BackupPolicy>} */
+export const backupPolicy = () => call('GET', '/settings/backups');
+/** @type {(name: string, settings: object, conditions: Conditions) => Promise<void>} */
+export const setSetting = (name, settings, conditions) => change('PUT', path`/settings/${name}`, conditions, settings);
+/** @type {() => Promise<API.Operator[]>} */
+export const operators = () => call('GET', '/operators');
+/** @type {(name: string, conditions: Conditions) => Promise<void>} */
+export const removeOperator = (name, conditions) => change('DELETE', path`/operators/${name}`, conditions);
 /** @type {(account: string) => Promise<API.Account>} */
 export const account = account => call('GET', path`/accounts/${account}`);
 

@@ -1,9 +1,9 @@
 // What every screen shows: load, local time, the data's age and the cluster's health.
 
-import { token } from './api.js';
+import { signOut as endSession, token } from './api.js';
 import { h } from './dom.js';
 import { age, clockToSecond, day, fleetLoad } from './format.js';
-import { now, session } from './session.js';
+import { hasRole, now, session } from './session.js';
 
 const tabs = /** @type {const} */ ([
   ['/', 'Events', /^(#\/?)?$|^#\/(events|alarms)/],
@@ -16,7 +16,11 @@ const tabs = /** @type {const} */ ([
   ['/season', 'Season', /^#\/season/],
   ['/record', 'Record', /^#\/record/],
   ['/cluster', 'Cluster', /^#\/cluster/],
+  ['/settings', 'Settings', /^#\/settings/],
 ]);
+
+/** @param {string} route */
+const offered = route => (hasRole('agent') ? route === '/residents' : route !== '/settings' || hasRole('admin'));
 
 const healthTones = { healthy: 'good', degraded: 'warning', down: 'critical' };
 const staleDataMs = 5 * 60_000;
@@ -28,7 +32,8 @@ export const lostContact = () => session.status !== undefined && (session.status
 /** @param {string} label @param {string} value */
 const readout = (label, value, tone = '') => h(`div.readout.${tone}`, {}, h('div.label', {}, label), h('div', {}, value));
 
-function signOut() {
+async function signOut() {
+  await endSession().catch(() => {}); // the tab forgets the token all the same
   token.forget();
   location.reload();
 }
@@ -53,7 +58,7 @@ export function header() {
       ? readout('Cluster', 'no contact', 'critical')
       : readout('Cluster', `${health.state} · ${health.servers_up} of ${health.servers}`, healthTones[health.state]),
     h('button.readout.operator', { onclick: signOut, title: `Sign out ${operator.name}` }, h('div.label', {}, `${operator.role} · sign out`), operator.name),
-    h('nav', {}, tabs.map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
+    h('nav', {}, tabs.filter(([route]) => offered(route)).map(([route, text, pattern]) => h('a', { href: `#${route}`, 'aria-current': pattern.test(location.hash) && 'page' }, text))),
   ];
 }
 

@@ -16,9 +16,11 @@ import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { account, residents } from './screens/residents.js';
 import { season } from './screens/season.js';
+import { settings } from './screens/settings.js';
 import { transformers } from './screens/transformers.js';
 import { capacity, week } from './screens/week.js';
-import { session } from './session.js';
+import { hasRole, session } from './session.js';
+import { beginSignOn, finishSignOn } from './signon.js';
 import { empty, explain, field, keepCurrent, reportPartialEdit } from './widgets.js';
 
 /** @typedef {(query: URLSearchParams, id: string) => Promise<import('./dom.js').Content>} Screen */
@@ -34,6 +36,7 @@ const routes = [
   [/^\/week$/, week, 'live'],
   [/^\/capacity$/, capacity, 'live'],
   [/^\/season$/, season],
+  [/^\/settings$/, settings],
   [/^\/residents$/, residents],
   [/^\/accounts\/(.+)$/, account],
   [/^\/events\/(.+)$/, event, 'live'],
@@ -84,7 +87,7 @@ async function readStatus() {
 
 /** The other servers' addresses must be at hand before this one is lost, and which of them are up. */
 function noteServers(keepMs = serversMs) {
-  if (performance.now() - serversAt < keepMs) return;
+  if (performance.now() - serversAt < keepMs || hasRole('agent')) return;
   serversAt = performance.now();
   api.cluster().then(({ health, members }) => {
     // A server with no majority may be the one that is cut off, so it takes no other off the list.
@@ -102,7 +105,7 @@ async function drawScreen() {
   if (!api.token.get()) return;
   const mine = ++drawing;
   const [route, query] = location.hash.slice(1).split('?');
-  const [pattern, screen, live] = routes.find(([pattern]) => pattern.test(route)) ?? [/^/, overview, 'live'];
+  const [pattern, screen, live] = routes.find(([pattern]) => pattern.test(route)) ?? (hasRole('agent') ? [/^/, residents] : [/^/, overview, 'live']);
   let again = Boolean(live) && !new URLSearchParams(query).has('id'); // a search is costly too
   try {
     const content = await screen(new URLSearchParams(query), decodeURIComponent(pattern.exec(route)?.[1] ?? ''));
@@ -121,7 +124,7 @@ async function drawScreen() {
 
 async function navigate() {
   closeDialogs();
-  let problem = '';
+  let problem = await finishSignOn().then(() => '', explain);
   if (location.hash.startsWith('#ticket=')) {
     const ticket = location.hash.slice('#ticket='.length);
     history.replaceState(null, '', '#/');
@@ -150,8 +153,14 @@ function signIn(problem) {
     api.token.set(input.value.trim());
     navigate();
   };
+  const [signOn, trouble] = [h('div.stack', { hidden: true }), h('p.problem', {}, problem)];
+  const complain = (/** @type {unknown} */ error) => update(trouble, problem || explain(error));
+  api.signOnOffer().then(offer => {
+    signOn.hidden = !offer.client_id;
+    update(signOn, offer.client_id && h('button.primary.large', { type: 'button', onclick: () => beginSignOn(offer).catch(complain) }, 'Use your organisation’s account'));
+  }, complain);
   byID('screen').replaceChildren(h('form.panel.sign-in', { onsubmit },
-    h('h1', {}, 'Sign in'), field('Your token', input), h('p.problem', {}, problem), h('button.primary', {}, 'Sign in'),
+    h('h1', {}, 'Sign in'), signOn, field('Your token', input), trouble, h('button.primary', {}, 'Sign in'),
     h('p.muted', {}, 'It is in your profile. ', h('code', {}, 'rebound console'), ' prints a link that signs you in.')));
   input.focus();
   drawFrame();

@@ -3,7 +3,7 @@
 import * as api from './api.js';
 import { h, svg, update } from './dom.js';
 import { age } from './format.js';
-import { mayOperate, refresh, zone } from './session.js';
+import { hasRole, mayOperate, refresh, zone } from './session.js';
 
 /** @typedef {import('./dom.js').Content} Content */
 /** @typedef {'' | 'good' | 'warning' | 'critical' | 'active'} Tone */
@@ -30,7 +30,7 @@ export const empty = (...content) => h('p.empty', {}, ...content);
 /** @param {string} route @param {Content} text */
 export const link = (route, text) => h('a', { href: `#${route}` }, text);
 /** @param {string} id */
-export const transformerLink = id => link(api.path`/transformers/${id}`, id);
+export const transformerLink = id => (hasRole('agent') ? h('span', {}, id) : link(api.path`/transformers/${id}`, id));
 /** @param {string} id */
 export const homeLink = id => link(api.path`/homes/${id}`, id);
 /** @param {Content} label @param {Content} control */
@@ -99,6 +99,9 @@ export function search(name, route, ...content) {
 export function control(name, text, onclick, lacking = mayOperate() ? '' : 'operator') {
   return h(name, { type: 'button', onclick, disabled: lacking !== '', title: lacking ? `Needs the role ${lacking}` : undefined }, text);
 }
+
+/** A control that the call centre has too. @param {string} name @param {string} text @param {() => unknown} onclick */
+export const agentsControl = (name, text, onclick) => control(name, text, onclick, hasRole('agent', 'operator', 'admin') ? '' : 'agent or operator');
 
 /**
  * A table. A title that starts with # marks a column of numbers.

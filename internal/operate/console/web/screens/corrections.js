@@ -5,9 +5,11 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { moment, parseLocal, startOfDay } from '../format.js';
 import { now } from '../session.js';
-import { control, facts, field, inZone, panel, transformerLink } from '../widgets.js';
+import { agentsControl, control, facts, field, inZone, panel, transformerLink } from '../widgets.js';
 
 /** @typedef {import('../dom.js').Content} Content */
+
+const operatorsOnly = ['Move', 'Use the imported one', 'End the exclusion'];
 
 /** Those that are not over. @param {API.Home} home */
 export const optOutsOf = home => (home.opt_outs ?? []).filter(optOut => Date.parse(optOut.until ?? '') > now());
@@ -28,7 +30,7 @@ export function enrolment(home) {
    * @param {string} verb @param {string | ((values: Record<string, string>, fresh: API.Home) => string)} consequences
    * @param {(conditions: api.Conditions, values: Record<string, string>, fresh: API.Home) => Promise<void>} act @param {() => Content} [fields]
    */
-  const button = (verb, consequences, act, fields) => control('button.small', `${verb}…`, () => confirmAction({
+  const button = (verb, consequences, act, fields) => (operatorsOnly.includes(verb) ? control : agentsControl)('button.small', `${verb}…`, () => confirmAction({
     title: `Home ${home.id}`,
     fields: fields?.(),
     prepare: async (values, requestID) => {

@@ -4,8 +4,8 @@ import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, kw, minuteMs, moment, number, words } from '../format.js';
-import { now } from '../session.js';
-import { ago, badge, control, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
+import { hasRole, mayOperate, now } from '../session.js';
+import { agentsControl, ago, badge, empty, exportButtons, field, heading, link, panel, table, transformerLink } from '../widgets.js';
 import { during, enrolment, optOutsOf } from './corrections.js';
 import { programmePanel } from './residents.js';
 import { outstanding } from './shared.js';
@@ -25,7 +25,7 @@ export async function home(query, id) {
       home.unenrolled && badge('unenrolled'),
       optOut && (Date.parse(optOut.from ?? '') > now() ? badge(`will be opted out ${during(optOut)}`) : badge(`opted out now, until ${moment(optOut.until)}`, 'warning'))],
     ['Transformer ', transformerLink(home.transformer), ` · feeder ${home.feeder} · comfort floor ${number(home.floor_below_c, 1)} °C below the setpoint`],
-    control('button.release', 'Release this home…', () => release(home.id))),
+    agentsControl('button.release', 'Release this home…', () => release(home.id))),
     outstanding(home.outstanding),
     panel('Now', '', summary(home)),
     panel('Devices', '', table(home.devices, {
@@ -41,7 +41,7 @@ export async function home(query, id) {
     enrolment(home),
     programmePanel(home),
     panel(event ? `Its story in event ${event}` : 'Its story',
-      [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...exportButtons(api.path`/record?home=${id}&event=${event}&`, `record-home-${id}${event && `-event-${event}`}`)],
+      [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...(hasRole('agent') ? [] : exportButtons(api.path`/record?home=${id}&event=${event}&`, `record-home-${id}${event && `-event-${event}`}`))],
       story(lines ?? [], absent, query.has('all'), api.path`/homes/${id}?event=${event}`)),
   ];
 }
@@ -77,7 +77,7 @@ function release(id) {
   const noPlan = `Home ${id} is under no plan, so there is nothing to release. To keep it out of cuts, opt it out.`;
   confirmAction({
     title: `Release home ${id}`,
-    fields: [field('Reason, for the record', reason), field('Force it, even past the transformer’s limit', h('input', { type: 'checkbox', name: 'force' }))],
+    fields: [field('Reason, for the record', reason), mayOperate() && field('Force it, even past the transformer’s limit', h('input', { type: 'checkbox', name: 'force' }))],
     prepare: async ({ force }, requestID) => {
       const { devices } = await api.home(id);
       if (!devices?.some(mayBeHeld)) return { consequences: h('p', {}, noPlan), verb: 'Release', act: false };

@@ -11,7 +11,7 @@ import { editProgramme, issueStatement, kwh, lastDay, limitsOf, money, removePro
 const looks = [{ name: 'Promised', look: 'allowance' }, { name: 'Delivered', look: 'granted' }];
 
 /** @param {string} name @param {string} text @param {() => unknown} onclick */
-const billing = (name, text, onclick) => control(name, text, onclick, hasRole('admin') ? '' : 'admin');
+const billing = (name, text, onclick) => control(name, text, onclick, hasRole('billing', 'admin') ? '' : 'billing');
 
 /** @param {URLSearchParams} query */
 export async function season(query) {

@@ -1,0 +1,98 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"filippo.io/age"
+
+	"northmere.example/rebound/internal/cluster/backup"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	backupCheck = 2 * time.Second
+	backupRetry = 5 * time.Minute
+	backupsKept = 14
+)
+
+func recipientsOf(policy schema.BackupPolicy) ([]age.Recipient, error) {
+	if len(policy.Recipients) == 0 {
+		return nil, nil
+	}
+	recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(policy.Recipients, "\n")))
+	if err != nil { // its words may repeat a secret key that was pasted by mistake
+		return nil, schema.Errorf(schema.Invalid, "a recipient is a public key that starts with age1; 'rebound backup keygen' makes one")
+	}
+	if _, err := age.Encrypt(io.Discard, recipients...); err != nil {
+		return nil, schema.Errorf(schema.Invalid, "%v", err)
+	}
+	return recipients, nil
+}
+
+// BackupPolicy implements api.Settings.
+func (b *Backend) BackupPolicy(ctx context.Context) (schema.BackupPolicy, error) {
+	return read(ctx, b, surely((*control.State).BackupPolicy))
+}
+
+// SetBackupPolicy implements api.Settings.
+func (b *Backend) SetBackupPolicy(ctx context.Context, by string, policy schema.BackupPolicy) error {
+	if _, err := recipientsOf(policy); err != nil {
+		return err
+	}
+	return b.change(ctx, by, &control.SetBackupPolicy{Recipients: policy.Recipients, EveryHours: policy.EveryHours, Keep: cmp.Or(policy.Keep, backupsKept)})
+}
+
+// writeBackup writes one that is not encrypted.
+func (b *Backend) writeBackup(ctx context.Context, to io.Writer) error {
+	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: b.Secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
+		return err
+	}
+	return b.Server.Node.Backup(ctx, to)
+}
+
+// sendBackup writes one as the policy has it. A plain one holds the keys to everything, so it is only for admins.
+func (b *Backend) sendBackup(ctx context.Context, to io.Writer) error {
+	recipients, err := read(ctx, b, func(s *control.State) ([]age.Recipient, error) {
+		holder, _ := s.Authenticate(b.authority(ctx), b.Host.Clock.Now()) // read has checked it
+		if holder.Role == schema.RoleBackup && len(s.BackupPolicy().Recipients) == 0 {
+			return nil, schema.Errorf(schema.Forbidden, "the role backup gets only encrypted backups; an admin must first run 'rebound backup policy --recipient KEY'")
+		}
+		return recipientsOf(s.BackupPolicy())
+	})
+	if err != nil {
+		return err
+	}
+	return backup.Encrypt(to, recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+}
+
+// TakeBackups keeps to their schedule whenever this server leads the control group, until ctx ends.
+func (b *Backend) TakeBackups(ctx context.Context) {
+	var failedUnder schema.Version
+	var failedAt time.Time
+	b.whileLeading(ctx, backupCheck, "take a scheduled backup", func(ctx context.Context) error {
+		policy, _ := peek(b, surely((*control.State).BackupPolicy))
+		waits := policy.Last != nil && b.Now().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour
+		if policy.EveryHours == 0 || waits || failedUnder == policy.Version && time.Since(failedAt) < backupRetry {
+			return nil
+		}
+		took := &control.TookBackup{Taken: b.Host.Clock.Now(), Server: b.Config.Name, Policy: policy.Version}
+		dir, unknown := filepath.Abs(setup.BackupsDir(b.Dir))
+		recipients, err := recipientsOf(policy)
+		if err = cmp.Or(err, unknown); err == nil {
+			took.Path, took.Bytes, err = backup.Shelve(dir, policy.Keep, b.Host.MachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+		}
+		if err != nil {
+			took.Failure, failedUnder, failedAt = fmt.Sprintf("on server %s, %v", b.Config.Name, err), policy.Version, time.Now()
+		}
+		return errors.Join(err, b.change(ctx, "", took))
+	})
+}

@@ -1,0 +1,111 @@
+package backend
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/operate/signon"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	usualSessionHours = 12
+	longestName       = 254
+	discoveryLife     = time.Hour
+)
+
+// discovered is a provider, as some version of the settings has it.
+type discovered struct {
+	*signon.Provider
+	settings schema.SignOn
+	at       time.Duration
+}
+
+// SignOn implements api.Settings.
+func (b *Backend) SignOn(ctx context.Context) (schema.SignOn, error) {
+	return read(ctx, b, surely(func(s *control.State) schema.SignOn {
+		view := s.SignOn()
+		view.ClientSecret, view.Sessions = "", s.Sessions(b.Host.Clock.Now())
+		return view
+	}))
+}
+
+// SetSignOn implements api.Settings. It asks the provider first, since a slip would sign everyone out and let nobody back in.
+func (b *Backend) SetSignOn(ctx context.Context, by string, settings schema.SignOn) error {
+	command := control.Command{By: by, Change: &control.SetSignOn{SignOn: settings}}
+	if settings.Issuer != "" {
+		if _, err := signon.Discover(ctx, settings); err != nil {
+			return b.refuse(ctx, command, schema.Errorf(schema.Invalid, "server %s could not read the provider's description: %.300v", b.Config.Name, err))
+		}
+	}
+	_, err := b.submit(ctx, command)
+	if err == nil {
+		b.spread(ctx)
+	}
+	return err
+}
+
+// provider returns nil if single sign-on is off.
+func (b *Backend) provider(ctx context.Context) (*discovered, error) {
+	settings, err := read(ctx, b, surely((*control.State).SignOn))
+	if err != nil || settings.Issuer == "" {
+		return nil, err
+	}
+	if known := b.discovered.Load(); known != nil && known.settings.Version == settings.Version && b.Host.Elapsed()-known.at < discoveryLife {
+		return known, nil
+	}
+	found := &discovered{settings: settings, at: b.Host.Elapsed()}
+	if found.Provider, err = signon.Discover(ctx, settings); err != nil {
+		b.Log.Warn("could not reach the provider of single sign-on", "error", err)
+		return nil, schema.Errorf(schema.Unavailable, "this server cannot reach the provider of single sign-on; try another, or use a token")
+	}
+	b.discovered.Store(found)
+	return found, nil
+}
+
+// SignOnOffer implements api.Sessions.
+func (b *Backend) SignOnOffer(ctx context.Context) (schema.SignOnOffer, error) {
+	provider, err := b.provider(ctx)
+	if provider == nil {
+		return schema.SignOnOffer{}, err
+	}
+	return provider.Offer(), nil
+}
+
+// SignIn implements api.Sessions.
+func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none schema.OperatorToken, _ error) {
+	provider, err := b.provider(ctx)
+	if provider == nil {
+		return none, cmp.Or[error](err, schema.Errorf(schema.NotFound, "single sign-on is off; use a token"))
+	}
+	name, member, err := provider.Identify(ctx, code)
+	if err != nil {
+		b.Log.Info("refused a sign-in", "error", err)
+		return none, err
+	}
+	if err := identity.CheckName(name); err != nil || len(name) > longestName {
+		return none, schema.Errorf(schema.Forbidden, "%+.80q cannot be a name in the record; an admin must choose another name claim", name)
+	}
+	token, length := identity.NewToken(), time.Duration(cmp.Or(provider.settings.SessionHours, usualSessionHours))*time.Hour
+	hash, until := identity.HashToken(token), b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(length))
+	operator := schema.Operator{Name: name, Role: member.Role}
+	err = b.change(ctx, name, &control.SignIn{
+		PutOperator: control.PutOperator{Operator: operator, TokenHash: hash[:], Until: until, Likeness: identity.Likeness(name)},
+		Settings:    provider.settings.Version, Group: member.Group,
+	})
+	if operator.Expires = until.Time(); err != nil {
+		return none, err
+	}
+	return schema.OperatorToken{Operator: operator, Token: token}, nil
+}
+
+// SignOut implements api.Sessions.
+func (b *Backend) SignOut(ctx context.Context, by string) error {
+	if session, _ := peek(b, surely(func(s *control.State) bool { return s.IsSession(b.authority(ctx)) })); !session {
+		return nil
+	}
+	return b.change(ctx, by, new(control.SignOut))
+}

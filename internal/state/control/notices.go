@@ -1,0 +1,180 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Residents' notices have no queue. The state keeps which homes have been told of each event, and the leader
+// posts the difference from what is true now. So a receiver that was down hears no stale news, and a failover loses none.
+
+// notices is the webhook, and what it has been told.
+type notices struct {
+	hook SetNoticeWebhook `wire:"1"`
+	// formerSecret signs too, until formerUntil.
+	formerSecret string           `wire:"2"`
+	formerUntil  protocol.Instant `wire:"3"`
+	events       []*Briefing      `wire:"4"`
+	posts        uint64           `wire:"5"`
+	failure      string           `wire:"6"`
+}
+
+// HomeSet has a bit for each position in the directory.
+type HomeSet []byte
+
+// Has reports whether a position is in the set.
+func (s HomeSet) Has(at int32) bool { return int(at/8) < len(s) && s[at/8]&(1<<(at%8)) != 0 }
+
+// Set puts a position in the set, or takes it out.
+func (s *HomeSet) Set(at int32, in bool) {
+	*s = append(*s, make([]byte, max(0, int(at)/8+1-len(*s)))...)
+	if (*s)[at/8] &^= 1 << (at % 8); in {
+		(*s)[at/8] |= 1 << (at % 8)
+	}
+}
+
+// Briefing is what has been told of one event.
+type Briefing struct {
+	Event protocol.EventID `wire:"1"`
+	// End is the latest that any home has been told.
+	End protocol.Minute `wire:"2"`
+	// Told have been told that they are in it, and not since that they are free. Those that are Stale have an earlier End.
+	Told  HomeSet `wire:"3"`
+	Stale HomeSet `wire:"4"`
+}
+
+// SetNoticeWebhook names the receiver, or with no URL turns it off.
+//
+//wire:kind 1065 needs5
+type SetNoticeWebhook struct {
+	URL    string `wire:"1"`
+	Secret string `wire:"2"`
+}
+
+func (*SetNoticeWebhook) subject() subject { return subject{kind: "the residents' webhook"} }
+
+func (w *SetNoticeWebhook) apply(s *State, c *Command) (Outcome, error) {
+	n, detail := &s.notices, "set the residents' webhook"
+	switch {
+	case w.URL == "":
+		*n, detail = notices{posts: n.posts}, "turned the residents' webhook off"
+	case w.Secret == "" && n.hook.Secret == "":
+		return Outcome{}, schema.Errorf(schema.Invalid, "a new webhook needs a secret")
+	case w.Secret != "" && w.Secret != n.hook.Secret:
+		n.formerSecret, n.formerUntil, detail = n.hook.Secret, c.At.Add(day), detail+", with a new secret"
+		fallthrough
+	default:
+		n.hook, n.failure = SetNoticeWebhook{w.URL, cmp.Or(w.Secret, n.hook.Secret)}, ""
+	}
+	s.note(c, action{verb: schema.VerbAdmin, detail: detail})
+	return Outcome{}, nil
+}
+
+// NoticeWebhook returns the settings, and the secrets with which to sign.
+func (s *State) NoticeWebhook(now protocol.Instant) (view schema.NoticeWebhook, secrets []string) {
+	n := &s.notices
+	if secrets = []string{n.hook.Secret}; n.formerSecret != "" && now < n.formerUntil {
+		secrets = append(secrets, n.formerSecret)
+	}
+	return schema.NoticeWebhook{URL: n.hook.URL, Failure: n.failure, Version: s.version(n.hook.subject())}, secrets
+}
+
+// Told records a post that the receiver has taken, or with a Failure one that it has not. Only the leader makes one.
+//
+//wire:kind 1066 needs5
+type Told struct {
+	Event   protocol.EventID  `wire:"1"`
+	End     protocol.Minute   `wire:"2"`
+	Type    schema.NoticeType `wire:"3"`
+	Homes   []int32           `wire:"4,delta"`
+	Failure string            `wire:"5"`
+}
+
+func (t *Told) apply(s *State, _ *Command) (Outcome, error) {
+	n := &s.notices
+	if n.hook.URL == "" {
+		return Outcome{}, nil
+	}
+	if n.failure = t.Failure; t.Failure != "" || len(t.Homes) == 0 {
+		return Outcome{}, nil
+	}
+	b := s.Briefing(t.Event, t.End)
+	for _, home := range t.Homes {
+		b.Told.Set(home, t.Type != schema.NoticeFree)
+		b.Stale.Set(home, false)
+	}
+	n.events = slices.DeleteFunc(n.events, func(old *Briefing) bool { return old.Event == t.Event || s.event(old.Event) == nil })
+	if n.posts++; slices.ContainsFunc(b.Told, func(bits byte) bool { return bits != 0 }) {
+		n.events = append(n.events, b)
+	}
+	return Outcome{}, nil
+}
+
+// Briefing returns a copy of what has been told of an event, as it stands against an end.
+func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing {
+	b := &Briefing{Event: event, End: end}
+	for _, old := range s.notices.events {
+		if old.Event != event {
+			continue
+		}
+		if b.Told, b.Stale = slices.Clone(old.Told), slices.Clone(old.Stale); old.End != end {
+			b.Stale = slices.Clone(old.Told)
+		}
+	}
+	return b
+}
+
+// Posts counts those that the receiver has taken. It leaps at a restore, so that no number is used for two.
+func (s *State) Posts() string { return fmt.Sprint(s.generation, "_", s.notices.posts) }
+
+// News is an event of which residents may have to be told.
+type News struct {
+	schema.Event
+	Shards []grid.Shard
+	// Delivered means that its shards have its latest order.
+	Delivered bool
+}
+
+// News returns the admitted events that have yet to end, or have homes that are yet to be told that they are free, the soonest first.
+func (s *State) News(now protocol.Instant) (news []News) {
+	for _, e := range s.events {
+		id := e.order.Event
+		told := slices.ContainsFunc(s.notices.events, func(b *Briefing) bool { return b.Event == id })
+		if told || e.verdict().Stage == shard.Admitted && e.latest().end > max(now.Minute(), e.order.Start) {
+			awaited := slices.ContainsFunc(e.audience(), func(by grid.Shard) bool { return s.OrderAwaited(id, by) })
+			news = append(news, News{s.describe(e, now), e.audience(), !awaited})
+		}
+	}
+	slices.SortStableFunc(news, func(a, b News) int { return a.Call.Start.Compare(b.Call.Start) })
+	return news
+}
+
+// Resident returns the home at a position, and whom to tell of it.
+func (d *Directory) Resident(position int32) schema.Resident {
+	payee := d.payee(&d.homes.rows[position])
+	return schema.Resident{Home: payee.Home, Account: payee.Account}
+}
+
+// silence follows a restore, since a drill must tell no resident anything.
+func (n *notices) silence() {
+	if n.hook.URL != "" {
+		n.hook.URL, n.failure = "", "a restore turned it off; unless this is a drill, set it again"
+	}
+}
+
+// SettingAlarms says if the residents' webhook or scheduled backups are failing.
+func (s *State) SettingAlarms() (alarms []schema.Alarm) {
+	if why := s.notices.failure; why != "" {
+		alarms = append(alarms, schema.Alarm{ID: "notices_failing", Code: "notices_failing", Severity: schema.Warning, Message: "Residents' notices are not getting out: " + why + "."})
+	}
+	if why := s.backups.failure; why != "" {
+		alarms = append(alarms, schema.Alarm{ID: "backup_failing", Code: "backup_failing", Severity: schema.Warning, Message: "Scheduled backups are failing: " + why + "."})
+	}
+	return alarms
+}

@@ -1,0 +1,125 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// sessionsEach bounds one person's, since each tab and each terminal has its own. One more ends their oldest.
+const sessionsEach = 20
+
+// signOn is the provider, and those whom it has signed in.
+type signOn struct {
+	settings SetSignOn              `wire:"1"`
+	sessions table[SignIn, *SignIn] `wire:"2"`
+}
+
+// SetSignOn replaces the provider's settings. It ends every session, since each rests on the roles that they gave.
+//
+//wire:kind 1067 needs5
+type SetSignOn struct {
+	schema.SignOn `wire:"1"`
+}
+
+func (*SetSignOn) subject() subject { return subject{kind: "single sign-on"} }
+
+func (n *SetSignOn) apply(s *State, c *Command) (Outcome, error) {
+	old, detail := s.signOn.settings, "turned single sign-on off"
+	if s.signOn = (signOn{}); n.Issuer != "" {
+		s.signOn.settings, detail = *n, fmt.Sprintf("set single sign-on by %s, with the roles %v", n.Issuer, n.Roles)
+		if n.Issuer == old.Issuer && n.ClientID == old.ClientID { // the secret must not follow a change of provider
+			s.signOn.settings.ClientSecret = cmp.Or(n.ClientSecret, old.ClientSecret)
+		}
+	}
+	s.note(c, action{verb: schema.VerbAdmin, detail: detail})
+	return Outcome{}, nil
+}
+
+// SignOn returns the settings, with the client's secret and no sessions.
+func (s *State) SignOn() schema.SignOn {
+	view := s.signOn.settings.SignOn
+	view.Version = s.version(s.signOn.settings.subject())
+	return view
+}
+
+// Sessions lists each person who is signed in once, with their latest session.
+func (s *State) Sessions(now protocol.Instant) (all []schema.Operator) {
+	for i := range s.signOn.sessions.rows {
+		if session := &s.signOn.sessions.rows[i]; !session.expired(now) {
+			all = append(all, session.view())
+		}
+	}
+	slices.SortFunc(all, func(a, b schema.Operator) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), b.Expires.Compare(a.Expires))
+	})
+	return slices.CompactFunc(all, func(a, b schema.Operator) bool { return a.Name == b.Name })
+}
+
+// SignIn gives a token to someone for whom the provider has vouched.
+//
+//wire:kind 1068 needs5
+type SignIn struct {
+	PutOperator `wire:"1"`
+	// Settings is the version of those that they were judged by, and Group the one that gave their role.
+	Settings schema.Version `wire:"2"`
+	Group    string         `wire:"3"`
+}
+
+func (i *SignIn) key() string { return string(i.TokenHash) }
+
+func (i *SignIn) apply(s *State, c *Command) (Outcome, error) {
+	if i.Settings != s.SignOn().Version {
+		return Outcome{}, schema.Errorf(schema.Unauthenticated, "single sign-on was changed meanwhile; sign in again")
+	}
+	for _, other := range s.operators.rows {
+		if other.Name == i.Name || other.Likeness == i.Likeness {
+			return Outcome{}, schema.Errorf(schema.Forbidden, "%+q could pass for the operator %+q in the record; ask an admin to remove or rename that one", i.Name, other.Name)
+		}
+	}
+	var own []SignIn
+	for _, session := range s.signOn.sessions.rows {
+		if session.Name == i.Name {
+			own = append(own, session)
+		}
+	}
+	slices.SortFunc(own, func(a, b SignIn) int { return cmp.Compare(b.Until, a.Until) })
+	s.endSessions(func(old *SignIn) bool {
+		// One with another role rests on groups that they have since left.
+		return old.expired(s.Passed()) || old.Name == i.Name && (old.Role != i.Role || len(own) >= sessionsEach && old.Until <= own[sessionsEach-1].Until)
+	})
+	if len(s.signOn.sessions.rows) >= maxOperators {
+		return Outcome{}, schema.Errorf(schema.Unavailable, "%d sessions are open, which is the limit; try again later", maxOperators)
+	}
+	s.signOn.sessions.put(*i)
+	s.note(c, action{verb: schema.VerbAdmin, detail: fmt.Sprintf("signed in with the role %s, from the group %s", i.Role, i.Group)})
+	return Outcome{}, nil
+}
+
+// endSessions reports whether there were any such.
+func (s *State) endSessions(which func(*SignIn) bool) (ended bool) {
+	sessions := &s.signOn.sessions
+	for i := len(sessions.rows) - 1; i >= 0; i-- {
+		if which(&sessions.rows[i]) {
+			sessions.remove(sessions.rows[i].key())
+			ended = true
+		}
+	}
+	return ended
+}
+
+// SignOut ends the session on whose Authority it is made.
+//
+//wire:kind 1069 needs5
+type SignOut struct{}
+
+func (*SignOut) apply(s *State, c *Command) (Outcome, error) {
+	s.signOn.sessions.remove(string(c.Authority))
+	return Outcome{}, nil
+}
+
+// IsSession reports whether a token came from single sign-on.
+func (s *State) IsSession(hash []byte) bool { return s.signOn.sessions.get(string(hash)) != nil }

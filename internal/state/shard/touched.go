@@ -1,0 +1,23 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Touches reports whether an event may yet hold back something that a home's resident would notice. Until the cut ends that is any
+// home that it could take, since the planner may add one late. Afterwards it is one that may still be held, but for a battery's refill.
+func (s *State) Touches(e *Event, home *Home, now protocol.Minute) bool {
+	if e.Stage != Admitted || home.Standing == Gone {
+		return false
+	}
+	if e.End > max(now, e.Start) && home.Standing == Enrolled && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End) && s.InScope(&e.Order, home.Behind()) &&
+		slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return s.Devices[slot].Standing == Enrolled }) && !s.Spared(home, e, now) {
+		return true
+	}
+	return slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {
+		return !s.Devices[slot].Kind.Supplies() && s.MayHoldUntil(e, slot, now) > now
+	})
+}
