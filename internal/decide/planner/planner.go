@@ -55,6 +55,10 @@ type Planner struct {
 	returningUntil protocol.Instant
 	// deferred means that a local round has since left it to a whole one to move turns into promised minutes.
 	deferred bool
+	// undrawn is the kW by which the section has lately drawn less than was expected, outside cuts.
+	undrawn float32
+	// behindUntil is until when its recovery counts as running late.
+	behindUntil protocol.Minute
 	// outlook and guide are from the last whole round.
 	outlook *forecast.Outlook
 	guide   allocate.Guide
@@ -74,6 +78,8 @@ type notes struct {
 	waves int
 	// passedOver lists the devices that the last round could have given a plan, and had no use for, in rising order.
 	passedOver []grid.Slot
+	// foreseen is what the last whole round expected it to draw.
+	foreseen protocol.Schedule
 	// overload is what its plans were expected to cause when a whole round last replaced them, if it has lasted since.
 	overload float32
 	// The rest is as it was when it was last simulated.
@@ -204,14 +210,20 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 		p.sized = 0
 	}
 	p.arrivals, p.deferred = 0, false
+	sinceLast := now.Sub(p.lastRound)
 	p.outlook, p.lastRound, p.nextRound, p.overrides = section.Outlook(), now, now.Add(roundInterval), 0
 	r := newRound(problem.with(p.orders), p.outlook)
 	defer r.close()
+	r.Behind = now.Minute() < p.behindUntil
 	r.addAll()
 	r.guardPromises()
+	p.followMeters(r, sinceLast)
 	r.simulate(allocate.AsPlanned)
 	p.steer(r, changed)
 	p.homes = r.Feeder.Homes
+	if c := r.Steps[1].Cut; c != nil && c.End <= r.Origin()+brink && r.Verdict.Cold > allocate.Alarming*allocate.Alarming*allocate.MostCold {
+		p.behindUntil = c.Due + constraint.FineMargin
+	}
 	rested := func(s *site) bool { return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval }
 	// Plans that are for recovery alone cannot mend every overload, and one that the last replan left is no reason for another so soon.
 	pressing := func(s *site) bool {
@@ -233,6 +245,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 			expected = &s.Ideal
 		}
 		r.reserveCatchUp(s, expected)
+		r.foresee(&p.notes[s.position], s, expected)
 		proposals = p.propose(proposals, r, s, replace)
 	}
 	return proposals

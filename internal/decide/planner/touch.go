@@ -59,7 +59,7 @@ func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []
 func (p *Planner) replanSite(proposals []Proposal, problem Problem, position int, upset bool) []Proposal {
 	r := newRound(problem.with(p.orders), p.outlook)
 	defer r.close()
-	r.Local, r.Guide, r.Rise = true, p.guide, p.guide.Rise
+	r.Local, r.Guide, r.Rise, r.Behind = true, p.guide, p.guide.Rise, problem.Now.Minute() < p.behindUntil
 	if r.add(position); len(r.sites) == 0 {
 		return proposals
 	}

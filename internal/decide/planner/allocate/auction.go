@@ -121,7 +121,7 @@ func (x *Section) admitBids(s *Site, k int) {
 	for i := range s.bids {
 		drawn, booked = drawn+s.bids[i].drawn, booked+s.bids[i].booked
 	}
-	if s.refused = -mustRun; drawn <= s.room-s.doubt && booked <= min(s.bookable, s.underCeiling) {
+	if s.refused = -mustRun; drawn <= s.room-s.doubt-s.lent && booked <= min(s.bookable, s.underCeiling) {
 		return
 	}
 	sortBids(s.bids)
@@ -141,6 +141,9 @@ func (x *Section) admitBids(s *Site, k int) {
 		}
 		if b.claim < recovered {
 			room -= s.doubt
+		}
+		if !b.rescue && (!u.Felt || u.Debt(k) < coldestKept) {
+			room -= s.lent
 		}
 		switch {
 		case b.forgoes:

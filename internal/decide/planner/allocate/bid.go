@@ -43,19 +43,23 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	pledged := x.pledged(s, u, k) && (u.Settles <= 0 || u.Divisible())
 	mayLeave := rescue || !pledged && x.mayLeave(s, u, k, claim)
 	useful := wanted + max(0, u.Unsure)/step.Hours
+	var owed float32
+	if u.Divisible() {
+		owed = x.owed(u, k) // only that much of its draw comes before the ceiling
+	}
 	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
 		floor := max(u.Under(from), u.idle)
 		b := bid{
 			claim: claim, unit: int32(i), mayLeave: mayLeave && from == 0, rescue: rescue, cap: to - from,
 			expected: max(0, min(u.Under(to), wanted)-floor), drawn: max(0, u.Under(to)-floor), booked: max(to, prepaid) - max(from, prepaid),
 		}
-		if claim < mustRun {
+		if claim < mustRun && from >= owed {
 			if b.claim -= slope * from; from < booked {
 				b.claim += habit
 			}
 			b.claim = min(b.claim, strongest)
 		} else {
-			b.claim += u.precedence(k)
+			b.claim = mustRun + u.precedence(k)
 		}
 		if pledged && from > booked-supplyGrain/100 {
 			x.Deferred = x.Deferred || b.grade() > x.lastBar(k)
@@ -95,7 +99,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
-	case x.outranksCeiling(u, k) || x.overspent(u, k):
+	case x.outranksCeiling(u, k) || x.overspent(u, k) && (!u.Divisible() || step.Cutting):
 		return mustRun, 0, true
 	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(s, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it

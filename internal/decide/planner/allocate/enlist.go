@@ -214,7 +214,7 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 	own, feeder := &s.bearable, &x.Guide.bearable
 	keep := float32(coldestKept)
 	// Where the promises alone are too much for the guards, a site keeps no more than it can repay.
-	if x.Guide.strained || x.Local && !s.repays {
+	if x.Guide.strained {
 		keep = min(keep, own.depth)
 	}
 	var spendable float32
@@ -247,9 +247,6 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 
 // allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.
 func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
-	if u.Surge > 0 && u.gain < 1 {
-		keep = 0 // its surge would make up the rest, unbooked
-	}
 	kept := float32(coldestKept)
 	if u.setBack > 0 {
 		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks
@@ -266,12 +263,13 @@ func (u *Unit) available(c *constraint.Cut) bool {
 	return !u.Overriding && !u.Excluded && !u.OptsOut(c) && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
 }
 
-// calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not.
+// calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not,
+// nor one that needs its surge in the cut itself: no turn would keep it full.
 func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
 	if u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held {
 		return true
 	}
-	return (u.Rank < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.NeedsSurge(c.Last) && (u.Surge == 0 || u.gainByDue > leastAllowed)
+	return (u.Rank < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && (u.Surge == 0 || u.Drain[c.Last] <= u.Full)
 }
 
 // addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.

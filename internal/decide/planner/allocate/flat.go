@@ -41,8 +41,8 @@ func (x *Section) flatten(c *constraint.Cut, least float32, try func(share float
 	for i := 0; i < Tries && kept < 1; i++ {
 		lower := share * kept
 		try(lower)
-		before := share * worst
-		if worst, kept = x.lasting(c); lower*worst-before < least*(share-lower) {
+		before, spent := share*worst, worst < kept/2
+		if worst, kept = x.lasting(c); lower*worst-before < least*(share-lower) && !spent {
 			break
 		}
 		share = lower

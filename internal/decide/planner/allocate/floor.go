@@ -55,7 +55,24 @@ func (x *Section) overspent(u *Unit, k int) bool {
 	if step.Cutting {
 		return u.held && debt > max(u.allowed, u.repayable)+warmEnough
 	}
+	if u.LightAir || u.Divisible() {
+		return x.owed(u, k) > 0
+	}
 	return step.From >= step.Cut.Due && debt > coldestKept
+}
+
+// owed returns the draw that keeps a home's air from counting as cold in step k, once recovery is due. Light air follows
+// the heater, however warm its walls are. So one that is on or off gets its heat whenever its own thermostat would call.
+func (x *Section) owed(u *Unit, k int) float32 {
+	step := &x.Steps[k]
+	if !u.Felt || step.Cut == nil || step.From < step.Cut.Due {
+		return 0
+	}
+	kept := float32(recovered)
+	if u.Divisible() {
+		kept = 1 - recovered/2
+	}
+	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], step.Hours)
 }
 
 // nearsFloor reports whether it would come that near, in a cut or not.

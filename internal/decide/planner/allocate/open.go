@@ -34,6 +34,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	}
 	s.result.CatchUp[k] = measure.Clamp(use.beyond, 0, use.owing)
 	x.setRoom(s, k, &use)
+	s.lent = s.Lent[k]
 	if deciding {
 		for i := range s.Units {
 			if s.Units[i].deciding && !x.bidToLeave(s, i, k) {
@@ -89,6 +90,10 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 		s.leeway = max(s.leeway, s.Relief[k]-s.Surges[k]-s.Other[k]-max(use.drawn, use.lasting)-margin)
 		if s.lifeline = s.Ceiling; s.budget > 0 {
 			s.leeway = max(s.leeway, s.budget-use.drawn)
+		}
+		if step.Promised > 0 { // homes that caught up now would take the cut back
+			s.leeway = min(s.leeway, s.Baseline[k]-s.Other[k]-use.drawn)
+			s.room = min(s.room, s.leeway)
 		}
 	}
 }

@@ -55,6 +55,8 @@ type progress struct {
 	leeway, underCeiling float32
 	// lifeline is the leeway of a home that is nearing its floor.
 	lifeline float32
+	// lent is the part of room that is for cold homes only.
+	lent float32
 	// doubt is the room that bids which can wait must leave, and refused the strongest claim that found none.
 	doubt, refused float32
 }
@@ -95,7 +97,7 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	x.Simulations++
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
-		if mode == Sizing && x.judge(k) || cutsOnly && !step.Ahead() {
+		if mode >= Afresh && !x.Local && !x.Verdict.done && x.judge(k) && mode == Sizing || cutsOnly && !step.Ahead() {
 			return
 		}
 		if c := step.Cut; deciding && c != nil && c.Last > 0 && (k == c.First || k == c.Warming) {

@@ -70,12 +70,17 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	if kept = f.keptFrom < f.keptUntil; !keepRoom {
 		f.keptUntil = 0
 	}
-	for _, first := range [...]bool{true, false} {
-		for i := range attempts {
-			if a := &attempts[i]; a.next != nil && f.goesFirst(a) == first {
-				f.fitTurns(a)
-			}
+	// Fitting changes what goesFirst says, and a plan must not be fitted twice: the draft keeps the one that it has tried.
+	later := make([]*attempt, 0, len(attempts))
+	for i := range attempts {
+		if a := &attempts[i]; a.next != nil && f.goesFirst(a) {
+			f.fitTurns(a)
+		} else if a.next != nil {
+			later = append(later, a)
 		}
+	}
+	for _, a := range later {
+		f.fitTurns(a)
 	}
 	grants = make([]ledger.Grant, 0, len(wishes))
 	for i := range attempts {

@@ -22,6 +22,8 @@ type Frame struct {
 	Overrides risk.Overrides
 	// Rise is the section's no-event peak since the first cut began, against its load now. It is zero before that.
 	Rise float32
+	// Behind means that recovery is expected to be late, which is worth a smaller reserve.
+	Behind bool
 
 	floats []float32
 }

@@ -33,6 +33,8 @@ type Transformer struct {
 	// Harmless is the load up to which free devices add no overload, since the transformer would have carried it anyway.
 	// Relief is the load up to which they may be let go where turns cannot repay them, or zero.
 	Harmless, Relief []float32
+	// Lent is the part of Available that comes out of the reserve while recovery is behind. It is for cold homes only.
+	Lent []float32
 	// Surges is the room that is not counted on, because other load comes in surges.
 	Surges []float32
 	// Withheld is the room held back for sunshine, or while its meter or its weather is doubted.
@@ -44,7 +46,7 @@ type Transformer struct {
 // Open starts a transformer's series. Its devices are then to be added to its baseline and exposure.
 func (t *Transformer) Open(f *Frame, outlook *forecast.Transformer, limit protocol.Watts, position int) {
 	t.Exposure, t.Limit, t.Phase, t.Headroom.Limit = risk.Exposure{}, measure.KW(limit), protocol.Minute(position%Phases), limit
-	t.Other, t.Baseline, t.Available, t.Grantable = f.Series(), f.Series(), f.Series(), f.Series()
+	t.Other, t.Baseline, t.Available, t.Grantable, t.Lent = f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
 	t.Calm, t.Spare, t.Harmless, t.Relief, t.Surges, t.Withheld = f.Series(), f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
 	for k := range f.Steps {
 		t.Other[k] = f.Mean(&outlook.Other, k)
@@ -90,7 +92,7 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 		return risk.Load{
 			Limit: t.Limit, UsualPeak: peaks[k], Normal: t.Baseline[k] - t.Other[k],
 			Other: measure.KW(outlook.Other[block]), Error: measure.KW(outlook.Error[block]), Withheld: measure.KW(outlook.Allowance[block]) + barred,
-			Hidden: measure.KW(outlook.Hidden[block]),
+			Hidden: measure.KW(outlook.Hidden[block]), Behind: f.Behind && !f.Steps[k].Ahead(),
 		}
 	}
 	room.From = f.Steps[0].From / ledger.Block * ledger.Block
@@ -124,6 +126,11 @@ func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding 
 func (t *Transformer) setRoom(f *Frame, k int, l risk.Load) {
 	// No turn is granted past the limit, and the forecast may yet turn for the worse.
 	t.Calm[k], _ = t.Room(l, 0)
+	if usual := l; l.Behind {
+		usual.Behind = false
+		available, _ := t.Room(usual, 0)
+		t.Lent[k] = t.Calm[k] - available
+	}
 	t.Calm[k] = min(t.Calm[k], l.Limit-l.Other-l.Withheld-risk.Likely*l.Error-l.Surges())
 	t.Spare[k] = t.Calm[k] - t.MeanTurn()/2 - l.Normal // on average, half a turn is too little to use
 

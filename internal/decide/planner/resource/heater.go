@@ -57,7 +57,12 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		// Strips join in only once the house has sagged, which can take all night.
 		if s.Drain[k] = measure.KW(model.Normal(m)); s.Surge > 0 && s.Drain[k] > s.Full && sag < stripsLack {
 			sag += ((s.Drain[k]-s.Full)*surgeEfficiency/s.Mass + s.Leak*(stripsLack-sag)) * times.Hours[k]
-			s.Drain[k] = s.Full
+			if s.Drain[k] = s.Full; s.sagging == nil {
+				s.sagging = times.Series()
+			}
+		}
+		if s.sagging != nil {
+			s.sagging[k] = min(sag, stripsLack) - min(model.Sag, stripsLack)
 		}
 		if model.Steady() {
 			baseline[k] += s.Drain[k]

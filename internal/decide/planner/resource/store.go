@@ -77,6 +77,8 @@ type Store struct {
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
 	// with no event. Both are nil if there is no such change.
 	Raised, Excused []float32
+	// sagging is how much nearer to its surge it would have come by each step with no event. It is nil if it keeps up.
+	sagging []float32
 	// Supply is nil unless it can give energy back.
 	Supply *Supply
 
@@ -99,6 +101,7 @@ const (
 type State struct {
 	Lack     float32
 	wallLack float32
+	sagged   float32
 	// Lift is the boost in force.
 	Lift float32
 	// On means drawing, or free to. Owing means under no cap, in a run that began below its own swing.
@@ -145,6 +148,9 @@ type Reading struct {
 
 // Begin moves its target, as step k begins.
 func (s *Store) Begin(k int) {
+	if s.sagging != nil {
+		s.sagged = s.sagging[k]
+	}
 	if s.Floors != nil {
 		s.Floor = s.Floors[k]
 	}
@@ -226,16 +232,19 @@ func (s *Store) Under(limit float32) float32 {
 
 // FreeDraw returns what it would draw while it caught up under no cap.
 func (s *Store) FreeDraw() float32 {
-	if s.Lack > s.SurgeFrom {
+	if s.Lack+s.sagged > s.SurgeFrom {
 		return s.Unbounded + s.Surge
 	}
 	return s.Unbounded
 }
 
 // AtFloor returns the mean draw that its floor forces in a step with no turn.
-func (s *Store) AtFloor(drain, hours float32) float32 {
+func (s *Store) AtFloor(drain, hours float32) float32 { return s.Keeping(s.Floor, drain, hours) }
+
+// Keeping returns the mean draw that ends a step with its sensed part lacking no more than so many levels, as far as a turn can.
+func (s *Store) Keeping(lack, drain, hours float32) float32 {
 	need, mass := s.felt(drain, hours)
-	return measure.Clamp(need-(s.Floor-s.Lack)*mass/hours, 0, s.Full)
+	return measure.Clamp(need-(lack-s.Lack)*mass/hours, 0, s.Full)
 }
 
 // UntilFull returns the mean draw of a run that stops at the top of its swing, or of its boost, whatever its power.
@@ -325,7 +334,7 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 }
 
 func (s *Store) surge(hours float32) float32 {
-	return measure.Clamp((s.Lack-s.SurgeFrom)*s.air/hours/surgeEfficiency, 0, s.Surge)
+	return measure.Clamp((s.Lack+s.sagged-s.SurgeFrom)*s.air/hours/surgeEfficiency, 0, s.Surge)
 }
 
 func (s *Store) fill(draw, drain, hours float32) {

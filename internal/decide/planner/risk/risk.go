@@ -94,6 +94,8 @@ type Load struct {
 	Withheld float32
 	// Hidden is load that its meter may be hiding. It must fit under the limit, however far the reserve has shrunk.
 	Hidden float32
+	// Behind means that homes will recover late. The margin against a miss then has a cost of its own, so it is smaller.
+	Behind bool
 }
 
 // Surges returns the room that should not be counted on, because other load comes in surges, as of cars. They take room and never give it.
@@ -108,8 +110,12 @@ func (l *Load) Surges() float32 { return surgeSigmas * max(0, l.Error-usualError
 func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32) {
 	expected, variance := e.Surge(overriding)+e.Adrift(), overriding*(1-overriding)*e.surgeSquared
 	doubt := measure.Sqrt(l.Error*l.Error + variance)
-	underPeak := min(max(l.Limit, l.UsualPeak)-Rare*doubt, l.Limit-Likely*doubt) - l.Other
+	rare := float32(Rare)
+	if l.Behind {
+		rare = Quantile
+	}
+	underPeak := min(max(l.Limit, l.UsualPeak)-rare*doubt, l.Limit-Likely*doubt) - l.Other
 	asUsual := min(l.Normal+Quantile*e.Swing()-Rare*measure.Sqrt(variance), l.Limit-l.Other)
 	available = min(max(underPeak, asUsual), l.Limit-l.Other-l.Hidden) - expected - leastMargin*l.Limit
-	return available - l.Withheld, min(expected+Rare*l.Error, l.Limit-l.Other-available) + l.Withheld
+	return available - l.Withheld, min(expected+rare*l.Error, l.Limit-l.Other-available) + l.Withheld
 }

@@ -1,0 +1,47 @@
+package planner
+
+import (
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/protocol"
+)
+
+// The feeder's ceiling bounds what meters read, and homes seldom draw just what their turns allow: a unit defrosts, is
+// satisfied early, or draws less than it reports. So each whole round compares the meters with what the last one expected.
+
+// foresee notes what a site is expected to draw until the next rounds, outside cuts.
+func (r *round) foresee(n *notes, s *site, expected *allocate.Outcome) {
+	n.foreseen = n.foreseen[:0]
+	k := 1
+	for ; k < len(r.Steps) && k <= 2 && !r.Steps[k].Cutting; k++ {
+		n.foreseen = n.foreseen.Then(r.Boundary(k, s.Phase), measure.Watts(max(0, expected.Load[k])))
+	}
+	n.foreseen = n.foreseen.Then(r.Boundary(k, s.Phase), protocol.Free)
+}
+
+// followMeters moves a round's ceiling by as much as the section has lately drawn less than was expected.
+func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
+	var gap float32
+	var metered int
+	for i := range r.sites {
+		s := &r.sites[i]
+		view := find(r.Outlook.Transformers, s.position, func(t *forecast.Transformer) bool { return t.ID == s.view.ID })
+		if expected := p.notes[s.position].foreseen.At((view.MeteredAt - 1).Minute()); view.Meter == forecast.MeterLive && expected != protocol.Free {
+			gap, metered = gap+measure.KW(expected-view.Metered), metered+s.Homes
+		}
+	}
+	if r.Feeder.Homes < constraint.SmallFeeder {
+		return // a few thermostats would move it more
+	}
+	if 2*metered > r.Feeder.Homes {
+		weight := min(1, float32(sinceLast)/float32(protocol.Hour))
+		p.undrawn += weight * (gap*float32(r.Feeder.Homes)/float32(metered) - p.undrawn)
+	}
+	// It says little of the hours beyond the next cut, and is no reason for a deeper one.
+	// Plans may stray a little over the ceiling before they are replaced, which uses that much of it already.
+	for k := 1; k < len(r.Steps) && !r.Steps[k].Cutting; k++ {
+		r.Recovery[k] += p.undrawn - measure.Clamp(p.undrawn, 0, tolerance*r.Recovery[k])
+	}
+}
