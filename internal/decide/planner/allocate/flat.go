@@ -77,16 +77,9 @@ func (x *Section) KeepFlat() {
 	if c == nil || c.Last <= 0 || c.Start >= x.Steps[0].From || x.Guide.Level == 0 {
 		return
 	}
-	x.simulate(Sizing, x.hoped(), true)
-	level := min(x.Guide.Level, x.deepestAim(c, x.Guide.Level))
-	kept := x.Guide.Level
-	if share := x.flatten(c, 1, func(share float32) {
-		x.Guide.Level = share * level
-		x.simulate(Sizing, x.hoped(), true)
-	}); share < 1 {
-		kept = share * level
-	}
-	x.Guide.Level = kept
+	simulate := func() { x.simulate(Sizing, x.hoped(), true) }
+	simulate()
+	x.lower(&x.Guide.Level, c, 1, simulate)
 }
 
 // Flatten has later simulations aim at a depth that the last cut can keep up, if overrides are as many as feared.
@@ -98,11 +91,20 @@ func (x *Section) Flatten() {
 	c := &x.Cuts[len(x.Cuts)-1]
 	x.simulate(Afresh, x.Overrides.Feared(), true)
 	x.steady = *x.DepthOf(c)
-	level := min(x.steady.Level, x.deepestAim(c, x.steady.Level))
-	x.steady.Level = level * x.flatten(c, 0.25, func(share float32) {
-		x.steady.Level = share * level
-		x.simulate(Afresh, x.Overrides.Feared(), true)
+	x.lower(&x.steady.Level, c, 0.25, func() { x.simulate(Afresh, x.Overrides.Feared(), true) })
+}
+
+// lower flattens a cut by way of a level that its simulations go by.
+func (x *Section) lower(level *float32, c *constraint.Cut, least float32, simulate func()) {
+	was := *level
+	aimed := min(was, x.deepestAim(c, was))
+	share := x.flatten(c, least, func(share float32) {
+		*level = share * aimed
+		simulate()
 	})
+	if *level = was; share < 1 {
+		*level = share * aimed
+	}
 }
 
 // Shallower has later simulations aim a good deal less deep than Flatten chose.
