@@ -131,6 +131,7 @@ func TestPreviewOfALaterDayCountsItsHomes(t *testing.T) {
 
 func TestALaterEventIsBookedWhileRestartSlotsBelongToAnEarlierOne(t *testing.T) {
 	r := newRig(t, 1, 20)
+	r.each(r.upgrade)
 	r.run(120)
 	r.admit(1, 10, 60, 1000)
 	r.run(3)

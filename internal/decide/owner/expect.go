@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -35,14 +36,23 @@ type expectation struct {
 // doubtExpectations brings forward the next look at every event, since something has changed.
 func (o *Owner) doubtExpectations() {
 	for _, s := range o.sections {
-		s.doubtExpectations()
+		s.doubtExpectations(ledger.Never)
 	}
 }
 
-func (s *section) doubtExpectations() {
+// doubtExpectations does that for the events that begin before a minute.
+func (s *section) doubtExpectations(before protocol.Minute) {
 	for i := range s.expected {
-		s.expected[i].due = min(s.expected[i].due, s.owner.now.Add(expectAfter))
+		if e := s.owner.state.Event(s.expected[i].event); e != nil && e.Start < before {
+			s.expected[i].due = min(s.expected[i].due, s.owner.now.Add(expectAfter))
+		}
 	}
+}
+
+// expectPause returns how long an event's expectation lasts. The further off its cut, the less homes' present state bears on it.
+func (o *Owner) expectPause(e *shard.Event) protocol.Millis {
+	away := max(e.Start.Start().Sub(o.now), o.now.Sub(e.End.Start()))
+	return min(max(away/4, expectEvery), 3*protocol.Hour)
 }
 
 // expectation returns the section's entry for an event, adding it if need be.
@@ -70,7 +80,7 @@ func (o *Owner) expect() {
 			if over(e) || e.Commitment(s.index) == nil {
 				continue
 			}
-			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > expectEvery {
+			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > o.expectPause(e) {
 				o.expecting = o.start(Routine, &Errand{begin: func(errand *Errand) (work, then func()) { return s.expect(errand, e) }})
 				return
 			}
@@ -83,7 +93,7 @@ func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 	if e.Commitment(s.index) == nil {
 		return nil, nil
 	}
-	s.expectation(e.Event).due = o.now.Add(expectEvery)
+	s.expectation(e.Event).due = o.now.Add(o.expectPause(e))
 	x := expectation{event: e.Event, revision: e.Commitment(s.index).Revision, changes: s.changes(e)}
 	frozen, promised := o.state.Frozen, e.Promised(s.index)
 	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {

@@ -37,6 +37,7 @@ func (o *Owner) follow(result *shard.Result) {
 	if len(result.Transformers) > 0 {
 		o.followFleet(result)
 		o.takeModels(result.Learned)
+		o.doubtExpectations()
 	}
 	o.followDevices(result.Devices)
 	o.followBacklog(result)

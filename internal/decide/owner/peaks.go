@@ -3,8 +3,10 @@ package owner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -34,4 +36,17 @@ func (s *section) peers(order *shard.Order) (peers []planner.Order) {
 // beside returns the orders that a new one must be planned on top of.
 func (s *section) beside(order planner.Order) []planner.Order {
 	return slices.DeleteFunc(s.admitted(order.Event), func(other planner.Order) bool { return other.Event == order.Replaces })
+}
+
+// withEpisodes completes what the planner knows of a device's episodes.
+func (o *Owner) withEpisodes(slot grid.Slot, d planner.Device) planner.Device {
+	if plan := o.state.Account(slot).Newest(); plan != nil {
+		if d.CutEnd = plan.CutEnd; len(plan.Earlier) > 0 && d.Abilities == 0 {
+			d.Abilities = protocol.Episodes // it has yet to be heard by this owner
+		}
+	}
+	if !o.state.Level.Has(wire.Format5) {
+		d.Abilities &^= protocol.Episodes
+	}
+	return d
 }

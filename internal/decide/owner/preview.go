@@ -110,7 +110,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 		if !offer.Capped && roomy(asked.Ask, offer.Firm) {
 			total.Offer.RoomyHomes, total.Rooms = homes, s.appendRoom(nil, asked, homes)
 		}
-		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(order.Shaped(asked.Ask))
+		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(offer.Steps)
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), Shaped: shaped, From: now.Minute() + shard.Notice, Beside: beside})
 		total.Offer.Add(commitment.Offer{PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})

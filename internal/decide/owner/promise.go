@@ -142,8 +142,7 @@ func (s *section) problemFor(errand *Errand, planned planner.Order) planner.Prob
 func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o := s.owner
 	promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
-	_, homes := s.order(&promise.Order)
-	promise.Asked = promise.Order.Shaped(s.askedOf(&promise.Order, promise.Order.AskPerHome, homes))
+	promise.Steps = offer.Steps
 	if o.state.Allows(promise, s.index, o.now.Minute()) == nil {
 		return true
 	}

@@ -280,6 +280,8 @@ func TestNoPlanHoldsAHomeInAnOptOutOrCutsItForAnEventThatOverlapsOne(t *testing.
 
 func TestShorteningTheFirstOfTwoCutsInAFreezeKeepsTheSecond(t *testing.T) {
 	r, first := newStreet(t, 150_000)
+	r.each(r.upgrade) // or the second cut would wait for the first to end
+	r.run(1)
 	second := r.order(2)
 	second.Start, second.End = first.End+4*60, first.End+5*60
 	r.reserve(second)

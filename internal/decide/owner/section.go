@@ -112,7 +112,7 @@ func (s *section) Read(position int, into *planner.Transformer) {
 		use := o.state.UseOf(stored, o.now.Minute())
 		for _, slot := range stored.Devices {
 			if o.state.Devices[slot].Transformer == index && o.state.Account(slot) != nil {
-				home.Devices = append(home.Devices, o.readDevice(slot, barred))
+				home.Devices = append(home.Devices, o.withEpisodes(slot, o.readDevice(slot, barred)))
 				home.Devices[len(home.Devices)-1].Use = use
 			}
 		}

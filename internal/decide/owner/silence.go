@@ -111,7 +111,7 @@ func (o *Owner) commitAbsences() {
 			homes += o.transformers[t].enrolled
 		}
 		if changed[i]*manyAtOnce > homes {
-			s.doubtExpectations()
+			s.doubtExpectations(o.now.Minute() + protocol.Horizon)
 		}
 	}
 }

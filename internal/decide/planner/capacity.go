@@ -43,14 +43,19 @@ func offerIn(p Problem, order Order) Offer {
 			if weighed.Firm == 0 && !order.Shed {
 				return weighed
 			}
-			return weighed.within(plan(weighed.pitch))
+			plans := plan(weighed.pitch)
+			if plans.partial {
+				weighed.Proposals, weighed.Later.Homes = plans.Proposals, 0
+				return weighed
+			}
+			return weighed.within(plans)
 		}
 		// Plans for earlier cuts are changed only if they would leave this one nothing.
 		if whole = beside(all); whole.Capacity == 0 && whole.pitch.ease < 1 && !whole.yielded {
 			whole.pitch.afresh = true
 			whole = beside(whole.pitch)
 		}
-	case p.Sized == nil:
+	case p.Sized == nil || len(order.Peers) > 0:
 		whole = plan(all)
 	default:
 		// The capacity's own plans are needed only if no lighter ones will do.
@@ -62,7 +67,7 @@ func offerIn(p Problem, order Order) Offer {
 		n.blamePromises(&offer, order)
 		return offer
 	}
-	offer, _ := lighten(whole, &order, plan)
+	offer := share(p, whole, order, plan)
 	offer.Sizing = &Sizing{whole.pitch, whole.Capacity}
 	n.blamePromises(&offer, order)
 	return offer
@@ -73,7 +78,7 @@ func lighten(whole Offer, order *Order, plan func(pitch) Offer) (_ Offer, lighte
 	for i := 0; i < allocate.Tries && !order.Shed && 0 < order.Ask && order.Ask < whole.Capacity; i++ {
 		at := whole.pitch
 		at.aim = protocol.Watts(float64(order.Ask) * math.Pow(float64(whole.Capacity)/float64(order.Ask), float64(i*i)/(allocate.Tries*allocate.Tries)))
-		if light := plan(at); light.Firm == order.Ask {
+		if light := plan(at); light.Firm == order.Ask && len(whole.Steps.Over(light.Steps)) == 0 {
 			light.Capacity = whole.Capacity
 			return whole.within(light), true
 		}
@@ -83,6 +88,9 @@ func lighten(whole Offer, order *Order, plan func(pitch) Offer) (_ Offer, lighte
 
 // within returns an offer with other plans, which promises no more than either does.
 func (o Offer) within(plans Offer) Offer {
+	if o.Steps != nil {
+		plans.Steps = plans.Steps.Under(o.Steps)
+	}
 	if plans.Firm > o.Firm {
 		plans.Firm, plans.Shares = o.Firm, o.Shares
 	}

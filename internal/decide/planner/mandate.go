@@ -47,6 +47,7 @@ func Rehearse(problem Problem) map[grid.Slot]*protocol.Plan {
 
 // under leaves out the orders that a device may not be cut for.
 func (s served) under(home *grid.Home, d *Device) served {
+	s = s.oneAtATime(d)
 	if !d.RecoverOnly {
 		return s.allowed(d).within(home)
 	}

@@ -26,6 +26,9 @@ type member struct {
 	normal protocol.Watts
 	// own is what its plans serve, if its mandate leaves out some of the transformer's orders.
 	own *served
+	// episodic means that its plans may have several episodes. If not, it may be given no cut from waitsUntil on yet, unless that is zero.
+	episodic   bool
+	waitsUntil protocol.Minute
 }
 
 // servedBy returns what the plans of a site's unit should say of the orders.
@@ -35,7 +38,11 @@ func (s *site) servedBy(i int) *served { return cmp.Or(s.members[i].own, &s.serv
 func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe func(resource.Reading) resource.Store) {
 	account, now, enrolment := &s.view.Ledger.Accounts[d.Account], r.now.Minute(), s.view.Homes[index].Enrolment
 	m := member{account: d.Account, plan: r.expected(d, account)}
-	s.Units = append(s.Units, allocate.Unit{Home: index, Overriding: d.overriding(now), Silent: d.Silent || d.Fixed})
+	if r.wary {
+		d.Abilities |= protocol.Episodes // each cut will be planned by its time
+	}
+	m.episodic, m.waitsUntil = d.Abilities.Has(protocol.Episodes) && len(s.standing) > 1, s.waitsUntil(d)
+	s.Units = append(s.Units, allocate.Unit{Home: index, OverriddenUntil: d.OverriddenUntil, Overriding: d.overriding(now), Silent: d.Silent || d.Fixed})
 	u := &s.Units[len(s.Units)-1]
 	reading := resource.Reading{
 		Fresh: d.Heard != 0 && r.now.Sub(d.Heard) < protocol.Millis(constraint.Lead)*protocol.OneMinute, Overriding: u.Overriding, Abilities: d.Abilities,
@@ -69,6 +76,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	acknowledged := account.Acknowledged()
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
 	r.applyMandate(s, u, &m, enrolment, d)
+	r.dismissWaiting(u, m.waitsUntil)
 	// Whether a thermostat will be calling hours from now is not known, so only one that leaves at once counts as resuming.
 	// But first plans may be the last, and nothing would then correct a run that was expected and comes a rest later.
 	u.Resumes = u.Resumes && (r.First || u.Recalled && u.Dismissed.Has(1))

@@ -40,7 +40,7 @@ func (o *Order) wantedAt(m protocol.Minute) protocol.Watts {
 		return earlier
 	}
 	if shaped := o.Shape.At(m); shaped != protocol.Free {
-		return min(shaped, o.aimed())
+		return o.stretched(shaped)
 	}
 	return o.aimed()
 }

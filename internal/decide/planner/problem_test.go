@@ -13,7 +13,7 @@ func TestAShapedAskIsCutToItsShape(t *testing.T) {
 	s := newStreet(t, 10, roomy, 0)
 	order := s.order(10, 120, 900)
 	middle := order.Start + 60
-	order.Shape = protocol.Schedule{}.Then(order.Start, order.Ask/3).Then(middle, protocol.Free)
+	order.Shape = protocol.Schedule{}.Then(order.Start, order.Ask/3).Then(middle, order.Ask).Then(order.End, protocol.Free)
 	if offer := s.call(order); offer.Firm != order.Ask || offer.Work.Simulations == 0 || offer.Work.Steps == 0 {
 		t.Fatalf("%d of %d W are promised, after %+v", offer.Firm, order.Ask, offer.Work)
 	}

@@ -7,53 +7,60 @@ import (
 )
 
 // Peaks that are asked for together are promised one at a time. So that the first does not spend the heat of the rest,
-// each gets the same part of what it could have had alone. One that can have little for reasons of its own thus costs the others nothing.
+// it gives way until its neighbour gets as large a part of its ask. It gives up no larger a part of what it could have had alone than that one does.
 
-// offerAmongPeers is offerIn for an order that must leave its peers their share.
-func offerAmongPeers(p Problem, order Order) Offer {
-	peers := order.Peers
-	order.Peers = nil
-	whole, part := offerIn(p, order), 1.0
-	for _, peer := range peers {
+// leastExchange is the least that a peer must gain by each kW that an order gives up.
+const leastExchange = 0.1
+
+// share is lighten for an order that must leave its peers their share.
+func share(p Problem, whole Offer, order Order, plan func(pitch) Offer) Offer {
+	firm := whole.Firm
+	for _, peer := range order.Peers {
 		if whole.Firm > 0 {
-			part = min(part, fairPart(p, order, whole.Firm, peer))
+			firm = min(firm, fairFirm(p, order, whole.Firm, peer))
 		}
 	}
-	if part == 1 {
-		return whole
+	if firm == whole.Firm {
+		offer, _ := lighten(whole, &order, plan)
+		return offer
 	}
-	asked := order.Ask
-	order.Ask = max(1, protocol.Watts(part*float64(whole.Firm)))
-	offer := offerIn(p, order)
-	offer.Capped, offer.Capacity = true, offer.Firm
+	// The shape stays, so the deepest steps give way first.
+	at := whole.pitch
+	at.aim = firm
+	offer := whole.within(plan(at))
+	offer.Firm = min(offer.Firm, firm)
+	offer.Capacity, offer.Capped, offer.yielded = offer.Firm, true, true
 	for i := range offer.Shares {
-		share := &offer.Shares[i]
-		if share.Asked = protocol.Watts(int64(share.Asked) * int64(asked) / int64(order.Ask)); share.Firm < share.Asked && !share.Bound.local() {
+		if share := &offer.Shares[i]; share.Firm < share.Asked && !share.Bound.local() {
 			share.Bound = BoundPromised
 		}
 	}
 	return offer
 }
 
-// fairPart returns the part of what it could have alone that an order and its peer can both be given.
+// fairFirm returns what an order may keep, beside a peer, of what it could have alone.
 // What the peer can have is taken to fall evenly with what the order is promised.
-func fairPart(p Problem, order Order, firm protocol.Watts, peer Order) float64 {
-	capacity := func(p Problem) protocol.Watts { return around(p, peer).weigh(peer, pitch{aim: everything}).Capacity }
-	beside := capacity(p.with(append(slices.Clip(p.Asks), order.promisedWith(firm))))
-	if beside >= peer.Ask {
-		return 1
+func fairFirm(p Problem, order Order, firm protocol.Watts, peer Order) protocol.Watts {
+	capacity := func(promised protocol.Watts) float64 {
+		n := around(p.with(append(slices.Clip(p.Asks), order.promisedWith(promised))), peer)
+		return float64(n.weigh(peer, pitch{aim: everything}).Capacity)
 	}
-	alone := capacity(p)
-	wanted := min(alone, peer.Ask)
-	if beside >= wanted {
-		return 1
+	// even is what the peer would get if both had the same part of their asks.
+	beside, even := capacity(firm), float64(firm)/float64(order.Ask)*float64(peer.Ask)
+	if beside >= even {
+		return firm
 	}
-	return float64(alone) / float64(wanted+alone-beside)
+	taken := 2 * (capacity(firm/2) - beside)
+	if taken < leastExchange*float64(firm) {
+		return firm
+	}
+	alone := beside + taken
+	return protocol.Watts(float64(firm) * alone / (min(even, alone) + taken))
 }
 
 // promisedWith returns a new order as it would stand if its offer had a Firm.
 func (o Order) promisedWith(firm protocol.Watts) Order {
-	o.Promised, o.Earlier = firm, nil
+	o.Promised, o.Earlier, o.Peers = firm, nil, nil
 	for _, step := range o.Shape {
 		if step.Watts != protocol.Free {
 			step.Watts = min(step.Watts, firm)
@@ -63,14 +70,11 @@ func (o Order) promisedWith(firm protocol.Watts) Order {
 	return o
 }
 
-// vantages returns each time from which an offer to an order may be weighed.
-func vantages(now protocol.Instant, admitted []Order, order Order) []protocol.Instant {
-	own, _ := vantage(now, admitted, order)
-	times := []protocol.Instant{own}
+// forecastTimes returns when each forecast begins that an offer to an order may need.
+func forecastTimes(now protocol.Instant, admitted []Order, order Order) []protocol.Instant {
+	times := []protocol.Instant{forecastTime(now, admitted, order)}
 	for _, peer := range order.Peers {
-		alone, _ := vantage(now, admitted, peer)
-		beside, _ := vantage(now, append(slices.Clip(admitted), order), peer)
-		times = append(times, alone, beside)
+		times = append(times, forecastTime(now, append(slices.Clip(admitted), order), peer))
 	}
 	return times
 }

@@ -205,6 +205,9 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			plan := new(protocol.Plan)
 			if !u.Excluded {
 				plan.Events, plan.CutEnd = s.servedBy(i).events, s.servedBy(i).cutEnd
+				if m.episodic {
+					plan.Earlier = s.servedBy(i).earlier()
+				}
 			}
 			if compile.Render(plan, m.plan, &r.Timeline, s.Site, u); u.Recalled && plan.End() == 0 && m.plan != nil && m.plan.Start() > r.now.Minute() {
 				continue // a withdrawal lets it go, and adds no hold where there is no room for that yet

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -24,7 +25,7 @@ type Snapshot struct {
 func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order Order) *Snapshot {
 	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), simulating: section.Simulating, now: now, admitted: admitted, order: order}
 	s.later = map[protocol.Instant]*forecast.Outlook{}
-	for _, at := range vantages(now, admitted, order) {
+	for _, at := range forecastTimes(now, admitted, order) {
 		if at > now && s.later[at] == nil {
 			s.later[at] = section.LaterOutlook(at)
 		}
@@ -89,8 +90,10 @@ func (s *Snapshot) Simulating(devices int) { s.simulating(devices) }
 // Offer is Planner.Offer, as of the snapshot.
 func (s *Snapshot) Offer() Offer { return new(Planner).Offer(s.now, s, s.admitted, s.order) }
 
-// LaterOutlook implements Section, for the times that Offer asks about.
-func (s *Snapshot) LaterOutlook(at protocol.Instant) *forecast.Outlook { return s.later[at] }
+// LaterOutlook implements Section, for the times that Offer asks about. For any other it gives the forecast of the snapshot's own order.
+func (s *Snapshot) LaterOutlook(at protocol.Instant) *forecast.Outlook {
+	return cmp.Or(s.later[at], s.later[forecastTime(s.now, s.admitted, s.order)], s.outlook)
+}
 
 // Len implements Section.
 func (s *Snapshot) Len() int { return len(s.Transformers) }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -68,7 +69,8 @@ type testHome struct {
 	// silent devices neither report nor take plans.
 	silent bool
 	// onePlan means that its devices take no plan after their first.
-	onePlan bool
+	onePlan   bool
+	abilities protocol.Abilities
 }
 
 type testDevice struct {
@@ -145,6 +147,7 @@ func (s *street) Read(position int, into *Transformer) {
 			return Device{
 				Nameplate: d.nameplate, Account: d.account, Silent: home.silent, Heard: d.heard, Mode: r.Mode,
 				Power: r.Power, HomeLoad: r.HomeLoad, Indoor: r.Indoor, Setpoint: r.Setpoint, Stored: r.Stored,
+				Abilities: home.abilities, CutEnd: cmp.Or(d.plan, new(protocol.Plan)).CutEnd,
 			}
 		}
 		added := into.AddHome(&home.enrolment, home.burden)

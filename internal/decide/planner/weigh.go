@@ -19,10 +19,10 @@ const (
 
 // neighbourhood is the orders that compete with one order for heat, and the time from which to simulate them.
 type neighbourhood struct {
-	problem Problem
-	at      protocol.Instant
-	outlook *forecast.Outlook
-	others  []Order
+	problem        Problem
+	at, forecastAt protocol.Instant
+	outlook        *forecast.Outlook
+	others         []Order
 	// lastEnd is the end of the last cut that the order touches, or of its own.
 	lastEnd protocol.Minute
 }
@@ -32,6 +32,7 @@ func around(p Problem, order Order) *neighbourhood {
 	admitted := p.Asks
 	n := &neighbourhood{problem: p}
 	n.at, n.lastEnd = vantage(p.Now, admitted, order)
+	n.forecastAt = forecastTime(p.Now, admitted, order)
 	// What those orders touch in turn decides how warm their homes begin. Any other is left
 	// out, or its day's peak would raise the ceiling under which this one has to recover.
 	touched := slices.DeleteFunc(slices.Clone(admitted), func(o Order) bool { return !order.touches(o) })
@@ -57,6 +58,18 @@ func vantage(now protocol.Instant, admitted []Order, order Order) (at protocol.I
 	return max(now, (first - constraint.FineMargin).Start()), lastEnd
 }
 
+// forecastTime returns when the forecast begins that an order is weighed on. A forecast covers one day, and stands in for the
+// days on either side, so it must be the order's own day even if the simulation begins sooner for its neighbours' sake.
+func forecastTime(now protocol.Instant, admitted []Order, order Order) protocol.Instant {
+	at, _ := vantage(now, admitted, order)
+	own := order.End + commitment.Recovery - protocol.Horizon
+	sooner := func(o Order) bool { return order.touches(o) && o.Start < own }
+	if at == now && order.End <= now.Minute()+protocol.Horizon && slices.ContainsFunc(admitted, sooner) {
+		return now // which has both cuts
+	}
+	return max(at, own.Start())
+}
+
 // with returns the neighbourhood's problem with one more order, which comes last.
 func (n *neighbourhood) with(order Order) Problem {
 	return n.problem.with(append(slices.Clip(n.others), order))
@@ -64,14 +77,14 @@ func (n *neighbourhood) with(order Order) Problem {
 
 // round returns a round of such a problem. One that the forecast does not cover is simulated as on its own day, for that day's weather.
 func (n *neighbourhood) round(p Problem) *round {
-	if n.outlook == nil && n.at > p.Now {
-		n.outlook = p.Section.LaterOutlook(n.at)
+	if n.outlook == nil && n.forecastAt > p.Now {
+		n.outlook = p.Section.LaterOutlook(n.forecastAt)
 	} else if n.outlook == nil {
 		n.outlook = p.Section.Outlook()
 	}
 	p.Now = n.at
 	r := newRoundOver(weighingLength, p, n.outlook)
-	r.wary = true
+	r.wary, r.SizedFrom = true, p.Asks[len(p.Asks)-1].Start
 	return r
 }
 

@@ -145,7 +145,8 @@ func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule, restarts bool) *
 		f.Until = min(f.Until, max(f.Until-sooner, plan.End()-r.Now))
 		f.Wait = min(f.Wait, f.Until)
 	}
-	if plan.CutEnd = min(plan.CutEnd, l.From); restarts {
+	plan.CutEnd = min(plan.CutEnd, l.From)
+	if ledger.AlignEpisodes(plan); restarts {
 		plan.Restart = min(plan.Restart, ledger.FirstTurn(plan, l.From))
 	}
 	plan.Restart = min(plan.Restart, plan.End())
@@ -163,7 +164,7 @@ func (r *Reconciler) stopSupply(l *leaver) bool {
 	switch _, fits := r.try(l.account, plan); {
 	case fits:
 	case l.Excluded:
-		plan.CutEnd, plan.Restart = l.old.CutEnd, l.old.Restart
+		plan.CutEnd, plan.Restart, plan.Earlier = l.old.CutEnd, l.old.Restart, l.old.Earlier
 		r.try(l.account, plan)
 	default:
 		r.try(l.account, r.relabel(l, ledger.Map(l.old.Caps, l.From, l.old.Restart, func(was protocol.Watts) protocol.Watts { return min(was, 0) }), true))

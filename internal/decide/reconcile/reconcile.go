@@ -151,6 +151,7 @@ func (r *Reconciler) successor(account int, old *protocol.Plan, caps protocol.Sc
 	}
 	next.Version, next.AdoptBy, next.Events = 0, ledger.Never, r.State.EventsToKeep(old)
 	next.Caps, next.Discharge = fill(caps, 0, r.Now, protocol.Free), fill(old.Discharge, 0, r.Now, protocol.Free)
+	ledger.AlignEpisodes(&next)
 	return &next
 }
 

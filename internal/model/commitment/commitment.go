@@ -74,6 +74,12 @@ func Needed(cut Span) Span { return Span{cut.From, cut.Until + leastRecovery} }
 // Cuts at 02:00 and 06:00 do, although they do not overlap.
 func Touch(a, b Span) bool { return Claim(a).Overlaps(Claim(b)) }
 
+// EpisodeEnd reports whether a cut begins so long after another's end that it has an episode of its own, and when the other's then ends.
+// That leaves an override two hours at least, and the home as long to be warmed for the next cut.
+func EpisodeEnd(cutEnd, next protocol.Minute) (end protocol.Minute, apart bool) {
+	return next - Preheat, next-cutEnd >= 2*Preheat
+}
+
 // Offer is what some sections can give to one order.
 type Offer struct {
 	// Firm is the reduction promised for every 15 minutes. After a revision, it is

@@ -29,8 +29,8 @@ type Promise struct {
 	Away int `wire:"584"`
 	// Again says that it raises the promise for the commitment's open minutes to Firm, where that is more.
 	Again bool `wire:"585"`
-	// Asked is the section's part of a shaped order's ask. No minute is promised more.
-	Asked commitment.Profile `wire:"950,needs5"`
+	// Steps bounds Firm in each minute of a shaped order.
+	Steps commitment.Profile `wire:"950,needs5"`
 }
 
 // Span returns the minutes that p is for.
@@ -47,7 +47,7 @@ func (p *Promise) Over(span commitment.Span) commitment.Profile {
 	if len(p.Order.Shape) == 0 {
 		return firm
 	}
-	return firm.Under(p.Asked)
+	return firm.Under(p.Steps)
 }
 
 // Unanswered returns the minutes of an order's cut that a section has yet to answer for.

@@ -2878,11 +2878,11 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 	if m.Again {
 		w.Bool(585, bool(m.Again))
 	}
-	w.Needs(5, "Promise.Asked", func() {
-		if len(m.Asked) > 0 {
-			for i := range m.Asked {
+	w.Needs(5, "Promise.Steps", func() {
+		if len(m.Steps) > 0 {
+			for i := range m.Steps {
 				at := w.Begin(950)
-				m.Asked[i].WriteWire(w)
+				m.Steps[i].WriteWire(w)
 				w.End(at)
 				w.Break()
 			}
@@ -2921,7 +2921,7 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 		case 585:
 			wire.ReadBool(r, &m.Again)
 		case 950:
-			next := wire.Next(r, &m.Asked)
+			next := wire.Next(r, &m.Steps)
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
@@ -2942,7 +2942,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Whole)
 	wire.Zero(&m.Away)
 	wire.Zero(&m.Again)
-	wire.Zero(&m.Asked)
+	wire.Zero(&m.Steps)
 }
 
 // WriteWire is for package wire.

@@ -99,7 +99,7 @@ func (x *Section) judge(k int) bool {
 		debt, felt = debt+part*owed*(1-u.Overridden), felt+part
 	}
 	felt = max(felt, float32(x.Feeder.Homes), 1)
-	if v.Late = max(v.Late, cold/felt); x.Cuts[i].Last > 0 || i == len(x.Cuts)-1 { // or nothing that is sized now could mend it
+	if v.Late = max(v.Late, cold/felt); x.Cuts[i].Last > 0 && x.Cuts[i].End > x.SizedFrom || i == len(x.Cuts)-1 { // or nothing that is sized now could mend it
 		v.Cold = max(v.Cold, cold/felt)
 	}
 	if i == len(x.Cuts)-1 && (step.From >= x.Cuts[i].End+commitment.Recovery || k == len(x.Steps)-1) {

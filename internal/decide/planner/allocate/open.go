@@ -118,7 +118,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	switch {
 	case u.deciding:
 		// A plan has one boost, which applies from now on.
-		if warming && u.Boost > 0 && step.Cut == x.Steps[1].Cut && !u.heldEarly {
+		if warming && u.Boost > 0 && (x.Replanned || step.Cut == x.Steps[1].Cut && !u.heldEarly) {
 			u.Lift, u.Ideal.LiftUntil = u.Boost, step.Cut.First
 		}
 		u.idle = u.AtFloor(u.Drain[k], step.Hours)

@@ -94,11 +94,15 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 		x.Simulating(units)
 	}
 	x.begin(mode, rate)
+	defer x.restoreOverrides()
 	x.Simulations++
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
 		if mode >= Afresh && !x.Local && !x.Verdict.done && x.judge(k) && mode == Sizing || cutsOnly && !step.Ahead() {
 			return
+		}
+		if step.Opens {
+			x.endOverrides(k)
 		}
 		if c := step.Cut; deciding && c != nil && c.Last > 0 && (k == c.First || k == c.Warming) {
 			x.sizeCut(c, k)

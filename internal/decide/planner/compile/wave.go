@@ -64,7 +64,7 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	attempts := make([]attempt, len(wishes))
 	for i, w := range wishes {
 		if attempts[i] = f.begin(w); attempts[i].next != nil {
-			f.chooseSlot(&attempts[i])
+			f.chooseSlots(&attempts[i])
 		}
 	}
 	if kept = f.keptFrom < f.keptUntil; !keepRoom {
@@ -123,50 +123,46 @@ func (f *fitter) begin(w Wish) attempt {
 			plan.Events = old.Events
 		}
 	}
+	f.keepEpisodes(&plan, account)
 	if account.AdoptBy(&plan, f.now) < f.origin {
 		return attempt{Wish: w} // plans that it may hold already differ, and only a report can settle which it has
 	}
 	return attempt{Wish: w, next: &plan, old: old, wished: plan.Caps, whole: true, bare: old == nil || ledger.FirstTurn(old, old.CutEnd) >= old.End()}
 }
 
-// chooseSlot names the restart slot nearest to the plan's first turn that the ledger allows, and removes any turn before it.
-func (f *fitter) chooseSlot(a *attempt) {
-	plan, old := a.next, a.old
-	wanted := ledger.FirstTurn(plan, plan.CutEnd)
-	if plan.Restart = wanted; old == nil || ledger.Slotless(old) {
-		return
-	}
-	// A slot that is early does no harm, unless an extension has left it inside the cut.
-	plan.Restart = old.Restart
-	if wanted >= old.Restart && (old.Restart >= plan.CutEnd || plan.CutEnd <= f.origin || !a.Near) || plan.Caps.Peak() == 0 {
+// moveSlot moves one of a plan's restart slots as near to its first turn after a cut as the ledger allows, and removes any turn before it.
+func (f *fitter) moveSlot(a *attempt, restart *protocol.Minute, cutEnd, wanted protocol.Minute) {
+	plan, was := a.next, *restart
+	if plan.Caps.Peak() == 0 {
 		return
 	}
 	// A probe with the old caps asks about the move alone, and holds its place.
-	for slot := wanted; slot != plan.Restart; {
-		probe := protocol.Plan{Restart: slot}
-		probe.Caps = ledger.Rewrite(old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
+	for *restart = wanted; *restart != was; {
+		slot, probe := *restart, protocol.Plan{CutEnd: plan.CutEnd, Restart: plan.Restart, Earlier: slices.Clone(plan.Earlier)}
+		probe.Caps = ledger.Rewrite(a.old.Caps, slot, slot+1, func(protocol.Minute, protocol.Watts) protocol.Watts { return plan.RestartLoad() })
 		full, fits := f.Try(a.Account, &probe)
+		if fits {
+			break
+		}
 		switch {
-		case fits:
-			plan.Restart = slot
-		case slot < old.Restart:
-			slot = min(old.Restart, ledger.FirstTurn(plan, max(full+1, slot+constraint.FineStep)))
-		case slot > plan.CutEnd:
-			slot = plan.CutEnd
+		case slot < was:
+			*restart = min(was, ledger.FirstTurn(plan, max(full+1, slot+constraint.FineStep)))
+		case slot > cutEnd:
+			*restart = cutEnd
 		default:
-			slot = old.Restart
+			*restart = was
 		}
 	}
-	if plan.Restart > wanted {
-		plan.Caps = ledger.Rewrite(plan.Caps, wanted, plan.Restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
+	if *restart > wanted {
+		plan.Caps = ledger.Rewrite(plan.Caps, wanted, *restart, func(_ protocol.Minute, limit protocol.Watts) protocol.Watts { return min(limit, 0) })
 		if f.accounts[a.Account].Nameplate.Kind.Warms() { // no home waits for heat so that a battery can charge sooner
-			f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, plan.Restart+1)
+			f.keptFrom, f.keptUntil = min(f.keptFrom, wanted), max(f.keptUntil, *restart+1)
 		}
 	}
-	if plan.Restart < plan.CutEnd {
-		f.keptFrom, f.keptUntil = min(f.keptFrom, plan.Restart), max(f.keptUntil, plan.CutEnd+1)
+	if *restart < cutEnd {
+		f.keptFrom, f.keptUntil = min(f.keptFrom, *restart), max(f.keptUntil, cutEnd+1)
 	}
-	a.whole = plan.CutEnd <= plan.Restart && plan.Restart <= wanted
+	a.whole = a.whole && cutEnd <= *restart && *restart <= wanted
 }
 
 // fitTurns tries as many of a plan's turns as fit.
@@ -230,6 +226,7 @@ func (f *fitter) finish(a *attempt) bool {
 			a.next = &moved
 		}
 	}
+	ledger.AlignEpisodes(a.next)
 	check := *a.next
 	check.Version = account.Issued + 1
 	return account.Admits(&check, f.now) == nil

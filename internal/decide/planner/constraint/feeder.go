@@ -64,7 +64,7 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			from, until = f.Cuts[0].Start-peakBefore, max(until, step.Cut.End+peakAfter)
 		}
 		pct := pctAt(step.From)
-		peak := measure.KW(f.Outlook.Peak(from, until))
+		peak := f.peak(from, until)
 		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {
 			ceiling[k] += coincidentTurns * d.LargestTurn
 		} else {

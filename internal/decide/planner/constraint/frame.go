@@ -48,15 +48,31 @@ func (f *Frame) Series() []float32 {
 	return result
 }
 
-// SameTime returns m, or the same time a day earlier if the forecast does not reach m.
+// SameTime returns m, or the same time on the forecast's day if that does not cover m.
 func (f *Frame) SameTime(m protocol.Minute) protocol.Minute {
 	for m >= f.Outlook.Start+protocol.Horizon+forecast.BlockMinutes {
 		m -= protocol.Horizon
+	}
+	for m < f.Outlook.Start && f.Steps[0].From < f.Outlook.Start {
+		m += protocol.Horizon
 	}
 	return m
 }
 
 func (f *Frame) block(m protocol.Minute) int { return f.Outlook.Block(f.SameTime(m)) }
+
+// peak returns the highest no-event load from one minute through another. Minutes on either side of the forecast's day are taken from that day.
+func (f *Frame) peak(from, through protocol.Minute) float32 {
+	o := f.Outlook
+	peak := o.Peak(from, through)
+	if f.Steps[0].From < o.Start && from < o.Start {
+		peak = max(peak, o.Peak(from+protocol.Horizon, min(through, o.Start)+protocol.Horizon))
+	}
+	if end := o.Start + protocol.Horizon; f.Replanned && through > end {
+		peak = max(peak, o.Peak(max(from, end)-protocol.Horizon, through-protocol.Horizon))
+	}
+	return measure.KW(peak)
+}
 
 // Mean returns the mean of a forecast over step k, in kW.
 func (f *Frame) Mean(blocks *forecast.Blocks, k int) float32 {

@@ -46,6 +46,8 @@ type Step struct {
 	Cut *Cut
 	// Cutting means that the step lies within Cut, and Begins that an order begins with it.
 	Cutting, Begins bool
+	// Opens means that a later episode begins with it.
+	Opens bool
 	// Ask and Promised are summed over the orders in force, in kW. They are raised by as much as the forecast is unsure.
 	Ask, Promised float32
 	// sharp means that it begins at the same minute on every transformer.
@@ -78,6 +80,8 @@ type Timeline struct {
 	Cuts  []Cut
 	// Deadline is when the last plan must end.
 	Deadline protocol.Minute
+	// Replanned means that it is too long for one plan. Each cut is then warmed for, as the plans made in its own time will.
+	Replanned bool
 }
 
 // NewTimeline looks up to the given length beyond the preheating of the first cut.
@@ -85,11 +89,13 @@ func NewTimeline(now, length protocol.Minute, asks []Ask) Timeline {
 	if len(asks) == 0 {
 		return evenTimeline(now, length)
 	}
-	t := Timeline{Cuts: mergeCuts(asks)}
+	t := Timeline{Cuts: mergeCuts(asks), Replanned: length > PlanLength}
 	origin := now + Lead
 	for i := 1; i < len(t.Cuts); i++ {
 		if c := &t.Cuts[i]; t.Cuts[i-1].End > origin { // a plan has one boost, and it is the earlier cut's
-			c.WarmFrom = c.Start - commitment.Preheat
+			if c.WarmFrom = max(c.WarmFrom, t.Cuts[i-1].End); !t.Replanned || c.WarmFrom > c.Start-commitment.Preheat {
+				c.WarmFrom = c.Start - commitment.Preheat
+			}
 		}
 	}
 	edges := []protocol.Minute{origin}
@@ -175,6 +181,10 @@ func (t *Timeline) add(from, until protocol.Minute, sharp bool) {
 	s, k := Step{From: from, Until: until, Hours: measure.Hours(until - from), sharp: sharp}, len(t.Steps)
 	for i := range t.Cuts {
 		if s.Cut = &t.Cuts[i]; from < s.Cut.End {
+			if i > 0 && k > 0 {
+				end, apart := commitment.EpisodeEnd(t.Cuts[i-1].End, s.Cut.Start)
+				s.Opens = apart && t.Steps[k-1].From < end && end <= from
+			}
 			break
 		}
 	}

@@ -361,6 +361,9 @@ func (s *Store) Override(rate float32, k int, hours float32) float32 {
 	return s.Overridden*(drain-s.OwnSupply(k)) + repaid/hours
 }
 
+// EndOverride ends the chance that it has been overridden so far.
+func (s *Store) EndOverride() { s.Overridden, s.owed = 0, 0 }
+
 // Coasted returns its lack after so many hours in which it gets the given kW less than its drain.
 func (s *Store) Coasted(short, hours float32) float32 {
 	if s.exchange > 0 {

@@ -36,6 +36,30 @@ func (o *Operator) call(ctx context.Context, indices []int) {
 	}
 }
 
+// amend gives an event another start or ask. The judge sees a call, and if that is not refused a cancel.
+func (o *Operator) amend(ctx context.Context, index int) {
+	step, exchange := &o.world.Timeline[index], o.begin(index, judge.Call)
+	old, to := o.awaitCall(step.Replaces), o.peak(index, exchange)
+	change := schema.ChangeRequest{RequestID: exchange.RequestID, Amend: &schema.Amendment{
+		Start: to.Start, DurationMin: to.DurationMin, AskKWPerHome: to.AskKWPerHome, Shape: to.Shape, MinKWPerHome: to.MinKWPerHome,
+	}}
+	var answer schema.ChangeResult
+	err := o.persist(step, func(c Client) (err error) {
+		o.host.Called(c)
+		defer o.host.Called(c)
+		answer, err = c.Change(ctx, old.id, change)
+		return err
+	})
+	if o.answered(ctx, exchange, &answer.Event, err); err != nil || answer.Event.Decision == schema.Refused {
+		return
+	}
+	cancel := o.begin(index, judge.Cancel)
+	o.locked(func() {
+		cancel.Event, cancel.Asked, old.end = step.Replaces, exchange.Asked, old.start
+		o.conclude(cancel, &schema.Event{ID: old.id, Decision: schema.Admitted, End: old.start.Start().Time()}, nil)
+	})
+}
+
 // peak returns what the call at a step asks for, and notes that in its exchange.
 func (o *Operator) peak(index int, exchange *judge.Exchange) schema.Peak {
 	step := &o.world.Timeline[index]

@@ -84,7 +84,11 @@ func New(w *world.World, host Host) *Operator {
 func (o *Operator) Perform(ctx context.Context, index int) {
 	switch step := &o.world.Timeline[index]; step.Do {
 	case scenario.CallEvent:
-		o.call(ctx, o.world.Together(index))
+		if step.Replaces != "" {
+			o.amend(ctx, index)
+		} else {
+			o.call(ctx, o.world.Together(index))
+		}
 	case scenario.Protect:
 		o.protect(ctx, index)
 	case scenario.ExtendEvent, scenario.CancelEvent:

@@ -61,7 +61,7 @@ var actions = map[Action]struct {
 	target             Target
 	required, optional string
 }{
-	CallEvent:   {OnEvents, "event start", "duration_min ask_kw_per_home shape with operator scope min_kw_per_home rebound_ceiling_pct request_id via expect"},
+	CallEvent:   {OnEvents, "event start", "duration_min ask_kw_per_home shape with replaces operator scope min_kw_per_home rebound_ceiling_pct request_id via expect"},
 	ExtendEvent: {OnEvents, "event by_min", "operator request_id via expect"},
 	CancelEvent: {OnEvents, "event", "operator request_id via expect"},
 	Protect:     {OnEvents, "", "operator scope for_min request_id via expect"},
@@ -120,6 +120,8 @@ type Step struct {
 	Shape []AskStep `key:"shape"`
 	// With names the event in whose request this call is booked.
 	With string `key:"with"`
+	// Replaces names the event that this call amends.
+	Replaces string `key:"replaces"`
 
 	DevicesPct        float64  `key:"pct_of_devices" range:"0,100"`
 	Devices           int      `key:"devices" range:"0,1e9"`
