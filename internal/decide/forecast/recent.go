@@ -15,6 +15,8 @@ type Latest struct {
 	HomeLoad         protocol.Watts
 	// Car is a charger's. Its Needs is zero if the car does not tell.
 	Car protocol.Car
+	// Lasting are those of its abilities that survive Save and Restore.
+	Lasting protocol.Abilities
 }
 
 // Latest returns a device's newest report.
@@ -24,6 +26,9 @@ func (m *Models) Latest(slot grid.Slot) Latest {
 	}
 	d := &m.devices[slot]
 	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad}
+	if d.tethered {
+		latest.Lasting = protocol.Tethered
+	}
 	if a := d.appliance; a != nil && a.car != nil {
 		latest.Car = protocol.Car{State: a.car.state, Needs: a.car.needs, Due: a.routine.due}
 	}

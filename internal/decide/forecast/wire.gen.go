@@ -903,6 +903,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(5) {
+		if m.tethered {
+			w.Bool(1050, bool(m.tethered))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1057,6 +1062,8 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.appliance.ReadWire(r)
 			r.Leave(end)
+		case 1050:
+			wire.ReadBool(r, &m.tethered)
 		default:
 			r.Skip()
 		}
@@ -1110,6 +1117,7 @@ func (m *deviceMemory) ClearWire() {
 	m.flow.ClearWire()
 	wire.Zero(&m.mirror)
 	wire.Zero(&m.appliance)
+	wire.Zero(&m.tethered)
 }
 
 // WriteWire is for package wire.

@@ -9,11 +9,14 @@ import (
 const strandedAfter = 10 * protocol.OneMinute
 
 func (v viewed) Stranded(slot grid.Slot) bool {
-	if c := &v.contacts[slot]; !c.abilities.Has(protocol.Tethered) || c.heard == 0 || v.now.Sub(c.heard) < strandedAfter {
+	c := &v.contacts[slot]
+	if v.now.Sub(max(c.heard, v.started)) < strandedAfter {
 		return false
 	}
-	mode := v.models.Latest(slot).Mode
-	return mode != protocol.ModeNormal && mode != protocol.ModeOverride
+	latest := v.models.Latest(slot)
+	// A mode that an earlier owner saved may be from before its plan began.
+	planned := c.heard == 0 && c.acknowledged != nil && c.acknowledged.End() > latest.Heard.Minute() && c.acknowledged.Start() < v.started.Minute()
+	return latest.Lasting.Has(protocol.Tethered) && (planned || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
 }
 
 // touchHubs has the planner allow at once for those of some newly silent devices that are behind hubs.

@@ -63,6 +63,10 @@ func TestAHubThatFallsSilentInACutIsAllowedForAndNamed(t *testing.T) {
 	if r.run(7); !named() {
 		t.Error("its home is not named")
 	}
+	r.failOver()
+	if r.run(11); !named() || r.committedReserve() < pump {
+		t.Errorf("a new owner forgets it, and reserves %d W", r.committedReserve())
+	}
 	h.mute = false
 	if r.run(1); named() {
 		t.Error("it is still named after its return")

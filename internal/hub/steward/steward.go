@@ -52,7 +52,7 @@ func (spec *Spec) Check(r *driver.Reading) error {
 	switch {
 	case spec.Kind != driver.Thermostat && spec.Kind != driver.Tank:
 	case !r.Temperature.Known:
-		return errors.New("it gives no temperature")
+		return errors.New("it gives no temperature; if it has just been installed, try again in a few minutes")
 	case spec.Kind == driver.Tank && r.On.Known && spec.restartsAt(r) < coolestRestart:
 		return fmt.Errorf("if the hub died it would stay off; set it to heat by itself at %.0f °C or more", coolestRestart.C())
 	}
