@@ -8,7 +8,7 @@ Package `device` says what a plan allows. A steward, with no I/O, turns that int
 Drivers that push changes would answer sooner. But with calls that wait, every reading is known to come after the last order, and that is what tells a resident's change from our own.
 
 It also made the tests cheap. An earlier attempt ran conformance in real time, and added 3.5 minutes to CI. A faster clock would have made every three-second limit a race.
-Instead virtual time waits for each answer from the real broker and converters. Four models through conformance and seven mishaps take 5 s.
+Instead virtual time waits for each answer from the real broker and converters. Twelve models through conformance, a plan of turns and seven mishaps take about 20 s.
 
 ## Whose change is it?
 
@@ -20,18 +20,49 @@ Instead virtual time waits for each answer from the real broker and converters. 
 
 The override is stored before the resident's new setting. A crash between them finds the change again, and a second override of one plan makes no note.
 
-A test found one more case: a tank that turned itself on while the hub was dead was recorded as an override of a plan that had ended. Changes now override only a plan that is still running.
+Tests found three more cases:
+
+- A tank that turned itself on while the hub was dead was recorded as an override of a plan that had ended. Changes now override only an episode that is still running.
+- A random test of lost, late and rounded orders found that a thermostat with coarser steps than it claims seemed to be overridden, to the held setpoint, which then became the resident's own.
+  While an order is on its way, a value within 0.6 °C of any of ours is ours.
+- The same test found that an order from just before a crash could arrive after the restarted hub had settled. It now waits its ten seconds after a start too.
 
 ## What a dead hub costs
 
 A thermostat has no timer, so each setpoint must be safe if it is the last. At half a deadband above the floor it heats between 2.5 and 1.5 °C below the resident's setting.
 A turn that ends inside that band runs on past its cap. So the planner treats the floor as 0.5 °C higher, and its usual clearance keeps homes above the band.
 
+This was measured on 80 like houses in the owner's test rig, each with an on-off thermostat that took the hub's setpoints. One run of each, in watts a home:
+
+| Cut | Promised, with the allowance and without | Delivered | Coldest room, with the setpoint at 21 °C |
+|---|---|---|---|
+| 2 hours | 958, 958 | 1,327, 1,321 | 19.75, 19.75 |
+| 4 hours | 694, 685 | 1,027, 1,187 | 19.37, 19.13 |
+| 6 hours | 358, 565 | 714, 843 | 19.41, 19.11 |
+
+We expected floor runs without the allowance, and there were none either way. So for on-off thermostats it costs kW in long cuts, and bought nothing here.
+It stays for the proportional ones that winter programmes use, which begin to heat above their setpoint. Those were not simulated.
+
 A silent hub may be dead, or only offline and following its plans. Reserving every silent device's whole draw would take all of the neighbours' turns in a regional outage, when no hub has died.
 Reserving nothing leaves a dead hub's heater unbooked. The root of the sum of squares is the whole draw for one, and 3.2 heaters for ten. This was reasoned, and not swept.
 
 Treating a disobeying device as overridden was not enough: the earlier attempt reserved 8.6 kW where 14 were drawn, since an override is expected to cycle. Its whole draw is now reserved.
 That alone did not reach the ledger for one heater, because headroom was committed only when it fell by a twentieth of the limit. The tolerance now shrinks where a device is adrift.
+
+A first version kept "behind a hub" with the other abilities, which a new owner learns from the next report. A dead hub never sends one, so that one ability is saved with the models.
+
+## Chargers and batteries
+
+| Choice | Instead of | Why |
+|---|---|---|
+| `TxDefaultProfile` | `ChargePointMaxProfile` | An installer may keep the wiring's limit there, and ours would replace or outrank it |
+| The plan's caps, on the charger's clock | The present offer, sent as it changes | The offer leads and lags each step by seconds, which would be three profiles a step. Only an offer that no cap explains, as with no clock, is sent as such, and lapses in 15 minutes |
+| A charger is *Tethered* too | Trusting its profile | One that rebooted offline gave no limit, and some have room for only a few periods |
+| A range for a battery | A power | Its own programme goes on inside the range. The range is what package `device` makes of its two extreme wishes, so the hub has no rule of its own |
+| Model 124 only | Model 704 too | That sets the whole inverter's output, panels included, and cannot say "at most". We had nothing to check its sign against |
+| Polling Home Assistant's REST API | Its WebSocket | One request a device every two seconds, and no session to keep |
+
+A water heater in Home Assistant was first held at the temperature at which it must heat again. With the hub dead it fell a deadband below that. It is now held a deadband above.
 
 ## Time
 

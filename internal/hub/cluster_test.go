@@ -4,16 +4,21 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
+	"log"
 	"log/slog"
 	"math"
 	"net"
 	"os"
+	"os/exec"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,9 +48,10 @@ type street struct {
 // home has one device, behind a hub of its own.
 type home struct {
 	*appliance
-	id   string
-	dir  hub.Dir
-	stop func()
+	id      string
+	dir     hub.Dir
+	process *exec.Cmd
+	booted  time.Time
 	// offline cuts its way to the gateway.
 	offline atomic.Bool
 }
@@ -108,7 +114,7 @@ func newStreet(t *testing.T, of []model) *street {
 	t.Cleanup(physics.Wait)
 	time.Sleep(time.Until(s.clock.Origin))
 	for _, h := range s.homes {
-		s.boot(h, "first")
+		s.boot(h)
 	}
 	return s
 }
@@ -168,21 +174,45 @@ func (h *home) route(gateway string) string {
 	return listener.Addr().String()
 }
 
-// boot starts a home's hub, on a machine with no time service.
-func (s *street) boot(h *home, boot string) {
-	ctx, cancel := context.WithCancel(context.Background())
-	machine := hub.Machine{Boot: boot, Started: time.Now(), Clock: s.clock, Synchronised: func() (time.Duration, bool) { return 0, false }}
-	var running sync.WaitGroup
-	running.Go(func() {
-		if err := hub.Run(ctx, h.dir, machine, slog.New(slog.NewTextHandler(s.Output(), nil))); err != nil {
-			s.Error(err)
-		}
-	})
-	h.stop = func() {
-		cancel()
-		running.Wait()
+// asHub makes the test binary a hub, on a machine with no time service and a simulation's clock.
+const asHub = "REBOUND_TEST_AS_HUB"
+
+type computer struct {
+	Dir     hub.Dir
+	Started time.Time
+	Clock   clock.Clock
+}
+
+func TestMain(m *testing.M) {
+	var c computer
+	if json.Unmarshal([]byte(os.Getenv(asHub)), &c) != nil {
+		apitest.Main(m)
 	}
-	s.Cleanup(h.stop)
+	ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	machine := hub.Machine{Boot: c.Started.String(), Started: c.Started, Clock: c.Clock, Synchronised: func() (time.Duration, bool) { return 0, false }}
+	if err := hub.Run(ctx, c.Dir, machine, slog.Default()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+// boot starts a home's computer.
+func (s *street) boot(h *home) {
+	h.booted = time.Now()
+	s.restart(h)
+}
+
+// restart starts a home's hub.
+func (s *street) restart(h *home) {
+	h.process = exec.Command(must(os.Executable()))
+	h.process.Env = append(os.Environ(), asHub+"="+string(must(json.Marshal(computer{h.dir, h.booted, s.clock}))), "GOMAXPROCS=1")
+	h.process.Stderr = s.Output()
+	start(s.T, h.process)
+}
+
+// end signals a home's hub, and waits until it has gone.
+func (h *home) end(with syscall.Signal) {
+	_ = h.process.Process.Signal(with)
+	_ = h.process.Wait()
 }
 
 // live runs the physics, and feeds the transformer's meter.
@@ -246,9 +276,8 @@ func TestAnEventOnRealServers(t *testing.T) {
 			return report.At != 0
 		})
 	}
-	start := s.clock.Now().Add(6 * protocol.OneMinute)
 	event := must(s.admin.Call(t.Context(), schema.Call{
-		RequestID: "peak", Start: start.Time(), DurationMin: 45, AllAvailable: true, ReboundCeilingPct: 300,
+		RequestID: "peak", Start: s.clock.Now().Add(6 * protocol.OneMinute).Time(), DurationMin: 45, AllAvailable: true, ReboundCeilingPct: 300,
 	}))
 	if event.AdmittedKW <= 0 {
 		t.Fatalf("%+v", event)
@@ -272,6 +301,8 @@ func TestAnEventOnRealServers(t *testing.T) {
 	offline := next("a thermostat is set back", func(h *home, _ protocol.Report) bool { return h.Kind == driver.Thermostat && h.Setting < h.own-1 })
 	s.await("that is recorded", func() bool { return s.notes(offline, "held") > 0 })
 	offline.offline.Store(true)
+	offline.end(syscall.SIGKILL)
+	s.restart(offline)
 	unpaired := next("the battery covers its home", func(h *home, r protocol.Report) bool { return h.Watts < 0 && r.Power < 0 })
 	overriding := next("another thermostat follows a plan", func(h *home, _ protocol.Report) bool { return h.Kind == driver.Thermostat })
 	s.mu.Lock()
@@ -281,12 +312,12 @@ func TestAnEventOnRealServers(t *testing.T) {
 	overriding.run([]string{"status", "--json"}, "", `"mode":3`)
 	unpaired.run([]string{"unpair", unpaired.id}, "", "has its resident's own setting")
 	s.await("the silent hub is named", func() bool { return s.alarmed("hub_silent", "in: h"+offline.id[1:]+".") })
-	if report, status := s.status(offline); status.Offline == "" || report.Mode == protocol.ModeNormal {
-		t.Errorf("with no link, its status is %+v, and it reports %+v", status, report)
+	if report, status := s.status(offline); status.Offline == "" || report.Mode != protocol.ModePlan && report.Mode != protocol.ModeFloor {
+		t.Errorf("after a crash with no link, its status is %+v, and it reports %+v", status, report)
 	}
 
 	for _, h := range s.homes {
-		h.stop()
+		h.end(syscall.SIGTERM)
 	}
 	s.await("every resident has their own setting", func() (all bool) {
 		all = true

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/base/durable"
@@ -79,6 +80,12 @@ func (d Dir) devicePath(id, suffix string) string {
 
 // Load reads the settings.
 func (d Dir) Load() (config Config, err error) {
+	// Files that root wrote here would lock out the service.
+	if info, err := os.Stat(string(d)); err == nil {
+		if owner := int(info.Sys().(*syscall.Stat_t).Uid); owner != os.Geteuid() {
+			return config, fmt.Errorf("%s belongs to user %d; run this as that user, as with sudo -u '#%[2]d'", d, owner)
+		}
+	}
 	if err = readJSON(d.configPath(), &config); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("%s: %w", d, ErrNoHub)
 	}

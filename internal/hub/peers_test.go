@@ -17,8 +17,6 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-func TestMain(m *testing.M) { apitest.Main(m) }
-
 // peers is a Mosquitto broker, and a process that plays devices.
 type peers struct {
 	broker string

@@ -1,7 +1,6 @@
 package zigbee
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,12 +11,16 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+const surveyEvery = 5 * time.Minute
+
 // port finds its device afresh each time, since a resident can rename it.
 type port struct {
 	bridge  *Bridge
 	address string
 	// askedAt is when the device last answered for its setting, or zero if that has been changed since.
 	askedAt time.Time
+	// surveyedAt is when it was last asked for everything, or zero if it has failed to answer since.
+	surveyedAt time.Time
 }
 
 // Open implements driver.Driver.
@@ -44,6 +47,7 @@ func (p *port) find(ctx context.Context) (name string, l layout, err error) {
 func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	name, l, err := p.find(ctx)
 	if err != nil {
+		p.askedAt, p.surveyedAt = time.Time{}, time.Time{}
 		return r, err
 	}
 	b, since := p.bridge, p.askedAt
@@ -67,18 +71,21 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	})
 	if err == nil {
 		p.askedAt = since
+	} else {
+		p.surveyedAt = time.Time{}
 	}
 	return r, err
 }
 
-// wanted returns what to ask for: the setting, what a tank's safety rests on, and whatever else the device has yet to report by itself.
+// wanted returns what to ask for. Some firmware never reports its power, and any device's reports can be left unconfigured.
 func (p *port) wanted(l *layout) map[string]any {
-	p.bridge.mu.Lock()
-	defer p.bridge.mu.Unlock()
-	known := cmp.Or(p.bridge.states[p.address], new(state)).values
-	wanted := map[string]any{l.setting.Property: ""}
-	for _, f := range []feature{l.temperature, l.power, l.energy, l.mode, l.occupancy, l.restartsAt} {
-		if f.Access&gettable != 0 && (known[f.Property] == nil || f.Name == l.restartsAt.Name) {
+	asked := []feature{l.setting, l.power}
+	if time.Since(p.surveyedAt) >= surveyEvery {
+		asked, p.surveyedAt = append(asked, l.temperature, l.energy, l.mode, l.occupancy, l.restartsAt), time.Now()
+	}
+	wanted := map[string]any{}
+	for _, f := range asked {
+		if f.Access&gettable != 0 {
 			wanted[f.Property] = ""
 		}
 	}
