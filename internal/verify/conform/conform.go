@@ -80,7 +80,7 @@ func Run(subject Subject, options Options) (passed bool) {
 		}
 		options.Progress(result)
 	}
-	if !passed && e.issued > 0 {
+	if e.issued > 0 {
 		e.Send(&protocol.Downlink{Plan: e.release()}) // so that the device is not left cold
 	}
 	return passed
