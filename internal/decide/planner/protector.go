@@ -3,7 +3,6 @@ package planner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/protect"
@@ -165,8 +164,8 @@ func (p *protector) look(r *round, position int) bool {
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true
 	}
-	forced := slices.ContainsFunc(st.Units, func(u allocate.Unit) bool { return u.Movable && u.Outgrown })
 	rested := w.alerted || r.now >= w.restsUntil
+	forced := rested && st.Outgrown()
 	w.expected, w.alerted = st.highest(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false

@@ -3,6 +3,7 @@ package protect
 import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/state/ledger"
 )
 
@@ -11,6 +12,8 @@ const (
 	foresightHours = 2
 	// lackError is the levels by which a home may be colder than it is simulated to be.
 	lackError = 0.1
+	// stripsMargin is the levels before its strips would join in at which a home that is sinking anyway is let go.
+	stripsMargin = 0.5
 	// sureShare is the part of a home's forecast load that its battery is counted on to cover.
 	sureShare = 0.7
 )
@@ -81,7 +84,7 @@ func (s *Street) open(p *policy, i, k int, t *tally) {
 	u.Lift, c.limit, c.supply, c.credit, c.draw = 0, allocate.Free, allocate.Free, 0, 0
 	if p != nil && u.Movable && k >= max(1, u.KeptUntil) {
 		c.left = c.left && !p.window.Has(k)
-		if c.open = !c.left && s.mayHold(u, k) && (c.held || c.touched && p.tail(k) || p.window.Has(k) && p.enlists(u)); c.open {
+		if c.open = !c.left && s.mayHold(u, k) && !nearsStrips(u, k) && (c.held || c.touched && p.tail(k) || p.window.Has(k) && p.enlists(u)); c.open {
 			return
 		}
 	} else if c.open = false; !u.Overriding && u.Following.Caps != nil {
@@ -95,6 +98,23 @@ func (s *Street) open(p *policy, i, k int, t *tally) {
 // mayHold reports whether a unit's resident allows a cap in step k.
 func (s *Street) mayHold(u *allocate.Unit, k int) bool {
 	return u.FreeBy == 0 || s.Steps[k].Until+s.Phase <= u.FreeBy
+}
+
+// nearsStrips reports whether a heat pump will soon need its strips, which a turn keeps off. Its home would sink to its floor, where they run unbooked.
+func nearsStrips(u *allocate.Unit, k int) bool {
+	return u.Surge > 0 && u.Drain[k] >= (1-resource.LeastShare/4)*u.Full && u.Lack > u.SurgeFrom-stripsMargin
+}
+
+// Outgrown reports whether some plan that could be replaced no longer suits its home.
+func (s *Street) Outgrown() bool {
+	const soon = 4 // steps
+	for i := range s.Units {
+		u := &s.Units[i]
+		if u.State = u.Initial; u.Movable && (u.Outgrown || nearsStrips(u, 1) && u.Following.Holds(1) && u.Following.Holds(soon)) {
+			return true
+		}
+	}
+	return false
 }
 
 // advance runs a unit through step k under its limit, and counts it.
