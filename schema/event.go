@@ -7,14 +7,14 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Scope lists region and feeder names. Empty means the whole fleet.
+// Scope lists region and feeder names, and for an event or protection those of transformers too. Empty means the whole fleet.
 type Scope []string
 
 // Call asks for an event.
 type Call struct {
 	RequestID string    `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second event."`
 	Name      string    `json:"name,omitempty" maxLength:"128"`
-	Scope     Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region and feeder names. Empty means the whole fleet."`
+	Scope     Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
 	Start     time.Time `json:"start" doc:"Up to seven days ahead. A start with seconds moves to the next whole minute."`
 
 	DurationMin  int       `json:"duration_min,omitempty" minimum:"1" maximum:"720" doc:"Needed unless there is a shape."`

@@ -44,7 +44,12 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 		for _, t := range e.Carried {
 			measured.Only = append(measured.Only, o.state.Transformers[t].ID)
 		}
-		measured.Outside = len(e.Carried) == 0
+		for _, t := range o.state.Sections[section].Transformers {
+			if id := o.state.Transformers[t].ID; e.Names(id) && !slices.Contains(e.Carried, t) {
+				measured.Only = append(measured.Only, id)
+			}
+		}
+		measured.Outside = len(measured.Only) == 0
 	}
 	return measured
 }

@@ -51,7 +51,7 @@ func (r *round) deferToProtection(s *site, i int) {
 	if len(r.orders) == 0 || m.plan == nil {
 		return
 	}
-	u.Protected = Protective(m.plan)
+	u.Protected, u.Uncalled = Protective(m.plan), Protective(m.plan)
 	switch {
 	case u.Protected && (s.servedBy(i).cutEnd <= r.Origin() || u.RecoverOnly || u.Excluded):
 		u.Movable, m.stale = false, false

@@ -115,6 +115,9 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 	scoped, err := s.backend.ScopedEvents(ctx)
 	if i := slices.IndexFunc(scoped, func(e control.ScopedEvent) bool { return e.ID == in.Event }); i >= 0 {
 		told.Absent = teller.Absence(entries, events[0], home, scoped[i].Feeders)
+		if e := &scoped[i]; told.Absent != "" && len(e.Named) > 0 && slices.Contains(e.Feeders, home.Feeder) && !e.Covers(home.Transformer, home.Feeder) {
+			told.Absent += " Its transformer, " + home.Transformer + ", is outside the scope."
+		}
 	}
 	if told.Absent != "" { // plans that only name the event are part of another's story
 		told.Lines = slices.DeleteFunc(told.Lines, func(line schema.StoryLine) bool { return line.Kind != schema.EntryAction })

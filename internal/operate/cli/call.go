@@ -43,7 +43,7 @@ func newPreviewCommand() *cobra.Command {
 			preview, err := s.Preview(s.ctx, request)
 			return s.show(preview, err, func(p page) { s.writePreview(p, preview) })
 		})
-	scopeFlag(command, &request.Scope)
+	fineScopeFlag(command, &request.Scope)
 	flags := command.Flags()
 	flags.String("start", "+10m", "`time`: "+timeForms)
 	flags.StringSliceVar(&lengths, "for", []string{"1h", "2h", "3h"}, "`lengths` to try")
@@ -115,7 +115,7 @@ func newCallCommand() *cobra.Command {
 		Use: "call", Short: "Call an event", Long: "Call an event. The exit status is 3 if it is refused.",
 		Example: "  rebound event call --start 17:30 --for 3h --kw-per-home 1",
 	}, withClock(func(s *session, _ []string) error { return s.callEvent(typed) }))
-	scopeFlag(command, &typed.Scope)
+	fineScopeFlag(command, &typed.Scope)
 	typed.addTo(command)
 	flags := command.Flags()
 	flags.StringVar(&typed.Name, "name", "", "a name to find it by")

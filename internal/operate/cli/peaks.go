@@ -141,7 +141,7 @@ func newSeriesCommand() *cobra.Command {
 		Long:    "Call several peaks, which share what there is. Each becomes an event. The exit status is 3 if any is refused.",
 		Example: "  rebound event series --start 'tomorrow 06:00' --start 'tomorrow 16:00' --days 3 --for 4h --kw-per-home 1.2",
 	}, withClock(func(s *session, _ []string) error { return s.callSeries(&typed) }))
-	scopeFlag(command, &typed.Scope)
+	fineScopeFlag(command, &typed.Scope)
 	typed.addTo(command)
 	flags := command.Flags()
 	flags.StringVar(&typed.Name, "name", "", "a name to find them by; each gets its number in the series after it")

@@ -12,6 +12,12 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// fineScopeFlag is scopeFlag for a scope that can name transformers.
+func fineScopeFlag(command *cobra.Command, scope *schema.Scope) {
+	scopeFlag(command, scope)
+	command.Flags().Lookup("scope").Usage = "region, feeder and transformer `names` (default the whole fleet)"
+}
+
 // protectFlags is an order as typed.
 type protectFlags struct {
 	schema.OverloadRequest
@@ -19,8 +25,7 @@ type protectFlags struct {
 }
 
 func (f *protectFlags) addTo(command *cobra.Command) {
-	scopeFlag(command, &f.Scope)
-	command.Flags().Lookup("scope").Usage = "region, feeder and transformer `names` (default the whole fleet)"
+	fineScopeFlag(command, &f.Scope)
 	command.Flags().String("start", "", "`time`: "+timeForms+" (default now)")
 	command.Flags().StringVar(&f.length, "for", "", "`length`, such as 6h (default until it is ended)")
 }

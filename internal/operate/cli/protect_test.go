@@ -29,6 +29,8 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 		story, _ := admin.typed("", "home story "+home)
 		return strings.Contains(story, "to keep its transformer under its limit") && strings.Contains(story, "admin gave an order")
 	})
+	admin.run("event call --scope t3,t5 --start +10m --for 1h --kw-per-home 0.3 --yes", "t3, t5, 30 homes")
+	admin.run("home story "+home+" --event 2", "Its transformer, t4, is outside the scope")
 	admin.expect(1, "", "protect end 9 --yes", "there is no protection order 9")
 	admin.expect(0, "y\n", "protect end 1", "one at a time", "ended")
 	admin.run("protect end 1 --yes", "ended")

@@ -141,7 +141,7 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	start := protocol.InstantOf(schema.NextMinute(call.Start))
 	order := shard.Order{
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
-		Feeders: reach.Feeders, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
+		Feeders: reach.Feeders, Transformers: reach.Named, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
 	}
 	round := Round{Call: call.Call, Homes: reach.Homes}
 	if call.AskKW > 0 {
@@ -178,6 +178,10 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 }
 
 func (s *State) reachOf(call Call) (Reach, error) {
+	if call.Shed == "" && s.Level.Has(wire.Format5) {
+		_, reach, err := s.Directory.Select(call.Scope)
+		return reach, err
+	}
 	if call.Shed == "" {
 		return s.Directory.Resolve(call.Scope)
 	}

@@ -147,12 +147,14 @@ type Reach struct {
 	// Feeders is sorted. It is nil when the scope is the whole fleet.
 	Feeders []string
 	Shards  []grid.Shard // sorted
+	// Named lists, sorted, the transformers that Select took by their own names. With any, Feeders may be nil for none.
+	Named []string
 }
 
 // Covers reports whether a feeder is within r.
 func (r Reach) Covers(feeder string) bool {
 	_, found := slices.BinarySearch(r.Feeders, feeder)
-	return found || r.Feeders == nil
+	return found || r.Feeders == nil && r.Named == nil
 }
 
 // Resolve finds what a list of region and feeder names selects. An empty list selects everything.

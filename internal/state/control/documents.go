@@ -129,6 +129,8 @@ type Document struct {
 type ScopedEvent struct {
 	schema.Event
 	Feeders []string
+	// Named lists the transformers that its scope names, and partly those of Feeders on which it has only them.
+	Named, partly []string
 	// UnderWay is from when homes may be warmed for it until their recovery was foreseen to end. It is empty unless it was admitted.
 	UnderWay commitment.Span
 }
@@ -150,7 +152,12 @@ func (s *State) Shelf(now protocol.Instant) Shelf {
 // ScopedEvents returns every event, oldest first.
 func (s *State) ScopedEvents(now protocol.Instant) (events []ScopedEvent) {
 	for _, e := range s.events {
-		scoped := ScopedEvent{Event: s.describe(e, now), Feeders: e.feeders()}
+		scoped := ScopedEvent{Event: s.describe(e, now), Feeders: e.feeders(), Named: e.order.Transformers}
+		for _, id := range scoped.Named {
+			if t := s.Directory.transformers.get(id); t != nil && !slices.Contains(scoped.Feeders, t.Feeder) {
+				scoped.Feeders, scoped.partly = append(scoped.Feeders, t.Feeder), append(scoped.partly, t.Feeder)
+			}
+		}
 		if e.verdict().Stage == shard.Admitted {
 			scoped.UnderWay = commitment.Span{From: e.order.Start - commitment.Preheat, Until: e.latest().end}
 			if e.latest().end > e.order.Start {
@@ -169,6 +176,8 @@ func (e *ScopedEvent) Covers(transformer, feeder string) bool {
 		return false
 	case e.Shed != "":
 		return e.Shed == transformer
+	case slices.Contains(e.partly, feeder):
+		return slices.Contains(e.Named, transformer)
 	}
 	return len(e.Feeders) == 0 || slices.Contains(e.Feeders, feeder)
 }

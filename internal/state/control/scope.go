@@ -34,12 +34,12 @@ func (d *Directory) Select(names schema.Scope) (scope protection.Scope, reach Re
 		return scope, reach, err
 	}
 	scope.Feeders = slices.Sorted(maps.Keys(selected))
-	return scope, d.ReachOf(&scope), nil
+	return scope, d.reachOf(&scope), nil
 }
 
-// ReachOf counts what a scope selects now. Its Feeders are those that are selected whole.
-func (d *Directory) ReachOf(scope *protection.Scope) Reach {
-	reach, shards := Reach{Feeders: scope.Feeders}, map[grid.Shard]bool{}
+// reachOf counts what a scope selects now.
+func (d *Directory) reachOf(scope *protection.Scope) Reach {
+	reach, shards := Reach{Feeders: scope.Feeders, Named: scope.Transformers}, map[grid.Shard]bool{}
 	for i := range d.transformers.rows {
 		if t := &d.transformers.rows[i]; scope.Covers(&t.Transformer) {
 			shards[t.shard] = true

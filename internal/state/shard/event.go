@@ -19,6 +19,8 @@ type Order struct {
 	End   protocol.Minute `wire:"4"`
 	// Feeders is the scope, sorted. Empty means all.
 	Feeders []string `wire:"5"`
+	// Transformers, sorted, are in the scope too. With any, no Feeders means none.
+	Transformers []string `wire:"980,needs5"`
 	// Shed, if not empty, narrows the scope to that transformer and asks for all it can give.
 	Shed       string         `wire:"6"`
 	AskPerHome protocol.Watts `wire:"7"`
@@ -67,13 +69,19 @@ func (o *Order) Asked() protocol.Watts { return cmp.Or(o.OwnAsk, o.AskPerHome) }
 // Lists reports whether an order's scope names a feeder, or is the whole fleet.
 func (o *Order) Lists(feeder string) bool {
 	_, listed := slices.BinarySearch(o.Feeders, feeder)
-	return o.Shed == "" && (listed || len(o.Feeders) == 0)
+	return o.Shed == "" && (listed || len(o.Feeders)+len(o.Transformers) == 0)
+}
+
+// Names reports whether an order's scope names a transformer itself.
+func (o *Order) Names(transformer string) bool {
+	_, named := slices.BinarySearch(o.Transformers, transformer)
+	return named || o.Shed == transformer
 }
 
 // InScope reports whether a transformer is in an order's scope. One that was stays so, whatever its feeder is called later.
 func (s *State) InScope(order *Order, transformer int32) bool {
 	t := s.Transformers[transformer]
-	if order.Lists(t.Feeder) || order.Shed == t.ID {
+	if order.Lists(t.Feeder) || order.Names(t.ID) {
 		return true
 	}
 	_, carried := slices.BinarySearch(s.carried(order), transformer)
@@ -86,7 +94,8 @@ func (s *State) Covers(order *Order, section int32) bool {
 		t, ok := s.transformers[order.Shed]
 		return ok && s.Transformers[t].Section == section
 	}
-	return order.Lists(s.Sections[section].Feeder) ||
+	named := func(t int32) bool { return order.Names(s.Transformers[t].ID) }
+	return order.Lists(s.Sections[section].Feeder) || len(order.Transformers) > 0 && slices.ContainsFunc(s.Sections[section].Transformers, named) ||
 		slices.ContainsFunc(s.carried(order), func(t int32) bool { return s.Transformers[t].Section == section })
 }
 

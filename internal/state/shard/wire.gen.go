@@ -2384,6 +2384,14 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			w.Uint(952, uint64(m.Replaces))
 		}
 	})
+	w.Needs(5, "Order.Transformers", func() {
+		if len(m.Transformers) > 0 {
+			for i := range m.Transformers {
+				w.String(980, string(m.Transformers[i]))
+				w.Break()
+			}
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -2437,6 +2445,9 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 952:
 			wire.ReadUint(r, &m.Replaces)
+		case 980:
+			next := wire.Next(r, &m.Transformers)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -2465,6 +2476,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Shape)
 	wire.Zero(&m.Peers)
 	wire.Zero(&m.Replaces)
+	wire.Zero(&m.Transformers)
 }
 
 // WriteWire is for package wire.

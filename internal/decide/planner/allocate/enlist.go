@@ -161,6 +161,7 @@ type capacity struct {
 // enlist sets what is allowed of every unit in a cut, and returns their capacity.
 func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 	x.prepare(c)
+	x.rankSites(c)
 	for i := range x.Sites {
 		s := &x.Sites[i]
 		s.joins = x.allow(s, c)
@@ -266,10 +267,10 @@ func (u *Unit) available(c *constraint.Cut) bool {
 // calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not,
 // nor one that needs its surge in the cut itself: no turn would keep it full.
 func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
-	if u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held {
+	if (u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held) && (!u.Uncalled || u.taken) {
 		return true
 	}
-	return (u.Rank < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && (u.Surge == 0 || u.Drain[c.Last] <= u.Full)
+	return (x.rank(s, u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && (u.Surge == 0 || u.Drain[c.Last] <= u.Full)
 }
 
 // addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.

@@ -8,7 +8,7 @@ import { asWritten, clock, clockToSecond, count, day, inOneUnit, kw, length, min
 import { now } from '../session.js';
 import { ago, control, empty, explain, facts, field, heading, inZone, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
 import { callSeries, parseShape, shapeHint, stepLines } from './peaks.js';
-import { eventName, incomplete, scopeName } from './shared.js';
+import { eventName, incomplete, namesIn, scopeName } from './shared.js';
 
 const noticeMin = 10;
 const mostMW = 1_000_000;
@@ -27,7 +27,7 @@ function readForm(query) {
     asksForNothing: Boolean(query.get('mw')) && !(Number(query.get('mw')) > 0),
     /** What a preview and a call have in common. A blank start moves on with the clock. */
     terms: () => ({
-      scope: query.getAll('scope'),
+      scope: scopeOf(query),
       start: new Date(typed ? parseLocal(typed) : (Math.ceil(now() / minuteMs) + noticeMin) * minuteMs).toISOString(),
       min_kw: 1000 * Number(query.get('least_mw')),
       rebound_ceiling_pct: Number(query.get('ceiling')),
@@ -61,7 +61,7 @@ export async function plan(query) {
   setTimeout(() => location.hash.startsWith('#/plan') && formNow() && showOutlook());
   return [
     heading('Plan and call', 'The real planner works this out, and reserves nothing until you call.',
-      control('button.series', 'Call a series of peaks…', () => callSeries(queryOf(formNow()).getAll('scope')))),
+      control('button.series', 'Call a series of peaks…', () => callSeries(scopeOf(queryOf(formNow()))))),
     h('div.with-side', {}, formOf(query, fleet), h('div.stack', { id: 'outlook' })),
   ];
 }
@@ -113,7 +113,8 @@ function formOf(query, fleet) {
     field('Or a shape', [input('shape', {}), h('span.muted', {}, shapeHint)]),
     field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, max: mostMW, step: 'any', placeholder: 'no minimum' })),
     field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })),
-    h('fieldset', {}, h('legend.label', {}, 'Scope: none ticked is the whole fleet'), h('div.choices', {},
+    field('Single transformers', input('transformers', { placeholder: 'ids, with commas between' })),
+    h('fieldset', {}, h('legend.label', {}, 'Scope: with none ticked or typed, the whole fleet'), h('div.choices', {},
       [...regions].map(([region, its]) => [
         region !== '' && choice(region, `region of ${count(its.length, 'feeder')}`, 'region'),
         ...its.map(feeder => feeder.name !== region && choice(feeder.name, 'feeder', region && 'within'))]),
@@ -263,3 +264,8 @@ function call(form, previewedKW) {
 
 /** Plans wait until an earlier event has made way. @param {API.Offer} offer */
 const plannedHomes = offer => (offer.planned_homes === 0 && offer.firm_kw > 0 ? 'later' : number(offer.planned_homes));
+
+/** @param {URLSearchParams} query */
+function scopeOf(query) {
+  return [...query.getAll('scope'), ...namesIn(query.get('transformers') ?? '')];
+}

@@ -5,15 +5,12 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, kw, length, moment, number, parseLocal, words } from '../format.js';
 import { badge, control, facts, field, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
-import { incomplete, scopeName } from './shared.js';
+import { incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
 
 /** @type {Record<API.Overload['remedy'], [string, import('../widgets.js').Tone]>} */
 const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Cannot save it', 'critical'] };
-
-/** @param {string} typed */
-const namesIn = typed => typed.split(',').map(name => name.trim()).filter(name => name !== '');
 
 /** @param {URLSearchParams} query */
 export async function protection(query) {

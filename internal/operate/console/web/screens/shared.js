@@ -129,3 +129,6 @@ export async function find(kind, typed, routeOf) {
   if (ids.length === 0) return h('p.problem', {}, `No ${kind} is named "${typed}", or has that in its id.`);
   return panel(`Ids with “${typed}” in them`, 'the closest first', h('div.actions.matches', {}, ids.map(id => link(routeOf(id), id))));
 }
+
+/** @param {string} typed */
+export const namesIn = typed => typed.split(',').map(name => name.trim()).filter(name => name !== '');
