@@ -114,6 +114,7 @@ func (r *round) addAll() {
 	}
 	r.Guide.Homes = r.Feeder.Homes
 	r.leaveToThoseWhoWait()
+	r.leaveOutOthers()
 	r.SpareSmallAsk(r.deepestAsk())
 	r.AllowForBursts()
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()

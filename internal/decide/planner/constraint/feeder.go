@@ -32,7 +32,8 @@ type Feeder struct {
 	// LargestTurn is the step in which its load can be steered.
 	LargestTurn float32
 
-	variance float32
+	// variance is that of its thermostats' load, and outside the part of it that no order is measured on.
+	variance, outside float32
 }
 
 // Add counts a transformer in.
@@ -44,7 +45,10 @@ func (d *Feeder) Add(t *Transformer, homes int) {
 }
 
 // Swing returns one standard deviation of its load with no event, from thermostats being on or off.
-func (d *Feeder) Swing() float32 { return measure.Sqrt(d.variance) }
+func (d *Feeder) Swing() float32 { return measure.Sqrt(max(0, d.variance-d.outside)) }
+
+// LeaveOut takes a transformer that no order covers out of the swing. It still counts under the ceiling.
+func (d *Feeder) LeaveOut(t *Transformer) { d.outside += t.Swing() * t.Swing() }
 
 // Doubted returns how much less room than forecast there may be under its ceiling in step k.
 // Devices that need more than is forecast do so at the peak too, which gives some of it back.

@@ -34,6 +34,7 @@ const (
 	reachHours = 3
 	// mostCold is the share of protected homes that may be expected to be a degree colder than with no plan, and coldest that on one street.
 	mostCold = 0.03
+	ratchet  = 0.1
 	coldest  = 0.2
 )
 
@@ -84,7 +85,7 @@ func (s *Street) Plan(following *Outcome) (o *Outcome) {
 	p, risky := s.firstPolicy(following)
 	o = s.try(p)
 	// Homes that are cold already set the bar, since no plan can do better for them.
-	bar := s.MostCold + following.Cold[0]
+	bar := max(s.MostCold, following.Cold[0]+ratchet*s.MostCold)
 	warm := func(o *Outcome) bool { return slices.Max(o.Cold) <= bar }
 	for _, further := range []func(){
 		func() { s.storeHeat(&p, risky) },
