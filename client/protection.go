@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"io"
+	"net/url"
 
 	"northmere.example/rebound/schema"
 )
@@ -30,4 +32,18 @@ func (c *Client) Protection(ctx context.Context, id int) (schema.Protection, err
 // Overloads lists the transformers that will pass their limits in the next 24 hours, and what an order would do for them.
 func (c *Client) Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error) {
 	return fetch[schema.Overloads](ctx, c, post(pathOf("overloads"), request).within(planningAttempt))
+}
+
+// Wear ranks transformers by what they have borne in a period.
+func (c *Client) Wear(ctx context.Context, query schema.WearQuery) (schema.WearReport, error) {
+	return fetch[schema.WearReport](ctx, c, get(pathOf("wear"), wearParameters(query, "")).within(slowAttempt))
+}
+
+// ExportWear writes the list that Wear would return to w.
+func (c *Client) ExportWear(ctx context.Context, query schema.WearQuery, format Format, w io.Writer) error {
+	return c.copyTo(ctx, get(pathOf("wear", "export"), wearParameters(query, format)).within(slowAttempt), w)
+}
+
+func wearParameters(q schema.WearQuery, format Format) url.Values {
+	return parameters("from", q.From, "until", q.Until, "feeder", q.Feeder, "limit", q.Limit, "format", format)
 }

@@ -51,7 +51,10 @@ func (d Design) Steady(load, ambient float64) State {
 
 // Step returns the state after some minutes at one load and ambient temperature. It is exact for any length.
 func (d Design) Step(s State, load, ambient, minutes float64) State {
-	goal := d.Steady(load, ambient)
+	return d.toward(s, d.Steady(load, ambient), minutes)
+}
+
+func (d Design) toward(s, goal State, minutes float64) State {
 	approach := func(from, to, timeConstant float64) float64 {
 		return to + (from-to)*math.Exp(-minutes/timeConstant)
 	}

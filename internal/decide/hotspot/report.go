@@ -2,6 +2,7 @@ package hotspot
 
 import (
 	"fmt"
+	"iter"
 	"math"
 	"strings"
 
@@ -27,22 +28,42 @@ func Report(t grid.Transformer, day forecast.Day) schema.Heating {
 	if report.Note, known = lacks(day); !known {
 		return report
 	}
-	var state State
-	for i, block := range day.Blocks {
-		load, ambient := float64(block.Load)/float64(t.Nameplate), block.Outdoor.C()
-		if i == 0 {
-			state, report.From = design.Steady(load, ambient), block.Start.Start().Time()
-			report.PeakHotSpotC = state.HotSpot()
-		}
-		const stepMinutes = 5
-		for range forecast.BlockMinutes / stepMinutes {
-			state = design.Step(state, load, ambient, stepMinutes)
-			report.PeakHotSpotC = max(report.PeakHotSpotC, state.HotSpot())
-			report.LossOfLifeMin += stepMinutes * Ageing(state.HotSpot())
-		}
+	report.From, report.PeakHotSpotC = day.Blocks[0].Start.Start().Time(), math.Inf(-1)
+	for block, heated := range heating(t.Nameplate, day) {
+		report.PeakHotSpotC, report.LossOfLifeMin = max(report.PeakHotSpotC, heated.peakC), report.LossOfLifeMin+heated.lifeMin
 		report.Until = (block.Start + forecast.BlockMinutes).Start().Time()
 	}
 	return report
+}
+
+// heated is a quarter-hour's highest hot spot, and the minutes of life that it used.
+type heated struct{ peakC, lifeMin float64 }
+
+// heating takes a transformer through a day, from the state that its first load would lead to. With no nameplate it does not heat.
+func heating(nameplate protocol.Watts, day forecast.Day) iter.Seq2[forecast.PastBlock, heated] {
+	return func(yield func(forecast.PastBlock, heated) bool) {
+		var state State
+		design := Distribution()
+		for i, block := range day.Blocks {
+			var load float64
+			if nameplate > 0 {
+				load = float64(block.Load) / float64(nameplate)
+			}
+			goal := design.Steady(load, block.Outdoor.C())
+			if i == 0 {
+				state = goal
+			}
+			const stepMinutes = 5
+			h := heated{peakC: state.HotSpot()}
+			for range forecast.BlockMinutes / stepMinutes {
+				state = design.toward(state, goal, stepMinutes)
+				h = heated{max(h.peakC, state.HotSpot()), h.lifeMin + stepMinutes*Ageing(state.HotSpot())}
+			}
+			if !yield(block, h) {
+				return
+			}
+		}
+	}
 }
 
 // lacks says what is missing from a day, and whether enough is left to work out the heating.

@@ -99,3 +99,23 @@ func TestASteadyRampLeavesAMeterSound(t *testing.T) {
 		}
 	}
 }
+
+func TestASoundMeterIsNotDoubtedWhileHomesSwapTurns(t *testing.T) {
+	for seed := range uint64(10) {
+		random := rand.New(rand.NewPCG(seed, 2))
+		var m Meter
+		for now := protocol.Minute(1); now < 12*60; now++ {
+			// The load is level. Each quarter of an hour, the starts are heard a minute or two after the stops.
+			draw := Draw{Least: 30_000, Likely: 30_000, Most: 30_000, Heaters: 30_000, Heard: 1}
+			if now%15 < 2 {
+				draw.Likely, draw.Heaters, draw.Swapped = 24_000, 24_000, 9000
+			}
+			m.Check(now, &Reading{
+				Until: now, Minutes: 1, Load: 50_000 + 800*float32(random.NormFloat64()), Usual: 20_000, Spread: 4000, OwnPast: true, Rating: 60_000, Devices: draw,
+			})
+			if m.Trust != Trusted {
+				t.Fatalf("seed %d, minute %d: %v", seed, now, m.Finding)
+			}
+		}
+	}
+}

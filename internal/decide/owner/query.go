@@ -47,6 +47,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Outstanding = new(o.outstanding(*q.Outstanding))
 	case q.Quality != nil:
 		view.Quality = o.views.Quality(q.Quality)
+	case q.Wear != nil:
+		view.Wear = o.unfiledWear(q.Wear.From, q.Wear.Until)
 	case q.Heating != nil:
 		view.Heating, err = o.views.Heating(*q.Heating)
 	default:

@@ -90,6 +90,7 @@ type Query struct {
 	Outstanding  *schema.OutstandingQuery `json:",omitempty"`
 	Quality      *views.QualityQuery      `json:",omitempty"`
 	Overloads    *OverloadQuery           `json:",omitempty"`
+	Wear         *commitment.Span         `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Settled names an event, whose settlement is added up.
@@ -126,6 +127,7 @@ type View struct {
 	Outstanding  *schema.Outstanding  `json:",omitempty"`
 	Quality      *views.Quality       `json:",omitempty"`
 	Overloads    *schema.Overloads    `json:",omitempty"`
+	Wear         *UnfiledWear         `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

@@ -121,7 +121,7 @@ func (o *Owner) filePast() {
 	if o.filing.recentAt, file.Filed = o.minute, filed; filed == from && !changes {
 		return
 	}
-	file.Pages = slices.Concat(o.pages(from.Bookings, file.Filed.Bookings, o.addBookings), o.pages(from.Meters, file.Filed.Meters, o.addMeters))
+	file.Pages = slices.Concat(o.pages(from.Bookings, file.Filed.Bookings, o.addBookings), o.pages(from.Meters, file.Filed.Meters, o.addMeters), o.wearPages(from.Meters, file.Filed.Meters))
 	o.filing.inFlight = true
 	o.propose(&file, func(*shard.Result) { o.filing.inFlight = false })
 }
@@ -133,7 +133,7 @@ func (o *Owner) pages(from, until protocol.Minute, add func(page *record.Page, t
 		for t := first; t < min(first+record.PageWidth, n); t++ {
 			add(&page, t, from, until)
 		}
-		if len(page.Windows)+len(page.Lost)+len(page.Limits) > 0 {
+		if len(page.Windows)+len(page.Lost)+len(page.Limits)+len(page.Wear) > 0 {
 			pages = append(pages, page)
 		}
 	}

@@ -203,6 +203,9 @@ func (b *slowReads) Protections(context.Context) (none []schema.Protection, _ er
 func (b *slowReads) Protection(context.Context, int) (none schema.Protection, _ error) {
 	return none, b.work()
 }
+func (b *slowReads) Wear(context.Context, schema.WearQuery) (none schema.WearReport, _ error) {
+	return none, b.work()
+}
 func (b *slowReads) EventStatus(context.Context, protocol.EventID) (none schema.EventStatus, _ error) {
 	return none, b.work()
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 
+	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/schema"
 )
 
@@ -15,16 +16,44 @@ type Protections interface {
 	// Protections lists the orders, newest first.
 	Protections(ctx context.Context) ([]schema.Protection, error)
 	Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error)
+	Wear(ctx context.Context, query schema.WearQuery) (schema.WearReport, error)
 }
 
 type protectionPath struct {
 	Order int `path:"order" minimum:"1" maximum:"2147483647"`
 }
 
+type wearInput struct {
+	schema.WearQuery
+	Export
+}
+
+var wearSheet = sheet[schema.Wear]{
+	header: []string{"transformer_id", "feeder", "nameplate_kw", "limit_kw", "read_hours", "over_hours", "loss_of_life_hours", "peak_kw", "peak_at", "needed_kw"},
+	cells: func(w schema.Wear) []string {
+		return []string{
+			fleetcsv.Text(w.Transformer), fleetcsv.Text(w.Feeder), number(w.NameplateKW), number(w.LimitKW),
+			number(w.ReadHours), number(w.OverHours), number(w.LossOfLifeHours), number(w.PeakKW), stamp(w.PeakAt), number(w.NeededKW),
+		}
+	},
+}
+
 func (s *service) routeProtections() {
 	answer(s, operation("POST /v1/overloads", schema.RoleViewer, "overloads", "List the transformers that will pass their limits, and what protection would do"),
 		func(ctx context.Context, in *body[schema.OverloadRequest]) (schema.Overloads, error) {
 			return s.backend.Overloads(ctx, in.Body)
+		})
+	answer(s, classed(scan, operation("GET /v1/wear", schema.RoleViewer, "wear", "Rank transformers by loss of life and time over the limit")),
+		func(ctx context.Context, in *schema.WearQuery) (schema.WearReport, error) {
+			return s.backend.Wear(ctx, *in)
+		})
+	export(s, operation("GET /v1/wear/export", schema.RoleViewer, "export-wear", "Export that ranking"), wearSheet,
+		func(ctx context.Context, in *wearInput, yield func(schema.Wear) error) error {
+			report, err := s.backend.Wear(ctx, in.WearQuery)
+			for i := 0; err == nil && i < len(report.List); i++ {
+				err = yield(report.List[i])
+			}
+			return err
 		})
 	answer(s, operation("POST /v1/protections", schema.RoleOperator, "protect", "Keep transformers under their limits, with no event"),
 		func(ctx context.Context, in *body[schema.Protect]) (schema.Protection, error) {

@@ -1,6 +1,8 @@
 package cli_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -33,6 +35,13 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	admin.run("home story "+home+" --event 2", "Its transformer, t4, is outside the scope")
 	admin.expect(1, "", "protect end 9 --yes", "there is no protection order 9")
 	admin.expect(0, "y\n", "protect end 1", "one at a time", "ended")
+	admin.run("transformer wear --feeder quarry", "of 3 transformers", "NEEDED KW", "t4 ")
+	admin.expect(1, "", "transformer wear --from +2h", "must begin before it ends")
+	file := filepath.Join(t.TempDir(), "wear.csv")
+	admin.run("transformer wear -o "+file, "")
+	if rows, err := os.ReadFile(file); err != nil || strings.Count(string(rows), "\n") != 7 {
+		t.Errorf("the export has %s: %v", rows, err)
+	}
 	admin.run("protect end 1 --yes", "ended")
 	admin.run("record --transformer t4 --kind action", "order 1 protects t4", "ended order 1")
 }

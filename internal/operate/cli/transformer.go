@@ -19,7 +19,7 @@ import (
 func newTransformerCommand() *cobra.Command {
 	return family("transformer", "Read ledgers, derate and shed",
 		newTransformerListCommand(), newLedgerCommand(), newDerateCommand(), newShedCommand(),
-		newOverloadsCommand("tonight", "List those that will pass their limits in the next 24 hours, and which protection would save"),
+		newWearCommand(), newOverloadsCommand("tonight", "List those that will pass their limits in the next 24 hours, and which protection would save"),
 		exporting(remote(&cobra.Command{Use: "heating [TRANSFORMER]", Short: "Export hot spots, loss of life and proposed winter ratings"}, exportHeating)),
 	)
 }

@@ -32,4 +32,6 @@ func TestAnOperatorProtectsATransformerFromTonightsList(t *testing.T) {
 	b.click("td button", "End…")
 	b.click("dialog button", "End protection")
 	b.await("td", "ended by ana")
+	b.click("a", "The season’s wear")
+	b.await("td a", "t4")
 }

@@ -135,6 +135,8 @@ declare namespace API {
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; load_source?: 'meter' | 'estimate' | 'forecast'; meter_at?: string; meter_stale?: boolean; meter_state?: 'missing' | 'live' | 'stale' | 'frozen' | 'dark' | 'unconfirmed' | 'faulty'; nameplate_kw: number; over_without_event?: boolean; peak_at?: string; peak_high_kw?: number; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
   interface Unused { id: string; message: string; readings: number; reason: string }
   interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }
+  interface Wear { feeder: string; limit_kw: number; loss_of_life_hours: number; nameplate_kw: number; needed_kw: number; over_hours: number; peak_at: string; peak_kw: number; read_hours: number; transformer: string }
+  interface WearReport { from: string; list: Wear[] | null; over: number; transformers: number; unread: number; until: string }
   interface Weather { points: Temperature[] | null; zone: string }
   interface Week { duration_min: number; events: Event[] | null; homes: number; hours: WeekHour[] | null; pending: number; problem?: string; sampled_homes: number }
   interface WeekHour { as_of?: string; events?: number[] | null; firm_kw?: number; load_kw?: number; outdoor_c?: number; promised_kw: number; start: string }

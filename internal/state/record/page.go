@@ -26,6 +26,8 @@ type Page struct {
 	Limits []Stretch `wire:"5,columns,delta"`
 	// Meters has the mean of each quarter hour that was read.
 	Meters []Stretch `wire:"6,columns,delta"`
+	// Wear is in pages of its own. See WearRuns.
+	Wear []Wear `wire:"980,columns,needs5"`
 }
 
 // Window is one booked minute of a ledger, as it stood when the minute began.

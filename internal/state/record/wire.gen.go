@@ -18,6 +18,7 @@ func WireMessages() []wire.Message {
 		new(Headroom),
 		new(Page),
 		new(Stretch),
+		new(Wear),
 		new(Window),
 	}
 }
@@ -708,6 +709,61 @@ func (m *Page) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	w.Needs(5, "Page.Wear", func() {
+		if len(m.Wear) > 0 {
+			at := w.Begin(980)
+			{
+				at := w.Begin(1)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].Transformer))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(2)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].Read))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(3)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].Over))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(4)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].LifeSeconds))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(5)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].Peak))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(6)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].PeakAt))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(7)
+				for i := range m.Wear {
+					w.PutInt(int64(m.Wear[i].Needed))
+				}
+				w.End(at)
+			}
+			w.End(at)
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -934,6 +990,50 @@ func (m *Page) ReadWire(r *wire.Reader) {
 				}
 			}
 			r.Leave(end)
+		case 980:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Transformer)
+					}
+				case 2:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Read)
+					}
+				case 3:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Over)
+					}
+				case 4:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].LifeSeconds)
+					}
+				case 5:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Peak)
+					}
+				case 6:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].PeakAt)
+					}
+				case 7:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Needed)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -948,6 +1048,7 @@ func (m *Page) ClearWire() {
 	wire.Zero(&m.Lost)
 	wire.Zero(&m.Limits)
 	wire.Zero(&m.Meters)
+	wire.Zero(&m.Wear)
 }
 
 // WriteWire is for package wire.
@@ -996,6 +1097,66 @@ func (m *Stretch) ClearWire() {
 	wire.Zero(&m.Until)
 	wire.Zero(&m.Watts)
 	wire.Zero(&m.Partial)
+}
+
+// WriteWire is for package wire.
+func (m *Wear) WriteWire(w *wire.Writer) {
+	if m.Transformer != 0 {
+		w.Int(1, int64(m.Transformer))
+	}
+	if m.Read != 0 {
+		w.Int(2, int64(m.Read))
+	}
+	if m.Over != 0 {
+		w.Int(3, int64(m.Over))
+	}
+	if m.LifeSeconds != 0 {
+		w.Int(4, int64(m.LifeSeconds))
+	}
+	if m.Peak != 0 {
+		w.Int(5, int64(m.Peak))
+	}
+	if m.PeakAt != 0 {
+		w.Int(6, int64(m.PeakAt))
+	}
+	if m.Needed != 0 {
+		w.Int(7, int64(m.Needed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Wear) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Transformer)
+		case 2:
+			wire.ReadInt(r, &m.Read)
+		case 3:
+			wire.ReadInt(r, &m.Over)
+		case 4:
+			wire.ReadInt(r, &m.LifeSeconds)
+		case 5:
+			wire.ReadInt(r, &m.Peak)
+		case 6:
+			wire.ReadInt(r, &m.PeakAt)
+		case 7:
+			wire.ReadInt(r, &m.Needed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Wear) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Read)
+	wire.Zero(&m.Over)
+	wire.Zero(&m.LifeSeconds)
+	wire.Zero(&m.Peak)
+	wire.Zero(&m.PeakAt)
+	wire.Zero(&m.Needed)
 }
 
 // WriteWire is for package wire.

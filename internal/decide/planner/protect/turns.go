@@ -17,7 +17,7 @@ const (
 	// waste is the levels by which a unit that would not use its turn counts as warmer, where room is short.
 	waste = 0.5
 	// weakness is the levels by which a heater with nothing to spare counts as colder, since it cannot make up a lack.
-	weakness = 0.5
+	weakness = 0.25
 	// A load that can wait counts as a home that lacks from waiting to desperate.
 	waiting   = -0.2
 	desperate = 2

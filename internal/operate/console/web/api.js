@@ -138,6 +138,8 @@ export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, s
 
 /** @type {(request: API.OverloadRequest) => Promise<API.Overloads>} */
 export const overloads = request => planned('/overloads', request);
+/** @type {(query: URLSearchParams) => Promise<API.WearReport>} */
+export const wear = query => call('GET', `/wear?${query}`);
 /** @type {() => Promise<API.Protection[]>} */
 export const protections = () => call('GET', '/protections');
 /** @type {(order: API.Protect) => Promise<API.Protection>} */

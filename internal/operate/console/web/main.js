@@ -11,7 +11,7 @@ import { home } from './screens/home.js';
 import { ledger } from './screens/ledger.js';
 import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
-import { protection } from './screens/protection.js';
+import { protection, wear } from './screens/protection.js';
 import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { account, residents } from './screens/residents.js';
@@ -32,6 +32,7 @@ const serversMs = 60_000;
 const routes = [
   [/^\/plan$/, plan],
   [/^\/protection$/, protection],
+  [/^\/protection\/wear$/, wear],
   [/^\/record$/, record],
   [/^\/week$/, week, 'live'],
   [/^\/capacity$/, capacity, 'live'],

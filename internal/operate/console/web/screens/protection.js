@@ -3,8 +3,8 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { count, kw, length, moment, number, parseLocal, words } from '../format.js';
-import { badge, control, facts, field, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { count, kw, length, moment, number, parseLocal, startOfDay, words } from '../format.js';
+import { badge, control, exportButtons, facts, field, heading, inZone, link, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
@@ -18,7 +18,8 @@ export async function protection(query) {
   const [orders, overloads] = await Promise.all([api.protections(), api.overloads({ scope: namesIn(typed), limit: most })]);
   const list = overloads.list ?? [];
   return [
-    heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.', control('button.primary', 'Protect…', () => protect(typed))),
+    heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
+      link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(typed))),
     panel('Orders', '', orderTable(orders)),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
     incomplete(overloads.missing_shards),
@@ -28,6 +29,34 @@ export async function protection(query) {
       tile('Minutes over, in all', number(overloads.over_min), `${number(overloads.protected_over_min)} with protection`),
       tile('Homes that would take turns', number(overloads.held_homes), `of ${number(overloads.homes)}`)),
     panel(list.length < most ? 'The next 24 hours' : `The worst ${most} in the next 24 hours`, 'with no protection', overloadTable(list)),
+  ];
+}
+
+/** @param {URLSearchParams} query */
+export async function wear(query) {
+  const [from, until] = ['from', 'until'].map(name => query.get(name) ?? '');
+  const period = new URLSearchParams();
+  if (from) period.set('from', new Date(startOfDay(from)).toISOString());
+  if (until) period.set('until', new Date(startOfDay(until, 1)).toISOString());
+  const report = await api.wear(new URLSearchParams([...period, ['limit', String(most)]]));
+  const unread = report.unread > 0 ? ` No meter was read on ${number(report.unread)}.` : '';
+  return [
+    heading('Wear', `From ${moment(report.from)} until ${moment(report.until)}, ${number(report.over)} of ${count(report.transformers, 'transformer')} passed a limit.${unread}`),
+    search('form.panel.row', '/protection/wear',
+      field('From', h('input', { name: 'from', type: 'date', value: from })),
+      field('Through', h('input', { name: 'until', type: 'date', value: until })),
+      h('button', {}, 'Show')),
+    panel('By loss of life', exportButtons(`/wear/export?${period}${period.size ? '&' : ''}`, 'wear'), table(report.list, {
+      Transformer: t => transformerLink(t.transformer),
+      Feeder: t => t.feeder,
+      '#Hours read': t => number(t.read_hours),
+      '#Hours over the limit': t => number(t.over_hours, 2),
+      '#Hours of life used': t => number(t.loss_of_life_hours, 1),
+      '#Peak': t => kw(t.peak_kw),
+      At: t => moment(t.peak_at),
+      '#Nameplate': t => kw(t.nameplate_kw),
+      '#Would need': t => kw(t.needed_kw),
+    }, 'No meter was read in that time.')),
   ];
 }
 
