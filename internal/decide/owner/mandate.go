@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -83,6 +84,14 @@ type mandated struct {
 	orders []planner.Order
 	// revised, if not nil, is a cancel or a shortening to take as made.
 	revised *shard.Order
+}
+
+// Outlook implements planner.Section. Protection has no use for the section's whole load, which takes half of the time.
+func (s mandated) Outlook() *forecast.Outlook {
+	if len(s.orders) == 0 {
+		return s.owner.models.Survey(s.stored().Feeder, s.owner.now)
+	}
+	return s.onErrand.Outlook()
 }
 
 // Read implements planner.Section.

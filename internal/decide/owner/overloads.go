@@ -55,11 +55,8 @@ func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.
 	rows := make([]schema.Overload, len(s.members))
 	for position, index := range s.members {
 		t := o.state.Transformers[index]
-		covers := func(other protection.Order) bool {
-			return other.Until > o.now.Minute() && other.Scope.Covers(&t.Transformer)
-		}
 		rows[position] = schema.Overload{
-			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(), Protected: slices.ContainsFunc(o.state.Protections, covers),
+			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(), Protected: o.protects(index),
 		}
 	}
 	problem := s.problem(errand, nil)

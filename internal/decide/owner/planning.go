@@ -115,6 +115,7 @@ func (s *section) beginTurn(errand *Errand) (work, then func()) {
 	}
 	return work, func() {
 		s.passOnTouches()
+		s.hearProtector()
 		s.plannedAt = s.owner.now
 		book()
 	}

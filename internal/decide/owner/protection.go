@@ -26,6 +26,8 @@ type protectionNotes struct {
 	plansEnd protocol.Minute
 	// alerts has, by transformer, the highest reading above its limit that the planner has yet to be told of.
 	alerts map[int32]protocol.Watts
+	// unkept has what the planner last expected of each transformer that it protects.
+	unkept map[int32]protocol.Minute
 }
 
 // protectingLimits returns the section's limits. The result is never changed.
@@ -98,6 +100,32 @@ func (o *Owner) alert(transformer int32, load protocol.Watts) {
 		n.alerts = map[int32]protocol.Watts{}
 	}
 	n.alerts[transformer] = max(n.alerts[transformer], load)
+}
+
+// Unkept implements views.Owner.
+func (v viewed) Unkept(transformer int32) (minutes protocol.Minute, protected bool) {
+	minutes, protected = v.sections[v.state.Transformers[transformer].Section].protection.unkept[transformer]
+	return minutes, protected && v.protects(transformer)
+}
+
+// protects reports whether an order that is not over covers a transformer.
+func (o *Owner) protects(transformer int32) bool {
+	return slices.ContainsFunc(o.state.Protections, func(order protection.Order) bool {
+		return order.Until > o.now.Minute() && order.Scope.Covers(&o.state.Transformers[transformer].Transformer)
+	})
+}
+
+// hearProtector must be called only while no errand has the planner.
+func (s *section) hearProtector() {
+	if s.protection.unkept = nil; !s.protective() {
+		return
+	}
+	s.protection.unkept = make(map[int32]protocol.Minute, len(s.members))
+	for position, t := range s.members {
+		if unkept, known := s.planner.Unkept(position); known {
+			s.protection.unkept[t] = unkept
+		}
+	}
 }
 
 // passOnAlerts must be called only while no errand has the planner.

@@ -199,3 +199,20 @@ func TestTonightsListSaysWhatProtectionWouldSaveAndBooksNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOperatorIsToldOnlyWhereProtectionCannotKeepALimit(t *testing.T) {
+	r := newTightStreet(t)
+	r.protect(r.standingOrder())
+	if r.metered(20, streetOther); r.alarmed("beyond_protection", "t0") {
+		t.Error("a street that turns can save has an alarm")
+	}
+	r.setLimit(38_000)
+	night := r.metered(8*60, streetOther)
+	if !r.alarmed("beyond_protection", "t0") || r.alarmed("over_without_event", "t0") || night.coldest < 19.5 || len(night.atFloor) > 0 {
+		t.Errorf("a home fell to %.2f °C, and the alarm says %q", night.coldest, r.alarmSays("beyond_protection"))
+	}
+	r.protect()
+	if r.metered(2, streetOther); r.alarmed("beyond_protection", "t0") || !r.alarmed("over_without_event", "t0") {
+		t.Error("the alarm outlasts the order")
+	}
+}

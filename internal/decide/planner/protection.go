@@ -222,3 +222,13 @@ func (st *protectedSite) highest(o *protect.Outcome) protocol.Watts {
 	}
 	return measure.Watts(most)
 }
+
+// unkept sums up the ordered steps in which an outcome likely passes the limit.
+func (st *protectedSite) unkept(o *protect.Outcome) (minutes protocol.Minute) {
+	for k, step := range st.round.Steps {
+		if k > 0 && step.From < st.now.Minute()+protect.Ahead && st.Ordered.Has(k) && o.Over[k] > 0.5 {
+			minutes += step.Until - step.From
+		}
+	}
+	return minutes
+}

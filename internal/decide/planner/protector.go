@@ -40,6 +40,7 @@ type watch struct {
 	// expected is the most that its meter should read until the next look.
 	expected protocol.Watts
 	alerted  bool
+	unkept   protocol.Minute
 	// homes is zero unless it is protected. Calm means that it is known to need little of its homes.
 	homes int
 	calm  bool
@@ -47,6 +48,15 @@ type watch struct {
 	// That is cut short if there is twice as much to gain as they left.
 	restsUntil protocol.Instant
 	gain       float32
+}
+
+// Unkept returns for how much of the next protect.Ahead the last look expected a protected transformer to pass its limit, and whether there has been one.
+func (c *Crew) Unkept(position int) (minutes protocol.Minute, known bool) {
+	if position >= len(c.protector.watches) {
+		return 0, false
+	}
+	w := &c.protector.watches[position]
+	return w.unkept, w.homes > 0
 }
 
 // turnNotes is what a protector remembers of one transformer.
@@ -166,7 +176,7 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	rested := w.alerted || r.now >= w.restsUntil
 	forced := rested && st.Outgrown()
-	w.expected, w.alerted = st.highest(following), false
+	w.expected, w.unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false
 	}
@@ -180,7 +190,7 @@ func (p *protector) look(r *round, position int) bool {
 	if !forced && st.Gain(following, ideal) < 1 {
 		return false
 	}
-	w.expected = st.highest(ideal)
+	w.expected, w.unkept = st.highest(ideal), st.unkept(ideal)
 	*n = turnNotes{left: st.wishes(), forecast: st.forecast, credits: st.credits(ideal)}
 	return true
 }

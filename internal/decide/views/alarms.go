@@ -34,9 +34,14 @@ func (r *Reader) alarms() []schema.Alarm {
 		if load := r.models.Overload(t.ID).KW(); load > 0 {
 			exceed("overload", max(load-t.LimitKW, 0), "%s", overloadMessage(load, t.LimitKW))
 		}
-		if t.OverWithoutEvent {
+		minutes, protected := r.owner.Unkept(int32(i))
+		if minutes > 0 && protected {
+			raise("beyond_protection", schema.Warning, "Protection cannot keep it under its limit of %.1f kW and keep its homes warm. It is expected to pass it for %s in the next nine hours.",
+				t.LimitKW, schema.Count(int(minutes), "minute"))
+		}
+		if t.OverWithoutEvent && !protected {
 			raise("over_without_event", schema.Warning, "It is forecast to pass its limit of %.1f kW in the next 12 hours, even with no event.", t.LimitKW)
-		} else if load := s.unruly[i].KW(); load > t.LimitKW {
+		} else if load := s.unruly[i].KW(); load > t.LimitKW && !t.OverWithoutEvent {
 			exceed("over_by_overrides", load-t.LimitKW,
 				"Overridden and released homes bring it to %.1f kW against a limit of %.1f kW, and no plan can lower that. Release no more homes here.", load, t.LimitKW)
 		}

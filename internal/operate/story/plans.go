@@ -132,6 +132,7 @@ func planOf(entry schema.Entry) planKey {
 
 // replacedPlans finds the plans in the middle of a run: each followed one still in force, and gave way to one that was acknowledged.
 // The first is kept, and so are the last, the one that took effect, and the one that first held the device back.
+// Protection goes on for days, so each of its plans is kept that did.
 func replacedPlans(entries []schema.Entry) map[planKey]bool {
 	replaced, engaged := map[planKey]bool{}, map[planKey]bool{}
 	runs := map[string][]*protocol.Plan{}
@@ -149,7 +150,7 @@ func replacedPlans(entries []schema.Entry) map[planKey]bool {
 			last := acks[entry.Device]
 			acks[entry.Device] = entry
 			for i, plan := range run {
-				if !heldBack[entry.Device] && plan.Version == last.Version && holdsBack(plan, last.At, entry.At) {
+				if (!heldBack[entry.Device] || ledger.Slotless(plan)) && plan.Version == last.Version && holdsBack(plan, last.At, entry.At) {
 					heldBack[entry.Device], engaged[planOf(last)] = true, true
 				}
 				replaced[planKey{entry.Device, plan.Version}] = i > 0 && plan.Version < entry.Version

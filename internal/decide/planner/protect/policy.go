@@ -33,9 +33,11 @@ const (
 	// Steps are given up for the sake of the next reachHours.
 	reachHours = 3
 	// mostCold is the share of protected homes that may be expected to be a degree colder than with no plan, and coldest that on one street.
-	mostCold = 0.03
-	ratchet  = 0.1
+	// The expectation errs high, and streets are not at their coldest together: about half as many are.
+	mostCold = 0.055
 	coldest  = 0.2
+	// A street that is colder than that already may grow colder by ratchet of its share, so that it is not given up for one home that cannot recover.
+	ratchet = 0.1
 )
 
 // ColdShare returns a street's MostCold, given how many protected homes its section has, and how many are on strained streets.
@@ -84,7 +86,6 @@ func (s *Street) Plan(following *Outcome) (o *Outcome) {
 	defer func() { o.Strained = slices.Max(o.Cold) > mostCold/2 }()
 	p, risky := s.firstPolicy(following)
 	o = s.try(p)
-	// Homes that are cold already set the bar, since no plan can do better for them.
 	bar := max(s.MostCold, following.Cold[0]+ratchet*s.MostCold)
 	warm := func(o *Outcome) bool { return slices.Max(o.Cold) <= bar }
 	for _, further := range []func(){

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/decide/planner/risk"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	// A load that can wait counts as a home that lacks from waiting to desperate.
 	waiting   = -0.2
 	desperate = 2
+	// fillSigmas is the least margin that a battery's charging leaves.
+	fillSigmas = risk.Quantile
 	// Above needy a home gets turns that raise the street's peak, and above pressed batteries make room for it.
 	needy   = 0.2
 	pressed = 0.2
@@ -128,8 +131,14 @@ func (s *Street) takeTurns(p *policy, k int, t *tally) {
 		s.advance(i, k, t)
 		room -= max(c.limit, c.draw) // one at its floor runs with no turn
 	}
+	// What is too little for a turn can still charge a battery, which makes room for a later one.
+	room -= (fillSigmas - min(fillSigmas, p.sigmas)) * s.Error[k]
 	for _, i := range s.order {
-		if c := &s.courses[i]; c.open {
+		if u, c := &s.Units[i], &s.courses[i]; c.open {
+			if c.held && c.limit == allocate.Free && c.supply == allocate.Free && u.Lack > 0 {
+				c.limit = largestCap(u, room, u.Turn)
+				room -= c.limit
+			}
 			if c.held || c.supply != allocate.Free {
 				c.limit = max(0, c.limit)
 			}
