@@ -44,6 +44,7 @@ func (r *round) load(s *site, position int) bool {
 	}
 	outlook = r.distrust(outlook, &s.view.Trusted)
 	s.position, s.Homes, s.Offset = position, len(s.view.Homes), float32(position*7%10)/10
+	s.Position = position
 	s.applyOrders(r)
 	s.Open(&r.Frame, outlook, s.view.Limit, position)
 	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}

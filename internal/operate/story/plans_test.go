@@ -16,7 +16,7 @@ func TestThePlanThatFirstHeldAHomeIsNotHidden(t *testing.T) {
 	for i := range 5 { // one every ten minutes, so the third is in force when the cut begins
 		at, version := (start + protocol.Minute(10*i)).Start().Time(), protocol.Version(i+1)
 		entries = append(entries,
-			schema.Entry{Kind: schema.EntryPlan, At: at, Device: "d", Plan: &protocol.Plan{Version: version, Caps: caps}},
+			schema.Entry{Kind: schema.EntryPlan, At: at, Device: "d", Plan: &protocol.Plan{Version: version, CutEnd: start + 90, Restart: start + 90, Caps: caps}},
 			schema.Entry{Kind: schema.EntryAck, At: at, Device: "d", Version: version})
 	}
 	replaced := replacedPlans(entries)
@@ -48,6 +48,24 @@ func TestAnAbsenceSaysWhatKeepsTheHomeOut(t *testing.T) {
 		arrange(&home, &event)
 		if got := (Teller{Zone: time.UTC}).Absence(nil, event, home, []string{"E", "F"}); !strings.Contains(got, want) || strings.HasSuffix(want, ".") != strings.HasSuffix(got, "plan for it.") {
 			t.Errorf("want %q: %s", want, got)
+		}
+	}
+}
+
+func TestEachProtectingPlanThatHeldAHomeStandsOut(t *testing.T) {
+	const start protocol.Minute = 30_000_000
+	var entries []schema.Entry
+	for i, issued := range []protocol.Minute{0, 1, 120, 121, 240} { // the first of each pair is only a wave
+		at, version := (start + issued).Start().Time(), protocol.Version(i+1)
+		caps := protocol.Schedule{{From: start + issued + 30}, {From: start + issued + 45, Watts: 3000}, {From: start + 600, Watts: -1}}
+		entries = append(entries,
+			schema.Entry{Kind: schema.EntryPlan, At: at, Device: "d", Plan: &protocol.Plan{Version: version, Caps: caps}},
+			schema.Entry{Kind: schema.EntryAck, At: at, Device: "d", Version: version})
+	}
+	replaced := replacedPlans(entries)
+	for i, want := range []bool{false, false, true, false, false} {
+		if got := replaced[planKey{"d", protocol.Version(i + 1)}]; got != want {
+			t.Errorf("plan %d is hidden: %v", i+1, got)
 		}
 	}
 }

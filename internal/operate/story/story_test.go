@@ -103,7 +103,7 @@ func TestAPlanIsToldFromWhenItWasIssued(t *testing.T) {
 func TestOnlyTheFirstAndLastPlansOfANightStandOut(t *testing.T) {
 	var entries []schema.Entry
 	for i, issued := range []int{0, 10, 20, 30, 40, 1440, 1450} {
-		plan := &protocol.Plan{Version: protocol.Version(i + 1), Caps: caps(issued+5, 0, issued+300, free)}
+		plan := &protocol.Plan{Version: protocol.Version(i + 1), Events: []protocol.EventID{1}, Caps: caps(issued+5, 0, issued+300, free)}
 		entries = append(entries, schema.Entry{Kind: schema.EntryPlan, At: timeAt(protocol.Minute(issued)), Device: "d", Plan: plan})
 		if plan.Version != 5 {
 			entries = append(entries, schema.Entry{Kind: schema.EntryAck, At: timeAt(protocol.Minute(issued)), Device: "d", Version: plan.Version})

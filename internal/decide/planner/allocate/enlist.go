@@ -270,7 +270,7 @@ func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
 	if (u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held) && (!u.Uncalled || u.taken) {
 		return true
 	}
-	return (x.rank(s, u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && (u.Surge == 0 || u.Drain[c.Last] <= u.Full)
+	return (s.rank(u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && (u.Surge == 0 || u.Drain[c.Last] <= u.Full)
 }
 
 // addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.
