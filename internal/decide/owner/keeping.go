@@ -2,6 +2,7 @@ package owner
 
 import (
 	"errors"
+	"slices"
 
 	"northmere.example/rebound/internal/base/patch"
 	"northmere.example/rebound/internal/base/wire"
@@ -82,10 +83,13 @@ func (o *Owner) restoreLearning(from Inheritance) {
 // patchable reports whether the state will still have the section's last save when a new one is applied.
 func (s *section) patchable() bool { return s.saving == 0 }
 
-// mayLend reports whether a routine save need not last.
+// mayLend reports whether a routine save need not last. In a cut each must, since a new owner measures its last minutes again from the models.
 func (s *section) mayLend() bool {
-	stored := s.stored()
-	return s.patchable() && s.kept.chain == stored.Kept && s.kept.chain.Links > 0 && !stored.Leapt(s.owner.now) && !s.owner.elapsed(stored.KeptAt, keepEvery)
+	stored, now := s.stored(), s.owner.now.Minute()
+	cutting := slices.ContainsFunc(s.owner.active, func(e *shard.Event) bool {
+		return e.Cut().Has(now) && s.owner.state.Covers(&e.Order, s.index)
+	})
+	return !cutting && s.patchable() && s.kept.chain == stored.Kept && s.kept.chain.Links > 0 && !stored.Leapt(s.owner.now) && !s.owner.elapsed(stored.KeptAt, keepEvery)
 }
 
 // lend commits the section's totals, and then lends its models. So no owner ever starts from models that are newer than its totals.

@@ -45,6 +45,16 @@ func TestANewOwnerHasModelsOfTheLastQuarterHourOrWithNoLoanOfTheLastHour(t *test
 	}
 }
 
+func TestModelsThatOutlastEveryServerAreOfTheLastQuarterHourInACut(t *testing.T) {
+	r := newRig(t, 1, 3)
+	r.call(1)
+	for cut := r.state.Event(1).Cut(); r.now.Minute() < cut.Until; r.run(1) {
+		if clear(r.loans); cut.Has(r.now.Minute()-1) && r.modelsAge() > 16*protocol.OneMinute {
+			t.Fatalf("the lasting models are %v old", r.modelsAge().Duration())
+		}
+	}
+}
+
 func TestALoanFromBeforeTheLastSaveIsIgnored(t *testing.T) {
 	r := newRig(t, 1, 3)
 	r.run(20)
