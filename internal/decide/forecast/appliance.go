@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -10,9 +11,9 @@ import (
 type appliance interface {
 	// read takes a report as it arrives.
 	read(d *device, r *protocol.Report)
-	// follow takes what it has reported since the last sweep, in which it drew so many watt-hours, if known.
+	// follow takes what it has reported over a stretch of time.
 	// It returns what it would have drawn meanwhile with no event, and its demand, in the terms of its routine.
-	follow(d *device, now protocol.Instant, drawn float32, known bool) (noEvent, demand float32)
+	follow(d *device, now protocol.Instant, s stretch) (noEvent, demand float32)
 	// noEvent returns what it would draw in a minute that nothing was heard of, or that is to come.
 	noEvent(d *device, m protocol.Minute) float32
 	// behind returns the watt-hours that plans had withheld from it, when it was last heard.
@@ -23,11 +24,23 @@ type appliance interface {
 	describe(d *device, a *Appliance, now protocol.Minute)
 }
 
+// stretch is the time between two reports that are followed. If it is known, the device drew so many watt-hours in it.
+type stretch struct {
+	from, until protocol.Instant
+	known       bool
+	drawn       float32
+}
+
+func (s stretch) inTouch() bool { return s.known && s.until.Sub(s.from) <= SilentAfter }
+
 // applianceMemory has the model of a device's kind, if it is an appliance.
 type applianceMemory struct {
 	routine routine `wire:"1"`
 	tank    *tank   `wire:"2"`
 	car     *car    `wire:"3"`
+	// followed is when the last report that it has followed was made, and drawn its total then. A new owner goes on from these.
+	followed protocol.Instant   `wire:"4"`
+	drawn    protocol.WattHours `wire:"5"`
 }
 
 func newAppliance(kind grid.Kind) *applianceMemory {
@@ -121,8 +134,13 @@ func (d *device) sweepAppliance(now protocol.Instant, plan *protocol.Plan) (noEv
 	}
 	limit, power := d.binding(plan), float32(d.Power)
 	d.conduct.judge(now.Minute(), limit != protocol.Free && power > float32(limit)+d.plant.Rated/10, limit == 0 && power < idleShare*d.plant.Rated && d.behind() > 0, power, float32(limit))
-	noEvent, demand := a.model().follow(d, now, float32(d.Drawn-d.sweptEnergy), d.sweptAt != 0)
-	if d.drift, d.use.own = 0, d.undisturbed(now); d.At.Sub(d.sweptAt) <= SilentAfter {
+	s := stretch{from: a.followed, until: d.At}
+	if s.known = a.followed != 0 && a.followed < d.At && intake.PossibleEnergy(d.Drawn-a.drawn, protocol.Watts(d.most()), d.At.Sub(a.followed)); s.known {
+		s.drawn = float32(d.Drawn - a.drawn)
+	}
+	noEvent, demand := a.model().follow(d, now, s)
+	a.followed, a.drawn = d.At, d.Drawn
+	if d.drift, d.use.own = 0, d.undisturbed(now); s.inTouch() {
 		a.routine.see(d.wall(now.Minute()-1), demand)
 	}
 	if d.use.own {

@@ -62,7 +62,7 @@ func (c charging) during(from, until protocol.Minute) float32 {
 func (c *car) read(d *device, r *protocol.Report) {
 	was, now := c.state, d.At.Minute()
 	if c.state = r.Car.State; c.state == protocol.CarAway || c.state > protocol.CarAsleep {
-		c.state = protocol.CarAway
+		c.state, c.needs = protocol.CarAway, 0
 		return
 	}
 	// Its own figure for the arrival wavers with its clock.
@@ -96,43 +96,58 @@ func (c *car) power(d *device) float32 {
 
 func (c *car) wants() bool { return c.state == protocol.CarWants || c.state == protocol.CarAsleep }
 
-func (c *car) follow(d *device, now protocol.Instant, drawn float32, known bool) (noEvent, demand float32) {
-	if !known {
-		drawn = max(c.left-float32(c.needs), 0)
-	}
-	free, drawing := d.undisturbed(now), float32(d.Power) > idleShare*d.plant.Rated
+func (c *car) follow(d *device, now protocol.Instant, s stretch) (noEvent, demand float32) {
+	free, drawing, drawn := d.undisturbed(now), float32(d.Power) > idleShare*d.plant.Rated, s.drawn
 	if count(&c.idleFor, free && c.wants() && !drawing) >= timerMinutes {
 		c.timed, c.present, c.run.until = true, c.taken > 0 && c.present, min(c.run.until, d.At)
 	} else if free && drawing && d.At.Minute() < c.since+timerMinutes {
 		c.timed = false
 	}
 	if c.present && (c.state == protocol.CarAway || c.since != c.visit) {
-		if c.present, c.run.until = false, min(c.run.until, d.At); c.taken > 0 {
-			d.appliance.routine.seen.addVisit(c.taken)
+		last := min(drawn, c.left)
+		if c.present, c.run.until, drawn = false, min(c.run.until, d.At), drawn-last; c.taken > 0 {
+			d.appliance.routine.seen.addVisit(c.taken + last)
 		}
 	}
-	if !c.present && c.state != protocol.CarAway && (!c.timed || drawing) {
-		drawn, demand = c.arrive(d, drawn, known), 60
-	}
-	if c.present {
-		c.stay(d, drawn, free)
+	switch {
+	case c.present:
+		c.stay(d, drawn, free && s.inTouch())
+	case c.state != protocol.CarAway && (!c.timed || drawing):
+		from := max(c.since.Start().Add(30*protocol.Second), s.from)
+		if c.timed || !s.known && d.Mode == protocol.ModeNormal {
+			from = d.At // what it has drawn so far is unknown
+		}
+		c.arrive(d, min(from, d.At))
+		c.stay(d, min(drawn, c.power(d)*hours(d.At.Sub(c.freeAt))), free && s.inTouch())
+		demand = 60
+	case !s.inTouch() && drawn > c.power(d)/4:
+		// One came and went unheard.
+		c.arrive(d, c.likelyArrival(d, s))
+		c.stay(d, drawn, false)
+		c.present = false
 	}
 	return c.noEvent(d, now.Minute()-1), demand
 }
 
-// arrive begins a visit, and returns how much of what the charger drew was for it.
-func (c *car) arrive(d *device, drawn float32, known bool) float32 {
-	from := max(c.since.Start().Add(30*protocol.Second), d.sweptAt)
-	switch {
-	case c.timed || !known && d.Mode == protocol.ModeNormal:
-		from, drawn = d.At, 0
-	case !known:
-		drawn = 0
+// arrive begins a visit.
+func (c *car) arrive(d *device, at protocol.Instant) {
+	c.visit, c.present, c.taken, c.given, c.freeAt = c.since, true, 0, 0, at
+	c.earlier, c.run = c.run, charging{from: at, until: at, watts: c.power(d)}
+}
+
+// likelyArrival picks a time in a stretch, as likely as its cars are to come then. Neighbours get different ones, as their totals differ.
+func (c *car) likelyArrival(d *device, s stretch) protocol.Instant {
+	const lots = 64
+	first, last := max(s.from, s.until.Add(-24*protocol.Hour)).Minute(), s.until.Minute()
+	chance := func(m protocol.Minute) float32 { return d.appliance.routine.usual[d.wall(m).hour()] + 1e-4 }
+	var all float32
+	for m := first; m < last; m++ {
+		all += chance(m)
 	}
-	from = min(from, d.At)
-	c.visit, c.present, c.taken, c.given, c.freeAt = c.since, true, 0, 0, from
-	c.earlier, c.run = c.run, charging{from: from, until: from, watts: c.power(d)}
-	return min(drawn, c.power(d)*hours(d.At.Sub(from)))
+	for left := all * float32(d.Drawn%lots) / lots; left > 0 && first < last; first++ {
+		left -= chance(first)
+	}
+	return first.Start()
 }
 
 // stay follows a car that is plugged in.

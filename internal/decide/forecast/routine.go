@@ -31,7 +31,7 @@ type routine struct {
 // days is what some days have shown.
 type days struct {
 	hours [hoursPerDay]mean `wire:"1,columns"`
-	// visits is the watt-hours of a car's visits, and squares their squares.
+	// visits is the watt-hours that it lacks each time that it begins to draw, and squares their squares.
 	visits  mean `wire:"2"`
 	squares mean `wire:"3"`
 }

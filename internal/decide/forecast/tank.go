@@ -16,9 +16,9 @@ type tank struct {
 	lack   float32            `wire:"1"`
 	on     bool               `wire:"2"`
 	stored protocol.WattHours `wire:"3"`
-	// band is the most that it has lately lacked without heating, and top what it holds when full.
-	band float32 `wire:"4"`
-	top  float32 `wire:"5"`
+	// top is what it holds when full, and callsAt the lack at which the shadow next heats.
+	top     float32 `wire:"5"`
+	callsAt float32 `wire:"4"`
 	// element is the most that it has been seen to draw.
 	element protocol.Watts `wire:"6"`
 	// In its last silence, it used so many times its usual water.
@@ -29,43 +29,64 @@ func (t *tank) read(d *device, r *protocol.Report) {
 	d.stored, d.reserve = min(max(r.Stored, 0), 2*d.capacity), min(max(r.Reserve, 0), d.capacity)
 }
 
-func (t *tank) follow(d *device, now protocol.Instant, drawn float32, known bool) (noEvent, demand float32) {
-	// A resident may change its settings, so its band fades over about a week, and its top follows where it stops.
-	const keep = 1 - 1.0/(7*24*60)
-	during, used, first := d.At.Sub(d.sweptAt), drawn-float32(d.stored-t.stored), t.top == 0
+func (t *tank) follow(d *device, now protocol.Instant, s stretch) (noEvent, demand float32) {
+	during, used, first := s.until.Sub(s.from), s.drawn-float32(d.stored-t.stored), t.top == 0
 	t.stored, t.element = d.stored, max(t.element, d.lastPower())
 	if t.top = max(t.top, float32(d.stored)); first {
-		t.top = max(t.top, float32(d.capacity)*(1-usualTankBand))
+		// Its nameplate is believed, unless it rests far below that.
+		if t.top = max(t.top, float32(d.capacity)); d.Power == 0 && d.Mode == protocol.ModeNormal {
+			t.top = min(t.top, float32(d.stored)/(1-usualTankBand))
+		}
+		t.top = max(t.top, 1)
+	}
+	if !s.inTouch() {
+		if t.quietUse = 1; s.known && during < 24*protocol.Hour {
+			t.quietUse = max(used, 1) / max(t.usualUse(d, s.from.Minute(), s.until.Minute()), 1)
+		}
 	}
 	switch {
 	case d.undisturbed(now) || first:
-		if t.on && d.Power == 0 && d.Mode == protocol.ModeNormal && during <= SilentAfter {
-			t.top += (float32(d.stored) - t.top) / 4
-		}
-		if t.lack, t.on = t.top-float32(d.stored), d.Power > 0; !t.on && d.Mode == protocol.ModeNormal {
-			t.band = max(t.band*keep, min(t.lack, t.top/4))
-		}
+		t.copy(d, s.drawn, d.Mode == protocol.ModeNormal && s.inTouch())
 		noEvent = d.recentPower()
-	case !known || during > SilentAfter:
+	case !s.inTouch():
 		// The shadow would have made up whatever was used meanwhile, but for the time without power.
-		usual := t.usualUse(d, d.At.Minute()-protocol.Minute(min(during, 12*protocol.Hour)/protocol.OneMinute), d.At.Minute())
-		if t.quietUse = 1; known && usual > 0 {
-			t.quietUse = max(used, 0) / usual
-		}
-		if d.PowerBackAt > d.sweptAt.Minute() && known {
+		if d.PowerBackAt > s.from.Minute() {
 			dark := t.quietUse*t.usualUse(d, d.PowerCutAt, d.PowerBackAt) - t.power(d)*float32(d.At.Minute()-d.PowerBackAt)/60
 			t.lack = min(t.lack+max(dark, 0), t.top)
 		}
 		noEvent = t.noEvent(d, now.Minute()-1)
 	default:
 		t.lack += used
-		if t.on = t.on || t.lack >= max(t.band, usualTankBand*t.top/2); t.on {
+		if t.on = t.on || t.lack >= t.callsAt; t.on {
 			heat := min(max(t.lack, 0), t.power(d)*hours(during))
 			t.lack -= heat
-			noEvent, t.on = heat/hours(during), t.lack > 0
+			noEvent, t.on, t.callsAt = heat/hours(during), t.lack > 0, t.band(d, t.top)
 		}
 	}
 	return noEvent, noEvent
+}
+
+// copy makes the shadow the same as a tank that is left alone. If it was heard a minute ago too, that shows where its thermostat switches.
+func (t *tank) copy(d *device, drawn float32, inTouch bool) {
+	lack := t.top - float32(d.stored)
+	switch on := d.Power > 0; {
+	case !inTouch || on == t.on:
+	case on:
+		d.appliance.routine.seen.addVisit(min(max(t.lack, (t.lack+lack+drawn)/2), t.top/2))
+	default:
+		t.top -= lack / 4 // its resident may have turned it down
+	}
+	t.lack, t.on = t.top-float32(d.stored), d.Power > 0
+	// One that rests where it was expected to call will do so soon, but not in step with all the others like it.
+	const lots, soon = 16, 0.2
+	if t.callsAt = t.band(d, t.top); t.lack > t.callsAt {
+		t.callsAt = t.lack + soon*t.callsAt*float32(1+d.stored%lots)/lots
+	}
+}
+
+// band returns what it lacks when its thermostat calls.
+func (t *tank) band(d *device, top float32) float32 {
+	return cmp.Or(d.appliance.routine.size, usualTankBand*top)
 }
 
 // power returns the cap under which it heats.
@@ -111,6 +132,6 @@ func (t *tank) describe(d *device, a *Appliance, _ protocol.Minute) {
 	if a.Behind > 0 {
 		rests = protocol.WattHours(top - t.lack)
 	}
-	a.Least, a.Stored, a.Reserve, a.Room = a.Most, rests-a.Behind, d.reserve, protocol.WattHours(max(t.band, usualTankBand*top/2)/2)
+	a.Least, a.Stored, a.Reserve, a.Room = a.Most, rests-a.Behind, d.reserve, protocol.WattHours(t.band(d, top)/2)
 	a.Disobeys = a.Disobeys || d.heard != 0 && t.top <= float32(d.reserve)
 }

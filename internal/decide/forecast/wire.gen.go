@@ -153,6 +153,12 @@ func (m *applianceMemory) WriteWire(w *wire.Writer) {
 		m.car.WriteWire(w)
 		w.End(at)
 	}
+	if m.followed != 0 {
+		w.Int(4, int64(m.followed))
+	}
+	if m.drawn != 0 {
+		w.Int(5, int64(m.drawn))
+	}
 }
 
 // ReadWire is for package wire.
@@ -173,6 +179,10 @@ func (m *applianceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.car.ReadWire(r)
 			r.Leave(end)
+		case 4:
+			wire.ReadInt(r, &m.followed)
+		case 5:
+			wire.ReadInt(r, &m.drawn)
 		default:
 			r.Skip()
 		}
@@ -184,6 +194,8 @@ func (m *applianceMemory) ClearWire() {
 	m.routine.ClearWire()
 	wire.Zero(&m.tank)
 	wire.Zero(&m.car)
+	wire.Zero(&m.followed)
+	wire.Zero(&m.drawn)
 }
 
 // WriteWire is for package wire.
@@ -3501,8 +3513,8 @@ func (m *tank) WriteWire(w *wire.Writer) {
 	if m.stored != 0 {
 		w.Int(3, int64(m.stored))
 	}
-	if m.band != 0 {
-		w.Float32(4, float32(m.band))
+	if m.callsAt != 0 {
+		w.Float32(4, float32(m.callsAt))
 	}
 	if m.top != 0 {
 		w.Float32(5, float32(m.top))
@@ -3523,7 +3535,7 @@ func (m *tank) ReadWire(r *wire.Reader) {
 		case 3:
 			wire.ReadInt(r, &m.stored)
 		case 4:
-			wire.ReadFloat32(r, &m.band)
+			wire.ReadFloat32(r, &m.callsAt)
 		case 5:
 			wire.ReadFloat32(r, &m.top)
 		case 6:
@@ -3539,7 +3551,7 @@ func (m *tank) ClearWire() {
 	wire.Zero(&m.lack)
 	wire.Zero(&m.on)
 	wire.Zero(&m.stored)
-	wire.Zero(&m.band)
+	wire.Zero(&m.callsAt)
 	wire.Zero(&m.top)
 	wire.Zero(&m.element)
 }

@@ -62,7 +62,11 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 		drain += u.Drain[k] * hours
 	}
 	drain /= measure.Hours(r.End() - r.Steps[0].From)
-	s.Add(&u.Store, drain)
+	if u.Waits {
+		s.AddWaiting(&u.Store, r.times.Hours, r.busySteps())
+	} else {
+		s.Add(&u.Store, drain)
+	}
 	s.allowForHub(u, d, account.End() > now)
 	if u.Rank = u.Lottery * s.lot(account.Slot); u.Felt {
 		m.normal = protocol.Watts(drain * 1000)
@@ -95,6 +99,18 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	s.members[last].stale = m.stale || s.slotInCut(last, r.Origin())
 	u.Movable = d.reachable(account, now) && (m.plan != nil || !d.RecoverOnly) && (account.Pending() == 0 || s.members[last].stale)
 	r.deferToProtection(s, last)
+}
+
+// busySteps returns the steps from the first cut until its recovery is due, or all if there is no such time.
+func (r *round) busySteps() (steps [2]int) {
+	steps[1] = len(r.Steps)
+	if len(r.Cuts) > 0 && r.Cuts[0].Due > r.Origin() {
+		steps[0] = max(0, slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.Until > r.Cuts[0].Start }))
+		if k := slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.From >= r.Cuts[0].Due }); k > steps[0] {
+			steps[1] = k
+		}
+	}
+	return steps
 }
 
 // idleUntil returns the step in which a unit may first be warmed for a cut, if that is the first and is still far off, and otherwise zero.

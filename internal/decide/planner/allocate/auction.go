@@ -159,7 +159,9 @@ func (x *Section) admitBids(s *Site, k int) {
 			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours))-u.idle), true
 			drawn += u.FreeDraw() - u.idle
 		default:
-			u.refused, s.refused = true, max(s.refused, b.claim)
+			if u.refused = true; !u.Waits { // no home stays held for the sake of one that waits
+				s.refused = max(s.refused, b.claim)
+			}
 			continue
 		}
 		kept = append(kept, b)

@@ -57,7 +57,9 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 			if b.claim -= slope * from; from < booked {
 				b.claim += habit
 			}
-			b.claim = min(b.claim, strongest)
+			if b.claim = min(b.claim, strongest); u.Waits {
+				b.claim -= b.unused()
+			}
 		} else {
 			b.claim = mustRun + u.precedence(k)
 		}

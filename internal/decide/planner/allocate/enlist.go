@@ -179,7 +179,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 				available++
 				worth := u.allowed >= leastAllowed
 				if u.Waits {
-					u.enlisted = s.joins && (u.held || u.gain*u.Mass >= leastDeferred) && x.calledOn(s, u, c)
+					u.enlisted = s.joins && (u.held || x.worthWaiting(s, u, c)) && x.calledOn(s, u, c)
 					break
 				}
 				if u.Felt && !u.held && !s.Shed.Has(c.First) {

@@ -34,7 +34,11 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		if u.Felt {
 			felt++
 		}
-		if u.deciding && u.done(k, s.InScope.Has(k), step.Ahead()) && (!u.Waits || u.Excluded || x.waited(u, k)) {
+		done := u.deciding && u.done(k, s.InScope.Has(k), step.Ahead())
+		if u.deciding && u.Waits && !u.Excluded && !s.InScope.Has(k) {
+			done = x.waited(s, u, k, done)
+		}
+		if done {
 			u.release()
 		}
 	}

@@ -16,6 +16,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 		x.meetDeadline(s, k)
 		s.starved, s.overdue = x.starves(s, k), x.overdue(s, step)
 	}
+	s.squeezed = deciding && x.squeezed(s, k)
 	if s.budget = 0; x.rotates(s, k) {
 		s.budget = x.holdAgain(s, k)
 	}
@@ -37,7 +38,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	s.lent = s.Lent[k]
 	if deciding {
 		for i := range s.Units {
-			if s.Units[i].deciding && !x.bidToLeave(s, i, k) {
+			if s.Units[i].deciding && !x.bidToLeave(s, i, k) && !x.bidToEscape(s, i, k) {
 				x.bidToDraw(s, i, k)
 			}
 		}

@@ -34,6 +34,9 @@ type progress struct {
 	heldUntil float32 // in hours from the start of the timeline
 	// releases is the number of homes that may now be let go.
 	releases float32
+	// lateRoom is what roomComes found for a cut.
+	lateRoom   bool
+	lateRoomOf *constraint.Cut
 	// warmFrom is the step from which its homes are preheated.
 	warmFrom int
 
@@ -42,6 +45,8 @@ type progress struct {
 	hours float32
 	// starved means that its homes are being let go, since turns cannot repay them.
 	starved bool
+	// squeezed means that they are, since cars are about to take its room.
+	squeezed bool
 	// budget is what its devices may draw together where homes can be held again, and otherwise zero.
 	budget float32
 	// overdue is the hours for which they should have been on their way out.

@@ -4,6 +4,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/state/ledger"
 )
 
 // A store that waits is a load which nobody feels, and which takes back all that it is denied. It costs no comfort until
@@ -23,6 +24,13 @@ func (x *Section) deferrable(u *Unit, c *constraint.Cut) float32 {
 		lack += u.Drain[k] * x.Steps[k].Hours / u.Mass
 	}
 	return measure.Clamp(u.Bound(c.Last), 0, lack)
+}
+
+// worthWaiting reports whether a unit has enough to give to a cut. A charger that is held must find room for any car that comes
+// afterwards. Where none is to come, it is held only if most of what it will want falls in the cut.
+func (x *Section) worthWaiting(s *Site, u *Unit, c *constraint.Cut) bool {
+	deferred := u.gain * u.Mass
+	return deferred >= leastDeferred && (u.Floors == nil || x.roomComes(s, c) || 2*deferred >= u.Allowance*measure.Hours(ledger.Night))
 }
 
 // unserved returns the levels that a unit would lack after step k with no turn in it.
@@ -54,8 +62,12 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 		bound = min(bound, u.Full*max(0, x.untilDue(u, step))/u.Mass)
 	}
 	used := min(1, (x.unserved(u, k)+max(0, u.Unsure)/u.Mass/2)/max(bound, leastAllowed))
-	if claim = boundClaim * used * used * used; step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due {
+	switch claim = boundClaim * used * used * used; {
+	case step.Cut == nil || step.Ahead() || step.From >= step.Cut.Due:
+	case x.roomComes(s, step.Cut):
 		claim = min(claim, caughtUp/2) // homes are due first
+	default:
+		claim = boundClaim // it would only fall further behind, and take its turn when there is even less room
 	}
 	if u.On && u.Divisible() {
 		claim += habit // a car that is paused may not wake, so it is slowed instead
@@ -63,14 +75,33 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 	return claim, claim / u.Full / 2, true
 }
 
-// waited reports whether a unit that waits is unlikely to want much soon after step k. Until then it stays held, even if it lacks nothing.
-func (x *Section) waited(u *Unit, k int) bool {
-	for j := k + 1; u.Floors != nil && j < len(x.Steps) && x.Steps[j].Elapsed < x.Steps[k].Elapsed+1; j++ {
-		if u.Drain[j] > resource.LeastShare*u.Full {
-			return false
+// unused returns the share of a bid's turn that is expected to go unused, as by a car that has not come. It takes as much
+// of a transformer's room as any other, so it comes after turns that will be used.
+func (b *bid) unused() float32 { return 1 - measure.Clamp(b.expected/max(b.drawn, 1e-3), 0, 1) }
+
+// roomComes reports whether a site has any room left once a cut's homes are due, for what has yielded to them.
+func (x *Section) roomComes(s *Site, c *constraint.Cut) bool {
+	if s.lateRoomOf != c {
+		byDue, settled := x.roomAfter(c, func(k int) float32 { return s.Spare[k] })
+		var most float32
+		for k := c.Last + 1; k < len(x.Steps) && x.Steps[k].From < c.Due; k++ {
+			most = max(most, s.Spare[k])
 		}
+		s.lateRoomOf, s.lateRoom = c, settled-byDue > most
 	}
-	return true
+	return s.lateRoom
+}
+
+// waited reports whether a unit that waits should leave after step k, given whether it has had all its turns. Where room is
+// to come it stays while it may yet want much, so that this can be put off too. Elsewhere it leaves as soon as it has caught up.
+func (x *Section) waited(s *Site, u *Unit, k int, served bool) bool {
+	if step := &x.Steps[k]; step.Cut != nil && !step.Ahead() && !x.roomComes(s, step.Cut) {
+		return u.refilled()
+	}
+	for j := k + 1; served && u.Floors != nil && j < len(x.Steps) && x.Steps[j].Elapsed < x.Steps[k].Elapsed+1; j++ {
+		served = u.Drain[j] <= resource.LeastShare*u.Full
+	}
+	return served
 }
 
 // addWaiting adds to a capacity what a unit gives that would draw so many kWh in a cut, and returns that.

@@ -44,6 +44,9 @@ type Exposure struct {
 	surge, surgeSquared float32
 	// variance is that of the thermostats' load with no event, full their draw if all were on, and cycling their number.
 	variance, full, cycling float32
+	// bursts is the variance of the stores that wait. Showers and arrivals can come together or not at all, so it widens margins, but no peak is counted on for it.
+	// waiting is their mean draw.
+	bursts, waiting float32
 	// turns is the sum of the least caps that felt devices can use, and devices their number.
 	turns, devices float32
 	adrift         adrift
@@ -51,12 +54,6 @@ type Exposure struct {
 
 // Add counts a device with the given mean draw.
 func (e *Exposure) Add(s *resource.Store, drain float32) {
-	if s.Waits {
-		// An override brings back what was withheld, which keeps it running for about as large a share of the time as it usually does.
-		e.surge, e.surgeSquared = e.surge+drain, e.surgeSquared+drain*s.Full
-		e.variance, e.full, e.cycling = e.variance+s.Variance(drain), e.full+s.Full, e.cycling+1
-		return
-	}
 	if !s.Felt {
 		e.surge += refillingShare * s.Unbounded
 		e.surgeSquared += 2 * refillingShare * s.Unbounded * s.Unbounded // its home's heater comes on with it
@@ -70,12 +67,24 @@ func (e *Exposure) Add(s *resource.Store, drain float32) {
 	e.turns, e.devices = e.turns+s.Least, e.devices+1
 }
 
+// AddWaiting counts a store that waits, as it is from one step until another. A charger is busy for a few hours of the day, and adds nothing in the rest.
+func (e *Exposure) AddWaiting(s *resource.Store, hours []float32, steps [2]int) {
+	var drain, variance, length float32
+	for k := steps[0]; k < steps[1]; k++ {
+		drain, variance, length = drain+s.Drain[k]*hours[k], variance+s.Variance(s.Drain[k])*hours[k], length+hours[k]
+	}
+	// An override brings back what was withheld, which keeps it running for about as large a share of the time as it usually does.
+	e.surge, e.surgeSquared = e.surge+drain/length, e.surgeSquared+drain/length*s.Full
+	e.bursts, e.waiting = e.bursts+variance/length, e.waiting+drain/length
+}
+
 // Swing returns one standard deviation of the thermostats' load with no event.
-func (e *Exposure) Swing() float32 { return measure.Sqrt(e.variance) }
+func (e *Exposure) Swing() float32 { return measure.Sqrt(e.variance + e.bursts) }
 
 // SwingAt returns the swing while they draw a given load. It vanishes as they all come to run at once, as in deep cold or after a power cut.
 func (e *Exposure) SwingAt(load float32) float32 {
-	return measure.Sqrt(min(e.variance, load*(e.full-load)/max(e.cycling, 1)))
+	load = max(0, load-e.waiting)
+	return measure.Sqrt(min(e.variance, load*max(0, e.full-load)/max(e.cycling, 1)))
 }
 
 // MeanTurn returns the least that a turn takes, on average.
