@@ -48,8 +48,9 @@ func NewSetBack(spec HeaterSpec, boot Boot) (SetBack, error) {
 	return SetBack{Heater: heater}, err
 }
 
-// Aim takes the place of Step, and returns the setpoint to give the thermostat. The room's setpoint is the resident's own.
-func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, drawing bool) protocol.CentiC {
+// Aim takes the place of Step, and returns the setpoint to give the thermostat. The room's setpoint is the resident's own,
+// and power is what the equipment draws, or zero if that is only standby.
+func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power protocol.Watts) protocol.CentiC {
 	s.Step(timer, room)
 	t, own, floor := &s.Thermostat, room.Setpoint, s.floorOf(room)
 	held := min(own, scale.Up(floor+t.Spec.Deadband/2))
@@ -61,9 +62,13 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, drawing boo
 		s.floorRunEnds = timer + pulseGap
 		return min(own, max(held, scale.Up(floor+t.Spec.Deadband)))
 	case s.limit < t.Needs():
-		s.watchFloor(timer, drawing && room.Indoor <= scale.Up(held+t.Spec.Deadband/2)) // it may show the room on that scale too
+		top := held + t.Spec.Deadband/2
+		if power < t.Spec.Rated/2 {
+			top += t.Spec.Deadband // a proportional thermostat begins gently, well above its setpoint
+		}
+		s.watchFloor(timer, power > 0 && room.Indoor <= scale.Up(top)) // it may show the room on that scale too
 		return held
-	case !drawing && !s.runFits(timer):
+	case power == 0 && !s.runFits(timer):
 		return held
 	}
 	aim := own

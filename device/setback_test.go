@@ -28,7 +28,7 @@ func TestEverySetBackIsSafeIfItIsTheLast(t *testing.T) {
 		scale, floorBelow := scales[random.IntN(len(scales))], between(0, 500)
 		room := device.Room{Indoor: between(800, 2500), Setpoint: scale.Up(between(700, 2600))}
 		s := setBackUnder(t, spec, protocol.Watts(i%3*3000), floorBelow)
-		aim, floor := s.Aim(0, room, scale, i%5 == 0), max(room.Setpoint-floorBelow, protocol.LowestFloor)
+		aim, floor := s.Aim(0, room, scale, protocol.Watts(i%5*700)), max(room.Setpoint-floorBelow, protocol.LowestFloor)
 		if aim > room.Setpoint || aim < room.Setpoint && aim-spec.Deadband/2 < floor || scale.Up(aim) != aim {
 			t.Fatalf("%+v in %+v on %+v, with a floor of %d, is set to %d", spec, room, scale, floor, aim)
 		}
@@ -38,8 +38,42 @@ func TestEverySetBackIsSafeIfItIsTheLast(t *testing.T) {
 func TestATurnThatDoesNotCoverStripsRaisesTheSetpointInSteps(t *testing.T) {
 	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Strips: 5000, StripsBelow: 150, Deadband: 100}, 3000, 250)
 	for indoor := protocol.CentiC(1860); indoor <= 2050; indoor += 10 {
-		if lead := s.Aim(0, device.Room{Indoor: indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, true) - indoor; lead < 50 || lead >= 150 {
+		if lead := s.Aim(0, device.Room{Indoor: indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, 3000) - indoor; lead < 50 || lead >= 150 {
 			t.Errorf("at %d the setpoint leads by %d, which starts the strips or nothing", indoor, lead)
 		}
+	}
+}
+
+func TestHeatingAroundTheHeldSetpointIsOneFloorRun(t *testing.T) {
+	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Deadband: 100}, 0, 250)
+	for i, c := range []struct {
+		indoor protocol.CentiC
+		power  protocol.Watts
+		mode   protocol.Mode
+	}{
+		{2000, 3000, protocol.ModePlan}, // that is no floor run, but disobedience
+		{2000, 600, protocol.ModeFloor},
+		{1940, 0, protocol.ModePlan},
+		{1940, 3000, protocol.ModeFloor},
+	} {
+		if s.Aim(protocol.Millis(i)*10*protocol.Second, device.Room{Indoor: c.indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); s.Mode() != c.mode {
+			t.Errorf("%+v gave mode %d", c, s.Mode())
+		}
+	}
+	var r protocol.Report
+	if s.FillReport(protocol.OneMinute, &r); len(r.Notes) != 2 || r.Notes[1].Kind != protocol.NoteFloorRun {
+		t.Errorf("its notes are %+v", r.Notes)
+	}
+}
+
+func TestAChargersScheduleEndsBeforeItsCarMustCharge(t *testing.T) {
+	const now protocol.Minute = 30_000_000
+	plan := &protocol.Plan{Version: 1, AdoptBy: now, Caps: protocol.Schedule{{From: now - 1}, {From: now + 20, Watts: 1000}, {From: now + 30, Watts: 2000}, {From: now + 600, Watts: protocol.Free}}}
+	c, _ := device.NewCharger(device.ChargerSpec{Rated: 7200, Least: 1440}, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
+	car := device.Car{Plugged: true, Needs: 7200, HasDue: true, DueIn: 5 * protocol.Hour}
+	offers, _, _ := c.Ahead(0, c.Step(0, car))
+	latest := now.Start().Add(car.DueIn - protocol.TimeToCharge(car.Needs, 7200)).Minute()
+	if offers.At(now+25) != 0 || offers.At(now+30) != 2000 || offers.End() > latest || offers.End() < latest-30 {
+		t.Errorf("it is given %v, and must charge from %d", offers, latest)
 	}
 }

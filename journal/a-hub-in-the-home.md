@@ -27,6 +27,9 @@ Tests found three more cases:
   While an order is on its way, a value within 0.6 °C of any of ours is ours.
 - The same test found that an order from just before a crash could arrive after the restarted hub had settled. It now waits its ten seconds after a start too.
 
+Running Zigbee2MQTT itself, on a simulated radio, found what our stand-in had not. After its restart it repeats a cached setpoint that can be hours old, and the hub recorded an override that nobody made.
+The driver now asks for the setting alone, and again when it changes. That was not enough, since any report that overtakes the answer carries the stale value. So a change must also stand for five seconds.
+
 ## What a dead hub costs
 
 A thermostat has no timer, so each setpoint must be safe if it is the last. At half a deadband above the floor it heats between 2.5 and 1.5 °C below the resident's setting.

@@ -116,6 +116,12 @@ func newStreet(t *testing.T, of []model) *street {
 	for _, h := range s.homes {
 		s.boot(h)
 	}
+	for _, h := range s.homes {
+		s.await(h.id+" reports", func() bool {
+			report, _ := s.status(h)
+			return report.At != 0
+		})
+	}
 	return s
 }
 
@@ -215,6 +221,19 @@ func (h *home) end(with syscall.Signal) {
 	_ = h.process.Wait()
 }
 
+// cutPower darkens some homes for a time. Their hubs come back with no clock.
+func (s *street) cutPower(d protocol.Millis, homes ...*home) {
+	for _, h := range homes {
+		h.end(syscall.SIGKILL)
+	}
+	s.each(func(h *home) { h.Dark = slices.Contains(homes, h) })
+	time.Sleep(s.clock.Real(d))
+	s.each(func(h *home) { h.Dark = false })
+	for _, h := range homes {
+		s.boot(h)
+	}
+}
+
 // live runs the physics, and feeds the transformer's meter.
 func (s *street) live() {
 	const otherKW = 10
@@ -270,12 +289,6 @@ func (s *street) alarmed(code, says string) bool {
 func TestAnEventOnRealServers(t *testing.T) {
 	t.Parallel()
 	s := newStreet(t, slices.Concat(models[:5], models[6:7], models[8:]))
-	for _, h := range s.homes {
-		s.await(h.id+" reports", func() bool {
-			report, _ := s.status(h)
-			return report.At != 0
-		})
-	}
 	event := must(s.admin.Call(t.Context(), schema.Call{
 		RequestID: "peak", Start: s.clock.Now().Add(6 * protocol.OneMinute).Time(), DurationMin: 45, AllAvailable: true, ReboundCeilingPct: 300,
 	}))
@@ -311,6 +324,12 @@ func TestAnEventOnRealServers(t *testing.T) {
 	s.await("the override is recorded", func() bool { return s.notes(overriding, "override") > 0 })
 	overriding.run([]string{"status", "--json"}, "", `"mode":3`)
 	unpaired.run([]string{"unpair", unpaired.id}, "", "has its resident's own setting")
+	dark := next("a third device follows a plan", func(*home, protocol.Report) bool { return true })
+	s.cutPower(2*protocol.OneMinute, dark)
+	s.await("its power cut is recorded, and it follows its plan again", func() bool {
+		report, _ := s.status(dark)
+		return s.notes(dark, "power_cut") == 1 && report.Mode != protocol.ModeNormal && report.At != 0
+	})
 	s.await("the silent hub is named", func() bool { return s.alarmed("hub_silent", "in: h"+offline.id[1:]+".") })
 	if report, status := s.status(offline); status.Offline == "" || report.Mode != protocol.ModePlan && report.Mode != protocol.ModeFloor {
 		t.Errorf("after a crash with no link, its status is %+v, and it reports %+v", status, report)

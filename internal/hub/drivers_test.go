@@ -4,9 +4,11 @@ import (
 	"math"
 	"strings"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/verify/conform"
 	"northmere.example/rebound/protocol"
 )
@@ -16,6 +18,31 @@ func TestEveryModel(t *testing.T) {
 	p := startPeers(t)
 	t.Run("conforms", func(t *testing.T) { eachModel(t, p, conforms) })
 	t.Run("takes its turns", func(t *testing.T) { eachModel(t, p, takesTurns) })
+	t.Run("a car keeps its deadline through a reboot", func(t *testing.T) {
+		t.Parallel()
+		c := startCut(newRig(t, p, models[4]))
+		due := c.latest.Car.Due
+		c.run(10)
+		c.reboot()
+		if c.run(1); due == 0 || c.latest.Car.Due != due {
+			t.Errorf("it was due at %d, and is now %+v", due, c.latest.Car)
+		}
+	})
+	t.Run("a stale cache is not believed", func(t *testing.T) {
+		t.Parallel()
+		r := newRig(t, p, models[0])
+		r.bridge.Fresh = time.Hour
+		must(r.port.Read(t.Context()))
+		r.Cached = 12.5
+		r.live(0)
+		apitest.Eventually(t, "the message has come", func() bool {
+			reading := must(r.port.Read(t.Context()))
+			if reading.Setpoint.Value != 2100 {
+				t.Fatalf("it reads %+v", reading)
+			}
+			return reading.Temperature.Value == 2200
+		})
+	})
 	for name, mishap := range mishaps {
 		t.Run(name, func(t *testing.T) {
 			eachModel(t, p, func(t *testing.T, r *rig) {
@@ -143,8 +170,9 @@ var mishaps = map[string]func(*testing.T, *cut){
 	"the resident overrides, and the hub crashes": func(_ *testing.T, c *cut) {
 		c.override()
 		c.overrides++
-		c.step()
-		c.step()
+		for range 3 {
+			c.step()
+		}
 		c.restart()
 		c.run(1)
 		c.expectOverridden()

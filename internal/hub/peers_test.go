@@ -38,6 +38,8 @@ type sensed struct {
 	Drawn    float64          `json:"drawn"`
 	// Turn is a setting that its resident gives it.
 	Turn *float64 `json:"turn,omitempty"`
+	// Cached is a stale setpoint that Zigbee2MQTT announces, as after its restart.
+	Cached float64 `json:"cached,omitempty"`
 	// One that is Dark has no power, and one that is Deaf accepts orders and does nothing.
 	Dark bool `json:"dark,omitempty"`
 	Deaf bool `json:"deaf,omitempty"`

@@ -26,6 +26,7 @@ const (
 type rig struct {
 	*appliance
 	port    driver.Port
+	bridge  *zigbee.Bridge   // if that is its driver
 	steward *steward.Steward // nil while the hub is dead
 	store   device.RAMStore
 	kept    steward.Kept
@@ -44,8 +45,8 @@ func newRig(t *testing.T, p *peers, m model) *rig {
 		t.Fatal(err)
 	}
 	t.Cleanup(drivers.Close)
-	if bridge, ok := drivers[m.driver].(*zigbee.Bridge); ok {
-		bridge.Fresh = 0
+	if r.bridge, _ = drivers[m.driver].(*zigbee.Bridge); r.bridge != nil {
+		r.bridge.Fresh = 0
 	}
 	r.port = drivers[m.driver].Open(r.pairing.Target)
 	if m.driver == hub.OCPP {

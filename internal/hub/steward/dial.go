@@ -10,6 +10,8 @@ import (
 const (
 	// A setting counts as taken only if it is still there after settling. Bridges echo an order before the device has answered.
 	settling = 10 * protocol.Second
+	// A change is the resident's only if it stands for doubting. Bridges repeat stale values as they start.
+	doubting = 5 * protocol.Second
 	// An order that has not been taken is repeated after repeatAfter, and after twice as long each time up to longestWait.
 	repeatAfter, longestWait = 15 * protocol.Second, 4 * protocol.OneMinute
 )
@@ -32,8 +34,10 @@ type hand struct {
 	slack int32
 
 	shown, wanted int32
-	visible       bool
-	sentAt, wait  protocol.Millis // wait is zero if nothing is on its way
+	// foreignAt is when the device began to show what the hub did not cause, or zero.
+	foreignAt    protocol.Millis
+	visible      bool
+	sentAt, wait protocol.Millis // wait is zero if nothing is on its way
 }
 
 func (h *hand) near(a, b int32) bool { return max(a-b, b-a) <= h.slack }
@@ -62,10 +66,14 @@ func (h *hand) rounded(value int32) bool {
 func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
 	d := &h.keeper.Dial
 	h.shown, h.visible, h.sentAt = value, true, cmp.Or(h.sentAt, timer) // an order from before a crash may be on its way
+	foreignAt := cmp.Or(h.foreignAt, timer)
+	h.foreignAt = 0
 	switch n := len(d.Given); {
 	case n > 1 && h.theirs(value) && h.rounded(value):
 		// A thermostat with coarser steps than it claims has rounded our order. Taking that for the resident's would lose their own setting.
 		d.Given, h.keeper.dirty = slices.Insert(d.Given, 0, value), true
+	case h.theirs(value) && d.Known && timer-foreignAt < doubting:
+		h.foreignAt, h.visible = foreignAt, false // nothing is sent over it meanwhile
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
 		*d, h.wait, h.keeper.dirty = Dial{Own: value, Known: true}, 0, true

@@ -9,7 +9,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Orders are lost, late or rounded, the disk fails and the hub crashes, while the resident does nothing.
+// Orders are lost, late or rounded, readings are stale, the disk fails and the hub crashes, while the resident does nothing.
 func TestNothingThatTheHubDoesIsTakenForTheResident(t *testing.T) {
 	const own = 2100
 	for seed := range uint64(300) {
@@ -35,8 +35,12 @@ func TestNothingThatTheHubDoesIsTakenForTheResident(t *testing.T) {
 			if !calm && one(50) {
 				h = hand{keeper: &keeper{Kept: disk, store: store}, slack: setpointSlack}
 			}
+			read := shown
+			if !calm && timer%(40*protocol.Second) == 20*protocol.Second {
+				read = 1250
+			}
 			// The resident's own setting is sent even if that cannot be stored, and after a crash it then looks like an override.
-			if h.see(timer, shown, true) && seed%3 != 0 || h.own() != own {
+			if h.see(timer, read, true) && seed%3 != 0 || h.own() != own {
 				t.Fatalf("seed %d: %d is taken for the resident's, with %+v stored", seed, shown, disk.Dial)
 			}
 			if onItsWay != 0 {

@@ -54,7 +54,10 @@ func (t *thermostat) step(timer protocol.Millis, r *driver.Reading, power protoc
 	if governed(r) {
 		room.Indoor = r.Temperature.Value
 	}
-	aim := t.setBack.Aim(timer, room, r.Scale, governed(r) && power > t.model.Spec.Rated/standbyShare)
+	if !governed(r) || power <= t.model.Spec.Rated/standbyShare {
+		power = 0
+	}
+	aim := t.setBack.Aim(timer, room, r.Scale, power)
 	if t.hand.wanted = int32(own); governed(r) {
 		t.hand.wanted = int32(aim)
 	}

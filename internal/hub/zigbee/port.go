@@ -3,6 +3,8 @@ package zigbee
 import (
 	"context"
 	"fmt"
+	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -17,7 +19,9 @@ const surveyEvery = 5 * time.Minute
 type port struct {
 	bridge  *Bridge
 	address string
-	// askedAt is when the device last answered for its setting, or zero if that has been changed since.
+	// setting is as last read.
+	setting any
+	// askedAt is when the device was last asked for its setting, or zero if that has been changed since.
 	askedAt time.Time
 	// surveyedAt is when it was last asked for everything, or zero if it has failed to answer since.
 	surveyedAt time.Time
@@ -43,53 +47,78 @@ func (p *port) find(ctx context.Context) (name string, l layout, err error) {
 	return devices[i].Name, l, err
 }
 
-// Read asks for the setting every so often, because Zigbee2MQTT repeats its cached value in every message, true or not.
+// Read believes a setting only from the device. Zigbee2MQTT repeats its cached one in every message, and after a restart that
+// may be hours old. Nothing marks the answer to a question, so a change is asked about once more.
 func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	name, l, err := p.find(ctx)
+	due := time.Since(p.askedAt) >= p.bridge.Fresh
+	var values map[string]any
+	if err == nil {
+		values, err = p.state(ctx, name, due, l.setting)
+	}
+	if err == nil && !reflect.DeepEqual(values[l.setting.Property], p.setting) {
+		values, err = p.state(ctx, name, true, l.setting)
+	}
+	if err == nil && due {
+		values, err = p.survey(ctx, name, &l, values)
+	}
 	if err != nil {
 		p.askedAt, p.surveyedAt = time.Time{}, time.Time{}
 		return r, err
 	}
-	b, since := p.bridge, p.askedAt
-	if time.Since(since) >= b.Fresh {
-		since = time.Now()
-		if err := b.publish(ctx, name+"/get", p.wanted(&l)); err != nil {
-			return r, err
+	p.setting = values[l.setting.Property]
+	return l.read(values), nil
+}
+
+// state returns what the device has said, once that has all of some features. With ask, it asks for the first, and waits for a new message.
+func (p *port) state(ctx context.Context, name string, ask bool, needed ...feature) (values map[string]any, err error) {
+	if ask {
+		p.askedAt = time.Now()
+		if err := p.ask(ctx, name, needed[0]); err != nil {
+			return nil, err
 		}
 	}
-	p.askedAt = time.Time{}
-	err = b.await(ctx, fmt.Errorf("%s does not answer Zigbee2MQTT; check its power, and that the bridge's output is json", name), func() bool {
-		s := b.states[p.address]
-		if s == nil || s.at.Before(since) || s.values[l.setting.Property] == nil {
+	err = p.bridge.await(ctx, fmt.Errorf("%s does not answer Zigbee2MQTT; check its power, and that the bridge's output is json", name), func() bool {
+		s := p.bridge.states[p.address]
+		if s == nil || s.at.Before(p.askedAt) {
 			return false
 		}
-		r = l.read(s.values)
-		return !slices.ContainsFunc([]feature{l.temperature, l.restartsAt}, func(f feature) bool {
-			_, told := s.values[f.Property]
+		values = maps.Clone(s.values)
+		return !slices.ContainsFunc(needed, func(f feature) bool {
+			_, told := values[f.Property]
 			return !told && f.Access&gettable != 0
 		})
 	})
-	if err == nil {
-		p.askedAt = since
-	} else {
-		p.surveyedAt = time.Time{}
-	}
-	return r, err
+	return values, err
 }
 
-// wanted returns what to ask for. Some firmware never reports its power, and any device's reports can be left unconfigured.
-func (p *port) wanted(l *layout) map[string]any {
-	asked := []feature{l.setting, l.power}
-	if time.Since(p.surveyedAt) >= surveyEvery {
-		asked, p.surveyedAt = append(asked, l.temperature, l.energy, l.mode, l.occupancy, l.restartsAt), time.Now()
-	}
+func (p *port) ask(ctx context.Context, name string, about ...feature) error {
 	wanted := map[string]any{}
-	for _, f := range asked {
+	for _, f := range about {
 		if f.Access&gettable != 0 {
 			wanted[f.Property] = ""
 		}
 	}
-	return wanted
+	if len(wanted) == 0 {
+		return nil
+	}
+	return p.bridge.publish(ctx, name+"/get", wanted)
+}
+
+// survey asks for the rest, and waits only for what safety rests on. Some firmware never reports its power, and any device's reports can be left unconfigured.
+func (p *port) survey(ctx context.Context, name string, l *layout, before map[string]any) (map[string]any, error) {
+	about := []feature{l.power}
+	if time.Since(p.surveyedAt) >= surveyEvery {
+		about, p.surveyedAt = append(about, l.temperature, l.energy, l.mode, l.occupancy, l.restartsAt), time.Now()
+	}
+	if err := p.ask(ctx, name, about...); err != nil {
+		return nil, err
+	}
+	values, err := p.state(ctx, name, false, l.temperature, l.restartsAt)
+	if err == nil {
+		values[l.setting.Property] = before[l.setting.Property]
+	}
+	return values, err
 }
 
 func (l *layout) read(values map[string]any) driver.Reading {

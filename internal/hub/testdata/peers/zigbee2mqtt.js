@@ -81,7 +81,8 @@ exports.add = async (device, { model, broker, base }) => {
   };
 
   const isTank = features.some((f) => f.property === "state");
-  device.sync = ({ celsius, watts, drawn, turn }) => {
+  device.sync = ({ celsius, watts, drawn, turn, cached }) => {
+    if (cached) publish({ occupied_heating_setpoint: cached, local_temperature: 22 });
     const measured = Math.round(celsius * 10) * 10;
     change("haElectricalMeasurement", { activePower: watts });
     change("seMetering", { currentSummDelivered: Math.floor(drawn) });
