@@ -2,6 +2,13 @@ package schema
 
 import "time"
 
+// PromiseConfidence is the chance that an event of ConfidentHomes or more gives what was admitted in every 15 minutes.
+// A smaller one keeps the same margin for each home.
+const (
+	PromiseConfidence = 0.95
+	ConfidentHomes    = 1000
+)
+
 // PreviewRequest asks how much an event could give. Nothing is reserved.
 type PreviewRequest struct {
 	Scope        Scope     `json:"scope,omitempty" maxItems:"4096"`
@@ -33,6 +40,10 @@ type Offer struct {
 	Steps         []AnsweredStep `json:"steps,omitempty" doc:"What each step of a shape would get. firm_kw is then their mean by length."`
 	PlannedHomes  int            `json:"planned_homes"`
 	RecoveredBy   time.Time      `json:"recovered_by,omitzero"`
+
+	ExpectedKW        float64 `json:"expected_kw" doc:"What the worst 15 minutes are likeliest to give. Only firm_kw is promised."`
+	ExpectedKWPerHome float64 `json:"expected_kw_per_home"`
+	ConfidencePct     float64 `json:"confidence_pct,omitempty" doc:"The chance that every 15 minutes give firm_kw. Absent under 1,000 homes, where a few heaters can move a quarter hour by more than the margin."`
 
 	Decision Decision `json:"decision" enum:"admitted,scaled_down,refused" doc:"How a call for it would be answered now."`
 	Reason   string   `json:"reason,omitempty"`

@@ -11,4 +11,5 @@
   Seed 9800296 kept a warm home in the first minutes of the cut, probably for the feeder's ceiling, until other changes shifted its timing. Seed 9801265 kept a battery in it, for [another cause](charging_battery_keeps_cancelled_cut.md), and is mended.
   The third is left. Lost plans could give all the silent homes a turn at once, and nothing that the others report rules that out. Checking only the state after every answer would free more, but a wave that was half delivered could then overload.
 - **Fix:** Recovery is now [planned](../one-planner.md) beside the lost plans. The cut itself cannot go. On the test street, ten silent homes at 3 kW and 30 kW of other load leave 8 kW of 68 for ten homes that need 13. Six could be spared. Two nearly are, since holds that are left before the cut bring catching up into it. The alarm comes five minutes after the suspension, and names the homes.
+  With six silent on that street, homes in touch keep holds in the night after six notices of seven, from 12 to 18 minutes. The test had tried only the seventh. It now tries all seven, with three to five silent.
 - **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` and `TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody` in internal/decide/owner, and `TestSuspendedCutsEndInWarmHomes` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` in internal/decide/owner is expected to fail

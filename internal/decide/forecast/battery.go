@@ -24,11 +24,13 @@ type use struct {
 	spentAt protocol.Minute `wire:"4"`
 	// limit is the most that it supplies unasked, if it has been seen to stop short of its home's load.
 	limit float32 `wire:"5"`
+	// gaveBackAt is when its home, leaving enrolled devices aside, last gave power back.
+	gaveBackAt protocol.Minute `wire:"910,since5"`
 	// exports says that it is supplying more than its home and its plan account for.
 	exports bool `wire:"-"`
 	// own says that no plan has altered its power in the last minute.
-	own                  bool            `wire:"-"`
-	matchedFor, shortFor protocol.Minute `wire:"-"`
+	own                               bool            `wire:"-"`
+	matchedFor, shortFor, gaveBackFor protocol.Minute `wire:"-"`
 }
 
 // readCharge takes a report's charge and load, as far as they are possible.
@@ -66,8 +68,11 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 func (d *device) stoppedByClock(m protocol.Minute) bool {
 	const longest = 8 * 60
 	for at := m; at > m-longest; at -= slotMinutes {
+		level, _ := d.habit.at(d.wall(at))
+		if level*powerStep > leastUse {
+			return true // it has charged since, and still rests
+		}
 		if d.habit.lowest(d.wall(at)) < 0 {
-			level, _ := d.habit.at(d.wall(at))
 			return at != m && level < d.habit.lowest(d.wall(at))/2
 		}
 	}
@@ -216,6 +221,9 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 	load := d.houseLoad()
 	for heater := range d.heaters {
 		load -= heater.scale() * float32(heater.lastPower())
+	}
+	if s.sunlit(d, now.Minute(), load) {
+		return
 	}
 	const mostLoad, memory = 50_000, 6 * 60 // watts, minutes
 	load = min(max(load, 0), mostLoad)

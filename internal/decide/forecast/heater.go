@@ -47,6 +47,8 @@ type Heater struct {
 	caps     caps
 	climate  *climate
 	prospect *prospect // nil if it has no schedule and has not been upset
+	// sagging is what it will report in each block, if its strips will have to help.
+	sagging *[BlockCount]float32
 }
 
 // Normal returns the mean draw that holds the setpoint of minute m, over a whole
@@ -56,6 +58,9 @@ func (h *Heater) Normal(m protocol.Minute) protocol.Watts {
 }
 
 func (h *Heater) normal(m protocol.Minute) float32 {
+	if h.sagging != nil {
+		return h.scale * h.sagging[blockIndex(h.climate.start, m)]
+	}
 	return h.plant.Normal(h.house, h.SetpointAt(m)+h.high, h.climate.at(m))
 }
 
@@ -137,23 +142,23 @@ func (h *Heater) Least(m protocol.Minute) protocol.Watts {
 	return protocol.Watts(h.caps.least)
 }
 
-// PartGain returns the heat that each watt gives at its Normal draw, over what each gives flat out.
-func (h *Heater) PartGain(m protocol.Minute) float32 {
+// Bend returns how much more heat each watt would give near no load than flat out, in minute m.
+func (h *Heater) Bend(m protocol.Minute) float32 {
 	if h.Least(m) == 0 {
-		return 1
+		return 0
 	}
-	return h.plant.PartGain(max(h.normal(m), h.caps.least) / h.plant.Rated)
+	return h.plant.Bend
 }
 
 func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.Minute) Heater {
-	scale := d.scale()
+	scale, b := d.scale(), d.build()
 	h := Heater{
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
-		house: d.deepHouse(), plant: d.plant.Times(scale), scale: scale, climate: climate,
-		Walls: d.describeWalls(), prospect: d.prospect(climate, now),
+		house: b.deep(), plant: d.plant.Times(scale), scale: scale, climate: climate,
+		Walls: b.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
 	}
 	if high := d.aimsHigh(); high != 0 {
@@ -162,6 +167,8 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 	}
 	if d.conduct.leftAlone() {
 		h.house.Loss, h.prospect, h.Sag = 0, nil, 0
+	} else if h.Steady() {
+		h.sagging = d.stripsAhead(b, climate)
 	}
 	if d.unit.locksOut {
 		h.caps.lockoutAt = d.unit.lockoutAt + lockoutMargin

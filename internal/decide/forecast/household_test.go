@@ -72,3 +72,16 @@ func TestABatterysHomeLoadIsAGuessUntilItIsRead(t *testing.T) {
 		t.Error("a load that was read is taken as a guess")
 	}
 }
+
+func TestAHomesLoadIsNotLearnedWhileItsPanelsHideIt(t *testing.T) {
+	s, run := batteryHome(4)
+	s.setpoint = func(protocol.Minute) float64 { return 10 }
+	s.run(30)
+	load := protocol.Watts(-2000)
+	// The sun goes down over four hours.
+	foreseen := run(240, func() protocol.Watts { load += 12; return load })
+	near(t, "its load at dusk", foreseen, 900, 100)
+	if bursts := s.Outlook("F", s.now).Bursts; bursts > 0.05 {
+		t.Errorf("%.2f of its load is taken to come in bursts", bursts)
+	}
+}

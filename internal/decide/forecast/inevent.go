@@ -42,17 +42,17 @@ func (z *zone) correctInEvent(s survey, now protocol.Minute) {
 // followCrowd takes the weather from the mirrored houses while an event hides the given share of the zone's from its surveys.
 // It reports whether there are enough of them for that. If not, only the sunshine is taken to fade.
 func (z *zone) followCrowd(hidden float32, now protocol.Minute) bool {
-	const fairShare, share = 0.1, 0.5
+	const fairShare, share = 0.1, 0.3
 	all := &z.mirrors
-	warmer := z.forecastAir(now).Balance + all.crowd.Warmth + all.crowd.Absorbed - z.air(now).Balance
 	enough := all.crowd.Witnesses() >= fewestHeld
-	if !enough || hidden < fairShare {
-		all.beside = warmer
-	}
 	if !enough {
 		z.colder += hidden * z.faded(now, lessonMinutes)
+	} else if hidden >= fairShare {
+		// So the planner cuts from the same baseline that the report does.
+		const fewWatts = 10_000 // each degree, summed over a lesson's minutes: a few dozen houses
+		z.blow(share * all.above / (all.perDegree + fewWatts))
 	}
-	z.blow(share * (all.beside - warmer))
+	all.above, all.perDegree = 0, 0
 	// A change that undoes the forecast's error gives heat pumps back the forecast's efficiency too.
 	if undone := min(max(z.draught, min(-z.colder, 0)), max(-z.colder, 0)); enough {
 		z.draught, z.colder = z.draught-undone, z.colder+undone

@@ -13,10 +13,10 @@ type mirrors struct {
 	sag   mean          `wire:"2"`
 	// frosts is by the sort of heat pump: whether it modulates, and whether it reports its strips.
 	frosts [4]frost `wire:"3"`
-	// beside is how much warmer they felt it to be than the zone did, before an event hid the weather from the zone.
-	beside float32 `wire:"4"`
 	// behind is the degrees by which houses with coarse sensors have lately drawn more than the zone's weather explains, as at sunset.
 	behind float32 `wire:"5"`
+	// above sums, since the last lesson, the watts that mirrors have drawn beyond their houses' normal, and perDegree what a degree adds to that.
+	above, perDegree float32 `wire:"-"`
 	// forecast is the last sweep's balance temperature by the forecast alone, and forecastAt its minute.
 	forecast   float32         `wire:"-"`
 	forecastAt protocol.Minute `wire:"-"`
@@ -88,8 +88,20 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 	}
 	for _, d := range houses {
 		d.runMirror(now, hours, a)
+		all.compare(d, now)
 	}
 	all.catchUp(houses, now, hours)
+}
+
+// compare takes a minute of a mirror that shows the weather: one that its house feeds, and that no upset or weak heater keeps from its setpoint.
+func (all *mirrors) compare(d *device, now protocol.Instant) {
+	const mostDuty = 0.85
+	if !d.mirrored() || !d.feedsMirror() || d.silent(now) || d.echoes(now.Minute()) || d.normal <= 0 || d.normal > mostDuty*d.plant.Rated {
+		return
+	}
+	colder := d.transformer.zone.now
+	colder.Balance--
+	all.above, all.perDegree = all.above+d.mirror.watts-d.normal, all.perDegree+d.plant.Normal(d.house, d.noEventSetpoint(), colder)-d.normal
 }
 
 // catchUp brings the mirrors that take nothing from their sensors to what their houses draw, while nearly all are left alone.
@@ -168,7 +180,11 @@ func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
 	sag := celsius(d.setpoint) - s.Indoor
 	d.watchTop(s, sag)
 	u := d.mirroredUnit()
-	if s.Steered = alone && d.steers(); u.Pumps {
+	// One that is off, or at its least in a room that is too warm, answers no draught. A heat pump that has never switched may yet turn out to steer.
+	const tooWarm = -0.15 // degrees
+	level := max(s.First, s.Last)
+	s.Cycling = alone && d.steers() && (d.off(level) || sag < tooWarm && level <= (1+sameLevel)*d.unit.least)
+	if s.Steered = alone && (d.steers() || d.pumps() && !d.unit.switches) && !s.Cycling; u.Pumps {
 		s.Frost = f.share()
 	}
 	o := m.tracker.Follow(&all.crowd, u, a, s)

@@ -37,8 +37,12 @@ type Outlook struct {
 	OverrideRate, OverrideError float64
 	// Bursts is the share of a home's load that comes in bursts above its mean. A battery that is limited to the mean misses it.
 	Bursts float32
-	// Unsure is the share of the heaters' forecast draw in each block that may not be there to cut.
+	// Unsure is the share of the heaters' forecast draw in each block that may not be there to cut, if a warmer forecast is right.
 	Unsure [BlockCount]float32
+	// Spread is one standard deviation of the share by which the weather may yet move that draw. It grows with the forecast's range.
+	Spread [BlockCount]float32
+	// Unknown and Unseen are one standard deviation of the share by which all the houses together draw, and store, more or less than is supposed.
+	Unknown, Unseen float32
 	// Colder is how much colder than its weather forecast the homes show it to be.
 	Colder protocol.CentiC
 }
@@ -106,6 +110,8 @@ type climate struct {
 	start   protocol.Minute
 	air     [BlockCount]thermal.Air
 	outdoor [BlockCount]float32
+	// coldest is the block in which houses need most heat.
+	coldest int
 }
 
 func (c *climate) at(m protocol.Minute) thermal.Air { return c.air[blockIndex(c.start, m)] }
@@ -121,6 +127,8 @@ func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlo
 	m.sumLoad(o, later.Minute())
 	if s := m.section(feeder); s != nil {
 		s.doubtHeating(o)
+		s.spreadHeating(o, now.Minute())
+		o.Unseen = s.unseen()
 	}
 	return o
 }
@@ -141,7 +149,8 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	}
 	s.prepare(now)
 	o.OverrideRate, o.OverrideError = s.overrideRate()
-	o.Bursts = s.bursts.value / max(s.covered.value, 1e-3)
+	const fewestReadings = 3 // of each battery; the first, before panels have been noticed, may be all that there are
+	o.Bursts = s.bursts.value / max(s.covered.value, 1e-3) * min(s.bursts.count/float32(fewestReadings*s.batteries+1), 1)
 	for age := range o.Passed {
 		o.Passed[age], _ = s.passed.at(o.Start - protocol.Minute(age+1)*BlockMinutes)
 	}

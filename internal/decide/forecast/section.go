@@ -23,6 +23,8 @@ type section struct {
 	appliances []grid.Slot
 	gains      intake.Gains // of its sound meters
 	scheduled  bool         // some heater has had a schedule
+	// underPanels counts the batteries whose homes were lately seen to give power back: in the last sweep, and in this one.
+	underPanels [2]int
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
@@ -162,6 +164,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		z.minuteAgo.Balance, z.gust = z.minuteAgo.Balance+z.gust, 0
 	}
 	s.judgeRestarts()
+	s.underPanels = [2]int{s.underPanels[1], 0}
 	s.cuts = slices.DeleteFunc(append(s.cuts[:0], s.models.cuts...), func(cut Span) bool { return cut.Feeder != s.feeder })
 	var other, heating float32
 	for _, t := range s.transformers {

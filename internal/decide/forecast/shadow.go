@@ -99,8 +99,11 @@ func (d *device) noEventDraw(s *shadow, hours float32, a thermal.Air, deadband f
 
 // addNoEventLoad adds the heater's draw with no event to each block.
 func (d *device) addNoEventLoad(load *[BlockCount]float32, h *Heater, deadband float32, now protocol.Minute) {
-	if !h.Steady() {
-		for block, draw := range h.prospect.draw {
+	if draws := h.sagging; draws != nil || !h.Steady() {
+		if draws == nil {
+			draws = &h.prospect.draw
+		}
+		for block, draw := range draws {
 			load[block] += h.scale * draw
 		}
 		return

@@ -37,3 +37,18 @@ func (t *transformer) holdBackSunshine(view *Transformer, start protocol.Minute)
 		}
 	}
 }
+
+// sunlit reports whether panels may be hiding the load of a battery's home, or that of the typical home which it is compared with.
+func (s *section) sunlit(d *device, now protocol.Minute, load float32) bool {
+	const leastExport, leastMinutes, fadeMinutes, fewIn = -100, 5, 120, 10 // watts
+	// A heater that has just switched, or a relay that overstates its draw, seems to give power back too.
+	gives := load < leastExport && d.heatersAre(func(h *device) bool { return !h.relay() || h.off(float32(h.Power)) })
+	if count(&d.use.gaveBackFor, gives) >= leastMinutes || d.houseLoad() < leastExport {
+		d.use.gaveBackAt = now
+	}
+	own := d.use.gaveBackAt != 0 && now < d.use.gaveBackAt+fadeMinutes
+	if own {
+		s.underPanels[1]++
+	}
+	return own || gives || s.underPanels[0] > s.batteries/fewIn+1
+}

@@ -4,10 +4,7 @@ import "northmere.example/rebound/internal/decide/forecast/thermal"
 
 // A forecast errs on the cold side, which is safe for headroom. A promise needs the other side: less heating is less to cut.
 
-// commonSigmas is the standard deviations of the error that new homes share which a promise must survive.
-const commonSigmas = 1.4
-
-// doubtHeating fills in an outlook's Unsure.
+// doubtHeating fills in an outlook's Unknown and Unsure.
 func (s *section) doubtHeating(o *Outlook) {
 	var heating, unknown float32
 	for _, z := range s.zones {
@@ -16,9 +13,9 @@ func (s *section) doubtHeating(o *Outlook) {
 			heating, unknown = heating+d.plant.Rated, unknown+d.plant.Rated*max(d.normalError-wellKnown, 0)
 		})
 	}
-	known := max(1-commonSigmas*unknown/max(heating, 1), 0)
+	o.Unknown = unknown / max(heating, 1)
 	for block := range o.Unsure {
-		o.Unsure[block] = 1 - known*s.shareIfWarmer(o, block)
+		o.Unsure[block] = 1 - s.shareIfWarmer(o, block)
 	}
 }
 

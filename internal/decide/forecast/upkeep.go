@@ -49,7 +49,7 @@ func (d *device) allEvidence() thermal.Evidence {
 	if u.used && u.lift > 0 && d.house.Warming > 0 {
 		// Sun and walls move one hour's heat by about hourError, and a week's by weekError.
 		const hourError = 0.15
-		stored := u.rise / d.deepHouse().Warming
+		stored := u.rise / d.taught().deep().Warming
 		heat := max(u.heat-stored, 0)
 		e.Add(heat, u.lift, 0, 0, d.house.Warming*(max(heat, d.house.Loss*u.lift)*max(hourError/sqrt(u.hours), weekError)+max(stored, -stored)/2))
 	}

@@ -5,7 +5,6 @@ import (
 	"math"
 
 	"northmere.example/rebound/internal/decide/forecast/thermal"
-	"northmere.example/rebound/protocol"
 )
 
 // A thermostat's short cycles only stir the air, but a long cut draws on the
@@ -91,29 +90,7 @@ func (f *wallFit) correct(s wallSurvey) float32 {
 }
 
 // deepHouse is the house without walls that a long cut would cool as far.
-func (d *device) deepHouse() thermal.House {
-	if d.house.Exchange == 0 {
-		return d.house
-	}
-	return thermal.House{Warming: d.house.Warming / d.house.Heft(d.transformer.zone.walls.hours()), Loss: d.house.Loss}
-}
-
-// Walls describes the heavy part of a house. The zero value is a house that warms and cools as one.
-type Walls struct {
-	// Share is the part of the heater's Capacity that the walls give. The rest is the air's.
-	Share float32
-	// Exchange is the share of the gap between them by which the air moves in an hour, and WallRate that by which the walls do.
-	Exchange, WallRate float32
-	Temperature        protocol.CentiC
-}
-
-func (d *device) describeWalls() Walls {
-	if d.house.Exchange == 0 {
-		return Walls{}
-	}
-	hours := d.transformer.zone.walls.hours()
-	return Walls{Share: 1 - 1/d.house.Heft(hours), Exchange: d.house.Exchange, WallRate: 1 / hours, Temperature: protocol.CentiC(100 * d.wallTemperature())}
-}
+func (d *device) deepHouse() thermal.House { return d.build().deep() }
 
 func exp(x float32) float32 { return float32(math.Exp(float64(x))) }
 

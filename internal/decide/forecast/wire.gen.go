@@ -2238,9 +2238,6 @@ func (m *mirrors) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
-	if m.beside != 0 {
-		w.Float32(4, float32(m.beside))
-	}
 	if m.behind != 0 {
 		w.Float32(5, float32(m.behind))
 	}
@@ -2265,8 +2262,6 @@ func (m *mirrors) ReadWire(r *wire.Reader) {
 				next[0].ReadWire(r)
 				r.Leave(end)
 			}
-		case 4:
-			wire.ReadFloat32(r, &m.beside)
 		case 5:
 			wire.ReadFloat32(r, &m.behind)
 		default:
@@ -2280,7 +2275,6 @@ func (m *mirrors) ClearWire() {
 	m.crowd.ClearWire()
 	m.sag.ClearWire()
 	wire.Zero(&m.frosts)
-	wire.Zero(&m.beside)
 	wire.Zero(&m.behind)
 }
 
@@ -4149,6 +4143,11 @@ func (m *use) WriteWire(w *wire.Writer) {
 	if m.limit != 0 {
 		w.Float32(5, float32(m.limit))
 	}
+	if w.Has(5) {
+		if m.gaveBackAt != 0 {
+			w.Int(910, int64(m.gaveBackAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4165,6 +4164,8 @@ func (m *use) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.spentAt)
 		case 5:
 			wire.ReadFloat32(r, &m.limit)
+		case 910:
+			wire.ReadInt(r, &m.gaveBackAt)
 		default:
 			r.Skip()
 		}
@@ -4178,6 +4179,7 @@ func (m *use) ClearWire() {
 	wire.Zero(&m.fills)
 	wire.Zero(&m.spentAt)
 	wire.Zero(&m.limit)
+	wire.Zero(&m.gaveBackAt)
 }
 
 // WriteWire is for package wire.

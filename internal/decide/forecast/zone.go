@@ -115,6 +115,9 @@ func (z *zone) climate(now, start protocol.Minute) climate {
 		middle := middleOf(start, block)
 		outdoor := z.outdoor(middle) - z.faded(now, middle-now)
 		c.air[block], c.outdoor[block] = thermal.NewAir(outdoor, z.gain(middle, outdoor)-z.draught), outdoor
+		if c.air[block].Balance < c.air[c.coldest].Balance {
+			c.coldest = block
+		}
 	}
 	return c
 }

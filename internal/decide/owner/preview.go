@@ -113,7 +113,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(offer.Steps)
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), Shaped: shaped, From: now.Minute() + shard.Notice, Beside: beside})
-		total.Offer.Add(commitment.Offer{PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
+		total.Offer.Add(commitment.Offer{Margin: commitment.Watts(max(0, offer.Expected-offer.Firm)), PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		for _, p := range offer.Proposals {
 			for _, g := range p.Booking.Grants {
 				total.Offer.RecoveredBy = max(total.Offer.RecoveredBy, g.Plan.End())

@@ -35,7 +35,7 @@ func (o *Owner) covered(order *shard.Order) []*section {
 func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	o := s.owner
 	planned = planner.Order{Event: order.Event, Start: order.Start, End: order.End, CeilingPct: order.CeilingPct, Shed: order.Shed != ""}
-	planned.Preheat = o.state.Preheat()
+	planned.Preheat, planned.Pool = o.state.Preheat(), order.Homes
 	whole := order.Lists(s.stored().Feeder)
 	for position, t := range s.members {
 		if whole || o.state.InScope(order, t) {

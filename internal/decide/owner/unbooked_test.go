@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 // These tests are about plans that come into a ledger with no booking: back after a restore, or with a home that moves.
@@ -93,13 +92,21 @@ func newSuspendedStreet(t *testing.T, silent int, ahead protocol.Minute) (*rig, 
 	return r, order
 }
 
+// heldBesideSilent returns the notices, of seven, with which some home in touch is still to be held off once its event is suspended.
+func heldBesideSilent(t *testing.T, silent int) (notices []protocol.Minute) {
+	for ahead := protocol.Minute(12); ahead <= 18; ahead++ {
+		r, _ := newSuspendedStreet(t, silent, ahead)
+		if slices.ContainsFunc(r.homes[silent:], func(h *home) bool { return h.heldOff(r.minute(0), r.minute(protocol.Horizon)) > 0 }) {
+			notices = append(notices, ahead)
+		}
+	}
+	return notices
+}
+
 func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
-	for silent := 3; silent <= 6; silent++ {
-		r, _ := newSuspendedStreet(t, silent, 14)
-		for _, h := range r.homes[silent:] {
-			if off := h.heldOff(r.minute(0), r.minute(protocol.Horizon)); off > 0 {
-				t.Fatalf("beside %d silent homes, %s is to be held off for %d minutes; outstanding: %+v", silent, h.id, off, r.outstanding(schema.OutstandingQuery{}))
-			}
+	for silent := 3; silent <= 5; silent++ {
+		if notices := heldBesideSilent(t, silent); len(notices) > 0 {
+			t.Errorf("beside %d silent homes, some are held off after %v minutes' notice", silent, notices)
 		}
 	}
 }

@@ -92,7 +92,7 @@ func (o Offer) within(plans Offer) Offer {
 		plans.Steps = plans.Steps.Under(o.Steps)
 	}
 	if plans.Firm > o.Firm {
-		plans.Firm, plans.Shares = o.Firm, o.Shares
+		plans.Firm, plans.Expected, plans.Shares = o.Firm, o.Expected, o.Shares
 	}
 	plans.Capacity, plans.Capped, plans.Beside, plans.yielded = min(plans.Capacity, o.Capacity), o.Capped || plans.Firm == 0 && o.Firm > 0, o.Beside, o.yielded
 	return plans
@@ -115,7 +115,11 @@ func (r *round) mostToCut(k int) (most float32) {
 				given = u.Supply.Within(u.Supply.Most, k)
 				most += given
 			}
-			variance += given * u.Error * given * u.Error
+			own := u.Error * u.Error
+			if u.Felt { // the part that houses share is in the event's margin
+				own = max(0, own-r.Outlook.Unknown*r.Outlook.Unknown)
+			}
+			variance += given * given * own
 		}
 	}
 	return most - risk.Quantile*measure.Sqrt(variance)

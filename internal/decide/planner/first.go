@@ -23,7 +23,7 @@ const fewHomes = 0.3
 func (r *round) simulateWarm() {
 	r.Flatten()
 	for try, before := 1, math.MaxInt; ; try++ {
-		r.Simulate(allocate.Afresh, r.Overrides.Feared())
+		r.Simulate(allocate.Afresh, r.Overrides.Rate)
 		chilled, count, homes := r.chilled()
 		last := try == 2*allocate.Tries || float32(count) <= max(1, allocate.MostCold*float32(homes))
 		// Where leaving homes out has only chilled others, more of it would too.

@@ -305,7 +305,7 @@ func TestNoticeIsUsedToPreheat(t *testing.T) {
 	firm := func(notice protocol.Minute) float64 {
 		s := newStreet(t, 10, roomy, 0)
 		s.runUntil(evening + 23*60 - notice)
-		order := s.order(notice, 240, 3000)
+		order := s.order(notice, 300, 3000)
 		s.call(order)
 		s.runUntil(order.End + night)
 		s.wantSafe()

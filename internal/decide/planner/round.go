@@ -106,17 +106,12 @@ func (r *round) addAll() {
 	}
 	for i := range r.Sites {
 		r.Feeder.Add(&r.Sites[i].Transformer, r.Sites[i].Homes)
-		for j := range r.Sites[i].Units {
-			for k, doubt := range r.Sites[i].Units[j].Doubt {
-				r.Feeder.Doubt[k] += doubt
-			}
-		}
 	}
 	r.Guide.Homes = r.Feeder.Homes
 	r.leaveToThoseWhoWait()
 	r.leaveOutOthers()
 	r.SpareSmallAsk(r.deepestAsk())
-	r.AllowForBursts()
+	r.WeighErrors(r.pool)
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
 	for k := range r.Steps {
 		if limit := r.problem.limitOn(-1, r.Steps[k].Middle()); limit != protocol.Free {
@@ -124,6 +119,17 @@ func (r *round) addAll() {
 		}
 	}
 	copy(r.Ceiling, r.Recovery)
+}
+
+// pool returns the homes of the smallest event that cuts in step k.
+func (r *round) pool(k int) int {
+	homes := math.MaxInt32
+	for i := range r.orders {
+		if o := &r.orders[i]; o.cut().Has(r.Steps[k].From) {
+			homes = min(homes, o.Pool)
+		}
+	}
+	return homes
 }
 
 // deepestAsk returns the most kW that the orders want at once, in cuts past or to come. A shed wants all there is.

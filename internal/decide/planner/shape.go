@@ -25,13 +25,13 @@ func (r *round) answerSteps(offer *Offer, order *Order, load []float32) {
 		if max(step.Start, order.Earlier.End(), r.Origin()) >= step.End || asked == protocol.Free {
 			continue
 		}
-		gives := r.promise(&step, load)
+		gives, expected := r.promise(&step, load)
 		offer.Steps = offer.Steps.Plus(commitment.Flat(step.cut(), commitment.Watts(min(gives, asked))))
 		if gives >= asked {
 			gives = max(gives, order.Ask)
 		}
 		if asked > deepest || asked == deepest && gives > offer.Capacity {
-			deepest, offer.Capacity = asked, gives
+			deepest, offer.Capacity, offer.Expected = asked, gives, expected
 		}
 	}
 }

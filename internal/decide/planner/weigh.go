@@ -156,7 +156,7 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.warmFrom()))
 	}
 	if !n.reaches(r) && !order.Shed {
-		offer.Firm, offer.Capacity = 0, 0
+		offer.Firm, offer.Capacity, offer.Expected = 0, 0, 0
 		for i := range offer.Shares {
 			offer.Shares[i].Firm, offer.Shares[i].Bound = 0, BoundReach
 		}
@@ -218,7 +218,7 @@ func (r *round) kept(order *Order, from protocol.Minute) float32 {
 			if given, promised := r.reduction(order, k); order.Shed {
 				share = min(share, given/promised)
 			} else {
-				share = min(share, given/(promised+r.Noise()), r.DepthOf(step.Cut).Cover*allocate.PromiseMargin)
+				share = min(share, given/r.Needed(k, promised), r.DepthOf(step.Cut).Cover)
 			}
 		}
 	}

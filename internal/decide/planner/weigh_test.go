@@ -23,6 +23,7 @@ func (s *street) wantKept(order Order) {
 
 func TestTomorrowIsPromisedOnceWhileTodaysEventRuns(t *testing.T) {
 	s := newStreet(t, 10, roomy, 0)
+	s.forecastDays(2)
 	s.call(s.order(10, 120, 500))
 	s.runUntil(evening + 40)
 	var total protocol.Watts

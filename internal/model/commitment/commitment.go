@@ -100,12 +100,15 @@ type Offer struct {
 	Beside []protocol.EventID `wire:"122"`
 	// Shaped is what is promised to a shaped order, minute by minute. Firm is then for its deepest step.
 	Shaped Profile `wire:"950,since5"`
+	// Margin is how much more than Firm a preview expects.
+	Margin Watts `wire:"910,since5"`
 }
 
 // Add takes in the offer of other sections.
 func (o *Offer) Add(other Offer) {
 	o.Firm += other.Firm
 	o.Moving += other.Moving
+	o.Margin += other.Margin
 	o.PlannedHomes += other.PlannedHomes
 	o.RoomyHomes += other.RoomyHomes
 	o.RecoveredBy = max(o.RecoveredBy, other.RecoveredBy)

@@ -46,6 +46,11 @@ func (m *Offer) WriteWire(w *wire.Writer) {
 		w.End(at)
 	}
 	if w.Has(5) {
+		if m.Margin != 0 {
+			w.Int(910, int64(m.Margin))
+		}
+	}
+	if w.Has(5) {
 		if len(m.Shaped) > 0 {
 			for i := range m.Shaped {
 				at := w.Begin(950)
@@ -80,6 +85,8 @@ func (m *Offer) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 910:
+			wire.ReadInt(r, &m.Margin)
 		case 950:
 			next := wire.Next(r, &m.Shaped)
 			end := r.Enter()
@@ -101,6 +108,7 @@ func (m *Offer) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Lacking)
 	wire.Zero(&m.Beside)
+	wire.Zero(&m.Margin)
 	wire.Zero(&m.Shaped)
 }
 

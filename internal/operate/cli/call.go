@@ -58,7 +58,7 @@ const ceilingHelp = "each feeder's limit in recovery, against its no-event peak 
 
 func (s *session) writePreview(p page, preview schema.Preview) {
 	p.line("From %s, over %s:", s.local(preview.Start), schema.Count(preview.Homes, "enrolled home"))
-	p.heading("LENGTH", "FIRM", "KW/HOME", "HOMES", "LAST PLAN ENDS", "COMMONEST LIMIT")
+	p.heading("LENGTH", "FIRM", "KW/HOME", "EXPECTED", "HOMES", "LAST PLAN ENDS", "COMMONEST LIMIT")
 	for _, offer := range preview.Offers {
 		limit := "-"
 		if reasons := commonestFirst(offer.Limited); len(reasons) > 0 {
@@ -68,11 +68,14 @@ func (s *session) writePreview(p page, preview schema.Preview) {
 		if offer.PlannedHomes == 0 && offer.FirmKW > 0 {
 			homes = "chosen later" // plans wait until an earlier event has made way
 		}
-		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(roundedDown(offer.FirmKW)), perHome(math.Floor(100*offer.FirmKWPerHome+1e-6)/100), homes, s.local(offer.RecoveredBy), limit)
+		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(roundedDown(offer.FirmKW)), perHome(math.Floor(100*offer.FirmKWPerHome+1e-6)/100), power(offer.ExpectedKW), homes, s.local(offer.RecoveredBy), limit)
 	}
 	var notes []string
 	for _, offer := range preview.Offers {
 		s.writeSteps(p, offer.Steps)
+		if offer.ConfidencePct > 0 {
+			notes = append(notes, fmt.Sprintf("Firm is promised for every 15 minutes, with %g%% confidence. Expected is what the worst of them is likeliest to give.", offer.ConfidencePct))
+		}
 		for _, other := range offer.Beside {
 			notes = append(notes, fmt.Sprintf("This is on top of event %s, which draws on the same homes: %s to %s.", eventTitle(other), s.local(other.Call.Start), s.local(other.End)))
 		}

@@ -212,12 +212,12 @@ func (s *session) callSeries(typed *seriesFlags) error {
 }
 
 func (s *session) writeSeriesPreview(p page, previews []schema.Preview) {
-	p.heading("START", "LENGTH", "FIRM", "KW/HOME", "ANSWER")
+	p.heading("START", "LENGTH", "FIRM", "KW/HOME", "EXPECTED", "ANSWER")
 	missing := 0
 	for _, preview := range previews {
 		offer := preview.Offers[0]
 		missing = max(missing, preview.MissingShards)
-		p.row(s.local(preview.Start), fmt.Sprintf("%d min", offer.DurationMin), power(roundedDown(offer.FirmKW)), perHome(offer.FirmKWPerHome), strings.ReplaceAll(string(offer.Decision), "_", " "))
+		p.row(s.local(preview.Start), fmt.Sprintf("%d min", offer.DurationMin), power(roundedDown(offer.FirmKW)), perHome(offer.FirmKWPerHome), power(offer.ExpectedKW), strings.ReplaceAll(string(offer.Decision), "_", " "))
 	}
 	p.line("These are estimates, since each peak is decided on top of those before it.")
 	p.missing(missing)

@@ -78,7 +78,7 @@ declare namespace API {
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
   interface NoticeWebhook { failure?: string; secret?: string; url?: string; version?: number }
-  interface Offer { beside?: Event[] | null; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
+  interface Offer { beside?: Event[] | null; confidence_pct?: number; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; expected_kw: number; expected_kw_per_home: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
   interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; version?: number }
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }

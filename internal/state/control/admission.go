@@ -143,6 +143,9 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		Revision: 1, Start: start.Minute(), End: start.Minute() + protocol.Minute(call.DurationMin),
 		Feeders: reach.Feeders, Transformers: reach.Named, Shed: call.Shed, AskPerHome: protocol.WattsOf(call.AskKWPerHome), CeilingPct: int32(math.Round(call.ReboundCeilingPct)),
 	}
+	if s.Level.Has(wire.Format5) {
+		order.Homes = reach.Homes
+	}
 	round := Round{Call: call.Call, Homes: reach.Homes}
 	if call.AskKW > 0 {
 		order.AskPerHome = protocol.Watts(min(math.Ceil(1000*call.AskKW/float64(max(reach.Homes, 1))), float64(MostAsked)))

@@ -84,8 +84,8 @@ func TestHomesThatAreEnrolledLaterAddNothingToAnAskThatIsWhole(t *testing.T) {
 			before.call(call)
 			c.call(call)
 			c.do(&control.Import{Rows: larger.Rows()})
-			c.pass(19) // first plans are generous, and are trimmed before the cut starts
-			if before.pass(19); c.committed() != call.AskKW || c.withheld() > before.withheld()*5/4 {
+			c.pass(22) // first plans are generous, and are trimmed once each transformer has had its rest
+			if before.pass(22); c.committed() != call.AskKW || c.withheld() > before.withheld()*5/4 {
 				t.Errorf("sections promise %g kW and withhold %d minutes of heat, or %d if the homes come before the call", c.committed(), c.withheld(), before.withheld())
 			}
 			c.do(&control.Revise{Event: 1, ByMin: 20})

@@ -43,6 +43,8 @@ type Order struct {
 	Undated bool `wire:"630"`
 	// Lost means that the control group has lost it, so that no minute of its cut may lie ahead. Only an Overrule sets it.
 	Lost bool `wire:"631"`
+	// Homes is the number in its scope, in all shards, when it was called. It is zero if that is not known.
+	Homes int `wire:"910,since5"`
 
 	// Shape, unless empty, is the ask by minute, in which WholeStep stands for AskPerHome.
 	Shape commitment.Profile `wire:"950,needs5"`

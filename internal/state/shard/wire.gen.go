@@ -2359,6 +2359,11 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Lost {
 		w.Bool(631, bool(m.Lost))
 	}
+	if w.Has(5) {
+		if m.Homes != 0 {
+			w.Int(910, int64(m.Homes))
+		}
+	}
 	w.Needs(5, "Order.Shape", func() {
 		if len(m.Shape) > 0 {
 			for i := range m.Shape {
@@ -2433,6 +2438,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Undated)
 		case 631:
 			wire.ReadBool(r, &m.Lost)
+		case 910:
+			wire.ReadInt(r, &m.Homes)
 		case 950:
 			next := wire.Next(r, &m.Shape)
 			end := r.Enter()
@@ -2473,6 +2480,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Lacking)
 	wire.Zero(&m.Undated)
 	wire.Zero(&m.Lost)
+	wire.Zero(&m.Homes)
 	wire.Zero(&m.Shape)
 	wire.Zero(&m.Peers)
 	wire.Zero(&m.Replaces)

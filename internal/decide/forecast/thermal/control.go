@@ -29,6 +29,12 @@ func (c *Control) output(watts float32) float32 {
 	return heat*(1-c.Frost) + c.Thaw/1000
 }
 
+// RiseAt returns the degrees an hour that the main stage gives the air while it draws some watts flat out, with no strips for its defrosts.
+func (c *Control) RiseAt(watts float32) float32 {
+	heat, _, _ := c.heat(c.Unit, c.Unit.Top, c.Unit.Top)
+	return c.Warming * heat * (1 - c.Frost) * watts / c.Unit.Top
+}
+
 // modulate returns the draw that gives a share of the full heat.
 func (c *Control) modulate(share float32) float32 {
 	full, _, _ := c.heat(c.Unit, c.Unit.Top, 0)

@@ -33,8 +33,6 @@ type Crowd struct {
 	Values [commons]float32 `wire:"1"`
 	// Warmth is the degrees by which sun and wind have made it feel warmer, since the houses were first followed.
 	Warmth float32 `wire:"2"`
-	// Absorbed is the rest of those changes, which the houses' own slow means took up first.
-	Absorbed float32 `wire:"4"`
 	// Known says that enough houses have shown how they warm for Values to stand for the rest.
 	Known bool `wire:"3"`
 
@@ -103,7 +101,7 @@ func (c *Crowd) EndMinute() {
 		for i, sum := range f.walls {
 			c.masked[i] = sum / f.weight
 		}
-		c.Warmth, c.Absorbed = c.Warmth+share*trust*miss, c.Absorbed+miss/(60*slowHours)
+		c.Warmth += share * trust * miss
 	}
 }
 

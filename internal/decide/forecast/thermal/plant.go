@@ -1,8 +1,6 @@
 package thermal
 
 import (
-	"math"
-
 	"northmere.example/rebound/internal/model/grid"
 )
 
@@ -69,15 +67,32 @@ func (p Plant) Duty(h House, indoor float32, a Air) float32 {
 // Normal returns the mean draw that holds a setpoint.
 func (p Plant) Normal(h House, setpoint float32, a Air) float32 {
 	duty := p.Duty(h, setpoint, a)
+	if duty <= 1 {
+		return p.atDuty(duty)
+	}
+	return p.beyond(duty, h.Loss*(setpoint-StripsSag-a.Balance), a)
+}
+
+// Drawing returns the mean draw that gives some heat per hour. It is the inverse of Heat.
+func (p Plant) Drawing(heat float32, a Air) float32 {
+	if duty := heat / p.Output(a); duty > 1 {
+		return p.beyond(duty, heat, a)
+	}
+	return p.atDuty(heat / p.Output(a))
+}
+
+func (p Plant) atDuty(duty float32) float32 {
 	switch {
 	case duty <= 0:
 		return 0
-	case duty <= 1 && p.Bend > 0:
-		return 2 * duty / (1 + p.Bend + float32(math.Sqrt(float64((1+p.Bend)*(1+p.Bend)-4*p.Bend*duty)))) * p.Rated
-	case duty <= 1:
-		return duty * p.Rated
+	case p.Bend > 0:
+		return 2 * duty / (1 + p.Bend + sqrt((1+p.Bend)*(1+p.Bend)-4*p.Bend*duty)) * p.Rated
 	}
-	short := (h.Loss*(setpoint-StripsSag-a.Balance) - p.Output(a)) * p.Rated
-	thaw := min((duty-1)*p.Rated, p.Thaw)
+	return duty * p.Rated
+}
+
+// beyond returns the draw at a duty of over one, if strips make up what is short of some heat per hour.
+func (p Plant) beyond(duty, heat float32, a Air) float32 {
+	short, thaw := (heat-p.Output(a))*p.Rated, min((duty-1)*p.Rated, p.Thaw)
 	return p.Rated + min(thaw+max(short-thaw*p.Output(a), 0), p.Strips)
 }

@@ -151,6 +151,8 @@ type Step struct {
 	Before, Indoor, Grain float32
 	// Steered says that the draw answers every chance draught, so that more heat would seem to go with a colder house.
 	Steered bool
+	// Cycling says that a unit which modulates is going on and off at its least. One level says nothing of its Bend.
+	Cycling bool
 	// Frost is as in Control.
 	Frost float32
 }
@@ -194,7 +196,7 @@ func (t *Tracker) Follow(c *Crowd, u Unit, a Air, s Step) (o Outcome) {
 			c.feel(missBefore, t.Warming*t.Loss*t.pendingHours, s.Grain, t.wallChoice())
 		}
 		if t.filter(quickHours + grainHours*s.Grain); !s.Steered && t.pause <= 0 && c.lately*c.lately < 1 {
-			t.study(c, t.pendingHours)
+			t.study(c, t.pendingHours, s.Cycling)
 		}
 	}
 	t.pending, t.pendingHours = x, s.Hours
@@ -245,10 +247,13 @@ func (t *Tracker) wallChoice() (degrees [wallKinds]float32) {
 }
 
 // study adds the quick means to the sums.
-func (t *Tracker) study(c *Crowd, hours float32) {
+func (t *Tracker) study(c *Crowd, hours float32, oneLevel bool) {
 	// A thermostat's own cycles hardly stir the walls. What little they seem to show of their rate is the sensor's rounding, and adds up over days.
 	const leastStir, memoryHours = 0.12, 48 // degrees
 	x, choice := t.quick, t.wallChoice()
+	if oneLevel {
+		x[byBend] = 0
+	}
 	gap, stir := t.blend(x[byWalls:]), choice[0]-choice[2]-c.masked[0]+c.masked[2]
 	for i := range choice {
 		if x[byWalls+i] = gap; max(stir, -stir) > leastStir {

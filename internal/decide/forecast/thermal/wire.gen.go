@@ -76,9 +76,6 @@ func (m *Crowd) WriteWire(w *wire.Writer) {
 	if m.Known {
 		w.Bool(3, bool(m.Known))
 	}
-	if m.Absorbed != 0 {
-		w.Float32(4, float32(m.Absorbed))
-	}
 }
 
 // ReadWire is for package wire.
@@ -95,8 +92,6 @@ func (m *Crowd) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.Warmth)
 		case 3:
 			wire.ReadBool(r, &m.Known)
-		case 4:
-			wire.ReadFloat32(r, &m.Absorbed)
 		default:
 			r.Skip()
 		}
@@ -108,7 +103,6 @@ func (m *Crowd) ClearWire() {
 	wire.Zero(&m.Values)
 	wire.Zero(&m.Warmth)
 	wire.Zero(&m.Known)
-	wire.Zero(&m.Absorbed)
 }
 
 // WriteWire is for package wire.

@@ -82,16 +82,16 @@ func (x *Section) KeepFlat() {
 	x.lower(&x.Guide.Level, c, 1, simulate)
 }
 
-// Flatten has later simulations aim at a depth that the last cut can keep up, if overrides are as many as feared.
+// Flatten has later simulations aim at a depth that the last cut can keep up.
 // They aim that deep even with fewer homes.
 func (x *Section) Flatten() {
 	if x.Local || len(x.Cuts) == 0 || x.Cuts[len(x.Cuts)-1].Last <= 0 {
 		return
 	}
 	c := &x.Cuts[len(x.Cuts)-1]
-	x.simulate(Afresh, x.Overrides.Feared(), true)
+	x.simulate(Afresh, x.Overrides.Rate, true)
 	x.steady = *x.DepthOf(c)
-	x.lower(&x.steady.Level, c, 0.25, func() { x.simulate(Afresh, x.Overrides.Feared(), true) })
+	x.lower(&x.steady.Level, c, 0.25, func() { x.simulate(Afresh, x.Overrides.Rate, true) })
 }
 
 // lower flattens a cut by way of a level that its simulations go by.

@@ -139,7 +139,7 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	}
 }
 
-// SimulateBooked simulates the cuts again, with overrides as feared. Each device follows what was booked for it, or else the plan that it had.
+// SimulateBooked simulates the cuts again. Each device follows what was booked for it, or else the plan that it had.
 func (x *Section) SimulateBooked() {
 	var booked []*Unit
 	for u := range x.units {
@@ -153,7 +153,7 @@ func (x *Section) SimulateBooked() {
 		}
 	}
 	swap()
-	x.simulate(asBooked, x.Overrides.Feared(), true)
+	x.simulate(asBooked, x.Overrides.Rate, true)
 	swap()
 }
 

@@ -87,6 +87,9 @@ func (f *Frame) Sure(k int) float32 {
 	return max(1-f.Outlook.Unsure[f.block(f.Steps[k].Middle())], least)
 }
 
+// Spread returns one standard deviation of the share by which the weather may move the heaters' draw in step k.
+func (f *Frame) Spread(k int) float32 { return f.Outlook.Spread[f.Outlook.Block(f.Steps[k].Middle())] }
+
 // roughness returns how far an hour's other load typically lies from the mean of the hours on either side, as a share of it.
 // History comes by the hour, so this is the only sign of peaks that are shorter than that.
 func (f *Frame) roughness() float32 {

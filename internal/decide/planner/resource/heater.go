@@ -22,10 +22,6 @@ const (
 	// preheat is the degrees by which a setpoint is raised ahead of a cut. With the swing, a home stays within highestPeak of it.
 	preheat     = 0.9
 	highestPeak = 1.4
-	// Such a unit gets less heat from each watt as it speeds up, in colder hours and to make up a debt, and
-	// its reports show little of that beforehand. A cut is sized as if it would need modulatingDoubt more.
-	// The same goes for a heat pump on its strips alone, whose house was learned in terms of its compressor.
-	modulatingDoubt = 0.14
 )
 
 // Heater describes a heating device and its house, and adds what it draws with no event to baseline.
@@ -40,6 +36,8 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		Felt: true, Stopped: model.Stopped, Lottery: 1, Blind: model.Blind, Error: model.NormalError, Drain: times.Series(),
 	}
 	s.Unbounded, s.Least, s.Grain = s.Full, s.Turn, s.Turn
+	s.Bend = model.Bend(after)
+	s.Mass /= s.partGain(measure.KW(model.Normal(after)))
 	s.walls = walls{air: s.Mass * (1 - model.Walls.Share), exchange: model.Walls.Exchange, wallRate: model.Walls.WallRate}
 	s.LightAir = s.exchange > 0
 	s.Boost = measure.Clamp(highestPeak-max(s.Band, model.Crest), 0, preheat)
@@ -54,8 +52,8 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	}
 	sag := model.Sag
 	for k, m := range times.Middles {
-		// Strips join in only once the house has sagged, which can take all night.
-		if s.Drain[k] = measure.KW(model.Normal(m)); s.Surge > 0 && s.Drain[k] > s.Full && sag < stripsLack {
+		// Strips join in only once the house has sagged, which can take all night. A steady home's forecast has that already.
+		if s.Drain[k] = measure.KW(model.Normal(m)); s.Surge > 0 && !model.Steady() && s.Drain[k] > s.Full && sag < stripsLack {
 			sag += ((s.Drain[k]-s.Full)*surgeEfficiency/s.Mass + s.Leak*(stripsLack-sag)) * times.Hours[k]
 			if s.Drain[k] = s.Full; s.sagging == nil {
 				s.sagging = times.Series()
@@ -71,12 +69,6 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		}
 	}
 
-	if s.Divisible() || model.StripsOnly(after) {
-		s.Doubt = times.Series()
-		for k, drain := range s.Drain {
-			s.Doubt[k] = drain * modulatingDoubt
-		}
-	}
 	if model.Cooling {
 		// It has no model for that, so it counts as running all the time.
 		for k := range s.Drain {

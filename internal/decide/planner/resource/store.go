@@ -33,6 +33,8 @@ type Store struct {
 	Turn, Full, Unbounded float32
 	// Least is the lowest cap that it can use, and Grain the step from there up to Turn. One that is on or off has Least equal to Turn.
 	Least, Grain float32
+	// Bend is how much more good each watt does near no load than at Full. Its Mass is in watts as good as those of its Drain.
+	Bend float32
 	// Surge is what it adds with no cap while it lacks more than SurgeFrom.
 	Surge, SurgeFrom float32
 	MinRun, MinRest  float32
@@ -72,8 +74,6 @@ type Store struct {
 	Drain []float32
 	// Error is one standard deviation of its model, as a share of Drain, or of what it can supply.
 	Error float32
-	// Doubt is how much more than that it may turn out to need, by step. It is nil if there is no reason to think so.
-	Doubt []float32
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
 	// with no event. Both are nil if there is no such change.
 	Raised, Excused []float32
@@ -117,8 +117,9 @@ type State struct {
 	Settles float32
 	// Stock is the kWh that it could supply, and Unsure the kWh of turns still to book once it is expected to be full.
 	Stock, Unsure float32
-	// Overridden is the chance that its resident has overridden since the simulation began, and owed the kWh that it is then expected to take back.
-	Overridden, owed float32
+	// Overridden is the chance that its resident has overridden since the simulation began.
+	Overridden float32
+	overriders
 }
 
 // Times is what a kind needs to know of the steps of a simulation.
@@ -171,17 +172,24 @@ func (s *Store) Debt(k int) float32 {
 // NeedsSurge reports whether no turn is sure to keep it full in step k, and only its surge would be.
 func (s *Store) NeedsSurge(k int) bool { return s.Surge > 0 && s.Surplus(k) <= 0 }
 
-// Surplus returns what a whole turn leaves it beyond its drain in step k. Its doubt counts against
-// that, unless it has power levels to spare and no surge that would make up a shortfall unbooked.
+// Surplus returns what a whole turn leaves it beyond its drain in step k.
 func (s *Store) Surplus(k int) float32 {
-	surplus := s.Full - s.Drain[k]
+	surplus := s.worth(s.Full, s.Drain[k]) - s.Drain[k]
 	if s.Surge > 0 {
 		surplus -= (1 - unaided) * s.Full
 	}
-	if s.Doubt != nil && (s.Surge > 0 || !s.Divisible()) {
-		surplus -= s.Doubt[k]
-	}
 	return surplus
+}
+
+// partGain returns the good that each watt of a draw does, over that at Full.
+func (s *Store) partGain(draw float32) float32 { return 1 + s.Bend*max(1-draw/s.Full, 0) }
+
+// worth returns a draw in watts as good as those of a drain. So making up a lack at high power costs more than the cut saved.
+func (s *Store) worth(draw, drain float32) float32 {
+	if s.Bend == 0 {
+		return draw
+	}
+	return draw * s.partGain(draw) / s.partGain(drain)
 }
 
 // Divisible reports whether it can run at part power.
@@ -339,7 +347,7 @@ func (s *Store) surge(hours float32) float32 {
 
 func (s *Store) fill(draw, drain, hours float32) {
 	need, mass := s.felt(drain, hours)
-	fall := (need - draw - s.Leak*s.Mass*s.Lack) * hours / mass
+	fall := (need - s.worth(draw, drain) - s.Leak*s.Mass*s.Lack) * hours / mass
 	if s.exchange > 0 {
 		s.wallLack += (s.Lack + lateInStep*fall - s.wallLack) * s.wallRate * hours * s.keptGap(hours)
 	}
@@ -347,22 +355,6 @@ func (s *Store) fill(draw, drain, hours float32) {
 		s.Stock += draw * hours * s.Supply.efficiency
 	}
 }
-
-// Override advances the chance of an override, at the given rate an hour, and returns the
-// expected draw of that possibility. Any other draw counts for 1 - Overridden.
-func (s *Store) Override(rate float32, k int, hours float32) float32 {
-	drain, fresh := s.Drain[k], (1-s.Overridden)*rate*hours
-	s.Overridden += fresh
-	s.owed += fresh * (s.Lack + s.Band) * s.Mass
-	// Those who override in this step do so half way through, on average.
-	spent := (s.Overridden - fresh/2) * hours
-	repaid := measure.Clamp(s.owed, -spent*drain, spent*max(0, s.Unbounded-drain))
-	s.owed -= repaid
-	return s.Overridden*(drain-s.OwnSupply(k)) + repaid/hours
-}
-
-// EndOverride ends the chance that it has been overridden so far.
-func (s *Store) EndOverride() { s.Overridden, s.owed = 0, 0 }
 
 // Coasted returns its lack after so many hours in which it gets the given kW less than its drain.
 func (s *Store) Coasted(short, hours float32) float32 {

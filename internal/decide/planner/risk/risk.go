@@ -32,9 +32,6 @@ const (
 // Overrides is the share of held homes expected to override in each hour of a cut.
 type Overrides struct{ Rate, Error float32 }
 
-// Feared returns the rate that a promise must survive.
-func (o Overrides) Feared() float32 { return o.Rate + Quantile*o.Error }
-
 // Overridden returns the share of homes that override within so many hours.
 func Overridden(rate, hours float32) float32 { return 1 - float32(math.Exp(-float64(rate*hours))) }
 

@@ -1,0 +1,82 @@
+package allocate
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
+)
+
+// usualBursts is the share of a home's load in bursts that the simulation allows for.
+const usualBursts = 0.15
+
+// margin is how one step's reduction may fall short.
+type margin struct {
+	risk.Errors
+	// missed is the kW that batteries will not supply. They are simulated against their homes' mean load, and a limit near that cuts off each kettle and oven.
+	missed float32
+	// ask and promise remember what the step's own need, since a search for a depth asks many times.
+	ask, promise need
+}
+
+// need is a reduction, and the simulated one that keeps it.
+type need struct{ wanted, needed float32 }
+
+func (x *Section) recall(n *need, k int, wanted float32) float32 {
+	if n.wanted != wanted {
+		*n = need{wanted, x.Needed(k, wanted)}
+	}
+	return n.needed
+}
+
+// WeighErrors works out each step's margin, once the section has all its sites. Pool gives the homes of the smallest event that cuts in a step.
+// Only first plans allow for overrides and weather that differ from their forecasts. Later rounds see those as they come.
+func (x *Section) WeighErrors(pool func(k int) int) {
+	x.margins = make([]margin, len(x.Steps))
+	bursts := max(0, x.Outlook.Bursts-usualBursts)
+	for k := range x.Steps {
+		step, m := &x.Steps[k], &x.margins[k]
+		if !step.Cutting {
+			continue
+		}
+		for u := range x.units {
+			if m.Draw += u.Drain[k]; u.Supply != nil && !u.Excluded && !u.Overriding {
+				covered := u.Supply.Within(u.Supply.Most, k)
+				if m.Draw += covered - u.OwnSupply(k); !u.Supply.Exports {
+					m.missed += bursts * covered
+				}
+			}
+		}
+		m.Swing, m.Homes, m.Pool, m.Overrides.Rate = x.Feeder.Swing(), x.Feeder.Homes, pool(k), x.Overrides.Rate
+		m.Hours, m.Unknown = measure.Hours(step.Until-x.Steps[min(k, step.Cut.First)].From), x.Outlook.Unknown
+		if m.Rebound = min(m.Hours, constraint.OverrideHours); x.First {
+			m.Overrides, m.Weather, m.Unseen = x.Overrides, x.Spread(k), x.Outlook.Unseen
+		}
+	}
+}
+
+// Needed returns the simulated reduction that keeps a promise in step k.
+func (x *Section) Needed(k int, promise float32) float32 {
+	if promise <= 0 {
+		return 0
+	}
+	return x.margins[k].Needed(promise) + x.margins[k].missed
+}
+
+// Modelled returns the share of a reduction in step k that is left once the models' error alone is allowed for.
+func (x *Section) Modelled(k int) float32 { return max(0, 1-risk.Quantile*x.margins[k].Model()) }
+
+// Promise returns what is expected of a simulated reduction in step k, and what may be promised on it.
+// Most of the devices that are silent will soon be back, and add their part. But first plans may be the last, so no more is promised than they give.
+func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
+	m := &x.margins[k]
+	expected = max(reduction, min(reduction*(1+min(x.awaited(), passingSilence)), x.DepthOf(x.Steps[k].Cut).Later, x.aim(k, math.MaxFloat32))) - m.missed
+	return expected, min(reduction-m.missed, expected-m.Margin(expected))
+}
+
+// aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
+func (x *Section) aim(k int, level float32) float32 {
+	step, m := &x.Steps[k], &x.margins[k]
+	return max(min(x.recall(&m.ask, k, step.Ask)*overshoot, level), x.recall(&m.promise, k, step.Promised))
+}

@@ -1,0 +1,75 @@
+package risk
+
+import (
+	"math"
+
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/schema"
+)
+
+// A promise is one quantile of the whole event's errors. Chance differs from section to section, and so largely cancels.
+// The rest is shared, and adds up. Each section keeps its part of that one margin, as if the others were like it.
+
+const (
+	// modelError is the share by which held homes give more or less than their models say, all together.
+	modelError = 0.02
+	// stirHours is how long a chance swing lasts.
+	stirHours = 0.5
+	// mostChance is the share of a reduction that a swing is taken to be. A smaller ask is lost in the swings of the homes that it leaves alone.
+	mostChance = 0.15
+	// mostMargin is the share that the whole margin may be. Errors that large are far from normal.
+	mostMargin = 0.4
+)
+
+// Errors is how one section's reduction in one step may differ from its simulation. Each error is one standard deviation.
+type Errors struct {
+	// Draw is the kW that its devices draw with no event, and Swing how far chance moves that.
+	Draw, Swing float32
+	// Homes is the number of its homes, and Pool that of the whole event's.
+	Homes, Pool int
+	// Hours is how long the cut will have lasted by then, from now, and Rebound for how many of them a home that overrides also makes up its heat.
+	Hours, Rebound float32
+	Overrides      Overrides
+	// Weather is the share by which Draw may differ, because the weather does from its forecast.
+	Weather float32
+	// Unknown and Unseen are the shares by which houses that have yet to show it may draw, and store, less than is supposed.
+	Unknown, Unseen float32
+}
+
+// sigmas returns the standard deviations that so many independent errors all stay within, with some chance.
+func sigmas(chance float64, errors float32) float32 {
+	return float32(math.Sqrt2 * math.Erfinv(2*math.Pow(chance, 1/float64(max(errors, 1)))-1))
+}
+
+// Model returns the share by which the houses' models may be out together.
+func (e *Errors) Model() float32 {
+	return measure.Sqrt(modelError*modelError + e.Unknown*e.Unknown + e.Unseen*e.Unseen)
+}
+
+// Margin returns the kW by which a reduction may fall short, in the worst quarter hour of the cut.
+func (e *Errors) Margin(given float32) float32 {
+	given = max(given, 0)
+	// Heaters that are held off do not swing. Only they give less in milder weather: the rest give what comfort allows.
+	off := min(given/max(e.Draw, 1e-3), 1)
+	lost := given * (e.Hours + e.Rebound) // for each unit of the rate of overrides
+	homes := float32(max(e.Homes, 1))
+	chance := e.Swing*e.Swing*(1-off) + lost*lost*e.Overrides.Rate/max(e.Hours, stirHours)/homes
+	chance *= homes / max(float32(e.Pool), homes, schema.ConfidentHomes)
+	chance = min(chance, mostChance*given*mostChance*given)
+	overrides, weather, model := lost*e.Overrides.Error, given*off*e.Weather, given*e.Model()
+	// The worst of several swings is short on most nights, and strays less from that than one swing does.
+	usual, once := sigmas(0.5, e.Hours/stirHours), sigmas(schema.PromiseConfidence, 1)
+	beyond := sigmas(schema.PromiseConfidence, e.Hours/stirHours) - usual
+	margin := usual*measure.Sqrt(chance) + measure.Sqrt(beyond*beyond*chance+once*once*(overrides*overrides+weather*weather+model*model))
+	return min(margin, mostMargin*given)
+}
+
+// Needed returns the reduction that leaves a promise once its margin is taken off.
+func (e *Errors) Needed(promise float32) float32 {
+	const rounds = 8 // each leaves at most mostMargin of the error
+	needed := promise
+	for range rounds {
+		needed = promise + e.Margin(needed)
+	}
+	return needed
+}
