@@ -35,7 +35,7 @@ Totals, of 71 to 144 bytes a home, make patches of 26 to 38.
 | A difference that follows the messages' fields | Not built. It might halve a patch, but is a codec of our own. |
 | **Log patches, and store each as a row** | Snapshots, backups and salvage already carry rows. The state holds only the chain's number and length. A new owner applies at most 16. |
 
-Lasting saves are hourly, and as before when a cut begins, history is imported, a home or a transformer moves, or the power fails.
+Lasting saves are hourly, and as before in a cut, and when history is imported, a home or a transformer moves, or the power fails.
 A failover should not get models that are four times as stale for that. So each quarter hour the owner **lends** every server a patch against the last lasting save, which they keep in memory.
 Nothing relies on a loan. It names its base, its checksums reject any other, and it is sent only after the totals of the same moment are committed.
 It goes to all servers because any may win the election, and at 110 bytes a home that is cheaper than choosing.
@@ -48,11 +48,18 @@ The last half hour of meter readings was logged every five minutes, so each went
 
 `go test ./internal/verify/sim/virtual -run - -bench 'Log$' -benchtime 1x`, in bytes a home:
 
-| | Before | After |
-|---|---|---|
-| Models | 71,500 | 1,724 |
-| Totals and final figures | 24,300 | 2,837 |
-| All else | 3,800 | 2,673 |
-| All | 99,600 | 7,234 |
+| | Before | Hourly throughout | And every 15 minutes in a cut |
+|---|---|---|---|
+| Models | 71,500 | 1,724 | 3,246 |
+| Totals and final figures | 24,300 | 2,837 | 2,884 |
+| All else | 3,800 | 2,673 | 2,657 |
+| All | 99,600 | 7,234 | 8,787 |
 
 The first column is of 982751f3, whose planner differs.
+
+**Hourly throughout was wrong.** Firm kW was the same on eight runs of `northmere` and `deep-cold`, so it looked free. But when every server was lost near the end of a cut, the new owner measured the last minutes again from models an hour old, and put them at 0.33 kW a home for a true 0.63.
+`real-homes` failed `reported` on two seeds of four. With every save in a cut lasting, eight runs of it and `rough-night` give the figures that they gave before.
+
+The target was 6,000. Leaving the totals out of routine saves after a cut would take off about 1,200, but an owner could then start from models that are newer than its totals, which nothing has tested.
+
+In the seeded simulation, each new owner and each server at the end must be able to read every chain that its state names. 600 seeds each of ordinary faults, restores, forced gates and upgrades passed.

@@ -1,0 +1,40 @@
+# A cold call at full size
+
+## The roofline
+
+One simulation of a home takes 9 to 11 µs on a core of its own, and its profile is flat: no function has over 7% of an offer. With all 20 cores busy, a call takes about twice the time that this predicts. Why was not isolated; the cores share a cache, and may be threads of ten.
+
+| A cold offer, µs a home on one core | At 01707a3d |
+|---|---|
+| Sizing, in three or four simulations | 35 to 45 |
+| The capacity's first plans, in three or four, and fitting them | 45 to 55 |
+| Lighter plans, if the ask is under the capacity | 25 to 35 |
+| Booking, applying, sending and acknowledging, on all nodes | about 70, of which followers put off 30 |
+
+An answer in 1.5 s, which arming in 2.5 needs, leaves 50 µs a home on 20 cores: two or three simulations. So **no call without a preview can meet its target until a simulation is three or four times cheaper,** which takes a layout in columns. A preview in 0.5 s needs eight times.
+
+## What was tried
+
+600,000 homes at -21 °C with perfect links, on an idle 32-core machine, in turn. Seconds.
+
+| | 01707a3d, three runs | With the first two changes below and [tidying](memory.md), one run |
+|---|---|---|
+| Armed after a preview | 1.99, 2.20; 8.61 when the preview was late | 2.29 |
+| Armed with no preview, asked for 0.55 kW, which takes a raise | 22.3, 16.5, 26.3 | 14.0 |
+| Armed with a kill, asked for 1.5 kW, without late joiners | 9.2, 10.4, 7.8 | 9.9 |
+| A preview | 4.4 to 24 | 4.1, 5.7 |
+| A cancel in force, p99 | 2.3 to 3.6; 7.7 and 11.2 in one run | 2.6, 2.7 |
+| 200,000 return beside a call and a kill: current plan, p99 | 0.42, 0.41, 0.41 | 0.41 |
+
+Two more runs of the later build ended with an error after their timelines, whose text was not kept.
+
+| Change | Outcome |
+|---|---|
+| **A raise reuses each section's sizing and capacity** | Kept. One feeder that fell short had every other sized and compiled again. A raise now costs 35 to 55 µs a home in place of 130 or more, and its offers are the same to the watt. |
+| Run the planner's threads at a lower priority | Dropped. Returning devices were no quicker. Planning outside the lock had already mended that. |
+| A standby with decoded models | Not built. A takeover of a full shard takes 0.12 s in `BenchmarkTakeOver`, and was 0.47 s with ripe models. It would cost each server 0.6 KB a home. With a kill the call is bound by the same planning. |
+| Start sizing from an earlier answer | Not built. It saves two simulations of eight in the cold, and none on a mild night. It needs answers kept for every length, and an offer would depend on what was asked before. |
+| Ask for capacities first, and make lighter plans once | Not built. It would take about a fifth off a call that is raised, and is the next thing to do outside the planner. |
+
+**A shed waits for a call that is being planned,** since events are decided one at a time. At a sixteenth of the size on two cores it took up to 5.4 s, beside exclusions that took at most 0.6 s.
+To overtake, it would have to undo one section's reservation and have the call's offer made again. Its plans take effect a minute or two later in any case.
