@@ -42,7 +42,11 @@ var ErrRemoved = errors.New("this node has been removed or replaced; to bring it
 
 // Run runs the server in dir until ctx ends or the server can go no further. When
 // ctx ends it first hands its shards to the others, so that none is left without an owner.
-func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
+func Run(ctx context.Context, dir string, log *slog.Logger) error {
+	return run(ctx, dir, log, func(*backend.Backend) {})
+}
+
+func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend.Backend)) (err error) {
 	n, err := loadNode(dir, identity.Server, log)
 	if err != nil {
 		return err
@@ -92,6 +96,7 @@ func Run(ctx context.Context, dir string, log *slog.Logger) (err error) {
 		return err
 	}
 	defer stopHTTP()
+	opened(b)
 	return n.serve(ctx, b)
 }
 

@@ -88,7 +88,11 @@ func (b *Backend) archive(ctx context.Context, id grid.Shard, event protocol.Eve
 }
 
 func (b *Backend) selection(id grid.Shard, query schema.RecordQuery) (selection record.Selection) {
-	b.Host.PeekShard(id, func(s *shard.State) { selection = s.Select(query.Event, query.Home, query.Transformer) })
+	b.Host.PeekShard(id, func(s *shard.State) {
+		if selection = s.Select(query.Event, query.Home, query.Transformer); query.Kind == "override" {
+			selection.OverridesFrom = s.OverridesApart
+		}
+	})
 	return selection
 }
 

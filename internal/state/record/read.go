@@ -29,6 +29,8 @@ type Selection struct {
 	Home string
 	// Transformers, if not nil, selects only the blocks with these numbers.
 	Transformers []uint32
+	// OverridesFrom, if not zero, says that only overrides are wanted, and is the first day that has all of them apart. Other entries may still come.
+	OverridesFrom Day
 }
 
 // Read streams the selected entries to yield, holding one block in memory at a time.
@@ -44,7 +46,7 @@ func (s *Selection) Read(scan Scanner, yield func(schema.Entry) error) error {
 		return s.Expand(&block, yield)
 	}
 	if s.Transformers == nil {
-		return scan(appendDay(nil, historyTable, s.First), appendDay(nil, historyTable, s.Last+1), visit)
+		return s.scanDays(scan, visit)
 	}
 	for day := s.First; day <= s.Last; day++ {
 		for _, transformer := range s.Transformers {

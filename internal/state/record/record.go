@@ -173,6 +173,7 @@ func (w *Writes) WriteTo(batch Writer) {
 		batch.Put(key, value)
 	}
 	w.writeModels(batch)
+	w.writeOverrides(batch)
 	if w.KeepFrom != 0 {
 		for _, table := range []byte{historyTable, settlementTable, pageTable} {
 			batch.DeleteRange(appendDay(nil, table, 0), appendDay(nil, table, w.KeepFrom))

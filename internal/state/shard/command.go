@@ -96,7 +96,9 @@ type Refusal struct {
 
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
-	s.Level = max(s.Level, command.Level)
+	if s.Level = max(s.Level, command.Level); s.Level.Has(wire.Format5) && s.OverridesApart == 0 {
+		s.OverridesApart = s.LastDay + 1
+	}
 	a := applier{State: s, result: &Result{Command: command, Record: record.Writes{Level: s.Level}}, at: command.At, now: command.At.Minute(), index: index}
 	switch {
 	case command.Epoch != term:

@@ -62,6 +62,8 @@ type State struct {
 
 	// Seasons has the limits of every programme.
 	Seasons []season.Limits `wire:"1060,since5"`
+	// OverridesApart is the first day of the record whose overrides are all kept apart too, or zero.
+	OverridesApart record.Day `wire:"1061,since5"`
 
 	Sections     []*Section     `wire:"10"`
 	Transformers []*Transformer `wire:"11"`

@@ -3816,6 +3816,11 @@ func (m *State) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(5) {
+		if m.OverridesApart != 0 {
+			w.Uint(1061, uint64(m.OverridesApart))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3943,6 +3948,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1061:
+			wire.ReadUint(r, &m.OverridesApart)
 		default:
 			r.Skip()
 		}
@@ -3978,6 +3985,7 @@ func (m *State) ClearWire() {
 	m.PastOverrides.ClearWire()
 	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
+	wire.Zero(&m.OverridesApart)
 }
 
 // FinishWire is for package wire.

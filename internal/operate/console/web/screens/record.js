@@ -3,13 +3,16 @@
 import * as api from '../api.js';
 import { h } from '../dom.js';
 import { clock, kw, minuteMs, moment, number, words } from '../format.js';
-import { explain, exportButtons, field, heading, homeLink, link, panel, search, select, table, transformerLink } from '../widgets.js';
+import { session } from '../session.js';
+import { empty, explain, exportButtons, field, heading, homeLink, link, panel, search, select, table, transformerLink } from '../widgets.js';
 import { eventName, find } from './shared.js';
 
 /** @type {[string, string][]} */
 const kinds = [
   ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'],
   ['action', 'Operators’ actions'], ['plan', 'Plans'], ['ack', 'Acknowledgements']];
+
+const mostHomesListed = 20_000;
 
 /** By the protocol's number. */
 const notes = ['', 'Resident’s override', 'Ran at its floor or deadline', 'Lost its clock', 'Plan took effect', 'Recovery began', 'Power cut'];
@@ -19,7 +22,7 @@ export async function record(query) {
   const [home, event] = ['home', 'event'].map(name => query.get(name) ?? '');
   // The whole record is costly to read, so it is shown only when it is chosen.
   const kind = query.get('kind') ?? (event ? 'all' : 'action');
-  const [events, found] = await Promise.all([api.events(), (home ? find('home', home, id => api.path`/homes/${id}?event=${event}`) : entryPanel(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
+  const [events, found] = await Promise.all([api.events(), (home ? find('home', home, id => api.path`/homes/${id}?event=${event}`) : entriesIfQuick(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
   const choices = events.map(each => /** @type {[number, string]} */ ([each.id, `${eventName(each)}, ${moment(each.call.start)}`]));
   const chosen = events.find(each => String(each.id) === event);
   const form = /** @type {HTMLFormElement} */ (search('form.panel.row', '/record',
@@ -38,6 +41,12 @@ export async function record(query) {
 function settlement({ id, phase, promises }) {
   if (phase === 'scheduled' || !promises?.length) return h('span.muted', {}, `Settlement of event ${id}: none, since ${promises?.length ? 'its cut has not begun' : 'it has no cut'}`);
   return h('div.actions', {}, h('span.muted', {}, `Settlement of event ${id}`), exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`));
+}
+
+/** Each page reads all that it is a part of, so a large fleet's whole record is only for export. @param {URLSearchParams} query @param {string} event @param {string} kind */
+async function entriesIfQuick(query, event, kind) {
+  if (event || kind === 'action' || (session.status?.homes ?? 0) <= mostHomesListed) return entryPanel(query, event, kind);
+  return panel('All events', exportButtons(api.path`/record?kind=${kind}&`, `record-${kind}`), empty('That is too much to list for a fleet of this size. Choose an event, or export it.'));
 }
 
 /** @param {URLSearchParams} query its afters are those of every page up to this one @param {string} event @param {string} kind */
