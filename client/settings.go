@@ -51,3 +51,13 @@ func (c *Client) BackupPolicy(ctx context.Context) (schema.BackupPolicy, error) 
 func (c *Client) SetBackupPolicy(ctx context.Context, policy schema.BackupPolicy) error {
 	return c.do(ctx, put(pathOf("settings", "backups"), policy))
 }
+
+// Keys says how far the rotation of the cluster's keys has come, and which authorities to trust.
+func (c *Client) Keys(ctx context.Context) (schema.Keys, error) {
+	return fetch[schema.Keys](ctx, c, get(pathOf("cluster", "keys"), nil))
+}
+
+// RotateKey takes one step in replacing a key.
+func (c *Client) RotateKey(ctx context.Context, step schema.KeyStep) error {
+	return c.do(ctx, post(pathOf("cluster", "keys"), step).within(planningAttempt))
+}

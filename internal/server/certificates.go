@@ -1,8 +1,11 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/x509"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,12 +26,15 @@ const (
 
 // certificates renews a server's certificate, and those of the gateways that it serves.
 type certificates struct {
-	node      *node
-	authority *identity.Authority
-	host      atomic.Pointer[host.Host] // nil until it is open
+	node *node
+	host atomic.Pointer[host.Host] // nil until it is open
 
-	mu       sync.Mutex
-	gateways map[string]offer // those whose last word was that theirs is due
+	mu sync.Mutex
+	// authorities are those in the server's files, and rotated means that they follow the cluster's state.
+	authorities identity.Authorities
+	rotated     bool
+	stamps      map[string]string // what each gateway last said of its keys
+	gateways    map[string]offer  // those whose last word was that theirs is due
 }
 
 // offer is a run of renewals that a gateway has been sent.
@@ -40,11 +46,11 @@ type offer struct {
 
 // newCertificates renews the server's own at once if it is due, so that no caller sees one that has run out.
 func newCertificates(n *node, secrets setup.Secrets) (*certificates, error) {
-	authority, err := identity.ParseAuthority(secrets.Authority)
+	authorities, err := identity.ParseAuthorities(secrets.Authority)
 	if err != nil {
 		return nil, err
 	}
-	c := &certificates{node: n, authority: authority, gateways: map[string]offer{}}
+	c := &certificates{node: n, authorities: authorities, stamps: map[string]string{}, gateways: map[string]offer{}}
 	c.renewIfDue()
 	return c, nil
 }
@@ -82,9 +88,12 @@ func (c *certificates) renew() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := c.node
-	bundle, err := c.authority.IssueUntil(n.config.Subject(), n.credentials.Term().Next(c.now()))
+	bundle, err := c.authorities[0].IssueUntil(n.config.Subject(), n.credentials.Term().Next(c.now()))
 	if err != nil {
 		return err
+	}
+	if trusted, err := os.ReadFile(filepath.Join(n.dir, identity.AuthorityFile)); err == nil && bytes.Count(trusted, []byte("-----BEGIN")) > 1 {
+		bundle.Authority = trusted // a rotation is under way
 	}
 	if err := bundle.Save(n.dir); err != nil {
 		return err
@@ -98,17 +107,35 @@ func (c *certificates) extend(presented *x509.Certificate, held identity.Term) [
 	name, now := presented.Subject.CommonName, c.now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !held.Due(now) || !c.host.Load().Ready() {
+	c.stamps[name] = held.Keys
+	behind := c.rotated && held.Keys != "" && held.Keys != c.authorities.Stamp()
+	if !held.Due(now) && !behind || !c.host.Load().Ready() {
 		delete(c.gateways, name)
 		return nil
 	}
 	c.gateways[name] = offer{held.Until, time.Now(), c.gateways[name].count + 1}
 	// The end goes by the certificate that was signed, and not by the gateway's word.
-	der, err := c.authority.Extend(presented, identity.Term{Until: presented.NotAfter}.Next(now))
+	der, err := c.authorities[0].Extend(presented, identity.Term{Until: presented.NotAfter}.Next(now))
 	if err != nil {
 		c.node.log.Error("could not renew a gateway's certificate", "gateway", name, "error", err)
+	} else if behind {
+		delete(c.gateways, name) // its certificate is not running out
+		der = append(der, c.authorities.CertificatesDER()...)
 	}
 	return der
+}
+
+// follow has some authorities sign from now on, and gateways take them.
+func (c *certificates) follow(authorities identity.Authorities) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.authorities, c.rotated = authorities, true
+}
+
+func (c *certificates) stampOf(gateway string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.stamps[gateway]
 }
 
 // overdue returns when the certificates end of the gateways that have failed to take a new one.

@@ -81,6 +81,7 @@ var everyChange = []struct {
 	{route: "PUT /v1/settings/notices", body: `{}`},
 	{route: "PUT /v1/settings/sign-on", body: `{}`},
 	{route: "PUT /v1/settings/backups", body: `{}`},
+	{route: "POST /v1/cluster/keys", body: `{"key":"authority","step":"begin"}`, earlier: `{"key":"authority","step":"begin","force":true}`},
 	{route: "PUT /v1/settings", body: `{"time_zone":"UTC"}`},
 	{route: "POST /v1/operators", body: `{"name":"bob","role":"viewer"}`},
 	{route: "DELETE /v1/operators/{name}", path: "/v1/operators/bob"},

@@ -71,7 +71,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	defer func() { err = errors.Join(err, b.Server.Close()) }()
 	n.certificates.host.Store(b.Host)
 	b.Server.Hub.SetRenewer(n.certificates.extend)
-	b.GatewayCertificates = n.certificates.overdue
+	b.GatewayCertificates, b.GatewayKeys = n.certificates.overdue, n.certificates.stampOf
 	relays, err := n.listen(n.config.Relay, "gateways")
 	if err != nil {
 		return err
@@ -110,6 +110,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { b.KeepBooks(ctx) })
 	chores.Go(func() { b.TellResidents(ctx) })
 	chores.Go(func() { b.TakeBackups(ctx) })
+	chores.Go(func() { n.followKeys(ctx, b) })
 	chores.Go(func() { keepTidy(ctx) })
 	chores.Go(func() { n.certificates.keepFresh(ctx) })
 	chores.Go(func() { n.finishStarting(ctx, b.Host) })
@@ -152,7 +153,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Se
 		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Latest: secrets.BackupLatest, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
 		Describe: func() host.Description {
-			return host.Description{Site: n.config.Site, Relay: n.config.Relay, API: n.config.API, Version: build.This().Version, CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
+			return host.Description{Site: n.config.Site, Relay: n.config.Relay, API: n.config.API, Version: build.This().Version, Keys: n.credentials.Term().Keys, CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
 		},
 		RenewCertificate: n.certificates.renew,
 	}

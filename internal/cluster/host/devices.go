@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // serialsAhead is how many revocations of one device a lagging replica allows for. Each costs a wrong password one more hash.
@@ -36,8 +37,14 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 	var expected, enrolled bool
 	var generation uint32
 	var number uint64
+	var accepted secrets
+	var unmoved schema.Version // of the rotation, if there is one and the device has yet to be seen to follow it
 	d.PeekControl(func(s *control.State) {
 		generation = s.Generation()
+		_, ring := s.Rings()
+		if accepted = ring.Accepted(d.with.Devices[:]); ring.Switched && !s.HasMoved(device) {
+			unmoved = s.SecretVersion()
+		}
 		var home grid.Home
 		if home, _, err = s.Directory.Device(device); err == nil {
 			grant.Shard = s.Holder(home.ID)
@@ -45,10 +52,10 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 		}
 	})
 	if err != nil {
-		if d.with.Devices.CheckDevice(device, 0, password) {
+		if accepted.which(device, 0, password) >= 0 {
 			return grant, relay.ErrUnavailable
 		}
-		return grant, d.turnAway(device, password, shard.PasswordNumber(generation, 1))
+		return grant, accepted.turnAway(device, password, shard.PasswordNumber(generation, 1))
 	}
 	d.PeekShard(grant.Shard, func(s *shard.State) {
 		grant.Slot, grant.Serial, _ = s.Lookup(device)
@@ -56,22 +63,24 @@ func (d devices) Authenticate(device, password string) (grant relay.Grant, err e
 			grant.Mark = markOf(&s.Devices[grant.Slot])
 		}
 	})
-	switch {
+	switch from := accepted.which(device, number, password); {
 	case !enrolled && expected:
 		return grant, relay.ErrUnavailable // it may be on its way to this shard, or to this replica of it
 	case !enrolled:
 		return grant, relay.ErrRefused
-	case !d.with.Devices.CheckDevice(device, number, password):
-		return grant, d.turnAway(device, password, shard.PasswordNumber(generation, grant.Serial+1))
+	case from == 0 && unmoved != 0:
+		d.sightings.add(unmoved, device)
+	case from < 0:
+		return grant, accepted.turnAway(device, password, shard.PasswordNumber(generation, grant.Serial+1))
 	}
 	return grant, nil
 }
 
 // turnAway answers a login that this replica cannot accept. A password with a serial that it has yet to hear
 // of was issued by this cluster all the same, so the device is to try again, where a refusal would make it stop.
-func (d devices) turnAway(device, password string, unheard uint64) error {
+func (all secrets) turnAway(device, password string, unheard uint64) error {
 	for ahead := range uint64(serialsAhead) {
-		if d.with.Devices.CheckDevice(device, unheard+ahead, password) {
+		if all.which(device, unheard+ahead, password) >= 0 {
 			return relay.ErrUnavailable
 		}
 	}

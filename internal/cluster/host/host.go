@@ -108,6 +108,8 @@ type Surroundings struct {
 
 // Host is one server's running state machines. It is safe for concurrent use.
 type Host struct {
+	sightings sightings
+
 	sched.Scheduler
 	Node  Replica
 	Clock Clock

@@ -32,6 +32,9 @@ type Description struct {
 	ClockAhead          protocol.Millis `wire:"20"`
 	ClockUnsynchronised bool            `wire:"700,since5"`
 
+	// Keys is its identity.Term.Keys.
+	Keys string `wire:"1060,since5"`
+
 	API string `wire:"30"`
 	// Gateways are those connected to it, and Index is how far its control state has got.
 	Gateways []string `wire:"31"`

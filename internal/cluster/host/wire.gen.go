@@ -98,6 +98,11 @@ func (m *Description) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
+		if m.Keys != "" {
+			w.String(1060, string(m.Keys))
+		}
+	}
+	if w.Has(5) {
 		if m.Site != "" {
 			w.String(1110, string(m.Site))
 		}
@@ -161,6 +166,8 @@ func (m *Description) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 1060:
+			wire.ReadString(r, &m.Keys)
 		case 1110:
 			wire.ReadString(r, &m.Site)
 		case 1111:
@@ -191,6 +198,7 @@ func (m *Description) ClearWire() {
 	wire.Zero(&m.GatewayBuilds)
 	wire.Zero(&m.Strayed)
 	wire.Zero(&m.Disputed)
+	wire.Zero(&m.Keys)
 	wire.Zero(&m.Site)
 	wire.Zero(&m.GatewayPosts)
 }

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -39,11 +40,14 @@ const (
 	GatewayName = "gateway." + reservedDomain
 )
 
+// AuthorityPrefix begins the name of every cluster's authority.
+const AuthorityPrefix = "rebound cluster "
+
 // NodeLifetime is how long a node's certificate lasts. It is renewed when half has gone.
 const NodeLifetime = 2 * 365 * 24 * time.Hour
 
 // A device learns the time over TLS, so a certificate must be good on a clock that has just started from nothing.
-// Devices pin the authority for life, so its end is the one that RFC 5280 gives for none.
+// Devices may pin the authority for life, so its end is the one that RFC 5280 gives for none.
 var (
 	alwaysFrom  = time.Date(1950, time.January, 1, 0, 0, 0, 0, time.UTC)
 	alwaysUntil = time.Date(9999, time.December, 31, 23, 59, 59, 0, time.UTC)
@@ -71,7 +75,7 @@ type Authority struct {
 // NewAuthority generates the authority of a new cluster.
 func NewAuthority(cluster string) (*Authority, error) {
 	pair, err := sign(&x509.Certificate{
-		Subject:               pkix.Name{CommonName: "rebound cluster " + cluster},
+		Subject:               pkix.Name{CommonName: AuthorityPrefix + cluster},
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
@@ -116,14 +120,12 @@ func (a *Authority) PrivatePEM() []byte { return a.pair }
 // CertificatePEM returns the public certificate that devices, operators and nodes trust.
 func (a *Authority) CertificatePEM() []byte { return certificatePEM(a.public) }
 
-// Is reports whether a certificate is this authority's. Only the key counts: earlier releases gave out ones with other dates.
-func (a *Authority) Is(certificatePEM []byte) bool {
-	block, _ := pem.Decode(certificatePEM)
-	if block == nil {
-		return false
-	}
-	other, err := x509.ParseCertificate(block.Bytes)
-	return err == nil && bytes.Equal(other.RawSubjectPublicKeyInfo, a.certificate.RawSubjectPublicKeyInfo)
+// Is reports whether any of some certificates is this authority's. Only the key counts: earlier releases gave out ones with other dates.
+func (a *Authority) Is(certificatesPEM []byte) bool {
+	all, _ := ParseCertificates(certificatesPEM) // what cannot be read is not
+	return slices.ContainsFunc(all, func(other *x509.Certificate) bool {
+		return bytes.Equal(other.RawSubjectPublicKeyInfo, a.certificate.RawSubjectPublicKeyInfo)
+	})
 }
 
 // Issue generates a key and a certificate for a node.

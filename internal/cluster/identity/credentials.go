@@ -3,7 +3,6 @@ package identity
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"northmere.example/rebound/internal/base/durable"
@@ -42,7 +42,7 @@ func (b Bundle) Save(dir string) error {
 // Credentials makes a node's TLS configurations. They follow the certificate on disk as it is rotated.
 type Credentials struct {
 	path  string
-	roots *x509.CertPool
+	trust atomic.Pointer[trust]
 
 	mu          sync.Mutex
 	file        os.FileInfo // of the last attempt to read path
@@ -51,13 +51,9 @@ type Credentials struct {
 
 // Load reads the bundle saved in dir.
 func Load(dir string) (*Credentials, error) {
-	authority, err := os.ReadFile(filepath.Join(dir, AuthorityFile))
-	if err != nil {
-		return nil, fmt.Errorf("reading this node's credentials: %w", err)
-	}
 	c := &Credentials{path: filepath.Join(dir, NodeFile)}
-	if c.roots, err = timelessPool(authority); err != nil {
-		return nil, err
+	if err := c.readTrust(); err != nil {
+		return nil, fmt.Errorf("reading this node's credentials: %w", err)
 	}
 	if err := c.refresh(); err != nil {
 		return nil, fmt.Errorf("reading this node's certificate %s: %w", c.path, err)
@@ -83,6 +79,9 @@ func (c *Credentials) refresh() error {
 	if err != nil {
 		return err
 	}
+	if err := c.readTrust(); err != nil { // a new invitation may have brought another authority
+		return err
+	}
 	if err := c.verify(certificate.Leaf, ""); err != nil {
 		return err
 	}
@@ -90,11 +89,8 @@ func (c *Credentials) refresh() error {
 	return nil
 }
 
-// verify checks that a certificate is this cluster's, and has a name unless that is empty. It ignores the dates: a node
-// that was off past its expiry, or whose clock is wrong, must reach the others to be put right. Revocation is what bars a node.
 func (c *Credentials) verify(leaf *x509.Certificate, name string) error {
-	_, err := leaf.Verify(x509.VerifyOptions{Roots: c.roots, DNSName: name, CurrentTime: leaf.NotBefore})
-	return err
+	return c.trust.Load().verify(leaf, name)
 }
 
 func (c *Credentials) current() *tls.Certificate {
@@ -141,7 +137,6 @@ func (c *Credentials) ListenTLS(roles ...NodeRole) *tls.Config {
 func (c *Credentials) DialTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:           tls.VersionTLS13,
-		RootCAs:              c.roots,
 		InsecureSkipVerify:   true, //nolint:gosec // VerifyConnection does all that it would, but for the dates
 		VerifyConnection:     func(state tls.ConnectionState) error { return c.verify(state.PeerCertificates[0], ServerName) },
 		ServerName:           ServerName,
@@ -164,19 +159,5 @@ func pool(authorityPEM []byte) (*x509.CertPool, error) {
 	if !roots.AppendCertsFromPEM(authorityPEM) {
 		return nil, errors.New("no certificate found; give the cluster's " + AuthorityFile)
 	}
-	return roots, nil
-}
-
-func timelessPool(authorityPEM []byte) (*x509.CertPool, error) {
-	block, _ := pem.Decode(authorityPEM)
-	if block == nil {
-		return nil, errors.New("no certificate found in " + AuthorityFile + "; copy it from another node")
-	}
-	authority, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
-		return nil, fmt.Errorf("reading %s: %w", AuthorityFile, err)
-	}
-	roots := x509.NewCertPool()
-	roots.AddCert(timeless(authority))
 	return roots, nil
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 // Term is when a certificate is good.
 type Term struct {
 	From, Until time.Time
+	// Keys names the authority that signed it, and those that its node trusts. It is empty from a gateway of an earlier release.
+	Keys string
 }
 
 // Due reports whether a certificate should be replaced: half its life has gone, or it would refuse a device that has no clock.
@@ -31,16 +34,30 @@ func (t Term) Next(now time.Time) time.Time {
 // Term returns the present certificate's.
 func (c *Credentials) Term() Term {
 	leaf := c.current().Leaf
-	return Term{leaf.NotBefore, leaf.NotAfter}
+	return Term{leaf.NotBefore, leaf.NotAfter, stamp(leaf.AuthorityKeyId, c.trust.Load().roots)}
 }
 
 // Accept saves what Authority.Extend made of this node's certificate. It ignores one that is no improvement.
+// If the certificates of authorities follow it, the node trusts those from now on.
 func (c *Credentials) Accept(der []byte) error {
+	given, err := x509.ParseCertificates(der)
+	if err != nil || len(given) == 0 {
+		return errors.Join(errors.New("the renewed certificate cannot be read"), err)
+	}
+	var authorities []byte
+	for _, root := range given[1:] {
+		authorities = append(authorities, certificatePEM(root.Raw)...)
+	}
+	if authorities != nil {
+		if err := c.Trust(authorities); err != nil {
+			return err
+		}
+	}
 	key, err := x509.MarshalPKCS8PrivateKey(c.current().PrivateKey)
 	if err != nil {
 		return err
 	}
-	pair := append(certificatePEM(der), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
+	pair := append(certificatePEM(given[0].Raw), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
 	renewed, err := tls.X509KeyPair(pair, pair)
 	if err == nil {
 		err = c.verify(renewed.Leaf, "")
@@ -48,7 +65,7 @@ func (c *Credentials) Accept(der []byte) error {
 	if err != nil {
 		return fmt.Errorf("checking the renewed certificate: %w", err)
 	}
-	if old := c.Term(); !renewed.Leaf.NotAfter.After(old.Until) && !renewed.Leaf.NotBefore.Before(old.From) {
+	if old := c.Term(); authorities == nil && !renewed.Leaf.NotAfter.After(old.Until) && !renewed.Leaf.NotBefore.Before(old.From) {
 		return nil
 	}
 	return durable.WriteFile(c.path, pair)

@@ -5,12 +5,13 @@ import (
 	"crypto/x509"
 	"encoding/hex"
 	"encoding/json"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 
 	"northmere.example/rebound/internal/cluster/identity"
 )
@@ -59,9 +60,26 @@ func saveSecrets(dir string, secrets Secrets) error {
 	return writeJSON(filepath.Join(dir, secretsFile), secrets)
 }
 
+// ReplaceKeys gives the server in dir the authority and the devices' secret that are now in use.
+func ReplaceKeys(dir string, present Secrets) error {
+	secretsMu.Lock()
+	defer secretsMu.Unlock()
+	secrets, err := LoadSecrets(dir)
+	if err != nil {
+		return err
+	}
+	secrets.Authority, secrets.Devices = present.Authority, present.Devices
+	return saveSecrets(dir, secrets)
+}
+
+// secretsMu keeps a server's two changes to its secrets from undoing each other.
+var secretsMu sync.Mutex
+
 // Settle records that the server in dir has become part of a cluster, after which it never founds another.
 // It removes a restore's data, and gives checksums to the files of an earlier release.
 func Settle(dir string, cluster uint64) error {
+	secretsMu.Lock()
+	defer secretsMu.Unlock()
 	config, err := LoadConfig(dir)
 	if err == nil && config.Checksum == "" {
 		err = saveConfig(dir, config)
@@ -90,10 +108,8 @@ func CheckAuthority(dir string) error {
 	if err != nil {
 		return err
 	}
-	if block, _ := pem.Decode(data); block != nil {
-		if certificate, err := x509.ParseCertificate(block.Bytes); err == nil && certificate.CheckSignatureFrom(certificate) == nil {
-			return nil
-		}
+	if all, err := identity.ParseCertificates(data); err == nil && !slices.ContainsFunc(all, func(c *x509.Certificate) bool { return c.CheckSignatureFrom(c) != nil }) {
+		return nil
 	}
 	return fmt.Errorf("%s is damaged; copy it from another node", path)
 }

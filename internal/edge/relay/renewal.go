@@ -10,16 +10,17 @@ import (
 )
 
 // termEvery is how often a gateway says when its certificate ends. Servers judge whether it is due, so the gateway's clock plays no part.
-const termEvery = 10 * time.Second
+const termEvery = 3 * time.Second
 
 // term is an identity.Term, in seconds from 1970.
 type term struct {
-	From  int64 `wire:"1"`
-	Until int64 `wire:"2"`
+	From  int64  `wire:"1"`
+	Until int64  `wire:"2"`
+	Keys  string `wire:"1060,since5"`
 }
 
 // Renewer is given the certificate with which a gateway connected, and the term of the one that it has now.
-// It returns a new certificate in DER, or nil.
+// It returns what identity.Credentials.Accept takes, or nil.
 type Renewer func(*x509.Certificate, identity.Term) []byte
 
 // SetRenewer must be called before Serve.
@@ -33,7 +34,7 @@ func (s *serverStream) termDue() *term {
 	}
 	s.toldTerm = time.Now()
 	held := credentials.Term()
-	return &term{held.From.Unix(), held.Until.Unix()}
+	return &term{held.From.Unix(), held.Until.Unix(), held.Keys}
 }
 
 func (g *gatewayStream) renew(held *term) {
@@ -41,7 +42,7 @@ func (g *gatewayStream) renew(held *term) {
 	if held == nil || !authenticated || g.hub.renew == nil {
 		return
 	}
-	if der := g.hub.renew(conn.ConnectionState().PeerCertificates[0], identity.Term{From: time.Unix(held.From, 0), Until: time.Unix(held.Until, 0)}); der != nil {
+	if der := g.hub.renew(conn.ConnectionState().PeerCertificates[0], identity.Term{From: time.Unix(held.From, 0), Until: time.Unix(held.Until, 0), Keys: held.Keys}); der != nil {
 		g.tell(func(m *downward) { m.Certificate = der })
 	}
 }

@@ -337,6 +337,11 @@ func (m *term) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(2, int64(m.Until))
 	}
+	if w.Has(5) {
+		if m.Keys != "" {
+			w.String(1060, string(m.Keys))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -347,6 +352,8 @@ func (m *term) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.From)
 		case 2:
 			wire.ReadInt(r, &m.Until)
+		case 1060:
+			wire.ReadString(r, &m.Keys)
 		default:
 			r.Skip()
 		}
@@ -357,6 +364,7 @@ func (m *term) ReadWire(r *wire.Reader) {
 func (m *term) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
+	wire.Zero(&m.Keys)
 }
 
 // WriteWire is for package wire.

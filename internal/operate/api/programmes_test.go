@@ -33,3 +33,4 @@ func (b *slowReads) SignOn(context.Context) (none schema.SignOn, _ error) { retu
 func (b *slowReads) BackupPolicy(context.Context) (none schema.BackupPolicy, _ error) {
 	return none, b.work()
 }
+func (b *slowReads) Keys(context.Context) (none schema.Keys, _ error) { return none, b.work() }

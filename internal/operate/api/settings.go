@@ -16,6 +16,8 @@ type Settings interface {
 	SetSignOn(ctx context.Context, by string, settings schema.SignOn) error
 	BackupPolicy(ctx context.Context) (schema.BackupPolicy, error)
 	SetBackupPolicy(ctx context.Context, by string, policy schema.BackupPolicy) error
+	Keys(ctx context.Context) (schema.Keys, error)
+	RotateKey(ctx context.Context, by string, step schema.KeyStep) error
 }
 
 // setting adds the routes with which an admin reads and replaces one.
@@ -30,6 +32,8 @@ func setting[T any](s *service, name, what string, get func(context.Context) (T,
 }
 
 func (s *service) routeSettings() {
+	answer(s, operation("GET /v1/cluster/keys", schema.RoleViewer, "keys", "Read how far the rotation of keys has come, and the authorities to trust"), plain(s.backend.Keys))
+	act(s, operation("POST /v1/cluster/keys", schema.RoleAdmin, "rotate-key", "Take a step in replacing the authority or the devices' secret"), onBehalf(s.backend.RotateKey))
 	setting(s, "notices", "the webhook for residents' notices", s.backend.NoticeWebhook, s.backend.SetNoticeWebhook,
 		func(hook *schema.NoticeWebhook) error { return checkURL("url", hook.URL, "https", "http") })
 	setting(s, "sign-on", "the settings of single sign-on", s.backend.SignOn, s.backend.SetSignOn, func(settings *schema.SignOn) error {

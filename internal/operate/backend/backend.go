@@ -14,7 +14,6 @@ import (
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/host"
-	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/fault"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -40,6 +39,8 @@ type Backend struct {
 	SampledHomes int
 	// GatewayCertificates, if set, returns when those end that gateways have failed to renew.
 	GatewayCertificates func() map[string]time.Time
+	// GatewayKeys returns the identity.Term.Keys that a gateway last told this server of.
+	GatewayKeys func(name string) string
 
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 	surveys      surveys
@@ -56,8 +57,6 @@ var _ api.Backend = (*Backend)(nil)
 
 // Now implements api.Operations.
 func (b *Backend) Now() time.Time { return b.Host.Clock.Now().Time() }
-
-func (b *Backend) deviceSecret() identity.Secret { return identity.Secret(b.Secrets.Devices) }
 
 // read returns what view finds in the control state, once that holds everything acknowledged so far,
 // and if the caller still has access then.

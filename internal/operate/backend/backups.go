@@ -53,7 +53,8 @@ func (b *Backend) SetBackupPolicy(ctx context.Context, by string, policy schema.
 
 // writeBackup writes one that is not encrypted.
 func (b *Backend) writeBackup(ctx context.Context, to io.Writer) error {
-	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: b.Secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
+	secrets, _ := b.PresentSecrets()
+	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
 		return err
 	}
 	return b.Server.Node.Backup(ctx, to)

@@ -29,7 +29,7 @@ func (b *Backend) AddMember(ctx context.Context, by string, newcomer schema.NewM
 	if err != nil {
 		return schema.Invitation{}, err
 	}
-	if _, err := b.Secrets.Issue(config); err != nil { // before anything is recorded
+	if _, err := b.issue(config); err != nil { // before anything is recorded
 		return schema.Invitation{}, schema.Errorf(schema.Invalid, "%v", err)
 	}
 	invitation := schema.Invitation{Name: newcomer.Name}
@@ -50,7 +50,7 @@ func (b *Backend) invite(ctx context.Context, by string, config setup.Config) (t
 	if config.Invitation, err = b.newestInvitation(ctx, config.Name); err != nil {
 		return "", err
 	}
-	node, err := b.Secrets.Issue(config)
+	node, err := b.issue(config)
 	if err != nil {
 		return "", err
 	}

@@ -90,7 +90,7 @@ func (b *Backend) tellOf(ctx context.Context, e control.News) error {
 	if err != nil {
 		return err
 	}
-	var touched control.HomeSet
+	var touched control.RowSet
 	now := b.Host.Clock.Now().Minute()
 	for _, id := range e.Shards {
 		var homes []string

@@ -151,6 +151,7 @@ func writeChores(p page, c backup.Contents) {
 	p.line("Once it runs:")
 	p.line("  Those under Access have their tokens again, but for %s, who has a new one. Remove any who have left since.", control.FirstAdmin)
 	p.line("  Repeat the imports, the revocations of devices and the removals of gateways made since the backup.")
+	p.line("  Statements issued since the backup are lost, and the keys are the backup's. The webhook for residents' notices is off.")
 	if len(c.Cutting) > 0 {
 		p.line("  An event that had begun goes on. Cancel it again if it was cancelled since.")
 	}

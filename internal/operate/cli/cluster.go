@@ -26,7 +26,7 @@ func newClusterCommand() *cobra.Command {
 		}),
 		confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
 		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(), newFinishUpgradeCommand(),
-		newSetTimeCommand(), newTrustClocksCommand(),
+		newSetTimeCommand(), newTrustClocksCommand(), newKeysCommand(), newRotateCommand(),
 		remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
 		remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
 			return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")

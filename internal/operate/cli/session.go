@@ -145,9 +145,12 @@ func required(command *cobra.Command, flags ...string) *cobra.Command {
 	return command
 }
 
+func profilePath(command *cobra.Command) string {
+	return cmp.Or(command.Flags().Lookup("profile").Value.String(), os.Getenv("REBOUND_PROFILE"), defaultProfile)
+}
+
 func connect(command *cobra.Command) (*session, error) {
-	flags := command.Flags()
-	path := cmp.Or(flags.Lookup("profile").Value.String(), os.Getenv("REBOUND_PROFILE"), defaultProfile)
+	flags, path := command.Flags(), profilePath(command)
 	config, err := client.LoadConfig(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no profile at %s; name yours with --profile or REBOUND_PROFILE, or start a cluster with 'rebound dev'", path)

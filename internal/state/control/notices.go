@@ -25,14 +25,14 @@ type notices struct {
 	failure      string           `wire:"6"`
 }
 
-// HomeSet has a bit for each position in the directory.
-type HomeSet []byte
+// RowSet has a bit for each position in one of the directory's tables.
+type RowSet []byte
 
 // Has reports whether a position is in the set.
-func (s HomeSet) Has(at int32) bool { return int(at/8) < len(s) && s[at/8]&(1<<(at%8)) != 0 }
+func (s RowSet) Has(at int32) bool { return int(at/8) < len(s) && s[at/8]&(1<<(at%8)) != 0 }
 
 // Set puts a position in the set, or takes it out.
-func (s *HomeSet) Set(at int32, in bool) {
+func (s *RowSet) Set(at int32, in bool) {
 	*s = append(*s, make([]byte, max(0, int(at)/8+1-len(*s)))...)
 	if (*s)[at/8] &^= 1 << (at % 8); in {
 		(*s)[at/8] |= 1 << (at % 8)
@@ -45,8 +45,8 @@ type Briefing struct {
 	// End is the latest that any home has been told.
 	End protocol.Minute `wire:"2"`
 	// Told have been told that they are in it, and not since that they are free. Those that are Stale have an earlier End.
-	Told  HomeSet `wire:"3"`
-	Stale HomeSet `wire:"4"`
+	Told  RowSet `wire:"3"`
+	Stale RowSet `wire:"4"`
 }
 
 // SetNoticeWebhook names the receiver, or with no URL turns it off.

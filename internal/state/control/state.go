@@ -90,6 +90,7 @@ type State struct {
 	notices notices `wire:"1061,since5"`
 	signOn  signOn  `wire:"1062,since5"`
 	backups backups `wire:"1063,since5"`
+	keys    keys    `wire:"1064,since5"`
 
 	nodes          table[node, *node] `wire:"17"`
 	lastInvitation uint64             `wire:"18"`

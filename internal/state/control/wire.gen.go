@@ -67,6 +67,9 @@ func WireMessages() []wire.Message {
 		new(Revise),
 		new(Revoke),
 		new(RevokeNode),
+		new(Ring),
+		new(RotateKey),
+		new(SawPasswords),
 		new(Series),
 		new(SetBackupPolicy),
 		new(SetFreeze),
@@ -120,6 +123,7 @@ func WireMessages() []wire.Message {
 		new(homeRow),
 		new(homeSources),
 		new(imports),
+		new(keys),
 		new(lane),
 		new(mark),
 		new(node),
@@ -443,6 +447,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *RotateKey:
+		w.Needs(5, "RotateKey", func() {
+			at := w.Begin(1072)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *SawPasswords:
+		w.Needs(5, "SawPasswords", func() {
+			at := w.Begin(1073)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -707,6 +723,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1071:
 			m := new(TookBackup)
+			*v = m
+			r.Member(m)
+		case 1072:
+			m := new(RotateKey)
+			*v = m
+			r.Member(m)
+		case 1073:
+			m := new(SawPasswords)
 			*v = m
 			r.Member(m)
 		default:
@@ -3098,6 +3122,130 @@ func (m *RevokeNode) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Ring) WriteWire(w *wire.Writer) {
+	if len(m.Old) > 0 {
+		w.Bytes(1, m.Old)
+	}
+	if len(m.New) > 0 {
+		w.Bytes(2, m.New)
+	}
+	if m.Switched {
+		w.Bool(3, bool(m.Switched))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Ring) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.Old)
+		case 2:
+			wire.ReadBytes(r, &m.New)
+		case 3:
+			wire.ReadBool(r, &m.Switched)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Ring) ClearWire() {
+	wire.Zero(&m.Old)
+	wire.Zero(&m.New)
+	wire.Zero(&m.Switched)
+}
+
+// WriteWire is for package wire.
+func (m *RotateKey) WriteWire(w *wire.Writer) {
+	if m.Key != "" {
+		w.String(1, string(m.Key))
+	}
+	if m.Step != "" {
+		w.String(2, string(m.Step))
+	}
+	if m.Force {
+		w.Bool(3, bool(m.Force))
+	}
+	if m.From != "" {
+		w.String(4, string(m.From))
+	}
+	if len(m.Present) > 0 {
+		w.Bytes(5, m.Present)
+	}
+	if len(m.Fresh) > 0 {
+		w.Bytes(6, m.Fresh)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *RotateKey) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Key)
+		case 2:
+			wire.ReadString(r, &m.Step)
+		case 3:
+			wire.ReadBool(r, &m.Force)
+		case 4:
+			wire.ReadString(r, &m.From)
+		case 5:
+			wire.ReadBytes(r, &m.Present)
+		case 6:
+			wire.ReadBytes(r, &m.Fresh)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *RotateKey) ClearWire() {
+	wire.Zero(&m.Key)
+	wire.Zero(&m.Step)
+	wire.Zero(&m.Force)
+	wire.Zero(&m.From)
+	wire.Zero(&m.Present)
+	wire.Zero(&m.Fresh)
+}
+
+// WriteWire is for package wire.
+func (m *SawPasswords) WriteWire(w *wire.Writer) {
+	if m.Rotation != 0 {
+		w.Uint(1, uint64(m.Rotation))
+	}
+	if len(m.Devices) > 0 {
+		for i := range m.Devices {
+			w.String(2, string(m.Devices[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SawPasswords) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Rotation)
+		case 2:
+			next := wire.Next(r, &m.Devices)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SawPasswords) ClearWire() {
+	wire.Zero(&m.Rotation)
+	wire.Zero(&m.Devices)
+}
+
+// WriteWire is for package wire.
 func (m *Series) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3878,6 +4026,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Leave(1063, at)
 		}
 	}
+	if w.Has(5) {
+		{
+			at := w.Enter(1064)
+			m.keys.WriteWire(w)
+			w.Leave(1064, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4065,6 +4220,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.backups.ReadWire(r)
 			r.Leave(end)
+		case 1064:
+			end := r.Enter()
+			m.keys.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4117,6 +4276,7 @@ func (m *State) ClearWire() {
 	m.notices.ClearWire()
 	m.signOn.ClearWire()
 	m.backups.ClearWire()
+	m.keys.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -6162,6 +6322,50 @@ func (m *imports) ClearWire() {
 	wire.Zero(&m.last)
 	wire.Zero(&m.skipping)
 	wire.Zero(&m.skips)
+}
+
+// WriteWire is for package wire.
+func (m *keys) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.authority.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.devices.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if len(m.moved) > 0 {
+		w.Bytes(3, m.moved)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *keys) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.authority.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.devices.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadBytes(r, &m.moved)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *keys) ClearWire() {
+	m.authority.ClearWire()
+	m.devices.ClearWire()
+	wire.Zero(&m.moved)
 }
 
 // WriteWire is for package wire.

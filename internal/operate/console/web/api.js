@@ -196,6 +196,10 @@ export const noticeWebhook = () => call('GET', '/settings/notices');
 export const backupPolicy = () => call('GET', '/settings/backups');
 /** @type {(name: string, settings: object, conditions: Conditions) => Promise<void>} */
 export const setSetting = (name, settings, conditions) => change('PUT', path`/settings/${name}`, conditions, settings);
+/** @type {() => Promise<API.Keys>} */
+export const keys = () => call('GET', '/cluster/keys');
+/** @type {(step: API.KeyStep, requestID: string) => Promise<void>} */
+export const rotateKey = (step, requestID) => change('POST', '/cluster/keys', { requestID, version: undefined }, step);
 /** @type {() => Promise<API.Operator[]>} */
 export const operators = () => call('GET', '/operators');
 /** @type {(name: string, conditions: Conditions) => Promise<void>} */
@@ -208,8 +212,13 @@ export const recordPage = (event, kind, after) => request('GET', path`/record/pa
 
 /** Saves an export, once all of it has arrived. @param {string} target @param {string} name */
 export async function download(target, name) {
+  save(await request('GET', target, response => response.blob()), name);
+}
+
+/** @param {Blob} content @param {string} name */
+export function save(content, name) {
   const link = document.createElement('a');
-  link.href = URL.createObjectURL(await request('GET', target, response => response.blob()));
+  link.href = URL.createObjectURL(content);
   link.download = name;
   link.click();
   URL.revokeObjectURL(link.href);

@@ -157,5 +157,5 @@ export function pairedBars({ unit, looks, groups }) {
     groups.map(({ label, title, values }, i) => svg('g', { transform: `translate(${margin.left + (i + 0.1) * pitch})` },
       svg('title', {}, [`${title}, ${label}`, ...values.map((value, k) => `${looks[k].name}: ${number(value, digits + 1)} ${unit}`)].join('\n')),
       values.map((value, k) => svg(`rect.area.${looks[k].look}`, { x: k * bar, width: bar, y: y(Math.max(0, value)), height: Math.abs(y(value) - y(0)) })),
-      i % Math.ceil(labelWidth / pitch) === 0 && svg('text.middle', { x: 0.4 * pitch, y: bottom + 17 }, label))));
+      i % Math.ceil(labelWidth / pitch) === 0 && margin.left + i * pitch + labelWidth / 2 < width && svg('text.middle', { x: 0.4 * pitch, y: bottom + 17 }, label))));
 }

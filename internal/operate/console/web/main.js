@@ -37,7 +37,7 @@ const routes = [
   [/^\/week$/, week, 'live'],
   [/^\/capacity$/, capacity, 'live'],
   [/^\/season$/, season],
-  [/^\/settings$/, settings],
+  [/^\/settings$/, settings, 'live'],
   [/^\/residents$/, residents],
   [/^\/accounts\/(.+)$/, account],
   [/^\/events\/(.+)$/, event, 'live'],

@@ -13,6 +13,9 @@ const looks = [{ name: 'Promised', look: 'allowance' }, { name: 'Delivered', loo
 /** @param {string} name @param {string} text @param {() => unknown} onclick */
 const billing = (name, text, onclick) => control(name, text, onclick, hasRole('billing', 'admin') ? '' : 'billing');
 
+/** @param {number} value kWh */
+const energy = value => (value < 1e6 ? kwh(value) : `${number(value / 1000)} MWh`);
+
 /** @param {URLSearchParams} query */
 export async function season(query) {
   const programmes = await api.programmes();
@@ -32,12 +35,12 @@ export async function season(query) {
       field('Programme', select('programme', programmes.map(each => [each.name ?? '', each.name ?? '']), name)),
       field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last })),
       h('button.primary', {}, 'Show')),
-    h('div.tiles', {},
+    h('div.tiles.long', {},
       tile('Final events', number(events.filter(each => each.final && each.measured).length), report.pending ? `${number(report.pending)} more not yet final, and in no total` : 'none is waiting'),
-      tile('Promised', kwh(report.promised_kwh)),
-      tile('Delivered', kwh(report.delivered_kwh), `${percent(report.delivered_kwh, report.promised_kwh)} of what was promised`),
-      tile('Settled', kwh(report.settled_kwh), `${count(report.rows, 'row')}, ${count(report.overrides, 'override')}`),
-      tile('Earned', money(report.amount, currency))),
+      tile('Promised', energy(report.promised_kwh)),
+      tile('Delivered', energy(report.delivered_kwh), `${percent(report.delivered_kwh, report.promised_kwh)} of what was promised`),
+      tile('Settled', energy(report.settled_kwh), `${count(report.rows, 'row')}, ${count(report.overrides, 'override')}`),
+      tile(`Earned, ${currency}`, money(report.amount, '').trim())),
     comparison(events),
     panel('Statements',
       [h('span', {}, 'Draft of this period'), ...exportButtons(`${api.path`/programmes/${name}/accounts`}?${period}&`, `draft-${name}`),

@@ -1,4 +1,4 @@
-// What an admin sets once: single sign-on, residents' notices and backups.
+// What an admin sets once: single sign-on, residents' notices, backups and the cluster's keys.
 
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
@@ -35,17 +35,17 @@ function editor(name, title, version, fields, propose) {
 }
 
 export async function settings() {
-  const [signOn, notices, backups, operators] = await Promise.all([api.signOnSettings(), api.noticeWebhook(), api.backupPolicy(), api.operators()]);
+  const [signOn, notices, backups, keys, operators] = await Promise.all([api.signOnSettings(), api.noticeWebhook(), api.backupPolicy(), api.keys(), api.operators()]);
   const people = [...(signOn.sessions ?? []).map(each => ({ ...each, by: 'single sign-on' })), ...operators.map(each => ({ ...each, by: 'token' }))];
   return [
     heading('Settings', 'Who may get in, who is told of events, and how the data is kept.'),
     h('div.columns.even', {},
-      h('div.stack', {}, signOnPanel(signOn), noticesPanel(notices), backupsPanel(backups)),
+      h('div.stack', {}, signOnPanel(signOn), noticesPanel(notices), backupsPanel(backups), keysPanel(keys)),
       panel('Access now', '', table(people, {
         Name: each => h('span.prose', {}, each.name),
         Role: each => badge(each.role),
         By: each => each.by,
-        Until: each => (each.expires ? moment(each.expires) : 'removed'),
+        Ends: each => (each.expires ? moment(each.expires) : 'never'),
         ' ': each => control('button.small', 'End…', () => confirmAction({
           title: `End the access of ${each.name}`,
           grave: true,
@@ -106,4 +106,31 @@ function backupsPanel(old) {
       Schedule: old.every_hours ? `every ${count(old.every_hours, 'hour')}, keeping ${old.keep}` : 'none',
       'Last, verified': old.last ? `${moment(old.last.taken)}, ${number(old.last.bytes / 1e6, 1)} MB in ${old.last.path} on ${old.last.server}` : false,
     }), failing(old.failure));
+}
+
+/** @param {API.Keys} keys */
+function keysPanel({ authority, ca_pem: trusted, nodes_behind: behind, devices, devices_moved: moved, devices_behind: unmoved }) {
+  /** @param {API.KeyStep['key']} key @param {API.KeyStep['step']} step @param {string} verb @param {string} consequences */
+  const button = (key, step, verb, consequences) => control('button.small', `${verb}…`, () => confirmAction({
+    title: key === 'authority' ? 'The certificate authority' : 'The secret behind devices’ passwords',
+    grave: step !== 'begin',
+    prepare: async (_, requestID) => ({ consequences: h('p', {}, consequences), verb, act: () => api.rotateKey({ key, step }, requestID) }),
+  }));
+  /** @param {Content[]} content */
+  const row = (...content) => h('div.actions', {}, ...content);
+  const save = h('button.small', { type: 'button', onclick: () => api.save(new Blob([trusted]), 'ca.pem') }, 'Save ca.pem');
+  return panel('The cluster’s keys', save, facts({
+    Authority: {
+      steady: row('steady', button('authority', 'begin', 'Begin a rotation', 'A new authority is made and trusted beside the old, which goes on signing. Nothing is cut off.')),
+      trusting: row('both are trusted', button('authority', 'switch', 'Switch', 'Any device, profile or browser that lacks the present ca.pem will be unable to connect. That includes this browser.'),
+        button('authority', 'back', 'Abandon', 'The new authority is dropped.')),
+      switched: row('the new one signs', button('authority', 'finish', 'Finish', 'The old authority is refused for good. Take a backup afterwards.'),
+        button('authority', 'back', 'Go back', 'The old authority signs again.')),
+    }[authority],
+    'Yet to follow': behind?.join(', ') ?? false,
+    'Devices’ secret': devices === 'steady'
+      ? row('steady', button('devices', 'begin', 'Begin a rotation', 'Exports give new passwords from now on. The old ones work until you finish.'))
+      : row(`${number(moved)} moved, ${number(unmoved)} to go`, button('devices', 'finish', 'Finish', 'Old passwords are refused for good. Take a backup afterwards.'),
+        button('devices', 'back', 'Abandon', 'New passwords are refused for good.')),
+  }));
 }

@@ -1,0 +1,61 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/state/control"
+)
+
+const keysCheck = time.Second
+
+// followKeys keeps the server's files in step with rotations, until ctx ends.
+func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
+	var followed [][]byte
+	for clock.Sleep(ctx, keysCheck) {
+		var rotated bool
+		b.Host.PeekControl(func(s *control.State) {
+			authority, devices := s.Rings()
+			rotated = authority.Old != nil || devices.Old != nil
+		})
+		// A replica that is still replaying its log would take the files back.
+		if !rotated || !b.Host.Ready() || followed == nil && b.Host.Sync(ctx, host.ControlGroup) != nil {
+			continue
+		}
+		err := b.RecordSightings(ctx)
+		secrets, accepted := b.PresentSecrets()
+		if wanted := append(slices.Clip(accepted), secrets.Devices); !slices.EqualFunc(wanted, followed, bytes.Equal) {
+			if err = n.takeKeys(secrets, accepted); err == nil {
+				followed = wanted
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			n.log.Warn("could not follow the rotation of a key; will try again", "error", err)
+		}
+	}
+}
+
+// takeKeys writes the files in an order that lets the server start again after any of them.
+func (n *node) takeKeys(secrets setup.Secrets, accepted [][]byte) error {
+	authorities, err := identity.ParseAuthorities(accepted...)
+	if err != nil {
+		return err
+	}
+	if err := n.credentials.Trust(authorities.CertificatesPEM()); err != nil {
+		return err
+	}
+	if err := setup.ReplaceKeys(n.dir, secrets); err != nil {
+		return err
+	}
+	if n.certificates.follow(authorities); n.credentials.Term().Keys == authorities.Stamp() {
+		return nil
+	}
+	return n.certificates.renew()
+}

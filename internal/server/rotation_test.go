@@ -1,0 +1,132 @@
+package server_test
+
+import (
+	"bytes"
+	"crypto/tls"
+	"encoding/base64"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/client"
+	"northmere.example/rebound/device/link"
+	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/schema"
+)
+
+// admits reports whether a node takes a device's password, from a device that trusts some authorities.
+func (u *utility) admits(node *local.Process, c schema.Credential) bool {
+	dialer := must(link.NewDialer(link.Config{TLS: must(identity.TrustTLS([]byte(u.Profile.CAPEM), ""))(u), Gateways: []string{node.MQTT}}))(u)
+	defer dialer.Close()
+	d, refused := open(dialer, c), false
+	u.eventually("the device is answered", func() bool {
+		d.send(func() { d.report.AskTime, refused = 1, d.refused })
+		return refused || d.told.Load()
+	})
+	return !refused
+}
+
+func (u *utility) trustedBy(node *local.Process, authorities string) bool {
+	conn, err := (&tls.Dialer{Config: must(identity.TrustTLS([]byte(authorities), identity.GatewayName))(u)}).DialContext(u.ctx, "tcp", node.MQTT)
+	return err == nil && conn.Close() == nil
+}
+
+func TestTheAuthorityIsReplacedWhileNodesComeAndGo(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3, Gateways: 1})
+	u.load()
+	old, oldKey := u.Profile.CAPEM, must(setup.LoadSecrets(u.Servers()[0].Dir))(t).Authority
+	// step goes through the command line, which keeps its profile's trust up to date.
+	step := func(name string) string {
+		var said bytes.Buffer
+		cli.Run(u.ctx, []string{"cluster", "rotate", "authority", name, "--yes", "--profile", u.ProfilePath()}, nil, &said, &said)
+		u.Profile = must(client.LoadConfig(u.ProfilePath()))(t)
+		u.admin = u.via(u.Servers()...)
+		return said.String()
+	}
+	settle := func() {
+		u.eventually("every node follows", func() bool { return len(must(u.admin.Keys(u.ctx))(t).NodesBehind) == 0 })
+	}
+	expect := func(said, want string) {
+		if t.Helper(); !strings.Contains(said, want) {
+			t.Fatalf("it said %q, want %q", said, want)
+		}
+	}
+	expect(step("finish"), "does not follow")
+	absent := u.Servers()[2]
+	absent.Kill()
+	expect(step("begin"), "trusting both")
+	expect(step("switch"), absent.Name)
+	u.check(absent.Start())
+	settle()
+	if !u.trustedBy(absent, old) {
+		t.Error("before the switch, a device that has only the old authority is cut off")
+	}
+
+	expect(step("switch"), "the new one signs")
+	u.Servers()[1].Kill() // perhaps between its files
+	u.check(u.Servers()[1].Start())
+	must(u.Add(u.ctx, "late", identity.Gateway))(t)
+	settle()
+	expect(step("finish"), "just the present authority")
+	settle()
+
+	for _, node := range u.Nodes() {
+		node.Kill()
+	}
+	for _, node := range u.Nodes() {
+		u.check(node.Start())
+	}
+	u.check(u.WaitReady(u.ctx))
+	u.connect(u.Nodes()...)
+	var backup bytes.Buffer
+	u.check(u.admin.Backup(u.ctx, &backup))
+	header, _, _ := bytes.Cut(backup.Bytes(), []byte("\n"))
+	if bytes.Contains(header, []byte(base64.StdEncoding.EncodeToString(oldKey))) || bytes.Equal(must(setup.LoadSecrets(absent.Dir))(t).Authority, oldKey) {
+		t.Error("a backup or a server still goes by the old key")
+	}
+	for _, node := range u.Nodes() {
+		if u.trustedBy(node, old) || must(identity.ParseAuthority(oldKey))(t).Is(must(os.ReadFile(filepath.Join(node.Dir, identity.AuthorityFile)))(t)) {
+			t.Errorf("%s still has the old authority", node.Name)
+		}
+	}
+}
+
+func TestOldPasswordsWorkUntilTheSecretsRotationIsFinished(t *testing.T) {
+	t.Parallel()
+	u := simulated(t, 3)
+	u.load()
+	passwords := func() (all []schema.Credential) {
+		u.check(u.admin.Credentials(u.ctx, schema.CredentialsRequest{}, func(c schema.Credential) error { all = append(all, c); return nil }))
+		return all
+	}
+	step := func(name string, force bool) error {
+		return u.admin.RotateKey(u.ctx, schema.KeyStep{Key: schema.KeyDevices, Step: name, Force: force})
+	}
+	old, node := passwords(), u.Servers()[1]
+	u.check(step(schema.StepBegin, false))
+	fresh := passwords()
+	if fresh[0] == old[0] || !u.admits(node, old[0]) || !u.admits(node, fresh[1]) {
+		t.Fatal("in the overlap, the old and the new passwords are not both good")
+	}
+	for _, c := range fresh[2:] {
+		u.admits(u.Servers()[2], c)
+	}
+	u.eventually("only the first device is behind", func() bool {
+		return slices.Equal(must(u.admin.Keys(u.ctx))(t).SomeBehind, []string{old[0].Device})
+	})
+	u.expect(schema.Conflict, step(schema.StepBack, false))
+	u.expect(schema.Conflict, step(schema.StepFinish, false))
+	u.check(step(schema.StepFinish, true))
+	node.Kill()
+	u.check(node.Start())
+	u.check(u.WaitReady(u.ctx))
+	if u.admits(node, old[0]) || u.admits(u.Servers()[0], old[1]) || !u.admits(node, fresh[0]) || !slices.Equal(passwords(), fresh) {
+		t.Error("afterwards, it is not the new passwords alone that are good")
+	}
+}
