@@ -6,9 +6,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/live"
@@ -17,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/verify/sim/virtual"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/scenarios"
+	"northmere.example/rebound/schema"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -77,12 +80,32 @@ func runDemo(ctx context.Context, stdout io.Writer, out string) error {
 	return verdict(result)
 }
 
-func consoleLink(ctx context.Context, cluster *local.Cluster) (string, error) {
+// furnish gives the practice fleet a programme and account numbers, and returns a link to its console.
+func furnish(ctx context.Context, cluster *local.Cluster, w *world.World) (string, error) {
 	admin, err := cluster.Client(cluster.Servers()...)
 	if err != nil {
 		return "", err
 	}
 	defer admin.Close()
+	accounts, number := []byte("home_id,account_number\n"), 100_000
+	err = admin.Homes(ctx, func(home schema.HomeRow) error {
+		accounts, number = fmt.Appendf(accounts, "%s,%d\n", home.ID, number), number+1
+		return nil
+	})
+	if err == nil {
+		_, err = admin.ImportFleet(ctx, map[string][]byte{schema.TableHomes: accounts}, schema.ImportOptions{Confirm: true})
+	}
+	if err != nil {
+		return "", err
+	}
+	first := localtime.StartOfDay(time.Date(w.Start.Time().Year(), w.Start.Time().Month(), 1, 0, 0, 0, 0, time.UTC), w.Location)
+	winter := schema.Programme{
+		Name: "winter", From: first, Until: first.AddDate(0, 3, 0), Currency: "USD", RatePerKWh: "0.55",
+		MaxEvents: 40, MaxHours: 120, MaxEventsPerDay: 4, MaxHoursPerDay: 12,
+	}
+	if err := admin.SetProgramme(ctx, winter); err != nil {
+		return "", err
+	}
 	return admin.ConsoleLink(ctx)
 }
 
@@ -93,7 +116,9 @@ func runLivingFleet(ctx context.Context, stdout io.Writer, out string) error {
 	}
 	_, _, err = live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout, Started: func(cluster *local.Cluster) {
 		fmt.Fprintf(stdout, "\nThe clock runs %g times as fast as life. Press Ctrl-C to stop.\n", w.Run.Speedup)
-		if link, err := consoleLink(ctx, cluster); err == nil {
+		if link, err := furnish(ctx, cluster, w); err != nil {
+			fmt.Fprintln(stdout, "It could not be given its programme:", err)
+		} else {
 			fmt.Fprintf(stdout, "Console: %s (its certificate is the cluster's own)\n", link)
 		}
 		fmt.Fprintf(stdout, "A link works once, within five minutes. For another: %s console --profile %s\n", os.Args[0], cluster.ProfilePath())

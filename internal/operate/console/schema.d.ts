@@ -63,6 +63,8 @@ declare namespace API {
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; needs_confirming?: NeedsConfirming; notes?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; skipped_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
   interface Issue { from?: string; programme: string; shown_amount?: string; until: string }
+  interface KeyStep { force?: boolean; key: 'authority' | 'devices'; step: 'begin' | 'switch' | 'back' | 'finish' }
+  interface Keys { authority: 'steady' | 'trusting' | 'switched'; ca_pem: string; devices: 'steady' | 'switched'; devices_behind: number; devices_moved: number; nodes_behind?: string[] | null; some_behind?: string[] | null }
   interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
   interface Ledger { as_of: string; devices: DeviceState[] | null; events?: Event[] | null; forecast?: LedgerForecast[] | null; from: string; limits?: LedgerLimit[] | null; minutes: LedgerMinute[] | null; not_kept?: Gap[] | null; transformer: Transformer; until: string }
   interface LedgerForecast { from: string; load_kw: number; until: string }
