@@ -50,6 +50,8 @@ Provisional events are in no total. A draft that moved from hour to hour would b
 
 A peak booked for Friday has no plans on Tuesday. If only plans counted, Tuesday's call would take the home's last event. So booked events count too, in the order of their calls.
 
+Amendments were missed at first: an event that was moved by half an hour was refused, since the one that it replaced had used up the day.
+
 A home that has a plan stays in its event. Otherwise an extension past the day's hours would free every home at once, and act as a cancel. The extension is refused instead. That check runs before the command, so two extensions sent in the same moment could both pass it.
 
 ## The list of overrides

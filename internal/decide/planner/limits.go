@@ -13,6 +13,9 @@ func (s served) allowed(d *Device) served {
 	if use == nil {
 		return s
 	}
+	for i := range s.orders {
+		use = use.Without(s.orders[i].Replaces)
+	}
 	orders := slices.DeleteFunc(slices.Clone(s.orders), func(o Order) bool {
 		if o.Shed || o.End <= o.Start || !o.covers(s.position) {
 			return false

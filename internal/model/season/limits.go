@@ -120,3 +120,11 @@ func (u *Use) With(event protocol.EventID, cut grid.Span) *Use {
 	more.Add(event, cut, 0)
 	return more
 }
+
+// Without returns a Use that does not count an event. The receiver is left as it is.
+func (u *Use) Without(event protocol.EventID) *Use {
+	if !u.Has(event) {
+		return u
+	}
+	return &Use{u.Seasons, slices.DeleteFunc(slices.Clone(u.parts), func(p part) bool { return p.event == event })}
+}

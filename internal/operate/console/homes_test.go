@@ -224,6 +224,7 @@ func TestTheFrameInTheBrowser(t *testing.T) {
 		must(t, town.Admin.OptOut(t.Context(), "h1", schema.OptOut{From: status.Now.Add(7 * 24 * time.Hour), Until: status.Now.Add(14 * 24 * time.Hour)}))
 		_, err = town.Admin.Call(t.Context(), schema.Call{Name: long + long, Scope: schema.Scope{"east"}, Start: status.Now.Add(time.Hour), DurationMin: 60, AskKWPerHome: 0.2})
 		must(t, err)
+		must(t, town.Admin.SetProgramme(t.Context(), schema.Programme{Name: long[:60], From: status.Now.AddDate(0, -1, 0), Until: status.Now.AddDate(0, 1, 0), Currency: "USD", RatePerKWh: "0.55"}))
 		for _, width := range []int64{1400, 1280, 1200, 360} {
 			b.do(chromedp.EmulateViewport(width, 800))
 			fits := func(where string) {
@@ -233,7 +234,8 @@ func TestTheFrameInTheBrowser(t *testing.T) {
 			}
 			for _, screen := range [][2]string{
 				{"/plan", "Call this event"}, {"/", long + long}, {"/transformers", "t3"}, {"/transformers/t3", "Last night"}, {"/quality", "Data"}, {"/alarms", "critical ones"},
-				{"/record?event=2", "Settlement"}, {"/homes/h1", "Enrolment"}, {"/cluster", "Shards"}, {"/events/2", "Cancel event"},
+				{"/record?event=2", "Settlement"}, {"/homes/h1", "Enrolment"}, {"/season", "Statements"}, {"/week", "Booked"}, {"/capacity", "Firm"}, {"/residents?find=h", "closest"},
+				{"/cluster", "Shards"}, {"/events/2", "Cancel event"},
 			} {
 				b.visit(screen[0])
 				b.await("main", screen[1])
@@ -242,7 +244,10 @@ func TestTheFrameInTheBrowser(t *testing.T) {
 			b.click("button", "Extend")
 			b.await("dialog button:enabled", "Extend by")
 			fits("a dialog")
-			if width >= 1200 && !b.evaluate(`document.querySelector('header').scrollHeight < 60`) {
+			// It has one row of readouts and one of tabs, and the banners stick just below them.
+			const twoRows = `['header .readout', 'nav a'].every(row => new Set([...document.querySelectorAll(row)].map(each => each.offsetTop)).size === 1) &&
+				(header => header.scrollHeight <= header.offsetHeight && header.offsetHeight < 90)(document.querySelector('header'))`
+			if width >= 1200 && !b.evaluate(twoRows) {
 				t.Error("the header wraps")
 			}
 		}

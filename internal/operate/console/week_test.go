@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"filippo.io/age"
 	"github.com/chromedp/chromedp"
 
 	"northmere.example/rebound/client"
@@ -30,7 +31,7 @@ import (
 // A street on a clock that is fast enough for its peaks to become final.
 const street = `
 name: street
-run: {start: d1 08:00, end: d8 08:00, clock_speedup_x: 1500, servers: 1}
+run: {start: d1 03:00, end: d8 08:00, clock_speedup_x: 1500, servers: 1}
 grid:
   limit_x_nameplate: 1.5
   feeders: [{name: oak, home_mix: typical, transformers: [{count: 1, kva: 50, homes_each: 8}]}]
@@ -90,13 +91,14 @@ func (b browser) fillIn(pairs ...string) {
 }
 
 func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
+	t.Parallel()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
 	b, ctx := openBrowser(t, chromium), t.Context()
 	town := apitest.Run(t, street)
-	good(0, town.Admin.SetSignOn(ctx, startProvider(t, town.Profile.Servers[0]+"/")))(t)
+	provider := startProvider(t, town.Profile.Servers[0]+"/")
 	good(town.Admin.ImportFleet(ctx, map[string][]byte{schema.TableHomes: []byte("home_id,account_number\nh0,0041\nh1,0042\n")}, schema.ImportOptions{Confirm: true}))(t)
 	var mu sync.Mutex
 	heard := map[string]int{}
@@ -109,11 +111,23 @@ func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
 		}
 	}))
 	defer messaging.Close()
-	good(0, town.Admin.SetNoticeWebhook(ctx, schema.NoticeWebhook{URL: messaging.URL, Secret: "whsec_" + strings.Repeat("k", 32)}))(t)
+
+	b.do(chromedp.Navigate(town.Profile.Servers[0] + "/#/settings"))
+	b.signIn(town.Profile.Token)
+	for i, values := range [][]string{
+		{"issuer", provider.Issuer, "client_id", provider.ClientID, "client_secret", provider.ClientSecret, "ca_pem", provider.CAPEM, "roles", "dr-control=operator\ndr-billing = billing\ndr-calls=agent"},
+		{"url", messaging.URL},
+		{"keys", good(age.GenerateX25519Identity())(t).Recipient().String(), "hours", "24"},
+	} {
+		b.click(fmt.Sprintf("body:not(:has(dialog)) .stack .panel:nth-child(%d) button", i+1), "Change")
+		b.fillIn(values...)
+		b.click("dialog button", "Save")
+		b.await("body:not(:has(dialog)) main", values[1])
+	}
 
 	// The control room books the same peak on each day of the week.
-	b.do(chromedp.Navigate(town.Profile.Servers[0] + "/#/week"))
-	b.signOn("pia")
+	b.changeTo("pia")
+	b.click("nav a", "Week ahead")
 	b.click("button", "Book a series of peaks")
 	start := good(town.Admin.Status(ctx))(t).Now.Add(6 * time.Hour).In(good(time.LoadLocation("America/New_York"))(t))
 	b.fillIn("date", start.Format(time.DateOnly), "days", "7", "first", start.Format("15:00"), "second", "", "minutes", "60", "mw", "0.004")
@@ -184,6 +198,7 @@ func login(t *testing.T, town apitest.Town, settings schema.SignOn, port, name s
 }
 
 func TestSingleSignOnAdmitsOnlyThoseInItsGroups(t *testing.T) {
+	t.Parallel()
 	free := httptest.NewServer(nil)
 	free.Close()
 	settings, port, ctx := startProvider(t, free.URL+"/"), free.URL[strings.LastIndex(free.URL, ":")+1:], t.Context()

@@ -21,9 +21,15 @@ func (s *State) UseOf(home *Home, now protocol.Minute) *season.Use {
 func (s *State) Served(home *Home, now protocol.Minute) *season.Use {
 	use := &season.Use{Seasons: s.Seasons}
 	var ahead []*Event
+	var replaced []protocol.EventID // their cancels may come a moment after the events that take their places
+	for _, e := range s.Events {
+		if e.Replaces != 0 && e.Stage == Admitted {
+			replaced = append(replaced, e.Replaces)
+		}
+	}
 	for _, e := range s.Events {
 		switch {
-		case !s.limited(e):
+		case !s.limited(e) || slices.Contains(replaced, e.Event):
 		case slices.ContainsFunc(home.Devices, e.Planned.Has):
 			use.Add(e.Event, grid.Span(e.Cut()), now-2*protocol.Horizon)
 		case e.End > now && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):

@@ -75,8 +75,13 @@ timeline:
 			if home := must[schema.Home](t)(b.Home(ctx, "h0")); home.Season == nil || home.Season.Events != 1 || !slices.Equal(home.SparedFrom, []protocol.EventID{2}) {
 				t.Errorf("a home in the west has used %+v, and is spared %v", home.Season, home.SparedFrom)
 			}
+		case 18 * 60: // the event that it replaces must not count against it
+			moved := must[schema.ChangeResult](t)(b.Change(ctx, "ana", 3, schema.ChangeRequest{RequestID: "later", Amend: &schema.Amendment{Start: b.Now().Add(8*time.Hour + 30*time.Minute)}})).Event
+			if moved.AdmittedKWPerHome < 0.3 {
+				t.Errorf("the last event of the season, moved, is %s: %s", moved.Decision, moved.Reason)
+			}
 		case 30 * 60:
-			morning, evening, next := settledHomes(t, b, 1), settledHomes(t, b, 2), settledHomes(t, b, 3)
+			morning, evening, next := settledHomes(t, b, 1), settledHomes(t, b, 2), settledHomes(t, b, 4)
 			if len(morning) < 24 || len(evening) < 24 || len(next) < 48 || slices.ContainsFunc(morning, func(home string) bool { return slices.Contains(evening, home) }) {
 				t.Errorf("the morning had %q, the evening %q and the next day %d homes", morning, evening, len(next))
 			}
