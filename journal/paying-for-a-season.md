@@ -56,5 +56,5 @@ A home that has a plan stays in its event. Otherwise an extension past the day's
 
 ## The list of overrides
 
-It decoded every plan and acknowledgement to find them. Blocks that have an override are now written a second time with just those. OVERRIDES
+It decoded every plan and acknowledgement to find them. Blocks that have an override are now written a second time with just those. With 480 homes and 20,500 entries, the command took 21, 26 and 29 ms, against 56, 62 and 77 for a kind that still reads everything. That record was too small to show the 2 s that had been seen.
 A page still reads all that it is a part of, to count it. So for a large fleet the console lists one event at a time, and offers the rest as an export.

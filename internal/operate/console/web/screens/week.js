@@ -55,9 +55,8 @@ export async function week(query) {
         h('p.muted', {}, 'Each is on top of what is booked, and hours are alternatives. An outline marks an hour with a promise.')),
       panel('Booked', '', table(outlook.events, {
         Event: event => link(`/events/${event.id}`, eventName(event)),
-        When: event => `${day(event.call.start)}, ${clock(event.call.start)} to ${clock(event.end)}`,
-        '#Promised': event => h('span.wraps', {}, admittedRange(event)),
-        State: event => h('span.wraps', {}, eventBadges(event)),
+        When: event => h('span.wraps', {}, `${day(event.call.start)}, ${clock(event.call.start)} to ${clock(event.end)}`),
+        Promised: event => h('span.wraps', {}, admittedRange(event), h('br'), eventBadges(event)),
       }, 'Nothing is booked.'))),
   ];
 }
