@@ -100,10 +100,15 @@ func TestEachOfSeveralCancelledCutsLeavesThePlans(t *testing.T) {
 
 func TestCancelledCutLeavesThePlansOfAnEarlierOne(t *testing.T) {
 	frozenOrNot(t, func(t *testing.T, r *rig, obstruct func()) {
+		r.each(r.upgrade) // version 1 gets no plan for the later cut yet
+		r.run(1)
 		r.admit(1, 14, 30, 800)
 		later := r.admit(2, 7*60, 90, 1000)
 		r.run(4)
 		before := r.minutesHeld(later.Start, later.End)
+		if before == 0 {
+			t.Fatal("the later cut holds no home")
+		}
 		obstruct()
 		r.endCut(later)
 		if r.run(2); r.minutesHeld(later.Start, later.End) > before/10 {

@@ -5,6 +5,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/risk"
 	"northmere.example/rebound/protocol"
 )
 
@@ -35,13 +36,15 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	if r.Feeder.Homes < constraint.SmallFeeder {
 		return // a few thermostats would move it more
 	}
+	const weight = float32(roundInterval) / float32(protocol.Hour) // it goes by the last hour or so
 	if 2*metered > r.Feeder.Homes {
-		weight := min(1, float32(sinceLast)/float32(protocol.Hour))
-		p.undrawn += weight * (gap*float32(r.Feeder.Homes)/float32(metered) - p.undrawn)
+		news, step := gap*float32(r.Feeder.Homes)/float32(metered)-p.undrawn, weight*min(1, float32(sinceLast)/float32(roundInterval))
+		p.undrawn, p.scatter = p.undrawn+step*news, p.scatter+step*(news*news-p.scatter)
 	}
-	// It says little of the hours beyond the next cut, and is no reason for a deeper one.
-	// Plans may stray a little over the ceiling before they are replaced, which uses that much of it already.
+	// It says little of the hours beyond the next cut, and is no reason for a deeper one. No room is taken that may be
+	// only a lull in other load, or that plans use already by straying a little before they are replaced.
 	for k := 1; k < len(r.Steps) && !r.Steps[k].Cutting; k++ {
-		r.Recovery[k] += p.undrawn - measure.Clamp(p.undrawn, 0, tolerance*r.Recovery[k])
+		doubt := tolerance*r.Recovery[k] + risk.Quantile*measure.Sqrt(p.scatter*weight/2)
+		r.Recovery[k] += p.undrawn - measure.Clamp(p.undrawn, 0, doubt)
 	}
 }

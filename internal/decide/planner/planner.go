@@ -55,8 +55,8 @@ type Planner struct {
 	returningUntil protocol.Instant
 	// deferred means that a local round has since left it to a whole one to move turns into promised minutes.
 	deferred bool
-	// undrawn is the kW by which the section has lately drawn less than was expected, outside cuts.
-	undrawn float32
+	// undrawn is the kW by which the section has lately drawn less than was expected, outside cuts, and scatter the variance of one round's figure.
+	undrawn, scatter float32
 	// behindUntil is until when its recovery counts as running late.
 	behindUntil protocol.Minute
 	// outlook and guide are from the last whole round.

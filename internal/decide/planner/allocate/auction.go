@@ -137,7 +137,7 @@ func (x *Section) admitBids(s *Site, k int) {
 			room, leeway = s.lifeline, s.lifeline
 		}
 		if b.leaves {
-			leeway = max(leeway, s.Ceiling-s.Other[k]-s.drawn)
+			leeway = max(leeway, s.wayOut)
 		}
 		if b.claim < recovered {
 			room -= s.doubt

@@ -249,6 +249,9 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 // allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.
 func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
 	kept := float32(coldestKept)
+	if u.LightAir && u.gain > 1 {
+		kept, keep = kept+recovered, keep+recovered // its air is warm long before its walls are
+	}
 	if u.setBack > 0 {
 		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks
 	}

@@ -55,22 +55,26 @@ func (x *Section) overspent(u *Unit, k int) bool {
 	if step.Cutting {
 		return u.held && debt > max(u.allowed, u.repayable)+warmEnough
 	}
-	if u.LightAir || u.Divisible() {
+	if u.followsHeater() {
 		return x.owed(u, k) > 0
 	}
 	return step.From >= step.Cut.Due && debt > coldestKept
 }
 
+// followsHeater reports whether a home's air can be kept just short of cold, in place of warming the whole house.
+func (u *Unit) followsHeater() bool { return u.LightAir || u.Divisible() }
+
 // owed returns the draw that keeps a home's air from counting as cold in step k, once recovery is due. Light air follows
 // the heater, however warm its walls are. So one that is on or off gets its heat whenever its own thermostat would call.
 func (x *Section) owed(u *Unit, k int) float32 {
 	step := &x.Steps[k]
-	if !u.Felt || step.Cut == nil || step.From < step.Cut.Due {
+	if !u.Felt || step.Cut == nil || step.From < step.Cut.Due-constraint.FineMargin {
 		return 0
 	}
-	kept := float32(recovered)
+	// It is brought there over the last two hours, since all of that air at once would be a peak.
+	kept := recovered + warmEnough*max(0, measure.Hours(step.Cut.Due+constraint.FineStep-step.From))
 	if u.Divisible() {
-		kept = 1 - recovered/2
+		kept += recovered / 2
 	}
 	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], step.Hours)
 }

@@ -15,8 +15,10 @@ const (
 	// The guards allow 5% of homes to be a degree colder than with no event from six hours after a cut, and a mean debt
 	// of 0.25 °C and 5% of battery after nine hours. The simulation must stay under these lower figures, which allow for its errors.
 	MostCold  = 0.024
-	mostDebt  = 0.22
+	mostDebt  = 0.24
 	mostDrain = 0.8
+	// mostOver is the share by which homes that must run may take the feeder past its ceiling, which is what the guard allows.
+	mostOver = 0.03
 	// modelError is how far out a simulated lack may be by then, in levels, for a heater that runs flat out. One with power to spare mends most errors.
 	modelError = 0.17
 	// Tries bounds a search, and nearEnough is the difference in strain that ends it sooner.
@@ -35,20 +37,26 @@ type Verdict struct {
 	// Sag is the greatest share by which a cut misses a promise.
 	Sag float32
 
+	// Over is the greatest share by which homes that must run take the section past its ceiling.
+	Over float32
+
 	done bool
 }
 
 // Strain returns the worst of the figures, as a share of its bound. The cold share grows about as the square of the others.
 func (v Verdict) Strain() float32 {
-	strain := max(measure.Sqrt(v.Cold/MostCold), v.Debt/mostDebt, v.Drain/mostDrain)
+	strain := max(measure.Sqrt(v.Cold/MostCold), v.Debt/mostDebt, v.Drain/mostDrain, measure.Sqrt(v.Over/mostOver))
 	if v.Sag > 0 {
 		return max(strain, 1+measure.Sqrt(v.Sag))
 	}
 	return strain
 }
 
-// judgeCut notes by how many kW the section passes its ceiling in step k, if that is in a cut.
+// judgeCut notes by how many kW the section passes its ceiling in step k.
 func (x *Section) judgeCut(k int, over float32) {
+	if step := &x.Steps[k]; !step.Ahead() && x.Feeder.Homes >= constraint.SmallFeeder {
+		x.Verdict.Over = max(x.Verdict.Over, over/max(x.Ceiling[k], 1))
+	}
 	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Promised > 0 && aimed > 0 && !x.offering {
 		x.Verdict.Sag = max(x.Verdict.Sag, (over-aimed+x.aim(k, 0))/max(aimed, x.Feeder.Swing()))
 	}
@@ -93,9 +101,14 @@ func (x *Section) judge(k int) bool {
 			swing = recovered / 2
 		}
 		duty := min(1, u.Drain[k]/u.Full)
-		swing += modelError * duty * duty
+		sensed := owed
+		if u.followsHeater() && u.touched && u.Surplus(k) > 0 {
+			sensed = min(u.Debt(k-1), max(owed, 0)*2) // each replan mends any error at once
+		} else {
+			swing += modelError * duty * duty
+		}
 		part := u.partOfHome()
-		cold += part * measure.Clamp((owed-1+swing)/(2*swing), 0, 1) * (1 - u.Overridden)
+		cold += part * measure.Clamp((sensed-1+swing)/(2*swing), 0, 1) * (1 - u.Overridden)
 		debt, felt = debt+part*owed*(1-u.Overridden), felt+part
 	}
 	felt = max(felt, float32(x.Feeder.Homes), 1)

@@ -70,13 +70,17 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	kept := max(0, margin-play)
 	s.room, s.doubt = available-use.drawn-min(kept, most), min(max(0, free-max(0, play-margin))+max(0, kept-most), most)
 	// Hours ahead there is no telling which of them are on. A store that nobody feels can wait for a plan that knows.
-	s.drawn, s.unfelt = use.drawn, s.room
+	s.unfelt = s.room
 	if x.mode != Sizing {
 		s.unfelt -= min(1, x.Steps[k].Elapsed/outlookHours) * max(0, s.room-(available-use.lasting-risk.Quantile*free+play))
 	}
 	s.bookable, s.underCeiling = grantable-use.booked, s.Ceiling-s.Other[k]-use.booked-use.catchUp
 	underLimit := min(s.Harmless[k], s.Limit) - s.Withheld[k] - s.Other[k] - max(use.drawn, use.lasting)
 	s.lifeline = max(s.room, underLimit-risk.Likely*min(free, most))
+	// The ledger would let them all go past the limit, as far as the transformer might go by chance. That is only for one that would, or with another cut to come.
+	if s.wayOut = s.lifeline; s.Harmless[k] > s.Limit || x.Steps[k].Ahead() {
+		s.wayOut = s.Ceiling - s.Other[k] - use.drawn
+	}
 	if s.leeway = s.room; s.overdue > 0 {
 		s.leeway = max(s.room, underLimit-min(free, most))
 	}

@@ -54,8 +54,8 @@ type progress struct {
 	// room and bookable are what is left for new turns, as they would be drawn and as the ledger counts.
 	// Unfelt is the room for the turns of stores that nobody feels.
 	room, bookable, unfelt float32
-	// drawn is what its devices draw before any of those.
-	drawn float32
+	// wayOut is the leeway of a home that no cut gives any reason to hold.
+	wayOut float32
 	// leeway is what is left for devices that leave, and underCeiling for both under the ledger's ceiling.
 	leeway, underCeiling float32
 	// lifeline is the leeway of a home that is nearing its floor.

@@ -26,8 +26,8 @@ type Feeder struct {
 	Homes int
 	// Baseline is its load with no event, by step.
 	Baseline []float32
-	// Doubt is how much more its devices may turn out to need, by step.
-	Doubt []float32
+	// Lift is the part of its ceiling, by step, that is a last resort for an overdue recovery. It is no reason for a deeper cut.
+	Lift []float32
 
 	// LargestTurn is the step in which its load can be steered.
 	LargestTurn float32
@@ -50,11 +50,8 @@ func (d *Feeder) Swing() float32 { return measure.Sqrt(max(0, d.variance-d.outsi
 // LeaveOut takes a transformer that no order covers out of the swing. It still counts under the ceiling.
 func (d *Feeder) LeaveOut(t *Transformer) { d.outside += t.Swing() * t.Swing() }
 
-// Doubted returns how much less room than forecast there may be under its ceiling in step k.
-// Devices that need more than is forecast do so at the peak too, which gives some of it back.
-func (d *Feeder) Doubted(k int) float32 {
-	return max(d.Doubt[k]-risk.Quantile*ceilingPlay*d.Baseline[k], ceilingPlay/2*d.Baseline[k])
-}
+// Doubted returns the part of its ceiling in step k that a cut must not count on. The no-event peak is only a forecast.
+func (d *Feeder) Doubted(k int) float32 { return d.Lift[k] + ceilingPlay/4*d.Baseline[k] }
 
 // Ceiling returns the most that the section should draw in each step outside a cut, given the percentage of its no-event peak that is allowed in a minute.
 //
@@ -78,8 +75,8 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.Baseline[k])
-			lift := max(0, d.coming(f, k)-ceiling[k])
-			ceiling[k], d.Doubt[k] = ceiling[k]+lift, d.Doubt[k]+lift // it is a last resort, and no reason for a deeper cut
+			d.Lift[k] = max(0, d.coming(f, k)-ceiling[k])
+			ceiling[k] += d.Lift[k]
 		}
 	}
 	return ceiling

@@ -55,9 +55,12 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		// Strips join in only once the house has sagged, which can take all night. A steady home's forecast has that already.
 		if s.Drain[k] = measure.KW(model.Normal(m)); s.Surge > 0 && !model.Steady() && s.Drain[k] > s.Full && sag < stripsLack {
 			sag += ((s.Drain[k]-s.Full)*surgeEfficiency/s.Mass + s.Leak*(stripsLack-sag)) * times.Hours[k]
-			if s.Drain[k] = s.Full; s.sagging == nil {
-				s.sagging = times.Series()
-			}
+			s.Drain[k] = s.Full
+		} else if s.Surge > 0 && s.Drain[k] > s.Full {
+			sag = max(sag, stripsLack)
+		}
+		if s.sagging == nil && sag > model.Sag {
+			s.sagging = times.Series()
 		}
 		if s.sagging != nil {
 			s.sagging[k] = min(sag, stripsLack) - min(model.Sag, stripsLack)
