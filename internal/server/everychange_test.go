@@ -56,6 +56,8 @@ var everyChange = []struct {
 }{
 	{route: "POST /v1/events", body: `{"request_id":"ID","start":"2027-01-18T21:30:00Z","duration_min":60,"ask_kw_per_home":0.1,"rebound_ceiling_pct":200}`, guard: undoesNothing},
 	{route: "POST /v1/series", body: `{"request_id":"ID","peaks":[{"start":"2027-01-20T21:30:00Z","duration_min":60,"ask_kw_per_home":0.1},{"start":"2027-01-21T07:30:00Z","duration_min":60,"ask_kw_per_home":0.1}]}`, guard: undoesNothing},
+	{route: "POST /v1/protections", body: `{"request_id":"ID"}`, guard: undoesNothing},
+	{route: "POST /v1/protections/{order}/end", path: "/v1/protections/1/end", guard: undoesNothing},
 	{route: "POST /v1/events/{event}/changes", body: `{"request_id":"ID","by_min":-10}`},
 	{route: "POST /v1/transformers/{transformer}/shed", body: `{"request_id":"ID","duration_min":10}`, guard: undoesNothing},
 	{route: "POST /v1/homes/{home}/release", body: `{"request_id":"ID","force":true}`, guard: undoesNothing},
@@ -103,6 +105,7 @@ var everyChange = []struct {
 // keepNothing are the routes that are no GET, and yet have no first answer to give again.
 var keepNothing = map[string]string{
 	"POST /v1/previews":                    "only reads",
+	"POST /v1/overloads":                   "only reads",
 	"DELETE /v1/me/session":                "ends its own token",
 	"POST /v1/tickets":                     "gives a fresh ticket",
 	"POST /v1/cluster/backup":              "gives a fresh backup",

@@ -17,7 +17,7 @@ func (b *Backend) Protect(ctx context.Context, by string, order schema.Protect) 
 	if err != nil {
 		return schema.Protection{}, err
 	}
-	return b.Protection(ctx, int(outcome.Protection))
+	return read(ctx, b, func(s *control.State) (schema.Protection, error) { return s.ProtectionAsGiven(outcome.Protection) })
 }
 
 // EndProtection implements api.Protections.

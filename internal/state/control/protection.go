@@ -33,6 +33,8 @@ type protectionRow struct {
 	endedBy   string           `wire:"7"`
 	// over means that it had ended when an order was last given, so shards need not be told of it.
 	over bool `wire:"8"`
+	// given is the end that it had until somebody ended it.
+	given protocol.Minute `wire:"9"`
 }
 
 // Protect gives an order to keep some transformers under their limits. Make it with ProtectCommand.
@@ -144,6 +146,7 @@ func (e *EndProtection) apply(s *State, c *Command) (Outcome, error) {
 	if err != nil || row.order.Until <= c.At.Minute() {
 		return Outcome{}, err
 	}
+	row.given = row.order.Until
 	row.order.Until, row.endedBy, row.over = c.At.Minute(), c.By, true
 	s.settingsChanged()
 	s.note(c, action{verb: schema.VerbUnprotect, protection: e.ID, detail: fmt.Sprintf("ended order %d, which protected %s", e.ID, row.scopeInWords())})
@@ -189,6 +192,17 @@ func (s *State) Protection(id protection.ID, now protocol.Instant) (schema.Prote
 		return schema.Protection{}, err
 	}
 	return row.view(now.Minute()), nil
+}
+
+// ProtectionAsGiven returns an order as it was when it was given, which is the answer to every repeat of that request.
+func (s *State) ProtectionAsGiven(id protection.ID) (schema.Protection, error) {
+	row, err := s.findProtection(id)
+	if err != nil {
+		return schema.Protection{}, err
+	}
+	first := *row
+	first.order.Until, first.endedBy = cmp.Or(row.given, row.order.Until), ""
+	return first.view(row.at.Minute()), nil
 }
 
 // Protections lists the orders, newest first.

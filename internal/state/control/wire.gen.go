@@ -6631,6 +6631,9 @@ func (m *protectionRow) WriteWire(w *wire.Writer) {
 	if m.over {
 		w.Bool(8, bool(m.over))
 	}
+	if m.given != 0 {
+		w.Int(9, int64(m.given))
+	}
 }
 
 // ReadWire is for package wire.
@@ -6656,6 +6659,8 @@ func (m *protectionRow) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.endedBy)
 		case 8:
 			wire.ReadBool(r, &m.over)
+		case 9:
+			wire.ReadInt(r, &m.given)
 		default:
 			r.Skip()
 		}
@@ -6672,6 +6677,7 @@ func (m *protectionRow) ClearWire() {
 	wire.Zero(&m.at)
 	wire.Zero(&m.endedBy)
 	wire.Zero(&m.over)
+	wire.Zero(&m.given)
 }
 
 // WriteWire is for package wire.
