@@ -52,17 +52,40 @@ type bid struct {
 	workingAt protocol.Millis
 }
 
+func (a *admission) isFor(e *control.Task) bool {
+	return a != nil && a.event == e.Order.Event && a.raises == e.Round.Raises
+}
+
+// begin starts a round. One that sheds have overtaken goes on, with the offers of the shards that they left alone.
+func (k *Coordinator) begin(e *control.Task) {
+	a := &admission{event: e.Order.Event, raises: e.Round.Raises, version: k.state.Version(), began: k.timer, beganIn: k.now.Minute(), bids: make([]bid, len(e.Shards))}
+	k.admission = a
+	if e.Order.Shed != "" {
+		k.shedIn = append(k.shedIn, e.Shards...)
+		return
+	}
+	if old := k.calling; old.isFor(e) {
+		a.began, a.beganIn = old.began, old.beganIn
+		for i, to := range e.Shards {
+			if a.bids[i].workingAt = k.timer; !slices.Contains(k.shedIn, to) {
+				a.bids[i].reply, a.bids[i].soFar = old.bids[i].reply, old.bids[i].soFar
+			}
+		}
+	}
+	k.calling, k.shedIn = a, nil
+}
+
 // admit gathers offers, and proposes a decision once all are in or time is up.
 func (k *Coordinator) admit() {
 	e := k.state.Pending()
 	if e == nil {
+		k.calling, k.shedIn = nil, nil
 		return
 	}
-	a := k.admission
-	if a == nil || a.event != e.Order.Event || a.raises != e.Round.Raises {
-		a = &admission{event: e.Order.Event, raises: e.Round.Raises, version: k.state.Version(), began: k.timer, beganIn: k.now.Minute(), bids: make([]bid, len(e.Shards))}
-		k.admission = a
+	if !k.admission.isFor(e) {
+		k.begin(e)
 	}
+	a := k.admission
 	hopeless := k.state.Freeze().Frozen || k.now.Minute() >= e.Order.End
 	patience, took := silenceDeadline, k.timer-a.began
 	if e.Order.Start.Start().Sub(k.now) < startIsNear && slices.ContainsFunc(a.bids, func(b bid) bool { return b.reply != nil }) {

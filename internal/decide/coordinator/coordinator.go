@@ -45,6 +45,9 @@ type Coordinator struct {
 	lines     [][control.Lanes]line // by shard, less one
 	yields    map[control.YieldWanted]*question
 	admission *admission
+	// calling is the latest admission of a call, and shedIn has the shards of the sheds since.
+	calling   *admission
+	shedIn    []grid.Shard
 	watch     watch
 	importer  importer
 	emigrants []emigrants // that have yet to be traced

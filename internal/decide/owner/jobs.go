@@ -17,6 +17,8 @@ type job struct {
 	// step does the next piece. It reports whether that was heavy work, and returns the reply once there is one.
 	step func() (worked bool, reply *Reply)
 	id   uint64
+	// reserves is the order that it makes an offer to, or nil.
+	reserves *shard.Order
 	// errands are those of a preview, which end with it.
 	errands []*Errand
 }
@@ -50,7 +52,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		}
 		o.jobs = append(o.jobs, &job{step: o.revised(r.Revised), id: r.ID})
 	case r.Reserve != nil:
-		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID})
+		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r.Reserve})
 	case r.Preview != nil:
 		o.previews = append(o.previews, o.preview(r))
 	default:
@@ -88,7 +90,7 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 
 func (o *Owner) change(id uint64, change shard.Change) {
 	switch change.(type) {
-	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.File:
+	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.Unreserve, *shard.File:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}

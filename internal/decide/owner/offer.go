@@ -150,10 +150,13 @@ func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
 				continue
 			}
 			if s.replanning.open() {
-				s.replanning.hasten(Call)
+				s.replanning.hasten(rankOf(order))
+			}
+			if order.Shed != "" {
+				s.makeWay(order)
 			}
 			switch {
-			case s.offering.open() || !s.ready() || order.Shed == "" && s.changing(askedAt):
+			case s.offering.open() || !s.ready() || order.Shed == "" && (s.changing(askedAt) || s.shedWaits()):
 			case s.outdated() == nil:
 				s.reserve(order, r.Quoted)
 				return true, nil

@@ -232,22 +232,27 @@ func (s *section) promise(errand *Errand, promise *shard.Promise, quoted bool) (
 
 // reserve has first plans made and booked for an undecided event.
 func (s *section) reserve(order *shard.Order, quoted bool) {
-	o, rank := s.owner, Call
-	if order.Shed != "" {
-		rank = Safety
-	}
+	o := s.owner
 	var from *footing
 	s.offering = &Errand{books: s}
 	s.offering.wanted = func() bool {
 		e := o.state.Event(order.Event)
 		undecided := e == nil || e.Stage == shard.Reserving && e.AskPerHome == order.AskPerHome && e.Commitment(s.index) == nil
-		return undecided && !s.barred() && s.outdated() == nil && (from == nil || s.standsOn(from))
+		return undecided && (order.Shed != "" || !s.shedWaits()) && !s.barred() && s.outdated() == nil && (from == nil || s.standsOn(from))
 	}
 	s.offering.begin = func(errand *Errand) (work, then func()) {
 		from = s.footing()
 		return s.promise(errand, &shard.Promise{Order: *order, Reserve: true}, quoted)
 	}
-	o.start(rank, s.offering)
+	o.start(rankOf(order), s.offering)
+}
+
+// rankOf says how pressing an offer to an order is.
+func rankOf(order *shard.Order) Rank {
+	if order.Shed != "" {
+		return Safety
+	}
+	return Call
 }
 
 // limits lists the transformers that give less than they were asked for.

@@ -82,7 +82,7 @@ func (k *Call) event(s *State, c *Command) (*event, error) {
 }
 
 func (s *State) checkPending() error {
-	if n := len(s.events); n >= maxPending && s.events[n-maxPending].decision == schema.Pending {
+	if len(slices.Collect(s.undecided)) >= maxPending {
 		return schema.Errorf(schema.Unavailable, "%d calls are already waiting for a decision; try again shortly", maxPending)
 	}
 	return nil
@@ -196,20 +196,29 @@ func (s *State) reachOf(call Call) (Reach, error) {
 	return Reach{Transformers: 1, Homes: homes, Feeders: []string{t.Feeder}, Shards: []grid.Shard{to}}, nil
 }
 
-// pending returns the oldest undecided event, or nil. Events are decided one at a
-// time, because each must be planned on top of the last, and a reservation cannot be built upon.
+// pending returns the undecided event whose turn it is, or nil. Events are decided one at a time, because each must be
+// planned on top of the last, and a reservation cannot be built upon. The oldest goes first, but from format 5 sheds go before calls.
 func (s *State) pending() *event {
-	var oldest *event
-	for _, e := range slices.Backward(s.events) {
-		if e.decision != schema.Pending {
-			break
+	var next *event
+	for e := range s.undecided {
+		if next == nil || e.order.Shed != "" || next.order.Shed == "" || !s.Level.Has(wire.Format5) {
+			next = e
 		}
-		oldest = e
 	}
-	return oldest
+	return next
 }
 
-// Decide settles the oldest pending event from the shards' offers. Only the coordinator makes one.
+// undecided yields the events that wait for a decision, newest first. None is older than a call that has had one.
+func (s *State) undecided(yield func(*event) bool) {
+	for _, e := range slices.Backward(s.events) {
+		waits := e.decision == schema.Pending
+		if waits && !yield(e) || !waits && e.order.Shed == "" {
+			return
+		}
+	}
+}
+
+// Decide settles the next pending event from the shards' offers. Only the coordinator makes one.
 //
 //wire:kind 3
 type Decide struct {

@@ -76,6 +76,7 @@ func WireMessages() []wire.Message {
 		new(Transformer),
 		new(Undated),
 		new(Unenrol),
+		new(Unreserve),
 		new(Update),
 		new(Verdict),
 		new(Zone),
@@ -177,6 +178,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Unreserve:
+		w.Needs(5, "Unreserve", func() {
+			at := w.Begin(1020)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -273,6 +280,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 700:
 			m := new(Date)
+			*v = m
+			r.Member(m)
+		case 1020:
+			m := new(Unreserve)
 			*v = m
 			r.Member(m)
 		default:
@@ -4363,6 +4374,36 @@ func (m *Unenrol) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Unenrol) ClearWire() {
 	wire.Zero(&m.Home)
+}
+
+// WriteWire is for package wire.
+func (m *Unreserve) WriteWire(w *wire.Writer) {
+	if m.Section != 0 {
+		w.Int(1, int64(m.Section))
+	}
+	if m.Shed != 0 {
+		w.Uint(2, uint64(m.Shed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Unreserve) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Section)
+		case 2:
+			wire.ReadUint(r, &m.Shed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Unreserve) ClearWire() {
+	wire.Zero(&m.Section)
+	wire.Zero(&m.Shed)
 }
 
 // WriteWire is for package wire.
