@@ -36,5 +36,16 @@ Two more runs of the later build ended with an error after their timelines, whos
 | Start sizing from an earlier answer | Not built. It saves two simulations of eight in the cold, and none on a mild night. It needs answers kept for every length, and an offer would depend on what was asked before. |
 | Ask for capacities first, and make lighter plans once | Not built. It would take about a fifth off a call that is raised, and is the next thing to do outside the planner. |
 
-**A shed waits for a call that is being planned,** since events are decided one at a time. At a sixteenth of the size on two cores it took up to 5.4 s, beside exclusions that took at most 0.6 s.
-To overtake, it would have to undo one section's reservation and have the call's offer made again. Its plans take effect a minute or two later in any case.
+## A shed behind a call
+
+Events are decided one at a time, so a shed waited for the call before it. At a sixteenth of the size on two cores it took up to 5.4 s, beside exclusions that took at most 0.6 s.
+
+| Option | Verdict |
+|---|---|
+| Admit a shed with no reservation | Its feeder can book nothing while the call's reservation stands, so it would be answered sooner and act no sooner. |
+| Refuse the call, and make it again | Every shed would cost a whole call's planning. |
+| **Decide the shed first, and take back one feeder's offer** | The other shards go on planning the call meanwhile, and their offers are kept. |
+
+The danger is a decision that counts an offer which has been taken back. Three rules prevent it. The control group ignores a decision on a call while a shed waits.
+Afterwards the shed's shard is asked again, and only once it has the shed's verdict. And after that verdict, the command that takes an offer back does nothing.
+`models/admission.pml` does not cover this. A test makes the shed at every step of a call, and compares each decision with what the shards hold.

@@ -3,6 +3,7 @@ package control_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -58,5 +59,15 @@ func TestAShedThatHasBeenDecidedTakesNoOfferBack(t *testing.T) {
 	}
 	if err := s.state.Apply(&shard.Command{Epoch: s.term, At: c.now, Change: &shard.Unreserve{Shed: shed}}, s.term, s.index+1).Err; err == nil || s.state.ReservedFor(0) != call {
 		t.Errorf("a late command got %v, and the section is reserved for event %d", err, s.state.ReservedFor(0))
+	}
+}
+
+func TestAShedWaitsItsTurnAtFormat4(t *testing.T) {
+	c := loaded(t)
+	c.state.Level = wire.Format4
+	call := c.must(control.CallCommand("ann", smallCall("wide"))).Event
+	c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: "shed", DurationMin: 5}))
+	if next := c.state.Pending().Order.Event; next != call || c.state.Level != wire.Format4 {
+		t.Errorf("event %d is next, at level %d", next, c.state.Level)
 	}
 }
