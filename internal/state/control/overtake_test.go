@@ -65,9 +65,15 @@ func TestAShedThatHasBeenDecidedTakesNoOfferBack(t *testing.T) {
 func TestAShedWaitsItsTurnAtFormat4(t *testing.T) {
 	c := loaded(t)
 	c.state.Level = wire.Format4
-	call := c.must(control.CallCommand("ann", smallCall("wide"))).Event
-	c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: "shed", DurationMin: 5}))
-	if next := c.state.Pending().Order.Event; next != call || c.state.Level != wire.Format4 {
+	for _, command := range []*control.Command{
+		control.CallCommand("ann", smallCall("wide")), control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: "shed", DurationMin: 5}),
+	} {
+		command.Level, command.At = wire.Format4, evening
+		if _, err := c.state.Apply(command); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if next := c.state.Pending().Order.Event; next != 1 || c.state.Level != wire.Format4 {
 		t.Errorf("event %d is next, at level %d", next, c.state.Level)
 	}
 }
