@@ -48,4 +48,6 @@ Events are decided one at a time, so a shed waited for the call before it. At a 
 
 The danger is a decision that counts an offer which has been taken back. Three rules prevent it. The control group ignores a decision on a call while a shed waits.
 Afterwards the shed's shard is asked again, and only once it has the shed's verdict. And after that verdict, the command that takes an offer back does nothing.
-`models/admission.pml` does not cover this. A test makes the shed at every step of a call, and compares each decision with what the shards hold.
+`models/admission.pml` does not cover this. A test makes the shed at every step of a call, and compares each decision with what the shards hold. `TestOvertakenOrders` does so at random, under faults.
+
+On the same timeline and cores, in one run each on a crowded machine, the slowest of five sheds went from 5.4 s beside a call of 5.5, to 1.8 s beside one of 14.8. That call was slower for a planner that had grown, and for the sheds, whose feeders it planned twice; the two were not told apart.

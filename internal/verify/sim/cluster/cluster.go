@@ -114,18 +114,23 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 // RunOrders is Run with an office that tries every operator's action on the small fleet. It also checks that a
 // confirmed change is in force within a bound, and that admitted kW never exceeds what can be given.
 // Most seeds have long outages that spare a majority, and the rest have Run's storm of faults.
-func RunOrders(seed uint64, trace io.Writer) (Result, error) { return runOrders(seed, trace, false) }
+func RunOrders(seed uint64, trace io.Writer) (Result, error) { return runOrders(seed, trace, nil) }
 
 // RunRushedOrders is RunOrders with an office that calls for the next minute, and makes extensions at once.
 func RunRushedOrders(seed uint64, trace io.Writer) (Result, error) {
-	return runOrders(seed, trace, true)
+	return runOrders(seed, trace, (*shift).rushed)
 }
 
-func runOrders(seed uint64, trace io.Writer, rushed bool) (Result, error) {
+// RunOvertakenOrders is RunOrders with an office that sheds a transformer while each call is being planned.
+func RunOvertakenOrders(seed uint64, trace io.Writer) (Result, error) {
+	return runOrders(seed, trace, (*shift).overtaken)
+}
+
+func runOrders(seed uint64, trace io.Writer, actions func(*shift) []func()) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
-		f.watch.rushed = rushed
+		f.watch.actions = actions
 		f.takeOrders(f)
 	})
 }

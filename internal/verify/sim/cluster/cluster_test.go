@@ -36,6 +36,8 @@ func TestUpgrades(t *testing.T) { runSeeds(t, cluster.RunUpgrades, cmp.Or(*seeds
 
 func TestSpoiled(t *testing.T) { runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60)) }
 
+func TestOvertakenOrders(t *testing.T) { runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20)) }
+
 func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
 
 // These seeds once left a home held against a confirmed change, or admitted too much.

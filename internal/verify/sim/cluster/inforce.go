@@ -25,8 +25,8 @@ type inForce struct {
 	duties  []*duty
 	// restricted means that the office has asked for something that may take kW from any event.
 	restricted bool
-	// rushed means that the office is in a hurry.
-	rushed bool
+	// actions, if not nil, gives the only ones that the office takes.
+	actions func(*shift) []func()
 	// deratings holds the transformers that it has asked to derate.
 	deratings map[string]bool
 	// limits has the last limit that the office asked for, for those whose derating it has not asked to end.

@@ -44,8 +44,8 @@ func (o *office) planShift(watch *inForce) {
 		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
 		s.flagMedical, s.reimport, s.unenrol, s.derate, s.rerate, s.move, s.rename, s.revoke, s.freeze,
 	}, func(func()) bool { return o.chance(0.5) })
-	if watch.rushed {
-		actions = []func(){s.callNow, s.callNow, s.callNext, s.extendAtOnce, s.extendAtOnce, s.shed, s.rename}
+	if watch.actions != nil {
+		actions = watch.actions(s)
 	}
 	latest := pick[millis](o.simulation, 50, 110)
 	for range pick(o.simulation, 6, 12, 20) {
@@ -56,6 +56,18 @@ func (o *office) planShift(watch *inForce) {
 	if o.chance(0.3) {
 		o.at(0, 15, func() { s.pollPreviews(o.now + 60*second) })
 	}
+}
+
+func (s *shift) rushed() []func() {
+	return []func(){s.callNow, s.callNow, s.callNext, s.extendAtOnce, s.extendAtOnce, s.shed, s.rename}
+}
+
+func (s *shift) overtaken() []func() {
+	both := func() {
+		s.callTonight()
+		s.after(s.between(0, second/10), s.shed)
+	}
+	return []func(){both, both, s.cancel, s.cancel}
 }
 
 func (s *shift) newID(kind string) string {
