@@ -31,7 +31,7 @@ func (c *Client) Call(ctx context.Context, call schema.Call) (schema.Event, erro
 // CallSeries calls several peaks, which share what there is, and returns the decision of each. With DryRun it only previews them.
 func (c *Client) CallSeries(ctx context.Context, series schema.Series) (schema.SeriesResult, error) {
 	series.RequestID = c.requestID(series.RequestID)
-	return fetch[schema.SeriesResult](ctx, c, post(pathOf("series"), series).within(planningAttempt))
+	return fetch[schema.SeriesResult](ctx, c, post(pathOf("series"), series).within(slowAttempt))
 }
 
 // Change extends, shortens, amends or cancels an event, or with DryRun says what that would do.

@@ -153,7 +153,7 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 	}
 	offer := r.offer(at)
 	for i := range r.orders {
-		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.warmFrom()))
+		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.Start)) // homes are never warmed for it during another cut
 	}
 	if !n.reaches(r) && !order.Shed {
 		offer.Firm, offer.Capacity, offer.Expected = 0, 0, 0

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"context"
+	"time"
 
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
@@ -21,7 +22,7 @@ func (b *Backend) CallSeries(ctx context.Context, by string, series schema.Serie
 		return result, err
 	}
 	var ids []protocol.EventID
-	err = b.await(ctx, decisionPatience, func(s *control.State) (decided bool) {
+	err = b.await(ctx, decisionPatience*time.Duration(len(series.Peaks)), func(s *control.State) (decided bool) {
 		ids, decided = s.SeriesEvents(outcome.Event)
 		return decided
 	})

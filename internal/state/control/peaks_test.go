@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -152,4 +153,22 @@ func TestAnAmendmentThatFailsChangesNothing(t *testing.T) {
 	if _, err := c.amend(old.ID, schema.Amendment{AskKW: 1}); schema.CodeOf(err) != schema.Conflict {
 		t.Errorf("a minute before its start it got %v", err)
 	}
+}
+
+func TestASeriesAndAnAmendmentAreWholeAfterACrashAtAnyStep(t *testing.T) {
+	expect := func(c *cluster, want ...commitment.Watts) {
+		for i := range want {
+			e, promised := c.event(protocol.EventID(i+1)), commitment.Watts(0)
+			for _, s := range c.shards {
+				promised += s.state.Event(e.ID).Promised(0).At(protocol.InstantOf(e.Call.Start).Minute())
+			}
+			if e.Decision != schema.Admitted || promised != want[i] || e.AdmittedAt(e.Call.Start) != want[i].KW() {
+				c.Errorf("the shards promise %d W, and not %d W, to %+v", promised, want[i], e)
+			}
+		}
+	}
+	atEveryStep(t, func(c *cluster) { c.must(control.SeriesCommand("ann", seriesOn(1, 0))) }, func(c *cluster) { expect(c, 3000, 3000) })
+	atEveryStep(t, func(c *cluster) {
+		_, _ = c.amend(c.call(smallCall("old")).ID, schema.Amendment{AskKWPerHome: 0.2})
+	}, func(c *cluster) { expect(c, 0, 6000) })
 }
