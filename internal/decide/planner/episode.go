@@ -94,3 +94,10 @@ func (r *round) dismissWaiting(u *allocate.Unit, waitsUntil protocol.Minute) {
 		}
 	}
 }
+
+// goOnWarming keeps up preheating that is under way, in minutes too few to begin any. Without its boost, a home would spend its heat before the cut.
+func (r *round) goOnWarming(u *allocate.Unit) {
+	if c := r.Steps[1].Cut; c != nil && c.Warming == 0 && c.First > 1 && u.Following.LiftUntil >= c.First {
+		c.Warming = 1
+	}
+}

@@ -81,6 +81,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	u.Unplanned = acknowledged == nil || acknowledged.End() <= now
 	r.applyMandate(s, u, &m, enrolment, d)
 	r.dismissWaiting(u, m.waitsUntil)
+	r.goOnWarming(u)
 	// Whether a thermostat will be calling hours from now is not known, so only one that leaves at once counts as resuming.
 	// But first plans may be the last, and nothing would then correct a run that was expected and comes a rest later.
 	u.Resumes = u.Resumes && (r.First || u.Recalled && u.Dismissed.Has(1))

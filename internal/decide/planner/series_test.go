@@ -50,3 +50,21 @@ func TestAPeakIsPromisedOnItsOwnDaysWeatherWhateverComesBeforeIt(t *testing.T) {
 		t.Errorf("%d W are promised in the cold, and %d W after a thaw of 15 °C", cold, mild)
 	}
 }
+
+func TestAReplanJustBeforeACutKeepsItsBoost(t *testing.T) {
+	s := newStreet(t, 5, roomy, 0)
+	order := s.order(150, 300, 2000)
+	s.call(order)
+	s.runUntil(order.Start - 14)
+	boosted := func(plans map[grid.Slot]*protocol.Plan) (n int) {
+		for _, plan := range plans {
+			if plan.Boost > 0 {
+				n++
+			}
+		}
+		return n
+	}
+	if before, after := boosted(s.held), boosted(Rehearse(s.problem())); before == 0 || after < before*9/10 {
+		t.Errorf("%d homes are being warmed, and a fresh round would go on with %d", before, after)
+	}
+}
