@@ -49,3 +49,33 @@ The first rule lowered the worst peak, to help one that was already better off. 
 
 Its figures also showed that the second peak had *less* when the first was promised less: on 200 homes, 109 kW with the first at 80% of its capacity, and 130 at 90%.
 Homes were preheated only for an ask near the limit. They now are whenever another cut begins before recovery is due, and the curve falls evenly from 150 to 129.
+
+## What a peak is weighed with
+
+Six peaks of 1.2 kW a home on 3,090 of Northmere's homes showed four more faults. Each row adds to the last.
+
+| Change | Admitted, in order |
+|---|---|
+| As above | 0.74, 0.45, 0.13, 0.78, 0.77, 0.85 |
+| Later cuts are simulated with the preheating that their own plans will have; a cut answers only for its own guards and later ones; the slope is taken between half of the promise and all of it; the feeder's peak is looked for beyond the forecast's day | 0.82, 0.76, 0.75, 0.79, 0.80, 0.86 |
+| A lone peak is weighed on its own day's forecast too | 0.89, 0.75, 0.74, 0.80, 0.80, 0.87 |
+
+The second row's four changes were not run apart. The traces showed what each was for: the third peak got nothing on the largest feeder since the second's homes were cold, which it could not mend.
+And most of what a morning seemed to lose to the evening before (1.20 alone, 0.75 after it) it lost to having no boost in the simulation, so the evening gave up a quarter to gain it 0.03.
+The first four were then delivered at 1.01, 0.80, 0.99 and 0.80. At full size, by the simulator's charge for planning, the answer takes about a minute.
+
+An order is not checked against cuts that end before it begins. It cannot change them, and a difference of 1% in how one was simulated had refused the middle peak of `day-ahead-refused`.
+
+## Delivering more than the promise
+
+A morning that delivers more than its promise was expected to spend the evening's heat. Holding a scaled-down peak to its promise, while the next was short too, was built and taken out again:
+
+| Firm, morning and evening | Free | Held to its promise |
+|---|---|---|
+| The Northmere series | 1.01, 0.80 | 0.91, 0.78 |
+| `two-peaks` at 0.6 of its size, asking 2.5, seed 7002 | 1.89, 1.46 | 1.87, 1.38 |
+
+Six hours mend most of it, and once both cuts are in one timeline the morning is already sized to keep the evening's promise.
+
+What did cost heat was a replan in the last quarter-hour before a cut, which dropped every boost: the load fell by 1.9 kW a home fifteen minutes early. Keeping the boost took that evening from 1.27 to 1.38.
+At such an ask it still sags in its last hour, to 1.48 of the 1.66 promised, where an evening with no morning before it holds.

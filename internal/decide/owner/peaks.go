@@ -50,15 +50,3 @@ func (o *Owner) withEpisodes(slot grid.Slot, d planner.Device) planner.Device {
 	}
 	return d
 }
-
-// spares reports whether an event that the section scaled down is followed by another that it did. Whatever the first
-// gave beyond its promise would come out of the second, which was weighed beside that promise alone.
-func (s *section) spares(e *shard.Event) bool {
-	short := func(e *shard.Event) bool {
-		c := e.Commitment(s.index)
-		return c != nil && !c.Whole && e.Shed == "" && len(c.Promised) > 0
-	}
-	return short(e) && slices.ContainsFunc(s.owner.active, func(next *shard.Event) bool {
-		return next.Start >= e.End && next.Start < e.End+commitment.Recovery && short(next)
-	})
-}

@@ -106,7 +106,7 @@ func (s *section) admitted(except protocol.EventID) []planner.Order {
 			continue
 		}
 		order, homes := s.order(&e.Order)
-		if s.owner.state.Capped(e, s.index) || s.spares(e) {
+		if s.owner.state.Capped(e, s.index) {
 			order.Ask = order.Promised
 			if len(order.Shape) > 0 {
 				order.Ask = max(order.Ask, order.Earlier.Peak())
