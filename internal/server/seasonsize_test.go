@@ -2,12 +2,17 @@ package server_test
 
 import (
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -52,15 +57,18 @@ func TestALargeSeasonAddsUp(t *testing.T) {
 	must(u.admin.ImportFleet(u.ctx, files, schema.ImportOptions{Confirm: true}))(t)
 	u.check(u.admin.SetProgramme(u.ctx, schema.Programme{Name: "winter", From: evening, Until: evening.AddDate(0, 3, 0), Currency: "USD", RatePerKWh: "0.55", MaxEvents: 200}))
 
-	var cents, wh int64
-	for closed := 0; closed < *seasonCalls; {
-		call := control.CallCommand("admin", schema.Call{Start: evening.Add(time.Minute), DurationMin: 1, AskKWPerHome: 1})
-		id := must(b.Host.Submit(u.ctx, *call))(t).Event
-		firm := commitment.Watts(900 * len(fleet.Homes))
-		decide := &control.Decide{Event: id, Offer: commitment.Offer{Firm: firm}, Answer: &control.Answer{Decision: schema.ScaledDown, Firm: firm}}
-		if must(b.Host.Submit(u.ctx, control.Command{Change: decide}))(t).Event == 0 {
-			continue // the coordinator was quicker, and refused it
+	firm := commitment.Watts(900 * len(fleet.Homes))
+	admit := func(start time.Time) (id protocol.EventID) {
+		for id == 0 { // the coordinator may be quicker, and refuse it
+			decide := &control.Decide{Offer: commitment.Offer{Firm: firm}, Answer: &control.Answer{Decision: schema.ScaledDown, Firm: firm}}
+			decide.Event = must(b.Host.Submit(u.ctx, *control.CallCommand("admin", schema.Call{Start: start, DurationMin: 1, AskKWPerHome: 1})))(t).Event
+			id = must(b.Host.Submit(u.ctx, control.Command{Change: decide}))(t).Event
 		}
+		return id
+	}
+	var cents, wh int64
+	for range *seasonCalls {
+		id := admit(evening.Add(time.Minute))
 		var rows []season.Row
 		for home := range int32(len(fleet.Homes)) {
 			if row := (season.Row{Home: home, Wh: int32(4000 + 2000*random.NormFloat64()), Overrode: random.IntN(10) == 0}); random.IntN(20) > 0 {
@@ -68,7 +76,6 @@ func TestALargeSeasonAddsUp(t *testing.T) {
 			}
 		}
 		u.check(b.FileBook(u.ctx, control.Close{Event: id, MeanKW: firm.KW() * (1 + random.Float64()/5)}, rows))
-		closed++
 	}
 	u.check(u.admin.StartClock(u.ctx, schema.ClockStart{Origin: time.Now().Add(-10 * time.Second)}))
 	fleet.Transformers, fleet.Homes, fleet.Devices = nil, nil, devices
@@ -108,6 +115,31 @@ func TestALargeSeasonAddsUp(t *testing.T) {
 	if len(accounts) != len(devices) || !slices.IsSorted(accounts) {
 		t.Errorf("the statement has %d lines, or they are out of order", len(accounts))
 	}
+	// The receiver is slow, and fails the third post after it has taken it.
+	var mu sync.Mutex
+	posts, told := map[string]bool{}, 0
+	receiver := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var notice schema.Notice
+		time.Sleep(100 * time.Millisecond)
+		mu.Lock()
+		defer mu.Unlock()
+		if id := r.Header.Get("webhook-id"); json.NewDecoder(r.Body).Decode(&notice) == nil && !posts[id] {
+			if posts[id], told = true, told+len(notice.Data.Homes); len(posts) == 3 {
+				w.WriteHeader(http.StatusBadGateway)
+			}
+		}
+	}))
+	defer receiver.Close()
+	u.check(u.admin.SetNoticeWebhook(u.ctx, schema.NoticeWebhook{URL: receiver.URL, Secret: secretOf(strings.Repeat("k", 32))}))
+	admit(b.Now().AddDate(0, 0, 6))
+	timed("telling every home of an event", 1, func() {
+		u.eventually("all are told", func() bool { mu.Lock(); defer mu.Unlock(); return told >= len(devices) })
+	})
+	u.eventually("the failure is over", func() bool { return must(u.admin.NoticeWebhook(u.ctx))(t).Failure == "" })
+	if mu.Lock(); told != len(devices) {
+		t.Errorf("%d homes were told, under different ids", told)
+	}
+	mu.Unlock()
 	t.Log("the profile is", u.ProfilePath())
 	time.Sleep(*seasonStay)
 }

@@ -1,8 +1,8 @@
 package backend
 
 import (
+	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/operate/webhook"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -24,9 +25,10 @@ const (
 	noticeSurvey = 2 * protocol.OneMinute
 	// noticeHomes keep a post near 30 KB, which common receivers take on their defaults.
 	noticeHomes = 500
+	postsAtOnce = 8
 )
 
-var errEventChanged = errors.New("the event has changed")
+var errNewerEdition = errors.New("an event or the leader has changed")
 
 // NoticeWebhook implements api.Settings.
 func (b *Backend) NoticeWebhook(ctx context.Context) (schema.NoticeWebhook, error) {
@@ -44,34 +46,45 @@ func (b *Backend) SetNoticeWebhook(ctx context.Context, by string, hook schema.N
 	return b.change(ctx, by, &control.SetNoticeWebhook{URL: hook.URL, Secret: hook.Secret})
 }
 
-// TellResidents posts notices whenever this server leads the control group, until ctx ends.
+// bulletin is the webhook, and the events that it may have to be told of.
+type bulletin struct {
+	hook    schema.NoticeWebhook
+	secrets []string
+	news    []control.News
+	// edition changes with any of that.
+	edition string
+}
+
+func bulletinOf(s *control.State, now protocol.Instant) (n bulletin) {
+	if n.hook, n.secrets = s.NoticeWebhook(now); n.hook.URL != "" {
+		n.news = s.News(now)
+	}
+	for _, e := range n.news {
+		n.edition += fmt.Sprintln(n.hook.Version, e.ID, e.Revision, e.Delivered)
+	}
+	return n
+}
+
+// TellResidents posts notices whenever this server leads the control group, until ctx ends. Any call or change
+// starts the round again, from the soonest event, so that a week's bookings never hold up tonight's.
 func (b *Backend) TellResidents(ctx context.Context) {
-	var events string // as they were at the last whole round
+	var finished string // the edition of the last whole round
 	var surveyed protocol.Instant
 	b.whileLeading(ctx, noticeCheck, "tell residents of an event", func(ctx context.Context) error {
-		now, state := b.Host.Clock.Now(), ""
-		var hook schema.NoticeWebhook
-		var news []control.News
-		b.Host.PeekControl(func(s *control.State) {
-			if hook, _ = s.NoticeWebhook(now); hook.URL != "" {
-				news = s.News(now)
-			}
-		})
-		for _, e := range news {
-			state += fmt.Sprintln(hook.Version, e.ID, e.Revision, e.Delivered)
-		}
-		if hook.URL == "" || hook.Failure == "" && state == events && max(now-surveyed, surveyed-now) < protocol.Instant(noticeSurvey) {
+		now := b.Host.Clock.Now()
+		n, _ := peek(b, surely(func(s *control.State) bulletin { return bulletinOf(s, now) }))
+		if n.hook.URL == "" || n.hook.Failure == "" && n.edition == finished && max(now.Sub(surveyed), surveyed.Sub(now)) < noticeSurvey {
 			return nil
 		}
-		for _, e := range news {
-			if err := b.tellOf(ctx, e); errors.Is(err, errEventChanged) {
+		for _, e := range n.news {
+			if err := b.tellOf(ctx, e, n.edition); errors.Is(err, errNewerEdition) {
 				return nil
 			} else if err != nil {
 				clock.Sleep(ctx, noticeRetry)
 				return err
 			}
 		}
-		if events, surveyed = state, now; hook.Failure != "" { // what could not be posted may be news no longer
+		if finished, surveyed = n.edition, now; n.hook.Failure != "" { // what could not be posted may be news no longer
 			return b.change(ctx, "", new(control.Told))
 		}
 		return nil
@@ -79,7 +92,7 @@ func (b *Backend) TellResidents(ctx context.Context) {
 }
 
 // tellOf posts what the receiver lacks of one event.
-func (b *Backend) tellOf(ctx context.Context, e control.News) error {
+func (b *Backend) tellOf(ctx context.Context, e control.News, edition string) error {
 	if !e.Delivered {
 		return nil
 	}
@@ -129,8 +142,8 @@ func (b *Backend) tellOf(ctx context.Context, e control.News) error {
 		}
 	})
 	for _, kind := range []schema.NoticeType{schema.NoticeChanged, schema.NoticeBooked, schema.NoticeFree} {
-		for homes := range slices.Chunk(due[kind], noticeHomes) {
-			if err := b.post(ctx, e.Event, &control.Told{Event: e.ID, End: minuteOf(e.End), Type: kind, Homes: homes}); err != nil {
+		for homes, taken := due[kind], 0; len(homes) > 0; homes = homes[taken:] {
+			if taken, err = b.post(ctx, e.Event, edition, kind, homes); err != nil {
 				return err
 			}
 		}
@@ -138,37 +151,45 @@ func (b *Backend) tellOf(ctx context.Context, e control.News) error {
 	return nil
 }
 
-// post sends one notice, and records that it was taken. It catches up first, so a leader that has been replaced sends nothing.
-func (b *Backend) post(ctx context.Context, e schema.Event, told *control.Told) error {
-	var hook schema.NoticeWebhook
-	var secrets []string
-	var id string
-	zone := b.zone()
-	notice, err := read(ctx, b, func(s *control.State) (schema.Notice, error) {
+// post sends notices for the first so many of some homes, and records those that were taken. It catches up first, so a leader that has been replaced sends nothing.
+func (b *Backend) post(ctx context.Context, e schema.Event, edition string, kind schema.NoticeType, homes []int32) (taken int, _ error) {
+	var ids []string
+	var bodies []schema.Notice
+	told, zone := control.Told{Event: e.ID, End: minuteOf(e.End), Type: kind}, b.zone()
+	n, err := read(ctx, b, func(s *control.State) (bulletin, error) {
 		now := b.Host.Clock.Now()
-		hook, secrets = s.NoticeWebhook(now)
-		if latest, err := s.Event(e.ID, now); err != nil || latest.Revision != e.Revision || hook.URL == "" {
-			return schema.Notice{}, errEventChanged
+		n, most := bulletinOf(s, now), postsAtOnce
+		if n.hook.Failure != "" {
+			most = 1
 		}
-		data := schema.NoticeData{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start.In(zone), End: e.End.In(zone), Cancelled: e.Cancelled, ContinuedAs: e.ContinuedAs, Emergency: e.Shed != ""}
-		for _, home := range told.Homes {
-			data.Homes = append(data.Homes, s.Directory.Resident(home))
+		homes = homes[:min(len(homes), most*noticeHomes)]
+		for part := range slices.Chunk(homes, noticeHomes) {
+			data := schema.NoticeData{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start.In(zone), End: e.End.In(zone), Cancelled: e.Cancelled, ContinuedAs: e.ContinuedAs, Emergency: e.Shed != ""}
+			for _, home := range part {
+				data.Homes = append(data.Homes, s.Directory.Resident(home))
+			}
+			ids = append(ids, s.PostID(control.Told{Event: told.Event, End: told.End, Type: kind, Homes: part}))
+			bodies = append(bodies, schema.Notice{Type: kind, Timestamp: now.Time().In(zone), Data: data})
 		}
-		id = fmt.Sprintf("msg_%s_%.8x", s.Posts(), sha256.Sum256(fmt.Append(nil, *told)))
-		return schema.Notice{Type: told.Type, Timestamp: now.Time().In(zone), Data: data}, nil
+		return n, nil
 	})
-	if err == nil && !b.leadsControl() {
-		err = errEventChanged
+	if err != nil || n.edition != edition || !b.leadsControl() {
+		return 0, cmp.Or(err, errNewerEdition)
 	}
-	if err != nil {
-		return err
-	}
-	body, _ := json.Marshal(notice) // it has nothing that cannot be written
-	failure := webhook.PostSigned(ctx, hook.URL, id, body, secrets)
-	if failure != nil {
-		if told = (&control.Told{Failure: failure.Error()}); hook.Failure != "" || ctx.Err() != nil {
-			return failure
+	failures := make([]error, len(ids))
+	sched.Each(b.Host, len(ids), func(i int) {
+		body, _ := json.Marshal(bodies[i]) // it has nothing that cannot be written
+		failures[i] = webhook.PostSigned(ctx, n.hook.URL, ids[i], body, n.secrets)
+	})
+	for i, part := range slices.Collect(slices.Chunk(homes, noticeHomes)) {
+		if failures[i] == nil {
+			told.Homes = append(told.Homes, part...)
+		} else {
+			told.Failure = failures[i].Error()
 		}
 	}
-	return errors.Join(failure, b.change(ctx, "", told))
+	if len(told.Homes) > 0 || n.hook.Failure == "" {
+		err = b.change(ctx, "", &told)
+	}
+	return len(homes), errors.Join(cmp.Or(failures...), err)
 }

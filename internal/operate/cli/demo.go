@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,19 +26,24 @@ import (
 func newDemoCommand() *cobra.Command {
 	var out string
 	var stay bool
+	var speed float64
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run an event on three servers and 300 simulated homes, and kill the owner as it ends",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if command.Flags().Changed("speed") && (!stay || !(speed >= 1 && speed <= 200)) {
+				return exitError{2, errors.New("--speed goes with --stay, and is from 1 to 200")}
+			}
 			if stay {
-				return runLivingFleet(command.Context(), command.OutOrStdout(), out)
+				return runLivingFleet(command.Context(), command.OutOrStdout(), out, speed)
 			}
 			return runDemo(command.Context(), command.OutOrStdout(), out)
 		},
 	}
 	command.Flags().StringVar(&out, "out", "rebound-demo", "directory for the report and the servers' logs")
 	command.Flags().BoolVar(&stay, "stay", false, "instead, keep a mixed fleet running for you to call events on from the console")
+	command.Flags().Float64Var(&speed, "speed", 10, "with --stay, how many times as fast as life; at 100 the first event can be paid for after nine minutes")
 	return command
 }
 
@@ -109,11 +115,12 @@ func furnish(ctx context.Context, cluster *local.Cluster, w *world.World) (strin
 	return admin.ConsoleLink(ctx)
 }
 
-func runLivingFleet(ctx context.Context, stdout io.Writer, out string) error {
+func runLivingFleet(ctx context.Context, stdout io.Writer, out string, speed float64) error {
 	w, err := builtInWorld("living-fleet.yaml")
 	if err != nil {
 		return err
 	}
+	w.Run.Speedup = speed
 	_, _, err = live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout, Started: func(cluster *local.Cluster) {
 		fmt.Fprintf(stdout, "\nThe clock runs %g times as fast as life. Press Ctrl-C to stop.\n", w.Run.Speedup)
 		if link, err := furnish(ctx, cluster, w); err != nil {

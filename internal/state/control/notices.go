@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 
@@ -21,7 +22,6 @@ type notices struct {
 	formerSecret string           `wire:"2"`
 	formerUntil  protocol.Instant `wire:"3"`
 	events       []*Briefing      `wire:"4"`
-	posts        uint64           `wire:"5"`
 	failure      string           `wire:"6"`
 }
 
@@ -47,6 +47,20 @@ type Briefing struct {
 	// Told have been told that they are in it, and not since that they are free. Those that are Stale have an earlier End.
 	Told  RowSet `wire:"3"`
 	Stale RowSet `wire:"4"`
+	// round rises whenever the type of what is told changes, so that a home which is told the same thing afresh gets another id.
+	round    int               `wire:"5"`
+	lastType schema.NoticeType `wire:"6"`
+}
+
+func (b *Briefing) roundOf(kind schema.NoticeType) int {
+	if kind == b.lastType {
+		return b.round
+	}
+	return b.round + 1
+}
+
+func (b *Briefing) open() bool {
+	return slices.ContainsFunc(b.Told, func(bits byte) bool { return bits != 0 })
 }
 
 // SetNoticeWebhook names the receiver, or with no URL turns it off.
@@ -63,7 +77,7 @@ func (w *SetNoticeWebhook) apply(s *State, c *Command) (Outcome, error) {
 	n, detail := &s.notices, "set the residents' webhook"
 	switch {
 	case w.URL == "":
-		*n, detail = notices{posts: n.posts}, "turned the residents' webhook off"
+		*n, detail = notices{}, "turned the residents' webhook off"
 	case w.Secret == "" && n.hook.Secret == "":
 		return Outcome{}, schema.Errorf(schema.Invalid, "a new webhook needs a secret")
 	case w.Secret != "" && w.Secret != n.hook.Secret:
@@ -85,7 +99,7 @@ func (s *State) NoticeWebhook(now protocol.Instant) (view schema.NoticeWebhook, 
 	return schema.NoticeWebhook{URL: n.hook.URL, Failure: n.failure, Version: s.version(n.hook.subject())}, secrets
 }
 
-// Told records a post that the receiver has taken, or with a Failure one that it has not. Only the leader makes one.
+// Told records the homes in posts that the receiver has taken, and with a Failure that it has not taken others. Only the leader makes one.
 //
 //wire:kind 1066 needs5
 type Told struct {
@@ -96,12 +110,12 @@ type Told struct {
 	Failure string            `wire:"5"`
 }
 
-func (t *Told) apply(s *State, _ *Command) (Outcome, error) {
+func (t *Told) apply(s *State, c *Command) (Outcome, error) {
 	n := &s.notices
 	if n.hook.URL == "" {
 		return Outcome{}, nil
 	}
-	if n.failure = t.Failure; t.Failure != "" || len(t.Homes) == 0 {
+	if n.failure = t.Failure; len(t.Homes) == 0 {
 		return Outcome{}, nil
 	}
 	b := s.Briefing(t.Event, t.End)
@@ -109,10 +123,10 @@ func (t *Told) apply(s *State, _ *Command) (Outcome, error) {
 		b.Told.Set(home, t.Type != schema.NoticeFree)
 		b.Stale.Set(home, false)
 	}
-	n.events = slices.DeleteFunc(n.events, func(old *Briefing) bool { return old.Event == t.Event || s.event(old.Event) == nil })
-	if n.posts++; slices.ContainsFunc(b.Told, func(bits byte) bool { return bits != 0 }) {
-		n.events = append(n.events, b)
-	}
+	b.round, b.lastType = b.roundOf(t.Type), t.Type
+	n.events = append(slices.DeleteFunc(n.events, func(old *Briefing) bool {
+		return old.Event == t.Event || s.event(old.Event) == nil || old.End <= c.At.Minute() && !old.open()
+	}), b)
 	return Outcome{}, nil
 }
 
@@ -123,6 +137,7 @@ func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing 
 		if old.Event != event {
 			continue
 		}
+		b.round, b.lastType = old.round, old.lastType
 		if b.Told, b.Stale = slices.Clone(old.Told), slices.Clone(old.Stale); old.End != end {
 			b.Stale = slices.Clone(old.Told)
 		}
@@ -130,8 +145,10 @@ func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing 
 	return b
 }
 
-// Posts counts those that the receiver has taken. It leaps at a restore, so that no number is used for two.
-func (s *State) Posts() string { return fmt.Sprint(s.generation, "_", s.notices.posts) }
+// PostID returns the same for every attempt to tell the same thing.
+func (s *State) PostID(t Told) string {
+	return fmt.Sprintf("msg_%.12x", sha256.Sum256(fmt.Append(nil, s.generation, s.Briefing(t.Event, t.End).roundOf(t.Type), t)))
+}
 
 // News is an event of which residents may have to be told.
 type News struct {
@@ -145,7 +162,7 @@ type News struct {
 func (s *State) News(now protocol.Instant) (news []News) {
 	for _, e := range s.events {
 		id := e.order.Event
-		told := slices.ContainsFunc(s.notices.events, func(b *Briefing) bool { return b.Event == id })
+		told := slices.ContainsFunc(s.notices.events, func(b *Briefing) bool { return b.Event == id && b.open() })
 		if told || e.verdict().Stage == shard.Admitted && e.latest().end > max(now.Minute(), e.order.Start) {
 			awaited := slices.ContainsFunc(e.audience(), func(by grid.Shard) bool { return s.OrderAwaited(id, by) })
 			news = append(news, News{s.describe(e, now), e.audience(), !awaited})

@@ -958,6 +958,12 @@ func (m *Briefing) WriteWire(w *wire.Writer) {
 	if len(m.Stale) > 0 {
 		w.Bytes(4, m.Stale)
 	}
+	if m.round != 0 {
+		w.Int(5, int64(m.round))
+	}
+	if m.lastType != "" {
+		w.String(6, string(m.lastType))
+	}
 }
 
 // ReadWire is for package wire.
@@ -972,6 +978,10 @@ func (m *Briefing) ReadWire(r *wire.Reader) {
 			wire.ReadBytes(r, &m.Told)
 		case 4:
 			wire.ReadBytes(r, &m.Stale)
+		case 5:
+			wire.ReadInt(r, &m.round)
+		case 6:
+			wire.ReadString(r, &m.lastType)
 		default:
 			r.Skip()
 		}
@@ -984,6 +994,8 @@ func (m *Briefing) ClearWire() {
 	wire.Zero(&m.End)
 	wire.Zero(&m.Told)
 	wire.Zero(&m.Stale)
+	wire.Zero(&m.round)
+	wire.Zero(&m.lastType)
 }
 
 // WriteWire is for package wire.
@@ -6524,9 +6536,6 @@ func (m *notices) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
-	if m.posts != 0 {
-		w.Uint(5, uint64(m.posts))
-	}
 	if m.failure != "" {
 		w.String(6, string(m.failure))
 	}
@@ -6550,8 +6559,6 @@ func (m *notices) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*next).ReadWire(r)
 			r.Leave(end)
-		case 5:
-			wire.ReadUint(r, &m.posts)
 		case 6:
 			wire.ReadString(r, &m.failure)
 		default:
@@ -6566,7 +6573,6 @@ func (m *notices) ClearWire() {
 	wire.Zero(&m.formerSecret)
 	wire.Zero(&m.formerUntil)
 	wire.Zero(&m.events)
-	wire.Zero(&m.posts)
 	wire.Zero(&m.failure)
 }
 
