@@ -16,13 +16,13 @@ The report needs each event's amount at a rate that may yet change. Keeping the 
 
 Measured through the API on one real server with three busy cores, by `TestALargeSeasonAddsUp`. Its events are admitted by hand and its books are random, since no simulator can run that season. Its shards' records are empty.
 
-| 600,000 homes, 100 events | Runs |
-|---|---|
-| The season's report | 231, 42, 33 ms |
-| Finding an account; its events | 63, 63, 73 ms; 26, 28, 35 ms |
-| A draft of the whole season, as CSV | 5.8, 4.3, 3.8 s |
-| Issuing it | 4.2 s |
-| Exporting it once issued | 0.6, 0.7, 0.9 s |
+| 600,000 homes, 100 events | One cluster | Another |
+|---|---|---|
+| The season's report | 231, 42, 33 ms | 204, 34, 43 ms |
+| Finding an account; its events | 63, 63, 73 ms; 26, 28, 35 ms | 67, 60, 51 ms; 32, 28, 33 ms |
+| A draft of the whole season, as CSV | 5.8, 4.3, 3.8 s | 3.8, 4.9, 4.9 s |
+| Issuing it | 4.2 s | 5.4 s |
+| Exporting it once issued | 0.6, 0.7, 0.9 s | 0.6, 0.6, 1.0 s |
 
 Closing an event from real archives, and a report with an event that is still open, have been run only on small fleets.
 
