@@ -59,7 +59,8 @@ type Follower struct {
 	fallback     protocol.Millis // the timer when memory.Clockless was last advanced
 	savedNote    uint32          // the newest note in the store
 	fullUntil    protocol.Millis // the timer until which the store is taken to have no room for a plan, or zero
-	unread       *Boot           // kept until the store can be read
+	run          lockedRun
+	unread       *Boot // kept until the store can be read
 }
 
 func newFollower(boot Boot) (Follower, error) {
@@ -153,7 +154,7 @@ func (f *Follower) rememberDoubt(timer protocol.Millis) {
 func (f *Follower) decide(timer protocol.Millis) bool {
 	plan, next := f.offered, f.memory
 	f.offered = nil
-	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy && !f.spoilsOverride(timer, plan) {
+	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy && !f.spoilsOverride(timer, plan) && !f.cutsRun(timer, plan) {
 		next.Held, next.Plan = plan.Version, plan
 		next.Engaged = next.Engaged && f.Plan() != nil
 	} else {

@@ -38,6 +38,7 @@ func (s Scale) round(t protocol.CentiC, whole func(float64) float64, forgiven fl
 type SetBack struct {
 	Heater
 	limit        protocol.Watts
+	idle         bool
 	floorRunEnds protocol.Millis // the timer, or zero
 }
 
@@ -51,7 +52,11 @@ func NewSetBack(spec HeaterSpec, boot Boot) (SetBack, error) {
 // Aim takes the place of Step, and returns the setpoint to give the thermostat. The room's setpoint is the resident's own,
 // and power is what the equipment draws, or zero if that is only standby.
 func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power protocol.Watts) protocol.CentiC {
-	s.Step(timer, room)
+	if s.Step(timer, room); power == 0 {
+		s.run, s.idle = lockedRun{}, true
+	} else if s.idle {
+		s.run, s.idle = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs()}, false
+	}
 	t, own, floor := &s.Thermostat, room.Setpoint, s.floorOf(room)
 	held := min(own, scale.Up(floor+t.Spec.Deadband/2))
 	switch s.limit = s.demand.Limit; {
@@ -95,4 +100,19 @@ func (s *SetBack) watchFloor(timer protocol.Millis, heats bool) {
 		s.save()
 	}
 	s.mode, s.limit, s.floorRunEnds = protocol.ModeFloor, unlimited, timer+pulseGap
+}
+
+// lockedRun is a minimum run that no cap can end, since the thermostat keeps it. It lasts until the timer reads until.
+type lockedRun struct {
+	until protocol.Millis
+	needs protocol.Watts
+}
+
+// cutsRun reports whether a plan could not be obeyed for a locked run that the present one allows.
+func (f *Follower) cutsRun(timer protocol.Millis, plan *protocol.Plan) bool {
+	earliest, latest := f.clock.bounds(timer)
+	cuts := func(p *protocol.Plan) bool {
+		return p != nil && new(cursor).lowest(p, earliest, latest.Add(f.run.until-timer)) < f.run.needs
+	}
+	return timer < f.run.until && cuts(plan) && !cuts(f.Plan())
 }
