@@ -77,3 +77,23 @@ func TestAChargersScheduleEndsBeforeItsCarMustCharge(t *testing.T) {
 		t.Errorf("it is given %v, and must charge from %d", offers, latest)
 	}
 }
+
+func TestAPlanThatTheThermostatsOwnMinimumRunWouldBreakIsDeclined(t *testing.T) {
+	const now protocol.Minute = 30_000_000
+	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Deadband: 100, MinRun: 5 * protocol.OneMinute}, 3000, 250)
+	var r protocol.Report
+	s.FillReport(1, &r)
+	s.Receive(1, &protocol.Downlink{Time: now.Start(), TimeEcho: r.AskTime})
+	for _, power := range []protocol.Watts{0, 3000} {
+		s.Aim(2, device.Room{Indoor: 2000, Setpoint: 2100}, device.Scale{}, power)
+	}
+	for i, c := range []struct {
+		holdsIn protocol.Minute
+		held    protocol.Version
+	}{{3, 1}, {6, 3}} {
+		caps := protocol.Schedule{{From: now + c.holdsIn}, {From: now + 60, Watts: protocol.Free}}
+		if s.Receive(3, &protocol.Downlink{Plan: &protocol.Plan{Version: protocol.Version(i + 2), AdoptBy: now + 2, Caps: caps}}); s.Held() != c.held {
+			t.Errorf("offered a hold in %d minutes, it holds plan %d", c.holdsIn, s.Held())
+		}
+	}
+}

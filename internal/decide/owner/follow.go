@@ -63,9 +63,7 @@ func (o *Owner) follow(result *shard.Result) {
 		o.followEvents()
 		o.doubtExpectations()
 		o.views.Changed()
-	case *shard.Absence:
-		o.touchHubs(change.Away)
-	case *shard.Learn, *shard.File:
+	case *shard.Absence, *shard.Learn, *shard.File:
 	default:
 		o.followEvents()
 		o.views.Changed()

@@ -18,12 +18,3 @@ func (v viewed) Stranded(slot grid.Slot) bool {
 	planned := c.heard == 0 && c.acknowledged != nil && c.acknowledged.End() > latest.Heard.Minute() && c.acknowledged.Start() < v.started.Minute()
 	return latest.Lasting.Has(protocol.Tethered) && (planned || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
 }
-
-// touchHubs has the planner allow at once for those of some newly silent devices that are behind hubs.
-func (o *Owner) touchHubs(away []grid.Slot) {
-	for _, slot := range away {
-		if int(slot) < len(o.contacts) && o.contacts[slot].abilities.Has(protocol.Tethered) {
-			o.touch(o.state.Devices[slot].Transformer)
-		}
-	}
-}

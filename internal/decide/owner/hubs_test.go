@@ -50,21 +50,21 @@ func TestAHubThatFallsSilentInACutIsAllowedForAndNamed(t *testing.T) {
 	calm, r := hubsInACut(t), hubsInACut(t)
 	h := r.held()
 	h.mute, h.deaf = true, true
-	calm.run(4)
-	r.run(4)
-	if more := r.committedReserve() - calm.committedReserve(); more < pump*9/10 {
-		t.Errorf("the reserve grew by %d W for a device of %d W", more, pump)
+	calm.run(12)
+	r.run(12)
+	if more := r.committedReserve() - calm.committedReserve(); more < 1000 {
+		t.Errorf("the reserve grew by %d W for a home that needs 1.4 kW", more)
 	}
 	named := func() bool {
 		return slices.ContainsFunc(r.view(owner.Query{Alarms: true}).Alarms, func(a schema.Alarm) bool {
 			return a.Code == "hub_silent" && strings.Contains(a.Message, ": "+h.id+".")
 		})
 	}
-	if r.run(7); !named() {
+	if !named() {
 		t.Error("its home is not named")
 	}
 	r.failOver()
-	if r.run(11); !named() || r.committedReserve() < pump {
+	if r.run(12); !named() || r.committedReserve() < 1000 {
 		t.Errorf("a new owner forgets it, and reserves %d W", r.committedReserve())
 	}
 	h.mute = false

@@ -10,16 +10,17 @@ import (
 
 // allowForHub adds to the reserve for a device that has a plan, and whose hub cannot make it obey or may be dead.
 func (s *site) allowForHub(u *allocate.Unit, d *Device, planned bool) {
-	switch whole := u.Unbounded + u.Surge; {
+	switch {
 	case !planned:
 	case d.Disobeys:
-		s.AddDisobeying(whole)
-	case d.hubSilent() && !u.Overriding:
-		s.AddSilentHub(whole)
+		s.AddDisobeying(u.Unbounded + u.Surge)
+	case !d.Silent || u.Overriding || !d.Abilities.Has(protocol.Tethered):
+	case d.Mode == protocol.ModePlan && d.Power <= 0:
+		s.AddSilentHub(u.Drain[0]) // left held, it only keeps its floor
+	default:
+		s.AddSilentHub(u.Unbounded) // no setpoint that it was left with starts strips
 	}
 }
-
-func (d *Device) hubSilent() bool { return d.Silent && d.Abilities.Has(protocol.Tethered) }
 
 // tolerance returns how far a site's headroom may fall before that is committed. It never hides a device that is adrift.
 func (s *site) tolerance() protocol.Watts {

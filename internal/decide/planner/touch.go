@@ -149,10 +149,10 @@ func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
 	return count
 }
 
-// countOverrides counts the devices that residents have overridden or taken out, or whose reserve they have raised, or whose hub may be dead.
+// countOverrides counts the devices that residents have overridden or taken out, or whose reserve they have raised.
 func countOverrides(t *Transformer, now protocol.Minute) (count int) {
 	for _, d := range t.devices {
-		if d.overriding(now) || d.Fixed || d.hubSilent() || d.Reserve > d.Nameplate.Reserve {
+		if d.overriding(now) || d.Fixed || d.Reserve > d.Nameplate.Reserve {
 			count++
 		}
 	}

@@ -14,5 +14,5 @@ func (e *Exposure) Adrift() float32 {
 // AddDisobeying counts the whole draw of a device that is known not to follow its plan.
 func (e *Exposure) AddDisobeying(whole float32) { e.adrift.disobeying += whole }
 
-// AddSilentHub counts the whole draw of a device whose hub may have died.
-func (e *Exposure) AddSilentHub(whole float32) { e.adrift.silentSquared += whole * whole }
+// AddSilentHub counts what a device would draw if its hub has died.
+func (e *Exposure) AddSilentHub(draw float32) { e.adrift.silentSquared += draw * draw }
