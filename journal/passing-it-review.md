@@ -34,3 +34,7 @@ The usual way is to have the old authority sign the new, so that nobody notices.
 A node survives being one step behind, and not two. So each step waits until every node says which authorities it trusts, and which signed its certificate. Gateways take both over the relay, as they already took renewals.
 
 Nothing shows what a device trusts until it fails to connect, so the switch can be taken back. Passwords do show: servers record each device's first login under the new secret, and the finish waits for them all.
+
+## Alerts
+
+`promtool check rules` 2.42 accepts `deploy/alerts.yml`, and the dashboard's queries written as rules. No alert has been seen to fire, and the dashboard has not been opened in Grafana.

@@ -57,6 +57,8 @@ type SeasonEvent struct {
 	Cancelled bool             `json:"cancelled,omitempty"`
 	Homes     int              `json:"homes" doc:"Enrolled homes in scope."`
 
+	ContinuedAs protocol.EventID `json:"continued_as,omitempty" doc:"The event that confirming or amending it made."`
+
 	AskedKW     float64 `json:"asked_kw"`
 	PromisedKW  float64 `json:"promised_kw" doc:"The mean of what was admitted, over the cut as it now stands."`
 	PromisedKWh float64 `json:"promised_kwh"`

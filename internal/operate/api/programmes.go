@@ -139,7 +139,7 @@ var statementSheet = sheet[schema.StatementLine]{
 var seasonSheet = sheet[schema.SeasonEvent]{
 	header: []string{
 		"event", "name", "start", "end", "decision", "cancelled", "final", "homes_in_scope", "asked_kw", "promised_kw", "promised_kwh",
-		"delivered_kw", "firm_kw", "delivered_kwh", "rebound_kwh", "rows", "overrides", "settled_kwh", "amount", "statement",
+		"delivered_kw", "firm_kw", "delivered_kwh", "rebound_kwh", "rows", "overrides", "settled_kwh", "amount", "statement", "continued_as",
 	},
 	cells: func(e schema.SeasonEvent) []string {
 		cells := []string{
@@ -155,6 +155,7 @@ var seasonSheet = sheet[schema.SeasonEvent]{
 		}
 		add(e.Measured, number(e.DeliveredKW), number(e.FirmKW), number(e.DeliveredKWh), number(e.ReboundKWh))
 		add(e.Final, strconv.Itoa(e.Rows), strconv.Itoa(e.Overrides), number(e.SettledKWh), e.Amount, e.Statement)
+		add(e.ContinuedAs != 0, fmt.Sprint(e.ContinuedAs))
 		return cells
 	},
 }

@@ -142,10 +142,12 @@ func (b *Backend) tellOf(ctx context.Context, e control.News, edition string) er
 		}
 	})
 	for _, kind := range []schema.NoticeType{schema.NoticeChanged, schema.NoticeBooked, schema.NoticeFree} {
-		for homes, taken := due[kind], 0; len(homes) > 0; homes = homes[taken:] {
-			if taken, err = b.post(ctx, e.Event, edition, kind, homes); err != nil {
+		for homes := due[kind]; len(homes) > 0; {
+			taken, err := b.post(ctx, e.Event, edition, kind, homes)
+			if err != nil {
 				return err
 			}
+			homes = homes[taken:]
 		}
 	}
 	return nil

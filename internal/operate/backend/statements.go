@@ -84,7 +84,7 @@ func (b *Backend) SeasonReport(ctx context.Context, name string, period schema.P
 func promisesOf(e *control.Entry) schema.SeasonEvent {
 	row := schema.SeasonEvent{
 		Event: e.ID, Name: e.Call.Name, Start: e.Start.Start().Time(), End: e.End, Decision: e.Decision, Cancelled: e.Cancelled,
-		Homes: e.Homes, AskedKW: e.AskedKW, Final: e.Final(), Statement: e.Statement,
+		Homes: e.Homes, AskedKW: e.AskedKW, ContinuedAs: e.ContinuedAs, Final: e.Final(), Statement: e.Statement,
 	}
 	for _, p := range e.Promises {
 		row.PromisedKWh += p.AdmittedKW * p.Until.Sub(p.From).Hours()

@@ -165,6 +165,8 @@ func standingOf(e schema.SeasonEvent) string {
 	switch {
 	case e.Decision == schema.Refused:
 		return "refused"
+	case e.ContinuedAs != 0 && !e.End.After(e.Start):
+		return fmt.Sprint("goes on as ", e.ContinuedAs)
 	case e.Final && !e.End.After(e.Start):
 		return "cancelled"
 	case e.Statement != "":

@@ -109,7 +109,7 @@ declare namespace API {
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface SafeToStop { reason: string; safe: boolean; server: string; site?: string }
   interface ScheduledBackup { bytes: number; path: string; server: string; taken: string }
-  interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
+  interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
   interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; statements: Statement[] | null; until: string }
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
   interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }

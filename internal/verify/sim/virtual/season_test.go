@@ -80,6 +80,9 @@ timeline:
 			if moved.AdmittedKWPerHome < 0.3 {
 				t.Errorf("the last event of the season, moved, is %s: %s", moved.Decision, moved.Reason)
 			}
+			if old := must[schema.SeasonReport](t)(b.SeasonReport(ctx, "winter", schema.Period{})).Events[2]; old.ContinuedAs != moved.ID {
+				t.Errorf("the season's report does not say what became of it: %+v", old)
+			}
 		case 30 * 60:
 			morning, evening, next := settledHomes(t, b, 1), settledHomes(t, b, 2), settledHomes(t, b, 4)
 			if len(morning) < 24 || len(evening) < 24 || len(next) < 48 || slices.ContainsFunc(morning, func(home string) bool { return slices.Contains(evening, home) }) {

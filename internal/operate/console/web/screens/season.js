@@ -76,9 +76,9 @@ function statementTable(statements) {
 }
 
 /** @param {API.SeasonEvent} event */
-function standing({ decision, final, start, end, statement }) {
+function standing({ decision, final, start, end, statement, continued_as }) {
   if (decision === 'refused') return badge('refused', 'critical');
-  if (final && Date.parse(end) <= Date.parse(start)) return badge('cancelled');
+  if (final && Date.parse(end) <= Date.parse(start)) return badge(continued_as ? `goes on as ${continued_as}` : 'cancelled');
   if (statement) return badge('issued', 'good');
   return final ? badge('final') : badge(Date.parse(start) > now() ? 'booked' : 'provisional', 'active');
 }
