@@ -158,7 +158,7 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	switch {
 	case start < now.Minute().Start():
 		err = schema.Errorf(schema.Invalid, "the start has passed, by %s; choose a later one", schema.Count(max(1, int(now.Minute()-order.Start)), "minute"))
-	case start > (now.Minute()+notice).Start() && s.Level.Has(wire.Format5):
+	case start > (now.Minute()+notice).Start() && notice == protocol.Minute(schema.MaxNotice.Minutes()):
 		err = schema.Errorf(schema.Invalid, "the start is over %d days ahead; ask again nearer the time", notice/protocol.Horizon)
 	case start > (now.Minute() + notice).Start():
 		err = schema.Errorf(schema.Invalid, "the start is over %d hours ahead; ask again nearer the time", notice/60)
