@@ -14,7 +14,7 @@ func (s served) allowed(d *Device) served {
 		return s
 	}
 	for i := range s.orders {
-		use = use.Without(s.orders[i].Replaces)
+		use = s.orders[i].afterPeers(use.Without(s.orders[i].Replaces))
 	}
 	orders := slices.DeleteFunc(slices.Clone(s.orders), func(o Order) bool {
 		if o.Shed || o.End <= o.Start || !o.covers(s.position) {

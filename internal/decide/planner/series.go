@@ -1,8 +1,11 @@
 package planner
 
 import (
+	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/protocol"
 )
 
@@ -16,7 +19,7 @@ const leastExchange = 0.1
 func share(p Problem, whole Offer, order Order, plan func(pitch) Offer) Offer {
 	firm := whole.Firm
 	for _, peer := range order.Peers {
-		if whole.Firm > 0 {
+		if whole.Firm > 0 && order.touches(peer) {
 			firm = min(firm, fairFirm(p, order, whole.Firm, peer))
 		}
 	}
@@ -74,7 +77,19 @@ func (o Order) promisedWith(firm protocol.Watts) Order {
 func forecastTimes(now protocol.Instant, admitted []Order, order Order) []protocol.Instant {
 	times := []protocol.Instant{forecastTime(now, admitted, order)}
 	for _, peer := range order.Peers {
-		times = append(times, forecastTime(now, append(slices.Clip(admitted), order), peer))
+		if order.touches(peer) {
+			times = append(times, forecastTime(now, append(slices.Clip(admitted), order), peer))
+		}
 	}
 	return times
+}
+
+// afterPeers returns what a home will have used of its programme once an order's earlier peers are decided. Only a dry run has any.
+func (o *Order) afterPeers(use *season.Use) *season.Use {
+	for i, peer := range o.Peers {
+		if id, cut := protocol.EventID(math.MaxInt32-i), grid.Span(peer.cut()); peer.Start < o.Start && use.Allows(id, cut) {
+			use = use.With(id, cut)
+		}
+	}
+	return use
 }

@@ -23,4 +23,7 @@ func TestDaysOfPeaksFromTheCommandLine(t *testing.T) {
 	}
 	ana.expect(1, "", "event series --start 06:00 --days 15 --for 1h --mw 1", "from 1 to 14 peaks")
 	ana.run("event list", "goes on as 4")
+
+	ana.run("programme set winter --from 2027-01-01 --until 2027-04-01 --rate 0.5 --currency USD --max-events-per-day 1 --yes")
+	ana.run("event series --scope east --start 2027-01-23T06:00 --start 2027-01-23T21:00 --for 1h --kw-per-home 0.2 --dry-run", "admitted", "refused")
 }

@@ -36,12 +36,14 @@ func (k *CallSeries) apply(s *State, c *Command) (Outcome, error) {
 	if err = cmp.Or(err, s.checkPending()); err != nil {
 		return Outcome{}, err
 	}
-	slices.SortStableFunc(peaks, func(a, b *event) int { return cmp.Compare(a.order.Start, b.order.Start) })
+	slices.SortStableFunc(peaks, sooner)
 	for _, e := range peaks {
 		e.series = s.NextEvent()
 	}
 	return s.enterPeaks(c, peaks), nil
 }
+
+func sooner(a, b *event) int { return cmp.Compare(a.order.Start, b.order.Start) }
 
 // peaks checks the calls, and returns their events, which have no ids yet.
 func (k *CallSeries) peaks(s *State, c *Command) (peaks []*event, _ error) {
@@ -65,10 +67,10 @@ func (s *State) enterPeaks(c *Command, peaks []*event) Outcome {
 	return s.enter(c, e)
 }
 
-// peersAmong returns the orders of those peaks that spend the same heat as e.
+// peersAmong returns the orders of those peaks that spend the same heat as e, or come before it and so count towards its homes' limits.
 func (e *event) peersAmong(peaks []*event) (peers []shard.Order) {
 	for _, other := range peaks {
-		if peer := other.order; other != e && commitment.Touch(peer.Cut(), e.order.Cut()) {
+		if peer := other.order; other != e && (peer.Start < e.order.Start || commitment.Touch(peer.Cut(), e.order.Cut())) {
 			peer.Peers = nil
 			peers = append(peers, peer)
 		}
@@ -99,8 +101,9 @@ func (e *event) trial() Trial {
 // ConsiderSeries tries a command from SeriesCommand without making it. Each peak is to share with all the others.
 func (s *State) ConsiderSeries(c *Command) (trials []Trial, _ error) {
 	peaks, err := c.Change.(*CallSeries).peaks(s, c)
+	byStart := slices.SortedStableFunc(slices.Values(peaks), sooner)
 	for _, e := range peaks {
-		e.order.Peers = e.peersAmong(peaks)
+		e.order.Peers = e.peersAmong(byStart)
 		trials = append(trials, e.trial())
 	}
 	return trials, cmp.Or(s.Allows(wire.Format5, "a series of peaks"), err)

@@ -48,7 +48,7 @@ type Order struct {
 
 	// Shape, unless empty, is the ask by minute, in which WholeStep stands for AskPerHome.
 	Shape commitment.Profile `wire:"950,needs5"`
-	// Peers are the undecided peaks of its series that spend the same heat, and must be left their share.
+	// Peers are the undecided peaks of its series that bear on it. Those that spend the same heat must be left their share.
 	Peers []Order `wire:"951,needs5"`
 	// Replaces is the event that is cancelled if this one is admitted.
 	Replaces protocol.EventID `wire:"952,needs5"`
