@@ -15,6 +15,7 @@ One quantile, 95%, of one model of the whole event's errors. [The manual](../doc
 | The worst of several quarter hours | Its median shortfall, plus a quantile of the rest | Adding its own 95% point to the shared errors in squares kept the promise on 92% of simulated nights |
 | Silent devices | They count in the expected figure, and the promise is capped at what first plans give without them | Counting them in the promise breaks it when the servers are lost |
 | Hours over which overrides add up | To the end of each step | The whole cut's length made a cut that follows another lower the first one's margin, and it was offered nothing |
+| Quarter hours that later rounds allow for | All of the cut's | With only those that are left to each step, a cut that fell back to its promise gave 97% of it |
 | Small events | The margin of 1,000 homes, and no stated confidence | Twenty homes would need a third of their cut |
 | Weather | Only homes that are held off throughout | Homes that comfort rations give the same heat in any weather |
 

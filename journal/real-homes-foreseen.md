@@ -47,4 +47,14 @@ A feeder of inverters alone shows little before its first cut. With the doubt go
 | Study only steps that are off, or at the least speed in a room that is too warm | 0.10 | Kept |
 | The same, at a tenth of the weight | 0.10 | The report was 0.16 to 0.24 out |
 
+None of that was the cause. The houses that cycle on a mild afternoon are those that lose least heat. The crowd supposed that houses have the same ratio of loss to stored heat, so it took all the others to store a quarter too much.
+
+| An inverter's house is taken to store heat in proportion to | Leak before the cut | Worst report, seeds 131 and 7002 | Firm |
+|---|---|---|---|
+| Its loss | 0.10 | 0.108, 0.184 | 0.83, 0.73 |
+| The square root of that | 0.113 | 0.066, 0.060 | 0.85, 0.94 |
+| Nothing: the same as its peers. Kept | 0.127 | 0.042, 0.026 | 0.89, 0.89 |
+
+The simulator draws the two independently, so it favours the last. Real houses probably lie between the last two, and both pass.
+On a dull day only a few houses show anything. Lessons' guess then admitted 0.06 to 0.49, and those few trackers admit 0.36 to 0.58, so plans go by two or more.
 What is left is in the margin: up to 15%, until the feeder has had a cut.

@@ -20,7 +20,7 @@ func (d *device) taught() build {
 // build returns what plans take the house to be. It goes by the house's tracker where it can. Lessons cannot study a unit that modulates, and learn the walls only in a cut.
 func (d *device) build() build {
 	z := d.transformer.zone
-	if !d.mirrored() || !d.feedsMirror() || !z.mirrors.crowd.Known || d.mirror.spreadAt == 0 {
+	if !d.mirrored() || !d.feedsMirror() || !z.mirrors.crowd.Glimpsed {
 		return d.taught()
 	}
 	a := thermal.NewAir(0, 0) // any will do

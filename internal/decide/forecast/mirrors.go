@@ -78,6 +78,9 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 	} else if now.Minute()%lessonMinutes == 0 {
 		rounds = 1
 	}
+	if rounds > 0 {
+		setPeers(houses)
+	}
 	for range rounds {
 		for _, d := range houses {
 			if !d.tooCoarse() {
@@ -91,6 +94,22 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 		all.compare(d, now)
 	}
 	all.catchUp(houses, now, hours)
+}
+
+// setPeers tells the tracker of each unit that modulates the mean loss of such houses. Those that show themselves before a cut are the ones
+// that need least heat, and the rest would otherwise be taken to store as much more as they lose.
+func setPeers(houses []*device) {
+	var loss mean
+	for _, d := range houses {
+		if d.steers() {
+			loss.add(d.mirror.tracker.Loss, unlimited)
+		}
+	}
+	for _, d := range houses {
+		if d.mirror.tracker.Peers = 0; d.steers() {
+			d.mirror.tracker.Peers = loss.value
+		}
+	}
 }
 
 // compare takes a minute of a mirror that shows the weather: one that its house feeds, and that no upset or weak heater keeps from its setpoint.

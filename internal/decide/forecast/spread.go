@@ -46,17 +46,19 @@ func (s *section) spreadHeating(o *Outlook, now protocol.Minute) {
 
 // unseen returns an outlook's Unseen. A house whose heater modulates hardly shows what it stores until it is cut, so it is taken to be like those that cycle.
 func (s *section) unseen() float32 {
-	const spread, speaksFor = 0.15, 10 // houses, that one which cycles does
-	var steering, cycling float32
+	const spread, speaksFor = 0.15, 10      // houses, that one which cycles does
+	var steering, glimpsed, cycling float32 // some of those that steer have cycled in mild hours
 	for _, z := range s.zones {
 		s.eachHeater(z, func(d *device) {
 			if d.steers() {
-				steering++
+				if steering++; z.mirrors.crowd.Glimpsed {
+					glimpsed++
+				}
 			} else if d.unit.switches && d.plant.Kind != grid.Furnace {
 				cycling++
 			}
 		})
 	}
 	hoursCut := float32(s.overrides.hours-guessedOverrides.hours) / max(steering, 1)
-	return spread * steering / max(steering+speaksFor*cycling, 1) * min(max(1-hoursCut, 0), 1)
+	return spread * (steering - glimpsed/2) / max(steering+speaksFor*cycling, 1) * min(max(1-hoursCut, 0), 1)
 }

@@ -35,6 +35,8 @@ type Crowd struct {
 	Warmth float32 `wire:"2"`
 	// Known says that enough houses have shown how they warm for Values to stand for the rest.
 	Known bool `wire:"3"`
+	// Glimpsed says that a few have, which is better than a guess.
+	Glimpsed bool `wire:"4"`
 
 	round round   `wire:"-"`
 	felt  feeling `wire:"-"`
@@ -64,8 +66,8 @@ type round struct {
 	houses, shown float32
 }
 
-// fewHouses are too few for their own errors to cancel.
-const fewHouses = 30
+// fewHouses are too few for their own errors to cancel, and fewestHouses to go by at all.
+const fewHouses, fewestHouses = 30, 2
 
 // feel takes the degrees by which a house has warmed beyond its model, and those that a degree of weather would explain.
 func (c *Crowd) feel(miss, perDegree, grain float32, walls [wallKinds]float32) {
@@ -120,14 +122,14 @@ func (c *Crowd) Fit(t *Tracker) {
 		}
 	}
 	bound(own[:])
-	t.Warming, t.Exchange, t.Faster = own[commonLeak]/t.Loss, own[commonExchange], own[commonFaster]
+	t.Warming, t.Exchange, t.Faster = own[commonLeak]/t.size(), own[commonExchange], own[commonFaster]
 }
 
 // weigh returns how a house differs from the mean, and adds to the round what that leaves unexplained.
 func (c *Crowd) weigh(t *Tracker) (step [owns]float64) {
 	const spread, leastSpread = 0.4, 0.05
 	v, e := &c.Values, c.equationsOf(t)
-	own := [owns]float32{t.Warming * t.Loss, t.Exchange, t.Faster}
+	own := [owns]float32{t.Warming * t.size(), t.Exchange, t.Faster}
 	spreads := [owns]float32{spread * max(v[commonLeak], own[commonLeak]/2), spread*max(v[commonExchange], own[commonExchange]/2) + leastSpread, spread + leastSpread}
 	var doubt [owns * owns]float64
 	for j := range owns {
@@ -166,9 +168,9 @@ func (c *Crowd) weigh(t *Tracker) (step [owns]float64) {
 
 // equationsOf returns a house's equations, about its present Build.
 func (c *Crowd) equationsOf(t *Tracker) (e equations) {
-	v := &c.Values
+	v, size := &c.Values, t.size()
 	effects := [commons]signal{
-		commonLeak: {byHeat: 1 / t.Loss, byLag: -v[commonLag] / t.Loss, byBend: v[commonBend] / t.Loss},
+		commonLeak: {byHeat: 1 / size, byLag: -v[commonLag] / size, byBend: v[commonBend] / size},
 		commonLag:  {byLag: -t.Warming},
 		commonBend: {byBend: t.Warming},
 	}
@@ -214,6 +216,7 @@ func (c *Crowd) Settle() {
 	}
 	bound(c.Values[:])
 	c.Known = c.Known || r.shown > min(r.houses/3, fewHouses)
+	c.Glimpsed = c.Known || r.shown > fewestHouses
 }
 
 // invert inverts a positive definite matrix, which needs no pivoting.

@@ -1,5 +1,7 @@
 package thermal
 
+import "cmp"
+
 // The signals of one step, each as a rate. The first is what the others explain.
 const (
 	byRise  = iota // degrees an hour
@@ -83,6 +85,9 @@ type Tracker struct {
 	// Misfit is the share of its air's movement that its Build does not explain, by variance.
 	Misfit float32 `wire:"8"`
 
+	// Peers is the mean Loss of the houses that have its sort of heater, or zero.
+	Peers float32 `wire:"-"`
+
 	quick signal `wire:"-"`
 	// The last step waits for the next, which may show that a defrost had begun in it.
 	pending      [signals]float32 `wire:"-"`
@@ -97,6 +102,9 @@ func NewTracker(h House, p Plant, air, walls float32) Tracker {
 	build := Build{Warming: h.Warming * 1000 / p.Rated, Loss: h.Loss * p.Rated / 1000, Exchange: h.Exchange}
 	return Tracker{Build: build, Air: air, Walls: [wallKinds]float32{walls, walls, walls}}
 }
+
+// size is the loss that the house is taken to be as large as, until it shows what it stores.
+func (t *Tracker) size() float32 { return cmp.Or(t.Peers, t.Loss) }
 
 // Temperatures returns those of the air and the walls.
 func (t *Tracker) Temperatures() (air, walls float32) { return t.Air, t.blend(t.Walls[:]) }

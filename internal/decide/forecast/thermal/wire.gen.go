@@ -76,6 +76,9 @@ func (m *Crowd) WriteWire(w *wire.Writer) {
 	if m.Known {
 		w.Bool(3, bool(m.Known))
 	}
+	if m.Glimpsed {
+		w.Bool(4, bool(m.Glimpsed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -92,6 +95,8 @@ func (m *Crowd) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.Warmth)
 		case 3:
 			wire.ReadBool(r, &m.Known)
+		case 4:
+			wire.ReadBool(r, &m.Glimpsed)
 		default:
 			r.Skip()
 		}
@@ -103,6 +108,7 @@ func (m *Crowd) ClearWire() {
 	wire.Zero(&m.Values)
 	wire.Zero(&m.Warmth)
 	wire.Zero(&m.Known)
+	wire.Zero(&m.Glimpsed)
 }
 
 // WriteWire is for package wire.

@@ -29,7 +29,9 @@ type Errors struct {
 	Homes, Pool int
 	// Hours is how long the cut will have lasted by then, from now, and Rebound for how many of them a home that overrides also makes up its heat.
 	Hours, Rebound float32
-	Overrides      Overrides
+	// Exposed is the hours in which a chance swing would break the promise.
+	Exposed   float32
+	Overrides Overrides
 	// Weather is the share by which Draw may differ, because the weather does from its forecast.
 	Weather float32
 	// Unknown and Unseen are the shares by which houses that have yet to show it may draw, and store, less than is supposed.
@@ -58,8 +60,8 @@ func (e *Errors) Margin(given float32) float32 {
 	chance = min(chance, mostChance*given*mostChance*given)
 	overrides, weather, model := lost*e.Overrides.Error, given*off*e.Weather, given*e.Model()
 	// The worst of several swings is short on most nights, and strays less from that than one swing does.
-	usual, once := sigmas(0.5, e.Hours/stirHours), sigmas(schema.PromiseConfidence, 1)
-	beyond := sigmas(schema.PromiseConfidence, e.Hours/stirHours) - usual
+	usual, once := sigmas(0.5, e.Exposed/stirHours), sigmas(schema.PromiseConfidence, 1)
+	beyond := sigmas(schema.PromiseConfidence, e.Exposed/stirHours) - usual
 	margin := usual*measure.Sqrt(chance) + measure.Sqrt(beyond*beyond*chance+once*once*(overrides*overrides+weather*weather+model*model))
 	return min(margin, mostMargin*given)
 }

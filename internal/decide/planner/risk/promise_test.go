@@ -10,7 +10,7 @@ import (
 func TestSectionsMarginsAddUpToOneQuantileOfTheEvent(t *testing.T) {
 	const homes, given, draw, swing, hours, trials = 1000, 600, 1500, 45, 3, 4000
 	for _, sections := range []int{1, 4, 50} {
-		e := Errors{Draw: draw, Swing: swing, Homes: homes, Pool: sections * homes, Hours: hours, Rebound: hours, Overrides: Overrides{Error: 0.003}, Weather: 0.03}
+		e := Errors{Draw: draw, Swing: swing, Homes: homes, Pool: sections * homes, Hours: hours, Exposed: hours, Rebound: hours, Overrides: Overrides{Error: 0.003}, Weather: 0.03}
 		random, kept, off := rand.New(rand.NewPCG(1, uint64(sections))), 0, float64(given)/draw
 		for range trials {
 			night := given * (2*hours*0.003*random.NormFloat64() + off*0.03*random.NormFloat64() + modelError*random.NormFloat64())
