@@ -16,8 +16,6 @@ type margin struct {
 	risk.Errors
 	// missed is the kW that batteries will not supply. They are simulated against their homes' mean load, and a limit near that cuts off each kettle and oven.
 	missed float32
-	// slack is how many times deeper an ask is aimed. First plans must come out at no less than it needs, though turns come in lumps.
-	slack float32
 	// ask and promise remember what the step's own need, since a search for a depth asks many times.
 	ask, promise need
 }
@@ -53,8 +51,7 @@ func (x *Section) WeighErrors(pool func(k int) int) {
 		m.Swing, m.Homes, m.Pool, m.Overrides.Rate = x.Feeder.Swing(), x.Feeder.Homes, pool(k), x.Overrides.Rate
 		m.Hours, m.Unknown = measure.Hours(step.Until-x.Steps[min(k, step.Cut.First)].From), x.Outlook.Unknown
 		m.Rebound, m.Exposed = min(m.Hours, constraint.OverrideHours), measure.Hours(step.Cut.End-step.Cut.Start)
-		if m.slack = 1; x.First {
-			m.slack = overshoot
+		if x.First {
 			m.Exposed = m.Hours // or a cut that follows on would widen the margin of this one
 			m.Overrides, m.Weather, m.Unseen = x.Overrides, x.Spread(k), x.Outlook.Unseen
 		}
@@ -83,5 +80,5 @@ func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
 // aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
 func (x *Section) aim(k int, level float32) float32 {
 	step, m := &x.Steps[k], &x.margins[k]
-	return max(min(x.recall(&m.ask, k, step.Ask)*m.slack, level), x.recall(&m.promise, k, step.Promised))
+	return max(min(x.recall(&m.ask, k, step.Ask)*overshoot, level), x.recall(&m.promise, k, step.Promised))
 }
