@@ -65,6 +65,20 @@ func TestATankTopsUpInItsTurnButIsFreedWithItsOwnCall(t *testing.T) {
 	b.expectUntil(701, 4500, step)
 }
 
+func TestATankIsFilledByATurnBeforeItsFirstHold(t *testing.T) {
+	water := Water{Stored: 9500, Floor: 4000}
+	b, tank, step := newTestTank(t, &water)
+	p := plan(2, 60)
+	p.Caps = protocol.Schedule{}.Then(zero+5, 4500).Then(zero+20, 0).Then(zero+100, protocol.Free)
+	tank.Receive(0, &protocol.Downlink{Plan: p})
+	b.expectUntil(4, 0, step)
+	b.expectUntil(10, 4500, step)
+	water.Stored = 10_000
+	b.expectUntil(11, 0, step)
+	water.Stored = 9900
+	b.expectUntil(20, 0, step)
+}
+
 func TestATankHeatsAtItsFloorAndAgainstLegionellaWhateverItsCap(t *testing.T) {
 	water := Water{Stored: 4000, Floor: 4000}
 	b, tank, step := newTestTank(t, &water)

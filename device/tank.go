@@ -33,8 +33,8 @@ type Tank struct {
 	water Water
 	// Calling is its own thermostat's call, which no plan changes. Set it to start in mid-cycle.
 	Calling bool
-	// topsUp means that it has been held since it was last full, and so uses its next turn.
-	topsUp bool
+	// topped means that it has been full under its present caps, and has not been held since. Otherwise it uses its next turn.
+	topped bool
 	forced bool
 	Follower
 }
@@ -50,10 +50,10 @@ func (t *Tank) Step(timer protocol.Millis, water Water) bool {
 	limit := t.govern(timer, t.spec.Rated)
 	t.water, t.Calling = water, t.spec.Calls(t.Calling, water.Stored)
 	if limit == unlimited {
-		t.topsUp, t.forced = false, false
+		t.topped, t.forced = false, false
 		return t.Calling || water.Hygiene
 	}
-	t.topsUp = water.Stored < t.spec.Capacity && (t.topsUp || limit < t.spec.Rated)
+	t.topped = water.Stored >= t.spec.Capacity || t.topped && limit >= t.spec.Rated
 	floor := max(water.Floor, t.Plan().Reserve)
 	if t.forced {
 		floor += t.spec.Capacity * tankRisePct / 100
@@ -61,7 +61,7 @@ func (t *Tank) Step(timer protocol.Millis, water Water) bool {
 	if t.force(timer, &t.forced, water.Hygiene || water.Stored < min(floor, t.spec.Capacity)) {
 		return true
 	}
-	on := limit >= t.spec.Rated && (t.Calling || t.topsUp)
+	on := limit >= t.spec.Rated && (t.Calling || !t.topped)
 	if on {
 		t.noteRestart(timer)
 	}

@@ -116,6 +116,10 @@ func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	if err := newFeature(); schema.CodeOf(err) != schema.Conflict || !strings.Contains(err.Error(), "finish-upgrade") {
 		t.Errorf("a new feature got %v, want a refusal with the reason", err)
 	}
+	charger := map[string][]byte{schema.TableDevices: []byte("device_id,home_id,kind,rated_kw\nC1,H1,car_charger,7.2\n")}
+	if _, err := u.admin.ImportFleet(u.ctx, charger, schema.ImportOptions{DryRun: true}); err == nil || !strings.Contains(err.Error(), "a car charger needs format 5") {
+		t.Errorf("a new kind of device got %v, want a refusal with the reason", err)
+	}
 	if verdict := u.verifyBackupWith(released); !strings.Contains(verdict, "whole") {
 		t.Errorf("before the level rose, the earlier release said of a backup: %s", verdict)
 	}

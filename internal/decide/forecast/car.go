@@ -313,5 +313,6 @@ func (c *car) describe(d *device, a *Appliance, now protocol.Minute) {
 	if a.Due = cmp.Or(r.due, r.usualDue, coming.dayEnds); !c.wants() || r.due == 0 || now > d.heard.Minute()+protocol.Horizon/2 {
 		a.Due = now + 1 + ((a.Due-now-1)%protocol.Horizon+protocol.Horizon)%protocol.Horizon
 	}
-	a.Disobeys = a.Disobeys || c.timed || c.sleptAt != 0 && now < c.sleptAt+sleptLasts
+	// One that is overdue charges whatever its plan says.
+	a.Disobeys = a.Disobeys || a.Due <= now || c.timed || c.sleptAt != 0 && now < c.sleptAt+sleptLasts
 }

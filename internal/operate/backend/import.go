@@ -21,6 +21,9 @@ const maxReviews = 4
 
 // ImportFleet implements api.Fleet. Only the rows that differ enter the log.
 func (b *Backend) ImportFleet(ctx context.Context, by string, rows grid.Rows, options schema.ImportOptions) (schema.ImportResult, error) {
+	if err := b.allowsKinds(rows.Devices); err != nil {
+		return schema.ImportResult{}, err
+	}
 	f := fleetImport{Backend: b, by: by, rows: rows, options: options}
 	if !options.DryRun {
 		f.requestID = api.ArrivalOf(ctx).RequestID
@@ -34,6 +37,14 @@ func (b *Backend) ImportFleet(ctx context.Context, by string, rows grid.Rows, op
 		}
 	}
 	return schema.ImportResult{}, schema.Errorf(schema.Unavailable, "other imports kept changing the fleet, so this one changed nothing; import again")
+}
+
+// allowsKinds refuses a kind of device that the cluster's format cannot hold. The encoder would too, but only after the rows before it, and not in a dry run.
+func (b *Backend) allowsKinds(rows []grid.DeviceRow) (err error) {
+	if i := slices.IndexFunc(rows, func(row grid.DeviceRow) bool { return row.Kind.Arrived() != 0 }); i >= 0 {
+		b.Host.PeekControl(func(s *control.State) { err = s.Allows(rows[i].Kind.Arrived(), "a "+rows[i].Kind.Role()) })
+	}
+	return err
 }
 
 // digestOf encodes a few rows at a time, so as to hold no second copy of them.

@@ -35,6 +35,10 @@ func (x *Section) closeStep(s *Site, k int, deciding bool) {
 
 // award advances a unit under what it has won, and returns its draw.
 func (x *Section) award(s *Site, u *Unit, k int) float32 {
+	if u.Waits && u.Lift > 0 && !u.held && u.won == 0 {
+		u.deciding = false
+		return x.leaveFree(s, u, k, new(usage))
+	}
 	if u.leaves {
 		u.deciding = false
 		u.release()

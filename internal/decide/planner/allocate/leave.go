@@ -218,7 +218,7 @@ func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	switch step := &x.Steps[k]; {
 	case s.starved:
 		// A battery that waited until every home was free would find no room beside them for its whole charge.
-		return u.Felt || step.From >= step.Cut.Due-lastChance || u.Waits && claim >= boundClaim/2
+		return u.Felt || step.From >= step.Cut.Due-lastChance || u.Waits && (claim >= boundClaim/2 || u.Floors != nil && s.backlog > 1)
 	case s.overdue > 0:
 		return u.Felt
 	case !x.First || x.Local || !u.Unplanned || !u.Felt:

@@ -14,7 +14,8 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	s.bids, s.hours, s.result.Load[k] = s.bids[:0], step.Hours, s.Other[k]
 	if s.starved, s.overdue = false, 0; deciding {
 		x.meetDeadline(s, k)
-		s.starved, s.overdue = x.starves(s, k), x.overdue(s, step)
+		s.backlog = x.backlog(s, k)
+		s.starved, s.overdue = x.starves(s, k) || s.backlog > 1 && s.Relief[k] > 0, x.overdue(s, step)
 	}
 	s.squeezed = deciding && x.squeezed(s, k)
 	if s.budget = 0; x.rotates(s, k) {
@@ -109,7 +110,8 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	u.Begin(k)
 	movable = movable && !x.staysProtected(s, u, k) && x.obey(s, u, k)
 	warming := u.enlisted && u.Felt && x.warms(s, u, k)
-	u.deciding = movable && (u.held || warming || u.enlisted && s.InScope.Has(k))
+	filling := x.fills(s, u, k)
+	u.deciding = movable && (u.held || warming || filling || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
 	u.heldEarly = u.heldEarly || (held || k == 0 && u.Capped) && step.Cut != nil && max(k, 1) < step.Cut.Warming
@@ -126,7 +128,11 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 		if warming && u.Boost > 0 && (x.Replanned || step.Cut == x.Steps[1].Cut && !u.heldEarly) {
 			u.Lift, u.Ideal.LiftUntil = u.Boost, step.Cut.First
 		}
-		u.idle = u.AtFloor(u.Drain[k], step.Hours)
+		if u.idle = u.AtFloor(u.Drain[k], step.Hours); filling {
+			if u.Lift = u.Boost; !u.held {
+				u.idle = u.Drain[k] // it stays free unless it wins a turn
+			}
+		}
 		if use.drawn, use.lasting = use.drawn+u.idle, use.lasting+u.idle; u.Unplanned && x.First {
 			use.booked += u.Allowance
 		}

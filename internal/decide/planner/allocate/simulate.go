@@ -45,6 +45,8 @@ type progress struct {
 	hours float32
 	// starved means that its homes are being let go, since turns cannot repay them.
 	starved bool
+	// backlog is as that method gives it.
+	backlog float32
 	// squeezed means that they are, since cars are about to take its room.
 	squeezed bool
 	// budget is what its devices may draw together where homes can be held again, and otherwise zero.

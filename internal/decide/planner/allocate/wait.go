@@ -15,6 +15,10 @@ const (
 	boundClaim = 2
 	// leastDeferred is the kWh that it must be expected to draw in a cut, to be worth a plan.
 	leastDeferred = 0.05
+	// lastLevels is the slack at which a car's deadline is as good as come.
+	lastLevels = 1
+	// fillSteps is the number before a cut in which tanks are topped up.
+	fillSteps = 2
 )
 
 // deferrable returns the levels that a unit would lack as a cut ends if it got nothing until then, as far as it may.
@@ -31,6 +35,12 @@ func (x *Section) deferrable(u *Unit, c *constraint.Cut) float32 {
 func (x *Section) worthWaiting(s *Site, u *Unit, c *constraint.Cut) bool {
 	deferred := u.gain * u.Mass
 	return deferred >= leastDeferred && (u.Floors == nil || x.roomComes(s, c) || 2*deferred >= u.Allowance*measure.Hours(ledger.Night))
+}
+
+// fills reports whether a unit that waits may be topped up in step k, ahead of a cut for which homes are warmed.
+// Only the last steps are of any use, since it soon loses what it gains.
+func (x *Section) fills(s *Site, u *Unit, k int) bool {
+	return u.Waits && u.Boost > 0 && u.enlisted && x.preheats(s, k) && k+fillSteps >= x.Steps[k].Cut.First && !u.Dismissed.Has(k)
 }
 
 // unserved returns the levels that a unit would lack after step k with no turn in it.
@@ -56,12 +66,17 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 		return claim, slope, worthTurn
 	case x.cannotWait(u, k):
 		return mustRun, 0, true
+	case u.Lift > 0:
+		return u.Lack + u.Lift, 0, true
 	}
 	bound := u.Bound(k)
 	if step.Cut != nil {
 		bound = min(bound, u.Full*max(0, x.untilDue(u, step))/u.Mass)
 	}
 	used := min(1, (x.unserved(u, k)+max(0, u.Unsure)/u.Mass/2)/max(bound, leastAllowed))
+	if u.Floors != nil && !u.refilled() {
+		used = max(used, min(1, s.backlog))
+	}
 	switch claim = boundClaim * used * used * used; {
 	case step.Cut == nil || step.Ahead() || step.From >= step.Cut.Due:
 	case x.roomComes(s, step.Cut):
@@ -73,6 +88,28 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 		claim += habit // a car that is paused may not wake, so it is slowed instead
 	}
 	return claim, claim / u.Full / 2, true
+}
+
+// backlog returns what a site's held units owe in step k, as a share of the room for turns until its cars are due, or zero if
+// it holds none. Each car alone may have hours in hand, when there is no longer room for them all.
+func (x *Section) backlog(s *Site, k int) float32 {
+	var owed, room float32
+	var floors []float32
+	for u := range s.units {
+		if u.held && u.Supply == nil {
+			if owed += max(0, u.Debt(k)) * u.Mass; u.Floors != nil && !u.refilled() {
+				floors = u.Floors
+			}
+		}
+	}
+	if floors == nil || x.Steps[k].Cutting {
+		return 0
+	}
+	// A car that has been left for last must begin as long before its deadline as it needs.
+	for j := k; j < len(x.Steps) && floors[j] > lastLevels; j++ {
+		room += s.Spare[j] * x.Steps[j].Hours
+	}
+	return owed / max(room, 1e-3)
 }
 
 // unused returns the share of a bid's turn that is expected to go unused, as by a car that has not come. It takes as much
@@ -95,6 +132,9 @@ func (x *Section) roomComes(s *Site, c *constraint.Cut) bool {
 // waited reports whether a unit that waits should leave after step k, given whether it has had all its turns. Where room is
 // to come it stays while it may yet want much, so that this can be put off too. Elsewhere it leaves as soon as it has caught up.
 func (x *Section) waited(s *Site, u *Unit, k int, served bool) bool {
+	if x.fills(s, u, k) {
+		return false
+	}
 	if step := &x.Steps[k]; step.Cut != nil && !step.Ahead() && !x.roomComes(s, step.Cut) {
 		return u.refilled()
 	}

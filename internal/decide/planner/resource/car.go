@@ -25,7 +25,7 @@ func Car(_ *grid.Device, model *forecast.Appliance, reading Reading, times *Time
 	var due protocol.Minute
 	for k := len(s.Floors) - 1; k >= 0; k-- {
 		end, next := times.Middles[k]+protocol.Minute(times.Hours[k]*30), model.Due
-		for next <= times.Middles[k] && next > times.Middles[0]-protocol.Horizon/2 && (k > 0 && model.Due > times.Middles[0] || s.Initial.Lack == 0) {
+		for next <= times.Middles[k] {
 			next += protocol.Horizon
 		}
 		if next != due {

@@ -20,6 +20,6 @@ func Tank(nameplate *grid.Device, model *forecast.Appliance, reading Reading, ti
 	floor := max(nameplate.Reserve, model.Reserve)
 	s := appliance(model, measure.KWh(max(nameplate.Capacity-floor, nameplate.Capacity/10))/tankLevels, reading, times, baseline)
 	s.Floor, s.Grace, s.Reserve = max(0, s.Initial.Lack+measure.KWh(model.Stored-floor)/s.Mass), tankGrace, nameplate.Reserve
-	s.Deepest = max(s.Floor-tankMargin, s.Floor/2)
+	s.Deepest, s.Boost = max(s.Floor-tankMargin, s.Floor/2), measure.KWh(model.Room)/s.Mass
 	return s
 }
