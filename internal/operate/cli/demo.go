@@ -43,7 +43,7 @@ func newDemoCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&out, "out", "rebound-demo", "directory for the report and the servers' logs")
 	command.Flags().BoolVar(&stay, "stay", false, "instead, keep a mixed fleet running for you to call events on from the console")
-	command.Flags().Float64Var(&speed, "speed", 10, "with --stay, how many times as fast as life; at 100 the first event can be paid for after nine minutes")
+	command.Flags().Float64Var(&speed, "speed", 10, "with --stay, how many times as fast as life; at 100 the first event is final after about eleven minutes")
 	return command
 }
 
