@@ -30,10 +30,11 @@ func (l *loans) take(loan *owner.Loan) {
 	l.latest[loan.Section] = loan
 }
 
-func (l *loans) all() map[int32]*owner.Loan {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return maps.Clone(l.latest)
+// Loans returns those that this server holds, by section.
+func (g *Shard) Loans() map[int32]*owner.Loan {
+	g.loans.mu.Lock()
+	defer g.loans.mu.Unlock()
+	return maps.Clone(g.loans.latest)
 }
 
 // ForgetLoans does to them what a restart would, for a host that stands for every server.
@@ -60,7 +61,7 @@ func (g *Shard) lend(loan *owner.Loan) {
 
 // inherit reads what earlier owners have learned, and reports whether to take over with it. The caller holds mu.
 func (g *Shard) inherit() (owner.Inheritance, bool) {
-	from, now := owner.Inherit(g.state, g.host.Record(g.id), g.loans.all(), g.now()), g.host.Elapsed()
+	from, now := owner.Inherit(g.state, g.host.Record(g.id), g.Loans(), g.now()), g.host.Elapsed()
 	if from.Err != nil && g.readUntil == 0 {
 		g.readUntil = now + rowsPatience
 	}

@@ -52,6 +52,17 @@ func TestOrdersThatOnceFailed(t *testing.T) {
 	}
 }
 
+func TestEveryServerIsLentTheOwnersModels(t *testing.T) {
+	for seed := range uint64(10) {
+		if result, err := cluster.RunOrders(seed+1, nil); err != nil {
+			t.Fatal(err)
+		} else if result.Counts["lent to all"] > 0 {
+			return
+		}
+	}
+	t.Error("in no run did all servers end with the same loans")
+}
+
 func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error), count uint64) {
 	if *replay != 0 {
 		if _, err := run(*replay, os.Stdout); err != nil {

@@ -163,9 +163,7 @@ func (f *fleet) finished() bool {
 func (f *fleet) conclude() {
 	h := pick(f.simulation, f.processes()...).server.host
 	for number := grid.Shard(1); number <= shardCount; number++ {
-		for _, p := range f.processes() {
-			checkModels(p.server.host, number)
-		}
+		f.concludeModels(number)
 		var everything record.Selection
 		h.PeekShard(number, func(state *shard.State) { everything = state.Select(0, "", "") })
 		must(everything.Read(h.Record(number), func(entry schema.Entry) error {

@@ -1,11 +1,26 @@
 package cluster
 
 import (
+	"reflect"
+
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 )
+
+// concludeModels checks a shard's on every server, and counts it if all have been lent the same. After faults they need not have been.
+func (f *fleet) concludeModels(number grid.Shard) {
+	first := f.processes()[0].server.host.Shard(number).Loans()
+	same := len(first) > 0
+	for _, p := range f.processes() {
+		checkModels(p.server.host, number)
+		same = same && reflect.DeepEqual(p.server.host.Shard(number).Loans(), first)
+	}
+	if same {
+		f.counts["lent to all"]++
+	}
+}
 
 // checkModels fails the run unless a server's rows give every save of the models that its state names. Each has checksums, so it is then the one that was committed.
 func checkModels(h *host.Host, number grid.Shard) {
