@@ -15,7 +15,7 @@ func (c *Charger) Ahead(timer protocol.Millis, offer protocol.Watts) (offers pro
 	}
 	minute := now.Minute()
 	var caps protocol.Schedule
-	if plan := c.Plan(); plan != nil && dated && !c.forced {
+	if plan := c.Plan(); plan != nil && dated && !c.forced && !c.PickingUp() {
 		caps = plan.Caps
 	}
 	end := min(caps.End(), c.mustChargeFrom(now))

@@ -18,7 +18,7 @@ func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) pr
 	f.mendStorage(timer)
 	m := &f.memory
 	f.mode = protocol.ModeNormal
-	if f.Plan() == nil && !f.overridden() {
+	if f.Plan() == nil && !f.overridden() && !f.PickingUp() {
 		return unlimited
 	}
 	if f.clock.known {
@@ -26,8 +26,10 @@ func (f *Follower) govern(timer protocol.Millis, fallbackDraw protocol.Watts) pr
 	}
 	switch {
 	case f.overridden():
-		f.mode = protocol.ModeOverride
+		f.mode, f.pickup = protocol.ModeOverride, pickup{}
 		return unlimited
+	case f.followPickup(timer):
+		return f.pickupCap(timer, fallbackDraw)
 	case f.Plan() == nil:
 		return unlimited
 	case !f.clock.known:
@@ -83,13 +85,7 @@ func (f *Follower) capAfterOverride(timer, d protocol.Millis) protocol.Watts {
 func (f *Follower) fallbackHeatsFor(d protocol.Millis) bool {
 	m, rule := &f.memory, f.memory.Plan.Fallback
 	// Each tick goes by the time at the one before, so the last need not fit.
-	last := min(protocol.Minute((m.Clockless+d-f.tick-1)/protocol.OneMinute), rule.Until-1)
-	for elapsed := protocol.Minute(m.Clockless / protocol.OneMinute); elapsed <= last; elapsed++ {
-		if !rule.Heats(elapsed) {
-			return false
-		}
-	}
-	return true
+	return heatsThrough(rule, protocol.Minute(m.Clockless/protocol.OneMinute), protocol.Minute((m.Clockless+d-f.tick-1)/protocol.OneMinute))
 }
 
 // fallbackCap applies the plan's no-clock rule, by the time that has passed with no clock.

@@ -50,6 +50,7 @@ type Follower struct {
 	mode         protocol.Mode
 	unsaved      bool // memory is ahead of the store
 	askedForPlan bool // the next report carries it
+	pickup       pickup
 	reports      uint32
 	abilities    protocol.Abilities
 	memory       Memory
@@ -67,11 +68,12 @@ func newFollower(boot Boot) (Follower, error) {
 	if boot.Tick <= 0 || boot.Store == nil {
 		return Follower{}, fmt.Errorf("device: Boot needs a Store and a positive Tick")
 	}
-	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer, abilities: protocol.Episodes &^ boot.Without}
+	f := Follower{clock: newClock(boot), tick: boot.Tick, memory: boot.Memory.clone(), store: boot.Store, fallback: boot.Timer, abilities: (protocol.Episodes | protocol.PicksUp) &^ boot.Without}
 	if f.terms, f.savedNote = f.termsOf(f.memory.Plan), f.memory.LastNote; f.memory.Unread {
 		f.unread = new(boot)
 	}
 	f.memory.Boots++
+	f.beginPickup(boot.PowerLost)
 	if boot.PowerLost != 0 && len(f.memory.Notes) < maxPowerCutNotes {
 		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
 	}
@@ -179,23 +181,25 @@ func (f *Follower) spoilsOverride(timer protocol.Millis, plan *protocol.Plan) bo
 }
 
 // Override frees the device at once, until the given minute or the end of its
-// plan's episode, whichever is later. Newer plans do not end it. It reports whether
+// plan's episode, whichever is later. Newer plans do not end it, and it ends a pickup. It reports whether
 // there was anything to override; if so, send a report now.
 func (f *Follower) Override(timer protocol.Millis, until protocol.Minute) bool {
-	if f.Plan() != nil {
-		until = max(until, f.OverrideEnd(timer))
-	}
+	until = max(until, f.OverrideEnd(timer))
 	if until <= max(f.memory.OverrideUntil, f.memory.Passed) {
 		return false
 	}
-	f.memory.OverrideUntil = until
+	f.memory.OverrideUntil, f.pickup = until, pickup{}
 	f.note(timer, protocol.Note{Kind: protocol.NoteOverride, Until: until})
 	f.save()
 	return true
 }
 
-// OverrideEnd returns when an override that began now would end, or zero if there is no plan. With no clock, that is with the whole plan.
+// OverrideEnd returns when an override that began now would end, or zero if there is no plan or pickup. With no clock, that is with the whole plan.
 func (f *Follower) OverrideEnd(timer protocol.Millis) protocol.Minute {
+	return max(f.episodeEnd(timer), f.pickupEnd(timer))
+}
+
+func (f *Follower) episodeEnd(timer protocol.Millis) protocol.Minute {
 	plan := f.Plan()
 	if plan == nil {
 		return 0

@@ -116,6 +116,8 @@ func (h *Heater) keepOwnCall(room Room, capped bool) {
 func (h *Heater) runFits(timer protocol.Millis) bool {
 	t := &h.Thermostat
 	switch run := max(t.Spec.MinRun, h.tick); {
+	case h.PickingUp():
+		return h.pickupHeatsFor(timer, run)
 	case h.Plan() == nil:
 		return true
 	case !h.clock.known:
@@ -141,7 +143,7 @@ func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {
 }
 
 func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
-	if h.terms.boost > 0 && h.clock.known && h.clock.now(timer).Minute() < h.terms.boostUntil {
+	if h.terms.boost > 0 && !h.PickingUp() && h.clock.known && h.clock.now(timer).Minute() < h.terms.boostUntil {
 		return h.terms.boost
 	}
 	return 0

@@ -35,7 +35,7 @@ func TestAFreedThermostatCallsOnlyIfItWouldHaveWithNoPlan(t *testing.T) {
 			r.runUntil(30, Room{Indoor: c.during, Setpoint: 2100})
 			r.offer(&protocol.Plan{Version: 2, AdoptBy: zero + 40})
 			r.expectUntil(50, Room{Indoor: inside, Setpoint: 2100}, c.want)
-			if got := r.report().Abilities; got != (protocol.Resumes|protocol.Episodes)&^c.without {
+			if got := r.report().Abilities; got != (protocol.Resumes|protocol.Episodes|protocol.PicksUp)&^c.without {
 				t.Errorf("it declares %b", got)
 			}
 		})

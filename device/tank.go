@@ -54,7 +54,7 @@ func (t *Tank) Step(timer protocol.Millis, water Water) bool {
 		return t.Calling || water.Hygiene
 	}
 	t.topped = water.Stored >= t.spec.Capacity || t.topped && limit >= t.spec.Rated
-	floor := max(water.Floor, t.Plan().Reserve)
+	floor := max(water.Floor, t.memory.Plan.Reserve)
 	if t.forced {
 		floor += t.spec.Capacity * tankRisePct / 100
 	}

@@ -54,6 +54,12 @@ var searches = []struct {
 	{model: "admission", defines: "HOLD_FOR_CALL", violates: "applied"},
 	{model: "admission", defines: "ONE_QUEUE", violates: "importOwed"},
 
+	{model: "pickup"},
+	{model: "pickup", defines: "CLOCK_ENDS", violates: "halfDelivered"},
+	{model: "pickup", defines: "ANY_PLAN", violates: "halfDelivered"},
+	{model: "pickup", defines: "OWN_MINUTE", violates: "halfDelivered"},
+	{model: "pickup", defines: "ALWAYS", violates: "halfDelivered"},
+
 	{model: "pause"},
 	{model: "pause", defines: "NO_STAMP", violates: "confirmed"},
 	{model: "pause", defines: "NO_DROP", violates: "confirmed"},

@@ -11,7 +11,7 @@ const (
 	Resumes Abilities = 1 << iota
 
 	// AllAbilities is every ability of this release.
-	AllAbilities Abilities = 1<<iota - 1 | Episodes
+	AllAbilities Abilities = 1<<iota - 1 | Episodes | PicksUp
 )
 
 // Has reports whether a includes all of wanted.

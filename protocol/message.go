@@ -81,7 +81,7 @@ type NoteKind uint8
 const (
 	NoteOverride NoteKind = iota + 1 // the resident overrode the plan, until Until
 	NoteFloorRun                     // a spell of ModeFloor began
-	NoteFallback                     // the device lost its clock while it held a plan
+	NoteFallback                     // the device lost its clock while it held a plan, or began a pickup
 	NoteHeld                         // the plan first took effect
 	NoteRestart                      // recovery began
 	NotePowerCut                     // the device was without power from At until Until

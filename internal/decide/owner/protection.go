@@ -74,6 +74,9 @@ func (s *section) noteProtectingPlans(account *ledger.Account) {
 	if slices.ContainsFunc(account.Plans, planner.Protective) {
 		s.protection.plansEnd = max(s.protection.plansEnd, account.End())
 	}
+	for _, plan := range account.Plans {
+		s.protection.plansEnd = max(s.protection.plansEnd, plan.Standby())
+	}
 }
 
 // watchLimit has a protected transformer looked at soon if its meter is over its limit.

@@ -28,7 +28,7 @@ func Foresee(p Problem, limit Limit) (prospects []Prospect) {
 	defer r.close()
 	var homes, strained int
 	foresee := func(position int, mostCold float32) (_ Prospect, found bool) {
-		st, until := r.protectedSite(position), p.Now.Minute()+Foresight
+		st, until := r.protectedSite(position, new(standby)), p.Now.Minute()+Foresight
 		if st == nil {
 			return Prospect{}, false
 		}

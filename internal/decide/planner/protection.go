@@ -88,7 +88,7 @@ func newProtectingRound(problem Problem, outlook *forecast.Outlook, length proto
 }
 
 // protectedSite loads the transformer at a position, in place of the last. It returns nil if there is no forecast for it.
-func (r *round) protectedSite(position int) *protectedSite {
+func (r *round) protectedSite(position int, standby *standby) *protectedSite {
 	r.sites, r.Sites = r.sites[:0], r.Sites[:0]
 	if r.add(position); len(r.sites) == 0 {
 		return nil
@@ -106,6 +106,7 @@ func (r *round) protectedSite(position int) *protectedSite {
 			st.Ordered.Add(k)
 		}
 	}
+	standby.count(&s.view, r.now.Minute())
 	for home, d := range s.view.devices {
 		if i := s.unitOf[d.Account]; i < len(s.members) && s.members[i].account == d.Account {
 			st.allow(i, home, d)

@@ -28,6 +28,7 @@ type protector struct {
 	lastLook, next protocol.Instant
 	notes          []turnNotes // by position
 	watches        []watch     // by position
+	standbys       []standby   // by position
 	// alerted means that some watch is, and forecastAt is when a forecast was last made.
 	alerted    bool
 	forecastAt protocol.Instant
@@ -102,6 +103,7 @@ func (p *protector) due(problem Problem) (due Reading) {
 	switch same := func(a, b Limit) bool { return slices.Equal(a.Only, b.Only) && slices.Equal(a.Watts, b.Watts) }; {
 	case p.notes == nil:
 		p.notes, p.watches, p.next = make([]turnNotes, problem.Section.Len()), make([]watch, problem.Section.Len()), problem.Now.Add(listening)
+		p.standbys = make([]standby, problem.Section.Len())
 	case !slices.EqualFunc(p.limits, problem.Limits, same):
 		p.next = min(p.next, problem.Now)
 		clear(p.watches)
@@ -110,11 +112,17 @@ func (p *protector) due(problem Problem) (due Reading) {
 		return Reading{Whole: true}
 	}
 	for position := range p.notes {
-		if p.notes[position].due(problem.Now) {
+		if p.pending(position, problem.Now) {
 			due.Positions = append(due.Positions, position)
 		}
 	}
 	return due
+}
+
+// pending reports whether a transformer has a wave to book, or schedules to see to now that its waves are done.
+func (p *protector) pending(position int, now protocol.Instant) bool {
+	n := &p.notes[position]
+	return n.due(now) || p.standbys[position].due && len(n.left) == 0 && (n.touched || now.Sub(n.waved) >= wavePatience)
 }
 
 func (p *protector) routine(now protocol.Instant) bool { return now >= p.next || now < p.lastLook }
@@ -137,7 +145,7 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 	}
 	for position := range p.notes {
 		looks := routine || due.Whole && p.watches[position].alerted
-		if !looks && !p.notes[position].due(problem.Now) {
+		if !looks && !p.pending(position, problem.Now) {
 			continue
 		}
 		if !free(position) {
@@ -145,8 +153,18 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 			continue
 		}
 		problem.Section.Read(position, &p.view)
+		s, ordered := &p.standbys[position], problem.orderedUntil(position)
+		s.due = s.due || looks
 		fresh := looks && p.look(r, position)
-		if booking, sent := p.wave(problem.Now, position, fresh); sent {
+		s.count(&p.view, problem.Now.Minute())
+		booking, sent := p.wave(problem.Now, position, fresh)
+		if n := &p.notes[position]; sent {
+			n.waved = problem.Now
+			s.attach(booking.Grants, &p.view, problem.Now.Minute(), ordered)
+		} else if s.due && len(n.left) == 0 && (p.view.answered() || problem.Now.Sub(n.waved) >= wavePatience) {
+			booking = s.rearm(&p.view, problem.Now.Minute(), ordered)
+		}
+		if len(booking.Grants) > 0 {
 			proposals = append(proposals, Proposal{Transformer: position, Booking: booking})
 		}
 	}
@@ -165,16 +183,21 @@ func (p *protector) look(r *round, position int) bool {
 	if p.view.Closed || len(n.left) > 0 {
 		return false
 	}
-	st := r.protectedSite(position)
+	s := &p.standbys[position]
+	if s.waits(&p.view, r.now) {
+		return false
+	}
+	st := r.protectedSite(position, s)
 	if st == nil {
 		return false
 	}
-	st.MostCold = p.mostCold
+	s.renew(st)
+	st.MostCold, st.ExcusedUntil = p.mostCold, s.warmBy
 	following, w := st.Follow(), &p.watches[position]
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true
 	}
-	rested := w.alerted || r.now >= w.restsUntil
+	rested := w.alerted || s.handing || r.now >= w.restsUntil
 	forced := rested && st.Outgrown()
 	w.expected, w.unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {

@@ -132,6 +132,9 @@ func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule, restarts bool) *
 	if plan.Discharge = l.Withdrawn(plan.Discharge); plan.End() <= r.Now {
 		return &protocol.Plan{Events: plan.Events}
 	}
+	if l.Excluded {
+		plan.Pickup = nil
+	}
 	if plan.BoostUntil <= l.Until {
 		plan.BoostUntil = min(plan.BoostUntil, l.From)
 	}

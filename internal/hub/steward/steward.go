@@ -117,7 +117,7 @@ func New(spec Spec, start Start) (*Steward, error) {
 func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order, bool) {
 	power, turned := s.equipment.observe(timer, &r)
 	// What happened while nobody watched overrides no episode that has ended since.
-	if plan := s.Holds(); turned && plan != nil && s.keeper.now(timer) < plan.OverrideEnd(s.keeper.At.Minute()).Start() {
+	if plan := s.Holds(); turned && (s.follower.PickingUp() || plan != nil && s.keeper.now(timer) < plan.OverrideEnd(s.keeper.At.Minute()).Start()) {
 		s.Override(timer)
 	}
 	s.news = s.news || !s.InReach(timer)
@@ -152,7 +152,7 @@ func (s *Steward) judge(timer protocol.Millis, limit protocol.Watts) {
 	switch {
 	case s.wrong:
 		disobeys = disobeys || lasted >= patience+s.spec.MinRun || s.equipment.waiting() && lasted >= patience
-	case s.follower.Plan() == nil, limit < s.spec.Rated && lasted >= patience:
+	case s.follower.Plan() == nil && !s.follower.PickingUp(), limit < s.spec.Rated && lasted >= patience:
 		disobeys = false
 	}
 	s.disobeys, s.news = disobeys, s.news || disobeys != s.disobeys

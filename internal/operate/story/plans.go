@@ -15,6 +15,9 @@ import (
 
 // describePlan words what a plan does from the minute of its issue. It may repeat earlier minutes, and a restart slot that has passed.
 func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string {
+	if plan.End() <= issued && plan.Pickup != nil {
+		return "run normally, but take turns after a power cut that begins by " + t.minute(plan.Standby())
+	}
 	if plan.End() <= issued {
 		return "run normally"
 	}
@@ -202,6 +205,8 @@ func (t Teller) describeCourse(d schema.DeviceState) string {
 	held := words.held
 	var text string
 	switch {
+	case d.Mode == protocol.ModeFallback && len(d.Plans) > 0 && d.Plans[0].Pickup != nil:
+		return " has lost its power or its clock, and takes turns that count from then."
 	case d.Mode == protocol.ModeFallback:
 		return " has lost its clock, and follows its fallback cycle rather than any times."
 	case c == schema.Course{} && d.Mode == protocol.ModeOverride:

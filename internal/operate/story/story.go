@@ -185,7 +185,7 @@ func (t Teller) describeNote(note protocol.Note, id string) string {
 	case protocol.NoteFloorRun:
 		return fmt.Sprintf(t.wordsFor(id).ranAnyway, device)
 	case protocol.NoteFallback:
-		return fmt.Sprintf("With its clock lost, %s went over to its fallback cycle.", device)
+		return fmt.Sprintf("With its clock or its power lost, %s went over to its fallback cycle.", device)
 	case protocol.NoteHeld:
 		return fmt.Sprintf("Plan %s took effect on %s.", version(note.Plan), device)
 	case protocol.NoteRestart:

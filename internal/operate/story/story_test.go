@@ -44,7 +44,7 @@ func TestAnOfflineOverrideIsToldWhenItHappened(t *testing.T) {
 17:21 Plan 1 was stored and acknowledged by the heat pump.
 17:50 The resident overrode the plan, which freed the heat pump until 22:30 EST.
 18:30 ben extended event 1 (E1) by 30 minutes, to 20:00 EST.
-19:05 With its clock lost, the heat pump went over to its fallback cycle. The device had no clock; this is when it was recorded.
+19:05 With its clock or its power lost, the heat pump went over to its fallback cycle. The device had no clock; this is when it was recorded.
 `
 	if got.String() != want {
 		t.Fatalf("got\n%swant\n%s", got.String(), want)

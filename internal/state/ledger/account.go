@@ -239,7 +239,7 @@ func (a *Account) Acknowledge(held, declined protocol.Version, now protocol.Minu
 }
 
 // Expire forgets plans that ended, and were caught up with, by minute m. One that follows a plan still in
-// force is kept, and so is one that can still be adopted: the device may have yet to receive it.
+// force is kept, and so is one that can still be adopted: the device may have yet to receive it. So is one whose pickup stands by.
 func (a *Account) Expire(m protocol.Minute) {
 	for a.Expires(m) {
 		a.Plans = a.Plans[1:]
@@ -251,5 +251,5 @@ func (a *Account) Expire(m protocol.Minute) {
 
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
-	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy) <= m && a.owedUnder(a.Plans[0], m) == 0
+	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby()) <= m && a.owedUnder(a.Plans[0], m) == 0
 }

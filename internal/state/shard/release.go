@@ -94,17 +94,24 @@ func (a *applier) joinRelease(home *Home, d *Device) {
 	}
 }
 
-// heldUntil returns when the last plan ends that a device may have been sent.
+// heldUntil returns when the last plan ends that a device may have been sent, or the pickup that it may be in.
 func (a *applier) heldUntil(slot grid.Slot) protocol.Minute {
 	account := a.Account(slot)
 	if account == nil {
 		return 0
 	}
 	sent := *account
-	if sent.Abort(); a.Devices[slot].UnsureUntil > a.now {
-		return max(sent.End(), a.now+protocol.Horizon)
+	sent.Abort()
+	until := sent.End()
+	for _, plan := range sent.Plans {
+		if plan.Standby() > a.now {
+			until = max(until, a.now+plan.Pickup.Turns.Until)
+		}
 	}
-	return sent.End()
+	if a.Devices[slot].UnsureUntil > a.now {
+		return max(until, a.now+protocol.Horizon)
+	}
+	return until
 }
 
 // HasPlansAfter reports whether some device may have been sent a plan that ends after a minute.

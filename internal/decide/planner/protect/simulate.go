@@ -180,7 +180,7 @@ func (s *Street) closeStep(p *policy, k int, t *tally, o *Outcome) {
 			u.Ideal.Caps[k] = c.limit
 		}
 		if u.Felt {
-			if felt++; c.touched {
+			if felt++; c.touched && s.Steps[k].From >= s.ExcusedUntil {
 				cold += chanceCold(u, u.Debt(k))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/protocol"
 )
 
 // Street is one transformer in a round. Its series are by step, in kW.
@@ -23,6 +24,8 @@ type Street struct {
 	Error, Bookable []float32
 	// MostCold is the share of its homes that may be expected to be a degree colder than with no plan. See ColdShare.
 	MostCold float32
+	// ExcusedUntil is the minute by which homes should be warm again after a power cut. None counts as cold before.
+	ExcusedUntil protocol.Minute
 	// Covers is the hours within which a peak must begin for its turns to be planned.
 	Covers float32
 	// Simulating is as in allocate.Section.

@@ -61,6 +61,8 @@ func loadKind(t *testing.T, name string) *scenario.Scenario {
 		return load(t, name, scenario.Options{Scale: 0.01})
 	case "protect", "protect-cars", "protect-deep-cold", "protect-no-servers":
 		return load(t, name, scenario.Options{Scale: 0.003})
+	case "pickup", "pickup-no-servers", "pickup-slow-links":
+		return load(t, name, scenario.Options{Scale: 0.2})
 	case "real-homes", "real-homes-cold":
 		return load(t, name, scenario.Options{Scale: 0.4})
 	case "ckt24":

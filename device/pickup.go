@@ -1,0 +1,80 @@
+package device
+
+import "northmere.example/rebound/protocol"
+
+// pickup is the schedule that this boot began with, if it followed a power cut. It is not stored: another cut starts it afresh.
+type pickup struct {
+	// lost is when the mains failed. It is zero if there was no pickup, or a plan or a resident has ended it.
+	lost  protocol.Minute
+	turns protocol.Fallback
+	noted bool
+}
+
+// beginPickup must be called as the device starts.
+func (f *Follower) beginPickup(lost protocol.Instant) {
+	if p := f.memory.Plan; lost != 0 && p != nil && f.abilities.Has(protocol.PicksUp) && lost.Minute() < p.Standby() {
+		f.pickup = pickup{lost: lost.Minute(), turns: p.Pickup.Turns}
+	}
+}
+
+func (f *Follower) sinceBoot(timer protocol.Millis) protocol.Minute {
+	return protocol.Minute((timer - f.clock.booted) / protocol.OneMinute)
+}
+
+// PickingUp reports whether the schedule for the return of power governed the last Step.
+func (f *Follower) PickingUp() bool { return f.pickup.lost != 0 }
+
+// pickupEnd returns when the pickup would end by itself, or zero if there is none. With no clock, that is taken to be a day after the power was lost.
+func (f *Follower) pickupEnd(timer protocol.Millis) protocol.Minute {
+	switch {
+	case !f.PickingUp():
+		return 0
+	case !f.clock.known:
+		return f.pickup.lost + protocol.Horizon
+	}
+	return f.clock.now(timer).Minute() + max(1, f.pickup.turns.Until-f.sinceBoot(timer))
+}
+
+// followPickup ends the pickup if its time has come, and reports whether it goes on.
+func (f *Follower) followPickup(timer protocol.Millis) bool {
+	if !f.PickingUp() {
+		return false
+	}
+	newest := f.memory.Plan.Pickup
+	switch {
+	case newest == nil, f.clock.known && newest.Answers(f.pickup.lost) && f.clock.now(timer).Minute() >= newest.TakesOver:
+	case f.sinceBoot(timer) >= f.pickup.turns.Until:
+		f.memory.Clockless = protocol.Millis(f.memory.Plan.Fallback.Until) * protocol.OneMinute // it has stood in for the no-clock rule
+	default:
+		return true
+	}
+	f.pickup = pickup{}
+	return false
+}
+
+// pickupCap returns the cap of the pickup, in whose turns the device may draw so much.
+func (f *Follower) pickupCap(timer protocol.Millis, draw protocol.Watts) protocol.Watts {
+	if f.mode = protocol.ModeFallback; !f.pickup.noted {
+		f.pickup.noted = true
+		f.note(timer, protocol.Note{Kind: protocol.NoteFallback})
+		f.save()
+	}
+	if !f.pickup.turns.Heats(f.sinceBoot(timer)) {
+		return 0
+	}
+	return draw
+}
+
+// pickupHeatsFor reports whether the pickup allows heat for all of the next d.
+func (f *Follower) pickupHeatsFor(timer, d protocol.Millis) bool {
+	return heatsThrough(f.pickup.turns, f.sinceBoot(timer), f.sinceBoot(timer+d-f.tick))
+}
+
+func heatsThrough(rule protocol.Fallback, first, last protocol.Minute) bool {
+	for elapsed := first; elapsed <= min(last, rule.Until-1); elapsed++ {
+		if !rule.Heats(elapsed) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,148 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// newStandingStreet is a protected street whose devices have every ability.
+func newStandingStreet(t *testing.T) *rig {
+	r := newTightStreet(t)
+	r.each(r.upgrade)
+	r.protect(r.standingOrder())
+	r.keepsLimit(6 * 60)
+	return r
+}
+
+// cutPower leaves some homes without power for so many minutes. They come back with no clocks.
+func (r *rig) cutPower(minutes int, homes ...*home) {
+	lost, start := r.now, func(h *home, spec device.HeaterSpec, boot device.Boot) {
+		var err error
+		boot.Timer, boot.Tick = r.timer(), tick
+		if h.heater, err = device.NewHeater(spec, boot); err != nil {
+			r.Fatal(err)
+		}
+	}
+	spec := homes[0].heater.Thermostat.Spec
+	for _, h := range homes {
+		h.deaf, h.mute, h.offAtUnit = true, true, true
+		start(h, device.HeaterSpec{}, device.Boot{Store: new(device.RAMStore)})
+	}
+	r.run(minutes)
+	for _, h := range homes {
+		h.deaf, h.mute, h.offAtUnit = false, false, false
+		start(h, spec, device.Boot{Store: &h.store, Memory: h.store.Memory, PowerLost: lost})
+	}
+}
+
+func (r *rig) pickingUp() (n int) {
+	r.each(func(h *home) {
+		if h.heater.PickingUp() {
+			n++
+		}
+	})
+	return n
+}
+
+func (r *rig) standingBy() (n int) {
+	r.each(func(h *home) {
+		if plan := h.store.Memory.Plan; plan != nil && plan.Standby() > r.minute(0) {
+			n++
+		}
+	})
+	return n
+}
+
+func TestColdHomesTakeTurnsWhenPowerReturnsUntilPlansTakeOver(t *testing.T) {
+	r := newTightStreet(t)
+	r.cutPower(120, r.homes...)
+	if night := r.metered(30, streetOther); night.peak <= streetLimit {
+		t.Fatalf("with no order the load reached only %d W", night.peak)
+	}
+	r = newStandingStreet(t)
+	r.cutPower(120, r.homes...)
+	before := map[*home]float64{}
+	r.each(func(h *home) { before[h] = h.drawn })
+	if night := r.metered(45, streetOther); night.peak > streetLimit || r.pickingUp() < len(r.homes) {
+		t.Errorf("the load reached %d W, and %d homes are picking up", night.peak, r.pickingUp())
+	}
+	r.each(func(h *home) {
+		if h.drawn == before[h] {
+			t.Errorf("%s has had no heat", h.id)
+		}
+	})
+	r.failOver()
+	// Homes that have left their pickups by themselves are catching up, and the street has little to spare.
+	if night := r.metered(100, streetOther); night.peak > streetLimit+pump || r.pickingUp() > 0 || len(r.refused) > 0 {
+		t.Errorf("the load reached %d W, %d homes are picking up, and the ledger refused %v", night.peak, r.pickingUp(), r.refused)
+	}
+}
+
+func TestAFlickerOrOneHomesPowerCutIsSoonOver(t *testing.T) {
+	for _, homes := range []int{1, 20} {
+		r := newStandingStreet(t)
+		r.cutPower(0, r.homes[:homes]...)
+		if r.keepsLimit(25); r.pickingUp() > 0 {
+			t.Errorf("%d of %d homes are still picking up", r.pickingUp(), homes)
+		}
+		r.keepsLimit(120)
+	}
+}
+
+func TestSchedulesStandByOnlyWhileTheOrderDoesAndCostFewPlans(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.each(r.upgrade)
+	r.protect(r.standingOrder())
+	for range 5 {
+		if r.metered(10*60, streetOther); r.standingBy() < len(r.homes) {
+			t.Fatalf("%d homes have a schedule", r.standingBy())
+		}
+	}
+	if r.plansSent() > 3*len(r.homes) {
+		t.Errorf("%d plans were sent", r.plansSent())
+	}
+	r.freeze()
+	r.protect()
+	if r.metered(5, streetOther); r.standingBy() > 0 {
+		t.Errorf("%d homes still have a schedule", r.standingBy())
+	}
+}
+
+func TestEndingAnOrderDoesNotFreeColdHomesTogether(t *testing.T) {
+	r := newStandingStreet(t)
+	r.cutPower(120, r.homes...)
+	r.metered(10, streetOther)
+	r.protect()
+	if r.metered(30, streetOther); r.pickingUp() < len(r.homes) {
+		t.Errorf("only %d homes are picking up", r.pickingUp())
+	}
+	if r.metered(8*60, streetOther); r.pickingUp()+r.standingBy()+len(r.planEnds()) > 0 {
+		t.Errorf("%d homes are picking up, %d have a schedule, and %d a plan", r.pickingUp(), r.standingBy(), len(r.planEnds()))
+	}
+}
+
+func TestExclusionsAndReleasesComeBeforeAPickup(t *testing.T) {
+	for _, limit := range []protocol.Watts{streetLimit, 4 * streetLimit} { // with plans, and with schedules alone
+		r := newTightStreet(t)
+		r.setLimit(limit)
+		r.each(r.upgrade)
+		r.protect(r.standingOrder())
+		r.metered(30, streetOther)
+		medical, optedOut, later, released := r.homes[0], r.homes[1], r.homes[2], r.homes[3]
+		r.flagMedical(medical)
+		r.edit(optedOut, func(row *grid.Home) { row.OptOuts = grid.Spans{{From: r.minute(140), Until: r.minute(400)}} })
+		r.metered(8, streetOther)
+		r.cutPower(120, r.homes...)
+		if r.metered(2, streetOther); medical.heater.PickingUp() || optedOut.heater.PickingUp() || !later.heater.PickingUp() {
+			t.Errorf("limit %d: picking up: medical %t, opted out %t, others %t", limit, medical.heater.PickingUp(), optedOut.heater.PickingUp(), later.heater.PickingUp())
+		}
+		r.flagMedical(later)
+		r.release(released)
+		if r.metered(5, streetOther); later.heater.PickingUp() || released.heater.PickingUp() {
+			t.Errorf("limit %d: picking up: made medical %t, released %t", limit, later.heater.PickingUp(), released.heater.PickingUp())
+		}
+	}
+}
