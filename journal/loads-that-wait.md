@@ -43,6 +43,8 @@ A table of the simulation by kind showed cars full by 02:30. A charger that had 
 | Letting homes leave faster, at an even rate, where room is about to run out | No better than before: feeder rebound 111 to 112% |
 | Letting them leave at once before any peak, and not only the cars' | `night-event` went from 91-98% of its twins' time over the limit to 111-112% |
 | Taking a street's passed peak from its own cars' runs, and not from its feeder's rise | No more kW, and no fewer overloads. Time over the limit rose from 77% to 90%, and feeder rebound from 93% to 101%: a truer peak is a looser bound |
+| Where turns cannot fill all of a street's cars, running them one after another, uncapped if need be | `real-homes` with tanks and cars, two seeds: 7 and 4 transformers with added overload |
+| Letting no tank or car go there until it is pressed | 5 and 2. Seeds differ by as much, so the 5 to 3 above may be chance too |
 | Letting chargers bid to leave too | The ledger charges a freed one for a whole night's need, so they found no room, and got no turns meanwhile |
 
 ## What is still wrong
@@ -50,6 +52,6 @@ A table of the simulation by kind showed cars full by 02:30. A charger that had 
 Most of this was found by putting `all-electric`'s tanks and cars into other scenarios.
 
 - Topping up gains little, since a thermostat keeps its tank within 0.4 kWh of full on average. A tank with a mixing valve could store several kWh more, but the protocol cannot ask for that.
-- On a street with six or seven cars, the night's energy may not fit under the limit. The last cars then charge together at their deadline: in `real-homes`, 3 transformers of 108 passed their no-event peak, by about 5%.
+- On a street with six or seven cars, the night's energy may not fit under the limit. A few such transformers [pass their no-event peak](bugs/cars_add_overload_on_tight_streets.md).
 - The planner runs each tank at its mean use. Real ones reach their floors sooner, so it underrates what they take in a long recovery.
 - On a grid that is over its limit for two fifths of the day, a cut at night adds 7 to 13% to that time, whether tanks are held or not.

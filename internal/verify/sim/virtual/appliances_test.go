@@ -42,3 +42,25 @@ timeline:
 		t.Errorf("%.2f kW a home was admitted and %.2f given, want all of 0.9", e.Admitted, *e.Firm)
 	}
 }
+
+// This is expected to fail: see journal/bugs/cars_add_overload_on_tight_streets.md.
+func TestManyCarsAddNoOverloadWithNoServers(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, withAppliances+`
+run: {start: d1 14:00, end: d2 09:00}
+timeline:
+- {at: d1 14:50, do: call_event, event: E1, start: d1 15:00, duration_min: 30, ask_kw_per_home: 1}
+- {at: d1 14:50:20, do: call_event, event: E2, start: d1 23:00, duration_min: 60, ask_kw_per_home: 0.5}
+- {at: d1 14:50:35, do: kill_servers, which: all, restart_after_s: 86400}
+`), ledger)
+	requirePromises(t, result)
+	const worst = 8
+	switch n := result.AddedOverloadTransformers; {
+	case n <= 1:
+		t.Error("it now passes: close the bug, and take it out of the README")
+	case n > worst:
+		t.Errorf("%d transformers of 50 had added overload, and no more than %d are known to", n, worst)
+	default:
+		t.Logf("%d transformers of 50 had added overload, as is known", n)
+	}
+}
