@@ -126,6 +126,9 @@ func (h *Heater) StripsOnly(m protocol.Minute) bool {
 // Running returns its mean draw flat out in minute m, defrosts included.
 func (h *Heater) Running(protocol.Minute) protocol.Watts { return protocol.Watts(h.plant.Rated) }
 
+// Thaw returns the mean draw of its strips in defrosts, flat out and under no cap.
+func (h *Heater) Thaw() protocol.Watts { return protocol.Watts(h.plant.Thaw) }
+
 // Cap returns the least cap under which it is sure to run flat out in minute m.
 func (h *Heater) Cap(m protocol.Minute) protocol.Watts {
 	if h.StripsOnly(m) {

@@ -26,6 +26,8 @@ type repayable struct {
 	depth, depthByDue float32
 	// share is the part of what the others hold.
 	share float32
+	// bySurge is the levels for each felt unit whose surge will make up what it keeps.
+	bySurge float32
 	// any means that there is some room at all.
 	any bool
 }
@@ -114,6 +116,7 @@ func (x *Section) prepare(c *constraint.Cut) {
 		byDue, settled := x.roomAfter(c, func(k int) float32 { return s.Spare[k] })
 		// Small turns also get the room that is too little for a large one.
 		s.bearable = share(s.units, byDue, settled, finest*measure.Hours(x.settled(c)-c.End))
+		s.bearable.bySurge = s.surgeDepth(settled)
 		s.repays = x.repays(s, c)
 	}
 	if !x.Local {
@@ -121,6 +124,23 @@ func (x *Section) prepare(c *constraint.Cut) {
 		x.Guide.bearable = share(x.units, byDue, settled, 0)
 	}
 }
+
+// surgeDepth returns the levels that a site's weak homes may keep, if it has so many kWh to repay a cut with. Their strips will make
+// those up unasked, at several times the cost and in no turn, so they may have only half of what the other homes leave.
+func (s *Site) surgeDepth(room float32) float32 {
+	var mass float32
+	for u := range s.units {
+		if u.weak() {
+			mass += u.Mass
+		} else if u.Felt {
+			room -= u.Mass * min(u.gain, u.Deepest, s.bearable.depth)
+		}
+	}
+	return resource.SurgeEfficiency * max(0, room) / 2 / max(mass, 1e-3)
+}
+
+// weak reports whether a unit's turns cannot make up a level after the cut, so that its surge will.
+func (u *Unit) weak() bool { return u.Surge > 0 && u.gain < 1 }
 
 // prepareUnit works out what a felt unit can make up after a cut.
 func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
@@ -248,9 +268,12 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 
 // allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.
 func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
+	if u.weak() {
+		keep = min(keep, own.bySurge)
+	}
 	kept := float32(coldestKept)
 	if u.LightAir && u.gain > 1 {
-		kept, keep = kept+recovered, keep+recovered // its air is warm long before its walls are
+		kept, keep = kept+coldestKept, keep+coldestKept // its air is warm long before its walls are
 	}
 	if u.setBack > 0 {
 		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks
@@ -273,7 +296,7 @@ func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
 	if (u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held) && (!u.Uncalled || u.taken) {
 		return true
 	}
-	return (s.rank(u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && (u.Surge == 0 || u.Drain[c.Last] <= u.Full)
+	return (s.rank(u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.Surges(c.Last)
 }
 
 // addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.

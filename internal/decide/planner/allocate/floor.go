@@ -17,6 +17,8 @@ const (
 	// It comes before the feeder's ceiling only within lastResort levels of its floor, or from half of the way on.
 	// Plans aim to keep some homes far above their floors, for the sake of their strips.
 	lastResort = 0.55
+	// airError is how closely turns can hold a home's air at a level, if it follows its heater.
+	airError = warmEnough / 2
 	// Any plan may run blind all night. It keeps this share more in hand for each hour of recovery that it looks ahead.
 	drift = 0.025
 )
@@ -65,17 +67,14 @@ func (x *Section) overspent(u *Unit, k int) bool {
 func (u *Unit) followsHeater() bool { return u.LightAir || u.Divisible() }
 
 // owed returns the draw that keeps a home's air from counting as cold in step k, once recovery is due. Light air follows
-// the heater, however warm its walls are. So one that is on or off gets its heat whenever its own thermostat would call.
+// the heater, however warm its walls are. So one that is on or off gets its heat about when its own thermostat would call.
 func (x *Section) owed(u *Unit, k int) float32 {
 	step := &x.Steps[k]
 	if !u.Felt || step.Cut == nil || step.From < step.Cut.Due-constraint.FineMargin {
 		return 0
 	}
 	// It is brought there over the last two hours, since all of that air at once would be a peak.
-	kept := recovered + warmEnough*max(0, measure.Hours(step.Cut.Due+constraint.FineStep-step.From))
-	if u.Divisible() {
-		kept += recovered / 2
-	}
+	kept := 1 - max(u.Band-leastAllowed, airError) + warmEnough*max(0, measure.Hours(step.Cut.Due+constraint.FineStep-step.From))
 	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], step.Hours)
 }
 

@@ -55,6 +55,10 @@ func (v Verdict) Strain() float32 {
 // judgeCut notes by how many kW the section passes its ceiling in step k.
 func (x *Section) judgeCut(k int, over float32) {
 	if step := &x.Steps[k]; !step.Ahead() && x.Feeder.Homes >= constraint.SmallFeeder {
+		// Once a cut has begun, the little that is left to spare would cost all its firm power.
+		if step.Cut != nil && step.Cut.Start < x.Steps[0].From {
+			over /= 2
+		}
 		x.Verdict.Over = max(x.Verdict.Over, over/max(x.Ceiling[k], 1))
 	}
 	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Promised > 0 && aimed > 0 && !x.offering {
@@ -103,7 +107,7 @@ func (x *Section) judge(k int) bool {
 		duty := min(1, u.Drain[k]/u.Full)
 		sensed := owed
 		if u.followsHeater() && u.touched && u.Surplus(k) > 0 {
-			sensed = min(u.Debt(k-1), max(owed, 0)*2) // each replan mends any error at once
+			sensed, swing = min(u.Debt(k-1), max(owed, 0)*2), max(u.Band, airError) // each replan mends any error at once
 		} else {
 			swing += modelError * duty * duty
 		}

@@ -81,7 +81,9 @@ type usage struct {
 	unforeseen, free float32
 	// beyond is what the free devices draw beyond their allowances, and owing the part of those that are catching up.
 	beyond, owing float32
-	held          bool
+	// owed is the kWh that the held ones lack.
+	owed float32
+	held bool
 }
 
 // Simulate runs the sites through the timeline, with overrides at the given rate an hour.

@@ -50,13 +50,14 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	if nameplate.Kind == grid.Furnace {
 		s.Reluctance, s.Boost = 1, 0 // much cold for little power, and a boost would burn gas
 	}
+	s.thaw = measure.KW(model.Thaw())
 	sag := model.Sag
 	for k, m := range times.Middles {
 		// Strips join in only once the house has sagged, which can take all night. A steady home's forecast has that already.
 		if s.Drain[k] = measure.KW(model.Normal(m)); s.Surge > 0 && !model.Steady() && s.Drain[k] > s.Full && sag < stripsLack {
-			sag += ((s.Drain[k]-s.Full)*surgeEfficiency/s.Mass + s.Leak*(stripsLack-sag)) * times.Hours[k]
+			sag += ((s.Drain[k]-s.Full)*SurgeEfficiency/s.Mass + s.Leak*(stripsLack-sag)) * times.Hours[k]
 			s.Drain[k] = s.Full
-		} else if s.Surge > 0 && s.Drain[k] > s.Full {
+		} else if s.Surges(k) {
 			sag = max(sag, stripsLack)
 		}
 		if s.sagging == nil && sag > model.Sag {

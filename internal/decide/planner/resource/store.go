@@ -23,8 +23,8 @@ const (
 	stray = 0.3
 	// unaided is the share of its full draw that does any good, in a store whose surge a turn keeps off. Strips also make up for a heat pump's defrosts.
 	unaided = 0.88
-	// surgeEfficiency is the heat from a watt of strips, against a watt of compressor.
-	surgeEfficiency = 0.4
+	// SurgeEfficiency is the heat from a watt of strips, against a watt of compressor.
+	SurgeEfficiency = 0.4
 )
 
 // Store is a device and what it keeps full.
@@ -77,6 +77,8 @@ type Store struct {
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
 	// with no event. Both are nil if there is no such change.
 	Raised, Excused []float32
+	// thaw is what its surge adds in passing, on average, however full it is. A turn keeps that off too.
+	thaw float32
 	// sagging is how much nearer to its surge it would have come by each step with no event. It is nil if it keeps up.
 	sagging []float32
 	// Supply is nil unless it can give energy back.
@@ -172,6 +174,9 @@ func (s *Store) Debt(k int) float32 {
 // NeedsSurge reports whether no turn is sure to keep it full in step k, and only its surge would be.
 func (s *Store) NeedsSurge(k int) bool { return s.Surge > 0 && s.Surplus(k) <= 0 }
 
+// Surges reports whether it would have fallen far enough by step k, with no event, for its surge to keep it from falling further.
+func (s *Store) Surges(k int) bool { return s.Surge > 0 && s.Drain[k] > s.Full+s.thaw+rounding }
+
 // Surplus returns what a whole turn leaves it beyond its drain in step k.
 func (s *Store) Surplus(k int) float32 {
 	surplus := s.worth(s.Full, s.Drain[k]) - s.Drain[k]
@@ -215,6 +220,14 @@ func (s *Store) Centre() {
 
 // Variance returns that of its draw with no event, at a moment chosen at random.
 func (s *Store) Variance(drain float32) float32 {
+	if s.Surge == 0 {
+		return s.cycling(drain)
+	}
+	// Its surge comes in runs of a few minutes, and load is judged by the quarter-hour.
+	return s.cycling(drain) + max(s.thaw*min(1, drain/s.Full), min(drain-s.Full, s.Surge-(drain-s.Full)))*s.Surge/4
+}
+
+func (s *Store) cycling(drain float32) float32 {
 	if s.Band == 0 && !s.Waits {
 		return 0
 	}
@@ -337,12 +350,12 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 		}
 		s.Satisfied, s.rests = !s.On, !s.On
 	}
-	s.fill(draw+surge*surgeEfficiency, drain, hours)
+	s.fill(draw+surge*SurgeEfficiency, drain, hours)
 	return draw + surge
 }
 
 func (s *Store) surge(hours float32) float32 {
-	return measure.Clamp((s.Lack+s.sagged-s.SurgeFrom)*s.air/hours/surgeEfficiency, 0, s.Surge)
+	return measure.Clamp((s.Lack+s.sagged-s.SurgeFrom)*s.air/hours/SurgeEfficiency, 0, s.Surge)
 }
 
 func (s *Store) fill(draw, drain, hours float32) {

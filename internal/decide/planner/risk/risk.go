@@ -118,7 +118,7 @@ func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32)
 	doubt := measure.Sqrt(l.Error*l.Error + variance)
 	rare := float32(Rare)
 	if l.Behind {
-		rare = Quantile
+		rare = Quantile + Likely/2
 	}
 	underPeak := min(max(l.Limit, l.UsualPeak)-rare*doubt, l.Limit-Likely*doubt) - l.Other
 	asUsual := min(l.Normal+Quantile*e.Swing()-Rare*measure.Sqrt(variance), l.Limit-l.Other)
