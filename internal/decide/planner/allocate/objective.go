@@ -17,8 +17,8 @@ const (
 	MostCold  = 0.024
 	mostDebt  = 0.24
 	mostDrain = 0.8
-	// mostOver is the share by which homes that must run may take the feeder past its ceiling, which is what the guard allows.
-	mostOver = 0.03
+	// mostOver is the share by which homes that must run may take the feeder past its ceiling. The guard allows 3%.
+	mostOver = 0.02
 	// modelError is how far out a simulated lack may be by then, in levels, for a heater that runs flat out. One with power to spare mends most errors.
 	modelError = 0.17
 	// Tries bounds a search, and nearEnough is the difference in strain that ends it sooner.
@@ -37,8 +37,9 @@ type Verdict struct {
 	// Sag is the greatest share by which a cut misses a promise.
 	Sag float32
 
-	// Over is the greatest share by which homes that must run take the section past its ceiling.
-	Over float32
+	// Over is the greatest share by which homes that must run take the section past its ceiling, as a mean over about an hour.
+	// Simulated homes change together as a step begins, and real ones do not.
+	Over, lately float32
 
 	done bool
 }
@@ -59,7 +60,9 @@ func (x *Section) judgeCut(k int, over float32) {
 		if step.Cut != nil && step.Cut.Start < x.Steps[0].From {
 			over /= 2
 		}
-		x.Verdict.Over = max(x.Verdict.Over, over/max(x.Ceiling[k], 1))
+		v := &x.Verdict
+		v.lately += (max(0, over)/max(x.Ceiling[k], 1) - v.lately) * min(1, step.Hours)
+		v.Over = max(v.Over, v.lately)
 	}
 	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Promised > 0 && aimed > 0 && !x.offering {
 		x.Verdict.Sag = max(x.Verdict.Sag, (over-aimed+x.aim(k, 0))/max(aimed, x.Feeder.Swing()))
