@@ -45,7 +45,7 @@ Recovery was late because light air follows its heater: a held on/off unit dippe
 | Air is brought there over two hours, and walls keep 0.5 more | 0.62; 0.66 | 257 | 0.9% |
 
 Homes drew 0.07 less than planned. Steering took away that hidden margin too, and the feeder's rebound rose from 98% to between 100 and 103%. Burlington's bursts of other load moved the ceiling by chance, to 102.9%, so only what passes 1.4 standard errors is taken, and it never deepens a cut.
-What binds now is the ceiling as recovery falls due. The mean debt is under 0.1 °C.
+On the last forecast of the day, which takes inverters to store less, the chosen rules gave 0.47 to 0.57; 0.52 to 0.61 on four seeds. What binds is the ceiling as recovery falls due. The mean debt is under 0.1 °C.
 
 ## Heat pumps with strips
 

@@ -64,13 +64,9 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	}
 	margin := measure.Sqrt(use.unforeseen) + x.blindness(k)*free/2
 	// Free thermostats swing as much with no event. If their margins took all that it has to spare, the last held homes would never recover.
-	// So those take only a share of it, or what the homes will not need in order to recover in time.
 	most := s.Limit
-	if step := &x.Steps[k]; !step.Ahead() {
-		spare := max(0, available+s.Other[k]-s.Baseline[k])
-		if most = marginShare * spare; x.mode != Sizing && step.Cut != nil && step.From < step.Cut.Due-lastChance {
-			most = max(most, spare-use.owed/measure.Hours(step.Cut.Due-step.From))
-		}
+	if !x.Steps[k].Ahead() {
+		most = marginShare * max(0, available+s.Other[k]-s.Baseline[k])
 	}
 	kept := max(0, margin-play)
 	s.room, s.doubt = available-use.drawn-min(kept, most), min(max(0, free-max(0, play-margin))+max(0, kept-most), most)
@@ -119,9 +115,6 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
 	u.heldEarly = u.heldEarly || (held || k == 0 && u.Capped) && step.Cut != nil && max(k, 1) < step.Cut.Warming
-	if held {
-		use.owed += max(0, u.WholeDebt(k)) * u.Mass
-	}
 	var rate float32
 	if use.held = use.held || held; held && s.InScope.Has(k) {
 		rate = x.rate

@@ -81,9 +81,7 @@ type usage struct {
 	unforeseen, free float32
 	// beyond is what the free devices draw beyond their allowances, and owing the part of those that are catching up.
 	beyond, owing float32
-	// owed is the kWh that the held ones lack.
-	owed float32
-	held bool
+	held          bool
 }
 
 // Simulate runs the sites through the timeline, with overrides at the given rate an hour.
