@@ -8,6 +8,9 @@ import (
 // MaxProtectionMin is the length of the longest timed order: 366 days.
 const MaxProtectionMin = 527_040
 
+// MaxFeederKW is the highest limit that an order may set.
+const MaxFeederKW = 1_000_000
+
 // Protect asks for transformers to be kept under their limits, with no event.
 type Protect struct {
 	RequestID   string    `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second order."`
@@ -15,6 +18,7 @@ type Protect struct {
 	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
 	Start       time.Time `json:"start,omitzero" required:"false" doc:"Left out, it starts at once."`
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it stands until it is ended."`
+	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of a feeder under this. The scope must be that one feeder."`
 }
 
 // ProtectionState says whether an order is in force.
@@ -39,6 +43,7 @@ type Protection struct {
 	Start     time.Time       `json:"start"`
 	End       time.Time       `json:"end,omitzero" required:"false" doc:"Absent while it is a standing order."`
 	EndedBy   string          `json:"ended_by,omitempty" doc:"The operator who ended it, unless it ran its time."`
+	LimitKW   float64         `json:"limit_kw,omitempty" doc:"What the whole load of its feeder is held under."`
 }
 
 // OverloadRequest asks which transformers will pass their limits in the next 24 hours, and what protection would do about it.
@@ -46,6 +51,7 @@ type OverloadRequest struct {
 	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
 	Start       time.Time `json:"start,omitzero" required:"false" doc:"When the order would start. Left out, at once."`
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it would be a standing order."`
+	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of a feeder under this. The scope must be that one feeder."`
 	Limit       int       `json:"limit,omitempty" minimum:"0" maximum:"100000" doc:"How many transformers to list, the worst first. The default is 100."`
 }
 
@@ -54,8 +60,17 @@ type Overloads struct {
 	AsOf  time.Time `json:"as_of"`
 	Until time.Time `json:"until" doc:"The end of the time that the figures cover."`
 	OverloadTotals
-	List          []Overload `json:"list" doc:"Transformers that are likely to pass their limit with no protection, or that would take turns. The longest over come first."`
-	MissingShards int        `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
+	List          []Overload      `json:"list" doc:"Transformers that are likely to pass their limit with no protection, or that would take turns. The longest over come first."`
+	MissingShards int             `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
+	Feeder        *FeederOverload `json:"feeder,omitempty" doc:"Present if limit_kw was given."`
+}
+
+// FeederOverload is what is expected of a feeder while an order limits it, with no protection and with it.
+type FeederOverload struct {
+	PeakKW           float64 `json:"peak_kw"`
+	ProtectedPeakKW  float64 `json:"protected_peak_kw"`
+	OverMin          int     `json:"over_min"`
+	ProtectedOverMin int     `json:"protected_over_min"`
 }
 
 // OverloadTotals sums over the transformers in scope.

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -40,6 +41,7 @@ func SumOverloads(parts []schema.Overloads, limit int) *schema.Overloads {
 	sum := &schema.Overloads{List: []schema.Overload{}}
 	for i := range parts {
 		sum.Add(parts[i].OverloadTotals)
+		sum.Feeder = cmp.Or(sum.Feeder, parts[i].Feeder)
 		sum.List = append(sum.List, parts[i].List...)
 	}
 	slices.SortFunc(sum.List, schema.CompareOverloads)
@@ -48,8 +50,8 @@ func SumOverloads(parts []schema.Overloads, limit int) *schema.Overloads {
 }
 
 func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.Overloads) (work, then func()) {
-	o, limit := s.owner, s.limitOf(order)
-	if limit.Only == nil {
+	o, limits := s.owner, s.limitsOf(order)
+	if limits == nil {
 		return nil, nil
 	}
 	rows := make([]schema.Overload, len(s.members))
@@ -62,7 +64,11 @@ func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.
 	problem := s.problem(errand, nil)
 	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
 	var prospects []planner.Prospect
-	return func() { prospects = planner.Foresee(problem, limit) }, func() {
+	var feeder planner.FeederProspect
+	return func() { prospects, feeder = planner.Foresee(problem, limits...) }, func() {
+		if order.Limit > 0 {
+			into.Feeder = feederOverload(feeder)
+		}
 		for _, p := range prospects {
 			addProspect(into, rows[p.Transformer], p)
 		}

@@ -16,7 +16,7 @@ import (
 
 // protectionNotes is what a section keeps about protection.
 type protectionNotes struct {
-	// limits has one for each order that covers any of it, and ordersEnd is when the last of those ends.
+	// limits has those of each order that covers any of it, and ordersEnd is when the last of those ends.
 	// If known, they follow from the settings of this version.
 	limits    []planner.Limit
 	ordersEnd protocol.Minute
@@ -28,6 +28,7 @@ type protectionNotes struct {
 	alerts map[int32]protocol.Watts
 	// unkept has what the planner last expected of each transformer that it protects.
 	unkept map[int32]protocol.Minute
+	feeder planner.FeederProspect
 }
 
 // protectingLimits returns the section's limits. The result is never changed.
@@ -38,22 +39,28 @@ func (s *section) protectingLimits() []planner.Limit {
 	}
 	n.limits, n.ordersEnd, n.known, n.version = nil, 0, true, state.SettingsVersion
 	for i := range state.Protections {
-		if limit := s.limitOf(&state.Protections[i]); limit.Only != nil {
-			n.limits, n.ordersEnd = append(n.limits, limit), max(n.ordersEnd, state.Protections[i].Until)
+		if limits := s.limitsOf(&state.Protections[i]); limits != nil {
+			n.limits, n.ordersEnd = append(n.limits, limits...), max(n.ordersEnd, state.Protections[i].Until)
 		}
 	}
 	return n.limits
 }
 
-// limitOf returns an order's limit on the section. Its Only is nil if the order covers none of it.
-func (s *section) limitOf(order *protection.Order) planner.Limit {
+// limitsOf returns an order's limit on the section's transformers, and then any on its whole load. It returns nil if the order covers none of it.
+func (s *section) limitsOf(order *protection.Order) (limits []planner.Limit) {
 	var positions []int
 	for position, t := range s.members {
 		if order.Scope.Covers(&s.owner.state.Transformers[t].Transformer) {
 			positions = append(positions, position)
 		}
 	}
-	return planner.Protecting(positions, order.Span())
+	if positions == nil {
+		return nil
+	}
+	if limits = append(limits, planner.Protecting(positions, order.Span())); order.Limit > 0 {
+		limits = append(limits, planner.HoldingSection(order.Limit, order.Span()))
+	}
+	return limits
 }
 
 // protective reports whether the section has an order that is not over, or plans that were made for one.
@@ -120,9 +127,10 @@ func (o *Owner) protects(transformer int32) bool {
 
 // hearProtector must be called only while no errand has the planner.
 func (s *section) hearProtector() {
-	if s.protection.unkept = nil; !s.protective() {
+	if s.protection.unkept, s.protection.feeder = nil, (planner.FeederProspect{}); !s.protective() {
 		return
 	}
+	s.protection.feeder = s.planner.Feeder()
 	s.protection.unkept = make(map[int32]protocol.Minute, len(s.members))
 	for position, t := range s.members {
 		if unkept, known := s.planner.Unkept(position); known {

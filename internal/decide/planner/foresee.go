@@ -22,8 +22,9 @@ type Prospect struct {
 }
 
 // Foresee previews a limit that Holds, in place of the problem's own, for each transformer that it bounds and that has a forecast.
-func Foresee(p Problem, limit Limit) (prospects []Prospect) {
-	p.Limits = []Limit{limit}
+// Beside it may go a limit on the whole section.
+func Foresee(p Problem, limits ...Limit) (prospects []Prospect, feeder FeederProspect) {
+	p.Limits = limits
 	r := newProtectingRound(p, p.Section.Outlook(), Foresight+protect.Leaving)
 	defer r.close()
 	var homes, strained int
@@ -35,6 +36,7 @@ func Foresee(p Problem, limit Limit) (prospects []Prospect) {
 		st.MostCold, st.Covers = mostCold, measure.Hours(Foresight)
 		prospect, ideal := Prospect{Prospect: st.Unprotected(until), Transformer: position}, st.Plan(st.Follow())
 		prospect.Protected, prospect.Unavoidable = st.Minutes(ideal, until)
+		st.expect(ideal)
 		held := make([]bool, st.Homes)
 		for i := range st.Units {
 			if u := &st.Units[i]; u.Movable && !held[u.Home] && slices.ContainsFunc(u.Ideal.Caps, capped) {
@@ -46,7 +48,7 @@ func Foresee(p Problem, limit Limit) (prospects []Prospect) {
 		}
 		return prospect, true
 	}
-	for _, position := range limit.Only {
+	for _, position := range limits[0].Only {
 		if prospect, found := foresee(position, protect.ColdShare(1, 1)); found {
 			prospects = append(prospects, prospect)
 		}
@@ -57,7 +59,7 @@ func Foresee(p Problem, limit Limit) (prospects []Prospect) {
 			prospects[i], _ = foresee(prospect.Transformer, mostCold)
 		}
 	}
-	return prospects
+	return prospects, r.feederProspect(p.Now.Minute() + Foresight)
 }
 
 func capped(limit float32) bool { return limit != allocate.Free }

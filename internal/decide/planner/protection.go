@@ -84,6 +84,7 @@ type protectedSite struct {
 func newProtectingRound(problem Problem, outlook *forecast.Outlook, length protocol.Minute) *round {
 	r := newRoundOver(length, problem.with(nil), outlook)
 	r.First = true // any plan may be the last, so thermostats are taken to resume their own calls
+	r.shareOut()
 	return r
 }
 
@@ -112,6 +113,7 @@ func (r *round) protectedSite(position int, standby *standby) *protectedSite {
 			st.allow(i, home, d)
 		}
 	}
+	st.takeShare()
 	return st
 }
 

@@ -33,6 +33,7 @@ type protector struct {
 	alerted    bool
 	forecastAt protocol.Instant
 	mostCold   float32
+	feeder     FeederProspect
 	view       Transformer
 }
 
@@ -168,6 +169,9 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 			proposals = append(proposals, Proposal{Transformer: position, Booking: booking})
 		}
 	}
+	if routine && r.sharing.looked() {
+		p.feeder = r.feederProspect(problem.Now.Minute() + protect.Ahead)
+	}
 	return proposals
 }
 
@@ -194,6 +198,7 @@ func (p *protector) look(r *round, position int) bool {
 	s.renew(st)
 	st.MostCold, st.ExcusedUntil = p.mostCold, s.warmBy
 	following, w := st.Follow(), &p.watches[position]
+	st.expect(following)
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true
 	}
@@ -213,6 +218,7 @@ func (p *protector) look(r *round, position int) bool {
 	if !forced && st.Gain(following, ideal) < 1 {
 		return false
 	}
+	st.expect(ideal)
 	w.expected, w.unkept = st.highest(ideal), st.unkept(ideal)
 	*n = turnNotes{left: st.wishes(), forecast: st.forecast, credits: st.credits(ideal)}
 	return true

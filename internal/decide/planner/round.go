@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
@@ -19,6 +20,7 @@ import (
 
 // round is one pass of planning over some or all of a section's transformers.
 type round struct {
+	sharing *sharing // nil unless it protects a section that has a limit
 	allocate.Section
 	now     protocol.Instant
 	section Section
@@ -115,7 +117,7 @@ func (r *round) addAll() {
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
 	for k := range r.Steps {
 		if limit := r.problem.limitOn(-1, r.Steps[k].Middle()); limit != protocol.Free {
-			r.Recovery[k] = min(r.Recovery[k], measure.KW(limit))
+			r.Recovery[k] = min(r.Recovery[k], (1-protect.CommonError)*measure.KW(limit))
 		}
 	}
 	copy(r.Ceiling, r.Recovery)

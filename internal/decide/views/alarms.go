@@ -16,7 +16,7 @@ func (r *Reader) Alarms() (sure, unsure []schema.Alarm) { return r.splitUnsure(r
 
 // alarms lists the conditions that hold now. Their ids are the same on any owner.
 func (r *Reader) alarms() []schema.Alarm {
-	alarms := slices.Concat(r.owner.OverdueAlarms(), r.qualityAlarms(), r.hubAlarms())
+	alarms := slices.Concat(r.owner.OverdueAlarms(), r.qualityAlarms(), r.hubAlarms(), r.owner.FeederAlarms())
 	s := r.surveyed()
 	for i, t := range s.transformers {
 		raise := func(code string, severity schema.Severity, format string, args ...any) {

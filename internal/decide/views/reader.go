@@ -52,6 +52,8 @@ type Owner interface {
 	// Enrolled counts a transformer's homes, and CountHomes those in which some device passes a test.
 	// Unkept is for how long a transformer is expected to pass its limit, if it is known to be protected.
 	Unkept(transformer int32) (minutes protocol.Minute, protected bool)
+	// FeederAlarms says which feeders are expected to pass the limit of an order.
+	FeederAlarms() []schema.Alarm
 	Enrolled(transformer int32) int
 	CountHomes(transformer int32, test func(grid.Slot) bool) int
 	// Active reports whether an event's cut or plans have yet to end, and Progress how much of its promise is booked.

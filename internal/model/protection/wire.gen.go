@@ -30,6 +30,11 @@ func (m *Order) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(4, int64(m.Until))
 	}
+	if w.Has(5) {
+		if m.Limit != 0 {
+			w.Int(1050, int64(m.Limit))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -46,6 +51,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.From)
 		case 4:
 			wire.ReadInt(r, &m.Until)
+		case 1050:
+			wire.ReadInt(r, &m.Limit)
 		default:
 			r.Skip()
 		}
@@ -58,6 +65,7 @@ func (m *Order) ClearWire() {
 	m.Scope.ClearWire()
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
+	wire.Zero(&m.Limit)
 }
 
 // WriteWire is for package wire.

@@ -50,7 +50,7 @@ func (b *Backend) Overloads(ctx context.Context, request schema.OverloadRequest)
 	const usualLimit = 100
 	now, query := b.Host.Clock.Now(), &owner.OverloadQuery{Limit: cmp.Or(request.Limit, usualLimit)}
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
-		query.Order, reach, err = s.ProtectionFor(control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin}), now)
+		query.Order, reach, err = s.ProtectionFor(control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW}), now)
 		return reach, err
 	})
 	if err != nil {

@@ -28,9 +28,13 @@ func (f *protectFlags) addTo(command *cobra.Command) {
 	fineScopeFlag(command, &f.Scope)
 	command.Flags().String("start", "", "`time`: "+timeForms+" (default now)")
 	command.Flags().StringVar(&f.length, "for", "", "`length`, such as 6h (default until it is ended)")
+	command.Flags().Float64Var(&f.LimitKW, "limit-kw", 0, "also hold the whole load of the one feeder in scope under this")
 }
 
 func (f *protectFlags) resolve(s *session) (err error) {
+	if s.command.Flags().Changed("limit-kw") && !(f.LimitKW > 0 && f.LimitKW <= schema.MaxFeederKW) {
+		return fmt.Errorf("--limit-kw must be above 0, and at most %d", schema.MaxFeederKW)
+	}
 	if f.Start, err = s.moment("start"); err != nil || f.length == "" {
 		return err
 	}
@@ -44,7 +48,7 @@ func newProtectCommand() *cobra.Command {
 	command := changing(&cobra.Command{
 		Use: "protect", Short: "Keep transformers under their limits, with no event",
 		Long:    "Keep transformers under their limits, with no event. Homes take turns only where and when a limit is at risk.",
-		Example: "  rebound protect\n  rebound protect --scope valley,T-1041 --start 16:00 --for 6h",
+		Example: "  rebound protect\n  rebound protect --scope valley,T-1041 --start 16:00 --for 6h\n  rebound protect --scope elm --limit-kw 9500",
 	}, withClock(func(s *session, _ []string) error {
 		if err := typed.resolve(s); err != nil {
 			return err
@@ -52,7 +56,7 @@ func newProtectCommand() *cobra.Command {
 		if err := s.confirm(func(w io.Writer) error { return s.writeProtectConsequences(w, typed.OverloadRequest) }); err != nil {
 			return err
 		}
-		order, err := s.change().Protect(s.ctx, schema.Protect{Name: name, Scope: typed.Scope, Start: typed.Start, DurationMin: typed.DurationMin})
+		order, err := s.change().Protect(s.ctx, schema.Protect{Name: name, Scope: typed.Scope, Start: typed.Start, DurationMin: typed.DurationMin, LimitKW: typed.LimitKW})
 		return s.show(order, err, func(p page) {
 			s.writeProtections(p, order)
 			p.line("To end it, run 'rebound protect end %d'.", order.ID)
@@ -118,11 +122,14 @@ func (s *session) writeProtections(p page, orders ...schema.Protection) {
 	}
 	p.heading("ORDER", "NAME", "STATE", "SCOPE", "FROM", "UNTIL", "GIVEN BY", "ENDED BY")
 	for _, o := range orders {
-		until := "it is ended"
+		until, scope := "it is ended", scopeInWords(o.Scope)
+		if o.LimitKW > 0 {
+			scope += fmt.Sprintf(", under %g kW", o.LimitKW)
+		}
 		if !o.End.IsZero() {
 			until = s.local(o.End)
 		}
-		p.row(o.ID, cmp.Or(o.Name, "-"), strings.ReplaceAll(string(o.State), "_", " "), scopeInWords(o.Scope), s.local(o.Start), until, o.Operator, cmp.Or(o.EndedBy, "-"))
+		p.row(o.ID, cmp.Or(o.Name, "-"), strings.ReplaceAll(string(o.State), "_", " "), scope, s.local(o.Start), until, o.Operator, cmp.Or(o.EndedBy, "-"))
 	}
 }
 
@@ -141,6 +148,15 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 }
 
 func describeOverloads(o schema.Overloads) []string {
+	lines := describeTransformerOverloads(o)
+	if f := o.Feeder; f != nil {
+		lines = append(lines, fmt.Sprintf("The feeder would reach %.0f kW, and pass the limit for %s. With the order it would reach %.0f kW, and pass it for %s.",
+			f.PeakKW, schema.Count(f.OverMin, "minute"), f.ProtectedPeakKW, schema.Count(f.ProtectedOverMin, "minute")))
+	}
+	return lines
+}
+
+func describeTransformerOverloads(o schema.Overloads) []string {
 	if o.Likely+o.TakingTurns == 0 {
 		return []string{fmt.Sprintf("Of %s, none is likely to pass its limit in the next 24 hours, and no home would be held.", schema.Count(o.Transformers, "transformer"))}
 	}

@@ -44,4 +44,9 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	}
 	admin.run("protect end 1 --yes", "ended")
 	admin.run("record --transformer t4 --kind action", "order 1 protects t4", "ended order 1")
+
+	admin.expect(1, "", "protect --scope oak,quarry --limit-kw 90 --yes", "for one feeder")
+	admin.expect(1, "", "protect --scope quarry --limit-kw 0 --yes", "--limit-kw must be above 0")
+	admin.expect(0, "y\n", "protect --scope quarry --limit-kw 90", "The feeder would reach", "quarry, under 90 kW")
+	admin.run("record --kind action", "holds it under 90 kW")
 }

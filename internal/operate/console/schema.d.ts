@@ -41,6 +41,7 @@ declare namespace API {
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
+  interface FeederOverload { over_min: number; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
   interface FieldChange { field: string; new: string; old: string }
   interface FinishUpgrade { without_absent?: boolean }
@@ -86,8 +87,8 @@ declare namespace API {
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond'; transformer: string; until?: string }
-  interface OverloadRequest { duration_min?: number; limit?: number; scope?: string[] | null; start?: string }
-  interface Overloads { as_of: string; held_homes: number; homes: number; likely: number; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
+  interface OverloadRequest { duration_min?: number; limit?: number; limit_kw?: number; scope?: string[] | null; start?: string }
+  interface Overloads { as_of: string; feeder?: FeederOverload; held_homes: number; homes: number; likely: number; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Pickup { standby: number; takes_over?: number; turns: Fallback }
@@ -97,8 +98,8 @@ declare namespace API {
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
-  interface Protect { duration_min?: number; name?: string; request_id: string; scope?: string[] | null; start?: string }
-  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; name?: string; operator: string; request_id: string; scope?: string[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended' }
+  interface Protect { duration_min?: number; limit_kw?: number; name?: string; request_id: string; scope?: string[] | null; start?: string }
+  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; operator: string; request_id: string; scope?: string[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended' }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }

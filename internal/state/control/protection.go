@@ -46,6 +46,8 @@ type Protect struct {
 	// Start is zero for at once, and Minutes for a standing order.
 	Start   protocol.Instant `wire:"3"`
 	Minutes int              `wire:"4"`
+	// Limit is as in the order.
+	Limit protocol.Watts `wire:"1050,since5"`
 }
 
 // ProtectCommand returns the command for an operator's order. The host sets its time.
@@ -56,6 +58,9 @@ func ProtectCommand(by string, order schema.Protect) *Command {
 // ProtectOf returns an operator's order as a change.
 func ProtectOf(order schema.Protect) *Protect {
 	p := &Protect{Name: order.Name, Scope: order.Scope, Minutes: order.DurationMin}
+	if order.LimitKW != 0 {
+		p.Limit = max(1, protocol.WattsOf(min(order.LimitKW, schema.MaxFeederKW)))
+	}
 	if !order.Start.IsZero() {
 		p.Start = protocol.InstantOf(schema.NextMinute(order.Start))
 	}
@@ -66,7 +71,7 @@ func ProtectOf(order schema.Protect) *Protect {
 func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Order, Reach, error) {
 	scope, reach, err := s.Directory.Select(p.Scope)
 	start := cmp.Or(p.Start, now)
-	order := protection.Order{Scope: scope, From: max(start, now).Minute(), Until: protection.Standing}
+	order := protection.Order{Scope: scope, From: max(start, now).Minute(), Until: protection.Standing, Limit: p.Limit}
 	if p.Minutes > 0 {
 		order.Until = start.Minute() + protocol.Minute(p.Minutes)
 	}
@@ -78,6 +83,8 @@ func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Orde
 		err = schema.Errorf(schema.Invalid, "the start is over %d days ahead; give the order nearer the time", maxProtectionNotice/protocol.Horizon)
 	case start < (now.Minute()-protocol.Horizon).Start() || order.Until <= order.From:
 		err = schema.Errorf(schema.Invalid, "that time has passed; choose a later start, or give none to start now")
+	case p.Limit != 0 && (len(scope.Feeders) != 1 || len(scope.Regions)+len(scope.Transformers) > 0):
+		err = schema.Errorf(schema.Invalid, "a limit in kW is for one feeder; name just that in the scope, and give each other feeder an order of its own")
 	case reach.Homes == 0:
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
 	}
@@ -107,6 +114,9 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	lasts := "until it is ended"
 	if order.Until != protection.Standing {
 		lasts = fmt.Sprint("until ", readable(order.Until))
+	}
+	if order.Limit > 0 {
+		lasts += fmt.Sprintf(", and holds it under %g kW", order.Limit.KW())
 	}
 	s.note(c, action{verb: schema.VerbProtect, protection: order.ID, detail: fmt.Sprintf("order %d protects %s from %v %s", order.ID, row.scopeInWords(), readable(order.From), lasts)})
 	return Outcome{Protection: order.ID}, nil
@@ -217,7 +227,7 @@ func (s *State) Protections(now protocol.Instant) []schema.Protection {
 func (r *protectionRow) view(now protocol.Minute) schema.Protection {
 	view := schema.Protection{
 		ID: int(r.order.ID), RequestID: r.requestID, Name: r.name, Scope: r.named, Operator: r.by, GivenAt: r.at.Time(),
-		Start: r.order.From.Start().Time(), End: r.order.Until.Start().Time(), EndedBy: r.endedBy, State: schema.ProtectionInForce,
+		Start: r.order.From.Start().Time(), End: r.order.Until.Start().Time(), EndedBy: r.endedBy, State: schema.ProtectionInForce, LimitKW: r.order.Limit.KW(),
 	}
 	switch {
 	case r.order.Until <= now || r.endedBy != "":

@@ -2735,6 +2735,11 @@ func (m *Protect) WriteWire(w *wire.Writer) {
 	if m.Minutes != 0 {
 		w.Int(4, int64(m.Minutes))
 	}
+	if w.Has(5) {
+		if m.Limit != 0 {
+			w.Int(1050, int64(m.Limit))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2750,6 +2755,8 @@ func (m *Protect) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Start)
 		case 4:
 			wire.ReadInt(r, &m.Minutes)
+		case 1050:
+			wire.ReadInt(r, &m.Limit)
 		default:
 			r.Skip()
 		}
@@ -2762,6 +2769,7 @@ func (m *Protect) ClearWire() {
 	wire.Zero(&m.Scope)
 	wire.Zero(&m.Start)
 	wire.Zero(&m.Minutes)
+	wire.Zero(&m.Limit)
 }
 
 // WriteWire is for package wire.

@@ -28,7 +28,7 @@ func (s *Street) Gain(following, ideal *Outcome) float32 {
 		case following.Held.Has(k):
 			weight = laterWeight
 		}
-		if minutes += weight * (following.Over[k] - ideal.Over[k]) * step.Hours * 60; soon {
+		if minutes += weight * (following.Over[k] - ideal.Over[k] + s.beyondShare(following, k) - s.beyondShare(ideal, k)) * step.Hours * 60; soon {
 			cold = max(cold, following.Cold[k])
 		}
 		coldAnyway = max(coldAnyway, ideal.Cold[k])

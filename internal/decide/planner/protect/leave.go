@@ -47,7 +47,7 @@ func (s *Street) letGo(p *policy, k int, t *tally, givenUp bool) {
 		case late < 0:
 			return false
 		case late >= overdueHours*(1+u.Grace/4) || last:
-		case !u.Felt || !s.mayGoFree(i, k, t) || !givenUp && s.room(p, k, t) < u.FreeDraw():
+		case !u.Felt || !s.mayGoFree(i, k, t) || !givenUp && s.within(p, s.room(p, k, t), k, t) < u.FreeDraw():
 			return false
 		}
 		c.left = true

@@ -141,7 +141,7 @@ func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 		usual := s.usual(k)
 		p.meanPeak = max(p.meanPeak, s.Baseline[k])
 		p.usualPeak = max(p.usualPeak, s.Baseline[k]+peakSigmas*measure.Sqrt(usual.variance))
-		if s.Baseline[k]+s.Withheld[k]+narrow*s.Error[k]+s.MeanTurn()/2 > s.Limit {
+		if s.Baseline[k]+s.Withheld[k]+narrow*s.Error[k]+s.MeanTurn()/2 > s.Limit || s.tight(k) {
 			short.Add(k)
 		}
 		if s.Ordered.Has(k) && (short.Has(k) || max(following.Over[k], s.chanceOver(k, &usual)) >= worthHolding) {

@@ -31,6 +31,7 @@ type Street struct {
 	// Simulating is as in allocate.Section.
 	Simulating func(units int)
 
+	shares  []shares // by step, if its feeder has a limit
 	courses []course
 	order   []int
 }

@@ -114,7 +114,7 @@ func (s *Street) takeTurns(p *policy, k int, t *tally) {
 		u, c := &s.Units[i], &s.courses[i]
 		if u.Supply != nil {
 			if c.supply == allocate.Free && c.held && !p.short.Has(k) {
-				c.limit = largestCap(u, min(room, p.meanPeak-s.Other[k]-t.drawn), u.Turn)
+				c.limit = largestCap(u, min(s.within(p, room, k, t), p.meanPeak-s.Other[k]-t.drawn), u.Turn)
 				room -= c.limit
 			}
 			continue
@@ -124,9 +124,9 @@ func (s *Street) takeTurns(p *policy, k int, t *tally) {
 			s.advance(i, k, t)
 			continue
 		}
-		for p.batteries && lack > pressed && room+s.cover(i, k) < want && s.engage(k, i, &room) {
+		for p.batteries && lack > pressed && s.within(p, room, k, t)+s.cover(i, k) < want && s.engage(k, i, &room) {
 		}
-		c.limit = largestCap(u, room+s.cover(i, k), want)
+		c.limit = largestCap(u, s.within(p, room, k, t)+s.cover(i, k), want)
 		room += s.covered(i, k, c.limit)
 		s.advance(i, k, t)
 		room -= max(c.limit, c.draw) // one at its floor runs with no turn
@@ -136,7 +136,7 @@ func (s *Street) takeTurns(p *policy, k int, t *tally) {
 	for _, i := range s.order {
 		if u, c := &s.Units[i], &s.courses[i]; c.open {
 			if c.held && c.limit == allocate.Free && c.supply == allocate.Free && u.Lack > 0 {
-				c.limit = largestCap(u, room, u.Turn)
+				c.limit = largestCap(u, s.within(p, room, k, t), u.Turn)
 				room -= c.limit
 			}
 			if c.held || c.supply != allocate.Free {

@@ -67,7 +67,7 @@ const scopeInput = value => h('input', { name: 'scope', placeholder: 'the whole 
 const orderTable = orders => table(orders, {
   Order: order => `${order.id}${order.name ? ` · ${order.name}` : ''}`,
   State: order => badge(words(order.state), order.state === 'in_force' ? 'active' : ''),
-  Scope: order => scopeName(order.scope),
+  Scope: order => scopeName(order.scope) + (order.limit_kw ? `, under ${kw(order.limit_kw)}` : ''),
   From: order => moment(order.start),
   Until: order => (order.end ? moment(order.end) : 'it is ended'),
   'Given by': order => order.operator,
@@ -95,11 +95,12 @@ function protect(scope) {
       field('Regions, feeders or transformers', scopeInput(scope)),
       field(inZone('Start, if not now'), h('input', { name: 'start', type: 'datetime-local' })),
       field('Hours, unless it is to stand', h('input', { name: 'hours', type: 'number', min: 0.25, max: 8784, step: 0.25 })),
+      field('Limit in kW on the whole load, if the scope is one feeder', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any' })),
       field('Name', h('input', { name: 'name', maxlength: 128 })),
     ],
     prepare: async (values, requestID) => {
       const start = values.start ? new Date(parseLocal(values.start)).toISOString() : undefined;
-      const order = { scope: namesIn(values.scope), start, duration_min: Math.round(60 * Number(values.hours)) };
+      const order = { scope: namesIn(values.scope), start, duration_min: Math.round(60 * Number(values.hours)), limit_kw: Number(values.limit) || undefined };
       const overloads = await api.overloads({ ...order, limit: 1 });
       return {
         consequences: [
@@ -107,6 +108,10 @@ function protect(scope) {
             Scope: `${scopeName(order.scope)}: ${count(overloads.transformers, 'transformer')}`,
             Lasts: order.duration_min ? length(order.duration_min) : 'Until it is ended',
             'In the next 24 hours': `${number(overloads.likely)} would likely pass a limit, and this would save ${number(overloads.saved)}`,
+            ...(overloads.feeder && {
+              'The feeder’s peak': `${kw(overloads.feeder.peak_kw)}, or ${kw(overloads.feeder.protected_peak_kw)} with this order`,
+              'Minutes over its limit': `${number(overloads.feeder.over_min)}, or ${number(overloads.feeder.protected_over_min)} with this order`,
+            }),
             'Taking turns': `${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
           }),
           h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),

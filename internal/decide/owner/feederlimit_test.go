@@ -1,0 +1,58 @@
+package owner_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// limitedFeeder returns a roomy street that draws about 70 kW, and an order that holds it under a figure in the third hour from now.
+func limitedFeeder(t *testing.T, limit protocol.Watts) (*rig, protection.Order) {
+	r := newRig(t, 1, 40)
+	r.metered(3*24*60, streetOther) // so that its forecast needs little margin
+	return r, protection.Order{ID: 1, From: r.minute(120), Until: r.minute(180), Limit: limit}
+}
+
+func (r *rig) feederAlarmed() bool {
+	return slices.ContainsFunc(r.view(owner.Query{Alarms: true}).Alarms, func(a schema.Alarm) bool { return a.Code == "beyond_feeder_limit" && a.Feeder == "elm" })
+}
+
+func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
+	const limit = 60_000
+	r, order := limitedFeeder(t, limit)
+	if f := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order}}).Overloads.Feeder; f.PeakKW <= 60 || f.OverMin < 45 || f.ProtectedOverMin > 0 {
+		t.Errorf("the preview is %+v", f)
+	}
+	r.protect(order)
+	r.metered(60, streetOther)
+	r.failOver()
+	if r.metered(60, streetOther); r.feederAlarmed() {
+		t.Errorf("it has the alarms %+v", r.view(owner.Query{Alarms: true}).Alarms)
+	}
+	if night := r.metered(60, streetOther); night.peak > limit || night.peak < limit*2/3 || night.coldest < 20 || len(r.refused) > 0 {
+		t.Errorf("the load reached %d W, a home fell to %.2f °C, and the ledger refused %v", night.peak, night.coldest, r.refused)
+	}
+	r.checkHeadroom()
+	r.checkReplicas()
+}
+
+func TestAFeederLimitThatWouldLeaveHomesColdIsGivenUpAndNamed(t *testing.T) {
+	r, order := limitedFeeder(t, 25_000)
+	order.Until = protection.Standing
+	r.protect(order)
+	if night := r.metered(8*60, streetOther); night.coldest < 19.3 || !r.feederAlarmed() {
+		t.Errorf("a home fell to %.2f °C; alarmed: %v", night.coldest, r.feederAlarmed())
+	}
+}
+
+func TestAFeederLimitThatIsNotNearHoldsNobody(t *testing.T) {
+	r, order := limitedFeeder(t, 120_000)
+	r.protect(order)
+	if r.metered(180, streetOther); r.plansSent() > 0 {
+		t.Errorf("%d plans were sent", r.plansSent())
+	}
+}

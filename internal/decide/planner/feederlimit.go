@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/protect"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
+)
+
+const noLimit = math.MaxFloat32
+
+// HoldingSection returns the limit that keeps a section's whole load under a figure for some minutes. It goes with Protecting for all its transformers.
+func HoldingSection(watts protocol.Watts, span commitment.Span) Limit {
+	return Limit{Watts: protocol.Schedule{{From: span.From, Watts: watts}, {From: span.Until, Watts: protocol.Free}}, Holds: true}
+}
+
+// FeederProspect is what is expected of a section that has a limit, in the minutes for which it has one. Loads are in kW.
+type FeederProspect struct {
+	Peak, ProtectedPeak       float32
+	Minutes, ProtectedMinutes protocol.Minute
+}
+
+// sharing is a protecting round's division of the section's limit.
+type sharing struct {
+	pool  *protect.Pool
+	limit []float32 // by step
+	// saved has, by position, what the plans last chosen take off a site's load in each step.
+	saved [][]float32
+	sites int
+}
+
+// shareOut makes the round's protected sites keep to the section's limit, if it has one.
+func (r *round) shareOut() {
+	sh := &sharing{pool: protect.NewPool(r.Series), limit: r.Series(), saved: make([][]float32, r.section.Len())}
+	for k := range r.Steps {
+		sh.limit[k] = noLimit
+		// Each site's step begins up to constraint.Phases late, and must be kept if any of it is under the limit.
+		for _, m := range [...]protocol.Minute{r.Steps[k].From, r.Steps[k].Until + constraint.Phases} {
+			if limit := r.problem.limitOn(-1, m); limit != protocol.Free {
+				sh.limit[k] = min(sh.limit[k], measure.KW(limit))
+			}
+		}
+	}
+	if slices.Min(sh.limit) == noLimit {
+		return
+	}
+	for position := range r.section.Len() {
+		if st := r.protectedSite(position, new(standby)); st != nil {
+			sh.pool.Add(&st.Street)
+			sh.sites++
+		}
+	}
+	r.sharing = sh
+}
+
+// takeShare gives a site its share.
+func (st *protectedSite) takeShare() {
+	if st.sharing == nil {
+		return
+	}
+	for k, limit := range st.sharing.limit {
+		if limit != noLimit {
+			st.sharing.pool.Give(&st.Street, k, limit)
+		}
+	}
+}
+
+// expect notes the outcome of the plans that a site is to have.
+func (st *protectedSite) expect(o *protect.Outcome) {
+	if st.sharing != nil {
+		saved := st.Series()
+		for k := range saved {
+			saved[k] = st.Baseline[k] - o.Load[k]
+		}
+		st.sharing.saved[st.site.position] = saved
+	}
+}
+
+// feederProspect sums up the steps before a minute. Sites that were not looked at, as in mid-wave, count as giving what the others do.
+func (r *round) feederProspect(until protocol.Minute) (p FeederProspect) {
+	if r.sharing == nil {
+		return p
+	}
+	all := slices.DeleteFunc(slices.Clone(r.sharing.saved), func(saved []float32) bool { return saved == nil })
+	for k := 1; k < len(r.Steps) && r.Steps[k].From < until; k++ {
+		limit, usual := r.sharing.limit[k], r.sharing.pool.Usual[k]
+		if r.problem.limitOn(-1, r.Steps[k].Middle()) == protocol.Free || limit == noLimit {
+			continue
+		}
+		load := usual
+		for _, saved := range all {
+			load -= saved[k] * float32(r.sharing.sites) / float32(len(all))
+		}
+		p.Peak, p.ProtectedPeak = max(p.Peak, usual), max(p.ProtectedPeak, load)
+		if usual > limit {
+			p.Minutes += r.Steps[k].Until - r.Steps[k].From
+		}
+		if load > limit {
+			p.ProtectedMinutes += r.Steps[k].Until - r.Steps[k].From
+		}
+	}
+	return p
+}
+
+// looked reports whether the round has an outcome for any site, or needs none.
+func (sh *sharing) looked() bool {
+	return sh == nil || slices.ContainsFunc(sh.saved, func(saved []float32) bool { return saved != nil })
+}
+
+// Feeder returns what the last look at the whole section expected of its limit, in the next protect.Ahead.
+func (c *Crew) Feeder() FeederProspect { return c.protector.feeder }

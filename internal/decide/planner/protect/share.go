@@ -1,0 +1,116 @@
+package protect
+
+import (
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/decide/planner/risk"
+)
+
+// A feeder's limit is kept by giving each street a share of it. A share bounds only the street's mean load,
+// since the streets' swings and errors mostly cancel, and one margin for the feeder covers what is left.
+
+// CommonError is one standard deviation of the share by which every street's forecast is wrong together.
+const CommonError = 0.015
+
+// Pool sums a feeder's streets, by step.
+type Pool struct {
+	// Usual is its load with no plan.
+	Usual    []float32
+	flexible []float32
+	// The variance of its load is that of other load, and that of its devices when free or when taking turns.
+	other, free, inTurns []float32
+}
+
+// NewPool returns one with no street.
+func NewPool(series func() []float32) *Pool {
+	return &Pool{series(), series(), series(), series(), series()}
+}
+
+// Add counts a street in.
+func (p *Pool) Add(s *Street) {
+	for k := range s.Steps {
+		p.Usual[k] += s.Baseline[k]
+		p.flexible[k] += s.flexible(k)
+		p.other[k] += s.Error[k] * s.Error[k]
+		p.free[k] += s.usual(k).variance
+		p.inTurns[k] += s.MeanTurn() * s.MeanTurn() / 4
+	}
+}
+
+// Give gives a street its share of a limit in step k. What the feeder has too much or too little is divided by what each street's homes could give.
+func (p *Pool) Give(s *Street, k int, limit float32) {
+	if s.flexible(k) == 0 || p.flexible[k] == 0 {
+		return
+	}
+	common := CommonError * p.Usual[k]
+	room := func(sigmas, devices float32) float32 {
+		return limit - p.Usual[k] - sigmas*measure.Sqrt(devices+p.other[k]+common*common)
+	}
+	share := func(sigmas float32) float32 {
+		return s.Baseline[k] + max(room(sigmas, min(p.inTurns[k], p.free[k]))/p.flexible[k], -1)*s.flexible(k)
+	}
+	if s.shares == nil {
+		s.shares = make([]shares, len(s.Steps))
+	}
+	s.shares[k] = shares{given: true, tight: room(risk.Quantile, p.free[k]) < 0, usual: share(risk.Quantile), narrow: share(risk.Likely / 2)}
+	s.Ordered.Add(k)
+}
+
+// shares is a street's part of its feeder's limit in one step.
+type shares struct {
+	// tight says that the feeder's limit is at risk.
+	given, tight bool
+	// narrow keeps less margin, for homes that need the room.
+	usual, narrow float32
+}
+
+// flexible returns the load that turns could take off the street in step k.
+func (s *Street) flexible(k int) (load float32) {
+	for i := range s.Units {
+		if u := &s.Units[i]; u.Supply == nil && u.Unfit == resource.Fit && !u.Stopped && u.Reluctance < 1 && !u.Overriding && !u.Excluded {
+			load += u.Drain[k]
+		}
+	}
+	return load
+}
+
+func (s *Street) shared(k int) bool { return s.shares != nil && s.shares[k].given }
+
+func (s *Street) tight(k int) bool { return s.shared(k) && s.shares[k].tight }
+
+// within returns how much of some room for turns is also in the street's share. Turns are whole, so half of one is allowed over, as often as half is left.
+func (s *Street) within(p *policy, room float32, k int, t *tally) float32 {
+	if !s.shared(k) {
+		return room
+	}
+	share := s.shares[k].usual
+	if p.sigmas == narrow {
+		share = s.shares[k].narrow
+	}
+	spare := share + s.MeanTurn()/2 - s.Other[k] - t.drawn
+	for i := len(s.Units) - 1; i >= 0 && s.Units[i].Supply != nil; i-- {
+		if c := &s.courses[i]; c.open {
+			spare += c.credit - max(c.limit, 0)
+		} else {
+			spare += c.credit
+		}
+	}
+	return min(room, spare)
+}
+
+// beyondShare returns how far an outcome passes the street's share in step k, in turns. Where homes take turns, rounding is forgiven.
+// Where they are free in a tight step, their swings count.
+func (s *Street) beyondShare(o *Outcome, k int) float32 {
+	if !s.shared(k) {
+		return 0
+	}
+	const swing = 0.1
+	turns := (o.Load[k] - s.shares[k].usual) / max(s.MeanTurn(), resource.LeastShare)
+	switch {
+	case o.Held.Has(k):
+		return max(turns-0.5, 0)
+	case s.tight(k):
+		return max(turns, swing)
+	}
+	return max(turns, 0)
+}
