@@ -35,6 +35,9 @@ type Boot struct {
 	DriftPPM int
 	// PowerLost, if not zero, is when the mains failed before this start.
 	PowerLost protocol.Instant
+	// PowerBackFor is how long the mains has been back, on a host that is slow to start. Again says that an earlier start has told of that power cut.
+	PowerBackFor protocol.Millis
+	Again        bool
 	// Without lists the abilities that the device is neither to use nor to declare, as where its equipment cannot honour them.
 	Without protocol.Abilities
 }
@@ -73,8 +76,8 @@ func newFollower(boot Boot) (Follower, error) {
 		f.unread = new(boot)
 	}
 	f.memory.Boots++
-	f.beginPickup(boot.PowerLost)
-	if boot.PowerLost != 0 && len(f.memory.Notes) < maxPowerCutNotes {
+	f.beginPickup(boot)
+	if boot.PowerLost != 0 && !boot.Again && len(f.memory.Notes) < maxPowerCutNotes {
 		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
 	}
 	f.save()

@@ -8,17 +8,19 @@ type pickup struct {
 	lost  protocol.Minute
 	turns protocol.Fallback
 	noted bool
+	// began is the timer when the power returned.
+	began protocol.Millis
 }
 
 // beginPickup must be called as the device starts.
-func (f *Follower) beginPickup(lost protocol.Instant) {
-	if p := f.memory.Plan; lost != 0 && p != nil && f.abilities.Has(protocol.PicksUp) && lost.Minute() < p.Standby() {
-		f.pickup = pickup{lost: lost.Minute(), turns: p.Pickup.Turns}
+func (f *Follower) beginPickup(boot Boot) {
+	if p, lost := f.memory.Plan, boot.PowerLost; lost != 0 && p != nil && f.abilities.Has(protocol.PicksUp) && lost.Minute() < p.Standby() {
+		f.pickup = pickup{lost: lost.Minute(), turns: p.Pickup.Turns, noted: boot.Again, began: boot.Timer - boot.PowerBackFor}
 	}
 }
 
-func (f *Follower) sinceBoot(timer protocol.Millis) protocol.Minute {
-	return protocol.Minute((timer - f.clock.booted) / protocol.OneMinute)
+func (f *Follower) sincePower(timer protocol.Millis) protocol.Minute {
+	return protocol.Minute((timer - f.pickup.began) / protocol.OneMinute)
 }
 
 // PickingUp reports whether the schedule for the return of power governed the last Step.
@@ -32,7 +34,7 @@ func (f *Follower) pickupEnd(timer protocol.Millis) protocol.Minute {
 	case !f.clock.known:
 		return f.pickup.lost + protocol.Horizon
 	}
-	return f.clock.now(timer).Minute() + max(1, f.pickup.turns.Until-f.sinceBoot(timer))
+	return f.clock.now(timer).Minute() + max(1, f.pickup.turns.Until-f.sincePower(timer))
 }
 
 // followPickup ends the pickup if its time has come, and reports whether it goes on.
@@ -43,7 +45,7 @@ func (f *Follower) followPickup(timer protocol.Millis) bool {
 	newest := f.memory.Plan.Pickup
 	switch {
 	case newest == nil, f.clock.known && newest.Answers(f.pickup.lost) && f.clock.now(timer).Minute() >= newest.TakesOver:
-	case f.sinceBoot(timer) >= f.pickup.turns.Until:
+	case f.sincePower(timer) >= f.pickup.turns.Until:
 		f.memory.Clockless = protocol.Millis(f.memory.Plan.Fallback.Until) * protocol.OneMinute // it has stood in for the no-clock rule
 	default:
 		return true
@@ -59,7 +61,7 @@ func (f *Follower) pickupCap(timer protocol.Millis, draw protocol.Watts) protoco
 		f.note(timer, protocol.Note{Kind: protocol.NoteFallback})
 		f.save()
 	}
-	if !f.pickup.turns.Heats(f.sinceBoot(timer)) {
+	if !f.pickup.turns.Heats(f.sincePower(timer)) {
 		return 0
 	}
 	return draw
@@ -67,7 +69,7 @@ func (f *Follower) pickupCap(timer protocol.Millis, draw protocol.Watts) protoco
 
 // pickupHeatsFor reports whether the pickup allows heat for all of the next d.
 func (f *Follower) pickupHeatsFor(timer, d protocol.Millis) bool {
-	return heatsThrough(f.pickup.turns, f.sinceBoot(timer), f.sinceBoot(timer+d-f.tick))
+	return heatsThrough(f.pickup.turns, f.sincePower(timer), f.sincePower(timer+d-f.tick))
 }
 
 func heatsThrough(rule protocol.Fallback, first, last protocol.Minute) bool {

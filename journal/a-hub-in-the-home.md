@@ -8,7 +8,7 @@ Package `device` says what a plan allows. A steward, with no I/O, turns that int
 Drivers that push changes would answer sooner. But with calls that wait, every reading is known to come after the last order, and that is what tells a resident's change from our own.
 
 It also made the tests cheap. An earlier attempt ran conformance in real time, and added 3.5 minutes to CI. A faster clock would have made every three-second limit a race.
-Instead virtual time waits for each answer from the real broker and converters. Twelve models through conformance, a plan of turns and seven mishaps take about 20 s.
+Instead virtual time waits for each answer from the real broker and converters. Twelve models through conformance, a plan of turns and eight mishaps take about 20 s.
 
 ## Whose change is it?
 
@@ -92,3 +92,5 @@ A water heater in Home Assistant was first held at the temperature at which it m
 
 A small computer has no real-time clock, and restores a stale date at boot. So the hub trusts the machine's clock only if the kernel says that it is synchronised.
 That alone would put every crash with the internet down into the no-clock rule. The kernel's uptime outlives the process, so the dispatcher's time is stored against that and the boot's id.
+
+A pickup lives in memory, and counted from the program's start. A hub's process can restart while its computer runs on, which ended the pickup. The hub now stores when the power was lost, and counts from the computer's start.

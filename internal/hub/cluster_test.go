@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/client"
+	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
@@ -347,5 +348,40 @@ func TestAnEventOnRealServers(t *testing.T) {
 		if n := s.notes(h, "override"); n != map[bool]int{true: 1}[h == overriding] {
 			t.Errorf("%s has %d overrides in the record", h.id, n)
 		}
+	}
+}
+
+func TestAPickupOnRealServers(t *testing.T) {
+	t.Parallel()
+	s := newStreet(t, slices.Concat(models[:3], models[8:10]))
+	// All five together would pass this.
+	if err := s.admin.Derate(t.Context(), "t", schema.Derate{LimitKW: 22}); err != nil {
+		t.Fatal(err)
+	}
+	must(s.admin.Protect(t.Context(), schema.Protect{RequestID: "standing"}))
+	for _, h := range s.homes {
+		s.await(h.id+" has a pickup", func() bool {
+			memory, _ := device.FileStore(filepath.Join(string(h.dir), "devices", h.id+".memory")).Load()
+			return memory.Plan != nil && memory.Plan.Pickup != nil
+		})
+		h.offline.Store(true)
+	}
+	s.cutPower(3*protocol.OneMinute, s.homes...)
+	s.await("every home picks up with no link, and they take turns", func() bool {
+		running := 0
+		for _, h := range s.homes {
+			report, _ := s.status(h)
+			if report.Mode != protocol.ModeFallback || report.At != 0 {
+				return false
+			}
+			running += min(int(report.Power), 1)
+		}
+		return 0 < running && running < len(s.homes)
+	})
+	for _, h := range s.homes {
+		h.offline.Store(false)
+	}
+	for _, h := range s.homes {
+		s.await(h.id+"'s power cut is recorded", func() bool { return s.notes(h, "power_cut") == 1 })
 	}
 }

@@ -144,6 +144,25 @@ var mishaps = map[string]func(*testing.T, *cut){
 		}
 		c.restart()
 	},
+	"the power is cut under a pickup, and the hub crashes in it": func(t *testing.T, c *cut) {
+		standby := &protocol.Pickup{Turns: protocol.Fallback{Wait: 6, On: 4, Period: 20, Until: 60}, Standby: c.Now().Minute() + 600}
+		c.offer(&protocol.Plan{FloorBelow: 400, Pickup: standby})
+		c.run(1)
+		c.offline = true
+		c.reboot()
+		c.run(3)
+		c.restart()
+		for i, turn := range []bool{false, c.Kind != driver.Battery, false} {
+			if c.run([]protocol.Millis{2, 3, 4}[i]); c.Watts > 0 != turn || c.latest.Mode != protocol.ModeFallback {
+				t.Errorf("after %v it draws %.0f W in mode %d", c.timer().Duration(), c.Watts, c.latest.Mode)
+			}
+		}
+		c.offline = false
+		c.run(1)
+		if c.offer(&protocol.Plan{}); c.count(protocol.NotePowerCut) != 1 {
+			t.Errorf("its notes are %+v", c.notes)
+		}
+	},
 	"the device reboots": func(t *testing.T, c *cut) {
 		c.Dark = true
 		if c.run(2); c.Now().Sub(c.heard) < protocol.OneMinute {

@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"cmp"
+
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
@@ -42,10 +44,12 @@ type Kept struct {
 	// Mean is the device's recent mean draw, in watts.
 	Mean float64 `json:"mean_w"`
 	// In the machine's run Boot, the dispatcher's time was At when the timer read Timer. At is zero if that was never learned.
-	Boot    string           `json:"boot"`
-	Timer   protocol.Millis  `json:"timer"`
-	At      protocol.Instant `json:"at"`
-	Stopped bool             `json:"stopped"`
+	Boot  string           `json:"boot"`
+	Timer protocol.Millis  `json:"timer"`
+	At    protocol.Instant `json:"at"`
+	// PowerLost is when the power cut began that this run followed, while its pickup lasts.
+	PowerLost protocol.Instant `json:"power_lost"`
+	Stopped   bool             `json:"stopped"`
 }
 
 // Altered reports whether the device may be other than as its resident had it.
@@ -106,17 +110,24 @@ func (k *keeper) now(timer protocol.Millis) protocol.Instant {
 // boot works out the time. A small computer has no real-time clock, and starts with a stale date that looks like any other.
 // But its timer outlives the hub's process, and so carries the dispatcher's time across a crash.
 func (k *keeper) boot(start Start) device.Boot {
-	boot := device.Boot{Timer: start.Timer, Tick: lead, Store: start.Store, Memory: start.Memory, Clock: start.Clock, ClockError: start.ClockError}
+	boot := device.Boot{Timer: start.Timer, Tick: lead, Store: start.Store, Memory: start.Memory, Clock: start.Clock, ClockError: start.ClockError, Again: true}
 	k.Drawn.shown, k.Supplied.shown = k.Drawn.Ceiling, k.Supplied.Ceiling
 	switch since := start.Timer - k.Timer; {
 	case start.Boot != k.Boot || start.Boot == "" || since < 0:
-		if !k.Stopped && start.Boot != k.Boot {
-			boot.PowerLost = k.At
+		if k.Stopped || start.Boot == k.Boot {
+			k.PowerLost = 0
+		} else {
+			k.PowerLost = cmp.Or(k.At, k.PowerLost) // power that fails again before the time is known starts the same pickup afresh
 		}
-		k.Boot, k.At = start.Boot, 0
+		boot.Again = false
+		k.Boot, k.At, k.Timer = start.Boot, 0, 0
 	case k.At != 0:
 		boot.Clock, boot.ClockError = k.now(start.Timer), anchorError+since/driftShare
 	}
+	if k.At == 0 && !k.Drawn.Counter.Known {
+		k.Drawn.Total = max(k.Drawn.Total, float64(k.Drawn.Ceiling)) // nothing else tells what it drew after the last save
+	}
+	boot.PowerLost, boot.PowerBackFor = k.PowerLost, start.Timer
 	k.Stopped, k.savedAt = false, start.Timer
 	k.save()
 	return boot

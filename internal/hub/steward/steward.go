@@ -135,6 +135,10 @@ func (s *Steward) Step(timer protocol.Millis) (reportNow bool) {
 	if s.InReach(timer) {
 		wasRestrained := restrained(s.follower)
 		s.judge(timer, s.equipment.step(timer, &s.reading, s.power))
+		if k := &s.keeper; k.PowerLost != 0 && !s.follower.PickingUp() {
+			k.PowerLost = 0
+			k.save()
+		}
 		// If the hub dies, its last report is how the operator knows that the device may be held.
 		s.news = s.news || restrained(s.follower) != wasRestrained
 	}
