@@ -32,9 +32,16 @@ Two more runs of the later build ended with an error after their timelines, whos
 |---|---|
 | **A raise reuses each section's sizing and capacity** | Kept. One feeder that fell short had every other sized and compiled again. A raise now costs 35 to 55 µs a home in place of 130 or more, and its offers are the same to the watt. |
 | Run the planner's threads at a lower priority | Dropped. Returning devices were no quicker. Planning outside the lock had already mended that. |
+| Clamp by branches, in place of `min` and `max` | Dropped. 134 to 139 µs a home, against 126 to 130. |
+| Build with a profile of the planner | Dropped. 120 to 133, against 121 to 143, on a crowded machine. |
 | A standby with decoded models | Not built. A takeover of a full shard takes 0.12 s in `BenchmarkTakeOver`, and was 0.47 s with ripe models. It would cost each server 0.6 KB a home. With a kill the call is bound by the same planning. |
 | Start sizing from an earlier answer | Not built. It saves two simulations of eight in the cold, and none on a mild night. It needs answers kept for every length, and an offer would depend on what was asked before. |
 | Ask for capacities first, and make lighter plans once | Not built. It would take about a fifth off a call that is raised, and is the next thing to do outside the planner. |
+
+## Short of cores
+
+75,090 homes in four shards, with five servers and two gateways on one core, is 600,000 on eight. In one run on a crowded machine the cold call was answered in 19 s with 0.743 kW a home, against 5.7 s and 0.737 on five cores.
+A preview in that run lacked a shard, for a reason that was not found. Shards were being moved and evened out meanwhile, so it does not show whether any changed owner for lack of CPU.
 
 ## A shed behind a call
 
