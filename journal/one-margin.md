@@ -34,6 +34,18 @@ The last was not a margin at all. With no overrides the planned load was right t
 An overrider runs to the top of its swing and then rests for two hours, and the model had only the run. Leaving the swing out altogether was 0.03 too low early and 0.07 too high late.
 With both, it is within 0.025 throughout.
 
+## Is it kept?
+
+`northmere` at a scale of 0.01, on seeds 7101 to 7107, which were not used for tuning. The past rate of overrides was the night's own.
+
+| Overrides an hour | Admitted | Worst quarter hour, of the promise | Kept in full |
+|---|---|---|---|
+| 2% | 1.13 to 1.16 | 104 to 109% | 7 of 7 |
+| 4% | 1.05 to 1.085 | 107 to 112% | 7 of 7 |
+| 8% | 0.785 to 0.825 | 112 to 116% | 7 of 7 |
+
+Twenty-one runs cannot tell 95% from 90%. At 4% the promise is bound by what first plans give alone: with every server lost 20 seconds after the call, one run was promised 1.08 and gave 101%.
+
 ## What no count can narrow
 
 The simulator's rate of overrides is the same every night, so 20,000 past home-hours give it to 3.5%. Real nights differ. We allow an eighth for that, and 0.6 °C for the next three hours' weather.

@@ -20,10 +20,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
-- [Heat pumps with strips give less than they did, and inverters' reports lie at the guard](heat_pump_fleets_miss_and_give_less.md)
-- [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
+- [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
+- [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 
 ## Fixed
 
@@ -191,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
+- [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
 - [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
 - [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
@@ -235,6 +235,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut that was half withdrawn read as done](half_withdrawn_cut_reads_zero.md)
 - [A forced gate that lost nothing kept an admitted event from being armed](harmless_force_drops_promised_event.md)
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
+- [Heat pumps with strips give less than they did, and inverters' reports lie at the guard](heat_pump_fleets_miss_and_give_less.md)
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
 - [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
@@ -421,6 +422,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
 - [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
+- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
 - [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)

@@ -1,6 +1,6 @@
 # Some scenarios still recover late, or above a limit
 
-- **Status:** open in part. `weak-heat-pumps`, `night-event` and `plain-inverters` [pass](../one-capacity.md). `untidy` still fails `recovery`, at about 380 minutes, and `derated` `over_limit`, at about 130%. In both, the room goes when a third or half of the cut has been given. The event now warns of a late recovery.
+- **Status:** open in part. `weak-heat-pumps`, `night-event` and `plain-inverters` [pass](../one-capacity.md). `untidy` passes on its own seed, but seed 7001 took 417 minutes. `derated` fails `over_limit`, at [about 140%](larger_promise_leaves_less_for_faults.md). In both, the room goes when a third or half of the cut has been given. The event now warns of a late recovery.
   `burlington-no-servers` fails `over_limit` on seed 1, and has taken over 360 minutes on seed 2.
 - **Found by:** the review of 83ba994
 - **How it showed:** `untidy` and `low-watts` failed `recovery`, `late-call` `feeder_rebound` and `recovery`, and `derated` `over_limit`.

@@ -1,6 +1,6 @@
 # `real-homes` recovers a few minutes late
 
-- **Status:** open
+- **Status:** fixed, once recovery was steered by the meters and [the forecasts were mended](../real-homes-foreseen.md). Seeds 7001 and 7002 recover in 201 and 212 minutes, and seed 131 passes. The rest of this entry is from before.
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario/real-homes`, with `-kinds`
 - **How it showed:** At scale 0.4, four seeds of four pass the 360 minutes that are allowed. None did at 982751f3. Figures are minutes, then firm kW a home, from single runs.
 

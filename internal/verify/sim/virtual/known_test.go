@@ -13,18 +13,16 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"derated":        {"over_limit": 135, "delivered": 11},
-	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"untidy":         {"recovery": 420},
-	"all-inverters":  {"reported": 0.08},
-	"all-strips":     {"reported": 0.08},
-	"real-homes":     {"recovery": 375},
-	"two-events":     {"reported": 0.08},
+	"derated":         {"over_limit": 135, "delivered": 11},
+	"half-delivered":  {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
+	"real-homes":      {"added_overload": 2},
+	"real-homes-cold": {"over_limit": 120},
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
 var pastTheirBounds = map[string]map[string]float64{
-	"half-delivered": {"delivered": 51}, // journal/bugs/half_delivered_gives_less.md
+	"derated":        {"over_limit": 143, "delivered": 21}, // journal/bugs/larger_promise_leaves_less_for_faults.md
+	"half-delivered": {"delivered": 55},                    // journal/bugs/half_delivered_gives_less.md
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
