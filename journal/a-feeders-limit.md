@@ -9,7 +9,7 @@ Dividing the figure into a lower limit for each transformer would need no new co
 Instead a first pass sums the streets' forecasts. What the feeder has too much or too little in each quarter-hour, after one margin, is divided by the load that each street's homes could give.
 A share bounds only a street's mean. Turns are whole, so a street may pass its share by half a turn, and the roundings cancel. The rest of protection is unchanged, including its order of remedies and its bound on cold.
 
-A feeder lives whole in one shard, so no budget crosses shards, and a new owner works the shares out again.
+A feeder lives whole in one shard, and a new owner works its streets' shares out again.
 
 ## Measured
 
@@ -33,7 +33,14 @@ The event was then admitted at 0.95 and 0.88 kW in place of 1.0, since its recov
 | No narrower margin before giving up | At 2,400 the peak was 2,592, and is now 2,456 |
 | Only steps that began within a timed order | The first 25 minutes were unplanned, since each transformer's steps have their own phase |
 
+## Several feeders
+
+Feeders in different shards get fixed shares, committed with the order, and control refuses shares that pass the limit. No message ever moves room between shards, so there is no protocol to model.
+Dividing by homes or nameplates would need no forecast, but feeders differ widely in how they are heated. So the server asks the owners for their peaks first, and the request's digest leaves the shares out, since a repeat may be divided differently.
+Two unlike feeders of 1,300 homes in all, with every server killed at 18:58, peaked at 2,974 to 2,978 kW under a limit of 3,050 on seeds 7001 to 7003. With no order they reached 3,347 to 3,436.
+What fixed shares strand, where feeders peak at different times, was not measured.
+
 ## Not done
 
-A limit across feeders needs shares that outlive a shard's failure. Fixed ones would be safe, but strand room when feeders peak at different times. OpenADR's capacity limit is not mapped.
+Shares that move between feeders. OpenADR's capacity limit is not mapped.
 A street that cannot give its share does not pass it to one that could. With under a day of meter readings the forecast's error, and so the margin, can be a third of the load, and homes are then held more than is needed.

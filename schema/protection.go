@@ -18,7 +18,7 @@ type Protect struct {
 	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
 	Start       time.Time `json:"start,omitzero" required:"false" doc:"Left out, it starts at once."`
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it stands until it is ended."`
-	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of a feeder under this. The scope must be that one feeder."`
+	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this. Several share it in proportion to their forecast peaks."`
 }
 
 // ProtectionState says whether an order is in force.
@@ -43,7 +43,8 @@ type Protection struct {
 	Start     time.Time       `json:"start"`
 	End       time.Time       `json:"end,omitzero" required:"false" doc:"Absent while it is a standing order."`
 	EndedBy   string          `json:"ended_by,omitempty" doc:"The operator who ended it, unless it ran its time."`
-	LimitKW   float64         `json:"limit_kw,omitempty" doc:"What the whole load of its feeder is held under."`
+	LimitKW   float64         `json:"limit_kw,omitempty" doc:"What the whole load of its feeders is held under."`
+	Shares    []FeederShare   `json:"shares,omitempty"`
 }
 
 // OverloadRequest asks which transformers will pass their limits in the next 24 hours, and what protection would do about it.
@@ -51,7 +52,7 @@ type OverloadRequest struct {
 	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
 	Start       time.Time `json:"start,omitzero" required:"false" doc:"When the order would start. Left out, at once."`
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it would be a standing order."`
-	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of a feeder under this. The scope must be that one feeder."`
+	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this. Several share it in proportion to their forecast peaks."`
 	Limit       int       `json:"limit,omitempty" minimum:"0" maximum:"100000" doc:"How many transformers to list, the worst first. The default is 100."`
 }
 
@@ -60,13 +61,20 @@ type Overloads struct {
 	AsOf  time.Time `json:"as_of"`
 	Until time.Time `json:"until" doc:"The end of the time that the figures cover."`
 	OverloadTotals
-	List          []Overload      `json:"list" doc:"Transformers that are likely to pass their limit with no protection, or that would take turns. The longest over come first."`
-	MissingShards int             `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
-	Feeder        *FeederOverload `json:"feeder,omitempty" doc:"Present if limit_kw was given."`
+	List          []Overload       `json:"list" doc:"Transformers that are likely to pass their limit with no protection, or that would take turns. The longest over come first."`
+	MissingShards int              `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
+	Feeders       []FeederOverload `json:"feeders,omitempty" doc:"Present if limit_kw was given."`
+}
+
+// FeederShare is one feeder's part of an order's limit.
+type FeederShare struct {
+	Feeder  string  `json:"feeder"`
+	LimitKW float64 `json:"limit_kw"`
 }
 
 // FeederOverload is what is expected of a feeder while an order limits it, with no protection and with it.
 type FeederOverload struct {
+	FeederShare
 	PeakKW           float64 `json:"peak_kw"`
 	ProtectedPeakKW  float64 `json:"protected_peak_kw"`
 	OverMin          int     `json:"over_min"`

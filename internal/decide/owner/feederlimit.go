@@ -17,7 +17,7 @@ func (v viewed) FeederAlarms() (alarms []schema.Alarm) {
 		if feeder := s.stored().Feeder; limited && p.ProtectedMinutes > 0 {
 			alarms = append(alarms, schema.Alarm{
 				ID: "beyond_feeder_limit:" + feeder, Code: "beyond_feeder_limit", Severity: schema.Warning, Feeder: feeder,
-				Message: fmt.Sprintf("Protection cannot keep the feeder under its order's limit and keep its homes warm. It is expected to pass it for %s in the next nine hours, and to reach %.0f kW. An event can cut deeper.",
+				Message: fmt.Sprintf("Protection cannot keep the feeder under its share of its order's limit and keep its homes warm. It is expected to pass it for %s in the next nine hours, and to reach %.0f kW. An event can cut deeper.",
 					schema.Count(int(p.ProtectedMinutes), "minute"), p.ProtectedPeak),
 			})
 		}
@@ -25,8 +25,9 @@ func (v viewed) FeederAlarms() (alarms []schema.Alarm) {
 	return alarms
 }
 
-func feederOverload(p planner.FeederProspect) *schema.FeederOverload {
-	return &schema.FeederOverload{
-		PeakKW: math.Round(float64(p.Peak)), ProtectedPeakKW: math.Round(float64(p.ProtectedPeak)), OverMin: int(p.Minutes), ProtectedOverMin: int(p.ProtectedMinutes),
+func feederOverload(share schema.FeederShare, p planner.FeederProspect) schema.FeederOverload {
+	return schema.FeederOverload{
+		FeederShare: share,
+		PeakKW:      math.Round(float64(p.Peak)), ProtectedPeakKW: math.Round(float64(p.ProtectedPeak)), OverMin: int(p.Minutes), ProtectedOverMin: int(p.ProtectedMinutes),
 	}
 }

@@ -14,7 +14,7 @@ import (
 func limitedFeeder(t *testing.T, limit protocol.Watts) (*rig, protection.Order) {
 	r := newRig(t, 1, 40)
 	r.metered(3*24*60, streetOther) // so that its forecast needs little margin
-	return r, protection.Order{ID: 1, From: r.minute(120), Until: r.minute(180), Limit: limit}
+	return r, protection.Order{ID: 1, From: r.minute(120), Until: r.minute(180), Limit: limit, Shares: []protection.Share{{Feeder: "elm", Watts: limit}}}
 }
 
 func (r *rig) feederAlarmed() bool {
@@ -24,7 +24,7 @@ func (r *rig) feederAlarmed() bool {
 func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
-	if f := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order}}).Overloads.Feeder; f.PeakKW <= 60 || f.OverMin < 45 || f.ProtectedOverMin > 0 {
+	if f := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order}}).Overloads.Feeders[0]; f.PeakKW <= 60 || f.OverMin < 45 || f.ProtectedOverMin > 0 {
 		t.Errorf("the preview is %+v", f)
 	}
 	r.protect(order)

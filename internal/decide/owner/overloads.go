@@ -41,16 +41,17 @@ func SumOverloads(parts []schema.Overloads, limit int) *schema.Overloads {
 	sum := &schema.Overloads{List: []schema.Overload{}}
 	for i := range parts {
 		sum.Add(parts[i].OverloadTotals)
-		sum.Feeder = cmp.Or(sum.Feeder, parts[i].Feeder)
+		sum.Feeders = append(sum.Feeders, parts[i].Feeders...)
 		sum.List = append(sum.List, parts[i].List...)
 	}
+	slices.SortFunc(sum.Feeders, func(a, b schema.FeederOverload) int { return cmp.Compare(a.Feeder, b.Feeder) })
 	slices.SortFunc(sum.List, schema.CompareOverloads)
 	sum.List = sum.List[:min(len(sum.List), limit)]
 	return sum
 }
 
 func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.Overloads) (work, then func()) {
-	o, limits := s.owner, s.limitsOf(order)
+	o, limits, name := s.owner, s.limitsOf(order), s.stored().Feeder
 	if limits == nil {
 		return nil, nil
 	}
@@ -66,8 +67,8 @@ func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.
 	var prospects []planner.Prospect
 	var feeder planner.FeederProspect
 	return func() { prospects, feeder = planner.Foresee(problem, limits...) }, func() {
-		if order.Limit > 0 {
-			into.Feeder = feederOverload(feeder)
+		if share := order.LimitOn(name); share > 0 {
+			into.Feeders = append(into.Feeders, feederOverload(schema.FeederShare{Feeder: name, LimitKW: share.KW()}, feeder))
 		}
 		for _, p := range prospects {
 			addProspect(into, rows[p.Transformer], p)

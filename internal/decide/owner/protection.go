@@ -57,8 +57,9 @@ func (s *section) limitsOf(order *protection.Order) (limits []planner.Limit) {
 	if positions == nil {
 		return nil
 	}
-	if limits = append(limits, planner.Protecting(positions, order.Span())); order.Limit > 0 {
-		limits = append(limits, planner.HoldingSection(order.Limit, order.Span()))
+	limits = append(limits, planner.Protecting(positions, order.Span()))
+	if share := order.LimitOn(s.stored().Feeder); share > 0 {
+		limits = append(limits, planner.HoldingSection(share, order.Span()))
 	}
 	return limits
 }

@@ -11,6 +11,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Order),
 		new(Scope),
+		new(Share),
 	}
 }
 
@@ -35,6 +36,16 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			w.Int(1050, int64(m.Limit))
 		}
 	}
+	if w.Has(5) {
+		if len(m.Shares) > 0 {
+			for i := range m.Shares {
+				at := w.Begin(1051)
+				m.Shares[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -53,6 +64,11 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Until)
 		case 1050:
 			wire.ReadInt(r, &m.Limit)
+		case 1051:
+			next := wire.Next(r, &m.Shares)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -66,6 +82,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
 	wire.Zero(&m.Limit)
+	wire.Zero(&m.Shares)
 }
 
 // WriteWire is for package wire.
@@ -114,4 +131,34 @@ func (m *Scope) ClearWire() {
 	wire.Zero(&m.Regions)
 	wire.Zero(&m.Feeders)
 	wire.Zero(&m.Transformers)
+}
+
+// WriteWire is for package wire.
+func (m *Share) WriteWire(w *wire.Writer) {
+	if m.Feeder != "" {
+		w.String(1, string(m.Feeder))
+	}
+	if m.Watts != 0 {
+		w.Int(2, int64(m.Watts))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Share) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Feeder)
+		case 2:
+			wire.ReadInt(r, &m.Watts)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Share) ClearWire() {
+	wire.Zero(&m.Feeder)
+	wire.Zero(&m.Watts)
 }

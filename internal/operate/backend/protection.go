@@ -3,7 +3,9 @@ package backend
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/protection"
@@ -13,7 +15,17 @@ import (
 
 // Protect implements api.Protections. It answers once every shard has the order.
 func (b *Backend) Protect(ctx context.Context, by string, order schema.Protect) (schema.Protection, error) {
-	outcome, err := b.dispatch(ctx, *control.ProtectCommand(by, order))
+	command := control.ProtectCommand(by, order)
+	if order.LimitKW != 0 {
+		// A repeat may be divided differently, and is still the same request.
+		asked := sha256.Sum256(wire.Append(nil, control.ProtectOf(order)))
+		shared, err := b.shareLimit(ctx, order)
+		if err != nil {
+			return schema.Protection{}, err
+		}
+		command.Change, command.Digest = shared, asked[:]
+	}
+	outcome, err := b.dispatch(ctx, *command)
 	if err != nil {
 		return schema.Protection{}, err
 	}
@@ -42,15 +54,24 @@ func (b *Backend) Protections(ctx context.Context) ([]schema.Protection, error) 
 
 // Overloads implements api.Protections.
 func (b *Backend) Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error) {
+	const usualLimit = 100
+	change, err := b.shareLimit(ctx, schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW})
+	if err != nil {
+		return schema.Overloads{}, err
+	}
+	return b.foresee(ctx, change, cmp.Or(request.Limit, usualLimit))
+}
+
+// foresee previews an order, and lists so many transformers.
+func (b *Backend) foresee(ctx context.Context, change *control.Protect, listed int) (schema.Overloads, error) {
 	done, err := b.Host.AdmitPreview()
 	if err != nil {
 		return schema.Overloads{}, err
 	}
 	defer done()
-	const usualLimit = 100
-	now, query := b.Host.Clock.Now(), &owner.OverloadQuery{Limit: cmp.Or(request.Limit, usualLimit)}
+	now, query := b.Host.Clock.Now(), &owner.OverloadQuery{Limit: listed}
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
-		query.Order, reach, err = s.ProtectionFor(control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW}), now)
+		query.Order, reach, err = s.ProtectionFor(change, now)
 		return reach, err
 	})
 	if err != nil {

@@ -28,7 +28,7 @@ func (f *protectFlags) addTo(command *cobra.Command) {
 	fineScopeFlag(command, &f.Scope)
 	command.Flags().String("start", "", "`time`: "+timeForms+" (default now)")
 	command.Flags().StringVar(&f.length, "for", "", "`length`, such as 6h (default until it is ended)")
-	command.Flags().Float64Var(&f.LimitKW, "limit-kw", 0, "also hold the whole load of the one feeder in scope under this")
+	command.Flags().Float64Var(&f.LimitKW, "limit-kw", 0, "also hold the whole load of the feeders in scope under this")
 }
 
 func (f *protectFlags) resolve(s *session) (err error) {
@@ -149,9 +149,9 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 
 func describeOverloads(o schema.Overloads) []string {
 	lines := describeTransformerOverloads(o)
-	if f := o.Feeder; f != nil {
-		lines = append(lines, fmt.Sprintf("The feeder would reach %.0f kW, and pass the limit for %s. With the order it would reach %.0f kW, and pass it for %s.",
-			f.PeakKW, schema.Count(f.OverMin, "minute"), f.ProtectedPeakKW, schema.Count(f.ProtectedOverMin, "minute")))
+	for _, f := range o.Feeders {
+		lines = append(lines, fmt.Sprintf("Feeder %s would reach %.0f kW, and pass its %.0f kW for %s. With the order it would reach %.0f kW, and pass it for %s.",
+			f.Feeder, f.PeakKW, f.LimitKW, schema.Count(f.OverMin, "minute"), f.ProtectedPeakKW, schema.Count(f.ProtectedOverMin, "minute")))
 	}
 	return lines
 }

@@ -1,12 +1,14 @@
 package cli_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/schema"
 )
 
 // The steps follow docs/protection.md.
@@ -45,8 +47,24 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	admin.run("protect end 1 --yes", "ended")
 	admin.run("record --transformer t4 --kind action", "order 1 protects t4", "ended order 1")
 
-	admin.expect(1, "", "protect --scope oak,quarry --limit-kw 90 --yes", "for one feeder")
+	admin.expect(1, "", "protect --scope oak,t4 --limit-kw 90 --yes", "whole feeders")
 	admin.expect(1, "", "protect --scope quarry --limit-kw 0 --yes", "--limit-kw must be above 0")
-	admin.expect(0, "y\n", "protect --scope quarry --limit-kw 90", "The feeder would reach", "quarry, under 90 kW")
+	admin.expect(0, "y\n", "protect --scope quarry --limit-kw 90", "Feeder quarry would reach", "quarry, under 90 kW")
 	admin.run("record --kind action", "holds it under 90 kW")
+
+	admin.run("protect preview --scope oak,east --limit-kw 200", "Feeder oak would reach", "Feeder quarry would reach")
+	const shared = "protect --scope oak,east --limit-kw 200 --request-id p2 --yes --json"
+	var first, again schema.Protection
+	for _, into := range []*schema.Protection{&first, &again} {
+		if err := json.Unmarshal([]byte(admin.run(shared, "{")), into); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if len(first.Shares) != 2 || again.ID != first.ID {
+		t.Fatalf("it gave %+v, and then %+v", first, again)
+	}
+	if sum := first.Shares[0].LimitKW + first.Shares[1].LimitKW; sum > 200 || sum < 199.9 || first.Shares[0].LimitKW < 50 || first.Shares[1].LimitKW < 50 {
+		t.Errorf("its shares are %+v", first.Shares)
+	}
+	admin.expect(1, "", "protect --scope oak,east --limit-kw 300 --request-id p2 --yes", "p2")
 }

@@ -41,8 +41,9 @@ declare namespace API {
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
-  interface FeederOverload { over_min: number; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
+  interface FeederOverload { feeder: string; limit_kw: number; over_min: number; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
+  interface FeederShare { feeder: string; limit_kw: number }
   interface FieldChange { field: string; new: string; old: string }
   interface FinishUpgrade { without_absent?: boolean }
   interface Fleet { devices: number; feeders: Feeder[] | null; homes: number; transformers: number }
@@ -88,7 +89,7 @@ declare namespace API {
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond'; transformer: string; until?: string }
   interface OverloadRequest { duration_min?: number; limit?: number; limit_kw?: number; scope?: string[] | null; start?: string }
-  interface Overloads { as_of: string; feeder?: FeederOverload; held_homes: number; homes: number; likely: number; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
+  interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Pickup { standby: number; takes_over?: number; turns: Fallback }
@@ -99,7 +100,7 @@ declare namespace API {
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
   interface Protect { duration_min?: number; limit_kw?: number; name?: string; request_id: string; scope?: string[] | null; start?: string }
-  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; operator: string; request_id: string; scope?: string[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended' }
+  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; operator: string; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended' }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }

@@ -15,6 +15,8 @@ import (
 const (
 	// Every shard is sent every order that is not over, so both they and their names are bounded.
 	maxProtections, maxProtectedNames = 256, 20_000
+	// maxSharers is more feeders than a substation has.
+	maxSharers = 64
 	// protectionsKept bounds the list of orders. The record keeps who gave and ended the older ones.
 	protectionsKept = 1024
 	// maxProtectionNotice is how far ahead an order may start.
@@ -46,8 +48,9 @@ type Protect struct {
 	// Start is zero for at once, and Minutes for a standing order.
 	Start   protocol.Instant `wire:"3"`
 	Minutes int              `wire:"4"`
-	// Limit is as in the order.
-	Limit protocol.Watts `wire:"1050,since5"`
+	// Limit and Shares are as in the order. One feeder needs no Shares.
+	Limit  protocol.Watts     `wire:"1050,since5"`
+	Shares []protection.Share `wire:"1051,since5"`
 }
 
 // ProtectCommand returns the command for an operator's order. The host sets its time.
@@ -71,7 +74,10 @@ func ProtectOf(order schema.Protect) *Protect {
 func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Order, Reach, error) {
 	scope, reach, err := s.Directory.Select(p.Scope)
 	start := cmp.Or(p.Start, now)
-	order := protection.Order{Scope: scope, From: max(start, now).Minute(), Until: protection.Standing, Limit: p.Limit}
+	order := protection.Order{Scope: scope, From: max(start, now).Minute(), Until: protection.Standing, Limit: p.Limit, Shares: p.Shares}
+	if p.Limit != 0 && len(scope.Feeders) == 1 {
+		order.Shares = []protection.Share{{Feeder: scope.Feeders[0], Watts: p.Limit}}
+	}
 	if p.Minutes > 0 {
 		order.Until = start.Minute() + protocol.Minute(p.Minutes)
 	}
@@ -83,8 +89,8 @@ func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Orde
 		err = schema.Errorf(schema.Invalid, "the start is over %d days ahead; give the order nearer the time", maxProtectionNotice/protocol.Horizon)
 	case start < (now.Minute()-protocol.Horizon).Start() || order.Until <= order.From:
 		err = schema.Errorf(schema.Invalid, "that time has passed; choose a later start, or give none to start now")
-	case p.Limit != 0 && (len(scope.Feeders) != 1 || len(scope.Regions)+len(scope.Transformers) > 0):
-		err = schema.Errorf(schema.Invalid, "a limit in kW is for one feeder; name just that in the scope, and give each other feeder an order of its own")
+	case p.Limit != 0 && (len(p.Scope) == 0 || len(scope.Feeders) > maxSharers || len(scope.Transformers) > 0):
+		err = schema.Errorf(schema.Invalid, "a limit in kW is for up to %d whole feeders; name them or their region in the scope, and no transformer", maxSharers)
 	case reach.Homes == 0:
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
 	}
@@ -95,6 +101,9 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	order, _, err := s.ProtectionFor(p, c.At)
 	if err != nil {
 		return Outcome{}, err
+	}
+	if order.Limit != 0 && !sharesFit(&order) {
+		return Outcome{}, schema.Errorf(schema.Conflict, "the feeders in scope changed while the limit was being divided among them; give the order again")
 	}
 	open, names := 1, len(order.Scope.Transformers)
 	for i := range s.protections {
@@ -120,6 +129,18 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.note(c, action{verb: schema.VerbProtect, protection: order.ID, detail: fmt.Sprintf("order %d protects %s from %v %s", order.ID, row.scopeInWords(), readable(order.From), lasts)})
 	return Outcome{Protection: order.ID}, nil
+}
+
+// sharesFit reports whether each of an order's feeders has a share, and those stay within its limit.
+func sharesFit(order *protection.Order) bool {
+	left := int64(order.Limit)
+	for _, feeder := range order.Scope.Feeders {
+		share := order.LimitOn(feeder)
+		if left -= int64(share); share <= 0 {
+			return false
+		}
+	}
+	return left >= 0 && len(order.Shares) == len(order.Scope.Feeders)
 }
 
 // retireProtections marks the orders that are over, and drops the oldest of those to leave room for one more.
@@ -228,6 +249,9 @@ func (r *protectionRow) view(now protocol.Minute) schema.Protection {
 	view := schema.Protection{
 		ID: int(r.order.ID), RequestID: r.requestID, Name: r.name, Scope: r.named, Operator: r.by, GivenAt: r.at.Time(),
 		Start: r.order.From.Start().Time(), End: r.order.Until.Start().Time(), EndedBy: r.endedBy, State: schema.ProtectionInForce, LimitKW: r.order.Limit.KW(),
+	}
+	for _, share := range r.order.Shares {
+		view.Shares = append(view.Shares, schema.FeederShare{Feeder: share.Feeder, LimitKW: share.Watts.KW()})
 	}
 	switch {
 	case r.order.Until <= now || r.endedBy != "":

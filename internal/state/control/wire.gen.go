@@ -2740,6 +2740,16 @@ func (m *Protect) WriteWire(w *wire.Writer) {
 			w.Int(1050, int64(m.Limit))
 		}
 	}
+	if w.Has(5) {
+		if len(m.Shares) > 0 {
+			for i := range m.Shares {
+				at := w.Begin(1051)
+				m.Shares[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2757,6 +2767,11 @@ func (m *Protect) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Minutes)
 		case 1050:
 			wire.ReadInt(r, &m.Limit)
+		case 1051:
+			next := wire.Next(r, &m.Shares)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2770,6 +2785,7 @@ func (m *Protect) ClearWire() {
 	wire.Zero(&m.Start)
 	wire.Zero(&m.Minutes)
 	wire.Zero(&m.Limit)
+	wire.Zero(&m.Shares)
 }
 
 // WriteWire is for package wire.

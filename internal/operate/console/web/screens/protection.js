@@ -95,7 +95,7 @@ function protect(scope) {
       field('Regions, feeders or transformers', scopeInput(scope)),
       field(inZone('Start, if not now'), h('input', { name: 'start', type: 'datetime-local' })),
       field('Hours, unless it is to stand', h('input', { name: 'hours', type: 'number', min: 0.25, max: 8784, step: 0.25 })),
-      field('Limit in kW on the whole load, if the scope is one feeder', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any' })),
+      field('Limit in kW on the whole load, if the scope is whole feeders', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any' })),
       field('Name', h('input', { name: 'name', maxlength: 128 })),
     ],
     prepare: async (values, requestID) => {
@@ -108,10 +108,8 @@ function protect(scope) {
             Scope: `${scopeName(order.scope)}: ${count(overloads.transformers, 'transformer')}`,
             Lasts: order.duration_min ? length(order.duration_min) : 'Until it is ended',
             'In the next 24 hours': `${number(overloads.likely)} would likely pass a limit, and this would save ${number(overloads.saved)}`,
-            ...(overloads.feeder && {
-              'The feeder’s peak': `${kw(overloads.feeder.peak_kw)}, or ${kw(overloads.feeder.protected_peak_kw)} with this order`,
-              'Minutes over its limit': `${number(overloads.feeder.over_min)}, or ${number(overloads.feeder.protected_over_min)} with this order`,
-            }),
+            ...Object.fromEntries((overloads.feeders ?? []).map(f => [`Feeder ${f.feeder}, under ${kw(f.limit_kw)}`,
+              `${kw(f.peak_kw)} and ${count(f.over_min, 'minute')} over; with this order, ${kw(f.protected_peak_kw)} and ${number(f.protected_over_min)}`])),
             'Taking turns': `${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
           }),
           h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),
