@@ -1,0 +1,55 @@
+# Protection
+
+## The problem
+
+On a usual evening about a fifth of northmere's transformers pass their limits, mostly because thermostats happen to run together. An event was the only tool, and took far more than was needed.
+When power returns it is worse: every cold home starts at once, with no clock and no link.
+
+Figures are time over the limit, as a percentage of the same run with no protection. Those for a single change are of one or two seeds at about 3,000 homes. [The manual](../docs/performance.md#protection) has fresh seeds.
+
+## Turns
+
+| Question | Tried | Result |
+|---|---|---|
+| Which steps to give up, when a night does not fit | The tightest of the whole night, by bisection | 7.8% on a usual evening. It gave up steps that had chilled nobody |
+| | The tightest before each step in which homes are too cold | 0%. Chosen |
+| The last margin before giving up | 1.4 standard deviations; 0.7 | With cars 15.9%; 9.3%. In deep cold 14.2%; 12.6% |
+| How many homes may be cold | 8% of each street | 6.1% were, with cars, which fails the guard |
+| | 5.5% of the section, of which a strained street may use more | Chosen. 7% gained under a point over three nights, with 4.1 and 4.5% cold |
+| A street that is cold already | Let it grow colder with each plan | 5.7 to 8.5% were cold. The allowance is now against no plan |
+| Ending | Free each home when the peak is over | Thermostats came back in step, and overloaded hours later |
+| | Keep each near the top of its swing, and free them over one cycle | Chosen |
+| Heat pumps near their strips | Hold them; let them go | Over two nights 22.8 and 28.7%; 20.7 and 26.3% |
+| Batteries | Refill in any room that is left | 25.1% to 23.0% |
+
+## Wrong guesses
+
+- A run stuck at 7.9% looked like the planner's fault. The intake had doubted a sound meter, because homes that swap turns change their own draw and not the meter's.
+- A wider margin under the usual peak took off a point, and added overloads and rebound elsewhere.
+- Storing heat for longer, and favouring weak heaters more, gained nothing.
+- Looking again at every reading over the limit nearly doubled the work in deep cold, where most of those were expected.
+
+Three nights of deep cold miss their aim of 22%. What is left is streets whose mean load is over the limit for most of the day, which no order of turns can mend, and about 2 kW a street lost to the margin and to whole turns.
+
+## Pickup
+
+The no-clock rule could not serve: it ends when a device learns the time, never starts in one that keeps its clock, and ends with its plan. So a pickup is a schedule of its own, which outlives the plan.
+
+| Homes leave by themselves between minutes, with every server lost | Time over the limit | Recovery, minutes |
+|---|---|---|
+| 180 and 420 | 2.7% | 412 or more, which fails |
+| 180 and 300 | 18.2% | 336 |
+| 120 and 270 | 14.4% | 303 |
+| 90 and 300 | 6.3% | 314 |
+| 60 and 330 | 1.5 and 3.5% | 348 and 355 |
+
+The spread matters more than the start, since each home that leaves runs flat out for an hour or more. It is 75 to 315.
+
+| Most that a turn gives, of the home's need | 0.85 | 1.0 | 1.15 | 1.3 | 1.8 |
+|---|---|---|---|---|---|
+| Excess pickup in rotating outages | -9% | 6% | 22% | 37% | 46% |
+
+It is 1.1, so that homes do warm. On a tight street the plans that took over at first gave the limit up at once, to keep pace with homes that would have run flat out. They now have four hours.
+
+The ledger does not charge pickups. Charging each device for both its pickup and its new plan leaves no room on a full street, so plans would have to repeat the pickup's own minutes and change in many waves.
+One minute for the whole street needs one wave, and is safe unless it reaches only some devices. Where links took up to 90 minutes to return, that cost nothing measurable. It is not a guarantee.
