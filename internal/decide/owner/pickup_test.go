@@ -100,6 +100,7 @@ func TestSchedulesStandByOnlyWhileTheOrderDoesAndCostFewPlans(t *testing.T) {
 		if r.metered(10*60, streetOther); r.standingBy() < len(r.homes) {
 			t.Fatalf("%d homes have a schedule", r.standingBy())
 		}
+		r.failOver()
 	}
 	if r.plansSent() > 3*len(r.homes) {
 		t.Errorf("%d plans were sent", r.plansSent())

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -99,19 +100,44 @@ func (s *standby) renew(st *protectedSite) {
 	t, now := st.site.view, st.now.Minute()
 	able := map[int]bool{}
 	for home, d := range t.devices {
-		if d.Abilities.Has(protocol.PicksUp) && !home.Enrolment.Medical {
+		// A new owner knows the abilities only of those that it has heard from.
+		plan := t.Ledger.Accounts[d.Account].Acknowledged()
+		if (d.Abilities.Has(protocol.PicksUp) || plan != nil && plan.Pickup != nil) && !home.Enrolment.Medical {
 			able[d.Account] = true
 		}
 	}
 	if s.limit == t.Limit && s.devices == len(able) && s.until > now+renewalTime {
 		return
 	}
+	first := s.turns == nil
 	s.turns, s.limit, s.devices, s.until = map[grid.Slot]pickupTerms{}, t.Limit, len(able), now+standbyTime
 	members := st.site.members
 	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] }) {
 		if turns.Until > 0 {
 			s.turns[t.Ledger.Accounts[members[i].account].Slot] = pickupTerms{turns, st.Units[i].FloorBelow, st.Units[i].Reserve}
 		}
+	}
+	if first {
+		s.keepHeld(t.Ledger, now)
+	}
+}
+
+// keepHeld puts the schedules that devices hold in place of fresh ones, if all have one that will last, and their turns come to about the same.
+func (s *standby) keepHeld(l *ledger.Ledger, now protocol.Minute) {
+	const tolerancePct = 10
+	kept, until := maps.Clone(s.turns), s.until
+	var fresh, held protocol.Minute
+	for slot, terms := range s.turns {
+		plan := l.Accounts[l.Find(slot)].Newest()
+		if plan == nil || plan.Standby() <= now+renewalTime {
+			return
+		}
+		fresh, held, until = fresh+terms.On, held+plan.Pickup.Turns.On, min(until, plan.Standby())
+		terms.Fallback = plan.Pickup.Turns
+		kept[slot] = terms
+	}
+	if 100*max(fresh-held, held-fresh) <= tolerancePct*fresh {
+		s.turns, s.until = kept, until
 	}
 }
 
