@@ -34,6 +34,9 @@ Figures are *admitted; firm* kW a home. "Two feeders" is `all-electric` with 1,5
 The third row was the surprise. We had taken the cold homes for a matter of priority, and tried five orders of claims, none worth more than the second row.
 A table of the simulation by kind showed cars full by 02:30. A charger that had not yet seen a car assumed a stay of ten hours from the call.
 
+In `cold-week` we had hoped for 0.5 to 1 kW a home. With its first two peaks each asked for 4 kW, on one seed, the promises were 2.23 and 2.40 with tanks and cars, and 1.80 and 1.92 without.
+The morning's 0.43 is all that its tanks draw. The evening peak fell short of its promise in both runs, at 1.75 and 0.78, which is not traced.
+
 ## What failed
 
 | Tried | Outcome |
