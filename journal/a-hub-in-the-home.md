@@ -20,12 +20,13 @@ Instead virtual time waits for each answer from the real broker and converters. 
 
 The override is stored before the resident's new setting. A crash between them finds the change again, and a second override of one plan makes no note.
 
-Tests found three more cases:
+Tests found more cases:
 
 - A tank that turned itself on while the hub was dead was recorded as an override of a plan that had ended. Changes now override only an episode that is still running.
 - A random test of lost, late and rounded orders found that a thermostat with coarser steps than it claims seemed to be overridden, to the held setpoint, which then became the resident's own.
   While an order is on its way, a value within 0.6 °C of any of ours is ours.
 - The same test found that an order from just before a crash could arrive after the restarted hub had settled. It now waits its ten seconds after a start too.
+- Once, on a busy machine, an ignored order was taken for an override. Its echo came over ten seconds after it was sent. The ten seconds now count from when the value is first seen.
 
 Running Zigbee2MQTT itself, on a simulated radio, found what our stand-in had not. After its restart it repeats a cached setpoint that can be hours old, and the hub recorded an override that nobody made.
 The driver now asks for the setting alone, and again when it changes. That was not enough, since any report that overtakes the answer carries the stale value. So a change must also stand for five seconds.

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// A setting counts as taken only if it is still there after settling. Bridges echo an order before the device has answered.
+	// A setting counts as taken only once it has been seen for settling. Bridges echo an order, however late, before the device has answered.
 	settling = 10 * protocol.Second
 	// A change is the resident's only if it stands for doubting. Bridges repeat stale values as they start.
 	doubting = 5 * protocol.Second
@@ -34,6 +34,7 @@ type hand struct {
 	slack int32
 
 	shown, wanted int32
+	shownAt       protocol.Millis // since when it has shown that
 	// foreignAt is when the device began to show what the hub did not cause, or zero.
 	foreignAt    protocol.Millis
 	visible      bool
@@ -65,7 +66,10 @@ func (h *hand) rounded(value int32) bool {
 // after the override. A crash between the two then finds the change again, and the override stands once.
 func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
 	d := &h.keeper.Dial
-	h.shown, h.visible, h.sentAt = value, true, cmp.Or(h.sentAt, timer) // an order from before a crash may be on its way
+	if value != h.shown || h.shownAt == 0 {
+		h.shownAt = timer
+	}
+	h.shown, h.visible = value, true
 	foreignAt := cmp.Or(h.foreignAt, timer)
 	h.foreignAt = 0
 	switch n := len(d.Given); {
@@ -77,7 +81,7 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
 		*d, h.wait, h.keeper.dirty = Dial{Own: value, Known: true}, 0, true
-	case n > 1 && h.near(value, d.Given[n-1]) && timer-h.sentAt >= settling:
+	case n > 1 && h.near(value, d.Given[n-1]) && timer-max(h.sentAt, h.shownAt) >= settling:
 		h.taken()
 	}
 	return overrides

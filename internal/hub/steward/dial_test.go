@@ -58,3 +58,17 @@ func TestNothingThatTheHubDoesIsTakenForTheResident(t *testing.T) {
 		}
 	}
 }
+
+func TestALateEchoOfAnIgnoredOrderIsNoOverride(t *testing.T) {
+	h := hand{keeper: &keeper{store: func(*Kept) error { return nil }}, wanted: 1900}
+	for second := protocol.Millis(2); second < 60; second += 2 {
+		shown := int32(2100)
+		if second == 14 {
+			shown = 1900
+		}
+		if h.see(second*protocol.Second, shown, true) {
+			t.Fatalf("it is overridden after %d s", second)
+		}
+		h.turn(second*protocol.Second, false)
+	}
+}

@@ -81,7 +81,9 @@ exports.add = async (device, { model, broker, base }) => {
   };
 
   const isTank = features.some((f) => f.property === "state");
-  device.sync = ({ celsius, watts, drawn, turn, cached }) => {
+  device.sync = async ({ celsius, watts, drawn, turn, cached }) => {
+    // The broker hands over what the hub has sent before it answers this, so time does not outrun a busy machine.
+    await bridge.client.publishAsync("tick", "", { qos: 1 });
     if (cached) publish({ occupied_heating_setpoint: cached, local_temperature: 22 });
     const measured = Math.round(celsius * 10) * 10;
     change("haElectricalMeasurement", { activePower: watts });
