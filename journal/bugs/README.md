@@ -26,6 +26,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Fixed
 
+- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
+- [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
+- [A feeder that gave nothing recovered during the cut](idle_feeder_recovers_in_cut.md)
 - [A home's story did not say why it was not in an event](absence_gives_no_reason.md)
 - [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
 - [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
@@ -422,7 +425,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
 - [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
-- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
 - [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)

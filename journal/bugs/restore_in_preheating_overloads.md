@@ -14,6 +14,6 @@
   | 9c02861f, twelve side by side | 10 of 12 | 1 | 58.0 to 63.7 |
 
   The rate differs much between batches, so one batch that holds does not show that it is mended.
-- **Cause:** At first, a suspension was a cancel that freed all homes in one minute. Today's cause is not known.
-- **Fix:** The first cause was fixed as for cancel_in_preheating_overloads. There is none yet for the second.
+- **Cause:** At first, a suspension was a cancel that freed all homes in one minute. Today's is known in part: homes that leave after a cancel were let go up to the ledger's bound, which may lie above the limit.
+- **Fix:** The first cause was fixed as for cancel_in_preheating_overloads. They now leave only as the limit allows, unless the transformer would pass it anyway. With a first form of that, one run of two still reached 59.6 kW, where two of four had reached 60.7 and 62.6.
 - **Test:** `knownbugs/plans/restore_in_preheating_overloads.py`, which is expected to fail, and allows nothing over the limit. `TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest` in internal/decide/owner covers the first cause.
