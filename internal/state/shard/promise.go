@@ -84,7 +84,7 @@ func (s *State) Allows(p *Promise, section int32, now protocol.Minute) error {
 	}
 	total := p.Over(span)
 	for _, e := range s.Events {
-		if e.Event == p.Order.Event || e.Event == p.Order.Replaces || e.End <= now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
+		if e.Event == p.Order.Event || p.Order.Replaces != 0 && e.Event == p.Order.Replaces || e.End <= now || !commitment.Touch(e.Cut(), p.Order.Cut()) {
 			continue
 		}
 		promised := e.Promised(section)

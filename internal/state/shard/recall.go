@@ -93,7 +93,7 @@ func (s *State) sharePct(e *Event, section int32, formerEnd protocol.Minute) int
 	}
 	var standing commitment.Profile
 	for _, other := range s.Events {
-		if other.Stage == Admitted && other.Replaces == e.Event {
+		if other.Stage == Admitted && other.Replaces != 0 && other.Replaces == e.Event {
 			return 0 // what it had in the same minutes has passed to that one
 		}
 		if other.Stage == Admitted && other.Cut().Overlaps(span) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -82,6 +83,32 @@ func TestAWithdrawalThatGoesOnCuttingMeetsNoCancel(t *testing.T) {
 		r.must(withdrawal)
 		if r.acknowledge("a"); r.Unmet(r.account("a").Slot, r.at).Any() != c.unmet {
 			t.Errorf("with a turn in %d minutes, unmet: %+v", c.waits, r.Unmet(r.account("a").Slot, r.at))
+		}
+	}
+}
+
+func TestACancelReachesBackToLongPreheatingOnlyFromFormat5(t *testing.T) {
+	r := newReplica(t)
+	order, warming := shard.Order{Event: 1, Revision: 1, Start: now + 200, End: now + 230}, []shard.Order{{Event: 1, Start: now + 20, End: now + 40}}
+	r.must(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.must(r.holding(warming, append(warming, order)))
+	r.acknowledge("a")
+	r.cancel(order)
+	for level, reaches := range map[wire.Level]bool{wire.Format4: false, wire.Format5: true} {
+		state := new(shard.State)
+		if err := wire.Decode(wire.Append(nil, r.State), state); err != nil {
+			t.Fatal(err)
+		}
+		state.Level = level
+		withdrawal := r.holding(warming, warming)
+		withdrawal.Withdrawal = true
+		result := state.Apply(&shard.Command{Level: level, Epoch: term, At: r.at.Start(), Change: withdrawal}, term, 100)
+		if result.Err != nil || len(result.Refused) > 0 {
+			t.Fatalf("at level %v: %v %v", level, result.Err, result.Refused)
+		}
+		slot := r.account("a").Slot
+		if unmet := state.Devices[slot].Recalls[0].Through == state.Account(slot).Issued; unmet != reaches {
+			t.Errorf("at level %v, a hold three hours before the cancelled cut is still to be withdrawn: %v", level, unmet)
 		}
 	}
 }
