@@ -141,3 +141,15 @@ func TestALaterEventIsBookedWhileRestartSlotsBelongToAnEarlierOne(t *testing.T) 
 		t.Errorf("%d homes are armed, with %g kW booked and %g moving", status.Homes.Armed, status.BookedKW, status.MovingKW)
 	}
 }
+
+func TestVersion1HomesAreArmedForALaterEventOnceTheEarlierIsOver(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(120)
+	r.admit(1, 10, 60, 1000)
+	r.run(3)
+	later := r.admit(2, 400, 60, 1000)
+	r.run(int(later.Start - 30 - r.minute(0)))
+	if status := r.view(owner.Query{EventStatus: 2}).EventStatus; status.Homes.Armed < 15 || status.BookedKW < 15 {
+		t.Errorf("half an hour ahead, %d homes are armed, with %g kW booked", status.Homes.Armed, status.BookedKW)
+	}
+}

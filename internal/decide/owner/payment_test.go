@@ -145,20 +145,6 @@ func (e *evenings) tolerance(h *home) float64 {
 	return 100
 }
 
-// keptOnFeeder returns the share of their credit that is left to the homes that obeyed on a feeder, once they have made up for those that drew more than their baseline in their turns.
-func keptOnFeeder(feeder string, rows []schema.Settlement) float64 {
-	var gave, net float64
-	for _, row := range rows {
-		if own := row.BaselineKWh - row.ActualKWh; row.Feeder == feeder && !row.Overrode {
-			gave, net = gave+max(own, 0), net+own
-		}
-	}
-	if gave == 0 {
-		return 1
-	}
-	return net/gave - 0.01
-}
-
 func (e *evenings) checkRow(h *home, others []schema.Settlement) {
 	row, found := e.final[h.id]
 	if i := slices.IndexFunc(others, func(other schema.Settlement) bool { return other.Home == h.id }); i >= 0 {
@@ -179,7 +165,7 @@ func (e *evenings) checkRow(h *home, others []schema.Settlement) {
 		e.Errorf("%s overrode: %v, and has the row %+v", h.id, e.overrode[h], row)
 	case e.freed[h] && row.ReductionKWh != 0, e.overrode[h] && math.Abs(row.ReductionKWh-own) > 0.001:
 		e.Errorf("%s, which overrode before the cut: %v, has the row %+v", h.id, e.freed[h], row)
-	case !row.Overrode && (row.ReductionKWh < 0 || row.ReductionKWh > max(own, 0)+0.001 || !e.odd[h] && row.ReductionKWh < min(0.8, keptOnFeeder(row.Feeder, others))*own):
+	case !row.Overrode && (row.ReductionKWh < 0 || row.ReductionKWh > max(own, 0)+0.001 || !e.odd[h] && row.ReductionKWh < 0.8*own):
 		e.Errorf("%s obeyed, and has the row %+v", h.id, row)
 	}
 }

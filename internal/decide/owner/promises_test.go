@@ -195,6 +195,13 @@ func TestLearningIsSavedByOwnersThatLastTwoMinutes(t *testing.T) {
 			t.Fatal("twenty minutes passed, and the next owner would start from the same models or totals")
 		}
 	}
+	for range 90 {
+		r.failOver()
+		r.run(2)
+	}
+	if clear(r.loans); r.modelsAge() > 63*protocol.OneMinute {
+		t.Errorf("the models that would outlast every server are %v old", r.modelsAge().Duration())
+	}
 }
 
 // checkHeadroom holds the plans that the devices really have against the headroom in the record.

@@ -389,3 +389,17 @@ func TestShortCutEarnsOnlyAShortHold(t *testing.T) {
 		}
 	}
 }
+
+func TestNoticeGivesAFourHourCutItsDepthWhereNobodyOverrides(t *testing.T) {
+	s := newStreet(t, 10, roomy, 0)
+	s.models.SetPastOverrides(0, 20_000)
+	s.runUntil(evening + 20*60)
+	order := s.order(180, 240, 3000)
+	s.call(order)
+	s.runUntil(order.End + night)
+	s.wantSafe()
+	s.wantRecovered()
+	if low, _ := s.cuts(order.Start, order.End); low < 1200 {
+		t.Errorf("it gives %.0f W a home", low)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -84,9 +85,16 @@ func TestHomesThatAreEnrolledLaterAddNothingToAnAskThatIsWhole(t *testing.T) {
 			before.call(call)
 			c.call(call)
 			c.do(&control.Import{Rows: larger.Rows()})
-			c.pass(22) // first plans are generous, and are trimmed once each transformer has had its rest
-			if before.pass(22); c.committed() != call.AskKW || c.withheld() > before.withheld()*5/4 {
-				t.Errorf("sections promise %g kW and withhold %d minutes of heat, or %d if the homes come before the call", c.committed(), c.withheld(), before.withheld())
+			// First plans are generous, and are trimmed once each transformer has had its rest. The cut has begun by then.
+			for _, look := range []struct {
+				after int
+				of    protocol.Minute
+			}{{19, 5}, {3, 60}} {
+				c.pass(look.after)
+				before.pass(look.after)
+				if got, usual := c.withheld(look.of), before.withheld(look.of); c.committed() != call.AskKW || got > usual*5/4 {
+					t.Errorf("sections promise %g kW and withhold %d minutes of heat in the first %d, or %d if the homes come before the call", c.committed(), got, look.of, usual)
+				}
 			}
 			c.do(&control.Revise{Event: 1, ByMin: 20})
 			if c.pass(1); c.committed() != call.AskKW {
@@ -110,13 +118,13 @@ func TestANewFeederPromisesNoMoreThanTheAskLacks(t *testing.T) {
 	}
 }
 
-// withheld counts the minutes of event 1's cut in which devices' plans give them no heat.
-func (c *cluster) withheld() (minutes int) {
+// withheld counts those of the first minutes of event 1's cut in which devices' plans give them no heat.
+func (c *cluster) withheld(first protocol.Minute) (minutes int) {
 	for _, s := range c.shards {
 		e := s.state.Event(1)
 		for _, t := range s.state.Transformers {
 			for _, a := range t.Ledger.Accounts {
-				for m := e.Start; m < e.End && a.Newest() != nil; m++ {
+				for m := e.Start; m < e.Start+first && a.Newest() != nil; m++ {
 					if a.Newest().Caps.At(m) == 0 {
 						minutes++
 					}
