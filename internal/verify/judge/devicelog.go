@@ -14,6 +14,7 @@ type deviceLog struct {
 	held, acked, declined protocol.Version
 	drawing               draw
 	lastPlanEnd           protocol.Minute // of the plans it has acted on or still holds
+	pickupFrom, pickupEnd protocol.Minute // of the last that it began
 	sentVersions          []timedVersion
 	acks                  []timedVersion
 	armings               []arming
@@ -127,7 +128,20 @@ func (d *deviceLog) stored(e *Entry, tally *Tally) {
 // closeHeldPlan notes how long the held plan applied, given that it applies no longer than until.
 func (d *deviceLog) closeHeldPlan(until protocol.Instant) {
 	if plan := d.find(d.held); plan != nil {
-		d.lastPlanEnd = max(d.lastPlanEnd, min(plan.End(), until.Minute()))
+		if p := plan.Pickup; p == nil {
+			d.pickupEnd = 0
+		} else if p.TakesOver > d.pickupFrom {
+			d.pickupEnd = min(d.pickupEnd, p.TakesOver)
+		}
+		d.lastPlanEnd = max(d.lastPlanEnd, min(max(plan.End(), d.pickupEnd), until.Minute()))
+	}
+}
+
+// noted keeps a note. A pickup holds its device after the plan's caps have ended, so the plan lasts as long as that does.
+func (d *deviceLog) noted(e *Entry) {
+	d.notes = append(d.notes, madeNote{e.At, e.Note.Number, e.Note.Kind})
+	if plan := d.find(d.held); e.Note.Kind == protocol.NoteFallback && plan != nil && plan.Pickup != nil {
+		d.pickupFrom, d.pickupEnd = e.At.Minute(), e.At.Minute()+plan.Pickup.Turns.Until
 	}
 }
 

@@ -69,7 +69,7 @@ func (j *Judge) addDeviceEntry(d *deviceLog, e *Entry) {
 	case Drew:
 		d.drew(e, &j.tally)
 	case Noted:
-		d.notes = append(d.notes, madeNote{e.At, e.Note.Number, e.Note.Kind})
+		d.noted(e)
 	case Told:
 		d.told = max(d.told, e.Note.Number)
 	case Breach:

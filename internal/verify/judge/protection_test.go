@@ -143,3 +143,23 @@ func TestSlotsAreRivalsOnlyWithinAnEpisode(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanLastsAsLongAsThePickupThatItBegan(t *testing.T) {
+	standing, takingOver := turn(1, 50), turn(2, 50)
+	standing.Pickup = &protocol.Pickup{Turns: protocol.Fallback{Until: 200}, Standby: zero + 900}
+	takingOver.AdoptBy, takingOver.Pickup = zero+330, &protocol.Pickup{Standby: zero + 900, TakesOver: zero + 340}
+	began := []Entry{{At: at(300), Kind: Noted, Device: "a", Note: protocol.Note{Number: 1, Kind: protocol.NoteFallback}}}
+	for want, entries := range map[protocol.Minute][]Entry{
+		60:  nil,
+		500: began,
+		340: slices.Concat(began, sent(320, "a", takingOver), adopted(321, "a", 2)),
+	} {
+		judge := NewJudge(nil)
+		for _, e := range slices.Concat(sent(0, "a", standing), adopted(1, "a", 1), entries, []Entry{{At: at(900), Kind: Ended, Device: "a", Transformer: "T"}}) {
+			judge.Add(e)
+		}
+		if got := judge.tally.LastPlanEnds["T"] - zero; got != want {
+			t.Errorf("its last plan ends in minute %d, want %d", got, want)
+		}
+	}
+}

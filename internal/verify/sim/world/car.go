@@ -33,6 +33,14 @@ func drawCar(model *scenario.ManagedCars, takenPct float64, s chance.Stream) *ca
 	return c
 }
 
+// accepts returns the most that the car takes of an offer, whatever its charger's logic believes.
+func (c *carTraits) accepts(offer protocol.Watts) protocol.Watts {
+	if offer < c.spec.Least {
+		return 0
+	}
+	return min(offer, c.spec.Rated)
+}
+
 // visit is a car's stay at its charger. The zero value is no car.
 type visit struct {
 	came, leaves int // local minutes
@@ -127,7 +135,8 @@ func (p *Partition) stepCharger(h *home, position int) protocol.Watts {
 	var draw protocol.Watts
 	if p.hasPower(c.node) {
 		c.powered |= 1 << position
-		draw = c.take(&h.physics, c.Step(p.timerOf(c.node), c.sense(&h.physics, protocol.Millis(position)*tick)))
+		offer := c.Step(p.timerOf(c.node), c.sense(&h.physics, protocol.Millis(position)*tick))
+		draw = c.take(&h.physics, h.habits.car.accepts(offer))
 		if p.now < h.overrideUntil && !c.full() && draw < h.habits.car.spec.Rated {
 			p.breach(c.node, &c.breached, "the car was held back during an override")
 		} else {
