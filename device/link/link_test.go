@@ -43,7 +43,7 @@ func startGateway(t *testing.T, credentials *identity.Credentials, server *gatew
 }
 
 func newDialer(t *testing.T, credentials *identity.Credentials, gateways ...string) *Dialer {
-	d := must(NewDialer(Config{Gateways: gateways, TLS: &tls.Config{RootCAs: credentials.DialTLS().RootCAs}, KeepAlive: 5 * time.Second}))
+	d := must(NewDialer(Config{Gateways: gateways, TLS: &tls.Config{RootCAs: credentials.Roots()}, KeepAlive: 5 * time.Second}))
 	t.Cleanup(d.Close)
 	return d
 }

@@ -129,3 +129,6 @@ func (t *trust) verify(leaf *x509.Certificate, name string) error {
 	_, err := leaf.Verify(x509.VerifyOptions{Roots: t.pool, DNSName: name, CurrentTime: leaf.NotBefore})
 	return err
 }
+
+// Roots returns the authorities that the node trusts now.
+func (c *Credentials) Roots() *x509.CertPool { return c.trust.Load().pool }

@@ -125,7 +125,7 @@ type client struct {
 
 func (r *rig) dial(g *Gateway, device int) *client {
 	r.Helper()
-	conn, err := tls.Dial("tcp", g.Addr(), &tls.Config{RootCAs: r.credentials.DialTLS().RootCAs})
+	conn, err := tls.Dial("tcp", g.Addr(), &tls.Config{RootCAs: r.credentials.Roots()})
 	r.check(err)
 	r.Cleanup(func() { conn.Close() })
 	r.check(conn.SetDeadline(time.Now().Add(hang)))
