@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -171,4 +172,32 @@ func TestASeriesAndAnAmendmentAreWholeAfterACrashAtAnyStep(t *testing.T) {
 	atEveryStep(t, func(c *cluster) {
 		_, _ = c.amend(c.call(smallCall("old")).ID, schema.Amendment{AskKWPerHome: 0.2})
 	}, func(c *cluster) { expect(c, 0, 6000) })
+}
+
+func TestAConfirmedShapeKeepsEachStepInItsMinutes(t *testing.T) {
+	c := loaded(t)
+	old := c.call(shapedCall("shape", 0.2, 0.1))
+	c.restoreAt(c.now)
+	c.startAt(protocol.InstantOf(old.Call.Start.Add(9 * time.Minute)))
+	shape := c.event(c.must(&control.Command{Change: &control.Confirm{Event: old.ID}}).Event).Call.Shape
+	if want := []schema.AskStep{{ForMin: 20, AskKWPerHome: 0.2}, {ForMin: 60, AskKWPerHome: 0.1}}; !slices.Equal(shape, want) {
+		t.Errorf("what is left is %+v", shape)
+	}
+}
+
+func TestARestoreInTheMiddleOfASeriesLeavesNoPeakWaiting(t *testing.T) {
+	c := loaded(t)
+	first := c.must(control.SeriesCommand("ann", seriesOn(1, 2, 3))).Event
+	c.restoreAt(c.now)
+	c.startAt(c.now)
+	c.settle()
+	ids, decided := c.state.SeriesEvents(first)
+	if !decided || len(ids) != 3 {
+		t.Fatalf("the series made %v", ids)
+	}
+	for _, id := range ids {
+		if e := c.event(id); e.Decision != schema.Refused {
+			t.Errorf("event %d is %s, though nobody has asked for it since the restore", id, e.Decision)
+		}
+	}
 }
