@@ -79,3 +79,10 @@ Six hours mend most of it, and once both cuts are in one timeline the morning is
 
 What did cost heat was a replan in the last quarter-hour before a cut, which dropped every boost: the load fell by 1.9 kW a home fifteen minutes early. Keeping the boost took that evening from 1.27 to 1.38.
 At such an ask it still sags in its last hour, to 1.48 of the 1.66 promised, where an evening with no morning before it holds.
+
+## A load past the ceiling that is not the offer's
+
+Once sizing bounded the load that homes which must run put past the feeder's ceiling, a lone 90-minute call for the next morning fell from 1.34 to 0.24 on Northmere's homes, and to nothing on one feeder.
+The simulation showed 6.6% past the ceiling seven to nine hours after the cut, and 6.5% with no cut at all, so the search ended at zero. Why it is there with no cut is not traced.
+An offer now answers only for what it adds, and may add half of the usual bound. That call is admitted 1.34 again, and gave 1.49.
+Its feeder reached 106%. Asked for 0.57 it reached 107%, against 105% while only 0.24 was admitted, 104% before the bound, and 103% at the start of this work. So the bound was not what held it.

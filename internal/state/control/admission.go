@@ -147,11 +147,12 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 		order.Homes = reach.Homes
 	}
 	round := Round{Call: call.Call, Homes: reach.Homes}
-	if call.AskKW > 0 {
+	switch {
+	case call.AskKW > 0:
 		order.AskPerHome = protocol.Watts(min(math.Ceil(1000*call.AskKW/float64(max(reach.Homes, 1))), float64(MostAsked)))
-	} else if call.AllAvailable {
+	case call.AllAvailable:
 		order.AskPerHome = MostAsked
-	} else if round.shaped() {
+	case round.shaped():
 		round.shapeOrder(&order)
 	}
 	round, _ = round.Flattened(commitment.Offer{})

@@ -62,7 +62,7 @@ func (x *Section) judgeCut(k int, over float32) {
 		}
 		v := &x.Verdict
 		v.lately += (max(0, over)/max(x.Ceiling[k], 1) - v.lately) * min(1, step.Hours)
-		v.Over = max(v.Over, v.lately)
+		v.Over = max(v.Over, v.lately-x.overAnyway)
 	}
 	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Promised > 0 && aimed > 0 && !x.offering {
 		x.Verdict.Sag = max(x.Verdict.Sag, (over-aimed+x.aim(k, 0))/max(aimed, x.Feeder.Swing()))
@@ -166,6 +166,10 @@ func (x *Section) deepestShare(bound float32) float32 {
 			return top // a shallower cut does not ease it
 		}
 		if next == 0 {
+			if x.offering && x.overAnyway == 0 && x.Verdict.Over > mostOver { // giving nothing would not mend it
+				x.overAnyway = x.Verdict.Over - mostOver/2
+				return x.deepestShare(bound)
+			}
 			// Strain that there is with only the promises is no reason to give nothing, unless it is alarming.
 			if most = max(1, tried.strain+nearEnough); most > Alarming {
 				x.Guide.strained = x.Verdict.Cold > MostCold

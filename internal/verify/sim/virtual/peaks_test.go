@@ -3,6 +3,8 @@ package virtual
 import (
 	"strings"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
 func TestAnAmendedEventDeliversEachStepThoughHomesHoldTheOldPlans(t *testing.T) {
@@ -40,4 +42,44 @@ timeline:
 	if e := result.Events[1]; e.Status != "admitted" || *e.Firm < 0.7*e.Admitted {
 		t.Errorf("with every home overriding in the morning, the evening is %s and gives %.2f of %.2f kW a home", e.Status, *e.Firm, e.Admitted)
 	}
+}
+
+func TestTomorrowMorningIsPromisedThoughItsAfternoonIsSimulatedOverTheCeiling(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+run: {start: d1 16:45, end: d1 16:55}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: elm, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 1}
+`), ledger)
+	if e := result.Events[0]; e.Status != "admitted" {
+		t.Errorf("it is %s, at %.2f kW a home", e.Status, e.Admitted)
+	}
+}
+
+func TestTheEveningOfADayAskedForAllIsKnownToSag(t *testing.T) {
+	t.Parallel()
+	text := `
+extends: two-peaks.yaml
+run: {start: d1 15:00, end: d2 20:10}
+timeline:
+- {at: d1 15:10, do: call_event, event: E1, start: d2 06:00, duration_min: 240, ask_kw_per_home: 4}
+- {at: d1 15:10, do: call_event, event: E2, with: E1, start: d2 16:00, duration_min: 240, ask_kw_per_home: 4}
+`
+	for seed := int64(8102); seed < 8106; seed++ {
+		s, err := scenario.Parse([]byte(text), scenarioFolder, scenario.Options{Seed: &seed, Scale: 0.3})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, result := simulate(t, s, ledger)
+		switch e := result.Events[1]; {
+		case *e.Firm < 0.35*e.Admitted:
+			t.Fatalf("it gives %.2f of %.2f kW a home, which is worse than is known", *e.Firm, e.Admitted)
+		case *e.Firm < 0.9*e.Admitted:
+			return
+		}
+	}
+	t.Error("the evening is delivered on four seeds. If it is mended, require that here")
 }
