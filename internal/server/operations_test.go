@@ -94,8 +94,9 @@ func TestMetricsAndProfilesNeedARole(t *testing.T) {
 	must(u.admin.AddMember(u.ctx, schema.NewMember{Name: "g1", Address: "127.0.0.1", Gateway: true}))(t)
 	metrics := strings.ReplaceAll(get("/metrics", viewer, http.StatusOK), `{gateway="g1"}`, "")
 	for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))(t)), -1) {
-		// Drops have no series until there is one.
-		if !strings.Contains(metrics, "\n"+name+" ") && name != "rebound_dropped_total" {
+		// Drops have no series until there is one, nor has the utility's own certificate.
+		served := strings.Contains(metrics, "\n"+name+" ") || strings.Contains(metrics, "\n"+name+"{")
+		if !served && name != "rebound_dropped_total" && name != "rebound_api_certificate_expiry_timestamp_seconds" {
 			t.Errorf("an alert rule uses %s, which is not served", name)
 		}
 	}
