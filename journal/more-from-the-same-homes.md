@@ -57,10 +57,11 @@ On the last forecast of the day, which takes inverters to store less, the chosen
 | On the later forecast, which counts defrosts' strips in the normal draw, so that three in four were left out again (7004) | 0.23; 0.37 | |
 | Those strips are told apart | 0.45; 0.48, with a mean of 0.85 | 141% of the twins' time over the limit |
 | They keep only what their transformer has room for, and a cut under way is not given up for the ceiling | 0.40; 0.67 | 123% |
-| First plans may let light air go for a run | 0.48; 0.66 | 135% |
+| First plans may let light air go for a run. Later dropped | 0.48; 0.66 | 135% |
 | A transformer is given up on by its homes' walls, not their air (7002) | 0.42; 0.71 | 108% |
 
 I blamed the time over the limit on the strips, and tried a tighter allowance, a term for their swing and a wider margin. None moved it. Leaving those homes out gave 122%, and never giving up on a transformer gave 97%: that was the cause.
+Letting light air go for a run admits 0.09 more. But where those first plans were the last, two seeds gave 129 and 136% of the time over the limit, and 2 or 3 of 60 overloaded, against 102% and none.
 The promise stays low. Until they answer, homes on strips alone are charged their normal draw while off, so first plans have almost no turns, and a quarter hour without one takes their air most of the way to the floor.
 
 ## Wind

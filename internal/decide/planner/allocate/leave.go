@@ -187,7 +187,7 @@ func (x *Section) starves(s *Site, k int) bool {
 	var owed, variance float32
 	// Where a home is very cold or time is short, turns must be sure to repay them. A cut is sized without counting on that, which leaves room for error.
 	kept, lost := float32(coldestKept), float32(0)
-	if x.mode != Sizing && (step.From >= step.Cut.Due-lastChance || s.holds(true, func(u *Unit) bool { return x.needs(u, k) > veryCold })) {
+	if x.mode != Sizing && (step.From >= step.Cut.Due-lastChance || s.holds(true, func(u *Unit) bool { return u.needs(k) > veryCold })) {
 		kept, lost = caughtUp, lostTurns
 	}
 	for u := range s.units {
@@ -195,7 +195,7 @@ func (x *Section) starves(s *Site, k int) bool {
 		case !u.held:
 			variance += u.Variance(u.Drain[k])
 		case u.Felt || step.From >= step.Cut.Due:
-			owed += max(0, x.needs(u, k)-kept) * u.Mass
+			owed += max(0, u.needs(k)-kept) * u.Mass
 		}
 	}
 	// Turns must leave a margin for the homes that are free, so the last to be held may find none.
@@ -209,10 +209,9 @@ func (x *Section) starves(s *Site, k int) bool {
 	return room < owed
 }
 
-// needs returns the levels of its whole mass that stand between a unit and being warm. Light air is warm long before its walls are,
-// if later rounds see to it.
-func (x *Section) needs(u *Unit, k int) float32 {
-	if u.LightAir && !x.First {
+// needs returns the levels of its whole mass that stand between a unit and being warm. Light air is warm long before its walls are.
+func (u *Unit) needs(k int) float32 {
+	if u.LightAir {
 		return u.WholeDebt(k) - recovered
 	}
 	return u.Debt(k)
@@ -233,7 +232,7 @@ func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	case !x.First || x.Local || !u.Unplanned || !u.Felt:
 		return false
 	case step.Ahead():
-		return k < step.Cut.Last && !u.held || u.LightAir && claim >= mustRun && step.Cutting // light air cannot go without for long, so it is held again after a run
+		return k < step.Cut.Last && !u.held
 	}
 	return claim >= recovered
 }
