@@ -124,7 +124,8 @@ func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int,
 	r.powered |= 1 << position
 	sensed, wasRunning := h.sense(&r.warmth, &r.heater.Thermostat), r.heater.Thermostat.Running
 	if setback := r.setbacks[n.version]; setback != nil && p.now >= h.overrideUntil {
-		sensed.Setpoint -= centiC(setback(p.now.Minute()))
+		lowest := max(h.setpoint-h.habits.floorBelow, protocol.LowestFloor) + h.spec.Deadband // so that no swing reaches the floor
+		sensed.Setpoint = max(h.setpoint-centiC(setback(p.now.Minute())), min(lowest, h.setpoint))
 	}
 	stages := r.heater.Step(p.timerOf(n), sensed)
 	r.indoor = sensed.Indoor
