@@ -92,12 +92,15 @@ func (f *Figures) Save(dir string) error {
 	return os.WriteFile(filepath.Join(dir, FileName), append(data, '\n'), 0o644)
 }
 
-// Print shows the worst sample of each figure that has any.
+// Print shows the worst sample of each figure. A target that was not measured is shown too, or it would pass for met.
 func (f *Figures) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tworst\tof\ttarget")
 	for _, figure := range f.Figures {
 		if len(figure.Samples) == 0 {
+			if figure.Target != 0 {
+				fmt.Fprintf(table, "%s\t-\t0\t%v\n", figure.Name, figure.Target)
+			}
 			continue
 		}
 		worst, verdict := slices.Max(figure.Samples), ""
