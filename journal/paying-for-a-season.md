@@ -52,7 +52,7 @@ A peak booked for Friday has no plans on Tuesday. If only plans counted, Tuesday
 
 Amendments were missed at first: an event that was moved by half an hour was refused, since the one that it replaced had used up the day.
 
-A home that has a plan stays in its event. Otherwise an extension past the day's hours would free every home at once, and act as a cancel. The extension is refused instead. That check runs before the command, so two extensions sent in the same moment could both pass it.
+A home that has a plan stays in its event. Otherwise an extension past the day's hours would free every home at once, and act as a cancel. The extension is refused instead. That check runs before the command, so the command [names the schedule that it was checked by](bugs/two_extensions_pass_the_limit.md).
 
 ## The list of overrides
 

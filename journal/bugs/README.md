@@ -28,6 +28,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Fixed
 
+- [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
 - [A feeder that gave nothing recovered during the cut](idle_feeder_recovers_in_cut.md)

@@ -152,7 +152,7 @@ func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *co
 		return s.EventShards(id)
 	})
 	if err == nil {
-		err = b.checkLimits(ctx, command.Change)
+		err = b.checkLimits(ctx, command)
 	}
 	if err != nil {
 		return schema.ChangeResult{}, err

@@ -73,13 +73,18 @@ func (b *Backend) noteAct(ctx context.Context, by, detail string, subjects []str
 // submit commits a command on behalf of the request that it carries out.
 func (b *Backend) submit(ctx context.Context, command control.Command) (control.Outcome, error) {
 	command = b.ofRequest(ctx, command)
-	if err := b.checkLimits(ctx, command.Change); control.Lasting(err) {
-		command.Refusal, _ = errors.AsType[*schema.Error](err) // a repeat still gets its first answer
-	} else if err != nil {
-		return control.Outcome{}, err
+	for {
+		attempt := command
+		if err := b.checkLimits(ctx, &attempt); control.Lasting(err) {
+			attempt.Refusal, _ = errors.AsType[*schema.Error](err) // a repeat still gets its first answer
+		} else if err != nil {
+			return control.Outcome{}, err
+		}
+		outcome, err := b.Host.Submit(ctx, attempt)
+		if refusal, ok := errors.AsType[*schema.Error](err); !ok || refusal.Message != control.CheckAgain {
+			return outcome, b.inLocalTime(err)
+		}
 	}
-	outcome, err := b.Host.Submit(ctx, command)
-	return outcome, b.inLocalTime(err)
 }
 
 // inLocalTime words the times in a refusal in the cluster's zone.

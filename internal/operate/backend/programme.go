@@ -111,8 +111,9 @@ func (b *Backend) describeSeason(ctx context.Context, view *schema.Home, holder 
 }
 
 // checkLimits refuses an extension that would take a home past its programme's limits. To let those homes go instead would break the promise already made.
-func (b *Backend) checkLimits(ctx context.Context, change control.Change) error {
-	revise, ok := change.(*control.Revise)
+// It marks the command with what it went by, so that of two extensions at once the second is checked again.
+func (b *Backend) checkLimits(ctx context.Context, command *control.Command) error {
+	revise, ok := command.Change.(*control.Revise)
 	if !ok || revise.ByMin <= 0 {
 		return nil
 	}
@@ -124,12 +125,14 @@ func (b *Backend) checkLimits(ctx context.Context, change control.Change) error 
 	if err := b.syncShards(ctx, shards); err != nil {
 		return err
 	}
-	end, over := minuteOf(event.End), 0
+	schedule, _ := peek(b, surely((*control.State).Schedule))
+	command.Checked = schedule.Mark
+	end, over := schedule.Ends[revise.Event], 0
 	latest := end + revise.ByMin
 	for _, id := range shards {
 		b.Host.PeekShard(id, func(s *shard.State) {
 			if e := s.Event(revise.Event); e != nil {
-				homes, limit := s.Overstayers(e, end+revise.ByMin, b.Host.Clock.Now().Minute())
+				homes, limit := s.Overstayers(e, end+revise.ByMin, b.Host.Clock.Now().Minute(), schedule.Ends)
 				over, latest = over+homes, min(latest, limit)
 			}
 		})

@@ -59,6 +59,9 @@ type Command struct {
 	// if At is not good enough to date a change by, and otherwise zero. See unwitnessed.go.
 	Unproven    protocol.Millis `wire:"560"`
 	Unwitnessed protocol.Millis `wire:"561"`
+
+	// Checked, unless zero, is the Schedule's Mark by which a server found that an extension keeps to a programme's limits. It must still be that.
+	Checked uint64 `wire:"1060,since5"`
 }
 
 // Timer is a reading of the monotonic timer of one run of a server. Run is zero if there is none.

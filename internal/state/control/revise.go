@@ -29,7 +29,30 @@ func ReviseCommand(by string, id protocol.EventID, change schema.ChangeRequest) 
 	return &Command{By: by, RequestID: change.RequestID, Change: &Revise{Event: id, ByMin: protocol.Minute(change.ByMin), Cancel: change.Cancel}}
 }
 
+// Schedule is when each event's cut ends. Shards hear of a change a moment after it is made.
+type Schedule struct {
+	Ends map[protocol.EventID]protocol.Minute
+	// Mark is never zero, and rises with each revision.
+	Mark uint64
+}
+
+// Schedule returns the ends of the events as they now stand.
+func (s *State) Schedule() Schedule {
+	schedule := Schedule{Ends: map[protocol.EventID]protocol.Minute{}, Mark: 1}
+	for _, e := range s.events {
+		schedule.Ends[e.order.Event] = e.latest().end
+		schedule.Mark += uint64(len(e.revisions))
+	}
+	return schedule
+}
+
+// CheckAgain is the message that refuses an extension whose Checked is out of date.
+const CheckAgain = "another change came while this extension was checked against the programme's limits; try again"
+
 func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
+	if c.Checked != 0 && c.Checked != s.Schedule().Mark {
+		return Outcome{}, schema.Errorf(schema.Unavailable, CheckAgain)
+	}
 	revised, err := r.revised(s, c)
 	if err != nil {
 		return Outcome{}, err

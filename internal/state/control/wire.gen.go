@@ -1203,6 +1203,11 @@ func (m *Command) WriteWire(w *wire.Writer) {
 	if m.Unwitnessed != 0 {
 		w.Int(561, int64(m.Unwitnessed))
 	}
+	if w.Has(5) {
+		if m.Checked != 0 {
+			w.Uint(1060, uint64(m.Checked))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1260,6 +1265,8 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Unproven)
 		case 561:
 			wire.ReadInt(r, &m.Unwitnessed)
+		case 1060:
+			wire.ReadUint(r, &m.Checked)
 		default:
 			r.Skip()
 		}
@@ -1289,6 +1296,7 @@ func (m *Command) ClearWire() {
 	m.Proposed.ClearWire()
 	wire.Zero(&m.Unproven)
 	wire.Zero(&m.Unwitnessed)
+	wire.Zero(&m.Checked)
 }
 
 // WriteWire is for package wire.

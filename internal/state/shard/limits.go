@@ -19,6 +19,16 @@ func (s *State) UseOf(home *Home, now protocol.Minute) *season.Use {
 // Served counts the events for which a home has had a plan. It then counts those to come, in the order of their calls and as far as
 // the limits allow, since they may have no plans yet and a later call must not take what they were promised. A shed is an emergency, and free.
 func (s *State) Served(home *Home, now protocol.Minute) *season.Use {
+	return s.served(home, now, nil)
+}
+
+// served is Served, with later ends for some events than this shard may have heard of.
+func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventID]protocol.Minute) *season.Use {
+	cut := func(e *Event) grid.Span {
+		span := grid.Span(e.Cut())
+		span.Until = max(span.Until, ends[e.Event])
+		return span
+	}
 	use := &season.Use{Seasons: s.Seasons}
 	var ahead []*Event
 	var replaced []protocol.EventID // their cancels may come a moment after the events that take their places
@@ -31,14 +41,14 @@ func (s *State) Served(home *Home, now protocol.Minute) *season.Use {
 		switch {
 		case !s.limited(e) || slices.Contains(replaced, e.Event):
 		case slices.ContainsFunc(home.Devices, e.Planned.Has):
-			use.Add(e.Event, grid.Span(e.Cut()), now-2*protocol.Horizon)
+			use.Add(e.Event, cut(e), now-2*protocol.Horizon)
 		case e.End > now && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
 			ahead = append(ahead, e)
 		}
 	}
 	for _, e := range ahead {
 		if use.Allows(e.Event, grid.Span(e.Cut())) {
-			use.Add(e.Event, grid.Span(e.Cut()), 0)
+			use.Add(e.Event, cut(e), 0)
 		}
 	}
 	return use
@@ -60,11 +70,12 @@ func (s *State) countsOn(e *Event, now protocol.Minute) bool {
 }
 
 // Overstayers counts the homes in an event that would pass a limit if it ended at some minute, and returns the latest end that suits them all.
-func (s *State) Overstayers(e *Event, end, now protocol.Minute) (homes int, latest protocol.Minute) {
+// Ends are those of the control group, which may have extensions that are still on their way here.
+func (s *State) Overstayers(e *Event, end, now protocol.Minute, ends map[protocol.EventID]protocol.Minute) (homes int, latest protocol.Minute) {
 	latest = end
 	for i := 0; s.limited(e) && i < len(s.Homes); i++ {
-		use := s.UseOf(&s.Homes[i], now)
-		if use == nil || s.Homes[i].Standing != Enrolled || !use.Has(e.Event) {
+		use := s.served(&s.Homes[i], now, ends)
+		if s.Homes[i].Standing != Enrolled || !use.Has(e.Event) {
 			continue
 		}
 		if limit := e.Start + use.Room(e.Event, e.Start); limit < end {

@@ -11,6 +11,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -96,6 +97,46 @@ timeline:
 	})
 	if len(result.GuardsFailed) > 0 {
 		t.Errorf("guards failed: %q", result.Findings)
+	}
+}
+
+// Either extension fits in the day's hours, and the two together do not.
+func TestOfTwoExtensionsAtOnceOnlyOneTakesTheHoursThatAreLeft(t *testing.T) {
+	t.Parallel()
+	for _, events := range [][]protocol.EventID{{1, 1}, {1, 2}} {
+		s := newSimulation(world.New(parse(t, `
+run: {start: d1 05:00, end: d1 06:00}
+grid:
+  limit_x_nameplate: 1.4
+  feeders: [{name: west, home_mix: typical, transformers: [{count: 2, kva: 50, homes_each: 15}]}]
+timeline:
+- {at: d1 05:20, do: call_event, event: morning, start: d1 07:00, duration_min: 60, ask_kw_per_home: 0.5}
+- {at: d1 05:25, do: call_event, event: evening, start: d1 17:00, duration_min: 60, ask_kw_per_home: 0.5}
+`)), ledger)
+		next, answers := protocol.Minute(5), make([]error, len(events))
+		s.options.Progress = func(now protocol.Instant) {
+			if now.Minute() < s.world.Start.Minute()+next {
+				return
+			}
+			b := s.strategy.(*product).backend
+			if next += 40; next == 45 {
+				s.tasks.Go(func() {
+					must[int](t)(0, b.SetProgramme(t.Context(), "ana", winter(b, schema.Programme{MaxHoursPerDay: 2.5})))
+				})
+				return
+			}
+			for i, event := range events {
+				s.tasks.Go(func() {
+					_, answers[i] = b.Change(t.Context(), "ana", event, schema.ChangeRequest{RequestID: fmt.Sprint("longer-", i), ByMin: 20})
+				})
+			}
+		}
+		if _, _, err := s.run(t.Context()); err != nil {
+			t.Fatal(err)
+		}
+		if refused := slices.DeleteFunc(answers, func(err error) bool { return err == nil }); len(refused) != 1 || !strings.Contains(refused[0].Error(), "10 minutes to spare") {
+			t.Errorf("extensions of events %v were refused with %v, want one refusal", events, refused)
+		}
 	}
 }
 
