@@ -37,6 +37,12 @@ type mews struct {
 
 // newMews returns homes that have been imported with a week's history. It is midnight.
 func newMews(homes int) *mews {
+	m, history := unimportedMews(homes)
+	m.LearnHistory(m.now.Start(), []grid.History{history}, nil)
+	return m
+}
+
+func unimportedMews(homes int) (*mews, grid.History) {
 	const days = 7
 	m := &mews{Models: New(), now: dawn - days*protocol.Horizon, random: rand.New(rand.NewPCG(3, 4))}
 	m.real, m.twins, m.since = make([]load, 2*homes), make([]load, 2*homes), make([]protocol.Minute, 2*homes)
@@ -54,8 +60,7 @@ func newMews(homes int) *mews {
 			history.Devices[i].Power = append(history.Devices[i].Power, protocol.Watts(m.real[i].drawn-before[i].drawn))
 		}
 	}
-	m.LearnHistory(m.now.Start(), []grid.History{history}, nil)
-	return m
+	return m, history
 }
 
 func (m *mews) enrol(models *Models) {
@@ -161,6 +166,42 @@ func TestAWeeksHistoryForetellsAnEveningOfTanksAndCars(t *testing.T) {
 	m.runUntil(20)
 	expectNear(t, "the forecast for tanks", foretold[0], m.twinDrew[0], 0.12)
 	expectNear(t, "the forecast for cars", foretold[1], m.twinDrew[1], 0.12)
+}
+
+// This is expected to fail: see journal/bugs/appliance_with_no_history_forecast_twice.md.
+func TestAnApplianceWithNoHistoryOfItsOwnIsForecastOnce(t *testing.T) {
+	const homes, otherPerHome = 40, 1000
+	// forecastPct is the coming day's load against the meter's mean, if the history has only so many homes' devices.
+	forecastPct := func(recorded int) int {
+		m, history := unimportedMews(homes)
+		var metered, forecast int
+		for hour := range history.Devices[0].Power {
+			load := protocol.Watts(homes * otherPerHome)
+			for _, d := range history.Devices {
+				load += d.Power[hour]
+			}
+			history.Load, metered = append(history.Load, load), metered+int(load)
+		}
+		history.Devices = history.Devices[:2*recorded]
+		m.LearnHistory(m.now.Start(), []grid.History{history}, nil)
+		day := m.Outlook("F", m.now.Start()).Load[:protocol.Horizon/BlockMinutes]
+		for _, watts := range day {
+			forecast += int(watts)
+		}
+		return 100 * (forecast / len(day)) / (metered / len(history.Load))
+	}
+	if pct := forecastPct(homes); pct < 90 || pct > 110 {
+		t.Fatalf("with every history, the forecast is %d%% of the meter's mean", pct)
+	}
+	const worst = 135
+	switch pct := forecastPct(homes / 2); {
+	case pct <= 110:
+		t.Errorf("it now passes, at %d%%: close the bug, and take it out of the README", pct)
+	case pct > worst:
+		t.Errorf("the forecast is %d%% of the meter's mean, and no more than %d%% is known", pct, worst)
+	default:
+		t.Logf("the forecast is %d%% of the meter's mean, as is known", pct)
+	}
 }
 
 func TestACarComesOnceADayAndIsDueWithItsNeighbours(t *testing.T) {

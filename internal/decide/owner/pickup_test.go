@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/device"
@@ -145,5 +146,36 @@ func TestExclusionsAndReleasesComeBeforeAPickup(t *testing.T) {
 		if r.metered(5, streetOther); later.heater.PickingUp() || released.heater.PickingUp() {
 			t.Errorf("limit %d: picking up: made medical %t, released %t", limit, later.heater.PickingUp(), released.heater.PickingUp())
 		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/pickups_are_not_charged.md.
+func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
+	r := newStandingStreet(t)
+	r.cutPower(120, r.homes...)
+	r.metered(45, streetOther)
+	missing := r.homes[:4]
+	for _, h := range missing {
+		h.deaf = true
+	}
+	var minutes int
+	var most protocol.Watts
+	for range 120 {
+		r.metered(1, streetOther)
+		var unbooked protocol.Watts
+		for i, h := range missing {
+			grants := func(plan *protocol.Plan) bool {
+				return plan.Caps.At(r.minute(-1)) != 0 || plan.Caps.At(r.minute(0)) != 0
+			}
+			if h.heater.PickingUp() && !slices.ContainsFunc(r.state.Transformers[0].Ledger.Accounts[i].Plans, grants) {
+				unbooked += h.power
+			}
+		}
+		if unbooked > 0 && r.pickingUp() <= len(missing) {
+			minutes, most = minutes+1, max(most, unbooked)
+		}
+	}
+	if t.Logf("beside their neighbours' plans, they drew up to %d W that was not booked, in %d minutes", most, minutes); minutes == 0 {
+		t.Error("it now passes: close the bug, and take it out of the README")
 	}
 }
