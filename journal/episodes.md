@@ -26,8 +26,23 @@ An episode ends two hours before the next cut, and cuts under four hours apart s
 
 ## The ledger
 
-Two plans' slots are rivals if no plan that the device may hold ends an episode between their cuts. That needs no names for episodes, and gives the old rule where no plan has any, so released entries apply as they did.
-An earlier episode's slot is charged as no later than its first turn, whatever it names. A withdrawal that adds a turn can then not escape the rule, nor make a plan invalid.
+Two plans' slots are rivals if neither plan ends an episode between their cuts. That needs no names for episodes, and gives the old rule where no plan has any, so released entries apply as they did.
+An earlier episode's slot is charged as no later than its first turn or its plan's end, whatever it names. A withdrawal that adds a turn can then not escape the rule, nor make a plan invalid.
+
+### Two holes in the first rule
+
+The drills at 600,000 homes overbooked a few transformers in two runs of three, as the second call's plans went out. The ledger was at fault, and the judge was right.
+
+A replan for the second cut can let a home out of the first one early, and give it no part in the second. Its plan then ends before the first cut does. A last slot may not be after its plan's end,
+but an earlier episode's was only held to its first turn, which for such a plan is the cut's end. So the minutes from the plan's end to the old plan's slot were not charged, and neighbours were given them.
+In the plans that were examined, no cap was uncharged, and a free home was still charged its catching up. What was missing was the margin of earliest through latest.
+
+Saturated servers, the order of the live evidence and a race with previews were suspected first, but it needs none of them. The shape is just rare: 1 of 32 draws of the drills' timeline on 9,000 homes
+overbooked in virtual time, with slow links and lost acknowledgements among the draws, and none of 15 others on 24,000 to 30,000 homes did. It was found by comparing the two charges for each device at every booking, which shows a difference even where headroom hides it.
+
+That comparison is now a property test on random plans, and it found a second hole, which no run has shown. At first, an episode's end in any plan that might be held divided the slots of all of them.
+So one more plan could lower a charge, and a refusal or an aborted reservation could raise it with no booking. Judging each pair of plans by itself cannot, and charges at least as much.
+With only the first hole mended, the test failed within 100 seeds. The draw that overbooked 105 minutes now overbooks none, and admits the same 0.890 and 0.558 kW a home. Eight other draws admit the same as before too.
 
 ## Version 1
 

@@ -28,7 +28,7 @@ func (a *Account) EarliestSlot(p *protocol.Plan, now protocol.Minute) protocol.M
 	}
 	earliest := min(FirstTurn(p, p.CutEnd), p.End())
 	for _, held := range a.Plans {
-		if slot, rivals := a.Rival(held, p, p.CutEnd); rivals && held.End() > now {
+		if slot, named := Rival(held, p, p.CutEnd); named && held.End() > now {
 			earliest = min(earliest, slot)
 		}
 	}

@@ -18,16 +18,16 @@ func (f *fitter) keepEpisodes(plan *protocol.Plan, account *ledger.Account) {
 
 // chooseSlots names the restart slot of each of a plan's episodes. One that the old plan lacks has no slot to move.
 func (f *fitter) chooseSlots(a *attempt) {
-	plan, account := a.next, &f.accounts[a.Account]
+	plan := a.next
 	if plan.Restart = ledger.FirstTurn(plan, plan.CutEnd); a.old == nil || ledger.Slotless(a.old) {
 		return
 	}
-	if slot, rivals := account.Rival(a.old, plan, plan.CutEnd); rivals {
+	if slot, rivals := ledger.Rival(a.old, plan, plan.CutEnd); rivals {
 		plan.Restart = slot
 	}
 	var inherited []int
 	for i := range plan.Earlier {
-		if slot, rivals := account.Rival(a.old, plan, plan.Earlier[i].CutEnd); rivals {
+		if slot, rivals := ledger.Rival(a.old, plan, plan.Earlier[i].CutEnd); rivals {
 			plan.Earlier[i].Restart, inherited = min(slot, plan.Earlier[i].End), append(inherited, i)
 		}
 	}
