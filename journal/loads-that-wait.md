@@ -57,5 +57,5 @@ Most of this was found by putting `all-electric`'s tanks and cars into other sce
 - Topping up gains little, since a thermostat keeps its tank within 0.4 kWh of full on average. A tank with a mixing valve could store several kWh more, but the protocol cannot ask for that.
 - On a street with six or seven cars, the night's energy may not fit under the limit. A few such transformers [pass their no-event peak](bugs/cars_add_overload_on_tight_streets.md).
 - The planner runs each tank at its mean use. Real ones reach their floors sooner, so it underrates what they take in a long recovery.
-- On a grid that is over its limit for two fifths of the day, a cut at night adds 7 to 13% to that time, whether tanks are held or not.
-- With tanks and cars, `rough-night`'s report misses its guard on seed 1: by 0.089 kW a home, in the last quarter hour. Its shards move every two minutes, and a feeder is then silent for the night. That is not traced.
+- On a grid that is over its limit for two fifths of the day, a cut at night [adds to that time](bugs/night_cut_with_appliances_over_limit.md), whether tanks are held or not.
+- With tanks and cars, `rough-night`'s report [misses its guard](bugs/rough_night_with_appliances_misreported.md) on seed 1.

@@ -8,6 +8,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [The ledger does not charge a pickup](pickups_are_not_charged.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
+- [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
+- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
