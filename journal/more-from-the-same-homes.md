@@ -80,4 +80,5 @@ In untidy the transformers bind, and the reserve for bursts takes half of their 
 ## Margins
 
 Sizing kept 1% of the load in hand on top of its margins under the guards. Without it, Burlington rose from 0.49; 0.51 to 0.54; 0.57, with a true debt of 0.18 °C for a planned 0.22. But `late-call`, which has no room all day, then failed `recovery` or `feeder_rebound`. Half is kept.
+Planning for a debt of 0.24 °C gave Burlington 0.03 more, but with no servers it then recovered in 374 and 411 minutes on two seeds of five, against 343 and 360.
 Planning for 3.5% of homes cold gave deep 0.04; 0.06 more, and a true 4.9%. It stays at 2.4%.

@@ -15,7 +15,7 @@ const (
 	// The guards allow 5% of homes to be a degree colder than with no event from six hours after a cut, and a mean debt
 	// of 0.25 °C and 5% of battery after nine hours. The simulation must stay under these lower figures, which allow for its errors.
 	MostCold  = 0.024
-	mostDebt  = 0.24
+	mostDebt  = 0.22
 	mostDrain = 0.8
 	// mostOver is the share by which homes that must run may take the feeder past its ceiling. The guard allows 3%.
 	mostOver = 0.02

@@ -114,7 +114,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	u.deciding = movable && (u.held || warming || filling || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
-	u.heldEarly = u.heldEarly || (held || k == 0 && u.Capped) && step.Cut != nil && max(k, 1) < step.Cut.Warming
+	u.heldEarly = u.heldEarly || (held || k == 0 && u.Capped) && x.tooSoonToWarm(u, k)
 	var rate float32
 	if use.held = use.held || held; held && s.InScope.Has(k) {
 		rate = x.rate

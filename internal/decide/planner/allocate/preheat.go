@@ -21,6 +21,12 @@ func (x *Section) warms(s *Site, u *Unit, k int) bool {
 	return u.enlisted && u.Felt && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
 }
 
+// tooSoonToWarm reports whether a boost would begin too soon for a unit, if it applied in step k.
+func (x *Section) tooSoonToWarm(u *Unit, k int) bool {
+	c, step := x.Steps[k].Cut, &x.Steps[max(k, 1)]
+	return c != nil && (max(k, 1) < c.Warming || step.Cut == c && early(step) && step.From < u.WarmFrom)
+}
+
 // early reports whether a step is too long before its cut for every home to be warmed in it.
 func early(step *constraint.Step) bool { return step.From < step.Cut.Start-commitment.Preheat }
 
