@@ -125,8 +125,9 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 		p.last, err = p.state(ctx, p.target.Address)
 	}
 	e := &p.last
-	if err == nil && e.State == "unavailable" {
-		err = fmt.Errorf("%s is unavailable", e.ID)
+	// A water heater's state is its mode, which is always unknown for one that has none.
+	if err == nil && (e.State == "unavailable" || e.State == "unknown" && e.domain() != "water_heater") {
+		err = fmt.Errorf("%s is %s", e.ID, e.State)
 	}
 	if err != nil {
 		p.unitAt = time.Time{}
@@ -139,6 +140,8 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	}
 	if action := e.text("hvac_action"); action != "" {
 		r.Duty = driver.Just(map[string]float64{"heating": 1, "preheating": 1, "defrosting": 1, "cooling": 1, "drying": 1}[action])
+	} else if e.domain() == "climate" && !r.Setpoint.Known && e.State != "off" && e.State != "fan_only" {
+		r.Duty = driver.Just(1.0) // it is on, and nothing tells when it runs
 	}
 	if e.domain() == "switch" {
 		r.On = driver.Maybe[bool]{Value: e.State == "on", Known: e.State == "on" || e.State == "off"}

@@ -109,6 +109,9 @@ func (h *Instance) List(ctx context.Context) (found []driver.Found, err error) {
 		default:
 			continue
 		}
+		if e.Attributes["assumed_state"] == true {
+			f.Unfit = "Home Assistant only assumes its state, so an order that it missed would pass for obeyed"
+		}
 		found = append(found, f)
 	}
 	slices.SortFunc(found, func(a, b driver.Found) int { return strings.Compare(a.Address, b.Address) })

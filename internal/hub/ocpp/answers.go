@@ -2,7 +2,6 @@ package ocpp
 
 import (
 	"encoding/json"
-	"strconv"
 	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -26,8 +25,6 @@ type request struct {
 	Status      string
 	MeterValue  []struct{ SampledValue []sample }
 }
-
-type sample struct{ Value, Format, Measurand, Phase, Location, Unit string }
 
 func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05Z") }
 
@@ -71,47 +68,27 @@ func (c *charger) hear(r *request) {
 	if car := carIn[r.Status]; r.Status != "" && car != c.reading.Car {
 		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
 	}
-	c.told = c.told || r.Status != ""
 	for _, moment := range r.MeterValue {
-		power := driver.Scaled[protocol.Watts](total(moment.SampledValue, "Power.Active.Import"), 1)
-		if !power.Known {
-			power = driver.Scaled[protocol.Watts](total(moment.SampledValue, "Current.Import"), float64(c.target.Supply.Volts))
+		if power := powerOf(moment.SampledValue, c.target.Supply); power.Known {
+			c.reading.Power, c.sampledAt = power, c.server.now()
 		}
-		if power.Known {
-			c.reading.Power = power
-		}
-		if energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1); energy.Known {
+		// Some chargers give zero between transactions. The next true figure would count their whole life's energy again.
+		if energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1); energy.Value > 0 {
 			c.reading.Energy = energy
-		}
-		if !c.told && power.Value > 0 {
-			c.reading.Car = driver.Charging
 		}
 	}
 }
 
-// energyRegister is also what a sample is of, if it does not say.
-const energyRegister = "Energy.Active.Import.Register"
-
-// total returns a measurand in watts, watt-hours or amperes: the whole if that is given, or else the sum over the phases.
-func total(samples []sample, measurand string) (sum driver.Maybe[float64]) {
-	phases := map[string]float64{}
-	for _, s := range samples {
-		value, err := strconv.ParseFloat(s.Value, 64)
-		if err != nil || s.Format == "SignedData" || s.Measurand != measurand && (s.Measurand != "" || measurand != energyRegister) {
-			continue
-		}
-		if s.Unit == "kW" || s.Unit == "kWh" {
-			value *= 1000
-		}
-		if s.Phase == "" {
-			return driver.Just(value)
-		}
-		if s.Phase != "N" {
-			phases[s.Phase] = value
-		}
+// present returns its state now. A recent sample outranks the status, which may be missing, or a fault that it charges through.
+func (c *charger) present() driver.Reading {
+	r := c.reading
+	if r.Taken = c.taken; c.server.now().Sub(c.sampledAt) > sampleLasts {
+		r.Power = driver.Maybe[protocol.Watts]{}
 	}
-	for _, value := range phases {
-		sum = driver.Just(sum.Value + value)
+	if r.Power.Value > c.target.Supply.Volts { // an ampere is more than standby
+		r.Car = driver.Charging
+	} else if r.Car != driver.Charging {
+		r.Power = driver.Just[protocol.Watts](0) // it sends samples only during a transaction
 	}
-	return sum
+	return r
 }

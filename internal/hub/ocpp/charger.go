@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -34,9 +35,12 @@ type charger struct {
 	refused string
 	// life counts its connections and boots. After each, it is asked what it can do, and given its profile again.
 	life, prepared int
-	abilities      abilities
-	reading        driver.Reading
-	told           bool // of its status
+	// answered holds what it has said so far in the life that is being prepared.
+	preparing int
+	answered  map[string]json.RawMessage
+	abilities abilities
+	reading   driver.Reading
+	sampledAt time.Time // when its power last came
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
 	taken   uint32
 	renewAt time.Time
@@ -47,6 +51,8 @@ type charger struct {
 type abilities struct {
 	inWatts bool
 	periods int
+	// level is the highest in its stack of profiles.
+	level int
 }
 
 func (c *charger) attach(s *session) {
@@ -91,8 +97,13 @@ func (c *charger) connected() (*session, int, error) {
 func (c *charger) Read(ctx context.Context) (driver.Reading, error) {
 	s, life, err := c.connected()
 	if err == nil && life != c.prepared {
+		if life != c.preparing {
+			c.preparing, c.answered = life, map[string]json.RawMessage{}
+		}
 		if err = c.prepare(ctx, s); err == nil {
 			c.prepared = life
+		} else if ctx.Err() == nil {
+			clear(c.answered) // a setting that made it unfit may be changed
 		}
 	}
 	c.mu.Lock()
@@ -100,20 +111,17 @@ func (c *charger) Read(ctx context.Context) (driver.Reading, error) {
 	if !c.renewAt.IsZero() && !c.server.now().Before(c.renewAt) {
 		c.taken, c.renewAt = 0, time.Time{}
 	}
-	r := c.reading
-	if r.Taken = c.taken; r.Car != driver.Charging {
-		r.Power = driver.Just[protocol.Watts](0) // it sends samples only during a transaction
-	}
-	return r, err
+	return c.present(), err
 }
 
 // prepare learns what the charger can do, and asks to be kept informed. It may refuse any of that.
 func (c *charger) prepare(ctx context.Context, s *session) error {
 	const units, periods, connectors, features = "ChargingScheduleAllowedChargingRateUnit", "ChargingScheduleMaxPeriods", "NumberOfConnectors", "SupportedFeatureProfiles"
+	const levels = "ChargeProfileMaxStackLevel"
 	values := map[string]string{}
-	for _, key := range []string{units, periods, connectors, features} { // a charger may take only one key at a time
+	for _, key := range []string{units, periods, connectors, features, levels} { // a charger may take only one key at a time
 		var answer struct{ ConfigurationKey []struct{ Key, Value string } }
-		if err := s.call(ctx, "GetConfiguration", object{"key": []string{key}}, &answer); err != nil && !errors.Is(err, errRefused) {
+		if err := c.callOnce(ctx, s, "GetConfiguration", object{"key": []string{key}}, &answer); err != nil {
 			return err
 		}
 		for _, pair := range answer.ConfigurationKey {
@@ -131,12 +139,16 @@ func (c *charger) prepare(ctx context.Context, s *session) error {
 	if n, _ := strconv.Atoi(value(periods)); n > 0 {
 		c.abilities.periods = n
 	}
+	if n, _ := strconv.Atoi(value(levels)); n > 0 {
+		c.abilities.level = n
+	}
 	var err error
-	try := func(action string, request object) (status string) {
-		if err == nil || errors.Is(err, errRefused) {
-			status, err = s.ask(ctx, action, request)
+	try := func(action string, request object) string {
+		var answer struct{ Status string }
+		if err == nil {
+			err = c.callOnce(ctx, s, action, request, &answer)
 		}
-		return status
+		return answer.Status
 	}
 	for _, measurand := range []string{"Power.Active.Import", "Current.Import"} {
 		if try("ChangeConfiguration", object{"key": "MeterValuesSampledData", "value": energyRegister + "," + measurand}) == "Accepted" {
@@ -146,10 +158,20 @@ func (c *charger) prepare(ctx context.Context, s *session) error {
 	try("ChangeConfiguration", object{"key": "MeterValueSampleInterval", "value": "10"})
 	try("TriggerMessage", object{"requestedMessage": "StatusNotification", "connectorId": 1})
 	try("TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": 1})
-	if errors.Is(err, errRefused) {
-		return nil
-	}
 	return err
+}
+
+// callOnce makes a call unless this life has had its answer, since a slow charger needs several readings to be prepared. A refusal leaves result as it is.
+func (c *charger) callOnce(ctx context.Context, s *session, action string, request object, result any) error {
+	key := fmt.Sprint(action, request)
+	if c.answered[key] == nil {
+		answer := json.RawMessage("{}")
+		if err := s.call(ctx, action, request, &answer); err != nil && !errors.Is(err, errRefused) {
+			return err
+		}
+		c.answered[key] = answer
+	}
+	return json.Unmarshal(c.answered[key], result)
 }
 
 func (c *charger) Write(ctx context.Context, order driver.Order) error {
@@ -164,6 +186,10 @@ func (c *charger) Write(ctx context.Context, order driver.Order) error {
 		request, lasts = c.profile(order, now)
 	}
 	status, err := s.ask(ctx, action, request)
+	if refused := status == "Rejected" || errors.Is(err, errRefused); refused && len(order.Offers) > 0 && c.abilities.level > 0 {
+		c.abilities.level = 0 // some refuse the level that they declare
+		return c.Write(ctx, order)
+	}
 	if err == nil && status != "Accepted" && status != "Unknown" { // there was none to clear
 		err = fmt.Errorf("%s: the charger answered %q", action, status)
 	}
@@ -196,6 +222,7 @@ func (c *charger) keepTime(ctx context.Context, s *session, order driver.Order) 
 // profile returns the request that stores an order's schedule. If the charger lacks room for all of it, lasts is how long the rest does.
 //
 // It is a default for transactions. The charger's maximum profile may hold the limit of its wiring, which another would replace.
+// It is for the connector and at the top of the stack, or a default left by an earlier central system would outrank it.
 func (c *charger) profile(order driver.Order, now time.Time) (request object, lasts time.Duration) {
 	steps := order.Offers
 	if steps[0].From > order.Now.Minute() {
@@ -211,8 +238,8 @@ func (c *charger) profile(order driver.Order, now time.Time) (request object, la
 	for i, step := range steps[:kept] {
 		periods[i] = object{"startPeriod": min(i, 1) * second(step), "limit": c.limit(step.Watts), "numberPhases": c.target.Supply.Phases}
 	}
-	return object{"connectorId": 0, "csChargingProfiles": object{
-		"chargingProfileId": profileID, "stackLevel": 0, "chargingProfilePurpose": "TxDefaultProfile", "chargingProfileKind": "Absolute",
+	return object{"connectorId": 1, "csChargingProfiles": object{
+		"chargingProfileId": profileID, "stackLevel": c.abilities.level, "chargingProfilePurpose": "TxDefaultProfile", "chargingProfileKind": "Absolute",
 		"chargingSchedule": object{
 			"startSchedule": stamp(now.Add(-backdated).Round(time.Second)), "duration": second(steps[kept]),
 			"chargingRateUnit": map[bool]string{false: "A", true: "W"}[c.abilities.inWatts], "chargingSchedulePeriod": periods,

@@ -18,8 +18,8 @@ import (
 const (
 	storageModel = 124
 
-	wChaMax, storCtlMod, minRsvPct, chaState, outWRte, inWRte, rvrtTms = 0, 3, 5, 6, 10, 11, 13
-	wChaMaxSF, minRsvPctSF, chaStateSF, inOutWRteSF                    = 16, 19, 20, 23
+	wChaMax, storCtlMod, minRsvPct, chaState, outWRte, inWRte, winTms, rvrtTms = 0, 3, 5, 6, 10, 11, 12, 13
+	wChaMaxSF, minRsvPctSF, chaStateSF, inOutWRteSF                            = 16, 19, 20, 23
 
 	// The bits of StorCtl_Mod.
 	limitsCharge, limitsDischarge = 1, 2
@@ -168,6 +168,9 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 	err := m.write(b.client, rvrtTms, c.revert)
 	if err == nil {
 		err = b.checkTimer(m, c.revert)
+	}
+	if window, _ := b.storage.at(winTms); err == nil && window != 0 && window != math.MaxUint16 {
+		_ = m.write(b.client, winTms, 0) // another program left it, and it delays each change. If it is fixed, a late limit beats none
 	}
 	if err == nil {
 		err = m.write(b.client, outWRte, c.out, c.in)

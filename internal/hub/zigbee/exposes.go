@@ -64,6 +64,8 @@ type layout struct {
 	// setting is what the hub changes.
 	setting, temperature, power, energy          feature
 	mode, occupancy, demand, running, restartsAt feature
+	// fullDemand is what demand shows when it heats all the time.
+	fullDemand float64
 }
 
 func (d *listed) layout() layout {
@@ -73,6 +75,10 @@ func (d *listed) layout() layout {
 		l.kind, l.setting, l.temperature = driver.Thermostat, climate.named("occupied_heating_setpoint", "current_heating_setpoint"), climate.named("local_temperature")
 		l.mode, l.demand, l.occupancy = climate.named("system_mode"), climate.named("pi_heating_demand"), all.named("thermostat_occupancy")
 		l.running = slices.Concat(climate, all).named("running_state")
+		if l.fullDemand = 100; d.Definition.Vendor == "Stelpro" {
+			// Theirs give a percentage, which the converter takes for a share of 255, and publishes whether or not it is exposed.
+			l.demand.Property, l.fullDemand = "pi_heating_demand", 39
+		}
 		switch {
 		case zones > 1:
 			l.unfit = "it has several zones"

@@ -131,8 +131,8 @@ func (l *layout) read(values map[string]any) driver.Reading {
 	if factor := perUnit[l.energy.Unit]; factor != 0 {
 		r.Energy = driver.Scaled[protocol.WattHours](number(l.energy), factor)
 	}
-	// Zigbee's mark for no reading comes through as -327.68.
-	if t := number(l.temperature); t.Value > -273 {
+	// Zigbee's mark for no reading comes through as -327.68, and Stelpro's for a room too cold to measure as 327.65.
+	if t := number(l.temperature); t.Value > -273 && t.Value < 300 {
 		r.Temperature = driver.Scaled[protocol.CentiC](t, 100)
 	}
 	if l.kind == driver.Tank {
@@ -147,7 +147,7 @@ func (l *layout) read(values map[string]any) driver.Reading {
 	mode, _ := values[l.mode.Property].(string)
 	r.Ungoverned = !slices.Contains([]string{"", "heat", "auto", "emergency_heating"}, mode) || values[l.occupancy.Property] == "unoccupied"
 	if demand := number(l.demand); demand.Known {
-		r.Duty = driver.Just(min(max(demand.Value/100, 0), 1))
+		r.Duty = driver.Just(min(max(demand.Value/l.fullDemand, 0), 1))
 	} else if running, ok := values[l.running.Property].(string); ok {
 		r.Duty = driver.Just(map[string]float64{"heat": 1, "cool": 1}[running])
 	}

@@ -36,6 +36,7 @@ exports.add = (device, { model, address }) => {
   const revert = () => [inverter.set(124, 3, 0), inverter.set(124, 10, 10000, 10000)];
   inverter.set(124, 0, rated / 10);
   inverter.set(124, 5, 500);
+  inverter.set(124, 12, hybrid ? 0xffff : 300); // a window for changes, left by another program
   inverter.set(124, 16, 1, 0, 0, -2, -2, 0, 0, -2);
   revert();
 
@@ -48,7 +49,7 @@ exports.add = (device, { model, address }) => {
     getHoldingRegister: (register, id) => unitOf(id).registers[register - 40000] ?? refuse(2),
     setRegister: (register, value, id) => {
       const offset = register - 40000 - unitOf(id).starts[124];
-      if (![3, 10, 11, 13].includes(offset)) device.complaints.push(`register ${register} is not a control`);
+      if (![3, 10, 11, 12, 13].includes(offset)) device.complaints.push(`register ${register} is not a control`);
       if (!device.sensed.deaf) inverter.set(124, offset, value);
       writtenAt = device.sensed.now;
     },
@@ -70,6 +71,7 @@ exports.add = (device, { model, address }) => {
     inverter.set(124, 6, 3000 + drawn / 5);
     const [mode, out, into, timer] = [3, 10, 11, 13].map((offset) => inverter.get(124, offset));
     if (mode && !timer) device.complaints.push("it is limited with no revert timer");
+    if (mode && inverter.get(124, 12) > 0) device.complaints.push("its limit may start minutes late");
     if (mode === 3 && into < -out) device.complaints.push(`the rates ${out} and ${into} leave no range`);
     if (dark || now - writtenAt >= 1000 * timer) revert();
     return { setting: inverter.get(124, 3) & 1 ? (into * rated) / 10000 : rated };

@@ -1,0 +1,64 @@
+package homeassistant_test
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/hub/homeassistant"
+	"northmere.example/rebound/protocol"
+)
+
+func holding(t *testing.T, id, state, attributes string) *homeassistant.Instance {
+	return holdingIn(t, "°C", id, state, attributes)
+}
+
+// holdingIn returns an instance that has one entity.
+func holdingIn(t *testing.T, unit, id, state, attributes string) *homeassistant.Instance {
+	entity := fmt.Sprintf(`{"entity_id":%q,"state":%q,"attributes":{%s}}`, id, state, attributes)
+	answers := map[string]string{"/api/config": `{"unit_system":{"temperature":"` + unit + `"}}`, "/api/states": "[" + entity + "]", "/api/states/" + id: entity}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { _, _ = w.Write([]byte(answers[r.URL.Path])) }))
+	t.Cleanup(server.Close)
+	h, err := homeassistant.New(homeassistant.Settings{URL: server.URL, Token: "token"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(h.Close)
+	return h
+}
+
+func TestAnUnknownStateIsNotOff(t *testing.T) {
+	for id, inReach := range map[string]bool{"switch.a": false, "climate.a": false, "water_heater.a": true} {
+		if r, err := holding(t, id, "unknown", "").Open(driver.Target{Address: id}).Read(t.Context()); (err == nil) != inReach {
+			t.Errorf("%s reads %+v, %v", id, r, err)
+		}
+	}
+}
+
+func TestAHeatPumpThatChoosesItsModeIsCounted(t *testing.T) {
+	const attributes = `"hvac_modes":["off","heat","cool","auto","heat_cool"],"temperature":21,"current_temperature":18`
+	for state, duty := range map[string]driver.Maybe[float64]{"auto": driver.Just(1.0), "heat_cool": driver.Just(1.0), "heat": {}, "off": {}} {
+		if r, err := holding(t, "climate.a", state, attributes).Open(driver.Target{Address: "climate.a"}).Read(t.Context()); err != nil || r.Duty != duty {
+			t.Errorf("in %s it reads %+v, %v", state, r, err)
+		}
+	}
+}
+
+func TestAnAssumedStateIsUnfit(t *testing.T) {
+	if found, err := holding(t, "switch.a", "off", `"assumed_state":true`).List(t.Context()); len(found) != 1 || found[0].Unfit == "" {
+		t.Errorf("it lists %+v, %v", found, err)
+	}
+}
+
+// This is expected to fail: see journal/bugs/celsius_thermostat_in_fahrenheit_home.md. Once that is mended, assert the opposite.
+func TestACelsiusThermostatInAFahrenheitHomeRoundsDown(t *testing.T) {
+	const held protocol.CentiC = 1820
+	h := holdingIn(t, "°F", "climate.a", "heat", `"target_temp_step":1,"temperature":70,"current_temperature":70`)
+	r, err := h.Open(driver.Target{Address: "climate.a"}).Read(t.Context())
+	if taken := math.Round(r.Scale.Up(held).C()); err != nil || taken >= held.C() {
+		t.Errorf("a thermostat of whole degrees Celsius takes %v, %v", taken, err)
+	}
+}
