@@ -32,7 +32,10 @@ func TestEveryModel(t *testing.T) {
 		t.Parallel()
 		r := newRig(t, p, models[0])
 		r.bridge.Fresh = time.Hour
-		must(r.port.Read(t.Context()))
+		// A cached message shows 22 °C. The first reading's questions must be answered first, or they would wipe that mark out.
+		r.Cached = 21
+		r.live(0)
+		apitest.Eventually(t, "the survey is answered", func() bool { return must(r.port.Read(t.Context())).Temperature.Value != 2200 })
 		r.Cached = 12.5
 		r.live(0)
 		apitest.Eventually(t, "the message has come", func() bool {
