@@ -10,6 +10,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
+- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
+- [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)

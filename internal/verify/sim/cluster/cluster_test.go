@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -39,6 +40,18 @@ func TestSpoiled(t *testing.T) { runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 
 func TestOvertakenOrders(t *testing.T) { runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20)) }
 
 func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
+
+// This is expected to fail: see journal/bugs/few_homes_admitted_more_than_they_have.md.
+func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
+	switch _, err := cluster.RunRushedOrders(650, nil); {
+	case err == nil:
+		t.Error("this seed now passes: find another with -run RushedOrders -seeds 2000, or else close the bug")
+	case !strings.Contains(err.Error(), "admitted kW exceeds what can be given"):
+		t.Error(err)
+	default:
+		t.Log(err, ", as is known")
+	}
+}
 
 // These seeds once left a home held against a confirmed change, or admitted too much.
 func TestOrdersThatOnceFailed(t *testing.T) {

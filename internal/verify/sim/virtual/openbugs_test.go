@@ -13,11 +13,17 @@ func scenarioText(t *testing.T, name string) string {
 	return string(must[[]byte](t)(os.ReadFile(scenarioFolder + name + ".yaml")))
 }
 
-// stillFailsWithAppliances adds all-electric's tanks and cars to a scenario, and requires seed 1 to fail a guard, but no worse than is known.
+// stillFailsWithAppliances is stillFails on seed 1, with all-electric's tanks and cars.
 func stillFailsWithAppliances(t *testing.T, text string, options scenario.Options, guard string, worst float64) {
 	t.Helper()
 	options.Seed = new(int64(1))
 	text += regexp.MustCompile(`home_model:\n( .*\n)+`).FindString(scenarioText(t, "all-electric"))
+	stillFails(t, text, options, guard, worst)
+}
+
+// stillFails requires a scenario to fail a guard, but no worse than is known.
+func stillFails(t *testing.T, text string, options scenario.Options, guard string, worst float64) {
+	t.Helper()
 	s, err := scenario.Parse([]byte(text), "", options)
 	if err != nil {
 		t.Fatal(err)
@@ -53,4 +59,19 @@ func TestTheReportOfARoughNightWithTanksAndCarsIsTrue(t *testing.T) {
 	// The moves take a third of the test's time, and the fault shows without them.
 	text := regexp.MustCompile(`.*move_shards.*\n`).ReplaceAllString(scenarioText(t, "rough-night"), "")
 	stillFailsWithAppliances(t, text, scenario.Options{Scale: 0.35, Until: "d1 20:10"}, "reported", 0.12)
+}
+
+// This is expected to fail: see journal/bugs/morning_cut_raises_the_days_peak.md.
+func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
+	t.Parallel()
+	stillFails(t, `
+seed: 3
+run: {start: d1 16:45, end: d2 18:00}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: valley, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
+weather: {forecast_too_warm_by_c: 0.5}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 0.57}
+`, scenario.Options{}, "feeder_rebound", 108)
 }
