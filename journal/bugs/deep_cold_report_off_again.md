@@ -1,7 +1,7 @@
 # The report in deep cold is off again
 
 - **Status:** open
-- **Found by:** `TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff` in internal/verify/sim/virtual, which is now expected to fail, by no more than 0.12
+- **Found by:** `TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff` and `TestTheReportIsTrueOfRelaysAndOfStrips` in internal/verify/sim/virtual
 - **How it showed:** In `real-homes-cold`, at a scale of 0.4, the worst quarter hour's report is 0.08 to 0.10 kW a home out on seeds 1, 2 and 9. They were within 0.07 before [the forecasts changed](../real-homes-foreseen.md).
 - **Cause:** Not traced. The error grows with the cut, which is now deeper, and undoing any one of these changes does not mend both seeds. Figures are the error and the firm kW a home, from single runs.
 
@@ -14,4 +14,6 @@
 | An inverter is studied at its least speed | 0.094; 0.66 | 0.041; 0.51 |
 | A heat pump that has never switched is not studied | 0.109; 0.68 | 0.093; 0.66 |
 
-- **Next:** Compare the mirrors with the truth by class of heater, quarter hour by quarter hour.
+The baseline of inverters with strips is 0.03 to 0.06 kW a home too high throughout the cut. That of other heat pumps, and of batteries late in the cut, is about 0.02 too high.
+
+Undoing both the sag and the study at least speed brings all three seeds within 0.06. But it halves what is admitted, and `all-strips` is then 0.082 out.
