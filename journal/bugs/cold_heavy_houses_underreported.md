@@ -6,4 +6,4 @@
 - **Cause:** Inverters that are left alone make the weather seem about 1 °C warmer after sunset, since their walls are poorly known. The held homes, on strips, are then given too low a baseline.
 - **Tried first:** A lasting error for each kind of heater was nil before the cut, and did harm elsewhere. Counting less on heaters that run flat out changed nothing. Trusting the homes that are left alone less gained about 0.01 kW, and is kept. Trusting them less the more they live on their walls gained 0.02 on the four seeds that it was chosen on, and nothing on six others, where three or four fail, at up to 0.13. Keeping the walls' time at its guess was worse. The error is all in the baseline, and grows through the cut to 60 W a home. What to try next: the zone's estimate of its walls' time runs from 2.2 hours to 0.7 within one cut, and from 5.3 to 1.2 in `all-strips`, where the truth is about 2.4, probably because it takes an error in the exchange for one in the time.
 - **Fix:** [Mirrors](../mirrors.md) need no estimate of the weather, and fit the walls' time together with the exchange.
-- **Test:** `TestTheReportIsTrueOfRelaysAndOfStrips` in internal/verify/sim/virtual
+- **Test:** `TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff` in internal/verify/sim/virtual

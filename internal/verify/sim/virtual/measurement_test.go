@@ -44,18 +44,11 @@ func TestTheReportOfASecondCutThatNoServerSawIsTrue(t *testing.T) {
 	}
 }
 
-func TestTheReportIsTrueOfRelaysAndOfStrips(t *testing.T) {
-	for name, options := range map[string]scenario.Options{
-		"real-homes-cold": {Scale: 0.4, Seed: new(int64(9)), Until: "d1 20:12"},
-		"all-strips":      {Seed: new(int64(11)), Until: "d1 20:12"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			_, result := simulate(t, load(t, name, options), ledger)
-			if got := badness("reported", result); got > 0.07 {
-				t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
-			}
-		})
+func TestTheReportIsTrueOfStrips(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, load(t, "all-strips", scenario.Options{Seed: new(int64(11)), Until: "d1 20:12"}), ledger)
+	if got := badness("reported", result); got > 0.07 {
+		t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
 	}
 }
 
