@@ -16,7 +16,7 @@ import (
 )
 
 // notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one, or have a test of their own.
-var notKinds = strings.Fields("all-electric cold-week defaults double-surge month protect-three-nights rest separate-machines six-million speed speed-cold surge thin-morning two-peaks")
+var notKinds = strings.Fields("all-electric cold-week defaults double-surge lost-site month protect-three-nights rest separate-machines six-million speed speed-cold surge thin-morning two-peaks")
 
 // everyKind returns the name of each scenario, so that a new file is judged unless it is listed above.
 func everyKind(t *testing.T) []string {
