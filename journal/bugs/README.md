@@ -28,6 +28,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
