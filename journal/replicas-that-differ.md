@@ -37,3 +37,11 @@ The seeded simulation spoils one server's state every two seconds amid its other
 - In 5 of 3,000 seeds the cluster hung. The wrong server had the only log that could win an election. It would take no image beyond what it knew to be committed, and the others, gated for want of a leader, would send none. Now an image is taken as word of a commit, and gated servers send too. All 3,000 then passed.
 
 Until the next audit, a wrong leader can still answer, send plans, and give its state to a new server.
+
+## The first real difference
+
+A walk through the command line failed once in CI with "server1 has not caught up", and then passed 30 times. I first suspected a stale beacon, but those come every 200 ms, and the server had been ready for seconds. Only an audit shuts a gate that has opened.
+With an audit at every tick, and each differing state written to a file, the walk failed about one time in three. The leader's state was 16 bytes longer.
+
+A refused import is remembered under its request id, with its faulty rows. The first answer was the very value that the state kept, and the API wrote the file's line numbers into it. A repeat's answer was already a copy.
+Now answers are copied on their way into the state and out of it. The audit had healed this every time, which is why no test showed it. So a live run now fails the guard `replicas_agree`, and a test on real servers fails, if any server has strayed.

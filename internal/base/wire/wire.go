@@ -53,6 +53,18 @@ func Decode(b []byte, m Message) error {
 	return r.err
 }
 
+// Clone returns a copy of m's numbered fields that shares no memory with it.
+func Clone[T any, P interface {
+	*T
+	Message
+}](m P) P {
+	clone := P(new(T))
+	if err := Decode(Append(nil, m), clone); err != nil {
+		panic(err) // a message can read what it has just written
+	}
+	return clone
+}
+
 // DecodeHeading is Decode, but leaves each union holding a blank value of its kind. So it is as quick for a large command as for a small one.
 func DecodeHeading(b []byte, m Message) error {
 	r := Reader{buf: b, end: len(b), headingOnly: true}

@@ -51,10 +51,14 @@ func (c *Command) refusalKey() string {
 	return key
 }
 
-// remember keeps the answer to a command that has just been applied.
+// remember keeps the answer to a command that has just been applied. The state shares no part of an answer
+// with its caller, who may add to it, as the API does with lines of a file, and is on one replica only.
 func (s *State) remember(c *Command, outcome Outcome, err error) {
+	if c.requestKey() == "" {
+		return
+	}
+	outcome = *wire.Clone(&outcome)
 	switch refusal, _ := errors.AsType[*schema.Error](err); {
-	case c.requestKey() == "":
 	case err == nil && !c.Chosen:
 		s.requests.put(request{id: c.requestKey(), fingerprint: fingerprint(c.Change), at: c.At, outcome: outcome})
 	case err == nil:
@@ -65,7 +69,7 @@ func (s *State) remember(c *Command, outcome Outcome, err error) {
 		}
 		s.requests.put(r)
 	case c.Chosen && Lasting(err):
-		s.requests.put(request{id: c.refusalKey(), at: c.At, by: c.By, refusal: refusal})
+		s.requests.put(*wire.Clone(&request{id: c.refusalKey(), at: c.At, by: c.By, refusal: refusal}))
 	}
 }
 
@@ -81,9 +85,7 @@ func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
 	}
 	if c.Chosen {
 		if refused := s.requests.get(c.refusalKey()); refused != nil {
-			refusal := *refused.refusal
-			refusal.Rows = slices.Clone(refusal.Rows) // the API adds their lines
-			return Outcome{}, true, &refusal
+			return Outcome{}, true, wire.Clone(refused).refusal
 		}
 	}
 	earlier := s.requests.get(c.requestKey())
@@ -97,7 +99,7 @@ func (s *State) Answered(c *Command) (_ Outcome, answered bool, _ error) {
 	case earlier.outcome.Nonce != "" && earlier.by != "" && !bytes.Equal(earlier.authority, c.Authority):
 		return Outcome{}, true, schema.Errorf(schema.Conflict, "request id %q was carried out under your former token, which alone can read its answer; choose a new id", c.RequestID)
 	}
-	return earlier.outcome, true, nil
+	return *wire.Clone(&earlier.outcome), true, nil
 }
 
 func (s *State) matches(r *request, c *Command) bool {

@@ -1,7 +1,9 @@
 package control_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -9,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -260,5 +263,20 @@ func TestAnEventKeepsEachNameOfItsScopeOnce(t *testing.T) {
 	}
 	if again := c.call(smallCall("first", "f1", "f0", "f1", "f0")); again.ID != first.ID {
 		t.Errorf("the call made event %d, and its retry %d", first.ID, again.ID)
+	}
+}
+
+func TestACallerThatAddsToItsAnswerLeavesTheStateAlone(t *testing.T) {
+	c := loaded(t)
+	for range 2 { // the first answer, and a repeat's
+		command := chosen("import", &control.Import{})
+		command.Refusal = &schema.Error{Code: schema.Invalid, Message: "faulty rows", Rows: []schema.RowError{{Table: "homes", ID: "H-01"}}}
+		_, err := c.apply(command)
+		refusal, _ := errors.AsType[*schema.Error](err)
+		before := wire.Append(nil, c.state)
+		refusal.Rows[0].Line++
+		if !bytes.Equal(before, wire.Append(nil, c.state)) {
+			t.Fatal("naming a line changed this replica's state")
+		}
 	}
 }
