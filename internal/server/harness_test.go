@@ -18,6 +18,7 @@ import (
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/fleetcsv"
@@ -67,7 +68,7 @@ func start(t testing.TB, options local.Options) *utility {
 func showLogs(t testing.TB, dir string) {
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	for _, path := range logs {
-		if text, _ := os.ReadFile(path); t.Failed() || strings.Contains(string(text), "DATA RACE") {
+		if text, _ := os.ReadFile(path); t.Failed() || strings.Contains(string(text), "DATA RACE") || strings.Contains(string(text), core.StrayMessage) {
 			t.Errorf("%s:\n%s", filepath.Base(path), text)
 		}
 	}

@@ -95,11 +95,11 @@ func (c *conclusion) peakPct(load, limit series, from protocol.Minute) float64 {
 func (c *conclusion) orders() []order {
 	var orders []order
 	for _, p := range c.protections {
-		orders = append(orders, order{p.scope, p.from, p.from}) // it answers for a transformer as long as its plans there do
+		orders = append(orders, order{scope: p.scope, from: p.from, until: p.from}) // it answers for a transformer as long as its plans there do
 	}
 	for _, e := range c.events {
 		if e.ran() {
-			orders = append(orders, order{e.scope, e.called(), e.end})
+			orders = append(orders, order{scope: e.scope, from: e.called(), until: e.end})
 		}
 	}
 	return orders

@@ -50,6 +50,10 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	c.judgeHotWater()
 	c.judgeProtectedComfort()
 	c.judgePickup()
+	c.judgeScopeLimits()
+	if run.Disagreement != "" {
+		c.fail("replicas_agree", "%s", run.Disagreement)
+	}
 	c.measureHardship()
 	c.chartFleet()
 	c.result.Violations = tally.Violations

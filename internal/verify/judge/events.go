@@ -66,7 +66,7 @@ func (c *conclusion) gatherEvents() {
 			continue
 		}
 		if x.Action == Protect {
-			c.protections = append(c.protections, order{c.scopeOf(x), x.Asked.Minute(), cmp.Or(x.End, c.run.PlannedEnd)})
+			c.protections = append(c.protections, order{c.scopeOf(x), x.Asked.Minute(), cmp.Or(x.End, c.run.PlannedEnd), x.LimitKW})
 			continue
 		}
 		at := slices.IndexFunc(c.events, func(e *event) bool {

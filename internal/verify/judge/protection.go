@@ -14,6 +14,7 @@ const pickupWatch protocol.Minute = 60
 type order struct {
 	scope       scope
 	from, until protocol.Minute
+	limitKW     float64
 }
 
 func (c *conclusion) protected(d district, m protocol.Minute) bool {

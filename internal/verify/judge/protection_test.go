@@ -47,6 +47,18 @@ func TestGuardsOfProtection(t *testing.T) {
 			cutPower(t.Truths[0], 100, 200)
 			t.Truths[0].Cold[561] = 26
 		}, []string{"recovery"}},
+		"under its figure": {func(r *Run, t *Tally) {
+			r.Exchanges[0].LimitKW = 1000
+			fill(t.Truths[0].Load, 30, runMinutes, 514_000)
+			fill(t.Truths[1].Load, 30, runMinutes, 514_000)
+		}, nil},
+		"over its figure": {func(r *Run, t *Tally) {
+			r.Exchanges[0].LimitKW = 1000
+			fill(t.Truths[0].Load, 30, runMinutes, 514_000)
+			fill(t.Truths[1].Load, 30, runMinutes, 514_000)
+			fill(t.Truths[1].Load, 300, 315, 520_000)
+		}, []string{"scope_limit"}},
+		"a server astray": {func(r *Run, _ *Tally) { r.Disagreement = "server1" }, []string{"replicas_agree"}},
 		"a new peak": {func(_ *Run, t *Tally) {
 			fill(t.Truths[0].Load, 80, 95, 1_060_000)
 			fill(t.Truths[1].Load, 80, 95, 1_060_000)

@@ -42,6 +42,10 @@ type Result struct {
 	// PickupRecovery is the most minutes that protected homes then took to be warm.
 	ExcessPickupPct *float64 `json:"excess_pickup_pct_of_twin"`
 	PickupRecovery  *float64 `json:"pickup_recovery_min"`
+	// ScopePeakPct is the highest load of any scope that an order held under a figure, as a share of that figure.
+	// ScopeExcessPct is the energy above those figures, as a share of the twin's.
+	ScopePeakPct   *float64 `json:"scope_peak_pct_of_limit"`
+	ScopeExcessPct *float64 `json:"scope_excess_pct_of_twin"`
 	// ProtectedColdPct is the greatest share of homes that protection alone left over 1 °C below their twins.
 	ProtectedColdPct *float64 `json:"protected_cold_pct"`
 	// What the run cost an enrolled home, on average: cold beyond its twin's, and time under a plan.

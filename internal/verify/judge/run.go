@@ -29,6 +29,8 @@ type Run struct {
 	// Commits maps the time that the record gives an acknowledgement to one by which it had been committed.
 	// One that is missing was never seen to commit. If the map is nil, the record's times are the commits'.
 	Commits map[protocol.Instant]protocol.Instant `json:"commits,omitzero"`
+	// Disagreement tells of a server whose state came to differ from the others', if one did.
+	Disagreement string `json:"disagreement,omitempty"`
 	// Final is what the dispatcher says of each event after the run.
 	Final []FinalEvent `json:"final"`
 }
@@ -66,6 +68,8 @@ type Exchange struct {
 	Start      protocol.Minute `json:"start,omitempty"`
 	AskPerHome protocol.Watts  `json:"ask_per_home,omitempty"`
 	CeilingPct float64         `json:"ceiling_pct,omitempty"` // zero means 100
+	// LimitKW, if not zero, is what protection is to hold its scope's whole load under.
+	LimitKW float64 `json:"limit_kw,omitempty"`
 	// ByMin is how far an extension asks to move the end.
 	ByMin protocol.Minute `json:"by_min,omitempty"`
 	// ExpectError says that the scenario wants this request to fail.

@@ -28,6 +28,9 @@ const (
 	strayMemory = 3600 * second
 )
 
+// StrayMessage is what a server logs when a majority contradicts it.
+const StrayMessage = "this server's state differs from that of a majority, so it answers nothing until it has reloaded; check its memory"
+
 // Digest sums up a group's state, less the rows, after one entry.
 type Digest struct {
 	Group GroupID        `wire:"1"`
@@ -181,7 +184,7 @@ func (g *group) stray() {
 	if g.audit.astray {
 		return
 	}
-	g.core.log.Error("this server's state differs from that of a majority, so it answers nothing until it has reloaded; check its memory", "group", g.id, "index", g.audit.digests[g.core.self.ID].At.Index)
+	g.core.log.Error(StrayMessage, "group", g.id, "index", g.audit.digests[g.core.self.ID].At.Index)
 	g.audit.astray, g.gate.open, g.core.effects.Changed = true, false, true
 	if g.role != raft.StateFollower {
 		g.enterTerm(g.term + 1) // a hand-over would leave it leading meanwhile

@@ -85,7 +85,12 @@ func Run(t *testing.T, text string) Town {
 	if running.Admin, err = client.New(running.Profile); err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(running.Admin.Close)
+	t.Cleanup(func() {
+		running.Admin.Close()
+		if err := running.Agreed(); err != nil {
+			t.Error(err)
+		}
+	})
 	return running
 }
 

@@ -88,7 +88,11 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 	if err := lead.servers.keepOldDisks(w.Timeline); err != nil {
 		return nil, nil, err
 	}
-	return lead.runWithOthers(ctx, options)
+	run, tallies, err := lead.runWithOthers(ctx, options)
+	if disagreement := cluster.Agreed(); err == nil && disagreement != nil {
+		run.Disagreement = disagreement.Error()
+	}
+	return run, tallies, err
 }
 
 func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cluster, error) {

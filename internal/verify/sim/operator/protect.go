@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -12,6 +13,7 @@ import (
 func (o *Operator) protect(ctx context.Context, index int) {
 	step, exchange := &o.world.Timeline[index], o.begin(index, judge.Protect)
 	order := schema.Protect{RequestID: exchange.RequestID, Scope: o.scope(step.Scope, exchange), DurationMin: int(step.ForMin.Mean())}
+	order.LimitKW = step.LimitKW + step.LimitKWPerHome*float64(o.homesOn(step.Scope))
 	var answer schema.Protection
 	err := o.persist(step, func(c Client) (err error) {
 		o.host.Called(c)
@@ -24,6 +26,7 @@ func (o *Operator) protect(ctx context.Context, index int) {
 			exchange.Error = err.Error()
 			return
 		}
+		exchange.LimitKW = order.LimitKW
 		if exchange.Start = protocol.InstantOf(answer.Start).Minute(); !answer.End.IsZero() {
 			exchange.End = protocol.InstantOf(answer.End).Minute()
 		}
@@ -31,4 +34,14 @@ func (o *Operator) protect(ctx context.Context, index int) {
 	if err != nil && step.Expect != "error" {
 		o.Skip(index, err.Error())
 	}
+}
+
+// homesOn counts the enrolled homes on a scope's feeders.
+func (o *Operator) homesOn(scope scenario.Scope) (homes int) {
+	for _, t := range o.world.Transformers {
+		if o.world.Feeders[t.Feeder].In(scope) {
+			homes += t.Homes
+		}
+	}
+	return homes
 }

@@ -49,6 +49,9 @@ func Summary(w io.Writer, r *judge.Result) {
 		figure("%.1f%%", r.WorstFeederReboundPct), figure("%.2f °C", r.EndDebtC), figure("%.1f%%", r.EndBatteryDebtPct))
 	fmt.Fprintf(w, "Time over the limit %s of the twins'. A home had %.2f degree-hours of cold and %.1f hours under a plan; a device had %.1f plans\n",
 		figure("%.1f%%", r.OverLimitPct), r.ChillDegreeHours, r.PlanHours, r.PlansPerDevice)
+	if r.ScopePeakPct != nil {
+		fmt.Fprintf(w, "A scope under a limit reached %.1f%% of it\n", *r.ScopePeakPct)
+	}
 	if r.ProtectedColdPct != nil {
 		fmt.Fprintf(w, "At most %.1f%% of protected homes were cold\n", *r.ProtectedColdPct)
 	}

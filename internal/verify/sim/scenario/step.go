@@ -64,7 +64,7 @@ var actions = map[Action]struct {
 	CallEvent:   {OnEvents, "event start", "duration_min ask_kw_per_home shape with replaces operator scope min_kw_per_home rebound_ceiling_pct request_id via expect"},
 	ExtendEvent: {OnEvents, "event by_min", "operator request_id via expect"},
 	CancelEvent: {OnEvents, "event", "operator request_id via expect"},
-	Protect:     {OnEvents, "", "operator scope for_min request_id via expect"},
+	Protect:     {OnEvents, "", "operator scope for_min limit_kw limit_kw_per_home request_id via expect"},
 
 	DerateTransformers:    {OnFleet, "limit_pct_of_before", "scope most_loaded"},
 	CorrectTransformerMap: {OnFleet, "pct_of_errors", "scope"},
@@ -115,6 +115,10 @@ type Step struct {
 	Via          string  `key:"via"`    // any, other, minority or majority
 	Expect       string  `key:"expect"` // ok or error
 	ByMin        int     `key:"by_min" range:"-1000000,1000000"`
+
+	// LimitKW, and LimitKWPerHome for each home in scope, make up the figure that protection holds the scope under.
+	LimitKW        float64 `key:"limit_kw" range:"0,1e8"`
+	LimitKWPerHome float64 `key:"limit_kw_per_home" range:"0,1000"`
 
 	// Shape is a call's steps, if it has them. DurationMin is then their sum, and AskKWPerHome their mean by length.
 	Shape []AskStep `key:"shape"`
