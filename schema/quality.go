@@ -9,6 +9,7 @@ type SourceKind string
 const (
 	SourceMeter   SourceKind = "meter"
 	SourceHistory SourceKind = "history"
+	SourceHouses  SourceKind = "house_meters"
 	SourceWeather SourceKind = "weather"
 	SourceDevice  SourceKind = "device"
 )
@@ -24,7 +25,7 @@ const (
 
 // Source is a meter, a transformer's history, a weather zone or a device whose data is doubted.
 type Source struct {
-	Kind        SourceKind  `json:"kind" enum:"meter,history,weather,device"`
+	Kind        SourceKind  `json:"kind" enum:"meter,history,house_meters,weather,device"`
 	ID          string      `json:"id" doc:"The transformer, weather zone or device."`
 	Feeder      string      `json:"feeder,omitempty"`
 	Transformer string      `json:"transformer,omitempty"`
@@ -38,7 +39,7 @@ type Source struct {
 
 // QualityQuery selects doubted sources.
 type QualityQuery struct {
-	Kind  SourceKind `query:"kind" enum:"meter,history,weather,device" json:",omitempty"`
+	Kind  SourceKind `query:"kind" enum:"meter,history,house_meters,weather,device" json:",omitempty"`
 	Scope Scope      `query:"scope,explode" doc:"Feeders or regions. The default is all."`
 	Limit int        `query:"limit" minimum:"0" maximum:"100000" doc:"How many to list. The default is 100."`
 }
@@ -54,7 +55,7 @@ type Quality struct {
 
 // KindQuality counts the sources of one kind by their state.
 type KindQuality struct {
-	Kind     SourceKind `json:"kind" enum:"meter,history,weather,device"`
+	Kind     SourceKind `json:"kind" enum:"meter,history,house_meters,weather,device"`
 	Trusted  int        `json:"trusted"`
 	Suspect  int        `json:"suspect"`
 	SetAside int        `json:"set_aside"`

@@ -93,6 +93,8 @@ var everyChange = []struct {
 	{route: "POST /v1/feeds/weather", body: `[{"zone":"town","points":[{"at":"2027-01-19T04:00:00Z","outdoor_c":-9}]}]`},
 	{route: "POST /v1/feeds/meters", body: `[{"transformer":"f0-t0","end":"2027-01-18T20:59:00Z","interval_s":60,"load_kw":30}]`, guard: leavesOutLate},
 	{route: "POST /v1/imports/history", body: "meter_history:transformer_id,interval_end,load_kw\nf1-t0,2027-01-17T10:00:00Z,30\nf1-t0,2027-01-17T10:15:00Z,31", guard: leavesOutLate},
+	{route: "POST /v1/feeds/house-meters", body: `[{"home":"f0-t0-h2","start":"2027-01-17T20:00:00Z","interval_s":900,"kwh":[0.5,null]}]`, guard: leavesOutLate},
+	{route: "POST /v1/imports/house-meters", body: "house_meters:home_id,interval_end,load_kw\nf1-t0-h2,2027-01-17T10:00:00Z,3\nf1-t0-h2,2027-01-17T10:15:00Z,2", guard: leavesOutLate},
 	{route: "POST /v1/cluster/moves", body: `{"shards":[1],"to":"server1"}`},
 	{route: "PUT /v1/cluster/members/{name}/drain", path: "/v1/cluster/members/server3/drain"},
 	{route: "DELETE /v1/cluster/members/{name}/drain", path: "/v1/cluster/members/server3/drain"},

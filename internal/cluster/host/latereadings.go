@@ -42,6 +42,7 @@ const (
 	meterLoad seriesKind = iota
 	devicePower
 	deviceIndoor
+	houseLoad
 )
 
 // origin is a request, which was sent at a time on this server's timer.
@@ -100,6 +101,12 @@ func (t *takenReadings) sift(request *owner.Request, sent sending, now time.Dura
 		}
 	}
 	request.History = histories
+	request.Houses = slices.Clone(request.Houses)
+	for i := range request.Houses {
+		// Other meters' readings of the same time are no reason to leave these out.
+		street, always := &request.Houses[i], period{0, protocol.Instant(protocol.Hour)}
+		street.Overtaken = !t.take(source{street.Transformer, houseLoad, ""}, always, by)
+	}
 	return late
 }
 
@@ -133,7 +140,7 @@ func (h *Host) Feed(ctx context.Context, id grid.Shard, requestID string, reques
 
 func (g *Shard) feed(ctx context.Context, request owner.Request, sent sending) (*owner.Reply, error) {
 	late := g.taken.sift(&request, sent, g.host.Elapsed())
-	if len(request.Readings)+len(request.History) == 0 {
+	if len(request.Readings)+len(request.History)+len(request.Houses) == 0 {
 		return &owner.Reply{Unused: late}, nil
 	}
 	reply, err := g.request(ctx, request)

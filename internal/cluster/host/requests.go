@@ -39,7 +39,7 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 	}
 	open := &openRequest{done: make(chan struct{})}
 	queue := g.inputs
-	if request.Query != nil || request.Preview != nil || request.History != nil {
+	if request.Query != nil || request.Preview != nil || request.History != nil || request.Houses != nil {
 		queue = g.optional.queue
 	}
 	err := g.send(queue, func(o *owner.Owner, now protocol.Instant) {

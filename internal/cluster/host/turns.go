@@ -164,6 +164,18 @@ func (g *Shard) Meter(readings []grid.MeterReading) {
 	g.meter(readings)(g.owner, g.now())
 }
 
+// HouseMeters gives the owner billing meters' readings at once, if there is one. Nobody hears its answer.
+func (g *Shard) HouseMeters(streets []grid.Street) (taken bool) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.owner != nil {
+		g.lastID++
+		g.open[g.lastID] = &openRequest{done: make(chan struct{})}
+		g.owner.Request(g.now(), &owner.Request{ID: g.lastID, Houses: streets})
+	}
+	return g.owner != nil
+}
+
 // Requests returns how many wait for the next turn, and how many more for the owner's answer.
 func (g *Shard) Requests() (queued, open int) {
 	g.mu.Lock()

@@ -82,6 +82,8 @@ type transformerMemory struct {
 	gains *gainsPart `wire:"530"`
 	// leavers is in the order in which they left.
 	leavers []leaver `wire:"670"`
+	// billing is nil until its homes' meters are read.
+	billing *billing `wire:"1240,since5"`
 }
 
 // soundState is what had been learned when the meter's level was last ordinary.
@@ -259,15 +261,15 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	if !t.meter.teaches(now) {
 		swing *= 2 // it is not known where in its swing the load is now
 	}
-	unproven := t.unproven(d)
+	unproven, lag := t.unproven(d), t.lag()
 	doubted := t.meterDoubted() || t.zone.checks.Trust != intake.Trusted
 	for block := range view.Other {
 		middle := middleOf(c.start, block)
 		usual := t.usualLoad(middle, c.outdoor[block])
-		view.Other[block], view.Hidden[block] = protocol.Watts(usual+d.total()), protocol.Watts(unproven)
+		view.Other[block], view.Hidden[block] = protocol.Watts(usual+lag.risen+d.total()), protocol.Watts(unproven)
 		// A surge may not end as expected, and a lull may end at once.
 		doubt := (surge - d.surge - min(d.passing, 0)) / 2
-		variance := t.variance[t.hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt
+		variance := t.variance[t.hourOf(middle)] + swing + commonError*commonError*usual*usual + doubt*doubt + lag.variance(t, middle, usual)
 		view.Error[block] = protocol.Watts(math.Sqrt(float64(variance)))
 		if doubted {
 			view.Allowance[block] = protocol.Watts(t.meterAllowance(sqrt(variance-doubt*doubt)) + t.weatherAllowance(middle))

@@ -30,6 +30,10 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 		if t.importedUntil != 0 || t.history.Trust != intake.Trusted {
 			describe(&t.history, schema.SourceHistory, t.id, t.id, t.historyCost(now))
 		}
+		if t.billing != nil {
+			standing := t.housesStanding(now.Minute())
+			describe(&standing, schema.SourceHouses, t.id, t.id, t.historyCost(now))
+		}
 		for _, slot := range t.slots {
 			if d := &m.devices[slot]; d.standing.Trust != intake.Trusted {
 				view := d.standing.Describe(schema.SourceDevice, d.id, protocol.Watts(d.cost()))

@@ -46,6 +46,8 @@ type sectionMemory struct {
 	// covered is the mean load that a battery sees, and bursts the mean of what lies above its own home's. Both are shares of perHome.
 	covered mean `wire:"121"`
 	bursts  mean `wire:"122"`
+	// checks is in order of event, and never changed in place.
+	checks []HouseCheck `wire:"1240,since5"`
 }
 
 func (s *section) zone(name string) *zone {

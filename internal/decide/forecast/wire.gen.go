@@ -9,9 +9,11 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(HouseCheck),
 		new(Saved),
 		new(anchor),
 		new(applianceMemory),
+		new(billing),
 		new(blockOfLoad),
 		new(calibration),
 		new(car),
@@ -68,6 +70,87 @@ func WireMessages() []wire.Message {
 		new(weekdays),
 		new(zoneMemory),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *HouseCheck) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Generation != 0 {
+		w.Uint(2, uint64(m.Generation))
+	}
+	if m.Homes != 0 {
+		w.Int(3, int64(m.Homes))
+	}
+	if m.Read != 0 {
+		w.Int(4, int64(m.Read))
+	}
+	if len(m.Baseline) > 0 {
+		at := w.Begin(5)
+		for i := range m.Baseline {
+			w.PutFloat32(float32(m.Baseline[i]))
+		}
+		w.End(at)
+	}
+	if len(m.Metered) > 0 {
+		at := w.Begin(6)
+		for i := range m.Metered {
+			w.PutFloat32(float32(m.Metered[i]))
+		}
+		w.End(at)
+	}
+	if len(m.Misses) > 0 {
+		at := w.Begin(7)
+		for i := range m.Misses {
+			w.PutFloat32(float32(m.Misses[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *HouseCheck) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadUint(r, &m.Generation)
+		case 3:
+			wire.ReadInt(r, &m.Homes)
+		case 4:
+			wire.ReadInt(r, &m.Read)
+		case 5:
+			rows := wire.Extend(&m.Baseline, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 6:
+			rows := wire.Extend(&m.Metered, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 7:
+			rows := wire.Extend(&m.Misses, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *HouseCheck) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Generation)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Read)
+	wire.Zero(&m.Baseline)
+	wire.Zero(&m.Metered)
+	wire.Zero(&m.Misses)
 }
 
 // WriteWire is for package wire.
@@ -196,6 +279,84 @@ func (m *applianceMemory) ClearWire() {
 	wire.Zero(&m.car)
 	wire.Zero(&m.followed)
 	wire.Zero(&m.drawn)
+}
+
+// WriteWire is for package wire.
+func (m *billing) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.sums.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.taught) > 0 {
+		at := w.Begin(2)
+		for i := range m.taught {
+			step := m.taught[i]
+			if i > 0 {
+				step -= m.taught[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
+	if m.taughtFrom != 0 {
+		w.Int(3, int64(m.taughtFrom))
+	}
+	if m.newest != 0 {
+		w.Int(4, int64(m.newest))
+	}
+	if m.read != 0 {
+		w.Float32(5, float32(m.read))
+	}
+	if m.homes != 0 {
+		w.Float32(6, float32(m.homes))
+	}
+	if m.summedAt != 0 {
+		w.Int(7, int64(m.summedAt))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *billing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.sums.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			rows := wire.Extend(&m.taught, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
+		case 3:
+			wire.ReadInt(r, &m.taughtFrom)
+		case 4:
+			wire.ReadInt(r, &m.newest)
+		case 5:
+			wire.ReadFloat32(r, &m.read)
+		case 6:
+			wire.ReadFloat32(r, &m.homes)
+		case 7:
+			wire.ReadInt(r, &m.summedAt)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *billing) ClearWire() {
+	m.sums.ClearWire()
+	wire.Zero(&m.taught)
+	wire.Zero(&m.taughtFrom)
+	wire.Zero(&m.newest)
+	wire.Zero(&m.read)
+	wire.Zero(&m.homes)
+	wire.Zero(&m.summedAt)
 }
 
 // WriteWire is for package wire.
@@ -3058,6 +3219,16 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 		m.bursts.WriteWire(w)
 		w.Leave(122, at)
 	}
+	if w.Has(5) {
+		if len(m.checks) > 0 {
+			for i := range m.checks {
+				at := w.Begin(1240)
+				m.checks[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3177,6 +3348,11 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.bursts.ReadWire(r)
 			r.Leave(end)
+		case 1240:
+			next := wire.Next(r, &m.checks)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3194,6 +3370,7 @@ func (m *sectionMemory) ClearWire() {
 	m.calibration.ClearWire()
 	m.covered.ClearWire()
 	m.bursts.ClearWire()
+	wire.Zero(&m.checks)
 }
 
 // WriteWire is for package wire.
@@ -3757,6 +3934,13 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(5) {
+		if m.billing != nil {
+			at := w.Begin(1240)
+			m.billing.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3876,6 +4060,11 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1240:
+			wire.New(&m.billing)
+			end := r.Enter()
+			m.billing.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3902,6 +4091,7 @@ func (m *transformerMemory) ClearWire() {
 	wire.Zero(&m.gains)
 	wire.Zero(&m.cuts)
 	wire.Zero(&m.leavers)
+	wire.Zero(&m.billing)
 }
 
 // WriteWire is for package wire.

@@ -3,7 +3,7 @@ package intake
 import "fmt"
 
 // Reason says why a source or a reading is doubted. Its number is stored, so a new one goes at the end of its list.
-// Meters have the numbers from 1, weather those from 40, and devices those from 80.
+// Meters have the numbers from 1, weather those from 40, devices those from 80, and billing meters those from 160.
 type Reason uint8
 
 // Sound means that nothing is wrong.
@@ -13,7 +13,7 @@ const Sound Reason = 0
 type wording struct{ code, sentence string }
 
 func (r Reason) wording() wording {
-	for _, kind := range [...]map[Reason]wording{meterReasons, weatherReasons, deviceReasons} {
+	for _, kind := range [...]map[Reason]wording{meterReasons, weatherReasons, deviceReasons, houseReasons} {
 		if w, found := kind[r]; found {
 			return w
 		}

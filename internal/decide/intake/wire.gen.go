@@ -9,6 +9,7 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Billing),
 		new(Counter),
 		new(Energy),
 		new(Finding),
@@ -19,11 +20,103 @@ func WireMessages() []wire.Message {
 		new(fall),
 		new(fingerprint),
 		new(gain),
+		new(houseHour),
+		new(houseMeter),
 		new(lag),
 		new(multiplier),
 		new(repeat),
 		new(streak),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Billing) WriteWire(w *wire.Writer) {
+	if m.until != 0 {
+		w.Int(1, int64(m.until))
+	}
+	if len(m.hours) > 0 {
+		at := w.Begin(2)
+		{
+			at := w.Begin(1)
+			for i := range m.hours {
+				step := m.hours[i].wattMinutes
+				if i > 0 {
+					step -= m.hours[i-1].wattMinutes
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.hours {
+				step := m.hours[i].minutes
+				if i > 0 {
+					step -= m.hours[i-1].minutes
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if len(m.meters) > 0 {
+		for i := range m.meters {
+			at := w.Begin(3)
+			m.meters[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Billing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.until)
+		case 2:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].wattMinutes)
+						if i > 0 {
+							rows[i].wattMinutes += rows[i-1].wattMinutes
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].minutes)
+						if i > 0 {
+							rows[i].minutes += rows[i-1].minutes
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.meters)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Billing) ClearWire() {
+	wire.Zero(&m.until)
+	wire.Zero(&m.hours)
+	wire.Zero(&m.meters)
 }
 
 // WriteWire is for package wire.
@@ -650,6 +743,98 @@ func (m *gain) ClearWire() {
 	wire.Zero(&m.xx)
 	wire.Zero(&m.xy)
 	wire.Zero(&m.yy)
+}
+
+// WriteWire is for package wire.
+func (m *houseHour) WriteWire(w *wire.Writer) {
+	if m.wattMinutes != 0 {
+		w.Int(1, int64(m.wattMinutes))
+	}
+	if m.minutes != 0 {
+		w.Int(2, int64(m.minutes))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *houseHour) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.wattMinutes)
+		case 2:
+			wire.ReadInt(r, &m.minutes)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *houseHour) ClearWire() {
+	wire.Zero(&m.wattMinutes)
+	wire.Zero(&m.minutes)
+}
+
+// WriteWire is for package wire.
+func (m *houseMeter) WriteWire(w *wire.Writer) {
+	if m.id != 0 {
+		w.Uint(1, uint64(m.id))
+	}
+	if m.home != 0 {
+		w.Uint(2, uint64(m.home))
+	}
+	if m.exported {
+		w.Bool(3, bool(m.exported))
+	}
+	if m.size != 0 {
+		w.Float32(4, float32(m.size))
+	}
+	if m.minutes != 0 {
+		w.Int(5, int64(m.minutes))
+	}
+	if len(m.counted) > 0 {
+		for i := range m.counted {
+			at := w.Begin(6)
+			m.counted[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *houseMeter) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.id)
+		case 2:
+			wire.ReadUint(r, &m.home)
+		case 3:
+			wire.ReadBool(r, &m.exported)
+		case 4:
+			wire.ReadFloat32(r, &m.size)
+		case 5:
+			wire.ReadInt(r, &m.minutes)
+		case 6:
+			next := wire.Next(r, &m.counted)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *houseMeter) ClearWire() {
+	wire.Zero(&m.id)
+	wire.Zero(&m.home)
+	wire.Zero(&m.exported)
+	wire.Zero(&m.size)
+	wire.Zero(&m.minutes)
+	wire.Zero(&m.counted)
 }
 
 // WriteWire is for package wire.

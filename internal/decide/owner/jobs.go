@@ -37,7 +37,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 			o.watchLimit(reading)
 		}
 		o.reply(r.ID, Reply{Unused: o.models.ObserveMeters(now, r.Readings).List}, nil)
-	case r.DryRun:
+	case r.DryRun && r.Houses == nil:
 		o.reply(r.ID, Reply{Unused: o.models.CheckHistory(now, r.History).List}, nil)
 	case r.Change != nil: // the coordinator bounds these, and no other work may crowd them out
 		o.change(r.ID, r.Change)
@@ -55,6 +55,8 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r.Reserve})
 	case r.Preview != nil:
 		o.previews = append(o.previews, o.preview(r))
+	case r.Houses != nil:
+		o.learnHouses(r)
 	default:
 		o.learnHistory(r.ID, r.History)
 	}

@@ -76,6 +76,7 @@ func (o *Owner) learnMinute() {
 		for _, s := range o.sections {
 			s.routineDue = s.routineDue || o.elapsed(s.savedAt, saveEvery)
 			s.modelsDue = s.modelsDue || first || s.savedAt == 0 || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved()
+			s.modelsDue = s.modelsDue || s.housesUnsaved && o.elapsed(s.stored().KeptAt, housesEvery)
 			s.totalsDue = s.totalsDue || s.totalsAged()
 		}
 	}
@@ -107,6 +108,7 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].ac
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
+	s.housesUnsaved = false
 	s.savedAt, s.modelsDue, s.routineDue, s.joined = s.owner.now.Minute().Start(), false, false, false
 	for _, other := range s.owner.sections {
 		if other.joined { // this save may drop the last copy of what that one has taken over
@@ -141,18 +143,26 @@ func (o *Owner) pastEvents() (spans []forecast.Span) {
 // learnHistory answers once the models of every section that learned something are committed.
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
 	unused := o.models.LearnHistory(o.now, history, o.pastEvents()).List
+	o.replyOnceSaved(id, Reply{Unused: unused}, o.taught(len(history), func(i int) string { return history[i].Transformer }))
+}
+
+// taught notes that so many transformers have learned something, and returns their sections.
+func (o *Owner) taught(count int, transformer func(int) string) (sections []*section) {
 	o.forecasts++
 	o.views.Forget() // whoever corrects a history looks at the result next
-	var sections []*section
-	for i := range history {
-		if t, ok := o.state.FindTransformer(history[i].Transformer); ok {
+	for i := range count {
+		if t, ok := o.state.FindTransformer(transformer(i)); ok {
 			if s := o.sections[o.state.Transformers[t].Section]; !slices.Contains(sections, s) {
 				sections = append(sections, s)
 			}
 		}
 	}
+	return sections
+}
+
+func (o *Owner) replyOnceSaved(id uint64, reply Reply, sections []*section) {
 	if len(sections) == 0 {
-		o.reply(id, Reply{}, nil)
+		o.reply(id, reply, nil)
 	}
 	var failure error
 	left := len(sections)
@@ -160,7 +170,7 @@ func (o *Owner) learnHistory(id uint64, history []grid.History) {
 		s.save(func(result *shard.Result) {
 			failure = errors.Join(failure, result.Err)
 			if left--; left == 0 {
-				o.reply(id, Reply{Unused: unused}, failure)
+				o.reply(id, reply, failure)
 			}
 		})
 	}

@@ -35,6 +35,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Archived = o.archived(q.Settlement)
 	case q.Settled != 0:
 		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.lastPlan), o.archived(q.Settled)
+	case q.HouseChecks != 0:
+		view.HouseChecks, view.Archived = o.houseChecks(q.HouseChecks), o.archived(q.HouseChecks)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
 	case q.Emigrants:

@@ -41,6 +41,9 @@ type Request struct {
 	NextEvent protocol.EventID `wire:"802,since5"`
 	// Estimate goes with the Preview of a call.
 	Estimate *Estimate `wire:"1060,since5"`
+	// Houses are billing meters' readings. DryRun may go with them, or else Lasting, which has them committed before the reply. That has Unused.
+	Houses  []grid.Street `wire:"1240,since5"`
+	Lasting bool          `wire:"1241,since5"`
 }
 
 // Revised names a revision of an event's order.
@@ -95,6 +98,8 @@ type Query struct {
 	Heating *string
 	// Settled names an event, whose settlement is added up.
 	Settled protocol.EventID `json:",omitempty"`
+	// HouseChecks names an event, to compare with billing meters.
+	HouseChecks protocol.EventID `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
 	Balance protocol.EventID `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
@@ -128,6 +133,7 @@ type View struct {
 	Quality      *views.Quality       `json:",omitempty"`
 	Overloads    *schema.Overloads    `json:",omitempty"`
 	Wear         *UnfiledWear         `json:",omitempty"`
+	HouseChecks  []HouseCheck         `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

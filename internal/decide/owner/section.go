@@ -13,6 +13,9 @@ import (
 
 // section is the soft side of a section, and the planner's window on it.
 type section struct {
+	// housesUnsaved says that billing meters have been read since its models were last committed.
+	housesUnsaved bool
+
 	owner   *Owner
 	index   int32
 	members []int32 // its transformers

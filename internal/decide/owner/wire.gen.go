@@ -295,6 +295,21 @@ func (m *Request) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(5) {
+		if len(m.Houses) > 0 {
+			for i := range m.Houses {
+				at := w.Begin(1240)
+				m.Houses[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
+		if m.Lasting {
+			w.Bool(1241, bool(m.Lasting))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -347,6 +362,13 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Estimate.ReadWire(r)
 			r.Leave(end)
+		case 1240:
+			next := wire.Next(r, &m.Houses)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 1241:
+			wire.ReadBool(r, &m.Lasting)
 		default:
 			r.Skip()
 		}
@@ -368,6 +390,8 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.Quoted)
 	wire.Zero(&m.NextEvent)
 	wire.Zero(&m.Estimate)
+	wire.Zero(&m.Houses)
+	wire.Zero(&m.Lasting)
 }
 
 // WriteWire is for package wire.

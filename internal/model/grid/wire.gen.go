@@ -17,10 +17,12 @@ func WireMessages() []wire.Message {
 		new(History),
 		new(Home),
 		new(HomeRow),
+		new(HouseReadings),
 		new(MeterReading),
 		new(Route),
 		new(Rows),
 		new(Span),
+		new(Street),
 		new(Temperature),
 		new(Transformer),
 		new(TransformerRow),
@@ -518,6 +520,67 @@ func (m *HomeRow) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *HouseReadings) WriteWire(w *wire.Writer) {
+	if m.Meter != "" {
+		w.String(1, string(m.Meter))
+	}
+	if m.Home != "" {
+		w.String(2, string(m.Home))
+	}
+	if m.Exported {
+		w.Bool(3, bool(m.Exported))
+	}
+	if m.Start != 0 {
+		w.Int(4, int64(m.Start))
+	}
+	if m.Interval != 0 {
+		w.Int(5, int64(m.Interval))
+	}
+	if len(m.Load) > 0 {
+		at := w.Begin(6)
+		for i := range m.Load {
+			w.PutInt(int64(m.Load[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *HouseReadings) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Meter)
+		case 2:
+			wire.ReadString(r, &m.Home)
+		case 3:
+			wire.ReadBool(r, &m.Exported)
+		case 4:
+			wire.ReadInt(r, &m.Start)
+		case 5:
+			wire.ReadInt(r, &m.Interval)
+		case 6:
+			rows := wire.Extend(&m.Load, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *HouseReadings) ClearWire() {
+	wire.Zero(&m.Meter)
+	wire.Zero(&m.Home)
+	wire.Zero(&m.Exported)
+	wire.Zero(&m.Start)
+	wire.Zero(&m.Interval)
+	wire.Zero(&m.Load)
+}
+
+// WriteWire is for package wire.
 func (m *MeterReading) WriteWire(w *wire.Writer) {
 	if m.Transformer != "" {
 		w.String(1, string(m.Transformer))
@@ -677,6 +740,50 @@ func (m *Span) ReadWire(r *wire.Reader) {
 func (m *Span) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
+}
+
+// WriteWire is for package wire.
+func (m *Street) WriteWire(w *wire.Writer) {
+	if m.Transformer != "" {
+		w.String(1, string(m.Transformer))
+	}
+	if len(m.Meters) > 0 {
+		for i := range m.Meters {
+			at := w.Begin(2)
+			m.Meters[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.Overtaken {
+		w.Bool(3, bool(m.Overtaken))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Street) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Transformer)
+		case 2:
+			next := wire.Next(r, &m.Meters)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadBool(r, &m.Overtaken)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Street) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Meters)
+	wire.Zero(&m.Overtaken)
 }
 
 // WriteWire is for package wire.

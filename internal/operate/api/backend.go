@@ -60,6 +60,8 @@ type Fleet interface {
 	SetWeather(ctx context.Context, by string, weather []grid.Weather) error
 	// FeedMeters says which readings it did not use.
 	FeedMeters(ctx context.Context, readings []grid.MeterReading) ([]schema.Unused, error)
+	// TakeHouses says which billing meters' readings it did not use. It may change the slice.
+	TakeHouses(ctx context.Context, readings []grid.HouseReadings, as Intake) ([]schema.Unused, error)
 	// PastOverrides is the count from which promises start.
 	PastOverrides(ctx context.Context) (schema.PastOverrides, error)
 	SetPastOverrides(ctx context.Context, by string, past schema.PastOverrides) error
@@ -90,6 +92,7 @@ type Events interface {
 	EventStatus(ctx context.Context, id protocol.EventID) (schema.EventStatus, error)
 	EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
+	MeterCheck(ctx context.Context, id protocol.EventID) (schema.MeterCheck, error)
 	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
 	SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error)
 	Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error

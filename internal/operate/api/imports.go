@@ -43,6 +43,7 @@ func (u *upload) Resolve(ctx huma.Context) []error {
 
 func (s *service) routeImports() {
 	s.routeListings()
+	s.routeHouseMeters()
 	importing(s, operation("POST /v1/imports/fleet", schema.RoleAdmin, "import-fleet", "Add, update and remove transformers, homes and devices"),
 		fleetcsv.FleetTables, s.importFleet)
 	importing(s, operation("POST /v1/imports/history", schema.RoleAdmin, "import-history", "Import meter and device history"),
@@ -115,6 +116,8 @@ func (s *service) noteImport(ctx context.Context, tables []string, dryRun bool) 
 	switch {
 	case dryRun || slices.Contains(tables, schema.TableHomes):
 		return nil
+	case slices.Contains(tables, schema.TableHouseMeters):
+		return s.backend.Note(ctx, caller(ctx), "asked to import house meters")
 	case slices.Contains(tables, schema.TableMeterHistory):
 		return s.backend.Note(ctx, caller(ctx), "asked to import history")
 	}

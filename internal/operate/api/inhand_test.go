@@ -221,6 +221,10 @@ func (b *slowReads) Settlement(context.Context, protocol.EventID, func(schema.Se
 func (b *slowReads) SettlementTotal(context.Context, protocol.EventID) (none schema.SettlementTotal, _ error) {
 	return none, b.work()
 }
+
+func (b *slowReads) MeterCheck(context.Context, protocol.EventID) (none schema.MeterCheck, _ error) {
+	return none, b.work()
+}
 func (b *slowReads) Fleet(context.Context) (none schema.Fleet, _ error)          { return none, b.work() }
 func (b *slowReads) Homes(context.Context, func(schema.HomeRow) error) error     { return b.work() }
 func (b *slowReads) Devices(context.Context, func(schema.DeviceRow) error) error { return b.work() }

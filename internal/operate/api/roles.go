@@ -8,7 +8,7 @@ import (
 
 // narrowRoles lists the operations that each may use, besides any that its rank allows. A new route is closed to them until it is listed.
 var narrowRoles = map[schema.Role][]string{
-	schema.RoleFeeds:   {"me", "status", "feed-meters", "feed-weather", "import-weather"},
+	schema.RoleFeeds:   {"me", "status", "feed-meters", "feed-weather", "import-weather", "feed-house-meters", "import-house-meters"},
 	schema.RoleBackup:  {"me", "status", "backup", "backup-saved"},
 	schema.RoleBilling: {"set-programme", "remove-programme", "issue-statement"},
 	schema.RoleAgent: {

@@ -12,7 +12,7 @@ import (
 func TestANarrowRoleHasOnlyItsOwnRoutes(t *testing.T) {
 	r := newRig(t)
 	for role, own := range map[schema.Role][]string{
-		schema.RoleFeeds:   {"GET /v1/me", "GET /v1/status", "POST /v1/feeds/meters", "POST /v1/feeds/weather", "POST /v1/imports/weather"},
+		schema.RoleFeeds:   {"GET /v1/me", "GET /v1/status", "POST /v1/feeds/meters", "POST /v1/feeds/weather", "POST /v1/imports/weather", "POST /v1/feeds/house-meters", "POST /v1/imports/house-meters"},
 		schema.RoleBackup:  {"GET /v1/me", "GET /v1/status", "POST /v1/cluster/backup", "POST /v1/cluster/backup/saved"},
 		schema.RoleBilling: {"PUT /v1/programmes/{programme}", "DELETE /v1/programmes/{programme}", "POST /v1/statements"},
 		schema.RoleAgent: {

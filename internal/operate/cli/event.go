@@ -28,6 +28,7 @@ func newEventCommand() *cobra.Command {
 		onEvent(&cobra.Command{Use: "limits EVENT", Short: "Say why transformers gave less than asked"}, showLimits),
 		newWatchCommand(),
 		newReductionCommand(),
+		onEvent(&cobra.Command{Use: "check EVENT", Short: "Compare the report with house meters"}, showMeterCheck),
 		onEvent(&cobra.Command{Use: "settled EVENT", Short: "Add up the settlement, by feeder"}, showSettled),
 		exporting(onEvent(&cobra.Command{Use: "settlement EVENT", Short: "Export what each home gave, as CSV or JSON Lines"}, exportSettlement)),
 	)

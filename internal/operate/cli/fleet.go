@@ -24,6 +24,7 @@ func newFleetCommand() *cobra.Command {
 		newListCommand("devices", "List every device, as CSV that imports back unchanged", (*session).ExportDevices),
 		newImportCommand("import", "Add, update and remove transformers, homes and devices, all or nothing", fleetcsv.FleetTables, importFleet),
 		newImportCommand("import-history", "Import meter and device history", fleetcsv.HistoryTables, importReadings((*client.Client).ImportHistory)),
+		newImportCommand("import-house-meters", "Import billing meters' readings, of enrolled and other homes", fleetcsv.HouseTables, importReadings((*client.Client).ImportHouseMeters)),
 		newImportCommand("import-weather", "Import observed and forecast temperatures", []string{schema.TableWeather}, importReadings((*client.Client).ImportWeather)),
 		newPastOverridesCommand(),
 	)

@@ -14,7 +14,7 @@ func newQualityCommand() *cobra.Command {
 	command := timed(&cobra.Command{Use: "quality", Short: "List the meters, histories, forecasts and devices whose data is doubted"},
 		func(s *session, _ []string) error { return showQuality(s, query) })
 	scopeFlag(command, &query.Scope)
-	command.Flags().StringVar((*string)(&query.Kind), "kind", "", "list only meter, history, weather or device")
+	command.Flags().StringVar((*string)(&query.Kind), "kind", "", "list only meter, history, house_meters, weather or device")
 	command.Flags().IntVar(&query.Limit, "limit", 100, "how many to list, the costliest first")
 	return command
 }

@@ -41,6 +41,7 @@ declare namespace API {
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
   interface Feeder { homes: number; name: string; region?: string; transformers: number }
+  interface FeederCheck { error_kw: number; feeder: string; homes: number; homes_read: number; metered_kw: number; reported_kw: number; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
   interface FeederOverload { feeder: string; limit_kw: number; over_min: number; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
   interface FeederShare { feeder: string; limit_kw: number }
@@ -62,12 +63,13 @@ declare namespace API {
   interface HomeInForce { enrolled: boolean; medical: boolean; transformer_id: string }
   interface HomeRow { account_number?: string; floor_below_c: number; home_id: string; in_force: HomeInForce; medical: boolean; opt_outs?: OptOut[] | null; status: 'active' | 'removed'; transformer_id: string }
   interface HomeSeason { events: number; hours: number; programme: Programme }
+  interface HouseReadings { exported?: boolean; home?: string; interval_s: number; kwh: number[] | null; meter?: string; start: string; transformer?: string }
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; needs_confirming?: NeedsConfirming; notes?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; skipped_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
   interface Issue { from?: string; programme: string; shown_amount?: string; until: string }
   interface KeyStep { force?: boolean; key: 'authority' | 'devices'; step: 'begin' | 'switch' | 'back' | 'finish' }
   interface Keys { authority: 'steady' | 'trusting' | 'switched'; ca_pem: string; devices: 'steady' | 'switched'; devices_behind: number; devices_moved: number; nodes_behind?: string[] | null; some_behind?: string[] | null }
-  interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
+  interface KindQuality { cost_kw: number; kind: 'meter' | 'history' | 'house_meters' | 'weather' | 'device'; set_aside: number; suspect: number; trusted: number }
   interface Ledger { as_of: string; devices: DeviceState[] | null; events?: Event[] | null; forecast?: LedgerForecast[] | null; from: string; limits?: LedgerLimit[] | null; minutes: LedgerMinute[] | null; not_kept?: Gap[] | null; transformer: Transformer; until: string }
   interface LedgerForecast { from: string; load_kw: number; until: string }
   interface LedgerLimit { from: string; limit_kw: number }
@@ -76,6 +78,8 @@ declare namespace API {
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
   interface Matches { accounts?: string[] | null; homes: string[] | null; transformers: string[] | null }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; site?: string; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
+  interface MeterCheck { error_kw: number; event: number; feeders: FeederCheck[] | null; from: string; homes: number; homes_read: number; hours: MeterHour[] | null; message: string; metered_kw: number; reported_kw: number; until: string; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
+  interface MeterHour { at: string; baseline_kw: number; load_kw: number; metered_kw: number; reported_kw: number }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
@@ -125,7 +129,7 @@ declare namespace API {
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
   interface SignOn { ca_pem?: string; client_id?: string; client_secret?: string; groups_claim?: string; issuer?: string; name_claim?: string; roles?: GroupRole[] | null; scopes?: string; session_hours?: number; sessions?: Operator[] | null; version?: number }
   interface Site { gateways?: string[] | null; name: string; outlived: boolean; reason: string; servers?: string[] | null }
-  interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
+  interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'house_meters' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; until: string }
   interface StatementLine { account: string; amount: string; currency: string; events: number; homes: string[] | null; overrides: number; settled_kwh: number }
   interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }

@@ -16,7 +16,7 @@ func (r *Reader) Cost(size int64) int64 {
 	for _, ids := range r.lines {
 		names += int64(len(ids))
 	}
-	for _, all := range []*series{r.meters, r.devices, r.weather} {
+	for _, all := range []*series{r.meters, r.devices, r.weather, r.houses.series} {
 		names, packed, unpacked = names+int64(len(all.samples)), packed+int64(all.rows), max(unpacked, int64(all.longest))
 	}
 	cost := names*nameCost + packed*packedCost + (unpacked+int64(r.weather.rows))*unpackedCost

@@ -39,6 +39,9 @@ type Reader struct {
 	lines                    map[string]map[string]int // by table and id, the first line that named it
 	spellings                map[[2]string]string      // by column and loosely spelt name, the first spelling
 	meters, devices, weather *series
+	houses                   houseFiles
+	// spoilt, unless nil, takes the first fault of each id in place of faults.
+	spoilt map[string]schema.RowError
 }
 
 type columnKey struct{ table, column string }
@@ -55,6 +58,7 @@ func NewReader(options schema.ImportOptions) (*Reader, error) {
 		meters:    newSeries(schema.TableMeterHistory),
 		devices:   newSeries(schema.TableDeviceHistory),
 		weather:   newSeries(schema.TableWeather),
+		houses:    houseFiles{series: newSeries(schema.TableHouseMeters), channels: map[string]*channel{}, mapped: map[string]place{}},
 	}
 	var err error
 	if r.headers, err = parseAssignments("map", options.Map); err != nil {
@@ -138,6 +142,10 @@ func (r *Reader) Locate(faults []schema.RowError) {
 }
 
 func (r *Reader) fault(table string, line int, id, format string, args ...any) {
+	if r.spoilt != nil {
+		r.spoilt[id] = cmp.Or(r.spoilt[id], schema.RowError{Table: table, Line: line, ID: id, Message: fmt.Sprintf(format, args...)})
+		return
+	}
 	r.faulty++
 	if len(r.faults) < schema.MaxRowErrors {
 		r.faults = append(r.faults, schema.RowError{Table: table, Line: line, ID: id, Message: fmt.Sprintf(format, args...)})

@@ -68,16 +68,20 @@ func (all *series) add(id string, row *row, s sample) {
 		return
 	}
 	s.at, s.line = when.at, int32(row.line)
-	earlier := all.samples[id]
-	if earlier == nil {
-		earlier = new(packed)
-		all.samples[id] = earlier
-	}
 	if when.dayEnd != 0 && !all.starts {
 		all.dayEnds[when.at] = when.dayEnd
 	}
 	if when.other != 0 {
 		all.twice[s.line], all.zone = when.other, when.zone
+	}
+	all.put(id, s)
+}
+
+func (all *series) put(id string, s sample) {
+	earlier := all.samples[id]
+	if earlier == nil {
+		earlier = new(packed)
+		all.samples[id] = earlier
 	}
 	earlier.add(s)
 	all.rows, all.longest = all.rows+1, max(all.longest, earlier.count)

@@ -35,6 +35,8 @@ var tables = map[string]table{
 	schema.TableMeterHistory:  meterTable,
 	schema.TableDeviceHistory: deviceHistoryTable,
 	schema.TableWeather:       weatherTable,
+	schema.TableHouseMeters:   houseTable,
+	schema.TableMeterMap:      meterMapTable,
 }
 
 // Columns lists a table's columns.
@@ -118,6 +120,9 @@ func (r *Reader) findHeader(tableName string, table table, text *bufio.Reader) (
 		tableName, strings.Join(fewestMissing, ", "), closest.line, strings.Join(closest.cells, ", "), fewestMissing[0])
 }
 
+// standIns gives the column that will do in place of a required one.
+var standIns = map[string]string{"interval_end": "interval_start", "load_kw": "register_kwh"}
+
 func (r *Reader) missingColumns(tableName string, table table, cells []string) []string {
 	var missing []string
 	given := 0
@@ -133,7 +138,7 @@ func (r *Reader) missingColumns(tableName string, table table, cells []string) [
 			missing = append(missing, column)
 		case gives(column):
 			given++
-		case slices.Contains(table.required, column) && (column != "interval_end" || !gives("interval_start")):
+		case slices.Contains(table.required, column) && (!slices.Contains(table.columns, standIns[column]) || !gives(standIns[column])):
 			missing = append(missing, column)
 		}
 	}
@@ -172,10 +177,17 @@ func (r *Reader) positions(key columnKey, cells []string) []int {
 		}
 		return nil
 	}
+	if key == (columnKey{schema.TableHouseMeters, "load_kw"}) && dayColumns(cells) != nil {
+		return dayColumns(cells)[:1] // and not the day's total
+	}
 	if found := where(func(cell string) bool { return fold(cell) == fold(key.column) }); found != nil {
 		return found
 	}
-	return where(func(cell string) bool { return quantities[key.column].headedBy(cell) != "" })
+	found := where(func(cell string) bool { return quantities[key.column].headedBy(cell) != "" })
+	if found == nil && slices.Contains(HouseTables, key.table) {
+		return r.housePositions(key, cells)
+	}
+	return found
 }
 
 // fold makes "Rated (kW)" equal to "rated_kw".
@@ -206,6 +218,12 @@ var (
 func (r *Reader) layOut(tableName string, table table, header header) (*row, error) {
 	row := &row{reader: r, table: tableName, key: table.columns[0], separator: header.separator, times: r.times, sources: map[string]source{}}
 	used := make([]bool, len(header.cells))
+	if tableName == schema.TableHouseMeters {
+		r.houses.day = dayColumns(header.cells)
+		for _, position := range r.houses.day {
+			used[position] = true
+		}
+	}
 	for _, column := range table.columns {
 		key := columnKey{tableName, column}
 		source, heading := source{position: -1, unitAt: -1, fill: r.fills[key], cell: cellsByColumn[column], named: slices.Contains(nameColumns, column)}, ""

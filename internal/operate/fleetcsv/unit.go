@@ -53,6 +53,8 @@ var quantities = map[string]quantity{
 	"floor_below_c": {units: map[string]unit{"C": sameUnit, "F": {scale: 5.0 / 9}}, stems: []string{"floorbelow"}},
 	"load_kw":       {units: meteredUnits, stems: meteredStems, metered: true},
 	"power_kw":      {units: meteredUnits, stems: meteredStems, metered: true},
+	"export_kw":     {units: meteredUnits, stems: []string{"export"}, metered: true},
+	"register_kwh":  {units: energyUnits, stems: []string{"register", "registerread", "cumulative"}},
 	"indoor_c":      {units: temperatureUnits, stems: []string{"indoor", "indoortemp"}},
 	"temp_c":        {units: temperatureUnits, stems: []string{"temp", "temperature"}},
 }

@@ -136,6 +136,19 @@ func WriteHistory(histories []grid.History) Files {
 	return files
 }
 
+// WriteHouses returns a file that imports as the readings of meters that count what their homes drew.
+func WriteHouses(readings []grid.HouseReadings) Files {
+	files := Files{}
+	files.add(schema.TableHouseMeters, 6, func(write func(...string)) {
+		for _, r := range readings {
+			for i, load := range r.Load {
+				write(Text(r.Meter), Text(r.Home), Text(r.Transformer), stamp(r.Start+protocol.Minute(i+1)*r.Interval), decimal(load, 1000), decimal(r.Interval, 1))
+			}
+		}
+	})
+	return files
+}
+
 // WriteWeather returns a file that imports as zones.
 func WriteWeather(zones []grid.Weather) Files {
 	files := Files{}

@@ -122,6 +122,8 @@ export const eventStatus = id => call('GET', path`/events/${id}`);
 export const reduction = id => call('GET', path`/events/${id}/reduction`);
 /** @type {(id: number) => Promise<API.SettlementTotal>} */
 export const settlementTotal = id => call('GET', path`/events/${id}/settlement/total`);
+/** @type {(id: number) => Promise<API.MeterCheck>} */
+export const meterCheck = id => call('GET', path`/events/${id}/meter-check`);
 
 /** @type {(query: {feeder?: string, event?: string, limit: number}) => Promise<API.Transformer[]>} */
 export const transformers = ({ feeder = '', event = '', limit }) => call('GET', path`/transformers?feeder=${feeder}&event=${event}&limit=${limit}`);

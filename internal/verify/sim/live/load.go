@@ -64,11 +64,23 @@ func loadHistory(ctx context.Context, w *world.World, admin *client.Client) erro
 	for transformers := range slices.Chunk(w.Part(0, 1), transformersPerUpload) {
 		group.Go(func() error {
 			var histories []grid.History
+			var houses []grid.HouseReadings
 			for _, t := range transformers {
 				histories = append(histories, latest(w.History(t), intervals))
+				for _, r := range w.HouseHistory(t) {
+					drop := max(len(r.Load)-intervals, 0)
+					r.Start, r.Load = r.Start+protocol.Minute(drop)*r.Interval, r.Load[drop:]
+					houses = append(houses, r)
+				}
 			}
 			if _, err := admin.ImportHistory(ctx, fleetcsv.WriteHistory(histories), schema.ImportOptions{}); err != nil {
 				return fmt.Errorf("loading history: %w", err)
+			}
+			if len(houses) == 0 {
+				return nil
+			}
+			if _, err := admin.ImportHouseMeters(ctx, fleetcsv.WriteHouses(houses), schema.ImportOptions{}); err != nil {
+				return fmt.Errorf("loading house meters: %w", err)
 			}
 			return nil
 		})

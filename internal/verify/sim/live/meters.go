@@ -19,10 +19,11 @@ const (
 	maxFeed = 5000
 )
 
-// meterFeed is the utility's metering system. Readings that no server takes are lost.
+// meterFeed is the utility's metering system. Transformers' readings that no server takes are lost, and billing meters' are sent again.
 type meterFeed struct {
 	mu      sync.Mutex
 	waiting []schema.MeterReading
+	houses  []grid.HouseReadings
 }
 
 func (f *meterFeed) add(readings []grid.MeterReading) {
@@ -52,6 +53,35 @@ func (f *meterFeed) run(ctx context.Context, profile client.Config, server strin
 				break
 			}
 		}
+		f.sendHouses(ctx, api)
+	}
+}
+
+func (f *meterFeed) addHouses(readings []grid.HouseReadings) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.houses = append(f.houses, readings...)
+}
+
+// sendHouses sends one batch, so that the transformers' meters never wait long.
+func (f *meterFeed) sendHouses(ctx context.Context, api *client.Client) {
+	f.mu.Lock()
+	due := f.houses[:min(len(f.houses), maxFeed)]
+	f.mu.Unlock()
+	if len(due) == 0 {
+		return
+	}
+	batch := make([]schema.HouseReadings, len(due))
+	for i, r := range due {
+		batch[i] = schema.HouseReadings{Meter: r.Meter, Home: r.Home, Transformer: r.Transformer, Start: r.Start.Start().Time(), IntervalS: 60 * int(r.Interval)}
+		for _, load := range r.Load {
+			batch[i].KWh = append(batch[i].KWh, new(load.KW()*float64(r.Interval)/60))
+		}
+	}
+	if _, err := api.FeedHouseMeters(ctx, batch); err == nil {
+		f.mu.Lock()
+		f.houses = f.houses[len(due):]
+		f.mu.Unlock()
 	}
 }
 

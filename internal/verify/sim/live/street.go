@@ -232,3 +232,8 @@ func (s *street) Connection(_ protocol.Instant, of world.Port, change world.Chan
 func (s *street) Meters(_ protocol.Instant, readings []grid.MeterReading) {
 	s.part.meters.add(readings)
 }
+
+// HouseMeters implements world.BillingNetwork.
+func (s *street) HouseMeters(_ protocol.Instant, readings []grid.HouseReadings) {
+	s.part.meters.addHouses(readings)
+}

@@ -80,10 +80,17 @@ type Grid struct {
 
 // Meters describes the transformers' meters.
 type Meters struct {
-	IntervalS  float64 `key:"interval_s" range:"1,86400"`
-	LagS       Number  `key:"lag_s" range:"0,604800"`
-	NoisePct   Number  `key:"noise_pct" range:"0,100"`
-	MissingPct float64 `key:"pct_of_transformers_without_meter" range:"0,100"`
+	IntervalS  float64      `key:"interval_s" range:"1,86400"`
+	LagS       Number       `key:"lag_s" range:"0,604800"`
+	NoisePct   Number       `key:"noise_pct" range:"0,100"`
+	MissingPct float64      `key:"pct_of_transformers_without_meter" range:"0,100"`
+	Houses     *HouseMeters `key:"house_meters"`
+}
+
+// HouseMeters gives every home, enrolled or not, a billing meter.
+type HouseMeters struct {
+	IntervalS float64 `key:"interval_s" required:"true" range:"1,86400"`
+	LagS      float64 `key:"lag_s" range:"0,2592000"`
 }
 
 // Feeder describes one feeder, or several alike.

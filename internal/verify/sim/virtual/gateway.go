@@ -59,6 +59,16 @@ func (g *gateway) Meters(now protocol.Instant, readings []grid.MeterReading) {
 	}
 }
 
+// HouseMeters implements world.BillingNetwork. What no owner takes is sent again with the next.
+func (g *gateway) HouseMeters(now protocol.Instant, readings []grid.HouseReadings) {
+	for _, h := range g.shards {
+		h.now, h.unbilled = now, append(h.unbilled, readings...)
+		if h.hosted.HouseMeters(grid.Streets(h.unbilled)) {
+			h.unbilled, h.poked = nil, true
+		}
+	}
+}
+
 // Connection implements world.Network. An owner knows of a device only through its reports.
 func (g *gateway) Connection(protocol.Instant, world.Port, world.Change) {}
 

@@ -168,6 +168,11 @@ func (p *product) finish(ctx context.Context, run *judge.Run) error {
 				p.options.Reported(report)
 			}
 		}
+		for i := 0; i < len(run.Final) && p.options.Checked != nil && err == nil; i++ {
+			var check schema.MeterCheck
+			check, err = p.backend.MeterCheck(ctx, run.Final[i].ID)
+			p.options.Checked(check)
+		}
 		return err
 	})
 }

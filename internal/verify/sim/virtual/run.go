@@ -51,6 +51,8 @@ type Options struct {
 	Simulated func(rank owner.Rank, devices int)
 	// Reported, if not nil, is given each event's reduction report as the run ends.
 	Reported func(schema.Reduction)
+	// Checked, if not nil, is given what house meters show of each event as the run ends.
+	Checked func(schema.MeterCheck)
 }
 
 // strategy is whatever answers the operator and talks to the devices.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/verify/sim/operator"
 	"northmere.example/rebound/internal/verify/sim/world"
@@ -98,13 +99,18 @@ func (p *product) loadHistory(ctx context.Context, byShard [][]int) error {
 			return nil
 		}
 		slices.Sort(batch)
-		histories := make([]grid.History, len(batch))
+		histories, houses := make([]grid.History, len(batch)), make([][]grid.HouseReadings, len(batch))
 		inParallel(batch, func(t int) {
 			at, _ := slices.BinarySearch(batch, t)
-			histories[at] = p.world.History(t)
+			histories[at], houses[at] = p.world.History(t), p.world.HouseHistory(t)
 		})
 		if _, err := p.backend.ImportHistory(ctx, operator.Name, grid.HistoriesOf(histories), false); err != nil {
 			return err
+		}
+		if readings := slices.Concat(houses...); len(readings) > 0 {
+			if _, err := p.backend.TakeHouses(ctx, readings, api.Imported); err != nil {
+				return err
+			}
 		}
 	}
 }

@@ -20,6 +20,9 @@ const holdFor = 10 * protocol.Second
 
 // shardSeat is one shard's surroundings in its cell: its clock, its log and its way to devices.
 type shardSeat struct {
+	// unbilled has the billing meters' readings that wait for an owner.
+	unbilled []grid.HouseReadings
+
 	number  grid.Shard
 	hosted  *host.Shard
 	state   *shard.State

@@ -61,6 +61,7 @@ type Partition struct {
 	report        protocol.Report // the one being made
 	readings      timed.Queue[grid.MeterReading]
 	batch         []grid.MeterReading
+	collections   timed.Queue[[]grid.HouseReadings]
 
 	sites    []site
 	nodes    []node // by port
@@ -124,7 +125,7 @@ func (p *Partition) Connected(port Port) bool { return p.nodes[port].up }
 
 // Next returns when the partition next has something to do, or timed.Never if that is not before the run's end.
 func (p *Partition) Next() protocol.Instant {
-	if next := min(p.nextTick, p.events.Next(), p.reports.next, p.readings.Next()); next < p.world.End {
+	if next := min(p.nextTick, p.events.Next(), p.reports.next, p.readings.Next(), p.collections.Next()); next < p.world.End {
 		return next
 	}
 	return timed.Never
@@ -145,6 +146,8 @@ func (p *Partition) Advance(to protocol.Instant) {
 			e.do(p, &p.nodes[e.port], &e)
 		case p.reports.next:
 			p.turnWheel()
+		case p.collections.Next():
+			p.sendCollections(p.now)
 		default:
 			p.sendReadings(next)
 		}

@@ -17,6 +17,7 @@ type site struct {
 	homes     []home
 	neighbors []neighbor
 	meter     *meter // nil if it has none
+	billing   []billingMeter
 
 	outageUntil protocol.Instant
 	mains       tickSet // the ticks of this minute that had power
@@ -51,6 +52,7 @@ func (p *Partition) startSite(s *site, t int, homes []home, rooms *[]room) {
 	for _, traits := range w.neighborsOn(t) {
 		s.neighbors = append(s.neighbors, neighbor{w.newPlainHome(traits, 0, tick, &c), newTwins(traits, &c)})
 	}
+	p.startBilling(s)
 }
 
 // stepSite runs a transformer's homes through the tick that begins now.
@@ -65,11 +67,11 @@ func (p *Partition) stepSite(s *site) {
 	}
 	var load int64
 	for i := range s.homes {
-		load += int64(p.stepHome(&s.homes[i], s, position, mains))
+		load += s.bill(i, p.stepHome(&s.homes[i], s, position, mains))
 	}
 	s.enrolled += load
 	for i := range s.neighbors {
-		load += int64(s.neighbors[i].stepTick(p.now.Sub(p.world.Start), mains))
+		load += s.bill(len(s.homes)+i, s.neighbors[i].stepTick(p.now.Sub(p.world.Start), mains))
 	}
 	s.wattTicks += load
 	if s.meter != nil {
@@ -77,6 +79,7 @@ func (p *Partition) stepSite(s *site) {
 	}
 	if position == ticksPerMinute-1 {
 		p.endMinute(s)
+		p.readBilling(s)
 	}
 }
 

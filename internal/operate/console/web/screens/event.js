@@ -7,6 +7,7 @@ import { clock, count, inOneUnit, length, minuteMs, moment, number, percent, per
 import { now } from '../session.js';
 import { ago, control, empty, heading, link, panel, table, tile } from '../widgets.js';
 import { cancel, changeName, confirmEvent, move } from './changes.js';
+import { meterCheckPanel } from './metercheck.js';
 import { amend } from './peaks.js';
 import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
 import { settlementPanel } from './settlement.js';
@@ -48,6 +49,7 @@ export async function event(_, id) {
     h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
     isMeasured(event, reduction) && settlementPanel(event),
+    isMeasured(event, reduction) && !open && meterCheckPanel(event),
   ];
 }
 

@@ -8,7 +8,7 @@ import { pastOverridesPanel } from './pastoverrides.js';
 import { incomplete } from './shared.js';
 
 const most = 100;
-const kinds = { meter: 'Meters', history: 'Meter histories', weather: 'Weather zones', device: 'Devices' };
+const kinds = { meter: 'Meters', history: 'Meter histories', house_meters: 'Streets’ house meters', weather: 'Weather zones', device: 'Devices' };
 
 /** @param {API.KindQuality} k */
 function kindTile(k) {
@@ -34,7 +34,7 @@ export async function quality(query) {
       field('Feeder', select('scope', [['', 'All'], ...feeders], scope)),
       h('button', {}, 'Show')),
     panel((view.sources ?? []).length < most ? 'Doubted sources' : `The costliest ${most}`, '', table(view.sources, {
-      Kind: s => s.kind,
+      Kind: s => words(s.kind),
       Source: sourceLink,
       Feeder: s => s.feeder ?? '–',
       State: s => badge(words(s.state), s.state === 'set_aside' ? 'critical' : 'warning'),

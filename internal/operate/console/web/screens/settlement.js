@@ -8,28 +8,35 @@ import { ago, empty, explain, exportButtons, facts, panel, table } from '../widg
 /** Adding up every home of a large event is costly. So the screen does not wait for it, and asks again only after this many times as long as it took. */
 const restFactor = 30;
 
-/** @type {{event: number, dueAt: number, total?: API.SettlementTotal, problem?: string}} */
-let latest = { event: 0, dueAt: 0 };
-
-/** @param {number} event */
-function totalOf(event) {
-  if (latest.event !== event) latest = { event, dueAt: 0 };
-  const [mine, began] = [latest, performance.now()];
-  if (began >= mine.dueAt) {
-    mine.dueAt = Infinity;
-    api.settlementTotal(event)
-      .then(total => Object.assign(mine, { total, problem: '' }), error => { mine.problem = explain(error); })
-      .then(() => { mine.dueAt = began + Math.min(restFactor * (performance.now() - began), minuteMs); });
-  }
-  return mine;
+/**
+ * Returns what gives the last answer about an event, and asks again when that is due.
+ * @template T
+ * @param {(event: number) => Promise<T>} ask
+ */
+export function atLeisure(ask) {
+  /** @type {{event: number, dueAt: number, value?: T, problem?: string}} */
+  let latest = { event: 0, dueAt: 0 };
+  return (/** @type {number} */ event) => {
+    if (latest.event !== event) latest = { event, dueAt: 0 };
+    const [mine, began] = [latest, performance.now()];
+    if (began >= mine.dueAt) {
+      mine.dueAt = Infinity;
+      ask(event)
+        .then(value => Object.assign(mine, { value, problem: '' }), error => { mine.problem = explain(error); })
+        .then(() => { mine.dueAt = began + Math.min(restFactor * (performance.now() - began), minuteMs); });
+    }
+    return mine;
+  };
 }
+
+const totalOf = atLeisure(api.settlementTotal);
 
 /** @param {number} value */
 const kwh = value => `${number(value, 1)} kWh`;
 
 /** @param {API.Event} event one whose cut has been measured */
 export function settlementPanel({ id }) {
-  const { total, problem } = totalOf(id);
+  const { value: total, problem } = totalOf(id);
   return panel('Settlement', [total && h('span', {}, 'added up ', ago(total.as_of)), ...exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`)],
     h('p.problem', {}, problem),
     !total ? empty('Not added up yet.') : h('div.columns.even.settlement', {},

@@ -1,0 +1,260 @@
+package intake
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math"
+	"math/bits"
+	"slices"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// HouseHours is how many hours of billing meters' sums are kept.
+const HouseHours = grid.HouseDays * hoursPerDay
+
+// Billing adds up the billing meters behind one transformer, by the hour. It keeps no reading, but only which minutes of each meter
+// it has counted. So readings may come in any order and any batches, and more than once. The zero value has none.
+type Billing struct {
+	// hours ends at until. It is empty or has HouseHours.
+	until  protocol.Minute `wire:"1"`
+	hours  []houseHour     `wire:"2,columns,delta"`
+	meters []houseMeter    `wire:"3"`
+}
+
+type houseHour struct {
+	wattMinutes int64 `wire:"1"`
+	minutes     int32 `wire:"2"` // of all meters
+}
+
+type houseMeter struct {
+	// These are hashes of its id and its home's. They are equal if it has only one of those.
+	id       uint32 `wire:"1"`
+	home     uint32 `wire:"2"`
+	exported bool   `wire:"3"`
+	// size is the mean of the watts that pass it either way, over about so many minutes.
+	size    float32 `wire:"4"`
+	minutes int32   `wire:"5"`
+	// counted is in order, with a gap between any two.
+	counted []grid.Span `wire:"6"`
+}
+
+func hashOf(id string) uint32 {
+	h := fnv.New32a()
+	h.Write([]byte(id))
+	return h.Sum32()
+}
+
+// Start returns when the first of the hours begins.
+func (h *Billing) Start() protocol.Minute { return h.until - HouseHours*60 }
+
+// Clone returns a copy that shares nothing that Add changes.
+func (h *Billing) Clone() *Billing {
+	return &Billing{h.until, slices.Clone(h.hours), slices.Clone(h.meters)}
+}
+
+// reach makes the hours end with the one that holds now, and forgets the meters that have nothing in them.
+func (h *Billing) reach(now protocol.Minute) {
+	until := now - now%60 + 60
+	if until == h.until && len(h.hours) == HouseHours {
+		return
+	}
+	hours, shift := make([]houseHour, HouseHours), int(until-h.until)/60
+	for i := max(-shift, 0); i < min(HouseHours, len(h.hours)-shift); i++ {
+		hours[i] = h.hours[i+shift]
+	}
+	h.hours, h.until = hours, until
+	var counted minuteSet
+	for i := range h.meters {
+		counted.fill(h.meters[i].counted, h.Start())
+		h.meters[i].counted = counted.spans(h.Start())
+	}
+	h.meters = slices.DeleteFunc(h.meters, func(m houseMeter) bool { return len(m.counted) == 0 })
+}
+
+// meterOf returns the place of some readings' meter. One file may name it and the next only its home.
+func (h *Billing) meterOf(r *grid.HouseReadings) int {
+	given := houseMeter{id: hashOf(r.Meter), home: hashOf(cmp.Or(r.Home, r.Meter)), exported: r.Exported}
+	i := slices.IndexFunc(h.meters, func(m houseMeter) bool { return m.id == given.id && m.exported == given.exported })
+	if i < 0 {
+		i = slices.IndexFunc(h.meters, func(m houseMeter) bool {
+			return m.home == given.home && m.exported == given.exported && (m.id == m.home || given.id == given.home)
+		})
+	}
+	if i < 0 {
+		h.meters = append(h.meters, given)
+		return len(h.meters) - 1
+	}
+	if given.id != given.home {
+		h.meters[i].id, h.meters[i].home = given.id, given.home
+	}
+	return i
+}
+
+// offered is what one request has of an hour: in all, and of minutes that were not counted before.
+type offered struct {
+	all, fresh houseHour
+	// repeats counts the readings that brought nothing new.
+	repeats int
+}
+
+// Add takes a request's readings, and reports whether any hour has changed. An hour is corrected if the request has all that was counted in it.
+func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unused *Refusals) (changed bool) {
+	h.reach(now)
+	runs := map[int][]*grid.HouseReadings{}
+	for i := range street.Meters {
+		at := h.meterOf(&street.Meters[i])
+		runs[at] = append(runs[at], &street.Meters[i])
+	}
+	var offers [HouseHours]offered
+	refuse := func(f Finding) { unused.Add(street.Transformer, f, 1) }
+	for i := range h.meters {
+		if runs[i] != nil {
+			h.meters[i].count(runs[i], grid.Span{From: h.Start(), Until: now}, site, &offers, refuse)
+		}
+	}
+	h.meters = slices.DeleteFunc(h.meters, func(m houseMeter) bool { return len(m.counted) == 0 })
+	repeated := HousesRepeated
+	if street.Overtaken {
+		repeated = HousesOvertaken
+	}
+	for i, offer := range offers {
+		hour := houseHour{h.hours[i].wattMinutes + offer.fresh.wattMinutes, h.hours[i].minutes + offer.fresh.minutes}
+		if hour.minutes == offer.all.minutes && !street.Overtaken {
+			hour = offer.all
+		} else if offer.repeats > 0 {
+			unused.Add(street.Transformer, Finding{Reason: repeated}, offer.repeats)
+		}
+		changed, h.hours[i] = changed || hour != h.hours[i], hour
+	}
+	return changed
+}
+
+// count offers the readings that lie within some minutes to their hours, and notes them as counted.
+func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, site Site, offers *[HouseHours]offered, refuse func(Finding)) {
+	var counted, given minuteSet
+	counted.fill(m.counted, within.From)
+	ceiling := site.Ceiling()
+	for _, run := range slices.Backward(runs) { // of two in one request, the later stands
+		for i, load := range run.Load {
+			from := run.Start + run.Interval*protocol.Minute(i)
+			switch until := from + run.Interval; {
+			case load == grid.Missing:
+			case until > within.Until:
+				refuse(Finding{Reason: MeterAhead, Seen: float32(until - within.Until)})
+			case from < within.From:
+				refuse(Finding{Reason: MeterTooLate})
+			case abs(float32(load)) > ceiling:
+				refuse(Finding{MeterImpossible, kW(float32(load)), kW(ceiling)})
+			default:
+				if m.exported {
+					load = -max(load, -load)
+				}
+				m.offer(from-within.From, until-within.From, load, &counted, &given, offers)
+			}
+		}
+	}
+	m.counted = counted.spans(within.From)
+}
+
+func (m *houseMeter) offer(from, until protocol.Minute, load protocol.Watts, counted, given *minuteSet, offers *[HouseHours]offered) {
+	var news int32
+	for hour := from / 60; hour*60 < until; hour++ {
+		minutes := minutesOf(from, until, hour) &^ given[hour]
+		offers[hour].all.add(load, minutes)
+		news += offers[hour].fresh.add(load, minutes&^counted[hour])
+		given[hour], counted[hour] = given[hour]|minutes, counted[hour]|minutes
+	}
+	if news == 0 {
+		offers[from/60].repeats++
+		return
+	}
+	m.minutes = min(m.minutes+news, HouseHours*60)
+	m.size += (abs(float32(load)) - m.size) * float32(news) / float32(m.minutes)
+}
+
+func (h *houseHour) add(load protocol.Watts, minutes uint64) int32 {
+	n := int32(bits.OnesCount64(minutes))
+	h.wattMinutes, h.minutes = h.wattMinutes+int64(load)*int64(n), h.minutes+n
+	return n
+}
+
+// HouseSum is a transformer's load by its billing meters, from Billing.Start.
+type HouseSum struct {
+	Hours
+	// Homes is how many it serves, and Read the most of them that any hour has.
+	Homes, Read float32
+}
+
+// Sum returns the load in each hour that has at least half of the homes, and half of their size. The rest are taken to have drawn as those did, for their own size.
+// The fleet counts so many homes, but there are at least as many as were ever read at once. A meter that was exchanged is thus not missed.
+func (h *Billing) Sum(homes int32) HouseSum {
+	sum := HouseSum{Hours: Hours{Value: make([]float32, len(h.hours)), Known: make([]bool, len(h.hours))}}
+	drawing := slices.DeleteFunc(slices.Clone(h.meters), func(m houseMeter) bool { return m.exported })
+	slices.SortStableFunc(drawing, func(a, b houseMeter) int { return cmp.Compare(a.home, b.home) })
+	var read, size [HouseHours]float32
+	var known, knownSize float32
+	var counted, ofHome minuteSet
+	for i, m := range drawing {
+		if i == 0 || m.home != drawing[i-1].home {
+			known, ofHome = known+1, minuteSet{}
+		}
+		knownSize += m.size
+		counted.fill(m.counted, h.Start())
+		for hour, minutes := range counted {
+			read[hour] += float32(bits.OnesCount64(minutes&^ofHome[hour])) / 60
+			size[hour] += m.size * float32(bits.OnesCount64(minutes)) / 60
+			ofHome[hour] |= minutes
+		}
+	}
+	sum.Read = slices.Max(read[:])
+	sum.Homes = max(float32(homes), float32(math.Round(float64(sum.Read))))
+	for i, hour := range h.hours {
+		if hour.minutes == 0 || 2*read[i] < sum.Homes || known == 0 {
+			continue
+		}
+		lacking := max(sum.Homes-known, 0) * knownSize / known
+		if absent := min(sum.Homes, known) - read[i]; absent > 0.01 {
+			lacking += absent * max(knownSize-size[i], 0) / (known - read[i])
+		}
+		// An export is not scaled up, since the others may have no panels.
+		load := float32(hour.wattMinutes) / 60
+		sum.Value[i], sum.Known[i] = load+max(load, 0)*lacking/max(size[i], 1), lacking <= 1.001*size[i]
+	}
+	return sum
+}
+
+// minuteSet has a word for each of the hours, and in that a bit for each minute.
+type minuteSet [HouseHours]uint64
+
+// minutesOf returns the bits of one hour that lie from one minute until another.
+func minutesOf(from, until, hour protocol.Minute) uint64 {
+	return 1<<min(until-60*hour, 60) - 1<<max(from-60*hour, 0)
+}
+
+func (s *minuteSet) fill(spans []grid.Span, start protocol.Minute) {
+	*s = minuteSet{}
+	for _, span := range spans {
+		from, until := max(span.From-start, 0), min(span.Until-start, HouseHours*60)
+		for hour := from / 60; hour*60 < until && from < until; hour++ {
+			s[hour] |= minutesOf(from, until, hour)
+		}
+	}
+}
+
+func (s *minuteSet) spans(start protocol.Minute) (spans []grid.Span) {
+	for hour, minutes := range s {
+		for minutes != 0 {
+			first := bits.TrailingZeros64(minutes)
+			length := bits.TrailingZeros64(^(minutes >> first))
+			from := start + protocol.Minute(60*hour+first)
+			if len(spans) == 0 || spans[len(spans)-1].Until != from {
+				spans = append(spans, grid.Span{From: from})
+			}
+			spans[len(spans)-1].Until = from + protocol.Minute(length)
+			minutes &^= 1<<(first+length) - 1
+		}
+	}
+	return spans
+}

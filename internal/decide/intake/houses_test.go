@@ -1,0 +1,99 @@
+package intake
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const billedFrom protocol.Minute = 30_000_000
+
+var billedSite = Site{Rating: 50_000}
+
+// steady is a meter that draws the same for some hours from billedFrom.
+func steady(meter string, watts protocol.Watts, hours int) grid.HouseReadings {
+	return grid.HouseReadings{Meter: meter, Start: billedFrom, Interval: 60, Load: slices.Repeat([]protocol.Watts{watts}, hours)}
+}
+
+func (h *Billing) take(meters ...grid.HouseReadings) (reasons string) {
+	var unused Refusals
+	h.Add(billedFrom+2*protocol.Horizon, &grid.Street{Meters: meters}, billedSite, &unused)
+	for _, u := range unused.List {
+		reasons += fmt.Sprintf("%d %s;", u.Readings, u.Reason)
+	}
+	return reasons
+}
+
+// loadIn returns -1 for an hour that is not known.
+func (h *Billing) loadIn(hour int, homes int32) float32 {
+	if sum, i := h.Sum(homes), int(billedFrom-h.Start())/60+hour; sum.Known[i] {
+		return sum.Value[i]
+	}
+	return -1
+}
+
+func TestBillingSumsAlikeInAnyOrderAndBatches(t *testing.T) {
+	for seed := range uint64(20) {
+		random, want := rand.New(rand.NewPCG(seed, 1)), make([]float32, 13)
+		var pieces []grid.HouseReadings
+		for meter := range 6 {
+			interval, offset := []protocol.Minute{5, 15, 30, 60}[random.IntN(4)], protocol.Minute(30*random.IntN(2))
+			for from := -offset; from < 12*60; from += interval {
+				load := protocol.Watts(random.IntN(6000) - 500)
+				for m := max(from, 0); m < from+interval; m++ {
+					want[m/60] += float32(load) / 60
+				}
+				for range 1 + random.IntN(2) {
+					pieces = append(pieces, grid.HouseReadings{Meter: fmt.Sprint(meter), Start: billedFrom + from, Interval: interval, Load: []protocol.Watts{load}})
+				}
+			}
+		}
+		random.Shuffle(len(pieces), func(i, j int) { pieces[i], pieces[j] = pieces[j], pieces[i] })
+		var h Billing
+		for batch := range slices.Chunk(pieces, 1+random.IntN(200)) {
+			h.take(batch...)
+		}
+		for hour := range 12 {
+			if got := h.loadIn(hour, 6); abs(got-want[hour]) > 1 {
+				t.Fatalf("seed %d: hour %d has %v W, want %v", seed, hour, got, want[hour])
+			}
+		}
+		if len(h.meters[0].counted) != 1 {
+			t.Errorf("an unbroken series is kept as %v", h.meters[0].counted)
+		}
+	}
+}
+
+func TestBillingAllowsForMetersThatAreMissingOrRenamed(t *testing.T) {
+	with := func(r grid.HouseReadings, change func(*grid.HouseReadings)) grid.HouseReadings { change(&r); return r }
+	type meters = []grid.HouseReadings
+	a, b := steady("a", 1000, 2), steady("b", 3000, 2)
+	for name, c := range map[string]struct {
+		first, second meters
+		homes         int32
+		want          float32 // in the second hour
+		reasons       string
+	}{
+		"a large one misses an hour": {meters{a, b, steady("c", 3500, 1)}, nil, 3, 7500, ""},
+		"most of the load is unread": {meters{a, b, steady("c", 9000, 1)}, nil, 3, -1, ""},
+		"a home has no meter":        {meters{a, b}, nil, 3, 6000, ""},
+		"most homes have none":       {meters{a, b}, nil, 5, -1, ""},
+		"the fleet counts too few":   {meters{a, b}, nil, 1, 4000, ""},
+		"one is exchanged":           {meters{a, steady("old", 3000, 1), with(steady("new", 3000, 1), func(r *grid.HouseReadings) { r.Start += 60 })}, nil, 2, 4000, ""},
+		"one exports":                {meters{a, b, with(b, func(r *grid.HouseReadings) { r.Exported = true })}, nil, 2, 1000, ""},
+		"a home's meter is named":    {meters{a, b}, meters{with(b, func(r *grid.HouseReadings) { r.Meter, r.Home = "m7", "b" })}, 2, 4000, "2 repeated;"},
+		"all are corrected":          {meters{a, b}, meters{a, steady("b", 2000, 2)}, 2, 3000, ""},
+		"one is impossible":          {meters{b}, meters{steady("a", 1e6, 2)}, 2, 6000, "2 impossible;"},
+		"one is early":               {meters{b}, meters{steady("a", 1000, 50)}, 2, 4000, "2 ahead;"},
+	} {
+		var h Billing
+		h.take(c.first...)
+		if reasons, got := h.take(c.second...), h.loadIn(1, c.homes); reasons != c.reasons || abs(got-c.want) > 1 {
+			t.Errorf("%s: %v W and %q, want %v and %q", name, got, reasons, c.want, c.reasons)
+		}
+	}
+}

@@ -1,0 +1,93 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// housesEvery is how long readings that were fed may wait to be committed. A day's come in many batches, and each save costs a whole section.
+const housesEvery = 5 * protocol.OneMinute
+
+// HouseCheck is a section's part in the check of an event against billing meters.
+type HouseCheck struct {
+	Feeder string
+	forecast.HouseCheck
+	// Reported has the report's kW in each of the hours, with those of overlapping events, which no meter can tell apart.
+	Reported []float64
+	// ReportErrorKW is the part of its error that homes share. The rest is in the meters' own misses.
+	ReportErrorKW float64
+}
+
+// AddReports fills in what a book reports for the hours of some checks.
+func AddReports(checks []HouseCheck, book *settle.Book, hours grid.Span, held forecast.Held) {
+	for i := range checks {
+		c := &checks[i]
+		report, found := book.Reduction(c.Event, schema.ReductionQuery{Feeder: c.Feeder}, held)
+		if !found {
+			continue
+		}
+		c.Reported, c.ReportErrorKW = make([]float64, (hours.Until-hours.From)/60), 0
+		for _, p := range report.Points {
+			if at := protocol.InstantOf(p.At).Minute(); at >= hours.From && at < hours.Until {
+				c.Reported[(at-hours.From)/60] += (p.ReductionKW + p.OtherEventsKW) * float64(p.Minutes) / 60
+				c.ReportErrorKW += p.CommonErrorKW * float64(p.Minutes) / float64(hours.Until-hours.From)
+			}
+		}
+	}
+}
+
+func (o *Owner) learnHouses(r *Request) {
+	if r.DryRun {
+		o.reply(r.ID, Reply{Unused: o.models.CheckHouses(o.now, r.Houses).List}, nil)
+		return
+	}
+	reply := Reply{Unused: o.models.LearnHouses(o.now, r.Houses, o.pastEvents()).List}
+	sections := o.taught(len(r.Houses), func(i int) string { return r.Houses[i].Transformer })
+	for _, s := range sections {
+		s.checkCuts()
+		s.housesUnsaved = true
+	}
+	if !r.Lasting {
+		sections = nil
+	}
+	o.replyOnceSaved(r.ID, reply, sections)
+}
+
+// checkCuts has the section's events checked against its billing meters.
+func (s *section) checkCuts() {
+	// Homes may have been preheated before a cut, and catch up after it.
+	const preheating, recovery = 9 * 60, 6 * 60
+	o, feeder := s.owner, s.stored().Feeder
+	var cuts []forecast.Cut
+	var disturbed []forecast.Span
+	for _, e := range o.state.Events {
+		if e.Stage != shard.Admitted || e.End <= e.Start || e.End < o.now.Minute()-grid.HouseDays*protocol.Horizon || !slices.Contains(e.Measured(), s.index) {
+			continue
+		}
+		disturbed = append(disturbed, forecast.Span{Feeder: feeder, From: e.Start - preheating, Until: max(e.End+recovery, e.PlansEnd)})
+		if measured := o.measured(e, s.index); !measured.Outside {
+			cuts = append(cuts, forecast.Cut{Event: e.Event, Generation: e.Generation, Span: grid.Span{From: e.Start, Until: e.End}, Only: measured.Only})
+		}
+	}
+	o.models.CheckCuts(o.now.Minute(), feeder, cuts, disturbed)
+}
+
+func (o *Owner) houseChecks(id protocol.EventID) (checks []HouseCheck) {
+	e := o.state.Event(id)
+	if e == nil {
+		return nil
+	}
+	for _, section := range o.state.Sections {
+		if check, made := o.models.HouseCheck(section.Feeder, id, e.Generation); made {
+			checks = append(checks, HouseCheck{Feeder: section.Feeder, HouseCheck: check})
+		}
+	}
+	AddReports(checks, o.book, forecast.Cut{Span: grid.Span{From: e.Start, Until: e.End}}.Hours(), o.lastPlan)
+	return checks
+}

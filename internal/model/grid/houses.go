@@ -1,0 +1,56 @@
+package grid
+
+import "northmere.example/rebound/protocol"
+
+// HouseDays is how far back billing meters' readings are taken.
+const HouseDays = 14
+
+// HouseReadings is a run of one billing meter's mean loads, in equal intervals from Start. Any may be Missing.
+type HouseReadings struct {
+	// Meter equals Home if it stands for all that an enrolled home draws.
+	Meter string `wire:"1"`
+	// Home may be empty, or unknown to the fleet. If it is enrolled, the fleet's map overrules Transformer.
+	Home        string `wire:"2"`
+	Transformer string `wire:"-"`
+	// Exported marks a channel that counts what the home gave back.
+	Exported bool             `wire:"3"`
+	Start    protocol.Minute  `wire:"4"`
+	Interval protocol.Minute  `wire:"5"`
+	Load     []protocol.Watts `wire:"6"`
+}
+
+// End returns when the last interval ends.
+func (h *HouseReadings) End() protocol.Minute {
+	return h.Start + h.Interval*protocol.Minute(len(h.Load))
+}
+
+// Count counts the loads that are not Missing.
+func (h *HouseReadings) Count() (n int) {
+	for _, load := range h.Load {
+		if load != Missing {
+			n++
+		}
+	}
+	return n
+}
+
+// Street is all that one request has of the billing meters behind a transformer.
+type Street struct {
+	Transformer string          `wire:"1"`
+	Meters      []HouseReadings `wire:"2"`
+	// Overtaken says that a request which was sent later has been taken already, so that this one may add but not correct.
+	Overtaken bool `wire:"3"`
+}
+
+// Streets sorts readings by their transformers, in the order in which those first come.
+func Streets(readings []HouseReadings) (streets []Street) {
+	places := map[string]int{}
+	for _, r := range readings {
+		i, seen := places[r.Transformer]
+		if !seen {
+			i, places[r.Transformer], streets = len(streets), len(streets), append(streets, Street{Transformer: r.Transformer})
+		}
+		streets[i].Meters = append(streets[i].Meters, r)
+	}
+	return streets
+}

@@ -1,0 +1,97 @@
+package fleetcsv
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// Meter systems often write a meter's day on one row, with a column for each interval.
+
+var (
+	// clockHeader fits 00:15, 12:15 AM and 00:00-00:15, and numberHeader fits 1, HE01 and kWh_1.
+	clockHeader  = regexp.MustCompile(`(?i)^\D*(\d{1,2}):?(\d\d)(?::00)? *([AP]M)?(\D.*)?$`)
+	numberHeader = regexp.MustCompile(`^\D*(\d{1,3})\D*$`)
+)
+
+// dayInterval returns the length of each of a day's columns, or zero if no day has so many. There may be room for the hour that comes twice.
+func dayInterval(columns int) protocol.Minute {
+	for _, interval := range []protocol.Minute{60, 30, 15, 10, 5} {
+		if minutes := interval * protocol.Minute(columns); minutes == 24*hour || minutes == 25*hour {
+			return interval
+		}
+	}
+	return 0
+}
+
+// dayColumns returns the positions of the headers that count through a day from midnight, or nil.
+func dayColumns(cells []string) []int {
+	if len(cells) < 24 {
+		return nil
+	}
+	byClock := func(cell string) (int, bool) {
+		parts := clockHeader.FindStringSubmatch(cell)
+		if parts == nil {
+			return 0, false
+		}
+		since, err := timeOfDay(integer(parts[1]), integer(parts[2]), strings.ToUpper(parts[3]))
+		return int(since.Minutes()), err == nil
+	}
+	byNumber := func(cell string) (int, bool) {
+		if parts := numberHeader.FindStringSubmatch(cell); parts != nil {
+			return integer(parts[1]), true
+		}
+		return 0, false
+	}
+	for i, label := range []func(string) (int, bool){byClock, byNumber} {
+		var positions, labels []int
+		for position, cell := range cells {
+			// A column of quality flags may follow each, under the same label.
+			if n, ok := label(strings.TrimSpace(cell)); ok && (len(labels) == 0 || n != labels[len(labels)-1]) {
+				positions, labels = append(positions, position), append(labels, n)
+			}
+		}
+		step := int(dayInterval(len(labels)))
+		if i == 1 {
+			step = min(step, 1)
+		}
+		regular := step > 0 && labels[0] <= step
+		for n := 1; regular && n < len(labels); n++ {
+			regular = (labels[n]-labels[0]-n*step)%int(24*hour) == 0
+		}
+		if regular {
+			return positions
+		}
+	}
+	return nil
+}
+
+// addDay takes a row that holds a day. When the clocks change, it must have a value for each interval that the day really had.
+func (h *houseFiles) addDay(id string, row *row, within bounds) {
+	day, err := row.inRowsZone(joinDate(row.text(row.timeColumn), "00:00"))
+	if err != nil {
+		row.fail("date %.60q %v", row.text(row.timeColumn), err)
+		return
+	}
+	interval, source := dayInterval(len(h.day)), row.sources["load_kw"]
+	loads := make([]int32, len(h.day))
+	for i := range loads {
+		source.position = h.day[i]
+		row.sources["load_kw"] = source
+		loads[i] = row.reading("load_kw", within, 1000)
+	}
+	length := day.dayEnd - day.at
+	if length != 24*hour {
+		if loads = slices.DeleteFunc(loads, func(load int32) bool { return load == grid.Missing }); len(loads) != int(length/interval) {
+			row.reader.note("In %s, line %d has %d values for a day of %d intervals, as the clocks change, and was skipped.", row.table, row.line, len(loads), length/interval)
+			return
+		}
+	}
+	h.starts, h.energy, h.channels[id].interval = true, row.energy, interval
+	for i, load := range loads[:length/interval] {
+		h.put(id, sample{at: day.at + interval*protocol.Minute(i), power: load, temperature: grid.Missing, line: int32(row.line)})
+	}
+}

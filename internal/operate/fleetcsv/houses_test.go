@@ -1,0 +1,97 @@
+package fleetcsv_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/schema"
+)
+
+func readHouses(file string) ([]grid.HouseReadings, error) {
+	files := fleetcsv.Files{schema.TableHouseMeters: []byte(file), schema.TableMeterMap: []byte("Meter No,Transformer\nm,T\n")}
+	reader, err := read(files, schema.ImportOptions{TimeZone: "America/New_York"})
+	if err != nil {
+		return nil, err
+	}
+	return reader.Houses()
+}
+
+// across writes a cell for each of so many intervals, from 1.
+func across(count int, cell func(n int) string) (cells string) {
+	for n := 1; n <= count; n++ {
+		cells += "," + cell(n)
+	}
+	return cells
+}
+
+var (
+	quarterEnds = across(96, func(n int) string { return fmt.Sprintf("%02d:%02d", n/4, n%4*15) })
+	quarters    = across(96, func(n int) string { return fmt.Sprint(0.25 * float64(n%4)) })
+	houseFiles  = map[string]string{
+		"plain":        "meter_id,interval_end,load_kw\nm,2027-01-18 00:15,1\nm,2027-01-18 00:30,2\n",
+		"green button": "Name,Ann\n\nMeter,TYPE,DATE,START TIME,END TIME,USAGE,UNITS\nm,Electric usage,2027-01-18,00:00,00:14,0.25,kWh\nm,Electric usage,2027-01-18,00:15,00:29,0.5,kWh\n",
+		"two channels": "ESIID,USAGE_DATE,USAGE_START_TIME,USAGE_END_TIME,USAGE_KWH,ESTIMATED_ACTUAL,CONSUMPTION_SURPLUSGENERATION\nm,01/18/2027,00:00,00:15,0.25,A,Consumption\nm,01/18/2027,00:00,00:15,0,A,Surplus Generation\nm,01/18/2027,00:15,00:30,0.5,E,Consumption\n",
+		"two columns":  "Meter Number;Start Time;kWh Delivered;kWh Received\nm;18.01.2027 00:00;0,25;0\nm;18.01.2027 00:15;0,5;0\n",
+		"other units":  "meter,interval_end,value,uom\nm,2027-01-18T05:15Z,250,Wh\nm,2027-01-18T05:15Z,241,V\nm,2027-01-18T05:15Z,3,kVARh\nm,2027-01-18T05:30Z,500,Wh\n",
+		"a register":   "meter_id,interval_end,Register (kWh)\nm,2027-01-18 00:00,48100.5\nm,2027-01-18 00:15,48100.75\nm,2027-01-18 00:30,48101.25\n",
+		"a day a row":  "Meter,Date,UOM" + quarterEnds + ",Total\nm,2027-01-18,kWh" + quarters + ",36\n",
+		"with flags":   "Meter,Read Date" + across(100, func(n int) string { return fmt.Sprintf("kWh_%d,Q%[1]d", n) }) + "\nm,1/18/2027" + strings.ReplaceAll(quarters, ",", ",A,")[2:] + ",A,,,,,,,,\n",
+	}
+)
+
+func TestHouseMetersAsMeterSystemsExportThem(t *testing.T) {
+	for name, file := range houseFiles {
+		got, err := readHouses(file)
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+			continue
+		}
+		r := got[0]
+		if r.Meter != "m" || r.Transformer != "T" || r.Exported || r.Start != minute("2027-01-18 05:00") || r.Interval != 15 || r.Load[0] != 1000 || r.Load[1] != 2000 {
+			t.Errorf("%s: %+v", name, r)
+		}
+		if two := strings.HasPrefix(name, "two"); two != (len(got) == 2 && got[1].Exported) {
+			t.Errorf("%s: %+v", name, got)
+		}
+	}
+}
+
+func TestADayOnOneRowAsTheClocksChange(t *testing.T) {
+	header := "meter_id,date,unit" + across(25, func(n int) string { return fmt.Sprint("HE", n) })
+	for date, hours := range map[string]int{"2027-03-14": 23, "2027-11-07": 25} {
+		got, err := readHouses(header + "\nm," + date + ",kWh,1,1" + strings.Repeat(",", 25-hours) + strings.Repeat(",1", hours-2) + "\n")
+		if err != nil || len(got) != 1 || got[0].Count() != hours || len(got[0].Load) != hours {
+			t.Errorf("%s: %+v, %v", date, got, err)
+		}
+	}
+}
+
+func TestAFewSenselessMetersCostOnlyThemselves(t *testing.T) {
+	file := "meter_id,interval_end,kWh\nodd,2027-01-18 01:00,1\nodd,2027-01-18 01:00,2\n"
+	if _, err := readHouses(file); err == nil {
+		t.Error("a file whose only meter contradicts itself was taken")
+	}
+	for n := range 100 {
+		file += fmt.Sprintf("m%d,2027-01-18 01:00,1\nm%[1]d,2027-01-18 02:00,1\n", n)
+	}
+	if got, err := readHouses(file); err != nil || len(got) != 100 {
+		t.Errorf("%d meters, %v", len(got), err)
+	}
+}
+
+func FuzzHouses(f *testing.F) {
+	for _, file := range houseFiles {
+		f.Add(file)
+	}
+	f.Fuzz(func(t *testing.T, file string) {
+		got, _ := readHouses(file)
+		for _, r := range got {
+			if r.Interval < 1 || r.Interval > 60 || r.Count() == 0 {
+				t.Fatalf("%+v", r)
+			}
+		}
+	})
+}
