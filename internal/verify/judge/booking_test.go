@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -138,6 +139,19 @@ func TestBookingThatCommitsLateIsJudgedByTheDebtsOfItsOwnMinute(t *testing.T) {
 			Caps: protocol.Schedule{}.Then(from, 3000).Then(from+15, 0).Then(zero+600, protocol.Free)})[0])
 		if tally, _ := j.Finish(); tally.Violations.OverbookedMinutes != c.overbooked {
 			t.Errorf("%s: %d minutes are overbooked, want %d", name, tally.Violations.OverbookedMinutes, c.overbooked)
+		}
+	}
+}
+
+func TestGraceCoversRoundingAsStripsStop(t *testing.T) {
+	h := houseOf(&DeviceFigures{Rated: 3000, Strips: 7500, Normal: 2900})
+	lasts := func(owed, grace float64) int {
+		return slices.IndexFunc(append(h.worstOf(nil, &protocol.Plan{}, owed, grace, zero), demand{}), func(d demand) bool { return d.driven == 0 })
+	}
+	for owed := h.cold; owed < h.deepest; owed += 100 {
+		judged := lasts(owed, grace)
+		if rounded := lasts(owed+h.gains/2, 0); judged > rounded || judged < lasts(owed, 0)-8 {
+			t.Fatalf("a debt of %.0f is judged to last %d minutes, and one a little larger lasts %d", owed, judged, rounded)
 		}
 	}
 }

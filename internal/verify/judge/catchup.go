@@ -161,7 +161,8 @@ func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float
 	s, end, known := h.under(plan, min(owed, h.deepest)), plan.End(), len(minutes)
 	for m := from; m <= max(end, from) || s.owed > 0 || int(m-from) < known; m++ {
 		limit, catchingUp := s.live(m)
-		if s.owed < grace*h.gains {
+		// Rounding can give the strips one minute more, which makes up for several without them.
+		if grace > 0 && s.owed < max(grace*h.gains, h.gains+h.strips/3) {
 			catchingUp = 0
 		} else if grace > 0 && s.owed < h.cold+grace*(h.gains+h.strips) {
 			catchingUp = min(catchingUp, h.rated)
