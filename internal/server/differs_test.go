@@ -14,6 +14,7 @@ import (
 func TestAnOwnerWhoseStateDiffersRaisesAnAlarmAndReloads(t *testing.T) {
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Shards: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}})
+	u.spoilt = true
 	u.load()
 	wrong := u.member(func(m schema.Member) bool { return m.Shards == 1 })
 	u.check(u.via(wrong).InjectFault(u.ctx, schema.Fault{SpoilShard: 1}))

@@ -18,7 +18,6 @@ import (
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
-	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/fleetcsv"
@@ -43,6 +42,8 @@ type utility struct {
 	*local.Cluster
 	ctx   context.Context
 	admin *client.Client
+	// spoilt says that the test makes a replica differ.
+	spoilt bool
 }
 
 // simulated starts a cluster that accepts faults and loses unsynced writes. Its clock runs at real speed from evening.
@@ -60,7 +61,12 @@ func start(t testing.TB, options local.Options) *utility {
 	options.Shards, options.Env = cmp.Or(options.Shards, 3), append([]string{apitest.AsProgram + "=1", "GOMAXPROCS=2"}, options.Env...)
 	t.Cleanup(func() { showLogs(t, options.Dir) })
 	u := &utility{TB: t, ctx: ctx, Cluster: must(local.Start(ctx, options))(t)}
-	t.Cleanup(u.Close)
+	t.Cleanup(func() {
+		u.Close()
+		if err := u.Agreed(); err != nil && !u.spoilt {
+			t.Error(err)
+		}
+	})
 	u.admin = u.via(u.Servers()...)
 	return u
 }
@@ -68,7 +74,7 @@ func start(t testing.TB, options local.Options) *utility {
 func showLogs(t testing.TB, dir string) {
 	logs, _ := filepath.Glob(filepath.Join(dir, "*.log"))
 	for _, path := range logs {
-		if text, _ := os.ReadFile(path); t.Failed() || strings.Contains(string(text), "DATA RACE") || strings.Contains(string(text), core.StrayMessage) {
+		if text, _ := os.ReadFile(path); t.Failed() || strings.Contains(string(text), "DATA RACE") {
 			t.Errorf("%s:\n%s", filepath.Base(path), text)
 		}
 	}

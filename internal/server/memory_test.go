@@ -36,3 +36,9 @@ func TestGarbageIsGivenBackOnlyWhenThereIsMuchOfItAndTheServerIsCalm(t *testing.
 		t.Errorf("read %+v", h)
 	}
 }
+
+func TestALargeServerKeepsMostOfItsMemoryForTheFleet(t *testing.T) {
+	if got, _ := heapLimit("", 32<<30); got != 28<<30 {
+		t.Errorf("got %d MiB", got>>20)
+	}
+}

@@ -12,11 +12,13 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
-// OfCgroup returns the use at which this process is killed or throttled, or math.MaxInt64 if there is none.
-func OfCgroup() int64 {
+// Allowed returns the use at which this process is killed or throttled, by its cgroup or its machine, or math.MaxInt64 if that is not known.
+func Allowed() int64 {
 	limit := throttledAt(os.DirFS("/"))
-	if hard, err := memlimit.FromCgroup(); err == nil && hard > 0 {
-		limit = min(limit, hard)
+	for _, source := range []memlimit.Provider{memlimit.FromCgroup, memlimit.FromSystem} {
+		if hard, err := source(); err == nil && hard > 0 {
+			limit = min(limit, hard)
+		}
 	}
 	return int64(limit)
 }

@@ -4,8 +4,6 @@ import (
 	"io"
 	"runtime/debug"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"northmere.example/rebound/internal/base/memory"
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/fleetcsv"
@@ -32,9 +30,5 @@ func (w *weighedUpload) Read(p []byte) (int, error) {
 
 // uploadBudget bounds the memory of all imports in hand. Their garbage takes as much again, and the fleet needs the other half.
 func uploadBudget() callers.Bytes {
-	most := min(debug.SetMemoryLimit(-1), memory.OfCgroup(), 4*maxImportBytes)
-	if limit, err := memlimit.FromSystem(); err == nil {
-		most = int64(min(limit, uint64(most)))
-	}
-	return callers.Bytes(most / 4)
+	return callers.Bytes(min(debug.SetMemoryLimit(-1), memory.Allowed(), 4*maxImportBytes) / 4)
 }

@@ -74,9 +74,8 @@ func runLive(ctx context.Context, w *world.World, r *simRun) (*judge.Run, *judge
 func (r *simRun) runPart(command *cobra.Command, w *world.World) error {
 	ctx, f := command.Context(), &r.live
 	part := live.Part{Gateways: f.gateways, Out: r.out, History: r.history, Progress: r.stderr}
-	_, err := fmt.Sscanf(f.part, "%d/%d", &part.Index, &part.Count)
-	part.Index--
-	if err != nil || part.Index < 0 || part.Index >= part.Count || r.mode != live.Mode || f.profile == "" || len(f.gateways) == 0 || f.startAt == "" {
+	var err error
+	if part.Index, part.Count, err = parsePart(f.part); err != nil || r.mode != live.Mode || f.profile == "" || len(f.gateways) == 0 || f.startAt == "" {
 		return exitError{2, errors.New("--part needs the form I/N, and --mode live, --profile, --gateways and --start-at")}
 	}
 	if part.Profile, err = client.LoadConfig(f.profile); err != nil {
@@ -104,10 +103,18 @@ func (r *simRun) runPart(command *cobra.Command, w *world.World) error {
 	return live.SavePart(part, run, tally)
 }
 
+// parsePart reads I/N, and counts from 0.
+func parsePart(text string) (index, count int, _ error) {
+	if _, err := fmt.Sscanf(text, "%d/%d", &index, &count); err != nil || index < 1 || index > count {
+		return 0, 0, errors.New("--part needs the form I/N, with I from 1 to N")
+	}
+	return index - 1, count, nil
+}
+
 func newSimLoadCommand() *cobra.Command {
 	var options scenario.Options
 	var seed int64
-	var profile string
+	var profile, part string
 	command := &cobra.Command{
 		Use:   "load FILE --profile FILE",
 		Short: "Load a scenario's fleet, forecast and history into a cluster, for a run in parts",
@@ -118,14 +125,16 @@ func newSimLoadCommand() *cobra.Command {
 			}
 			s, scenarioErr := scenario.Load(args[0], options)
 			config, profileErr := client.LoadConfig(profile)
-			if err := errors.Join(scenarioErr, profileErr); err != nil {
+			index, count, partErr := parsePart(part)
+			if err := errors.Join(scenarioErr, profileErr, partErr); err != nil {
 				return exitError{2, err}
 			}
-			_, err := live.Load(command.Context(), world.New(s), config)
+			_, err := live.Load(command.Context(), world.New(s), config, index, count)
 			return err
 		},
 	}
 	command.Flags().StringVar(&profile, "profile", "", "an administrator's profile for the cluster")
+	command.Flags().StringVar(&part, "part", "1/1", "load the history of part I/N only; part 1 also loads the fleet, and must finish first")
 	command.Flags().Int64Var(&seed, "seed", 0, "replace the scenario's seed")
 	command.Flags().Float64Var(&options.Scale, "scale", 1, "multiply the size of the grid")
 	return command

@@ -2,6 +2,7 @@ package live
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -23,11 +24,13 @@ const (
 	maxHistoryRows        = 15_000_000
 	minHistoryIntervals   = 24
 	transformersPerUpload = 100
+	// devicesPerImport keeps an import within the memory that a server allows it.
+	devicesPerImport = 1_000_000
 )
 
-// Load gives a cluster what a utility has before a run: the fleet, the forecast
-// and some history. It returns how long the import of the fleet took.
-func Load(ctx context.Context, w *world.World, profile client.Config) (time.Duration, error) {
+// Load gives a cluster what a utility has before a run: some history of one part of count, and with
+// part 0 the whole fleet and the forecast. It returns how long the import of the fleet took.
+func Load(ctx context.Context, w *world.World, profile client.Config, part, count int) (took time.Duration, _ error) {
 	admin, err := client.New(patiently(profile))
 	if err != nil {
 		return 0, err
@@ -41,11 +44,27 @@ func Load(ctx context.Context, w *world.World, profile client.Config) (time.Dura
 		return 0, fmt.Errorf("the cluster's clock must stand at the start of the run: found it with 'rebound init --simulate-from %s --speed %g'",
 			w.Start.Time().Format(time.RFC3339), w.Run.Speedup)
 	}
-	files, began := fleetcsv.WriteFleet(w.Fleet(w.Part(0, 1))), time.Now()
-	if _, err := admin.ImportFleet(ctx, files, schema.ImportOptions{}); err != nil {
-		return 0, fmt.Errorf("loading the fleet: %w", err)
+	if part == 0 {
+		if took, err = loadFleet(ctx, w, admin); err != nil {
+			return 0, err
+		}
+	} else if status.Homes < w.Homes {
+		return 0, errors.New("load part 1 first, which has the fleet")
 	}
-	took := time.Since(began)
+	return took, loadHistory(ctx, w, w.Part(part, count), admin)
+}
+
+func loadFleet(ctx context.Context, w *world.World, admin *client.Client) (took time.Duration, err error) {
+	for rest := w.Fleet(w.Part(0, 1)); len(rest.Transformers)+len(rest.Devices) > 0; {
+		next := rest
+		next.Devices = rest.Devices[:min(len(rest.Devices), devicesPerImport)]
+		rest = grid.Fleet{Devices: rest.Devices[len(next.Devices):]}
+		files, began := fleetcsv.WriteFleet(next), time.Now()
+		if _, err := admin.ImportFleet(ctx, files, schema.ImportOptions{}); err != nil {
+			return 0, fmt.Errorf("loading the fleet: %w", err)
+		}
+		took += time.Since(began)
+	}
 	if _, err := admin.ImportWeather(ctx, fleetcsv.WriteWeather(w.Forecast()), schema.ImportOptions{}); err != nil {
 		return 0, fmt.Errorf("loading the weather: %w", err)
 	}
@@ -54,14 +73,14 @@ func Load(ctx context.Context, w *world.World, profile client.Config) (time.Dura
 	if code := schema.CodeOf(err); err != nil && code != schema.Conflict && code != schema.NotFound {
 		return 0, fmt.Errorf("loading the past overrides: %w", err)
 	}
-	return took, loadHistory(ctx, w, admin)
+	return took, nil
 }
 
-func loadHistory(ctx context.Context, w *world.World, admin *client.Client) error {
+func loadHistory(ctx context.Context, w *world.World, all []int, admin *client.Client) error {
 	intervals := max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for transformers := range slices.Chunk(w.Part(0, 1), transformersPerUpload) {
+	for transformers := range slices.Chunk(all, transformersPerUpload) {
 		group.Go(func() error {
 			var histories []grid.History
 			var houses []grid.HouseReadings

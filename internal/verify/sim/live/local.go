@@ -71,7 +71,7 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 		}
 	}()
 	began := time.Now()
-	imported, err := Load(ctx, w, cluster.Profile)
+	imported, err := Load(ctx, w, cluster.Profile, 0, 1)
 	if err != nil {
 		return nil, nil, err
 	}
