@@ -65,7 +65,9 @@ func Open(config Config) (*Server, error) {
 	s.with.Link = s.Hub
 	setup := config.Replica
 	setup.Handle, setup.AuditEvery = s.Handle, config.Clock.Real(protocol.OneMinute)
-	setup.Rebase = config.Restore.Rebase(config.Clock)
+	if preloaded := config.Clock.Simulated() && config.Restore.At.IsZero(); !preloaded {
+		setup.Rebase = config.Restore.Rebase(config.Clock)
+	}
 	setup.Machines = s.Machines()
 	migrate.Equip(&setup)
 	var err error

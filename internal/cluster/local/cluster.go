@@ -33,6 +33,8 @@ type Options struct {
 	// and killing a server drops its unsynced writes. With no Origin the clock
 	// stands at Start until it is started through the API.
 	Clock clock.Clock
+	// Preload, with a Clock, writes the groups that the cluster is founded on to a file. See setup.Preload.
+	Preload func(adminToken, path string) error
 	// Sites, if set, says how many of the servers each data centre has. Later nodes are dealt among them likewise.
 	// With a Clock, they are RoundTripMs apart.
 	Sites       []int
@@ -133,6 +135,15 @@ func (c *Cluster) found() (err error) {
 		Clock:    c.options.Clock,
 		Sites:    sites,
 	}, founders)
+	if err != nil || c.options.Preload == nil {
+		return err
+	}
+	groups := filepath.Join(c.options.Dir, "groups")
+	defer os.Remove(groups)
+	err = c.options.Preload(c.Profile.Token, groups)
+	for i := 0; err == nil && i < len(founders); i++ {
+		err = setup.Preload(filepath.Join(c.options.Dir, founders[i].Name), groups)
+	}
 	return err
 }
 

@@ -26,6 +26,10 @@ func (n *Node) writeBackupHeader(w io.Writer, groups int) error {
 	if err != nil {
 		return err
 	}
+	return writeHeader(w, version, groups)
+}
+
+func writeHeader(w io.Writer, version int64, groups int) error {
 	return frame.WriteBytes(w, binary.AppendVarint(binary.AppendVarint([]byte(backupMagic), version), int64(groups)))
 }
 

@@ -189,16 +189,22 @@ func newKeygenCommand() *cobra.Command {
 			if _, err := os.Lstat(args[0]); err == nil {
 				return fmt.Errorf("%s exists, and may be the only key to some backups; name another file", args[0])
 			}
-			key, err := age.GenerateX25519Identity()
+			recipient, err := makeBackupKey(args[0])
 			if err == nil {
-				err = durable.WriteFile(args[0], fmt.Appendf(nil, "# public key: %s\n%s\n", key.Recipient(), key))
-			}
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), key.Recipient())
+				_, err = fmt.Fprintln(command.OutOrStdout(), recipient)
 			}
 			return err
 		},
 	}
+}
+
+// makeBackupKey saves a new secret key, and returns the public one.
+func makeBackupKey(path string) (string, error) {
+	key, err := age.GenerateX25519Identity()
+	if err != nil {
+		return "", err
+	}
+	return key.Recipient().String(), durable.WriteFile(path, fmt.Appendf(nil, "# public key: %s\n%s\n", key.Recipient(), key))
 }
 
 // keyFlag adds --key, and returns what reads it.

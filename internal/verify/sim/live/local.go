@@ -17,6 +17,7 @@ import (
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -37,6 +38,9 @@ type Local struct {
 	PartCommand []string
 	// Cluster may set the program, a prefix, the environment and the number of shards.
 	Cluster local.Options
+	// From, if not zero, is when the servers take over. What comes before runs in virtual time, on the default
+	// number of shards. The fleet must fit one process, and the run ends with ErrNotJudged.
+	From protocol.Instant
 	// Started, if set, is called when the clock is about to run.
 	Started func(*local.Cluster)
 	// Watch, if set, runs beside the scenario. Its context ends with the run.
@@ -60,6 +64,12 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 		return nil, nil, err
 	}
 	options.Cluster.Gateways = gateways
+	options.Cluster.Clock = ClockFor(w)
+	before := &past{until: options.From}
+	if options.From != 0 {
+		parts, options.Cluster.Clock.Start, options.Cluster.Shards = 1, options.From, 0
+		options.Cluster.Preload = func(adminToken, path string) error { return before.play(ctx, w, options.Progress, adminToken, path) }
+	}
 	cluster, err := startCluster(ctx, w, options)
 	if err != nil {
 		return nil, nil, err
@@ -70,13 +80,14 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 			_ = errors.Join(os.RemoveAll(p.Dir), os.RemoveAll(oldDisk(p))) // a leftover is harmless, and the next run clears it
 		}
 	}()
-	began := time.Now()
-	imported, err := Load(ctx, w, cluster.Profile, 0, 1)
-	if err != nil {
-		return nil, nil, err
+	var imported time.Duration
+	if began := time.Now(); options.From == 0 {
+		if imported, err = Load(ctx, w, cluster.Profile, 0, 1); err != nil {
+			return nil, nil, err
+		}
+		fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
 	}
-	fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
-	lead := &part{world: w, servers: newServers(cluster), amend: options.Amend, Part: Part{
+	lead := &part{world: w, past: *before, servers: newServers(cluster), amend: options.Amend, Part: Part{
 		Count: parts, Profile: cluster.Profile, Out: options.Out, History: options.History, Progress: options.Progress,
 	}}
 	for _, p := range cluster.Nodes() {
@@ -103,7 +114,6 @@ func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cl
 		spec.Sites, spec.RoundTripMs = sites.Servers, sites.RoundTripMS
 	}
 	spec.TimeZone = w.Run.TimeZone
-	spec.Clock = ClockFor(w)
 	if err := clearCluster(spec.Dir); err != nil {
 		return nil, err
 	}

@@ -53,6 +53,7 @@ type Part struct {
 type part struct {
 	Part
 	world   *world.World
+	past    past
 	clock   clock.Clock
 	admin   *client.Client
 	streets []*street
@@ -89,13 +90,16 @@ func (p *part) run(ctx context.Context) (run *judge.Run, tally *judge.Tally, err
 		return nil, nil, err
 	}
 	p.clock = ClockFor(p.world)
+	p.clock.Start = max(p.clock.Start, p.past.until)
 	if p.clock.Origin, err = p.Start(); err == nil && room != nil {
 		err = p.admin.StartClock(ctx, schema.ClockStart{Origin: p.clock.Origin})
 	}
 	if err == nil {
 		run, err = p.play(ctx, room)
 	}
-	dialer.Close()
+	if dialer.Close(); err == nil && p.past.until != 0 {
+		err = ErrNotJudged
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -128,6 +132,19 @@ func (p *part) connect(ctx context.Context) (*link.Dialer, error) {
 		return nil, err
 	}
 	p.meters = new(meterFeed)
+	settle := p.build
+	if p.past.until != 0 {
+		settle = p.moveIn
+	}
+	if err := settle(ctx, dialer); err != nil {
+		dialer.Close()
+		return nil, err
+	}
+	return dialer, nil
+}
+
+// build starts the part's homes, on as many goroutines as they need.
+func (p *part) build(ctx context.Context, dialer *link.Dialer) error {
 	transformers := p.world.Part(p.Index, p.Count)
 	work := float64(p.world.Homes) / float64(p.Count) * p.world.Run.Speedup
 	p.streets = make([]*street, min(1+int(work/homeSecondsPerStreet), runtime.GOMAXPROCS(0), len(transformers)))
@@ -139,11 +156,7 @@ func (p *part) connect(ctx context.Context) (*link.Dialer, error) {
 			return p.streets[i].connect(ctx)
 		})
 	}
-	if err := group.Wait(); err != nil {
-		dialer.Close()
-		return nil, err
-	}
-	return dialer, nil
+	return group.Wait()
 }
 
 // play runs the homes and the timeline until the end of the run.
@@ -172,6 +185,11 @@ func (p *part) play(ctx context.Context, room *desk) (*judge.Run, error) {
 // followTimeline performs each step as it falls due, and returns what was left.
 func (p *part) followTimeline(ctx context.Context, room *desk) *scenario.Agenda {
 	agenda := scenario.NewAgenda(p.world.Scenario)
+	for agenda.Next() < p.past.until {
+		due := agenda.Next()
+		step, _ := agenda.Take(due)
+		agenda.Acknowledge(step, due)
+	}
 	done := make(chan int, len(p.world.Timeline))
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -202,7 +220,7 @@ func (p *part) followTimeline(ctx context.Context, room *desk) *scenario.Agenda 
 }
 
 func (p *part) realTime(t protocol.Instant) time.Time {
-	return p.clock.Origin.Add(p.clock.Real(t.Sub(p.world.Start)))
+	return p.clock.Origin.Add(p.clock.Real(t.Sub(p.clock.Start)))
 }
 
 // judge sets the homes' logs against the dispatcher's record.

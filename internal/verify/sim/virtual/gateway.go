@@ -34,7 +34,11 @@ func (g *gateway) open(c *cell) {
 	}
 }
 
-func (g *gateway) log(entry judge.Entry) { g.judge.Add(entry) }
+func (g *gateway) log(entry judge.Entry) {
+	if g.judge != nil { // a past is not judged
+		g.judge.Add(entry)
+	}
+}
 
 // Uplink implements world.Network.
 func (g *gateway) Uplink(now protocol.Instant, from world.Port, report *protocol.Report) bool {

@@ -58,7 +58,7 @@ func playUntil(b *testing.B, file *scenario.Scenario) *product {
 	if err := p.start(b.Context()); err != nil {
 		b.Fatal(err)
 	}
-	if err := s.play(b.Context()); err != nil {
+	if err := s.play(b.Context(), s.world.End); err != nil {
 		b.Fatal(err)
 	}
 	return p

@@ -63,7 +63,7 @@ func newProduct(s *simulation) *product {
 	m := model{p}
 	p.host = host.New(host.Surroundings{
 		Shards: shardCount, Scheduler: &s.tasks, Clock: m, Link: m, Log: log, Propose: m.propose,
-		Found:        &control.Found{TimeZone: s.world.Run.TimeZone},
+		Found:        &control.Found{TokenHash: s.options.adminHash, TimeZone: s.world.Run.TimeZone},
 		ShardClock:   func(id grid.Shard) host.Clock { return p.shards[id-1] },
 		ShardErrand:  func(id grid.Shard, e *owner.Errand) { p.shards[id-1].errands.add(e) },
 		ShardApplied: func(id grid.Shard, state *shard.State, result *shard.Result) { p.shards[id-1].applied(state, result) },

@@ -53,6 +53,8 @@ type Options struct {
 	Reported func(schema.Reduction)
 	// Checked, if not nil, is given what house meters show of each event as the run ends.
 	Checked func(schema.MeterCheck)
+
+	adminHash []byte // of the first admin's token
 }
 
 // strategy is whatever answers the operator and talks to the devices.
@@ -117,25 +119,25 @@ func (s *simulation) run(ctx context.Context) (_ *judge.Run, _ *judge.Result, er
 	if err := s.strategy.start(ctx); err != nil {
 		return nil, nil, fmt.Errorf("loading the fleet: %w", err)
 	}
-	if err := s.play(ctx); err != nil {
+	if err := s.play(ctx, s.world.End); err != nil {
 		return nil, nil, err
 	}
 	return s.conclude(ctx)
 }
 
-// play runs the timeline.
-func (s *simulation) play(ctx context.Context) error {
+// play runs the timeline, but for the steps that are due at the end or later.
+func (s *simulation) play(ctx context.Context, end protocol.Instant) error {
 	var leave context.CancelFunc
 	s.shift, leave = context.WithCancel(ctx)
 	defer leave()
-	for s.now < s.world.End {
+	for s.now < end {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
 		for index, due := s.agenda.Take(s.now); due; index, due = s.agenda.Take(s.now) {
 			s.perform(s.shift, index)
 		}
-		s.stride(min(s.agenda.Next(), s.world.End))
+		s.stride(min(s.agenda.Next(), end))
 		if s.options.Progress != nil {
 			s.options.Progress(s.now)
 		}
