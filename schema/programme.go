@@ -28,9 +28,11 @@ const ReasonProgramme = "programme_limit"
 
 // HomeSeason is how much of the present programme's limits a home has used.
 type HomeSeason struct {
-	Programme Programme `json:"programme"`
-	Events    int       `json:"events" doc:"Those for which it was given a plan, and those to come that count on it."`
-	Hours     float64   `json:"hours"`
+	Programme    Programme `json:"programme"`
+	Events       int       `json:"events" doc:"Those for which it was given a plan, and those to come that count on it."`
+	Hours        float64   `json:"hours"`
+	BookedEvents int       `json:"booked_events" doc:"Those of them that have yet to start."`
+	BookedHours  float64   `json:"booked_hours"`
 }
 
 // Period selects the events that start from From, and before Until. Either defaults to the season's.
@@ -44,6 +46,7 @@ type Earnings struct {
 	Rows       int     `json:"rows" doc:"One for each home in each event."`
 	Overrides  int     `json:"overrides"`
 	SettledKWh float64 `json:"settled_kwh"`
+	PaidKWh    float64 `json:"paid_kwh" doc:"What earns the rate. It leaves out negative rows, which are never charged."`
 	Amount     string  `json:"amount" doc:"A decimal, in the programme's currency."`
 }
 
@@ -96,6 +99,7 @@ type StatementLine struct {
 	Events     int      `json:"events" doc:"Its settlement rows: one for each home in each event."`
 	Overrides  int      `json:"overrides"`
 	SettledKWh float64  `json:"settled_kwh"`
+	PaidKWh    float64  `json:"paid_kwh"`
 	Amount     string   `json:"amount"`
 	Currency   string   `json:"currency"`
 }
@@ -129,6 +133,17 @@ type Account struct {
 	Homes       []string       `json:"homes"`
 	FormerHomes []string       `json:"former_homes,omitempty"`
 	Events      []AccountEvent `json:"events" doc:"Its final settlement rows in all programmes, newest first. Of over 20 homes, only the first 20 are listed here."`
+	Payments    []Payment      `json:"payments" doc:"Its line in each issued statement, newest first."`
+}
+
+// Payment is what an issued statement pays one account.
+type Payment struct {
+	Statement string    `json:"statement"`
+	From      time.Time `json:"from"`
+	Until     time.Time `json:"until"`
+	Earnings
+	Currency  string `json:"currency"`
+	Corrected string `json:"corrected,omitempty" doc:"What it would pay now, if that differs because accounts have been corrected since."`
 }
 
 // AccountEvent is what one home earned in one event.

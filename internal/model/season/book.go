@@ -69,23 +69,28 @@ type Sum struct {
 	Overrides int64 `wire:"2"`
 	Wh        int64 `wire:"3"`
 	Amount    Money `wire:"4"`
+	// PaidWh leaves out the rows that are negative.
+	PaidWh int64 `wire:"5"`
 }
 
 // Count adds a row, with what it earns.
 func (s *Sum) Count(row Row, amount Money) {
 	s.Rows, s.Wh, s.Amount = s.Rows+1, s.Wh+int64(row.Wh), s.Amount+amount
-	if row.Overrode {
+	if s.PaidWh += int64(max(0, row.Wh)); row.Overrode {
 		s.Overrides++
 	}
 }
 
 // Add adds another sum.
 func (s *Sum) Add(other Sum) {
-	*s = Sum{s.Rows + other.Rows, s.Overrides + other.Overrides, s.Wh + other.Wh, s.Amount + other.Amount}
+	*s = Sum{s.Rows + other.Rows, s.Overrides + other.Overrides, s.Wh + other.Wh, s.Amount + other.Amount, s.PaidWh + other.PaidWh}
 }
 
 // KWh returns the energy.
 func (s Sum) KWh() float64 { return float64(s.Wh) / 1000 }
+
+// PaidKWh returns the energy that earns the rate.
+func (s Sum) PaidKWh() float64 { return float64(s.PaidWh) / 1000 }
 
 // Bind returns the pages of the book of some rows, which it sorts, and their sum with no amount.
 func Bind(rows []Row) (pages [][]byte, sum Sum) {

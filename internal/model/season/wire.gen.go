@@ -398,6 +398,9 @@ func (m *Sum) WriteWire(w *wire.Writer) {
 	if m.Amount != 0 {
 		w.Int(4, int64(m.Amount))
 	}
+	if m.PaidWh != 0 {
+		w.Int(5, int64(m.PaidWh))
+	}
 }
 
 // ReadWire is for package wire.
@@ -412,6 +415,8 @@ func (m *Sum) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Wh)
 		case 4:
 			wire.ReadInt(r, &m.Amount)
+		case 5:
+			wire.ReadInt(r, &m.PaidWh)
 		default:
 			r.Skip()
 		}
@@ -424,6 +429,7 @@ func (m *Sum) ClearWire() {
 	wire.Zero(&m.Overrides)
 	wire.Zero(&m.Wh)
 	wire.Zero(&m.Amount)
+	wire.Zero(&m.PaidWh)
 }
 
 // WriteWire is for package wire.

@@ -130,16 +130,16 @@ func (s *service) seasonReport(ctx context.Context, in *PeriodInput) (schema.Sea
 }
 
 var statementSheet = sheet[schema.StatementLine]{
-	header: []string{"account_number", "home_ids", "events", "overrides", "settled_kwh", "amount", "currency"},
+	header: []string{"account_number", "home_ids", "events", "overrides", "settled_kwh", "paid_kwh", "amount", "currency"},
 	cells: func(l schema.StatementLine) []string {
-		return []string{fleetcsv.Text(l.Account), fleetcsv.Text(strings.Join(l.Homes, ";")), strconv.Itoa(l.Events), strconv.Itoa(l.Overrides), number(l.SettledKWh), l.Amount, l.Currency}
+		return []string{fleetcsv.Text(l.Account), fleetcsv.Text(strings.Join(l.Homes, ";")), strconv.Itoa(l.Events), strconv.Itoa(l.Overrides), number(l.SettledKWh), number(l.PaidKWh), l.Amount, l.Currency}
 	},
 }
 
 var seasonSheet = sheet[schema.SeasonEvent]{
 	header: []string{
 		"event", "name", "start", "end", "decision", "cancelled", "final", "homes_in_scope", "asked_kw", "promised_kw", "promised_kwh",
-		"delivered_kw", "firm_kw", "delivered_kwh", "rebound_kwh", "rows", "overrides", "settled_kwh", "amount", "statement", "continued_as",
+		"delivered_kw", "firm_kw", "delivered_kwh", "rebound_kwh", "rows", "overrides", "settled_kwh", "paid_kwh", "amount", "statement", "continued_as",
 	},
 	cells: func(e schema.SeasonEvent) []string {
 		cells := []string{
@@ -154,7 +154,7 @@ var seasonSheet = sheet[schema.SeasonEvent]{
 			cells = append(cells, more...)
 		}
 		add(e.Measured, number(e.DeliveredKW), number(e.FirmKW), number(e.DeliveredKWh), number(e.ReboundKWh))
-		add(e.Final, strconv.Itoa(e.Rows), strconv.Itoa(e.Overrides), number(e.SettledKWh), e.Amount, e.Statement)
+		add(e.Final, strconv.Itoa(e.Rows), strconv.Itoa(e.Overrides), number(e.SettledKWh), number(e.PaidKWh), e.Amount, e.Statement)
 		add(e.ContinuedAs != 0, fmt.Sprint(e.ContinuedAs))
 		return cells
 	},

@@ -104,7 +104,10 @@ func (b *Backend) describeSeason(ctx context.Context, view *schema.Home, holder 
 	b.Host.PeekControl(func(s *control.State) {
 		if p, running := s.ProgrammeAt(now); running {
 			events, minutes := use.Sum(p.Season(), 0)
-			view.Season = &schema.HomeSeason{Programme: s.DescribeProgramme(p), Events: int(events), Hours: float64(minutes) / 60}
+			booked, ahead := use.Sum(grid.Span{From: now + 1, Until: p.Season().Until}, 0)
+			view.Season = &schema.HomeSeason{
+				Programme: s.DescribeProgramme(p), Events: int(events), Hours: float64(minutes) / 60, BookedEvents: int(booked), BookedHours: float64(ahead) / 60,
+			}
 		}
 	})
 	return nil

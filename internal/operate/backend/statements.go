@@ -3,7 +3,6 @@ package backend
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/model/grid"
@@ -119,7 +118,7 @@ func yieldLines(lines []season.Line, rate season.Rate, yield func(schema.Stateme
 		line := &lines[i]
 		err = yield(schema.StatementLine{
 			Account: line.Account, Homes: line.Homes, Events: int(line.Rows), Overrides: int(line.Overrides),
-			SettledKWh: line.KWh(), Amount: rate.Write(line.Amount), Currency: rate.Currency,
+			SettledKWh: line.KWh(), PaidKWh: line.PaidKWh(), Amount: rate.Write(line.Amount), Currency: rate.Currency,
 		})
 	}
 	return err
@@ -249,46 +248,4 @@ func (b *Backend) StatementLines(ctx context.Context, id string, yield func(sche
 		}
 	}
 	return err
-}
-
-// mostHomesOfAccount bounds the homes whose events an account lists, since a landlord may have thousands.
-const mostHomesOfAccount = 20
-
-// Account implements api.Programmes.
-func (b *Backend) Account(ctx context.Context, number string) (schema.Account, error) {
-	account := schema.Account{Account: number, Homes: []string{}, Events: []schema.AccountEvent{}}
-	var payees []season.Payee
-	var positions []int32
-	entries, err := read(ctx, b, func(s *control.State) ([]control.Entry, error) {
-		for _, home := range s.Directory.HomesOf(number) {
-			payee, position, _ := s.Directory.Payee(home)
-			if payees, positions = append(payees, payee), append(positions, position); payee.Account == number {
-				account.Homes = append(account.Homes, home)
-			} else {
-				account.FormerHomes = append(account.FormerHomes, home)
-			}
-		}
-		if len(payees) == 0 {
-			return nil, schema.Errorf(schema.NotFound, "no home has the account %q", number)
-		}
-		return s.Entries(always, b.Host.Clock.Now()), nil
-	})
-	for _, e := range slices.Backward(entries) {
-		for i := 0; err == nil && e.Closed != nil && i < min(len(payees), mostHomesOfAccount); i++ {
-			if payees[i].At(e.Start) != number {
-				continue
-			}
-			err = eachPage(b, e.Closed.Book, season.PageOf(positions[i]), season.PageOf(positions[i])+1, func(page *season.Page) error {
-				if at, found := slices.BinarySearchFunc(page.Rows, positions[i], func(r season.Row, home int32) int { return cmp.Compare(r.Home, home) }); found {
-					row := page.Rows[at]
-					account.Events = append(account.Events, schema.AccountEvent{
-						Event: e.ID, Home: payees[i].Home, Start: e.Start.Start().Time(), End: e.End, SettledKWh: float64(row.Wh) / 1000, Overrode: row.Overrode,
-						Amount: e.Rate.Write(e.Rate.Pay(row.Wh)), Currency: e.Rate.Currency, Statement: e.Statement,
-					})
-				}
-				return nil
-			})
-		}
-	}
-	return account, err
 }

@@ -122,6 +122,9 @@ func (s *session) amendEvent(id protocol.EventID, change schema.ChangeRequest) e
 		return err
 	}
 	result, err := s.change().Change(s.ctx, id, change)
+	if err == nil && result.Event.ID != id && result.Event.Decision != schema.Refused {
+		fmt.Fprintf(s.command.ErrOrStderr(), "Event %d goes on as event %d.\n", id, result.Event.ID)
+	}
 	return s.showDecision(result.Event, err)
 }
 

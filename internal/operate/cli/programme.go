@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -143,25 +144,28 @@ func reportSeason(s *session, args []string) error {
 		p.line("Programme %s, from %s until %s.", r.Programme.Name, s.format(r.From, dated), s.format(r.Until, dated))
 		p.line("Final events promised %.1f kWh, and delivered %.1f.", r.PromisedKWh, tenths(r.DeliveredKWh))
 		p.line("Homes earned %s.", earnings(r.Earnings, r.Programme.Currency))
+		if apart := tenths(r.DeliveredKWh - r.SettledKWh); apart != 0 {
+			p.line("Of what was delivered, %.1f kWh is in no row: it is from homes that earn no credit, such as those that held no plan.", apart)
+		}
 		if r.Pending > 0 {
 			p.line("That leaves out %s, not yet final.", schema.Count(r.Pending, "event"))
 		}
 		p.gap()
-		p.heading("EVENT", "NAME", "START", "LENGTH", "PROMISED", "DELIVERED", "WORST 15 MIN", "OVERRIDES", "SETTLED KWH", "AMOUNT", "STATE")
+		p.heading("EVENT", "NAME", "START", "LENGTH", "PROMISED", "DELIVERED", "WORST 15 MIN", "OVERRIDES", "SETTLED KWH", "PAID KWH", "AMOUNT", "STATE")
 		for _, e := range r.Events {
-			measured, earned := []any{"-", "-"}, []any{"-", "-", "-"}
+			measured, earned := []any{"-", "-"}, []any{"-", "-", "-", "-"}
 			if e.Measured {
 				measured = []any{power(e.DeliveredKW), power(e.FirmKW)}
 			}
 			if e.Final {
-				earned = []any{e.Overrides, e.SettledKWh, e.Amount}
+				earned = []any{e.Overrides, e.SettledKWh, e.PaidKWh, e.Amount}
 			}
-			p.row(slices.Concat([]any{fmt.Sprint(e.Event), e.Name, s.local(e.Start), fmt.Sprintf("%.0f min", max(0, e.End.Sub(e.Start).Minutes())), power(e.PromisedKW)}, measured, earned, []any{standingOf(e)})...)
+			p.row(slices.Concat([]any{fmt.Sprint(e.Event), e.Name, s.local(e.Start), fmt.Sprintf("%.0f min", max(0, e.End.Sub(e.Start).Minutes())), power(e.PromisedKW)}, measured, earned, []any{standingOf(e, r.AsOf)})...)
 		}
 	})
 }
 
-func standingOf(e schema.SeasonEvent) string {
+func standingOf(e schema.SeasonEvent, now time.Time) string {
 	switch {
 	case e.Decision == schema.Refused:
 		return "refused"
@@ -173,12 +177,18 @@ func standingOf(e schema.SeasonEvent) string {
 		return "in statement " + e.Statement
 	case e.Final:
 		return "final"
+	case e.Start.After(now):
+		return "booked"
 	}
-	return "not final"
+	return "provisional"
 }
 
 func earnings(e schema.Earnings, currency string) string {
-	return grouped.Sprintf("%s %s for %.3f kWh, in %s with %s", e.Amount, currency, e.SettledKWh, schema.Count(e.Rows, "settlement row"), schema.Count(e.Overrides, "override"))
+	text := grouped.Sprintf("%s %s for %.3f kWh, in %s with %s", e.Amount, currency, e.PaidKWh, schema.Count(e.Rows, "settlement row"), schema.Count(e.Overrides, "override"))
+	if e.PaidKWh != e.SettledKWh {
+		text += grouped.Sprintf(". With the negative rows, which are not charged, they add up to %.3f kWh", e.SettledKWh)
+	}
+	return text
 }
 
 // writeSeason says whom a home pays, and how much of its limits it has used.
@@ -187,6 +197,7 @@ func writeSeason(p page, home schema.Home) {
 		p.line("Its account is %s.", home.Account)
 	}
 	if used := home.Season; used != nil {
-		p.line("In programme %s it has served or is booked for %s and %.1f hours. Its limits: %s.", used.Programme.Name, schema.Count(used.Events, "event"), used.Hours, limitsOf(used.Programme))
+		p.line("In programme %s it has served %s and %.1f hours, and is booked for %d more and %.1f hours. Its limits: %s.", used.Programme.Name,
+			schema.Count(used.Events-used.BookedEvents, "event"), used.Hours-used.BookedHours, used.BookedEvents, used.BookedHours, limitsOf(used.Programme))
 	}
 }

@@ -65,6 +65,9 @@ func newNoticesCommand() *cobra.Command {
 			if p.row("Webhook", cmp.Or(hook.URL, "off")); hook.Failure != "" {
 				p.row("Failing", hook.Failure)
 			}
+			if secretFile != "" {
+				p.row("Signed with", "the secret in "+secretFile+", which the receiver needs")
+			}
 		})
 	})
 	command.Flags().StringVar(&address, "url", "", "the receiver's `URL`")

@@ -80,9 +80,9 @@ func listStatements(s *session, _ []string) error {
 			p.line("No statement has been issued.")
 			return
 		}
-		p.heading("ID", "PROGRAMME", "FROM", "UNTIL", "EVENTS", "LINES", "SETTLED KWH", "AMOUNT", "ISSUED", "BY")
+		p.heading("ID", "PROGRAMME", "FROM", "UNTIL", "EVENTS", "LINES", "PAID KWH", "AMOUNT", "ISSUED", "BY")
 		for _, t := range all {
-			p.row(t.ID, t.Programme, s.format(t.From, dated), s.format(t.Until, dated), len(t.Events), t.Lines, t.SettledKWh, t.Amount+" "+t.Currency, s.local(t.IssuedAt), t.IssuedBy)
+			p.row(t.ID, t.Programme, s.format(t.From, dated), s.format(t.Until, dated), len(t.Events), t.Lines, t.PaidKWh, t.Amount+" "+t.Currency, s.local(t.IssuedAt), t.IssuedBy)
 		}
 	})
 }
@@ -94,6 +94,13 @@ func newAccountCommand() *cobra.Command {
 			p.row("Homes", cmp.Or(strings.Join(account.Homes, ", "), "none now"))
 			if len(account.FormerHomes) > 0 {
 				p.row("Former homes", strings.Join(account.FormerHomes, ", "))
+			}
+			for _, paid := range account.Payments {
+				text := fmt.Sprintf("%s %s for %.3f kWh, from %s until %s", paid.Amount, paid.Currency, paid.PaidKWh, s.format(paid.From, dated), s.format(paid.Until, dated))
+				if paid.Corrected != "" {
+					text += fmt.Sprintf("; with accounts as corrected since, it would be %s", paid.Corrected)
+				}
+				p.row("Statement "+paid.Statement, text)
 			}
 			if p.gap(); len(account.Events) == 0 {
 				p.line("It has no row in any final event of a programme.")

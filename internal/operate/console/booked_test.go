@@ -9,6 +9,7 @@ import (
 )
 
 func TestNoMoreIsBookedThanIsAdmitted(t *testing.T) {
+	t.Parallel()
 	town := apitest.Start(t)
 	// Each home's part is rounded up to the watt, so the feeder promises more than this.
 	call := schema.Call{Scope: schema.Scope{"east"}, Start: newestEvent(t, town).End, DurationMin: 30, AskKW: 4.501}

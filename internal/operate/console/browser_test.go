@@ -21,6 +21,7 @@ func TestMain(m *testing.M) { apitest.Main(m) }
 const markup = `<img src=x onerror="document.title='run'">=1+1`
 
 func TestAnOperatorsEveningInTheBrowser(t *testing.T) {
+	t.Parallel()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")

@@ -30,6 +30,7 @@ func freeze(t *testing.T, town apitest.Town, frozen bool) {
 }
 
 func TestACallIsWhatItsFormAndDialogSay(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	const tonight = "/plan?scope=east&start=2027-01-18T23:00"
 	refused := func(b browser, route, reason string) {

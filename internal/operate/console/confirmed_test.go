@@ -19,6 +19,7 @@ func (b browser) cutOff(pattern string) (mend func()) {
 }
 
 func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	night := time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC)
 	const tonight = "/plan?scope=east&mw=15&start=2027-01-18T23:00"
@@ -154,6 +155,7 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 }
 
 func TestAServerThatIsCutOffLinksToTheOthers(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	b.await("header", "3 of 3")
 	alone, err := town.Client(town.Servers()[0])

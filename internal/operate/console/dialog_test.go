@@ -59,6 +59,7 @@ func (b browser) delay(pattern string) (resume func()) {
 }
 
 func TestTheDialogShowsWhatWillHappen(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 
 	b.step("Go back waits for a call that is being sent", func(t *testing.T, b browser) {

@@ -45,6 +45,7 @@ func awaitTime(t *testing.T, town apitest.Town, at time.Time) {
 }
 
 func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	first := newestEvent(t, town)
 

@@ -16,6 +16,7 @@ func (b browser) press(selector, keys string) {
 
 // A browser gives a partly typed field as blank, and blank means now, everything or no minimum.
 func TestAPartlyTypedFieldIsNeverTakenForABlankOne(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	const noAMOrPM = "01192027" + kb.ArrowRight + "0700"
 

@@ -30,6 +30,7 @@ func (b browser) firmKW(route string) (kW float64) {
 
 // This is in the east, since the west's overrides take nearly all that is available there within a minute.
 func TestAnAskGetsWhatAPreviewShowsAsAvailable(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	compare := func(route string) {
 		for _, share := range []float64{0.5, 0.55, 1.5} {
@@ -51,6 +52,7 @@ func TestAnAskGetsWhatAPreviewShowsAsAvailable(t *testing.T) {
 }
 
 func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	const tonight = "/plan?scope=east&start=2027-01-18T23:00"
 
@@ -114,6 +116,7 @@ func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
 }
 
 func TestScreensShowTrueFigures(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	first := newestEvent(t, town)
 	call := func(t *testing.T, b browser, after time.Duration) schema.Event {
@@ -223,6 +226,7 @@ func TestScreensShowTrueFigures(t *testing.T) {
 }
 
 func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	// It carries about 35 kW, so the second limit triples its excess.
 	must(t, town.Admin.Derate(t.Context(), "t3", schema.Derate{LimitKW: 25}))
@@ -234,6 +238,7 @@ func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
 }
 
 func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
+	t.Parallel()
 	// A device that is out of reach keeps its plan's end, until it returns.
 	if shown, got := shortenInAFreeze(t, "links: {unreachable_pct_at_any_time: 0}"); got.Sub(shown).Abs() > about {
 		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
@@ -242,6 +247,7 @@ func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
 
 // A silent device that returns is planned afresh, so plans may end sooner than was shown.
 func TestAShorteningBesideSilentDevicesEndsPlansNoLaterThanItsDialogSays(t *testing.T) {
+	t.Parallel()
 	if shown, got := shortenInAFreeze(t); got.Sub(shown) > about {
 		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
 	}

@@ -16,6 +16,7 @@ func setZone(t *testing.T, town apitest.Town, zone string) {
 }
 
 func TestThePageFollowsWhatChangesAroundIt(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 
 	b.step("a used link says who is still signed in", func(t *testing.T, b browser) {

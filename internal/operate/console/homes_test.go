@@ -42,6 +42,7 @@ func notKept(t *testing.T, town apitest.Town, transformer string, from time.Time
 
 // The event is in the west, behind t0 to t2. Behind t3 to t5, which h50 is among, nothing is called.
 func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
+	t.Parallel()
 	town, shared := atTheConsole(t)
 	step := func(name string, run func(t *testing.T, b browser)) {
 		t.Run(name, func(t *testing.T) { run(t, browser{t, shared.ctx}) })
@@ -189,6 +190,7 @@ const overflowing = `[...document.querySelectorAll('body *')].filter(each => {
 }).map(each => each.tagName + '.' + each.className + ' ' + each.textContent.slice(0, 60)).slice(0, 3).join('; ')`
 
 func TestTheFrameInTheBrowser(t *testing.T) {
+	t.Parallel()
 	town, shared := atTheConsole(t)
 	step := func(name string, run func(t *testing.T, b browser)) {
 		t.Run(name, func(t *testing.T) { run(t, browser{t, shared.ctx}) })

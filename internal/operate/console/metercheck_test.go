@@ -14,6 +14,7 @@ import (
 )
 
 func TestEveryInterfaceShowsWhatHouseMetersMakeOfAnEvent(t *testing.T) {
+	t.Parallel()
 	town := apitest.Run(t, `
 run: {start: d1 16:40, end: d2 16:40, clock_speedup_x: 200, servers: 3}
 grid:

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnEventSaysWhatOthersTakeOfItsReduction(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	first := newestEvent(t, town)
 	awaitTime(t, town, first.Call.Start.Add(time.Minute))

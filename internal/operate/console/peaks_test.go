@@ -3,6 +3,7 @@ package console_test
 import "testing"
 
 func TestDaysOfPeaksAtTheConsole(t *testing.T) {
+	t.Parallel()
 	_, b := atTheConsole(t)
 	b.step("a shape", func(_ *testing.T, b browser) {
 		b.visit("/plan?scope=east&start=2027-01-18T23:00&shape=30")

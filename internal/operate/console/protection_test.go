@@ -11,6 +11,7 @@ import (
 )
 
 func TestAnOperatorProtectsATransformerFromTonightsList(t *testing.T) {
+	t.Parallel()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")

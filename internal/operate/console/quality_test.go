@@ -15,6 +15,7 @@ import (
 )
 
 func TestEveryInterfaceSaysWhatDataIsDoubted(t *testing.T) {
+	t.Parallel()
 	town, ctx := apitest.Start(t), t.Context()
 	status, err := town.Admin.Status(ctx)
 	if err != nil {

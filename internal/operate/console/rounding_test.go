@@ -6,6 +6,7 @@ import (
 )
 
 func TestTheConsoleRoundsAsTheCommandLineDoes(t *testing.T) {
+	t.Parallel()
 	_, b := atTheConsole(t)
 	b.script(`import('./format.js').then(format => { window.format = format; document.body.classList.add('imported'); })`)
 	b.await("body.imported", "")

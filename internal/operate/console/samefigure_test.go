@@ -9,6 +9,7 @@ import (
 )
 
 func TestAPreviewItsDialogAndItsCallGiveOneFigure(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	const tonight = "/plan?scope=east&start=2027-01-18T23:00"
 	const figure = `found.textContent.match(/[\d.]+ [kM]W/)[0]`

@@ -17,6 +17,7 @@ import (
 )
 
 func TestEveryInterfaceSaysWhenAnEventFallsShort(t *testing.T) {
+	t.Parallel()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")

@@ -10,6 +10,7 @@ import (
 )
 
 func TestScreensTellWhatWasDone(t *testing.T) {
+	t.Parallel()
 	town, b := atTheConsole(t)
 	tomorrow := time.Date(2027, 1, 19, 21, 0, 0, 0, time.UTC)
 

@@ -16,6 +16,7 @@ func (b browser) alter(pattern, statements string) {
 
 // An owner is missing for only a few seconds after its server is lost, so the answers of those seconds are staged.
 func TestWhatIsUnknownIsNotShownAsZero(t *testing.T) {
+	t.Parallel()
 	_, b := atTheConsole(t)
 
 	b.step("a status without the owners' figures", func(_ *testing.T, b browser) {

@@ -3,6 +3,7 @@ package console_test
 import "testing"
 
 func TestTimesGoByTheServersOffsetsAndNotTheBrowsers(t *testing.T) {
+	t.Parallel()
 	_, b := atTheConsole(t)
 	b.evaluate(`{ const whole = window.fetch, spans = [{ from: '2026-01-01T00:00:00Z', until: '2029-01-01T00:00:00Z', offset_s: -4 * 3600, name: 'AST' }];
 		window.fetch = async (url, options) => {

@@ -58,7 +58,9 @@ func title(event schema.Event) string {
 
 // Ahead says what each of the Booked events means for a home.
 func (t Teller) Ahead(home schema.Home, now time.Time) (ahead []schema.EventAhead) {
-	t.told = now
+	if t.told = now; home.Unenrolled && len(home.Devices) == 0 {
+		return nil // no event has it in scope
+	}
 	for _, event := range t.Booked {
 		planned := func(d schema.DeviceState) bool {
 			n := len(d.Plans)

@@ -117,7 +117,7 @@ func (t *Statement) Describe() schema.Statement {
 
 // Earnings puts a sum in the API's terms.
 func Earnings(sum season.Sum, rate season.Rate) schema.Earnings {
-	return schema.Earnings{Rows: int(sum.Rows), Overrides: int(sum.Overrides), SettledKWh: sum.KWh(), Amount: rate.Write(sum.Amount)}
+	return schema.Earnings{Rows: int(sum.Rows), Overrides: int(sum.Overrides), SettledKWh: sum.KWh(), PaidKWh: sum.PaidKWh(), Amount: rate.Write(sum.Amount)}
 }
 
 // Payable returns a statement with no lines yet, and the events that it would pay for; or says why a period cannot be issued.

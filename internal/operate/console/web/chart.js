@@ -8,12 +8,12 @@ import { now } from './session.js';
 /** @typedef {Span & {value: number, low?: number}} Step a level, or a band from low to it */
 /** @typedef {{name: string, look: string, steps: Step[], area?: boolean, smooth?: boolean}} Series */
 
-const margin = { left: 64, right: 12, top: 22, bottom: 24 };
+const margin = { left: 64, right: 20, top: 22, bottom: 24 };
 const mostStrips = 180;
 const dayMs = 1440 * minuteMs;
 
 /** The drawing width of a chart that takes a share of the screen, so that its text is drawn at about its true size. */
-const widthOf = (/** @type {number} */ share) => Math.max(520, Math.min(innerWidth, 1900) * (innerWidth < 1100 ? 1 : share) - 80);
+const widthOf = (/** @type {number} */ share, left = margin.left) => Math.max(left + 330, Math.min(innerWidth, 1900) * (innerWidth < 1100 ? 1 : share) - 80);
 
 /** @param {Span} span @param {number} left @param {number} right */
 const timeScale = (span, left, right) => (/** @type {number} */ at) =>
@@ -31,8 +31,9 @@ function levels(least, most) {
 
 /** Grid lines on round local times, and a mark for now. @param {Span} span @param {(at: number) => number} x @param {number} bottom */
 function timeAxis(span, x, bottom) {
-  const step = minuteMs * ([5, 15, 30, 60, 120, 180, 360].find(minutes => x(span.from + minutes * minuteMs) - x(span.from) > 56) ?? (span.until - span.from > 4 * dayMs ? 1440 : 360));
-  const label = (/** @type {number} */ at) => (step === dayMs ? day(at + dayMs / 2).replace(/,.* /, ' ') : clock(at));
+  const step = minuteMs * ([5, 15, 30, 60, 120, 180, 360].find(minutes => x(span.from + minutes * minuteMs) - x(span.from) > 56) ?? (span.until - span.from > 4 * dayMs ? 1440 : 720));
+  const roomy = x(span.from + step) - x(span.from) > 56;
+  const label = (/** @type {number} */ at) => (step === dayMs ? day(at + dayMs / 2).replace(roomy ? /,.* / : /,.*/, ' ') : clock(at));
   const offset = offsetAt(span.from);
   const marks = [];
   for (let at = Math.ceil((span.from + offset) / step) * step - offset; at < span.until; at += step) {
@@ -79,7 +80,7 @@ export function legend(series) {
  * @param {Span} [chart.shaded] @param {number} [chart.left] margin, to line up with lanes below
  */
 export function timeChart({ unit, span, series, share, height = 280, shaded, left = margin.left }) {
-  const [width, bottom] = [widthOf(share), height - margin.bottom];
+  const [width, bottom] = [widthOf(share, left), height - margin.bottom];
   const all = series.flatMap(s => s.steps.flatMap(step => [step.value, step.low ?? 0]));
   const { y, digits, axis } = valueAxis(all, unit, left, width, bottom);
   const x = timeScale(span, left, width - margin.right);
@@ -118,7 +119,7 @@ export const laneMargin = 190;
  * @param {{label: string, href: string, note: string, bars: (Span & {look: string, title: string})[]}[]} rows
  */
 export function lanes(span, rows) {
-  const [width, pitch] = [widthOf(1), 18];
+  const [width, pitch] = [widthOf(1, laneMargin), 18];
   const bottom = margin.top + rows.length * pitch;
   const x = timeScale(span, laneMargin, width - margin.right);
   return svg('svg.chart', { viewBox: `0 0 ${width} ${bottom + margin.bottom}` },
@@ -148,7 +149,7 @@ export function columnChart(columns) {
  * @param {{unit: string, looks: {name: string, look: string}[], groups: {label: string, title: string, values: number[]}[]}} chart
  */
 export function pairedBars({ unit, looks, groups }) {
-  const [width, height, labelWidth] = [widthOf(1), 220, 90];
+  const [width, height, labelWidth] = [widthOf(1), 220, 100];
   const bottom = height - margin.bottom;
   const { y, digits, axis } = valueAxis(groups.flatMap(group => group.values), unit, margin.left, width, bottom);
   const pitch = Math.min(labelWidth, (width - margin.left - margin.right) / groups.length);

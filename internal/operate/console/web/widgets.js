@@ -103,6 +103,9 @@ export function control(name, text, onclick, lacking = mayOperate() ? '' : 'oper
 /** A control that the call centre has too. @param {string} name @param {string} text @param {() => unknown} onclick */
 export const agentsControl = (name, text, onclick) => control(name, text, onclick, hasRole('agent', 'operator', 'admin') ? '' : 'agent or operator');
 
+/** On a phone, a table with more columns than this gives each row a card. */
+const narrowColumns = 5;
+
 /**
  * A table. A title that starts with # marks a column of numbers.
  * @template Row
@@ -112,9 +115,9 @@ export function table(rows, columns, ifNone = 'None.') {
   if (!rows?.length) return empty(ifNone);
   const titles = Object.keys(columns);
   const style = (/** @type {string} */ title) => (title.startsWith('#') ? 'number' : '');
-  return h('div.scroll', {}, h('table', {},
+  return h('div.scroll', {}, h(titles.length > narrowColumns ? 'table.cards' : 'table', {},
     h('thead', {}, h('tr', {}, titles.map(title => h(`th.${style(title)}`, {}, title.replace('#', ''))))),
-    h('tbody', {}, rows.map(row => h('tr', {}, titles.map(title => h(`td.${style(title)}`, {}, columns[title](row))))))));
+    h('tbody', {}, rows.map(row => h('tr', {}, titles.map(title => h(`td.${style(title)}`, { 'data-title': title.replace('#', '').trim() }, columns[title](row))))))));
 }
 
 /** @param {Record<string, Content>} pairs */

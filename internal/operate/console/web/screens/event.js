@@ -46,10 +46,10 @@ export async function event(_, id) {
     h('div.tiles', {}, homeTiles(status)),
     sharing(event, reduction),
     charts(status, reduction),
-    h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
+    // What is wrong today would be taken for the doing of an event that is over.
+    event.phase !== 'ended' && h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
-    isMeasured(event, reduction) && settlementPanel(event),
-    isMeasured(event, reduction) && !open && meterCheckPanel(event),
+    isMeasured(event, reduction) && await Promise.all([settlementPanel(event), !open && meterCheckPanel(event)]),
   ];
 }
 
@@ -106,7 +106,7 @@ function homeTiles({ event, homes, missing_shards }) {
 /** Explains why the gap between baseline and actual is more than is delivered. @param {API.Event} event @param {API.Reduction} reduction */
 function sharing(event, { points }) {
   const { write } = unitOf(event);
-  const last = points?.filter(point => point.other_events_kw).at(-1);
+  const last = points?.filter(point => point.other_events_kw && Date.parse(point.at) >= Date.parse(event.call.start) && Date.parse(point.at) < Date.parse(event.end)).at(-1);
   return h('p.muted.sharing', {}, last && `Other events draw on the same homes, and each kW counts for only one. At ${clock(last.at)} the baseline less the actual load was `
     + `${write(last.baseline_kw - last.actual_kw)}: ${write(last.reduction_kw)} for this event, and ${write(last.other_events_kw ?? 0)} for the others.`);
 }

@@ -18,8 +18,8 @@ const verdicts = {
 const metered = part => (part.homes_read ? `${power(part.metered_kw)} ± ${power(part.error_kw)}` : '–');
 
 /** @param {API.Event} event one whose cut has been measured */
-export function meterCheckPanel({ id }) {
-  const { value: check, problem } = checkOf(id);
+export async function meterCheckPanel({ id }) {
+  const { value: check, problem } = await checkOf(id);
   return panel('House meters', check ? badge(...verdicts[check.verdict]) : '',
     h('p.problem', {}, problem),
     check ? h('p.muted.meter-check', {}, check.message) : empty('Not checked yet.'),

@@ -9,14 +9,17 @@ import { control, field, heading, link, panel, table, tile } from '../widgets.js
 import { admittedRange, promises, unitOf } from './promises.js';
 import { alarmPanel, eventBadges, eventName, outstanding, scopeName, transformerTable } from './shared.js';
 
-const mostEvents = 50;
+/** More would push the transformers and alarms out of sight by mid-winter. */
+const mostEnded = 5;
 const fewReporting = 0.8;
 
-export async function overview() {
+/** @param {URLSearchParams} query */
+export async function overview(query) {
   const [events, worst, alarms] = await Promise.all([api.events(), api.transformers({ limit: 10 }), api.alarmSummary()]);
   const status = session.status ?? await api.status();
   const promised = events.flatMap(promises).filter(step => step.from <= now() && now() < step.until);
   const { frozen } = status.freeze;
+  const listed = byUrgency(events, query.has('all') ? Infinity : mostEnded);
   return [
     heading('Events', `${count(status.homes, 'home')} behind ${count(status.transformers, 'transformer')}`,
       control('button', frozen ? 'Unfreeze' : 'Freeze new plans', () => freeze(!frozen)),
@@ -26,7 +29,7 @@ export async function overview() {
       tile('Admitted now', mw(promised.reduce((sum, step) => sum + step.value, 0)), 'over all events'),
       surveyTiles(status)),
     outstanding(status.outstanding),
-    panel('Latest events', '', table(events.slice(0, mostEvents), {
+    panel('Latest events', listed.length < events.length && link('/events?all', `All ${number(events.length)}`), table(listed, {
       Event: event => link(`/events/${event.id}`, eventName(event)),
       State: event => h('span.wraps', {}, eventBadges(event)),
       Scope: event => h('span.prose', {}, event.shed ?? scopeName(event.call.scope)),
@@ -39,6 +42,13 @@ export async function overview() {
     }, status.homes ? 'No event has been called.' : ['No homes are enrolled. Load them with ', h('code', {}, 'rebound fleet import'), '.'])),
     h('div.columns', {}, panel('Worst transformers', link('/transformers', 'More'), transformerTable(worst)), alarmPanel(alarms)),
   ];
+}
+
+/** What is under way, what is to come, and then the latest of the rest. @param {API.Event[]} events @param {number} most of the rest */
+function byUrgency(events, most) {
+  const rank = (/** @type {API.Event} */ { phase, unconfirmed }) => (unconfirmed ? 0 : ['cutting', 'recovering', 'scheduled'].indexOf(phase ?? ''));
+  const live = events.filter(event => rank(event) >= 0).sort((a, b) => rank(a) - rank(b) || Date.parse(a.call.start) - Date.parse(b.call.start));
+  return [...live, ...events.filter(event => rank(event) < 0).slice(0, most)];
 }
 
 /** A status with no time has none of the owners' figures, and its zeros mean nothing. @param {API.Status} status */

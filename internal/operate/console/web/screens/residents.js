@@ -2,9 +2,9 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { count, moment, number } from '../format.js';
+import { count, moment, number, wholeDate } from '../format.js';
 import { badge, facts, field, heading, homeLink, link, panel, search, table } from '../widgets.js';
-import { limitsOf, money } from './terms.js';
+import { lastDay, limitsOf, money } from './terms.js';
 
 /** @param {string} account */
 export const accountLink = account => link(api.path`/accounts/${account}`, account);
@@ -41,13 +41,21 @@ async function matches(typed) {
 
 /** @param {URLSearchParams} _ @param {string} id */
 export async function account(_, id) {
-  const { homes, former_homes: former, events } = await api.account(id);
+  const { homes, former_homes: former, events, payments } = await api.account(id);
   return [
     heading(`Account ${id}`, ''),
     panel('Homes', '', facts({
       Now: homes?.length ? h('div.actions', {}, homes.map(homeLink)) : 'none',
       Before: Boolean(former?.length) && h('div.actions', {}, former?.map(homeLink)),
     })),
+    panel('Statements', '', table(payments, {
+      Statement: each => each.statement,
+      Period: each => h('span.wraps', {}, `${wholeDate(each.from)} to ${lastDay(each.until)}`),
+      '#Events': each => each.rows,
+      '#Paid for': each => `${number(each.paid_kwh, 3)} kWh`,
+      '#Amount': each => money(each.amount, each.currency),
+      Notes: each => each.corrected && badge(`${money(each.corrected, each.currency)} with accounts as corrected since`, 'warning'),
+    }, 'None has been issued for it.')),
     panel('Earnings', 'An event is here once it is final, 12 to 24 hours after its cut.', table(events, {
       Start: each => moment(each.start),
       Event: each => each.event,
@@ -60,11 +68,15 @@ export async function account(_, id) {
   ];
 }
 
+/** @param {number} events @param {number} hours */
+const used = (events, hours) => `${count(events, 'event')}, ${number(hours, 1)} hours`;
+
 /** Whom a home pays, and how much of its limits it has used. @param {API.Home} home */
 export function programmePanel({ account, season }) {
   return Boolean(account || season) && panel(season ? `Programme ${season.programme.name}` : 'Programme', '', facts({
     Account: account ? [accountLink(account), h('span.muted', {}, ' has its earnings')] : 'none',
-    'Served or booked': season ? `${count(season.events, 'event')}, ${number(season.hours, 1)} hours` : false,
+    Served: season ? used(season.events - season.booked_events, season.hours - season.booked_hours) : false,
+    Booked: season ? used(season.booked_events, season.booked_hours) : false,
     Limits: season ? limitsOf(season.programme) : false,
   }));
 }

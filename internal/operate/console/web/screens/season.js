@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { legend, pairedBars } from '../chart.js';
 import { h } from '../dom.js';
-import { alwaysMW, count, day, kw, length, minuteMs, moment, number, percent, startOfDay, wholeDate } from '../format.js';
+import { alwaysMW, clock, count, day, kw, length, minuteMs, moment, number, percent, startOfDay, wholeDate } from '../format.js';
 import { hasRole, now } from '../session.js';
 import { badge, control, empty, exportButtons, field, heading, link, panel, search, select, table, tile } from '../widgets.js';
 import { editProgramme, issueStatement, kwh, lastDay, limitsOf, money, removeProgramme } from './terms.js';
@@ -39,8 +39,10 @@ export async function season(query) {
       tile('Final events', number(events.filter(each => each.final && each.measured).length), report.pending ? `${number(report.pending)} more not yet final, and in no total` : 'none is waiting'),
       tile('Promised', energy(report.promised_kwh)),
       tile('Delivered', energy(report.delivered_kwh), `${percent(report.delivered_kwh, report.promised_kwh)} of what was promised`),
-      tile('Settled', energy(report.settled_kwh), `${count(report.rows, 'row')}, ${count(report.overrides, 'override')}`),
+      tile('Paid for', energy(report.paid_kwh), `${count(report.rows, 'row')}, ${count(report.overrides, 'override')}`),
       tile(`Earned, ${currency}`, money(report.amount, '').trim())),
+    h('p.muted.reconciled', {}, report.rows > 0 && `Of the ${energy(report.delivered_kwh)} delivered, ${energy(report.settled_kwh)} are settled to homes that held a plan. `
+      + `A home that drew more than it would have, as after an override, is not charged for it, so ${energy(report.paid_kwh)} are paid for.`),
     comparison(events),
     panel('Statements',
       [h('span', {}, 'Draft of this period'), ...exportButtons(`${api.path`/programmes/${name}/accounts`}?${period}&`, `draft-${name}`),
@@ -56,7 +58,7 @@ function comparison(events) {
   const scale = measured.some(each => each.promised_kw >= 1000) ? 1000 : 1;
   return measured.length > 0 && panel('Promised and delivered, on average', legend(looks), pairedBars({
     unit: scale > 1 ? 'MW' : 'kW', looks,
-    groups: measured.map(each => ({ label: day(each.start), title: `Event ${each.event}`, values: [each.promised_kw / scale, each.delivered_kw / scale] })),
+    groups: measured.map(each => ({ label: `${day(each.start).replace(/^.*, /, '')}, ${clock(each.start)}`, title: `Event ${each.event}`, values: [each.promised_kw / scale, each.delivered_kw / scale] })),
   }));
 }
 
@@ -64,11 +66,10 @@ function comparison(events) {
 function statementTable(statements) {
   return table(statements, {
     Statement: each => each.id,
-    From: each => moment(each.from),
-    Until: each => moment(each.until),
+    Period: each => `${wholeDate(each.from)} to ${lastDay(each.until)}`,
     '#Events': each => each.events?.length ?? 0,
     '#Accounts': each => number(each.lines),
-    '#Settled': each => kwh(each.settled_kwh),
+    '#Paid for': each => kwh(each.paid_kwh),
     '#Amount': each => money(each.amount, each.currency),
     Issued: each => h('span.wraps', {}, `${moment(each.issued_at)} by ${each.issued_by}`),
     ' ': each => h('span.actions.unwrapped', {}, exportButtons(api.path`/statements/${each.id}/accounts?`, `statement-${each.id}`)),
@@ -94,7 +95,7 @@ function eventTable(events, currency) {
     '#Delivered': each => (each.measured ? power(each.delivered_kw) : '–'),
     '#Worst 15 min': each => (each.measured ? power(each.firm_kw) : '–'),
     '#Overrides': each => (each.final ? number(each.overrides) : '–'),
-    '#Settled': each => (each.final ? kwh(each.settled_kwh) : '–'),
+    '#Paid for': each => (each.final ? kwh(each.paid_kwh) : '–'),
     '#Amount': each => (each.final ? money(each.amount, currency) : '–'),
     State: standing,
   }, 'No event starts in this period.');

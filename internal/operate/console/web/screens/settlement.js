@@ -7,6 +7,8 @@ import { ago, empty, explain, exportButtons, facts, panel, table } from '../widg
 
 /** Adding up every home of a large event is costly. So the screen does not wait for it, and asks again only after this many times as long as it took. */
 const restFactor = 30;
+/** It does wait this long, so that a quick total is there from the start. */
+const patienceMs = 150;
 
 /**
  * Returns what gives the last answer about an event, and asks again when that is due.
@@ -16,14 +18,15 @@ const restFactor = 30;
 export function atLeisure(ask) {
   /** @type {{event: number, dueAt: number, value?: T, problem?: string}} */
   let latest = { event: 0, dueAt: 0 };
-  return (/** @type {number} */ event) => {
+  return async (/** @type {number} */ event) => {
     if (latest.event !== event) latest = { event, dueAt: 0 };
     const [mine, began] = [latest, performance.now()];
     if (began >= mine.dueAt) {
       mine.dueAt = Infinity;
-      ask(event)
+      const asked = ask(event)
         .then(value => Object.assign(mine, { value, problem: '' }), error => { mine.problem = explain(error); })
         .then(() => { mine.dueAt = began + Math.min(restFactor * (performance.now() - began), minuteMs); });
+      await Promise.race([asked, new Promise(resolve => setTimeout(resolve, patienceMs))]);
     }
     return mine;
   };
@@ -35,11 +38,11 @@ const totalOf = atLeisure(api.settlementTotal);
 const kwh = value => `${number(value, 1)} kWh`;
 
 /** @param {API.Event} event one whose cut has been measured */
-export function settlementPanel({ id }) {
-  const { value: total, problem } = totalOf(id);
+export async function settlementPanel({ id }) {
+  const { value: total, problem } = await totalOf(id);
   return panel('Settlement', [total && h('span', {}, 'added up ', ago(total.as_of)), ...exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`)],
     h('p.problem', {}, problem),
-    !total ? empty('Not added up yet.') : h('div.columns.even.settlement', {},
+    !total ? empty('Adding up…') : h('div.columns.even.settlement', {},
       facts({
         Settled: `${kwh(total.settled_kwh)} in ${count(total.homes, 'row')}, ${total.provisional ? `${number(total.provisional)} of them provisional` : 'all final'}`,
         'In no row': `${kwh(total.unsettled_kwh)}, from homes in scope that earn no credit, such as those that held no plan`,

@@ -56,7 +56,7 @@ export async function week(query) {
       panel('Booked', '', table(outlook.events, {
         Event: event => link(`/events/${event.id}`, eventName(event)),
         When: event => h('span.wraps', {}, `${day(event.call.start)}, ${clock(event.call.start)} to ${clock(event.end)}`),
-        Promised: event => h('span.wraps', {}, admittedRange(event), h('br'), eventBadges(event)),
+        Promised: event => h('span.wraps', {}, admittedRange(event), ' ', eventBadges(event)),
       }, 'Nothing is booked.'))),
   ];
 }
