@@ -86,3 +86,22 @@ func TestHomesHeldBySetpointArePromisedLessInALongCut(t *testing.T) {
 		t.Errorf("%d W are promised behind hubs, and %d W without", behindHubs, own)
 	}
 }
+
+func TestTheWholeDrawsOfDevicesThatStoppedHubsGaveBackAreReserved(t *testing.T) {
+	calm, r := hubsInACut(t), hubsInACut(t)
+	for _, h := range r.homes[:4] {
+		h.misreport = func(report *protocol.Report) {
+			tethered(report)
+			report.Mode = protocol.ModeNormal
+		}
+	}
+	r.run(1)
+	for _, h := range r.homes[:4] {
+		h.mute, h.deaf = true, true
+	}
+	calm.run(13)
+	r.run(12)
+	if more := r.committedReserve() - calm.committedReserve(); more < 3*pump {
+		t.Errorf("the reserve grew by %d W, where %d W are free", more, 4*pump)
+	}
+}

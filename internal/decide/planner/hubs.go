@@ -5,21 +5,32 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
 // allowForHub adds to the reserve for a device that has a plan, and whose hub cannot make it obey or may be dead.
-func (s *site) allowForHub(u *allocate.Unit, d *Device, planned bool) {
+// A home's devices must come one after another.
+func (s *site) allowForHub(u *allocate.Unit, d *Device, account *ledger.Account, now protocol.Minute) {
 	switch {
-	case !planned:
+	case account.End() <= now:
 	case d.Disobeys:
 		s.AddDisobeying(u.Unbounded + u.Surge)
 	case !d.Silent || u.Overriding || !d.Abilities.Has(protocol.Tethered):
-	case d.Mode == protocol.ModePlan && d.Power <= 0:
-		s.AddSilentHub(u.Drain[0]) // left held, it only keeps its floor
+	case d.givenBack(account.Acknowledged()):
+		s.AddDisobeying(u.Unbounded + u.Surge)
+	case d.Mode == protocol.ModePlan && d.Power <= 0 && (u.Felt || d.Nameplate.Kind == grid.CarCharger):
+		s.AddSilentHub(u.Home, u.Drain[0]) // left held, a heater only keeps its floor, and a charger its schedule
 	default:
-		s.AddSilentHub(u.Unbounded) // no setpoint that it was left with starts strips
+		// No setpoint that a heater was left with starts strips. A tank that starts itself fills up, and a battery goes back to its own programme.
+		s.AddSilentHub(u.Home, u.Unbounded+measure.KW(max(-d.Power, 0)))
 	}
+}
+
+// givenBack reports whether a device's last word was that it ran free of its caps, as when its hub is stopped.
+func (d *Device) givenBack(plan *protocol.Plan) bool {
+	return d.Mode == protocol.ModeNormal && plan != nil && plan.Caps.At(d.Heard.Minute()) != protocol.Free
 }
 
 // tolerance returns how far a site's headroom may fall before that is committed. It never hides a device that is adrift.

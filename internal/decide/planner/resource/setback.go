@@ -10,8 +10,14 @@ const setpointStep = 0.5
 
 // holdBySetpoint narrows what a house can give when a hub holds it by lowering its setpoint. The thermostat then
 // heats by itself around that setpoint, which is above the floor, and a run goes on to the top of its deadband.
-func (s *Store) holdBySetpoint(sag float32) {
+func (s *Store) holdBySetpoint(rated, sag float32) {
 	s.Floor = max(0, s.Floor-measure.Degrees(protocol.SetBackLoss))
 	s.Deepest = min(s.Deepest, s.Floor-min(floorClearance, (s.Floor+sag)/4))
 	s.Boost = setpointStep * float32(int(s.Boost/setpointStep))
+	// A setpoint cannot limit its power, so the hub lets it run only under a cap that covers its nameplate.
+	s.Turn = max(s.Turn, rated)
+	s.Least, s.Grain = s.Turn, s.Turn
+	// Nor can it start a run: a thermostat that has been held waits for the bottom of its swing.
+	s.setBack = true
+	s.Initial.Satisfied = s.Band > 0 && !s.Initial.On && s.Initial.Lack < s.Band
 }

@@ -65,6 +65,8 @@ type Store struct {
 	Stopped bool
 	// Resumes means that its own control takes up the call that it would have had, once no cap applies.
 	Resumes bool
+	// setBack means that a hold ends its own control's call, where it would usually start one.
+	setBack bool
 	// Blind means that its lack can only be reckoned.
 	Blind bool
 	// Unfit says why it must take no part, if it must not.
@@ -299,6 +301,9 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	s.Satisfied = turn && s.Band > 0 && (draw == 0 || !s.Satisfied && draw < s.Full)
 	s.switches = 0
 	s.fill(draw, drain, hours)
+	if s.setBack && !turn {
+		s.Satisfied = s.Band > 0 && s.Lack+s.Lift < s.Band
+	}
 	s.rests = s.Lack < s.Band && (s.rests || s.Satisfied || s.Lack <= -s.Band)
 	return draw
 }
