@@ -2,6 +2,7 @@ package device
 
 import (
 	"math"
+	"slices"
 
 	"northmere.example/rebound/protocol"
 )
@@ -14,6 +15,10 @@ const pulseGap = 2 * protocol.OneMinute
 type Scale struct {
 	Origin, Step float64
 	Least, Most  protocol.CentiC
+	// Lacks lists the steps that it has turned out not to have.
+	Lacks []protocol.CentiC
+	// Converted says that it may really keep half degrees Celsius, which are only shown on this scale.
+	Converted bool
 }
 
 // Up returns the nearest setpoint that is not below t, if there is one.
@@ -25,7 +30,10 @@ func (s Scale) Down(t protocol.CentiC) protocol.CentiC { return s.round(t, math.
 // round forgives a hundredth, since steps of Fahrenheit are not whole hundredths.
 func (s Scale) round(t protocol.CentiC, whole func(float64) float64, forgiven float64) protocol.CentiC {
 	if s.Step > 0 {
-		t = protocol.CentiC(math.Round(100 * (s.Origin + s.Step*whole((t.C()+forgiven/200-s.Origin)/s.Step))))
+		steps := whole((t.C() + forgiven/200 - s.Origin) / s.Step)
+		for t = s.at(steps); slices.Contains(s.Lacks, t); t = s.at(steps) {
+			steps -= forgiven
+		}
 	}
 	if s.Most != 0 {
 		t = min(t, s.Most)
@@ -33,12 +41,27 @@ func (s Scale) round(t protocol.CentiC, whole func(float64) float64, forgiven fl
 	return max(t, s.Least)
 }
 
+func (s Scale) at(steps float64) protocol.CentiC {
+	return protocol.CentiC(math.Round(100 * (s.Origin + s.Step*steps)))
+}
+
+// below returns the lowest setpoint that is surely no more than depth under own.
+func (s Scale) below(own, depth protocol.CentiC) protocol.CentiC {
+	lowest := own - depth
+	if s.Converted {
+		// Own may stand for a half degree a little above it, and an order falls to the nearest.
+		halves := Scale{Step: 0.5}
+		lowest = max(lowest, halves.Up(halves.Down(own+protocol.CentiC(50*s.Step)+1)-depth)-24)
+	}
+	return min(own, s.Up(lowest))
+}
+
 // SetBack follows plans for a thermostat that runs its own equipment, and takes only a setpoint.
 // No setpoint that it gives lets the room fall below the comfort floor, so each is safe if it is the last.
 type SetBack struct {
 	Heater
 	limit        protocol.Watts
-	idle         bool
+	watching     bool
 	floorRunEnds protocol.Millis // the timer, or zero
 }
 
@@ -53,38 +76,58 @@ func NewSetBack(spec HeaterSpec, boot Boot) (SetBack, error) {
 // and power is what the equipment draws, or zero if that is only standby.
 func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power protocol.Watts) protocol.CentiC {
 	if s.Step(timer, room); power == 0 {
-		s.run, s.idle = lockedRun{}, true
-	} else if s.idle {
-		s.run, s.idle = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs()}, false
+		s.run = lockedRun{}
+	} else if s.run.needs == 0 {
+		s.run = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs(), found: !s.watching}
 	}
+	s.watching = true
 	t, own, floor := &s.Thermostat, room.Setpoint, s.floorOf(room)
-	held := min(own, scale.Up(floor+t.Spec.Deadband/2))
+	held := scale.below(own, own-floor-t.Spec.Deadband/2)
 	switch s.limit = s.demand.Limit; {
 	case s.mode == protocol.ModeOverride:
 		return own
 	case s.mode == protocol.ModeFloor:
+		if s.floorRunEnds, s.run.floor = timer+pulseGap, power > 0; power >= t.Spec.Rated/2 {
+			return held
+		}
 		// It should have started by itself, so its deadband may be wider than its nameplate says.
-		s.floorRunEnds = timer + pulseGap
-		return min(own, max(held, scale.Up(floor+t.Spec.Deadband)))
+		return min(own, max(held, s.withoutStrips(scale.Up(floor+t.Spec.Deadband), room, scale)))
 	case s.limit < t.Needs():
 		top := held + t.Spec.Deadband/2
 		if power < t.Spec.Rated/2 {
 			top += t.Spec.Deadband // a proportional thermostat begins gently, well above its setpoint
 		}
-		s.watchFloor(timer, power > 0 && room.Indoor <= scale.Up(top)) // it may show the room on that scale too
+		locked := timer < s.run.until
+		s.watchFloor(timer, power > 0 && room.Indoor <= scale.Up(top) || locked && s.run.floor) // it may show the room on that scale too
+		if locked && s.run.found && s.mode == protocol.ModePlan {
+			s.mode = protocol.ModeNormal // it is not held yet
+		}
 		return held
-	case power == 0 && !s.runFits(timer):
+	case power == 0 && (!s.runFits(timer) || !s.fitsTakeOver(timer)):
 		return held
 	}
 	aim := own
 	if s.demand.Target > own {
 		aim = max(own, scale.Down(s.demand.Target))
 	}
-	if t.Spec.Strips > 0 && s.limit < t.Needs()+t.Spec.Strips {
-		// A setpoint that leads the room by little starts no strips.
-		aim = min(aim, max(held, scale.Down(room.Indoor+t.Spec.StripsBelow-floorSlip)))
+	if s.limit < t.Needs()+t.Spec.Strips {
+		aim = max(held, s.withoutStrips(aim, room, scale))
 	}
 	return aim
+}
+
+// withoutStrips lowers a setpoint until it leads the room by too little to start any strips.
+func (s *SetBack) withoutStrips(aim protocol.CentiC, room Room, scale Scale) protocol.CentiC {
+	if spec := &s.Thermostat.Spec; spec.Strips > 0 {
+		return min(aim, scale.Down(room.Indoor+spec.StripsBelow-floorSlip))
+	}
+	return aim
+}
+
+// fitsTakeOver reports whether a minimum run that starts now in a pickup is allowed by the plan that takes over.
+func (s *SetBack) fitsTakeOver(timer protocol.Millis) bool {
+	t := &s.Thermostat
+	return !s.PickingUp() || !s.cuts(timer, s.memory.Plan, lockedRun{until: timer + t.Spec.MinRun + s.tick, needs: t.Needs()})
 }
 
 // Limit returns the most that the equipment should draw, as of the last Aim. It is huge when no cap applies.
@@ -99,20 +142,34 @@ func (s *SetBack) watchFloor(timer protocol.Millis, heats bool) {
 		s.note(timer, protocol.Note{Kind: protocol.NoteFloorRun})
 		s.save()
 	}
-	s.mode, s.limit, s.floorRunEnds = protocol.ModeFloor, unlimited, timer+pulseGap
+	s.mode, s.limit, s.floorRunEnds, s.run.floor = protocol.ModeFloor, unlimited, timer+pulseGap, true
 }
 
 // lockedRun is a minimum run that no cap can end, since the thermostat keeps it. It lasts until the timer reads until.
 type lockedRun struct {
 	until protocol.Millis
 	needs protocol.Watts
+	// One that was found had begun before the device was watched, so it may end sooner. Floor says that the floor called for it.
+	found, floor bool
 }
 
 // cutsRun reports whether a plan could not be obeyed for a locked run that the present one allows.
 func (f *Follower) cutsRun(timer protocol.Millis, plan *protocol.Plan) bool {
-	earliest, latest := f.clock.bounds(timer)
-	cuts := func(p *protocol.Plan) bool {
-		return p != nil && new(cursor).lowest(p, earliest, latest.Add(f.run.until-timer)) < f.run.needs
+	return timer < f.run.until && f.cuts(timer, plan, f.run) && !f.cuts(timer, f.Plan(), f.run)
+}
+
+// cuts reports whether a plan's caps would end a run. In a pickup they count from when the plan takes over.
+func (f *Follower) cuts(timer protocol.Millis, p *protocol.Plan, run lockedRun) bool {
+	if p == nil || !f.clock.known {
+		return false
 	}
-	return timer < f.run.until && cuts(plan) && !cuts(f.Plan())
+	from, latest := f.clock.bounds(timer)
+	if f.PickingUp() && p.Pickup != nil && f.sincePower(run.until) < f.pickup.turns.Until {
+		if !p.Pickup.Answers(f.pickup.lost) {
+			return false
+		}
+		from = max(from, p.Pickup.TakesOver.Start())
+	}
+	through := latest.Add(run.until - timer)
+	return from <= through && new(cursor).lowest(p, from, through) < run.needs
 }

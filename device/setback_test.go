@@ -97,3 +97,35 @@ func TestAPlanThatTheThermostatsOwnMinimumRunWouldBreakIsDeclined(t *testing.T) 
 		}
 	}
 }
+
+func TestAFloorRunLastsAsLongAsTheThermostatsMinimumRun(t *testing.T) {
+	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Deadband: 100, MinRun: 5 * protocol.OneMinute}, 0, 250)
+	for minute, indoor := range []protocol.CentiC{1900, 1860, 1950, 2010} {
+		s.Aim(protocol.Millis(minute)*protocol.OneMinute, device.Room{Indoor: indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, protocol.Watts(min(minute, 1)*3000))
+	}
+	if s.Mode() != protocol.ModeFloor {
+		t.Errorf("a light house draws past its cap in mode %d", s.Mode())
+	}
+}
+
+func TestARunThatIsFoundAtTheStartIsNotCalledHeld(t *testing.T) {
+	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Deadband: 100, MinRun: 5 * protocol.OneMinute}, 0, 250)
+	if aim := s.Aim(0, device.Room{Indoor: 2060, Setpoint: 2100}, device.Scale{}, 3000); aim != 1900 || s.Mode() != protocol.ModeNormal {
+		t.Errorf("it is set to %d, in mode %d", aim, s.Mode())
+	}
+}
+
+func TestNoRunStartsInAPickupThatThePlanTakingOverWouldEnd(t *testing.T) {
+	const now protocol.Minute = 30_000_000
+	for takesOver, want := range map[protocol.Minute]protocol.CentiC{now + 3: 1900, now + 7: 2100} {
+		plan := &protocol.Plan{
+			Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{{From: now}, {From: now + 60, Watts: protocol.Free}},
+			Pickup: &protocol.Pickup{Turns: protocol.Fallback{On: 20, Period: 40, Until: 200}, Standby: now + 600, TakesOver: takesOver},
+		}
+		s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Deadband: 100, MinRun: 5 * protocol.OneMinute},
+			device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start(), PowerLost: (now - 60).Start()})
+		if aim := s.Aim(0, device.Room{Indoor: 2000, Setpoint: 2100}, device.Scale{}, 0); aim != want {
+			t.Errorf("with a hold in %d minutes, it is set to %d", takesOver-now, aim)
+		}
+	}
+}

@@ -69,6 +69,6 @@ The driver uses the REST API, and not the WebSocket one.
 | A switch or thermostat whose state is `unknown` counted as drawing nothing | It is out of reach |
 | A heat pump in `auto` or `heat_cool` with one setpoint and no `hvac_action` counted as drawing nothing | It counts at its rating. That is too much, and a power sensor replaces it |
 | An entity with `assumed_state` echoes any order | It is listed as unfit |
-| The step is in the entity's own unit | [Open](bugs/celsius_thermostat_in_fahrenheit_home.md) |
+| The step is in the entity's own unit | [The hub learns what it takes](bugs/celsius_thermostat_in_fahrenheit_home.md) |
 
 **Not checked:** integrations that poll a cloud, and show an order minutes late.

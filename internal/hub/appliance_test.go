@@ -42,6 +42,7 @@ var (
 		{"sunspec", "plain", cabinet, 5000, 5000},
 		{"home-assistant", "climate", baseboard, 21, 22},
 		{"home-assistant", "climate with a range in °F", baseboard, (70 - 32) / 1.8, (72 - 32) / 1.8},
+		{"home-assistant", "climate of whole °C shown in °F", baseboard, 21, 22},
 		{"home-assistant", "water_heater", cylinder, 60, 59},
 		{"home-assistant", "switch", cylinder, 1, 1},
 	}

@@ -32,6 +32,7 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 		status            int
 	}{
 		{"list", "", "run init", 1},
+		{"status", "", "give --dir", 1},
 		{"init --gateways BENCH", "", "--ca must", 1},
 		{"init --gateways BENCH --ca EMPTY", "", "--ca must", 1},
 		{"init --gateways nowhere --ca CA", "", "--gateways", 1},
@@ -70,6 +71,8 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 		{"pair box --charger --id conform --kw 7 --password-file -", "PASSWORD", "identity  box", 0},
 		{"ready-by conform 7pm", "", "not a time like", 1},
 		{"ready-by conform 06:30", "", "is due at 06:30", 0},
+		{"unpair conform", "", "is unpaired", 0},
+		{"pair ROOM --id conform --kw 3 --strips-kw 5 --password-file -", "PASSWORD", "is paired", 0},
 	} {
 		args := strings.Fields(step.line)
 		for i := range args {
@@ -79,5 +82,8 @@ func TestAWrongSettingIsNamed(t *testing.T) {
 		if status != step.status || !strings.Contains(out, step.says) {
 			t.Errorf("%s gave %d and:\n%s", step.line, status, out)
 		}
+	}
+	if paired := must(hub.Dir(filepath.Join(dir, "hub")).Load()).Devices[0]; paired.MinRun.Seconds() != 300 {
+		t.Errorf("a heat pump has a minimum run of %v, and not its enrolment's default", paired.MinRun.Duration())
 	}
 }

@@ -23,6 +23,8 @@ type Status struct {
 	// Trouble says why the device cannot be reached, and Offline why the dispatcher cannot.
 	Trouble string `json:"trouble,omitempty"`
 	Offline string `json:"offline,omitempty"`
+	// Misrated says which of its ratings seems to be wrong.
+	Misrated string `json:"misrated,omitempty"`
 	// Report is the last, unless the device is out of reach.
 	Report  *protocol.Report `json:"report,omitempty"`
 	PlanEnd protocol.Minute  `json:"plan_end,omitempty"`
@@ -40,6 +42,9 @@ func (u *unit) status() Status {
 		}
 		if u.offline != nil {
 			status.Offline = u.offline.Error()
+		}
+		if err := s.Misrated(); err != nil {
+			status.Misrated = err.Error()
 		}
 		if plan := s.Holds(); plan != nil {
 			status.PlanEnd = plan.End()
@@ -103,6 +108,9 @@ func (d Dir) ask(ctx context.Context, method, path string, answer any) error {
 	}
 	response, err := client.Do(request)
 	if err != nil {
+		if _, err := d.Load(); err != nil {
+			return err // the wrong folder, or the wrong user
+		}
 		return fmt.Errorf("no hub answers in %s; start it with run", d)
 	}
 	defer response.Body.Close()

@@ -262,6 +262,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
+- [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
+- [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
+- [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
+- [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
+- [Too little was reserved for a dead or stopped hub](dead_hub_reserved_too_little.md)
 - [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
 - [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)
 - [One hung disk held up another server's removal](hung_disk_blocks_removal.md)

@@ -1,13 +1,7 @@
-# A Celsius thermostat in a Fahrenheit home can be held too low
-
-Open. Test: `TestACelsiusThermostatInAFahrenheitHomeRoundsDown` in `internal/hub/homeassistant`.
-
-Home Assistant converts a climate entity's temperatures to the installation's unit, but passes `target_temp_step` on in the entity's own.
-Its REST API does not say which unit that is. So in Fahrenheit the hub takes a step of 1 for 1 °F, when it may be 1 °C.
-
-To hold at 18.2 °C the hub sends 65 °F, which is 18.33 °C. A thermostat of whole degrees Celsius takes 18. The hub accepts that as a rounded copy of its order.
-The setpoint has no margin beyond half a deadband, so the bottom of the swing is below the floor by the rounding: up to 0.5 °C, or 0.25 °C with half degrees.
-These figures are arithmetic. No device was tried.
-
-A likely mend is in `steward/dial.go`, for every driver: when a held setpoint comes back lower than it was sent, send one a step higher.
-Guessing the unit from the step would cost depth in every home whose thermostat really is in Fahrenheit.
+# A Celsius thermostat in a Fahrenheit home was held too low
+- **Status:** fixed
+- **Found by:** reading the driver against its source
+- **How it showed:** To hold at 18.2 °C the hub sent 65 °F. A thermostat of whole degrees Celsius took 18, so its room could fall up to 0.5 °C below its floor.
+- **Cause:** Home Assistant converts an entity's temperatures but not its step, and does not say what its unit is.
+- **Fix:** The hub stores each setpoint for which the device took another, and passes over it. A fall to the nearest half degree does not show in whole degrees Fahrenheit, so the setpoint is also chosen to be safe if there is one. [The options](../trying-the-hub.md#rounding).
+- **Test:** `TestAThermostatThatRoundsKeepsItsFloorAndItsResidentsSetting` in internal/hub/steward

@@ -15,6 +15,9 @@ import (
 // A charger can signal only these currents to a car.
 const leastAmps, mostAmps = 6, 80
 
+// usualMinRun is what a blank cell means in a heat pump's enrolment.
+const usualMinRun = 5 * protocol.OneMinute
+
 // rating is a number on a nameplate.
 type rating struct {
 	flag, usage string
@@ -33,11 +36,11 @@ var (
 	ratings     = []rating{
 		{"kw", "its rated_kw", nil, 0, 0.05, 100, func(p *hub.Pairing, v float64) { p.Rated = protocol.WattsOf(v) }},
 		{"strips-kw", "a heat pump's strips_kw", thermostats, 0, 0, 100, func(p *hub.Pairing, v float64) { p.Strips = protocol.WattsOf(v) }},
-		{"min-run-s", "a heat pump's min_run_s, usually 300", thermostats, 0, 0, 3600, func(p *hub.Pairing, v float64) { p.MinRun = protocol.Millis(1000 * v) }},
+		{"min-run-s", "its min_run_s (default 300 if it has strips or can cool)", thermostats, 0, 0, 3600, func(p *hub.Pairing, v float64) { p.MinRun = protocol.Millis(1000 * v) }},
 		{"deadband-c", "a thermostat's whole swing", thermostats, 1, 0.1, 4, func(p *hub.Pairing, v float64) { p.Deadband = centi(v) }},
 		{"capacity-kwh", "its capacity_kwh", []driver.Kind{driver.Tank, driver.Battery}, 0, 0.5, 500, func(p *hub.Pairing, v float64) { p.Capacity = protocol.WattHours(1000 * v) }},
 		{"hot-c", "the temperature to which a tank's own thermostat heats it", tanks, 60, 45, 90, func(p *hub.Pairing, v float64) { p.Hot = centi(v) }},
-		{"restarts-at-c", "in Home Assistant, the setpoint that holds a tank, or the temperature at which its switch turns itself on", tanks, 45, 35, 65, func(p *hub.Pairing, v float64) { p.RestartsAt = centi(v) }},
+		{"restarts-at-c", "in Home Assistant, the temperature at which a held tank heats by itself", tanks, 45, 35, 65, func(p *hub.Pairing, v float64) { p.RestartsAt = centi(v) }},
 		{"volts", "a charger's voltage, on each phase", chargers, 240, 100, 280, func(p *hub.Pairing, v float64) { p.Supply.Volts = protocol.Watts(v) }},
 		{"phases", "a charger's phases", chargers, 1, 1, 3, func(p *hub.Pairing, v float64) { p.Supply.Phases = int(v) }},
 	}
@@ -81,6 +84,9 @@ func describe(command *cobra.Command, seen *hub.Seen, p *hub.Pairing) error {
 		default:
 			return fmt.Errorf("a %s needs --%s, from %g to %g", kind, r.flag, r.least, r.most)
 		}
+	}
+	if (p.Strips > 0 || seen.Compressor) && !flags.Changed("min-run-s") {
+		p.MinRun = usualMinRun
 	}
 	if perAmp := p.Supply.PerAmp(); kind == driver.Charger {
 		p.Least, p.Supply.Amps = leastAmps*perAmp, (p.Rated+perAmp/2)/perAmp

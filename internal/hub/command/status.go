@@ -82,6 +82,7 @@ func troubles(s *hub.Status) (wrong error) {
 	}
 	add(s.Trouble != "", "%s", s.Trouble)
 	add(s.Offline != "", "no link to the dispatcher: %s", s.Offline)
+	add(s.Misrated != "", "%s", s.Misrated)
 	if s.Report != nil {
 		add(s.Report.Fault != 0, "%s", faults[s.Report.Fault])
 	}

@@ -137,6 +137,7 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	r.Scale = device.Scale{
 		Origin: p.unit.origin, Step: p.unit.degree * max(e.number("target_temp_step").Value, p.unit.usualStep),
 		Least: p.unit.celsius(e.number("min_temp")).Value, Most: p.unit.celsius(e.number("max_temp")).Value,
+		Converted: p.unit.origin != 0, // nothing tells the entity's own unit
 	}
 	if action := e.text("hvac_action"); action != "" {
 		r.Duty = driver.Just(map[string]float64{"heating": 1, "preheating": 1, "defrosting": 1, "cooling": 1, "drying": 1}[action])

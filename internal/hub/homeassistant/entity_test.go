@@ -2,14 +2,12 @@ package homeassistant_test
 
 import (
 	"fmt"
-	"math"
 	"net/http"
 	"net/http/httptest"
 	"testing"
 
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/homeassistant"
-	"northmere.example/rebound/protocol"
 )
 
 func holding(t *testing.T, id, state, attributes string) *homeassistant.Instance {
@@ -50,15 +48,5 @@ func TestAHeatPumpThatChoosesItsModeIsCounted(t *testing.T) {
 func TestAnAssumedStateIsUnfit(t *testing.T) {
 	if found, err := holding(t, "switch.a", "off", `"assumed_state":true`).List(t.Context()); len(found) != 1 || found[0].Unfit == "" {
 		t.Errorf("it lists %+v, %v", found, err)
-	}
-}
-
-// This is expected to fail: see journal/bugs/celsius_thermostat_in_fahrenheit_home.md. Once that is mended, assert the opposite.
-func TestACelsiusThermostatInAFahrenheitHomeRoundsDown(t *testing.T) {
-	const held protocol.CentiC = 1820
-	h := holdingIn(t, "°F", "climate.a", "heat", `"target_temp_step":1,"temperature":70,"current_temperature":70`)
-	r, err := h.Open(driver.Target{Address: "climate.a"}).Read(t.Context())
-	if taken := math.Round(r.Scale.Up(held).C()); err != nil || taken >= held.C() {
-		t.Errorf("a thermostat of whole degrees Celsius takes %v, %v", taken, err)
 	}
 }

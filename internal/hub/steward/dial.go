@@ -14,6 +14,10 @@ const (
 	doubting = 5 * protocol.Second
 	// An order that has not been taken is repeated after repeatAfter, and after twice as long each time up to longestWait.
 	repeatAfter, longestWait = 15 * protocol.Second, 4 * protocol.OneMinute
+	// A bridge that polls its device can go on echoing an order for echoing.
+	echoing = 5 * protocol.OneMinute
+	// truncation is the most that an order loses if it is cut to whole degrees Celsius, and then shown in Fahrenheit.
+	truncation = 130
 )
 
 func backOff(wait protocol.Millis) protocol.Millis { return min(max(2*wait, repeatAfter), longestWait) }
@@ -25,6 +29,8 @@ type Dial struct {
 	Known bool  `json:"known"`
 	// Given lists what the device may show on the hub's account, newest last. It is empty while the hub leaves the device alone.
 	Given []int32 `json:"given,omitempty"`
+	// Lacks lists the setpoints for which the device has taken another.
+	Lacks []protocol.CentiC `json:"lacks,omitempty"`
 }
 
 // hand turns a Dial. Whatever it may have left on the device is stored before it is sent, so any other value is the resident's.
@@ -32,9 +38,14 @@ type hand struct {
 	keeper *keeper
 	// slack is how far a value may be from the one sent, for rounding.
 	slack int32
+	// converted says that the device may work in another unit than it is shown in.
+	converted bool
 
 	shown, wanted int32
 	shownAt       protocol.Millis // since when it has shown that
+	// sentOver is what it showed when the last order was first sent, and copies the coarse copies of orders that it has shown since it last settled.
+	sentOver int32
+	copies   []int32
 	// foreignAt is when the device began to show what the hub did not cause, or zero.
 	foreignAt    protocol.Millis
 	visible      bool
@@ -55,17 +66,42 @@ func (h *hand) theirs(value int32) bool {
 	return !slices.ContainsFunc(d.Given, func(given int32) bool { return h.near(given, value) })
 }
 
-// rounded reports whether a value could be a coarse copy of one of our orders.
-func (h *hand) rounded(value int32) bool {
+// rounded reports whether a value that the device has just come to show could be a coarse copy of one of our orders.
+func (h *hand) rounded(timer protocol.Millis, before, value int32) bool {
 	d := &h.keeper.Dial
-	return slices.ContainsFunc(d.Given, func(given int32) bool { return given != d.Own && max(given-value, value-given) <= 2*h.slack })
+	if len(d.Given) == 0 || h.slack == 0 {
+		return false
+	}
+	last := d.Given[len(d.Given)-1]
+	if len(d.Given) == 1 {
+		return h.converted && timer-h.sentAt < echoing && h.near(value, (last+50)/100*100)
+	}
+	return last != d.Own && before == h.sentOver && value < last && last-value <= truncation ||
+		slices.ContainsFunc(d.Given, func(given int32) bool {
+			return given != d.Own && !slices.Contains(h.copies, given) && max(given-value, value-given) <= 2*h.slack
+		})
+}
+
+// answers reports whether what the device shows is all that will come of the last order. One that has not moved may
+// have missed the order, so that is repeated first.
+func (h *hand) answers() bool {
+	d := &h.keeper.Dial
+	last := d.Given[len(d.Given)-1]
+	moved, repeated := h.shown != h.sentOver, h.wait > 2*repeatAfter
+	switch {
+	case h.shown == last:
+		return true
+	case last == d.Own:
+		return h.near(h.shown, last) && h.wait > 0 && (repeated || moved && !slices.Contains(d.Given, h.shown))
+	}
+	return h.near(h.shown, last) || h.wait > 0 && (moved && slices.Contains(h.copies, h.shown) || repeated && max(last-h.shown, h.shown-last) <= 2*h.slack)
 }
 
 // see takes the device's setting, and reports whether the resident has changed it against a plan: one that
 // restrains the device now, or for which the hub has changed it. The change is stored by the next call of turn,
 // after the override. A crash between the two then finds the change again, and the override stands once.
 func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
-	d := &h.keeper.Dial
+	d, before := &h.keeper.Dial, h.shown
 	if value != h.shown || h.shownAt == 0 {
 		h.shownAt = timer
 	}
@@ -73,15 +109,16 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 	foreignAt := cmp.Or(h.foreignAt, timer)
 	h.foreignAt = 0
 	switch n := len(d.Given); {
-	case n > 1 && h.theirs(value) && h.rounded(value):
+	case value != before && h.theirs(value) && h.rounded(timer, before, value):
 		// A thermostat with coarser steps than it claims has rounded our order. Taking that for the resident's would lose their own setting.
-		d.Given, h.keeper.dirty = slices.Insert(d.Given, 0, value), true
+		d.Given, h.copies, h.keeper.dirty = slices.Insert(d.Given, 0, value), append(h.copies, value), true
+		h.sentAt, h.wait = timer, max(h.wait, repeatAfter) // to repeat it would only start the echo again
 	case h.theirs(value) && d.Known && timer-foreignAt < doubting:
 		h.foreignAt, h.visible = foreignAt, false // nothing is sent over it meanwhile
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
-		*d, h.wait, h.keeper.dirty = Dial{Own: value, Known: true}, 0, true
-	case n > 1 && h.near(value, d.Given[n-1]) && timer-max(h.sentAt, h.shownAt) >= settling:
+		*d, h.wait, h.copies, h.keeper.dirty = Dial{Own: value, Known: true}, 0, nil, true
+	case n > 1 && h.answers() && timer-max(h.sentAt, h.shownAt) >= settling:
 		h.taken()
 	}
 	return overrides
@@ -89,14 +126,21 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 
 func (h *hand) taken() {
 	d := &h.keeper.Dial
-	if d.Given = []int32{h.shown}; h.near(h.shown, d.Own) {
+	last := d.Given[len(d.Given)-1]
+	if lacked := protocol.CentiC(last); !h.near(h.shown, last) && !slices.Contains(d.Lacks, lacked) {
+		d.Lacks = append(slices.Clip(d.Lacks), lacked)
+	}
+	if d.Given = []int32{h.shown}; last == d.Own || h.shown == d.Own {
 		d.Own, d.Given = h.shown, nil
 	}
-	h.wait, h.keeper.dirty = 0, true
+	h.wait, h.copies, h.keeper.dirty = 0, nil, true
 }
 
 // waiting reports whether the device shows something other than it should.
-func (h *hand) waiting() bool { return h.visible && !h.near(h.shown, h.wanted) }
+// A setting of ours that is merely near the resident's is not theirs.
+func (h *hand) waiting() bool {
+	return h.visible && (!h.near(h.shown, h.wanted) || h.wanted == h.own() && h.shown != h.wanted)
+}
 
 // turn returns the setting to send, if one is due.
 func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bool) {
@@ -106,7 +150,7 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 	}
 	n := len(d.Given)
 	repeat := n > 0 && d.Given[n-1] == h.wanted
-	if leaving && repeat && h.visible && !h.waiting() {
+	if leaving && repeat && h.visible && h.answers() {
 		h.taken()
 	}
 	if h.keeper.dirty {
@@ -119,7 +163,7 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 	if !repeat || n == 1 {
 		before := d.Given
 		d.Given = append(slices.DeleteFunc(slices.Clone(before), func(v int32) bool { return v == h.wanted || v == h.shown }), h.shown, h.wanted)
-		if h.wait = 0; !h.keeper.save() && h.wanted != d.Own {
+		if h.wait, h.sentOver = 0, h.shown; !h.keeper.save() && h.wanted != d.Own {
 			d.Given = before
 			return 0, false // a crash would lose the resident's setting
 		}

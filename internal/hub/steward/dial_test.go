@@ -72,3 +72,17 @@ func TestALateEchoOfAnIgnoredOrderIsNoOverride(t *testing.T) {
 		h.turn(second*protocol.Second, false)
 	}
 }
+
+func TestAResidentWhoStepsUpJustAfterAnOrderOverrides(t *testing.T) {
+	h, overridden := hand{keeper: &keeper{store: func(*Kept) error { return nil }}, wanted: 1900, slack: setpointSlack}, false
+	for i, shown := range []int32{2100, 1900, 1950, 2000, 2050, 2050, 2050, 2050} {
+		timer := protocol.Millis(i+1) * 2 * protocol.Second
+		if overridden = h.see(timer, shown, true); overridden {
+			break
+		}
+		h.turn(timer, false)
+	}
+	if !overridden || h.own() != 2050 {
+		t.Errorf("each press is taken for a rounding of the last, and %+v is kept", h.keeper.Dial)
+	}
+}

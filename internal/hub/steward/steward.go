@@ -116,6 +116,7 @@ func New(spec Spec, start Start) (*Steward, error) {
 // Observe takes a reading, and returns the order that should follow it, if any.
 func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order, bool) {
 	power, turned := s.equipment.observe(timer, &r)
+	r.Scale.Lacks = s.keeper.Dial.Lacks
 	// What happened while nobody watched overrides no episode that has ended since.
 	if plan := s.Holds(); turned && (s.follower.PickingUp() || plan != nil && s.keeper.now(timer) < plan.OverrideEnd(s.keeper.At.Minute()).Start()) {
 		s.Override(timer)
@@ -158,6 +159,9 @@ func (s *Steward) judge(timer protocol.Millis, limit protocol.Watts) {
 		disobeys = disobeys || lasted >= patience+s.spec.MinRun || s.equipment.waiting() && lasted >= patience
 	case s.follower.Plan() == nil && !s.follower.PickingUp(), limit < s.spec.Rated && lasted >= patience:
 		disobeys = false
+	}
+	if disobeys && !s.disobeys && s.equipment.waiting() {
+		s.keeper.Dial.Lacks = nil // it may only have been deaf to them
 	}
 	s.disobeys, s.news = disobeys, s.news || disobeys != s.disobeys
 }
@@ -209,6 +213,32 @@ func (s *Steward) Stop() {
 	s.keeper.Stopped = true
 	s.keeper.save()
 }
+
+// Misrated says how the nameplate that the hub was given differs from what the plan or the meter shows, if it does.
+func (s *Steward) Misrated() error {
+	if s.spec.Kind != driver.Thermostat && s.spec.Kind != driver.Tank {
+		return nil
+	}
+	if most := s.spec.Rated + s.spec.Strips; s.power > most+most/4 {
+		return fmt.Errorf("it draws %g kW, and was paired as %g; check --kw and --strips-kw, and its enrolment", s.power.KW(), most.KW())
+	}
+	var turn protocol.Watts
+	if plan := s.Holds(); plan != nil {
+		for _, step := range plan.Caps {
+			turn = max(turn, step.Watts)
+		}
+	}
+	if 0 < turn && turn < s.spec.Rated {
+		return fmt.Errorf("its turns of %g kW are too small for --kw %g, so it gets no heat in them; pair it with its enrolment's rated_kw", turn.KW(), s.spec.Rated.KW())
+	}
+	return nil
+}
+
+// HasNews reports whether to send a report now.
+func (s *Steward) HasNews() bool { return s.news }
+
+// Follower returns the part that keeps the plan, for a simulator to watch.
+func (s *Steward) Follower() *device.Follower { return s.follower }
 
 // Holds returns the plan that the device follows, or nil.
 func (s *Steward) Holds() *protocol.Plan { return s.follower.Plan() }

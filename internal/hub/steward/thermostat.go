@@ -37,7 +37,7 @@ func restrained(f *device.Follower) bool {
 }
 
 func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
-	if t.hand.visible = false; r.Setpoint.Known {
+	if t.hand.visible, t.hand.converted = false, r.Scale.Converted; r.Setpoint.Known {
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.setBack.Follower))
 	}
 	spec := &t.model.Spec

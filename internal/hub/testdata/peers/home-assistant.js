@@ -6,8 +6,10 @@ exports.add = (device, { model, address }) => {
   const fahrenheit = model.includes("°F");
   const ranged = model.includes("range");
   const shown = (celsius) => (fahrenheit ? Math.round(celsius * 1.8 + 32) : Math.round(celsius * 10) / 10);
+  const whole = model.includes("whole °C");
+  const taken = (value) => (whole ? Math.round : Number)(fahrenheit ? (value - 32) / 1.8 : value);
   const id = `${domain}.device`;
-  let setting = { climate: fahrenheit ? (70 - 32) / 1.8 : 21, water_heater: 60, switch: 1 }[domain];
+  let setting = { climate: taken(fahrenheit ? 70 : 21), water_heater: 60, switch: 1 }[domain];
 
   const states = () => {
     const { celsius, watts, dark } = device.sensed;
@@ -41,7 +43,7 @@ exports.add = (device, { model, address }) => {
       device.complaints.push(`${service} cannot take ${JSON.stringify(data)}`);
     }
     const value = data.temperature ?? data.target_temp_low;
-    if (!device.sensed.deaf) setting = domain === "switch" ? Number(service === "turn_on") : fahrenheit ? (value - 32) / 1.8 : value;
+    if (!device.sensed.deaf) setting = domain === "switch" ? Number(service === "turn_on") : taken(value);
     return [];
   };
   const server = http.createServer(async (request, response) => {
