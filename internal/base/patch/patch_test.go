@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"northmere.example/rebound/internal/base/patch"
 )
 
@@ -43,21 +45,83 @@ func TestAPatchGivesBackWhatItWasMadeFor(t *testing.T) {
 	}
 }
 
+// message returns one of so many records. Drift changes a few fields of each, and adds or drops some.
+func message(records int, drift *rand.Rand) (b []byte) {
+	random := rand.New(rand.NewPCG(7, 8))
+	drifted := func(n uint64) uint64 {
+		if drift.IntN(20) == 0 {
+			return n + drift.Uint64N(1000)
+		}
+		return n
+	}
+	for range records {
+		var record []byte
+		for number := protowire.Number(1); number <= 40; number++ {
+			before := len(record)
+			switch value := drifted(random.Uint64() >> (number % 3 * 16)); number % 5 {
+			case 0:
+				record = protowire.AppendVarint(protowire.AppendTag(record, number, protowire.VarintType), value)
+			case 1:
+				record = protowire.AppendFixed32(protowire.AppendTag(record, number, protowire.Fixed32Type), uint32(value))
+			case 2:
+				record = protowire.AppendFixed64(protowire.AppendTag(record, number, protowire.Fixed64Type), value)
+			case 3:
+				record = protowire.AppendBytes(protowire.AppendTag(record, number, protowire.BytesType), protowire.AppendVarint([]byte{7}, value))
+			case 4:
+				record = protowire.AppendBytes(protowire.AppendTag(record, number, protowire.BytesType), protowire.AppendFixed64(noise(random, 16), value))
+			}
+			if drift.IntN(500) == 0 {
+				record = record[:before]
+			}
+		}
+		b = protowire.AppendBytes(protowire.AppendTag(b, 1, protowire.BytesType), record)
+	}
+	return b
+}
+
 func TestSmallChangesEverywhereMakeASmallPatch(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
-	base := noise(random, 8<<20)
-	if size := patch.Make(base, edited(random, base)).Size(); size > len(base)/20 {
-		t.Errorf("the patch has %d bytes, for %d", size, len(base))
+	base, next := message(16_000, random), message(16_000, random)
+	p := patch.Make(base, next)
+	if got, err := p.Apply(base); err != nil || !bytes.Equal(got, next) || p.Size() > len(base)/20 {
+		t.Errorf("the patch has %d bytes, for %d, and gives %d: %v", p.Size(), len(next), len(got), err)
 	}
 }
 
 func TestAPatchFitsNoOtherBase(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
-	base := noise(random, 200_000)
-	p := patch.Make(base, edited(random, base))
-	for _, other := range [][]byte{nil, base[:100_000], edited(random, base), noise(random, len(base))} {
+	base := message(400, random)
+	p := patch.Make(base, message(400, random))
+	for _, other := range [][]byte{nil, base[:100_000], edited(random, base), noise(random, len(base)), message(400, random)} {
 		if _, err := p.Apply(other); !errors.Is(err, patch.ErrBase) {
 			t.Errorf("on another base of %d bytes: %v", len(other), err)
 		}
 	}
+}
+
+func FuzzAnyBytesComeBack(f *testing.F) {
+	random := rand.New(rand.NewPCG(9, 10))
+	for range 300 {
+		base, next := message(random.IntN(3), random), message(1+random.IntN(3), random)
+		next[random.IntN(len(next))] = byte(random.Uint32())
+		f.Add(base, next)
+	}
+	var wide, deep []byte
+	for number := range protowire.Number(5000) {
+		wide = protowire.AppendBytes(protowire.AppendTag(wide, number+1, protowire.BytesType), []byte{8, byte(number % 100)})
+	}
+	for range 40 {
+		deep = protowire.AppendBytes([]byte{8, 1, 18}, deep)
+	}
+	f.Add(wide[:len(wide)/2], wide)
+	f.Add([]byte{}, wide)
+	f.Add([]byte{}, deep)
+	f.Fuzz(func(t *testing.T, base, next []byte) {
+		if got, err := patch.Make(base, next).Apply(base); err != nil || !bytes.Equal(got, next) {
+			t.Errorf("got %x, %v", got, err)
+		}
+		if got, err := (&patch.Patch{Columns: patch.Pack(next), Sum: 1}).Apply(base); !errors.Is(err, patch.ErrBase) {
+			t.Errorf("a patch of any bytes gave %x", got)
+		}
+	})
 }

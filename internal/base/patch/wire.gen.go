@@ -10,19 +10,19 @@ import (
 func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Patch),
-		new(Piece),
 	}
 }
 
 // WriteWire is for package wire.
 func (m *Patch) WriteWire(w *wire.Writer) {
-	if len(m.Pieces) > 0 {
-		for i := range m.Pieces {
-			at := w.Begin(1)
-			m.Pieces[i].WriteWire(w)
-			w.End(at)
-			w.Break()
-		}
+	if len(m.Columns) > 0 {
+		w.Bytes(2, m.Columns)
+	}
+	if m.Sum != 0 {
+		w.Uint(3, uint64(m.Sum))
+	}
+	if m.Whole {
+		w.Bool(4, bool(m.Whole))
 	}
 }
 
@@ -30,11 +30,12 @@ func (m *Patch) WriteWire(w *wire.Writer) {
 func (m *Patch) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
-		case 1:
-			next := wire.Next(r, &m.Pieces)
-			end := r.Enter()
-			next.ReadWire(r)
-			r.Leave(end)
+		case 2:
+			wire.ReadBytes(r, &m.Columns)
+		case 3:
+			wire.ReadUint(r, &m.Sum)
+		case 4:
+			wire.ReadBool(r, &m.Whole)
 		default:
 			r.Skip()
 		}
@@ -43,41 +44,7 @@ func (m *Patch) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *Patch) ClearWire() {
-	wire.Zero(&m.Pieces)
-}
-
-// WriteWire is for package wire.
-func (m *Piece) WriteWire(w *wire.Writer) {
-	if m.From != 0 {
-		w.Int(1, int64(m.From))
-	}
-	if m.Until != 0 {
-		w.Int(2, int64(m.Until))
-	}
-	if len(m.Frame) > 0 {
-		w.Bytes(3, m.Frame)
-	}
-}
-
-// ReadWire is for package wire.
-func (m *Piece) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadInt(r, &m.From)
-		case 2:
-			wire.ReadInt(r, &m.Until)
-		case 3:
-			wire.ReadBytes(r, &m.Frame)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *Piece) ClearWire() {
-	wire.Zero(&m.From)
-	wire.Zero(&m.Until)
-	wire.Zero(&m.Frame)
+	wire.Zero(&m.Columns)
+	wire.Zero(&m.Sum)
+	wire.Zero(&m.Whole)
 }

@@ -252,6 +252,9 @@ func signal(wake chan<- struct{}) { post(wake, struct{}{}) }
 // be one that others apply, so this server must stop.
 func decodeEntry(data []byte, command wire.Message) error {
 	err := wire.Decode(data, command)
+	if c, ok := command.(*shard.Command); ok && err == nil {
+		err = c.Unpack()
+	}
 	if errors.Is(err, wire.ErrNewer) {
 		panic(fmt.Sprint("cannot apply an entry of the log: ", err))
 	}

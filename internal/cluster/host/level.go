@@ -47,6 +47,9 @@ func encodeEntry(command wire.Message) ([]byte, error) {
 		early.What = "this request (" + early.What + ")"
 		return nil, control.LevelRefusal(early)
 	}
+	if c, ok := command.(*shard.Command); ok && err == nil {
+		data = c.Pack(data)
+	}
 	return data, err
 }
 

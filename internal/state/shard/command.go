@@ -32,6 +32,8 @@ type Command struct {
 	// OrdersOnly marks an Update that has no rows, so that a reader of the log need not decode it to know.
 	OrdersOnly bool   `wire:"4"`
 	Change     Change `wire:"6"`
+	// Packed is set only in the log, where it stands for all the rest. See packed.go.
+	Packed []byte `wire:"1180,needs5"`
 }
 
 // Change is any type of this package that has a kind number. Each is safe to

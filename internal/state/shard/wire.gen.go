@@ -589,6 +589,11 @@ func (m *Command) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	w.Needs(5, "Command.Packed", func() {
+		if len(m.Packed) > 0 {
+			w.Bytes(1180, m.Packed)
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -615,6 +620,8 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Undated.ReadWire(r)
 			r.Leave(end)
+		case 1180:
+			wire.ReadBytes(r, &m.Packed)
 		default:
 			r.Skip()
 		}
@@ -631,6 +638,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Change)
 	wire.Zero(&m.ByClocks)
 	wire.Zero(&m.Undated)
+	wire.Zero(&m.Packed)
 }
 
 // WriteWire is for package wire.

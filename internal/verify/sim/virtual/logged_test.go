@@ -26,7 +26,7 @@ func BenchmarkLog(b *testing.B) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			kind, size := fmt.Sprintf("%T", command.Change)[len("*shard."):], len(wire.Append(nil, command))
+			kind, size := fmt.Sprintf("%T", command.Change)[len("*shard."):], len(command.Pack(wire.Append(nil, command)))
 			if learn, ok := command.Change.(*shard.Learn); ok && learn.ModelsPatch != nil {
 				bytes["Models"] += learn.ModelsPatch.Size()
 				bytes[kind] -= learn.ModelsPatch.Size()
