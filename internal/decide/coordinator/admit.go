@@ -23,6 +23,8 @@ const (
 	startIsNear   = 4 * protocol.OneMinute
 	// workDeadline is how long one that is at work is waited for. Plans that were reserved as the round began can be adopted for at least half a minute more.
 	workDeadline = 90 * protocol.Second
+	// soundingDeadline leaves the time to book before any other deadline. Sections that are not sounded by then may need a raise.
+	soundingDeadline = silenceDeadline / 2
 	// progressEvery is how often it is asked what it has so far.
 	progressEvery = protocol.Second
 )
@@ -38,7 +40,9 @@ type admission struct {
 	began, decideAt protocol.Millis
 	// beganIn is the minute in which it began.
 	beganIn protocol.Minute
-	bids    []bid // in the order of the event's shards
+	// sounding means that the shards are only being asked what they would offer, and sounded that they have been.
+	sounding, sounded bool
+	bids              []bid // in the order of the event's shards
 }
 
 // bid is one shard's part in a round.
@@ -64,8 +68,9 @@ func (k *Coordinator) begin(e *control.Task) {
 		k.shedIn = append(k.shedIn, e.Shards...)
 		return
 	}
+	a.sounding = Sounds(e.Round, k.state.Level)
 	if old := k.calling; old.isFor(e) {
-		a.began, a.beganIn = old.began, old.beganIn
+		a.began, a.beganIn, a.sounding, a.sounded = old.began, old.beganIn, old.sounding, old.sounded
 		for i, to := range e.Shards {
 			if a.bids[i].workingAt = k.timer; !slices.Contains(k.shedIn, to) {
 				a.bids[i].reply, a.bids[i].soFar = old.bids[i].reply, old.bids[i].soFar
@@ -88,29 +93,49 @@ func (k *Coordinator) admit() {
 	a := k.admission
 	hopeless := k.state.Freeze().Frozen || k.now.Minute() >= e.Order.End
 	patience, took := silenceDeadline, k.timer-a.began
-	if e.Order.Start.Start().Sub(k.now) < startIsNear && slices.ContainsFunc(a.bids, func(b bid) bool { return b.reply != nil }) {
+	if a.sounding || e.Order.Start.Start().Sub(k.now) < startIsNear && slices.ContainsFunc(a.bids, func(b bid) bool { return b.reply != nil }) {
 		patience = shortDeadline
 	}
 	awaited := false
 	for i, to := range e.Shards {
 		if b := &a.bids[i]; b.reply == nil && !hopeless {
 			if awaited = awaited || k.timer-max(a.began, b.workingAt) < patience; k.state.CaughtUp(to, a.version) {
-				k.askOffer(b, to, e, took)
+				k.askOffer(b, to, a.request(e), took)
 			}
 		}
 	}
 	// Once the cut should have begun, each minute of waiting is one that all the other shards lose.
 	outOfTime := took >= workDeadline || took >= silenceDeadline && k.now.Minute() > max(e.Order.Start, a.beganIn+shard.Notice)
+	outOfTime = outOfTime || a.sounding && took >= soundingDeadline
 	if k.timer < a.decideAt || awaited && !outOfTime {
 		return
 	}
-	a.decideAt = k.timer + lostAfter
-	k.propose(k.conclude(a, e))
+	if change := k.conclude(a, e); change != nil {
+		a.decideAt = k.timer + lostAfter
+		k.propose(change)
+		return
+	}
+	k.endSounding(a)
+	k.admit()
+}
+
+// endSounding asks every shard afresh. Late replies to the sounding go to the old bids.
+func (k *Coordinator) endSounding(a *admission) {
+	bids := make([]bid, len(a.bids))
+	for i, old := range a.bids {
+		if bids[i].workingAt = old.workingAt; old.reply != nil {
+			bids[i].workingAt = k.timer
+		}
+	}
+	a.bids, a.sounding, a.sounded = bids, false, true
+}
+
+func (a *admission) request(e *control.Task) owner.Request {
+	return owner.Request{Reserve: &e.Order, Sounding: a.sounding, Quoted: e.Round.Call.ShownKW != nil || e.Round.Raises > 0 || a.sounded}
 }
 
 // askOffer asks a shard for its offer, and if that takes long, for what it has so far.
-func (k *Coordinator) askOffer(b *bid, to grid.Shard, e *control.Task, took protocol.Millis) {
-	request := owner.Request{Reserve: &e.Order, Quoted: e.Round.Call.ShownKW != nil || e.Round.Raises > 0}
+func (k *Coordinator) askOffer(b *bid, to grid.Shard, request owner.Request, took protocol.Millis) {
 	k.ask(&b.question, to, request, func(reply *owner.Reply) { b.reply = cmp.Or(b.reply, reply) })
 	if request.SoFar = true; took < progressEvery {
 		return
@@ -127,7 +152,7 @@ func (k *Coordinator) askOffer(b *bid, to grid.Shard, e *control.Task, took prot
 	})
 }
 
-// conclude sums the offers into a decision, or into a raise if that could do better.
+// conclude sums the offers into a decision, or into a raise if that could do better. A sounding that needs no raise gives nil.
 func (k *Coordinator) conclude(a *admission, e *control.Task) control.Change {
 	replies := make([]*owner.Reply, len(a.bids))
 	for i, b := range a.bids {
@@ -137,6 +162,9 @@ func (k *Coordinator) conclude(a *admission, e *control.Task) control.Change {
 	// A round that might run out of time could end with less than this one has.
 	if next, ok := offers.Next(e.Round); ok && k.timer-a.began < workDeadline/2 {
 		return &control.Raise{Event: a.event, Round: a.raises, AskPerHome: next.AskPerHome}
+	}
+	if a.sounding {
+		return nil
 	}
 	// No plan leaves before the decision. Those that have lapsed meanwhile take a minute more, to be made again.
 	reach := now + shard.Notice

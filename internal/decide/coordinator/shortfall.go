@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -31,6 +32,11 @@ const (
 // spread returns an ask of each home, changed so that the homes with room give a shortfall between them.
 func spread(ask protocol.Watts, shortfall float64, roomyHomes int) protocol.Watts {
 	return protocol.Watts(min(max(0, float64(ask)+math.Ceil(shortfall/float64(roomyHomes))), float64(control.MostAsked)))
+}
+
+// Sounds reports whether a round may be followed by a raise, and so begins by asking the shards only what they would offer.
+func Sounds(round control.Round, level wire.Level) bool {
+	return round.Raises == 0 && !round.Call.AllAvailable && level.Has(wire.Format5)
 }
 
 // Next returns the round that would make up for these offers. It reports false if theirs should be the last.

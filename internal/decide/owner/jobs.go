@@ -17,8 +17,8 @@ type job struct {
 	// step does the next piece. It reports whether that was heavy work, and returns the reply once there is one.
 	step func() (worked bool, reply *Reply)
 	id   uint64
-	// reserves is the order that it makes an offer to, or nil.
-	reserves *shard.Order
+	// reserves is its request, if that is a Reserve.
+	reserves *Request
 	// errands are those of a preview, which end with it.
 	errands []*Errand
 }
@@ -42,7 +42,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Change != nil: // the coordinator bounds these, and no other work may crowd them out
 		o.change(r.ID, r.Change)
 	case r.Reserve != nil && r.SoFar:
-		o.reply(r.ID, *o.reserved(r.Reserve), o.refusal(r.Reserve))
+		o.reply(r.ID, *o.reserved(r), o.refusal(r.Reserve))
 	case len(o.jobs)+len(o.previews)+len(o.proposals) >= maxOpen:
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "the shard has too many requests in hand; try again"))
 	case r.Revised != nil:
@@ -52,7 +52,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		}
 		o.jobs = append(o.jobs, &job{step: o.revised(r.Revised), id: r.ID})
 	case r.Reserve != nil:
-		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r.Reserve})
+		o.calledAt, o.jobs = now, append(o.jobs, &job{step: o.reserve(r), id: r.ID, reserves: r})
 	case r.Preview != nil:
 		o.previews = append(o.previews, o.preview(r))
 	case r.Houses != nil:

@@ -14,11 +14,12 @@ import (
 )
 
 // reserved sums the commitments that the sections hold for an order.
-func (o *Owner) reserved(order *shard.Order) *Reply {
+func (o *Owner) reserved(r *Request) *Reply {
+	order := r.Reserve
 	reply, e := &Reply{Offer: new(commitment.Offer)}, cmp.Or(o.state.Event(order.Event), new(shard.Event))
 	for _, s := range o.covered(order) {
 		asked, homes := s.order(order)
-		c := e.Commitment(s.index)
+		c := s.offered(r)
 		if c == nil && e.Stage == shard.Reserving {
 			reply.Partial, reply.Working = true, reply.Working || s.offering.open() || s.replanning.open()
 			reply.Limits = o.appendLimits(reply.Limits, s.unplanned(order))
@@ -143,10 +144,10 @@ func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
 		}
 		e, waiting := o.state.Event(order.Event), false
 		if e != nil && e.Stage == shard.Admitted {
-			return false, o.reserved(order)
+			return false, o.reserved(r)
 		}
 		for _, s := range o.covered(order) {
-			if e != nil && e.Commitment(s.index) != nil {
+			if s.offered(r) != nil {
 				continue
 			}
 			if s.replanning.open() {
@@ -158,7 +159,7 @@ func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
 			switch {
 			case s.offering.open() || !s.ready() || order.Shed == "" && (s.changing(askedAt) || s.shedWaits()):
 			case s.outdated() == nil:
-				s.reserve(order, r.Quoted)
+				s.reserve(r)
 				return true, nil
 			case !s.replanning.open():
 				s.plan() // an extension that came first is served first
@@ -170,7 +171,7 @@ func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
 			o.calledAt = o.now
 			return false, nil
 		}
-		return false, o.reserved(order)
+		return false, o.reserved(r)
 	}
 }
 

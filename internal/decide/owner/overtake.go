@@ -13,7 +13,7 @@ import (
 func (s *section) shedWaits() bool {
 	o := s.owner
 	return o.state.Level.Has(wire.Format5) && slices.ContainsFunc(o.jobs, func(j *job) bool {
-		return j.reserves != nil && j.reserves.Shed != "" && o.state.Covers(j.reserves, s.index)
+		return j.reserves != nil && j.reserves.Reserve.Shed != "" && o.state.Covers(j.reserves.Reserve, s.index)
 	})
 }
 

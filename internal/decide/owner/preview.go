@@ -103,7 +103,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 			beside = append(beside, e.Event)
 		}
 	}
-	q, work := s.quote(errand, asked, r.Quoted)
+	q, work := s.quote(errand, asked, r)
 	return work, func() {
 		s.keep(q)
 		offer := q.offerTo(asked)
@@ -111,8 +111,11 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 			total.Offer.RoomyHomes, total.Rooms = homes, s.appendRoom(nil, asked, homes)
 		}
 		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(offer.Steps)
-		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), Shaped: shaped, From: now.Minute() + shard.Notice, Beside: beside})
+		if r.Sounding {
+			return
+		}
+		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Margin: commitment.Watts(max(0, offer.Expected-offer.Firm)), PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		for _, p := range offer.Proposals {
 			for _, g := range p.Booking.Grants {

@@ -171,7 +171,7 @@ func (s *section) outdated() *shard.Event {
 func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, then func()) {
 	o := s.owner
 	if e.Commitment(s.index) == nil {
-		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, false)
+		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, new(Request))
 	}
 	promise := &shard.Promise{Order: e.Order}
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
@@ -202,10 +202,10 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 }
 
 // promise books a section's first plans for an order, with the offer that they make good.
-func (s *section) promise(errand *Errand, promise *shard.Promise, quoted bool) (work, then func()) {
+func (s *section) promise(errand *Errand, promise *shard.Promise, r *Request) (work, then func()) {
 	order := &promise.Order
 	asked, _ := s.order(order)
-	q, work := s.quote(errand, asked, quoted)
+	q, work := s.quote(errand, asked, r)
 	return work, func() {
 		from, offer := q.from, q.offerTo(asked)
 		// Whoever asked does so again. The second time, a section that never rests loses only the transformers that have changed.
@@ -230,9 +230,9 @@ func (s *section) promise(errand *Errand, promise *shard.Promise, quoted bool) (
 	}
 }
 
-// reserve has first plans made and booked for an undecided event.
-func (s *section) reserve(order *shard.Order, quoted bool) {
-	o := s.owner
+// reserve has first plans made and booked for an undecided event, or only its offer worked out.
+func (s *section) reserve(r *Request) {
+	o, order := s.owner, r.Reserve
 	var from *footing
 	s.offering = &Errand{books: s}
 	s.offering.wanted = func() bool {
@@ -241,8 +241,10 @@ func (s *section) reserve(order *shard.Order, quoted bool) {
 		return undecided && (order.Shed != "" || !s.shedWaits()) && !s.barred() && s.outdated() == nil && (from == nil || s.standsOn(from))
 	}
 	s.offering.begin = func(errand *Errand) (work, then func()) {
-		from = s.footing()
-		return s.promise(errand, &shard.Promise{Order: *order, Reserve: true}, quoted)
+		if from, r = s.footing(), o.superseding(r); r.Sounding {
+			return s.sound(errand, r)
+		}
+		return s.promise(errand, &shard.Promise{Order: *order, Reserve: true}, r)
 	}
 	o.start(rankOf(order), s.offering)
 }

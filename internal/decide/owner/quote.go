@@ -31,19 +31,19 @@ type quote struct {
 }
 
 // quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
-func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*quote, func()) {
+func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote, func()) {
 	away, homes := s.away()
 	q := &quote{from: s.footing(), asked: asked, admitted: s.beside(asked), away: away, forecasts: s.owner.forecasts}
 	q.from.urgent = true
 	var sized *planner.Sizing
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
-		same := mayRepeat && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
+		same := r.Quoted && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
 		same = same && slices.EqualFunc(old.from.transformers, q.from.transformers, func(a, b standing) bool { return a.basis == b.basis })
 		if !same || s.owner.elapsed(old.from.at, quoteLife) {
 			continue
 		}
-		if old.answers(asked) && s.fits(old.from, old.offer.Proposals) {
+		if old.answers(asked) && (r.Sounding || !old.offer.Unplanned) && s.fits(old.from, old.offer.Proposals) {
 			return old, nil
 		}
 		if sized == nil && old.sizes(asked) && s.standsOn(old.from) && 100*(old.away-away) <= homes {
@@ -51,7 +51,7 @@ func (s *section) quote(errand *Errand, asked planner.Order, mayRepeat bool) (*q
 		}
 	}
 	problem := s.problemFor(errand, asked)
-	problem.Sized = sized
+	problem.Sized, problem.Sounding = sized, r.Sounding
 	return q, func() {
 		if q.offer = planner.Propose(problem, asked); q.offer.Firm == 0 && len(problem.Asks) > 0 && errand.books == nil {
 			// An offer of nothing leaves the other events out of a preview's load. A shed of no transformer has just theirs.
@@ -72,9 +72,9 @@ func (q *quote) answers(asked planner.Order) bool {
 	return reflect.DeepEqual(q.asked, asked)
 }
 
-// sizes reports whether the quote is for an order that differs only in how much it asks. A shape's steps bear on the capacity.
+// sizes reports whether the quote is for an order that differs only in how much it asks, or in wanting plans. A shape's steps bear on the capacity.
 func (q *quote) sizes(asked planner.Order) bool {
-	differs := asked.Ask != q.asked.Ask
+	differs := asked.Ask != q.asked.Ask || q.offer.Unplanned
 	asked.Ask = q.asked.Ask
 	return differs && reflect.DeepEqual(q.asked, asked)
 }

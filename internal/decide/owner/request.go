@@ -44,6 +44,8 @@ type Request struct {
 	// Houses are billing meters' readings. DryRun may go with them, or else Lasting, which has them committed before the reply. That has Unused.
 	Houses  []grid.Street `wire:"1240,since5"`
 	Lasting bool          `wire:"1241,since5"`
+	// Sounding goes with Reserve or Preview, and asks only what the offer and its Rooms would be. Nothing is booked.
+	Sounding bool `wire:"1180,since5"`
 }
 
 // Revised names a revision of an event's order.

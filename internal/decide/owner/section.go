@@ -29,6 +29,8 @@ type section struct {
 	// redone is the last event whose offer was made again, because the section had changed under it.
 	redone protocol.EventID
 	quotes []*quote // oldest first
+	// sounded is its answer to the latest sounding, or nil.
+	sounded *sounding
 
 	// booking is true until lastBook is no longer in flight. Plans are issued only on applied state.
 	booking  bool

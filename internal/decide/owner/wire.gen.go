@@ -296,6 +296,11 @@ func (m *Request) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
+		if m.Sounding {
+			w.Bool(1180, bool(m.Sounding))
+		}
+	}
+	if w.Has(5) {
 		if len(m.Houses) > 0 {
 			for i := range m.Houses {
 				at := w.Begin(1240)
@@ -362,6 +367,8 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Estimate.ReadWire(r)
 			r.Leave(end)
+		case 1180:
+			wire.ReadBool(r, &m.Sounding)
 		case 1240:
 			next := wire.Next(r, &m.Houses)
 			end := r.Enter()
@@ -390,6 +397,7 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.Quoted)
 	wire.Zero(&m.NextEvent)
 	wire.Zero(&m.Estimate)
+	wire.Zero(&m.Sounding)
 	wire.Zero(&m.Houses)
 	wire.Zero(&m.Lasting)
 }

@@ -24,19 +24,16 @@ type pitch struct {
 }
 
 // Sizing is the part of an offer that does not depend on the ask, and takes most of the work.
-type Sizing struct {
-	pitch    pitch
-	capacity protocol.Watts
-}
+type Sizing struct{ whole Offer } // with no plans
 
 func offerIn(p Problem, order Order) Offer {
 	near := inReach(p.Now.Minute(), append(slices.Clip(p.Asks), order))
 	n, plan := around(p, order), func(at pitch) Offer { return firstPlans(p.with(near), at) }
-	var whole Offer
-	switch all := (pitch{aim: everything}); {
+	size := plan
+	switch {
 	case len(near) == 0 || near[len(near)-1].Event != order.Event:
 		// Solve makes the plans of an order that is out of reach, when its time comes.
-		whole, plan = n.weigh(order, all), func(at pitch) Offer { return n.try(order, at) }
+		size, plan = func(at pitch) Offer { return n.weigh(order, at) }, func(at pitch) Offer { return n.try(order, at) }
 	case slices.ContainsFunc(p.Asks, order.touches):
 		beside := func(at pitch) Offer {
 			weighed := n.weigh(order, at)
@@ -50,25 +47,35 @@ func offerIn(p Problem, order Order) Offer {
 			}
 			return weighed.within(plans)
 		}
-		// Plans for earlier cuts are changed only if they would leave this one nothing.
-		if whole = beside(all); whole.Capacity == 0 && whole.pitch.ease < 1 && !whole.yielded {
-			whole.pitch.afresh = true
-			whole = beside(whole.pitch)
+		size = func(at pitch) Offer {
+			// Plans for earlier cuts are changed only if they would leave this one nothing.
+			whole := beside(at)
+			if whole.Capacity == 0 && whole.pitch.ease < 1 && !whole.yielded && !at.afresh {
+				whole.pitch.afresh = true
+				whole = beside(whole.pitch)
+			}
+			return whole
 		}
-	case p.Sized == nil || len(order.Peers) > 0:
-		whole = plan(all)
-	default:
-		// The capacity's own plans are needed only if no lighter ones will do.
-		offer, lighter := lighten(Offer{Firm: order.Ask, Capacity: p.Sized.capacity, pitch: p.Sized.pitch}, &order, plan)
-		if !lighter {
-			offer = plan(p.Sized.pitch)
-		}
-		offer.Sizing = p.Sized
-		n.blamePromises(&offer, order)
-		return offer
 	}
-	offer := share(p, whole, order, plan)
-	offer.Sizing = &Sizing{whole.pitch, whole.Capacity}
+	var offer Offer
+	sizing := p.Sized
+	if sizing == nil || len(order.Peers) > 0 {
+		offer = size(pitch{aim: everything})
+		sizing = &Sizing{Offer{Capacity: offer.Capacity, Steps: offer.Steps, Beside: offer.Beside, yielded: offer.yielded, pitch: offer.pitch}}
+		if offer.Unplanned = p.Sounding && order.Ask < offer.Capacity && len(order.Peers) == 0; offer.Unplanned {
+			offer.Proposals = nil
+		} else {
+			offer = share(p, offer, order, plan)
+		}
+	} else {
+		whole, lighter := sizing.whole, false
+		whole.Firm, whole.pitch.aim = order.Ask, everything
+		// The capacity's own plans are needed only if no lighter ones will do.
+		if offer, lighter = lighten(whole, &order, plan); !lighter {
+			offer = size(whole.pitch)
+		}
+	}
+	offer.Sizing = sizing
 	n.blamePromises(&offer, order)
 	return offer
 }

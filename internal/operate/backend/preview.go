@@ -59,17 +59,18 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial c
 	var id protocol.EventID
 	b.Host.PeekControl(func(s *control.State) { id = s.NextEvent() })
 	order, reach, round := trial.Order, trial.Reach, trial.Round
-	for {
+	for first := true; ; first = false {
+		sounding := first && coordinator.Sounds(round, b.Host.Level())
 		asked := order
 		asked.AskPerHome = round.AskPerHome
-		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Quoted: round.Raises > 0})
+		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Sounding: sounding, Quoted: !first})
 		if err != nil {
 			return err
 		}
 		offers := sumOffers(replies)
 		offers.Missing = missing
 		next, again := offers.Next(round)
-		if !again {
+		if !again && !sounding {
 			preview.Homes, preview.MissingShards = reach.Homes, max(preview.MissingShards, missing)
 			preview.Offers = append(preview.Offers, b.describeOffers(round, &order, &offers))
 			return nil

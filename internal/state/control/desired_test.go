@@ -79,6 +79,8 @@ func TestAShardReservesOnlyOnceItHasEveryEarlierRestriction(t *testing.T) {
 	}
 	c.submit(&control.Derate{Transformer: "f0-t0", Limit: 1000, Confirm: true})
 	id := c.must(control.CallCommand("ann", smallCall("first"))).Event
+	c.run()
+	c.timer += 5 * protocol.Second // the sounding waits no longer for the shard that lacks it
 	if c.run(); c.shardOf("f0-t0").state.Event(id) != nil || c.shardOf("f1-t0").state.Event(id) == nil {
 		t.Fatal("the shards that lack no restriction should have reserved, and only they")
 	}

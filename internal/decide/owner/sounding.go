@@ -1,0 +1,43 @@
+package owner
+
+import (
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// What each section must give depends on what all the others have. So they are sounded first, and plan and book only once.
+
+// sounding is what a section would commit to an event at the operator's own ask.
+type sounding struct {
+	event      protocol.EventID
+	commitment shard.Commitment
+}
+
+func (s *section) sound(errand *Errand, r *Request) (work, then func()) {
+	asked, _ := s.order(r.Reserve)
+	q, work := s.quote(errand, asked, r)
+	return work, func() {
+		s.keep(q)
+		promise := shard.Promise{Order: *r.Reserve, Firm: q.offer.Firm, Steps: q.offer.Steps}
+		promised := promise.Over(promise.Span(s.owner.state, s.index, s.owner.now.Minute()))
+		s.sounded = &sounding{r.Reserve.Event, shard.Commitment{Promised: promised, Whole: roomy(asked.Ask, q.offer.Firm), Capped: q.offer.Capped}}
+	}
+}
+
+// superseding returns the request to book an order, if that has come while its sounding waited, and otherwise r.
+func (o *Owner) superseding(r *Request) *Request {
+	for _, j := range o.jobs {
+		if later := j.reserves; r.Sounding && later != nil && !later.Sounding && later.Reserve.Event == r.Reserve.Event && later.Reserve.AskPerHome == r.Reserve.AskPerHome {
+			return later
+		}
+	}
+	return r
+}
+
+// offered returns the section's part in the reply to a Reserve, or nil if it has none yet.
+func (s *section) offered(r *Request) *shard.Commitment {
+	if c := s.commitment(r.Reserve.Event); c != nil || !r.Sounding || s.sounded == nil || s.sounded.event != r.Reserve.Event {
+		return c
+	}
+	return &s.sounded.commitment
+}
