@@ -86,25 +86,60 @@ func varint(b []byte) (value uint64, rest []byte, ok bool) {
 	return value, b[n:], true
 }
 
-// cut returns a message's first field, which has no tag if there is none or it is malformed.
-func cut(b []byte) (f field, rest []byte) {
-	tag, b, ok := varint(b)
-	switch kind := protowire.Type(tag & 7); {
-	case !ok || tag < 8:
-	case kind == protowire.Fixed32Type && len(b) >= 4:
-		return field{tag: tag, number: uint64(binary.LittleEndian.Uint32(b))}, b[4:]
-	case kind == protowire.Fixed64Type && len(b) >= 8:
-		return field{tag: tag, number: binary.LittleEndian.Uint64(b)}, b[8:]
-	case kind == protowire.VarintType:
-		if n, b, ok := varint(b); ok {
-			return field{tag: tag, number: n}, b
-		}
-	case kind == protowire.BytesType:
-		if n, b, ok := varint(b); ok && n <= uint64(len(b)) {
-			return field{tag: tag, bytes: b[:n]}, b[n:]
+// varintLength returns the length of the one that b begins with, or zero.
+func varintLength(b []byte) int {
+	for i, x := range b {
+		if i == binary.MaxVarintLen64-1 && x > 1 || x == 0 && i > 0 {
+			break
+		} else if x < 0x80 {
+			return i + 1
 		}
 	}
-	return field{}, nil
+	return 0
+}
+
+// lengthOf returns that of a message's first field, or zero if there is none or it is malformed.
+func lengthOf(b []byte) int {
+	tag := varintLength(b)
+	if tag == 0 || b[0] < 8 {
+		return 0
+	}
+	var value int
+	switch protowire.Type(b[0] & 7) {
+	case protowire.Fixed32Type:
+		value = 4
+	case protowire.Fixed64Type:
+		value = 8
+	case protowire.VarintType:
+		value = varintLength(b[tag:])
+	case protowire.BytesType:
+		if n, rest, ok := varint(b[tag:]); ok && n <= uint64(len(rest)) {
+			return len(b) - len(rest) + int(n)
+		}
+	default:
+	}
+	if value == 0 || tag+value > len(b) {
+		return 0
+	}
+	return tag + value
+}
+
+// cut returns that field, or else one with no tag.
+func cut(b []byte) (f field, rest []byte) {
+	n := lengthOf(b)
+	if n == 0 {
+		return field{}, nil
+	}
+	tag, value, _ := varint(b[:n])
+	switch f.tag = tag; protowire.Type(tag & 7) {
+	case protowire.Fixed32Type:
+		f.number = uint64(binary.LittleEndian.Uint32(value))
+	case protowire.Fixed64Type:
+		f.number = binary.LittleEndian.Uint64(value)
+	default:
+		f.number, f.bytes, _ = varint(value)
+	}
+	return f, b[n:]
 }
 
 // partner takes from a message the next field with a tag. Fields need not be in order of number, but two saves have the same order.
@@ -123,12 +158,10 @@ func partner(message []byte, tag uint64) (_ field, rest []byte) {
 }
 
 func isMessage(b []byte) bool {
-	for f := (field{}); len(b) > 0; {
-		if f, b = cut(b); f.tag == 0 {
-			return false
-		}
+	for n := lengthOf(b); n > 0; n = lengthOf(b) {
+		b = b[n:]
 	}
-	return true
+	return len(b) == 0
 }
 
 func isCounts(b []byte) bool {
@@ -142,11 +175,16 @@ func isCounts(b []byte) bool {
 // alike reports whether two runs of bytes are messages with the same tags.
 func alike(a, b []byte) bool {
 	for len(a) > 0 && len(b) > 0 {
-		var x, y field
-		x, a = cut(a)
-		if y, b = cut(b); x.tag != y.tag || x.tag == 0 {
+		x, y := lengthOf(a), lengthOf(b)
+		if x == 0 || y == 0 || a[0] != b[0] {
 			return false
 		}
+		for i := 0; a[i] >= 0x80; i++ {
+			if a[i+1] != b[i+1] {
+				return false
+			}
+		}
+		a, b = a[x:], b[y:]
 	}
 	return len(a) == len(b)
 }

@@ -28,23 +28,19 @@ func takeBytes(from *[]byte, n uint64) (taken []byte) {
 }
 
 func (r *reader) read(c *column, base []byte, depth int) {
-	switch form := takeNumber(&c.shape); form {
+	switch takeNumber(&c.shape) {
 	case same:
 		r.out = append(r.out, base...)
-	case asFields, asTagged:
-		for depth < deepest {
+	case asFields:
+		if depth < deepest {
+			r.readChanged(c, base, depth)
+		}
+	case asTagged:
+		for tag := takeNumber(&c.shape); tag != 0 && depth < deepest; tag = takeNumber(&c.shape) {
 			var was field
-			if form == asFields {
-				was, base = cut(base)
-			} else {
-				tag := takeNumber(&c.shape)
-				was, base = partner(base, tag)
-				was.tag = tag
-			}
-			if was.tag == 0 {
-				return
-			}
-			r.readField(r.within(c, was.tag), was, depth)
+			was, base = partner(base, tag)
+			was.tag = tag
+			r.readField(r.within(c, tag), was, depth)
 		}
 	case asWords:
 		for ; len(base) >= 4; base = base[4:] {
@@ -57,6 +53,27 @@ func (r *reader) read(c *column, base []byte, depth int) {
 	case asItIs:
 		r.out = append(r.out, takeBytes(&c.values, takeNumber(&c.shape))...)
 	}
+}
+
+func (r *reader) readChanged(c *column, base []byte, depth int) {
+	kept := 0 // bytes at the start of base that have yet to be copied
+	for bits := uint(1); kept < len(base); bits >>= 1 {
+		if bits == 1 && len(c.shape) > 0 {
+			bits, c.shape = 1<<8|uint(c.shape[0]), c.shape[1:]
+		}
+		n := lengthOf(base[kept:])
+		if n == 0 {
+			break
+		}
+		if bits&1 == 0 {
+			kept += n
+			continue
+		}
+		was, rest := cut(base[kept:])
+		r.out, base, kept = append(r.out, base[:kept]...), rest, 0
+		r.readField(r.within(c, was.tag), was, depth)
+	}
+	r.out = append(r.out, base...)
 }
 
 func (r *reader) readField(c *column, was field, depth int) {

@@ -13,9 +13,9 @@ func (t *table) write(c *column, base, next []byte, depth int) {
 	case bytes.Equal(base, next):
 		c.shape = append(c.shape, same)
 	case depth < deepest && alike(base, next):
-		t.writeFields(c, asFields, base, next, depth)
+		t.writeChanged(c, base, next, depth)
 	case depth < deepest && isMessage(next) && isMessage(base):
-		t.writeFields(c, asTagged, base, next, depth)
+		t.writeTagged(c, base, next, depth)
 	case len(base) > 0 && isCounts(next) && isCounts(base):
 		var count uint64
 		for ; len(next) > 0; count++ {
@@ -35,20 +35,38 @@ func (t *table) write(c *column, base, next []byte, depth int) {
 	}
 }
 
-func (t *table) writeFields(c *column, form byte, base, next []byte, depth int) {
-	for c.shape = append(c.shape, form); len(next) > 0; {
-		var was, is field
-		if is, next = cut(next); form == asTagged {
-			c.shape = binary.AppendUvarint(c.shape, is.tag)
-		}
-		was, base = partner(base, is.tag)
-		if inner := t.within(c, is.tag); protowire.Type(is.tag&7) == protowire.BytesType {
-			t.write(inner, was.bytes, is.bytes, depth+1)
-		} else {
-			inner.values = binary.AppendVarint(inner.values, int64(is.number-was.number))
+// writeChanged writes a bit for each field, and the fields whose bits say that they have changed.
+func (t *table) writeChanged(c *column, base, next []byte, depth int) {
+	for c.shape = append(c.shape, asFields); len(next) > 0; {
+		bits := len(c.shape)
+		c.shape = append(c.shape, 0)
+		for bit := byte(1); bit != 0 && len(next) > 0; bit <<= 1 {
+			was, is := base[:lengthOf(base)], next[:lengthOf(next)]
+			if base, next = base[len(was):], next[len(is):]; string(was) != string(is) {
+				c.shape[bits] |= bit
+				from, _ := cut(was)
+				to, _ := cut(is)
+				t.writeField(c, from, to, depth)
+			}
 		}
 	}
-	if form == asTagged {
-		c.shape = append(c.shape, 0)
+}
+
+func (t *table) writeTagged(c *column, base, next []byte, depth int) {
+	for c.shape = append(c.shape, asTagged); len(next) > 0; {
+		var was, is field
+		is, next = cut(next)
+		was, base = partner(base, is.tag)
+		c.shape = binary.AppendUvarint(c.shape, is.tag)
+		t.writeField(c, was, is, depth)
+	}
+	c.shape = append(c.shape, 0)
+}
+
+func (t *table) writeField(outer *column, was, is field, depth int) {
+	if c := t.within(outer, is.tag); protowire.Type(is.tag&7) == protowire.BytesType {
+		t.write(c, was.bytes, is.bytes, depth+1)
+	} else {
+		c.values = binary.AppendVarint(c.values, int64(is.number-was.number))
 	}
 }
