@@ -1,32 +1,36 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
-// processors shares those of a server among the errands of all its shards: by rank, and then in the order of arrival.
+// processors shares those of a server among the errands of all its shards: by rank, then evenly among the shards, and then in the order of arrival.
 type processors struct {
-	mu      sync.Mutex
-	free    int
-	waiting []*claim
+	count func() int
+
+	mu               sync.Mutex
+	working, waiting []*claim
 }
 
 // claim is one errand's on a processor. It gets a token each time that it is given one.
 type claim struct {
+	shard   grid.Shard
 	rank    func() owner.Rank
 	granted chan struct{}
 }
 
-func (p *processors) claim(rank func() owner.Rank) *claim {
+func (p *processors) claim(shard grid.Shard, rank func() owner.Rank) *claim {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c := &claim{rank, make(chan struct{}, 1)}
+	c := &claim{shard, rank, make(chan struct{}, 1)}
 	p.waiting = append(p.waiting, c)
 	p.grant()
 	return c
@@ -39,7 +43,7 @@ func (p *processors) giveWay(c *claim) bool {
 	if !slices.ContainsFunc(p.waiting, func(other *claim) bool { return other.rank() < c.rank() }) {
 		return false
 	}
-	p.free, p.waiting = p.free+1, slices.Insert(p.waiting, 0, c)
+	p.working, p.waiting = without(p.working, c), slices.Insert(p.waiting, 0, c)
 	p.grant()
 	return true
 }
@@ -48,21 +52,25 @@ func (p *processors) giveWay(c *claim) bool {
 func (p *processors) release(c *claim) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if at := slices.Index(p.waiting, c); at >= 0 {
-		p.waiting = slices.Delete(p.waiting, at, at+1)
-		return
-	}
-	p.free++
+	p.working, p.waiting = without(p.working, c), without(p.waiting, c)
 	p.grant()
 }
 
 func (p *processors) grant() {
-	if p.free == 0 || len(p.waiting) == 0 {
-		return
+	for len(p.waiting) > 0 && len(p.working) < p.count() {
+		// A shard takes its errands' snapshots and books their results one at a time, so many of one shard would wait for each other.
+		working := map[grid.Shard]int{}
+		for _, c := range p.working {
+			working[c.shard]++
+		}
+		next := slices.MinFunc(p.waiting, func(a, b *claim) int { return cmp.Or(int(a.rank()-b.rank()), working[a.shard]-working[b.shard]) })
+		p.working, p.waiting = append(p.working, next), without(p.waiting, next)
+		signal(next.granted)
 	}
-	next := slices.MinFunc(p.waiting, func(a, b *claim) int { return int(a.rank() - b.rank()) })
-	p.free, p.waiting = p.free-1, slices.DeleteFunc(p.waiting, func(c *claim) bool { return c == next })
-	signal(next.granted)
+}
+
+func without(claims []*claim, c *claim) []*claim {
+	return slices.DeleteFunc(claims, func(other *claim) bool { return other == c })
 }
 
 // runErrands has a new owner's errands run until it is retired. The caller holds mu.
@@ -75,7 +83,7 @@ func (g *Shard) runErrands() {
 	ctx, cancel := context.WithCancel(context.Background())
 	g.endErrands = cancel
 	of.SetAside(func(e *owner.Errand) {
-		c := h.processors.claim(e.Rank)
+		c := h.processors.claim(g.id, e.Rank)
 		h.Go(func() {
 			end := g.work(ctx, e, c)
 			h.processors.release(c)

@@ -3,14 +3,15 @@ package host
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
 )
 
 func TestProcessorsGoByRankAndThenInTurn(t *testing.T) {
-	p, ranks, claims := &processors{free: 1}, map[string]owner.Rank{}, map[string]*claim{}
+	p, ranks, claims := &processors{count: func() int { return 1 }}, map[string]owner.Rank{}, map[string]*claim{}
 	ask := func(name string, rank owner.Rank) {
 		ranks[name] = rank
-		claims[name] = p.claim(func() owner.Rank { return ranks[name] })
+		claims[name] = p.claim(1, func() owner.Rank { return ranks[name] })
 	}
 	expect := func(want string) {
 		t.Helper()
@@ -36,7 +37,36 @@ func TestProcessorsGoByRankAndThenInTurn(t *testing.T) {
 		expect(name)
 		p.release(claims[name])
 	}
-	if p.free != 1 {
-		t.Errorf("%d processors are left of one", p.free)
+	if len(p.working) != 0 {
+		t.Errorf("%d processors are still taken", len(p.working))
+	}
+}
+
+func TestShardsShareTheProcessors(t *testing.T) {
+	p, call := &processors{count: func() int { return 2 }}, func() owner.Rank { return owner.Call }
+	first, _, third, other := p.claim(1, call), p.claim(1, call), p.claim(1, call), p.claim(2, call)
+	if p.release(first); closed(third.granted) || !closed(other.granted) {
+		t.Error("one shard kept both processors")
+	}
+}
+
+func TestPlannersLeaveCoresToOtherWorkAndOtherServers(t *testing.T) {
+	for _, c := range []struct {
+		cores, want int
+		addresses   []string
+	}{
+		{1, 1, []string{"a:1", "a:2", "a:3"}},
+		{4, 4, []string{"a:1", "b:1", "c:1"}},
+		{16, 14, []string{"a:1", "b:1", "b:2"}},
+		{20, 5, []string{"a:1", "a:2", "a:3", "a:4", "a:5"}},
+	} {
+		status := replica.Status{Self: 1, Members: make([]replica.MemberStatus, len(c.addresses))}
+		for i, address := range c.addresses {
+			m := &status.Members[i]
+			m.ID, m.Address, m.Heard = replica.ServerID(i+1), address, true
+		}
+		if got := planners(c.cores, sharingHost(status)); got != c.want {
+			t.Errorf("%d planners on %d cores, with servers at %v", got, c.cores, c.addresses)
+		}
 	}
 }

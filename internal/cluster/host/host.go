@@ -102,8 +102,10 @@ type Surroundings struct {
 	ShardErrand func(grid.Shard, *owner.Errand)
 	// SurvivePanics drops an owner that panics, and not the process. Simulators leave it off, so that they fail.
 	SurvivePanics bool
-	// Processors is how many sections may be planned at once. The default is one.
-	Processors int
+	// Processors returns how many sections may be planned at once. The default is one.
+	Processors func() int
+	// SideBySide does pieces of work that never wait, while its caller holds a lock. The default does them in turn.
+	SideBySide owner.Each
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.
@@ -134,7 +136,13 @@ type Host struct {
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
 	h.levels = make([]atomic.Uint32, 1+with.Shards)
-	h.control, h.previews, h.processors.free = newControlGroup(h), newSlots(previewsAtOnce), max(1, with.Processors)
+	h.control, h.previews, h.processors.count = newControlGroup(h), newSlots(previewsAtOnce), with.Processors
+	if with.Processors == nil {
+		h.processors.count = func() int { return 1 }
+	}
+	if with.SideBySide == nil {
+		h.with.SideBySide = owner.InTurn
+	}
 	for id := range grid.Shard(with.Shards) {
 		h.shards = append(h.shards, newShard(h, id+1))
 	}

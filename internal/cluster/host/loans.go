@@ -61,7 +61,7 @@ func (g *Shard) lend(loan *owner.Loan) {
 
 // inherit reads what earlier owners have learned, and reports whether to take over with it. The caller holds mu.
 func (g *Shard) inherit() (owner.Inheritance, bool) {
-	from, now := owner.Inherit(g.state, g.host.Record(g.id), g.Loans(), g.now()), g.host.Elapsed()
+	from, now := owner.Inherit(g.state, g.host.Record(g.id), g.Loans(), g.now(), g.host.with.SideBySide), g.host.Elapsed()
 	if from.Err != nil && g.readUntil == 0 {
 		g.readUntil = now + rowsPatience
 	}

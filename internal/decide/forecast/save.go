@@ -79,12 +79,27 @@ func (m *Models) Save(feeder string) []byte {
 // Restore takes back what Save gave, once the fleet has been set. What has since
 // left the fleet becomes other load, and newcomers stay as they are.
 func (m *Models) Restore(encoded []byte) error {
+	saved, err := Decode(encoded)
+	m.RestoreSaved(saved)
+	return err
+}
+
+// Decode is the slow half of Restore, and needs no Models. It returns nil if there is nothing to restore.
+func Decode(encoded []byte) (*Saved, error) {
 	if len(encoded) == 0 {
-		return nil
+		return nil, nil
 	}
-	var saved Saved
-	if err := wire.Decode(encoded, &saved); err != nil {
-		return fmt.Errorf("restore learned models: %w", err)
+	saved := new(Saved)
+	if err := wire.Decode(encoded, saved); err != nil {
+		return nil, fmt.Errorf("restore learned models: %w", err)
+	}
+	return saved, nil
+}
+
+// RestoreSaved is the other half. It keeps parts of saved.
+func (m *Models) RestoreSaved(saved *Saved) {
+	if saved == nil {
+		return
 	}
 	r := m.rezoningFrom(saved.Clocks)
 	r.section(&saved.sectionMemory)
@@ -116,7 +131,6 @@ func (m *Models) Restore(encoded []byte) error {
 			t.welcomeUnsaved(from.Devices)
 		}
 	}
-	return nil
 }
 
 // detachLeavers does what detach did for each saved device that has left its transformer since.

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/patch"
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -33,7 +34,7 @@ type Loan struct {
 	Patch   *patch.Patch `wire:"3"`
 }
 
-// Inheritance is what earlier owners have learned. The zero value has nothing.
+// Inheritance is what earlier owners have learned. It serves one owner. The zero value has nothing.
 type Inheritance struct {
 	sections []bequest
 	// Err says why some of it could not be read.
@@ -41,29 +42,45 @@ type Inheritance struct {
 }
 
 type bequest struct {
-	kept           kept
-	models, totals []byte
+	kept   kept
+	models *forecast.Saved
+	totals []byte
+	// unread is why its rows could not be read, and damaged why they could not be decoded.
+	unread, damaged error
+}
+
+// Each does some pieces of work, in any order or side by side, and returns when all are done.
+type Each func(pieces int, work func(piece int))
+
+// InTurn is the Each that does one after another.
+func InTurn(pieces int, work func(int)) {
+	for i := range pieces {
+		work(i)
+	}
 }
 
 // Inherit reads each section's saved models, and brings them up to date with any loan that fits. Loans are by section.
-func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now protocol.Instant) (from Inheritance) {
-	for i, section := range state.Sections {
+func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now protocol.Instant, each Each) Inheritance {
+	from := Inheritance{sections: make([]bequest, len(state.Sections))}
+	each(len(from.sections), func(i int) {
+		section, b := state.Sections[i], &from.sections[i]
 		saved := section.Saved(now)
-		b := bequest{models: saved.Models, totals: saved.Totals}
-		if saved.Kept.Links > 0 {
-			var err error
-			if b.models, err = saved.Kept.Read(scan, uint32(i)); err == nil {
-				b.kept = kept{saved.Kept, b.models}
+		models := saved.Models
+		if b.totals = saved.Totals; saved.Kept.Links > 0 {
+			if models, b.unread = saved.Kept.Read(scan, uint32(i)); b.unread == nil {
+				b.kept = kept{saved.Kept, models}
 			}
-			from.Err = errors.Join(from.Err, err)
 		}
-		// A loan from a history that was given up may name the same chain, and then fails its checksums.
+		// A loan from a history that was given up may name the same chain, and then fails its checksum.
 		if loan := loans[int32(i)]; loan != nil && loan.After == b.kept.chain && loan.After == section.Kept {
-			if fresher, err := loan.Patch.Apply(b.models); err == nil {
-				b.models = fresher
+			if fresher, err := loan.Patch.Apply(models); err == nil {
+				models = fresher
 			}
 		}
-		from.sections = append(from.sections, b)
+		b.models, b.damaged = forecast.Decode(models)
+	})
+	for _, b := range from.sections {
+		from.Err = errors.Join(from.Err, b.unread)
 	}
 	return from
 }
@@ -74,7 +91,8 @@ func (o *Owner) restoreLearning(from Inheritance) {
 	o.modelsLost = from.Err
 	for i, b := range from.sections {
 		s := o.sections[i]
-		o.modelsLost = errors.Join(o.modelsLost, o.models.Restore(b.models), o.book.Restore(b.totals))
+		o.models.RestoreSaved(b.models)
+		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.Restore(b.totals))
 		s.kept, s.savedAt = b.kept, o.models.AsOf(s.stored().Feeder)
 		o.learnedAt = max(o.learnedAt, s.savedAt)
 	}

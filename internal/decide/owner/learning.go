@@ -33,7 +33,7 @@ func (o *Owner) upkeep() {
 	}
 	// One section at a time, so that saving never holds up the log.
 	if i := slices.IndexFunc(o.sections, func(s *section) bool {
-		return s.modelsDue || s.routineDue || s.totalsDue || o.book.Unsaved(s.stored().Feeder)
+		return (s.modelsDue || s.routineDue) && (!o.arming() || s.joined || s.cutBeganUnsaved()) || s.totalsDue || o.book.Unsaved(s.stored().Feeder)
 	}); i >= 0 {
 		switch s := o.sections[i]; {
 		case s.modelsDue || s.routineDue && !s.mayLend():

@@ -27,5 +27,5 @@ const decisionPatience = 100 * protocol.Second
 
 // calledFirst reports whether a preview should wait for a call to be decided. It would take the devices with reserved plans for out of reach.
 func (s *section) calledFirst(askedAt protocol.Instant) bool {
-	return !s.owner.elapsed(askedAt, decisionPatience) && (s.offering.open() || s.owner.state.ReservedFor(s.index) != 0)
+	return !s.owner.elapsed(askedAt, decisionPatience) && (s.called() || s.owner.state.ReservedFor(s.index) != 0)
 }

@@ -47,7 +47,7 @@ func (s *section) owed() *shard.Event {
 // replan gives a turn to one section that is due, and reports whether there was one.
 func (o *Owner) replan() bool {
 	for _, s := range o.sections {
-		routine := o.elapsed(s.plannedAt, s.pause) && !s.offering.open() // it would only change the ledgers under the offer
+		routine := o.elapsed(s.plannedAt, s.pause) && !s.called() // it would only change the ledgers under the offer
 		if s.live() && !s.replanning.open() && (s.urgent || routine || s.owed() != nil) && s.idle() {
 			s.plan()
 			return true

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -16,6 +17,8 @@ const (
 	quoteLife = protocol.OneMinute
 	// quotesKept is enough for the rounds of one call. Each holds a plan for every device.
 	quotesKept = 3
+	// outlookLife is how long a sounding's forecast serves for the plans that follow it.
+	outlookLife = 5 * protocol.Second
 )
 
 // quote is an offer, and what it rests on.
@@ -28,14 +31,25 @@ type quote struct {
 	offer           planner.Offer
 	// homes counts those to which it gives a plan.
 	homes int
+	// outlook is a sounding's forecast, until outlookLife is over.
+	outlook *forecast.Outlook
 }
+
+// foreseen is a section whose forecast has just been made.
+type foreseen struct {
+	planner.Section
+	outlook *forecast.Outlook
+}
+
+// Outlook implements planner.Section.
+func (s foreseen) Outlook() *forecast.Outlook { return s.outlook }
 
 // quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
 func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote, func()) {
 	away, homes := s.away()
 	q := &quote{from: s.footing(), asked: asked, admitted: s.beside(asked), away: away, forecasts: s.owner.forecasts}
 	q.from.urgent = true
-	var sized *planner.Sizing
+	var sized *quote
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
 		same := r.Quoted && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
@@ -47,11 +61,18 @@ func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote
 			return old, nil
 		}
 		if sized == nil && old.sizes(asked) && s.standsOn(old.from) && 100*(old.away-away) <= homes {
-			sized = old.offer.Sizing
+			sized = old
 		}
 	}
-	problem := s.problemFor(errand, asked)
-	problem.Sized, problem.Sounding = sized, r.Sounding
+	problem := s.problem(errand, s.beside(asked))
+	if sized != nil {
+		if problem.Sized = sized.offer.Sizing; sized.outlook != nil && sized.from.at.Minute() == q.from.at.Minute() {
+			problem.Section = foreseen{problem.Section, sized.outlook}
+		}
+	}
+	if problem = problem.Snapshot(asked); r.Sounding {
+		problem.Sounding, q.outlook = true, problem.Section.Outlook()
+	}
 	return q, func() {
 		if q.offer = planner.Propose(problem, asked); q.offer.Firm == 0 && len(problem.Asks) > 0 && errand.books == nil {
 			// An offer of nothing leaves the other events out of a preview's load. A shed of no transformer has just theirs.
@@ -98,6 +119,11 @@ func (s *section) keep(q *quote) {
 func (o *Owner) dropOldQuotes() {
 	for _, s := range o.sections {
 		s.quotes = slices.DeleteFunc(s.quotes, func(q *quote) bool { return o.elapsed(q.from.at, quoteLife) })
+		for _, q := range s.quotes {
+			if o.elapsed(q.from.at, outlookLife) {
+				q.outlook = nil
+			}
+		}
 	}
 }
 

@@ -269,7 +269,7 @@ func (r *rig) failOver() {
 }
 
 func (r *rig) inheritance() owner.Inheritance {
-	from := owner.Inherit(r.state, r.record.scan, r.loans, r.now)
+	from := owner.Inherit(r.state, r.record.scan, r.loans, r.now, owner.InTurn)
 	if from.Err != nil {
 		r.Fatal(from.Err)
 	}

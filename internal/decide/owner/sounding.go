@@ -10,6 +10,7 @@ import (
 // sounding is what a section would commit to an event at the operator's own ask.
 type sounding struct {
 	event      protocol.EventID
+	at         protocol.Instant
 	commitment shard.Commitment
 }
 
@@ -20,8 +21,20 @@ func (s *section) sound(errand *Errand, r *Request) (work, then func()) {
 		s.keep(q)
 		promise := shard.Promise{Order: *r.Reserve, Firm: q.offer.Firm, Steps: q.offer.Steps}
 		promised := promise.Over(promise.Span(s.owner.state, s.index, s.owner.now.Minute()))
-		s.sounded = &sounding{r.Reserve.Event, shard.Commitment{Promised: promised, Whole: roomy(asked.Ask, q.offer.Firm), Capped: q.offer.Capped}}
+		s.sounded = &sounding{r.Reserve.Event, s.owner.now, shard.Commitment{Promised: promised, Whole: roomy(asked.Ask, q.offer.Firm), Capped: q.offer.Capped}}
 	}
+}
+
+// soundingLife outlasts the slowest sounding. Only an event that a restore has lost is still undecided then.
+const soundingLife = 15 * protocol.Second
+
+// called reports whether the section is making an offer, or has been sounded and is about to.
+func (s *section) called() bool {
+	if s.offering.open() || s.sounded == nil || s.owner.elapsed(s.sounded.at, soundingLife) {
+		return s.offering.open()
+	}
+	e := s.owner.state.Event(s.sounded.event)
+	return e == nil || e.Stage == shard.Reserving
 }
 
 // superseding returns the request to book an order, if that has come while its sounding waited, and otherwise r.

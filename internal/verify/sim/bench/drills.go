@@ -33,6 +33,8 @@ const (
 	// cancelAfter comes before the second round of planning, whose plans the promise does not rest on.
 	cancelAfter = 25 * protocol.Second
 	drillLength = 50 * protocol.Second
+	// statusLead is how long before its cancel an operator looks at an event.
+	statusLead  = 5 * protocol.Second
 	inForcePoll = 100 * time.Millisecond
 )
 
@@ -74,7 +76,7 @@ func drawCall(random *rand.Rand, after protocol.Instant) (start protocol.Instant
 // drill does what goes with each step of the timeline.
 func (b *bench) drill(ctx context.Context, at protocol.Instant, step *scenario.Step) error {
 	switch {
-	case step.Do == scenario.CancelEvent && b.drilled() && b.until(ctx, at):
+	case step.Do == scenario.CancelEvent && b.drilled() && b.until(ctx, at.Add(-statusLead)):
 		return b.timeCancel(ctx, step.Event, at)
 	case step.Do != scenario.CallEvent:
 	case step.Event == previewed && b.until(ctx, at.Add(-previewLead)):
@@ -102,15 +104,14 @@ func (b *bench) confirm(call *schema.Call) {
 
 // timeCancel waits until a cancel is in force in 99% of the homes that had plans.
 func (b *bench) timeCancel(ctx context.Context, name string, asked protocol.Instant) error {
-	var event schema.Event
-	err := poll(ctx, func() (cancelled bool, err error) {
-		event, err = b.eventNamed(ctx, name)
-		return event.Cancelled || event.Decision == schema.Refused, err
-	})
+	event, err := b.awaitEvent(ctx, name, func(e schema.Event) bool { return e.Decision != schema.Pending })
 	if err != nil || event.Decision == schema.Refused {
 		return errors.Join(err, fmt.Errorf("%s was not admitted: %s", name, event.Reason))
 	}
 	status, err := b.admin.EventStatus(ctx, event.ID)
+	if err == nil && b.until(ctx, asked) {
+		_, err = b.awaitEvent(ctx, name, func(e schema.Event) bool { return e.Cancelled })
+	}
 	if err == nil {
 		err = b.awaitInForce(ctx, schema.OutstandingQuery{Event: event.ID}, status.Homes.Planned/100)
 	}
@@ -120,13 +121,17 @@ func (b *bench) timeCancel(ctx context.Context, name string, asked protocol.Inst
 	return err
 }
 
-// eventNamed returns the zero value if there is none.
-func (b *bench) eventNamed(ctx context.Context, name string) (schema.Event, error) {
-	events, err := b.admin.Events(ctx)
-	if i := slices.IndexFunc(events, func(e schema.Event) bool { return e.Call.Name == name }); i >= 0 {
-		return events[i], nil
-	}
-	return schema.Event{}, err
+// awaitEvent waits until there is an event of some name that meets a condition.
+func (b *bench) awaitEvent(ctx context.Context, name string, met func(schema.Event) bool) (event schema.Event, err error) {
+	err = poll(ctx, func() (bool, error) {
+		events, err := b.admin.Events(ctx)
+		i := slices.IndexFunc(events, func(e schema.Event) bool { return e.Call.Name == name && met(e) })
+		if i >= 0 {
+			event = events[i]
+		}
+		return i >= 0, err
+	})
+	return event, err
 }
 
 // awaitInForce waits until a change is outstanding in no more than some homes that are in touch.
