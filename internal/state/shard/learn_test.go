@@ -21,7 +21,7 @@ func TestAChainOfModelsIsDroppedOnlyOnceNothingNamesIt(t *testing.T) {
 		{Learn: Learn{At: start}, kept: record.Chain{Number: 1, Links: 1}},
 		{Learn: Learn{At: start, After: record.Chain{Number: 1, Links: 1}}, kept: record.Chain{Number: 1, Links: 2}},
 		{Learn: Learn{At: start, After: record.Chain{Number: 1, Links: 1}}, kept: record.Chain{Number: 1, Links: 2}, refused: true},
-		{Learn: Learn{At: start, TotalsPatch: patch.Make(make([]byte, 99), []byte("totals"))}, kept: record.Chain{Number: 1, Links: 2}, refused: true},
+		{Learn: Learn{At: start, TotalsPatch: patch.Make([]byte("totals"), []byte("totals"))}, kept: record.Chain{Number: 1, Links: 2}, refused: true},
 		{Learn: Learn{At: start}, kept: record.Chain{Number: 2, Links: 1}, spent: 1},
 		{Learn: Learn{At: start.Add(year), Unproven: year}, kept: record.Chain{Number: 3, Links: 1}},
 		{Learn: Learn{At: start.Add(year), Unproven: year}, kept: record.Chain{Number: 4, Links: 1}, spent: 3},
