@@ -68,7 +68,8 @@ func offerIn(p Problem, order Order) Offer {
 			offer = share(p, offer, order, plan)
 		}
 	} else {
-		whole, lighter := sizing.whole, false
+		var lighter bool
+		whole := sizing.whole
 		whole.Firm, whole.pitch.aim = order.Ask, everything
 		// The capacity's own plans are needed only if no lighter ones will do.
 		if offer, lighter = lighten(whole, &order, plan); !lighter {
