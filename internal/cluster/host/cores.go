@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"net"
 	"runtime"
 	"slices"
@@ -11,30 +12,27 @@ import (
 
 func sideBySide(pieces int, work func(int)) { sched.Each(sched.Machine{}, pieces, work) }
 
-func (s *Server) countPlanners() int {
-	return planners(runtime.GOMAXPROCS(0), sharingHost(s.Node.Status()))
-}
+func (s *Server) countPlanners() int { return planners(runtime.GOMAXPROCS(0), s.Node.Status()) }
 
-// planners returns how many sections a server plans at once, on cores that so many servers share. A heartbeat, a commit or
-// an exclusion takes a dozen wakings, and each would wait out a time slice if planners had every core.
-func planners(cores, servers int) int {
-	// A server may have more than its share of the work, so it may take a quarter more than its share of the cores.
-	share := (5*cores + 4*servers - 1) / (4 * servers)
-	return min(share, cores-cores/8)
-}
-
-// sharingHost counts the running servers whose address names this one's host, itself included.
-func sharingHost(status replica.Status) int {
-	hostOf := func(m replica.MemberStatus) string {
-		host, _, _ := net.SplitHostPort(m.Address)
+// planners returns how many sections a server plans at once. A heartbeat, a commit or an exclusion takes a dozen
+// wakings, and each would wait out a time slice if planners had every core, or several if they had it many times over.
+func planners(cores int, status replica.Status) int {
+	hostOf := func(id replica.ServerID) (host string) {
+		if i := slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.ID == id }); i >= 0 {
+			host, _, _ = net.SplitHostPort(status.Members[i].Address)
+		}
 		return host
 	}
-	servers := 1
-	self := slices.IndexFunc(status.Members, func(m replica.MemberStatus) bool { return m.ID == status.Self })
-	for _, m := range status.Members {
-		if self >= 0 && m.ID != status.Self && m.Heard && hostOf(m) == hostOf(status.Members[self]) {
-			servers++
+	own, all, here := 0, 0, hostOf(status.Self)
+	for _, g := range status.Groups {
+		if g.Leader == status.Self {
+			own++
+		}
+		if hostOf(g.Leader) == here {
+			all++
 		}
 	}
-	return servers
+	// Servers on one host share it by the groups that they lead. Their work is never even, so each may take half as much again.
+	share := int(math.Ceil(1.5 * float64(cores*own) / float64(max(all, 1))))
+	return min(max(share, 2), cores-cores/8)
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/decide/owner"
 )
 
@@ -58,14 +59,15 @@ func TestPlannersLeaveCoresToOtherWorkAndOtherServers(t *testing.T) {
 		{1, 1, []string{"a:1", "a:2", "a:3"}},
 		{4, 4, []string{"a:1", "b:1", "c:1"}},
 		{16, 14, []string{"a:1", "b:1", "b:2"}},
-		{20, 5, []string{"a:1", "a:2", "a:3", "a:4", "a:5"}},
+		{20, 6, []string{"a:1", "a:2", "a:3", "a:4", "a:5"}},
 	} {
 		status := replica.Status{Self: 1, Members: make([]replica.MemberStatus, len(c.addresses))}
 		for i, address := range c.addresses {
 			m := &status.Members[i]
-			m.ID, m.Address, m.Heard = replica.ServerID(i+1), address, true
+			m.ID, m.Address = replica.ServerID(i+1), address
+			status.Groups = append(status.Groups, core.GroupStatus{Leader: m.ID})
 		}
-		if got := planners(c.cores, sharingHost(status)); got != c.want {
+		if got := planners(c.cores, status); got != c.want {
 			t.Errorf("%d planners on %d cores, with servers at %v", got, c.cores, c.addresses)
 		}
 	}

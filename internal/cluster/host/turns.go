@@ -119,11 +119,13 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 // takeOver gives the shard an owner, unless its models are not yet there to read.
 func (g *Shard) takeOver() {
 	g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
+	began := g.host.Elapsed()
 	if from, ready := g.inherit(); ready {
 		g.owner = owner.New(g.state, g.term, g.now(), from)
 		g.runErrands()
 		g.owner.SetTimers(ownersTimers{g.host})
 		g.host.with.Link.Own(g.id, g.term)
+		g.host.log.Info("took over a shard", "shard", g.id, "epoch", g.term, "took", g.host.Elapsed()-began)
 	}
 }
 
