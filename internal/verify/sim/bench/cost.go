@@ -28,6 +28,8 @@ type census struct {
 	dropped           map[string]float64
 	// logged is the most that any server has applied of the shards' logs. One that has restarted counts less.
 	logged float64
+	// paced counts the plans that gateways have held back.
+	paced float64
 }
 
 // measureRest charges the reports of an interval with all that the nodes did in it.
@@ -63,6 +65,7 @@ func (b *bench) measureEnd(ctx context.Context) error {
 	if err == nil {
 		b.recordMemory(c)
 		b.dropped = c.dropped
+		b.record(paced, c.paced)
 		b.record(logged, (c.logged-b.loggedBefore)/float64(b.world.Homes)/1000)
 	}
 	return err
@@ -133,6 +136,7 @@ func (c *census) add(role identity.NodeRole, metrics map[string]*dto.MetricFamil
 	for name, total := range map[string]*float64{
 		"process_cpu_seconds_total": &u.cpuSeconds, "process_resident_memory_bytes": &u.residentBytes,
 		"rebound_gateway_connections": &u.connections, "rebound_gateway_reports_total": &u.received, "rebound_reports_total": &u.owned,
+		"rebound_gateway_plans_held_total": &c.paced,
 	} {
 		for _, metric := range metrics[name].GetMetric() {
 			*total += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()

@@ -48,6 +48,7 @@ var (
 	shedInForce      = measure{"A shed in force, beside that call", "s", 0.5}
 	joinedLater      = measure{"Devices first planned after their call's answer", "%", 0}
 	armedFirst       = measure{"Call to armed, p99, without those, any call", "s", 0}
+	paced            = measure{"Plans that gateways held back for a slow network", "", 0}
 	logged           = measure{"Logged for a home, after the imports", "KB", 0}
 
 	stretchCPU        = measure{"CPU a report in a later stretch, all nodes", "µs", 8}
@@ -56,7 +57,7 @@ var (
 	measures = []measure{
 		answerPreviewed, answer, answerWithKill, armedPreviewed, armed, armedWithKill, joinedLater, armedFirst, cancelInForce, answerCrowded, exclusionInForce, shedInForce,
 		reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
-		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, logged, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
+		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, logged, paced, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
 	}
 )
 
