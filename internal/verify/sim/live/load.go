@@ -21,9 +21,10 @@ import (
 
 const (
 	// A large fleet gets fewer hours of history, to keep the upload to minutes.
-	maxHistoryRows        = 15_000_000
-	minHistoryIntervals   = 24
-	transformersPerUpload = 100
+	maxHistoryRows      = 15_000_000
+	minHistoryIntervals = 24
+	// hoursPerUpload counts each transformer's. An upload waits for several commits, however small it is.
+	hoursPerUpload = 100 * 7 * 24
 	// devicesPerImport keeps an import within the memory that a server allows it.
 	devicesPerImport = 1_000_000
 )
@@ -36,6 +37,7 @@ func Load(ctx context.Context, w *world.World, profile client.Config, part, coun
 		return 0, err
 	}
 	defer admin.Close()
+	admin.Prefer(profile.Servers[part%len(profile.Servers)])
 	status, err := admin.Status(ctx)
 	if err != nil {
 		return 0, err
@@ -80,7 +82,7 @@ func loadHistory(ctx context.Context, w *world.World, all []int, admin *client.C
 	intervals := max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	for transformers := range slices.Chunk(all, transformersPerUpload) {
+	for transformers := range slices.Chunk(all, hoursPerUpload/min(intervals, 7*24)) {
 		group.Go(func() error {
 			var histories []grid.History
 			var houses []grid.HouseReadings
