@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -121,7 +122,8 @@ func TestEndingAnOrderDoesNotFreeColdHomesTogether(t *testing.T) {
 	if r.metered(30, streetOther); r.pickingUp() < len(r.homes) {
 		t.Errorf("only %d homes are picking up", r.pickingUp())
 	}
-	if r.metered(8*60, streetOther); r.pickingUp()+r.standingBy()+len(r.planEnds()) > 0 {
+	// Their pickups last up to five hours, and then the ledger has room for only so many to catch up at once.
+	if r.metered(9*60, streetOther); r.pickingUp()+r.standingBy()+len(r.planEnds()) > 0 {
 		t.Errorf("%d homes are picking up, %d have a schedule, and %d a plan", r.pickingUp(), r.standingBy(), len(r.planEnds()))
 	}
 }
@@ -149,7 +151,6 @@ func TestExclusionsAndReleasesComeBeforeAPickup(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/pickups_are_not_charged.md.
 func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 	r := newStandingStreet(t)
 	r.cutPower(120, r.homes...)
@@ -158,24 +159,34 @@ func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 	for _, h := range missing {
 		h.deaf = true
 	}
-	var minutes int
-	var most protocol.Watts
-	for range 120 {
+	for range 4 * 60 {
 		r.metered(1, streetOther)
-		var unbooked protocol.Watts
+		var draft ledger.Draft
+		l := &r.state.Transformers[0].Ledger
+		draft.Open(l, l.Headroom, nil, r.minute(-1), r.minute(1))
 		for i, h := range missing {
-			grants := func(plan *protocol.Plan) bool {
-				return plan.Caps.At(r.minute(-1)) != 0 || plan.Caps.At(r.minute(0)) != 0
+			if h.heater.PickingUp() && !slices.ContainsFunc(draft.AppendCharge(nil, i), func(s ledger.Span) bool { return s.Granted >= h.power }) {
+				t.Fatalf("%s drew %d W that was not booked", h.id, h.power)
 			}
-			if h.heater.PickingUp() && !slices.ContainsFunc(r.state.Transformers[0].Ledger.Accounts[i].Plans, grants) {
-				unbooked += h.power
-			}
-		}
-		if unbooked > 0 && r.pickingUp() <= len(missing) {
-			minutes, most = minutes+1, max(most, unbooked)
 		}
 	}
-	if t.Logf("beside their neighbours' plans, they drew up to %d W that was not booked, in %d minutes", most, minutes); minutes == 0 {
-		t.Error("it now passes: close the bug, and take it out of the README")
+	if len(r.refused) > 0 {
+		t.Errorf("the ledger refused %v", r.refused)
+	}
+	r.checkReplicas()
+}
+
+// No turns under this limit can warm these homes in time, so some quarter-hours are given up. Freed together they would draw 76 kW.
+func TestPlansThatTakeOverPassTheLimitByLessThanOneHome(t *testing.T) {
+	for _, missing := range []int{0, 4, 10} {
+		r := newStandingStreet(t)
+		r.cutPower(120, r.homes...)
+		r.metered(45, streetOther)
+		for _, h := range r.homes[len(r.homes)-missing:] {
+			h.deaf = true
+		}
+		if night := r.metered(315, streetOther); night.peak > streetLimit+pump || len(r.refused) > 0 {
+			t.Errorf("with %d homes missing, the load reached %d W, and the ledger refused %v", missing, night.peak, r.refused)
+		}
 	}
 }

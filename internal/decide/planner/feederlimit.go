@@ -49,7 +49,7 @@ func (r *round) shareOut() {
 		return
 	}
 	for position := range r.section.Len() {
-		if st := r.protectedSite(position, new(standby)); st != nil {
+		if st := r.protectedSite(position); st != nil {
 			sh.pool.Add(&st.Street)
 			sh.sites++
 		}

@@ -29,7 +29,7 @@ func Foresee(p Problem, limits ...Limit) (prospects []Prospect, feeder FeederPro
 	defer r.close()
 	var homes, strained int
 	foresee := func(position int, mostCold float32) (_ Prospect, found bool) {
-		st, until := r.protectedSite(position, new(standby)), p.Now.Minute()+Foresight
+		st, until := r.protectedSite(position), p.Now.Minute()+Foresight
 		if st == nil {
 			return Prospect{}, false
 		}

@@ -161,6 +161,6 @@ func (d *Device) overriding(now protocol.Minute) bool {
 
 // reachable reports whether a new plan could be booked for the device, and would be followed.
 func (d *Device) reachable(account *ledger.Account, now protocol.Minute) bool {
-	return !d.Silent && !d.Fixed && !d.overriding(now) && (d.Mode != protocol.ModeFallback || d.takenOver) &&
+	return !d.Silent && !d.Fixed && !d.overriding(now) && d.followsCaps(account, now) &&
 		!account.Reserved && !account.Departed && account.Pending() < maxPending
 }

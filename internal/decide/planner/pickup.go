@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -15,15 +16,6 @@ import (
 const (
 	// A schedule stands by for standbyTime, and is worked out afresh when renewalTime of that is left.
 	standbyTime, renewalTime protocol.Minute = 36 * 60, 12 * 60
-	// pickupTime is how long cold homes keep to their schedules before plans take over. Plans would let them fill
-	// their transformers, and the feeder has yet to get over the homes that nobody controls.
-	pickupTime = 60 * protocol.OneMinute
-	// warmingTime is how long they have to be warm again, before the limit is given up for them.
-	warmingTime protocol.Minute = 4 * 60
-	// Homes that are on average less than briefCutLack under their setpoints have had a flicker, and need not wait.
-	briefCutLack protocol.CentiC = 50
-	// Plans take over once quorumPct of a transformer's devices are back in touch.
-	quorumPct = 80
 )
 
 // standby is what a protector remembers of one transformer's schedules.
@@ -33,11 +25,10 @@ type standby struct {
 	limit   protocol.Watts
 	devices int
 	until   protocol.Minute
-	// since is when its devices were first seen to be picking up, or zero. Handing means that plans are to take over.
-	since   protocol.Instant
-	handing bool
-	// warmBy is when homes that were left cold by the last cut should be warm again.
-	warmBy protocol.Minute
+	// forecast, if not nil, is one from the last look, on which schedules are to be changed or ended.
+	forecast *ledger.Booking
+	// handing means that plans are to take over from schedules that are under way, and repeating that some do so with the same turns.
+	handing, repeating bool
 	// due means that its devices may hold other schedules than they should.
 	due bool
 }
@@ -49,50 +40,10 @@ type pickupTerms struct {
 	reserve    protocol.WattHours
 }
 
-// pickingUp reports whether a device seems to be following its schedule. A run at the floor would hide that.
-func (d *Device) pickingUp(account *ledger.Account, now protocol.Minute) bool {
+// picksUp reports whether a device is known to have the ability. A new owner knows the abilities only of those that it has heard from.
+func (d *Device) picksUp(account *ledger.Account) bool {
 	plan := account.Acknowledged()
-	return !d.Silent && d.Mode == protocol.ModeFallback && plan != nil && plan.Pickup != nil && plan.Pickup.TakesOver < now
-}
-
-// waits takes note of a power cut, and reports whether the transformer is to be left to its schedules for now.
-func (s *standby) waits(t *Transformer, now protocol.Instant) bool {
-	var armed, silent, picking int
-	var lack protocol.CentiC
-	for _, d := range t.devices {
-		account := &t.Ledger.Accounts[d.Account]
-		if plan := account.Acknowledged(); plan == nil || plan.Pickup == nil {
-			continue
-		}
-		if armed++; d.Silent {
-			silent++
-		} else if d.pickingUp(account, now.Minute()) {
-			if picking++; d.Nameplate.Kind.Warms() {
-				lack += d.Setpoint - d.Indoor
-			}
-		}
-	}
-	if picking == 0 {
-		s.since, s.handing = 0, false
-		return false
-	}
-	if s.since == 0 {
-		s.since = now
-	}
-	whole := 2*(picking+silent) > armed // and not a few homes, or the last to come back
-	cold := lack >= briefCutLack*protocol.CentiC(picking)
-	if whole && cold {
-		s.warmBy = s.since.Minute() + warmingTime
-	}
-	s.handing = !whole || (!cold || now.Sub(s.since) >= pickupTime) && 100*(armed-silent) >= quorumPct*armed
-	return !s.handing
-}
-
-// count makes the devices that are picking up count as any other, since a plan is to take over.
-func (s *standby) count(t *Transformer, now protocol.Minute) {
-	for _, d := range t.devices {
-		d.takenOver = s.handing && d.pickingUp(&t.Ledger.Accounts[d.Account], now)
-	}
+	return d.Abilities.Has(protocol.PicksUp) || plan != nil && plan.Pickup != nil
 }
 
 // renew works out a site's schedules, if those that it has are out of date.
@@ -100,9 +51,8 @@ func (s *standby) renew(st *protectedSite) {
 	t, now := st.site.view, st.now.Minute()
 	able := map[int]bool{}
 	for home, d := range t.devices {
-		// A new owner knows the abilities only of those that it has heard from.
-		plan := t.Ledger.Accounts[d.Account].Acknowledged()
-		if (d.Abilities.Has(protocol.PicksUp) || plan != nil && plan.Pickup != nil) && !home.Enrolment.Medical {
+		// One that has yet to be heard from is kept a place, so that its neighbours need no new plans when it is.
+		if (d.picksUp(&t.Ledger.Accounts[d.Account]) || d.Heard == 0 || d.Silent) && !home.Enrolment.Medical {
 			able[d.Account] = true
 		}
 	}
@@ -111,6 +61,7 @@ func (s *standby) renew(st *protectedSite) {
 	}
 	first := s.turns == nil
 	s.turns, s.limit, s.devices, s.until = map[grid.Slot]pickupTerms{}, t.Limit, len(able), now+standbyTime
+	s.forecast = &st.forecast
 	members := st.site.members
 	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] }) {
 		if turns.Until > 0 {
@@ -142,12 +93,22 @@ func (s *standby) keepHeld(l *ledger.Ledger, now protocol.Minute) {
 }
 
 // pickupOf returns the schedule that a device should hold under an order that ends in some minute, or nil.
-func (s *standby) pickupOf(home *Home, slot grid.Slot, now, ordered protocol.Minute) *protocol.Pickup {
-	turns, has := s.turns[slot]
-	if until := min(s.until, standsBy(home, now, ordered)); has && until > now {
-		return &protocol.Pickup{Turns: turns.Fallback, Standby: until}
+// Where new turns have no room beside those that its neighbours may still hold, it keeps what it should of its old ones.
+func (s *standby) pickupOf(room *ledger.Standby, t *Transformer, home *Home, d *Device, now, ordered protocol.Minute) *protocol.Pickup {
+	account := &t.Ledger.Accounts[d.Account]
+	terms, has := s.turns[account.Slot]
+	next := &protocol.Pickup{Turns: terms.Fallback, Standby: min(s.until, standsBy(home, now, ordered))}
+	if !has || !d.picksUp(account) || next.Standby <= now {
+		return nil
 	}
-	return nil
+	if room.Try(d.Account, next.Turns) != nil {
+		next.Turns = account.Newest().Pickup.Turns
+		next.Turns.On = min(next.Turns.On, terms.On)
+	}
+	if end := account.PickupEnd(); end > now && !d.pickingUp(account, now) {
+		next.TakesOver = min(end, now+protocol.TakeoverNotice)
+	}
+	return next
 }
 
 // standsBy returns the minute from which a power cut must not start a schedule in a home.
@@ -172,29 +133,38 @@ func (p *Problem) orderedUntil(position int) (until protocol.Minute) {
 	return until
 }
 
-// attach gives new plans the schedules that their devices should hold.
-func (s *standby) attach(grants []ledger.Grant, t *Transformer, now, ordered protocol.Minute) {
+// attach gives wishes the schedules that their devices should hold.
+func (s *standby) attach(wishes []compile.Wish, t *Transformer, b *ledger.Booking, now, ordered protocol.Minute) {
+	room, wished := t.Ledger.Drawing(b.Running, now).Standby(t.Ledger.ForecastOf(b).Limit, now), bySlot(wishes)
 	for home, d := range t.devices {
-		if i := slices.IndexFunc(grants, func(g ledger.Grant) bool { return g.Account == d.Account }); i >= 0 {
-			grants[i].Plan.Pickup = s.pickupOf(home, t.Ledger.Accounts[d.Account].Slot, now, ordered)
+		if wish := wished[t.Ledger.Accounts[d.Account].Slot]; wish != nil {
+			wish.Plan.Pickup = s.pickupOf(&room, t, home, d, now, ordered)
 		}
 	}
 }
 
-// rearm returns a booking that gives devices the plans that they have, with the schedules that they should have. It adds to no charge.
+// rearm returns a booking that gives devices the schedules that they should have, and takes over from those that have run long enough.
 func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking ledger.Booking) {
-	takesOver := s.handing && !t.Closed
+	if f := s.forecast; f != nil && t.suits(f) {
+		booking = *f
+	}
+	l := t.Ledger.Drawing(booking.Running, now)
+	room, takesOver := l.Standby(l.ForecastOf(&booking).Limit, now), s.handing && booking.Normal != nil
+	var draft ledger.Draft
+	if takesOver {
+		draft.Open(l, booking.Headroom, booking.Normal, now, now+ledger.Reach)
+	}
 	for home, d := range t.devices {
-		account := &t.Ledger.Accounts[d.Account]
-		old, next := account.Newest(), s.pickupOf(home, account.Slot, now, ordered)
+		account := &l.Accounts[d.Account]
+		old, next, picking := account.Newest(), s.pickupOf(&room, t, home, d, now, ordered), d.pickingUp(account, now)
 		var held *protocol.Pickup
-		if old != nil && (old.Standby() > now || d.pickingUp(account, now)) {
+		if old != nil && (old.Standby() > now || picking) {
 			held = old.Pickup
 		}
 		switch {
 		case account.Reserved || account.Departed || account.Pending() >= maxPending:
 			continue
-		case ordered == 0 && held != nil && d.pickingUp(account, now) && standsBy(home, now, ledger.Never) > now:
+		case ordered == 0 && held != nil && (picking || d.Mode == protocol.ModeFallback) && standsBy(home, now, ledger.Never) > now:
 			continue // its order is over, but cold homes must still not be freed together
 		case held != nil && standsBy(home, now, ordered) < held.Standby:
 			if t.Closed {
@@ -204,31 +174,39 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 			continue
 		case old != nil && old.End() > now && !Protective(old):
 			continue // an event's plan is followed whatever happens to the power
-		case takesOver && held != nil && (d.Mode == protocol.ModeFloor || d.pickingUp(account, now)):
+		case takesOver && picking:
 			next.TakesOver = now + protocol.TakeoverNotice
-		case held != nil && (held.TakesOver >= now || held.Turns == next.Turns && held.Standby == next.Standby):
+		case held != nil && held.Turns == next.Turns && held.Standby == next.Standby && (picking || account.PickupEnd() <= now+protocol.TakeoverNotice):
 			continue
 		}
-		if plan := s.carrying(next, account, now); plan != nil {
+		plan := s.carrying(next, account, now)
+		if takesOver && !s.fit(&draft, d.Account, account, plan) {
+			continue
+		}
+		if issuable(plan, account, now) {
 			booking.Grants = append(booking.Grants, ledger.Grant{Account: d.Account, Plan: plan})
 		}
 	}
 	slices.SortFunc(booking.Grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	booking.SpendsReserve = t.Closed
-	s.handing, s.due = false, false
+	s.forecast, s.handing, s.due = nil, false, false
 	return booking
 }
 
-// carrying returns a device's newest plan with another pickup, or nil if it cannot take that now.
+// carrying returns a device's newest plan with another pickup.
 func (s *standby) carrying(pickup *protocol.Pickup, account *ledger.Account, now protocol.Minute) *protocol.Plan {
 	plan := protocol.Plan{FloorBelow: s.turns[account.Slot].floorBelow, Reserve: s.turns[account.Slot].reserve}
 	if old := account.Newest(); old != nil && old.End() > now {
 		plan = *old
 	}
-	plan.Pickup, plan.Version = pickup, account.Issued+1
-	if plan.AdoptBy = min(now+constraint.FineStep, account.AdoptBy(&plan, now)); account.Admits(&plan, now) != nil {
-		return nil
-	}
-	plan.Version = 0
+	plan.Pickup, plan.Version = pickup, 0
 	return &plan
+}
+
+// issuable gives a plan its adopt-by time, and reports whether the device can take it now.
+func issuable(plan *protocol.Plan, account *ledger.Account, now protocol.Minute) bool {
+	plan.AdoptBy = min(now+constraint.FineStep, account.AdoptBy(plan, now))
+	check := *plan
+	check.Version = account.Issued + 1
+	return account.Admits(&check, now) == nil
 }

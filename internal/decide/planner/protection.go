@@ -89,7 +89,7 @@ func newProtectingRound(problem Problem, outlook *forecast.Outlook, length proto
 }
 
 // protectedSite loads the transformer at a position, in place of the last. It returns nil if there is no forecast for it.
-func (r *round) protectedSite(position int, standby *standby) *protectedSite {
+func (r *round) protectedSite(position int) *protectedSite {
 	r.sites, r.Sites = r.sites[:0], r.Sites[:0]
 	if r.add(position); len(r.sites) == 0 {
 		return nil
@@ -107,7 +107,8 @@ func (r *round) protectedSite(position int, standby *standby) *protectedSite {
 			st.Ordered.Add(k)
 		}
 	}
-	standby.count(&s.view, r.now.Minute())
+	st.allowForPickups()
+	st.ExcusedUntil = s.view.powerCut(r.now.Minute()).back + warmingTime
 	for home, d := range s.view.devices {
 		if i := s.unitOf[d.Account]; i < len(s.members) && s.members[i].account == d.Account {
 			st.allow(i, home, d)

@@ -157,13 +157,14 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 		s, ordered := &p.standbys[position], problem.orderedUntil(position)
 		s.due = s.due || looks
 		fresh := looks && p.look(r, position)
-		s.count(&p.view, problem.Now.Minute())
-		booking, sent := p.wave(problem.Now, position, fresh)
+		booking, sent := p.wave(problem.Now, position, fresh, ordered)
 		if n := &p.notes[position]; sent {
 			n.waved = problem.Now
-			s.attach(booking.Grants, &p.view, problem.Now.Minute(), ordered)
 		} else if s.due && len(n.left) == 0 && (p.view.answered() || problem.Now.Sub(n.waved) >= wavePatience) {
-			booking = s.rearm(&p.view, problem.Now.Minute(), ordered)
+			handing := s.handing
+			if booking = s.rearm(&p.view, problem.Now.Minute(), ordered); handing && len(booking.Grants) > 0 {
+				p.watches[position].alerted, p.alerted = true, true
+			}
 		}
 		if len(booking.Grants) > 0 {
 			proposals = append(proposals, Proposal{Transformer: position, Booking: booking})
@@ -187,23 +188,29 @@ func (p *protector) look(r *round, position int) bool {
 	if p.view.Closed || len(n.left) > 0 {
 		return false
 	}
-	s := &p.standbys[position]
-	if s.waits(&p.view, r.now) {
+	s, cut := &p.standbys[position], p.view.powerCut(now)
+	if cut.waits(now) {
 		return false
 	}
-	st := r.protectedSite(position, s)
+	st := r.protectedSite(position)
 	if st == nil {
 		return false
 	}
 	s.renew(st)
-	st.MostCold, st.ExcusedUntil = p.mostCold, s.warmBy
+	if s.handing = cut.picking > 0; s.handing {
+		if s.forecast = &st.forecast; !s.repeating && 2*cut.picking > cut.armed {
+			return false
+		}
+	}
+	st.MostCold = p.mostCold
 	following, w := st.Follow(), &p.watches[position]
 	st.expect(following)
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true
 	}
-	rested := w.alerted || s.handing || r.now >= w.restsUntil
-	forced := rested && st.Outgrown()
+	rested := w.alerted || r.now >= w.restsUntil
+	forced := s.repeating || rested && st.Outgrown()
+	s.repeating = false
 	w.expected, w.unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false
@@ -236,14 +243,14 @@ func (p *protector) coldShare() float32 {
 }
 
 // wave books what it can of the wishes that are left at the transformer in p.view.
-func (p *protector) wave(now protocol.Instant, position int, fresh bool) (booking ledger.Booking, sent bool) {
+func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered protocol.Minute) (booking ledger.Booking, sent bool) {
 	n, l := &p.notes[position], p.view.Ledger
 	n.touched = false
 	if len(n.left) == 0 || !fresh && !p.view.answered() && now.Sub(n.waved) < wavePatience {
 		return booking, false
 	}
 	ending := n.forecast.SpendsReserve
-	if n.waves++; n.waves > protectingWaves || !ending && (p.view.Closed || len(n.forecast.Normal) != len(l.Accounts) || n.forecast.Headroom.Limit != p.view.Limit) {
+	if n.waves++; n.waves > protectingWaves || !ending && !p.view.suits(&n.forecast) {
 		*n = turnNotes{}
 		return booking, false
 	}
@@ -263,11 +270,17 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool) (bookin
 	r := rounds.Get().(*round)
 	defer r.close()
 	booking = credited(n.forecast, n.credits, l, now.Minute())
+	p.standbys[position].attach(ready, &p.view, &booking, now.Minute(), ordered)
 	booking.Grants, ready = compile.NextTurns(&r.draft, l.Drawing(booking.Running, now.Minute()), &booking, ready, now.Minute())
 	if n.left, n.waved = slices.Concat(waiting, ready), now; len(n.left) == 0 || len(booking.Grants)+len(waiting) == 0 && p.view.answered() {
 		*n = turnNotes{}
 	}
 	return booking, len(booking.Grants) > 0
+}
+
+// suits reports whether new holds can still be booked on a forecast that was made for the transformer.
+func (t *Transformer) suits(forecast *ledger.Booking) bool {
+	return !t.Closed && len(forecast.Normal) == len(t.Ledger.Accounts) && forecast.Headroom.Limit == t.Limit
 }
 
 // endings returns wishes that end the protecting plans of a transformer that has no order any more, each at a time of its own.
@@ -281,7 +294,8 @@ func endings(t *Transformer, now, kept protocol.Minute) (wishes []compile.Wish) 
 			continue
 		}
 		plan, end := *old, origin+endingTime*protocol.Minute(d.Account)/protocol.Minute(len(t.Ledger.Accounts))
-		if plan.Caps.At(origin) == protocol.Free {
+		// A pickup that has run its length has given its home such a time already.
+		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
 			end = origin
 		}
 		free := func(protocol.Watts) protocol.Watts { return protocol.Free }

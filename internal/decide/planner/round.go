@@ -175,6 +175,9 @@ func (r *round) ceilingPct(m protocol.Minute) int32 {
 
 // expected returns the plan that a device is taken to follow, or nil if none is in force.
 func (r *round) expected(d *Device, account *ledger.Account) *protocol.Plan {
+	if d.pickingUp(account, r.now.Minute()) {
+		return account.Following(account.Plans[0], r.now.Minute())
+	}
 	if !r.wary || !d.Unanswering {
 		return compile.Expected(account, r.now.Minute())
 	}

@@ -66,6 +66,7 @@ func (r *Reader) estimatedLoad(outlook *forecast.Outlook, t *forecast.Transforme
 
 // describeLedger gives the peak of what is booked, and what is at risk.
 func (r *Reader) describeLedger(l *ledger.Ledger, view *schema.Transformer) {
+	l = l.Following(r.owner.Now().Minute())
 	d, now, end := &r.draft, r.owner.Now().Minute(), l.End()
 	if end <= now {
 		return

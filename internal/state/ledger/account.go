@@ -41,6 +41,8 @@ type Account struct {
 	UnsureUntil protocol.Minute `wire:"141"`
 	// Sure is nil unless a restore has put the device's plans in doubt.
 	Sure *Sure `wire:"610"`
+	// Pickup is the last that it began, or nil.
+	Pickup *Pickup `wire:"1210,since5"`
 }
 
 // Acknowledged returns the plan that the device is known to have stored, or nil.
@@ -239,7 +241,7 @@ func (a *Account) Acknowledge(held, declined protocol.Version, now protocol.Minu
 }
 
 // Expire forgets plans that ended, and were caught up with, by minute m. One that follows a plan still in
-// force is kept, and so is one that can still be adopted: the device may have yet to receive it. So is one whose pickup stands by.
+// force is kept, and so is one that can still be adopted: the device may have yet to receive it. So is one whose pickup stands by, or is under way.
 func (a *Account) Expire(m protocol.Minute) {
 	for a.Expires(m) {
 		a.Plans = a.Plans[1:]
@@ -247,9 +249,12 @@ func (a *Account) Expire(m protocol.Minute) {
 	if len(a.Plans) == 0 {
 		a.Plans = nil
 	}
+	if a.Pickup != nil && a.Pickup.Back+protocol.LongestPickup+LongestCatchUp < m {
+		a.Pickup = nil
+	}
 }
 
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
-	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby()) <= m && a.owedUnder(a.Plans[0], m) == 0
+	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby(), a.pickupEnd(a.Plans[0])) <= m && a.owedUnder(a.Plans[0], m) == 0
 }

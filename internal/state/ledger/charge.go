@@ -18,7 +18,7 @@ func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protoco
 	var room [6]course
 	courses, d, owed := room[:0], a.debtor(normal), a.Owes(now)
 	for p := range a.plansWith(next) {
-		courses = append(courses, newCourse(p, owed))
+		courses = a.appendCourses(courses, p, owed, now)
 	}
 	var few [2]restartRange
 	restarts := a.appendRestartRanges(few[:0], next, now)

@@ -123,6 +123,7 @@ type course struct {
 	caps, discharge cursor
 	begins          protocol.Minute // when its first cap does
 	owed            WattMinutes
+	debtless        bool // only its caps count
 	// These hold from the last call of enter until the minute that it returned.
 	catchUp protocol.Watts
 	rate    WattMinutes // by which the debt grows in a minute
@@ -144,7 +145,7 @@ func (c *course) enter(d *debtor, m protocol.Minute) protocol.Minute {
 		c.rate += d.capped(c.caps.watts)
 		return next
 	}
-	if c.owed == 0 || c.rate > 0 {
+	if c.owed == 0 || c.rate > 0 || c.debtless {
 		return next
 	}
 	left := c.owed
@@ -169,6 +170,14 @@ func (c *course) pass(d *debtor, from, until protocol.Minute) {
 
 // owedUnder returns what the device owes as minute m begins, if it has followed p.
 func (a *Account) owedUnder(p *protocol.Plan, m protocol.Minute) WattMinutes {
+	owed := a.owedUnderCaps(p, m)
+	if following := a.Following(p, a.OwedAt); following != p {
+		owed = max(owed, a.owedUnderCaps(following, m))
+	}
+	return owed
+}
+
+func (a *Account) owedUnderCaps(p *protocol.Plan, m protocol.Minute) WattMinutes {
 	d, c := a.debtor(a.Normal), newCourse(p, a.Owed)
 	for from := a.OwedAt; from < m; {
 		until := min(m, c.enter(&d, from))
@@ -217,6 +226,7 @@ func (a *Account) Needs(minutes protocol.Minute) WattMinutes {
 // normal draw, so that a plan which is replaced leaves its debt behind.
 func (a *Account) settle(now protocol.Minute) {
 	a.Owed, a.OwedAt = a.Owes(now), now
+	a.closePickup(now)
 }
 
 // advance is settle for an answer or a release, which are taken even on a clock that may be behind.

@@ -112,7 +112,7 @@ func (d *Draft) Tried(account int) *protocol.Plan { return d.tried[account] }
 
 // Try adds p as an account's next plan if it fits, in place of any tried
 // before. If not, it returns the first minute that lacks room and changes
-// nothing. It reads only p's schedules and restart slot, and keeps p.
+// nothing. It reads only p's schedules, restart slots and pickup, and keeps p.
 // The draft must reach LongestCatchUp past p's end.
 func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits bool) {
 	if max(p.End(), d.From)+LongestCatchUp > d.Until() {
@@ -124,17 +124,30 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 	previous := d.tried[account]
 	d.Undo(account)
 	d.compare(account, p)
-	for _, c := range d.changes {
-		for m := c.from; m < c.until; m++ {
-			if _, broken := d.breach(m, c.charge); broken {
-				d.restore(account, previous)
-				return m, false
-			}
-		}
+	if over, broken := d.firstBreach(); broken {
+		d.restore(account, previous)
+		return over.Minute, false
 	}
 	d.add(1)
 	d.tried[account] = p
+	if over, broken := d.overTakes(&d.ledger.Accounts[account], p, d.Normal(account)); broken {
+		d.Undo(account)
+		d.restore(account, previous)
+		return over.Minute, false
+	}
 	return 0, true
+}
+
+// firstBreach returns the first bound that the changes last compared would break, if any.
+func (d *Draft) firstBreach() (e OverbookedError, broken bool) {
+	for _, c := range d.changes {
+		for m := c.from; m < c.until; m++ {
+			if e, broken = d.breach(m, c.charge); broken {
+				return e, true
+			}
+		}
+	}
+	return e, false
 }
 
 // Undo takes back the plan tried for an account, if any.
@@ -156,7 +169,10 @@ func (d *Draft) restore(account int, p *protocol.Plan) {
 
 // compare lists the minutes in which p would raise an account's charge.
 func (d *Draft) compare(account int, p *protocol.Plan) {
-	a, normal := &d.ledger.Accounts[account], d.Normal(account)
+	d.compareIn(&d.ledger.Accounts[account], p, d.Normal(account))
+}
+
+func (d *Draft) compareIn(a *Account, p *protocol.Plan, normal protocol.Watts) {
 	d.old = a.appendCharge(d.old[:0], nil, normal, d.From, d.Until())
 	d.new = a.appendCharge(d.new[:0], p, normal, d.From, d.Until())
 	d.changes = appendChanges(d.changes[:0], d.old, d.new)

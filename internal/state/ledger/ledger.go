@@ -90,13 +90,18 @@ func (l *Ledger) Drawing(running []protocol.Watts, now protocol.Minute) *Ledger 
 			continue
 		}
 		if result == l {
-			result = new(*l)
-			result.Accounts = slices.Clone(l.Accounts)
+			result = l.clone()
 		}
 		result.Accounts[i].advance(now)
 		result.Accounts[i].Running = w
 	}
 	return result
+}
+
+func (l *Ledger) clone() *Ledger {
+	clone := *l
+	clone.Accounts = slices.Clone(l.Accounts)
+	return &clone
 }
 
 // Find returns the position of a device's account, or -1.
@@ -143,6 +148,9 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	if err := k.before.checkExports(b.Grants); err != nil {
 		return nil, err
 	}
+	if err := drawing.checkStandby(b.Grants, forecast.Limit, now); err != nil {
+		return nil, err
+	}
 	k.trial.Accounts = append(k.trial.Accounts[:0], drawing.Accounts...)
 	for _, g := range b.Grants {
 		k.trial.Accounts[g.Account].Add(g.Plan, now, reserved)
@@ -151,6 +159,12 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	committed, err := l.commit(&k.before, &k.after)
 	if err != nil {
 		return nil, err
+	}
+	k.after.SpendsReserve = b.SpendsReserve
+	for _, g := range b.Grants {
+		if full, broken := k.after.overTakes(&drawing.Accounts[g.Account], g.Plan, k.after.Normal(g.Account)); broken {
+			return nil, new(full)
+		}
 	}
 	l.PassedPeak = l.passedPeak(now)
 	copy(l.Accounts, k.trial.Accounts)

@@ -21,6 +21,8 @@ const (
 	Driven
 	// Export: what batteries may send to the grid stays within the limit too.
 	Export
+	// Standing: pickups stay within the limit by themselves. Its minutes count from the return of power.
+	Standing
 )
 
 // OverbookedError says where a booking did not fit.
@@ -32,6 +34,9 @@ type OverbookedError struct {
 }
 
 func (e *OverbookedError) Error() string {
+	if e.Bound == Standing {
+		return fmt.Sprintf("booking would let devices draw %d W in minute %d after a power cut, where the limit is %d W", e.Load, e.Minute, e.Room)
+	}
 	format := map[Bound]string{
 		Turns:  "booking would grant %d W at %s, where the headroom is %d W",
 		Total:  "booking would let devices draw %d W at %s, where there is room for %d W",

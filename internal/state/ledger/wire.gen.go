@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(Grant),
 		new(Headroom),
 		new(Ledger),
+		new(Pickup),
 		new(Sure),
 	}
 }
@@ -62,6 +63,13 @@ func (m *Account) WriteWire(w *wire.Writer) {
 		m.Sure.WriteWire(w)
 		w.End(at)
 	}
+	if w.Has(5) {
+		if m.Pickup != nil {
+			at := w.Begin(1210)
+			m.Pickup.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -96,6 +104,11 @@ func (m *Account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Sure.ReadWire(r)
 			r.Leave(end)
+		case 1210:
+			wire.New(&m.Pickup)
+			end := r.Enter()
+			m.Pickup.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -116,6 +129,7 @@ func (m *Account) ClearWire() {
 	wire.Zero(&m.Running)
 	wire.Zero(&m.UnsureUntil)
 	wire.Zero(&m.Sure)
+	wire.Zero(&m.Pickup)
 }
 
 // WriteWire is for package wire.
@@ -334,6 +348,58 @@ func (m *Ledger) ClearWire() {
 	wire.Zero(&m.Accounts)
 	(*public.Step)(&m.Begun).ClearWire()
 	wire.Zero(&m.PassedPeak)
+}
+
+// WriteWire is for package wire.
+func (m *Pickup) WriteWire(w *wire.Writer) {
+	if m.Lost != 0 {
+		w.Int(1, int64(m.Lost))
+	}
+	if m.Back != 0 {
+		w.Int(2, int64(m.Back))
+	}
+	{
+		at := w.Enter(3)
+		(*public.Fallback)(&m.Turns).WriteWire(w)
+		w.Leave(3, at)
+	}
+	if m.Until != 0 {
+		w.Int(4, int64(m.Until))
+	}
+	if m.Presumed {
+		w.Bool(5, bool(m.Presumed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Pickup) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Lost)
+		case 2:
+			wire.ReadInt(r, &m.Back)
+		case 3:
+			end := r.Enter()
+			(*public.Fallback)(&m.Turns).ReadWire(r)
+			r.Leave(end)
+		case 4:
+			wire.ReadInt(r, &m.Until)
+		case 5:
+			wire.ReadBool(r, &m.Presumed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Pickup) ClearWire() {
+	wire.Zero(&m.Lost)
+	wire.Zero(&m.Back)
+	(*public.Fallback)(&m.Turns).ClearWire()
+	wire.Zero(&m.Until)
+	wire.Zero(&m.Presumed)
 }
 
 // WriteWire is for package wire.

@@ -12,6 +12,11 @@ import (
 //wire:fields From=1 Watts=2
 type Step protocol.Step
 
+// Fallback stands in for protocol.Fallback.
+//
+//wire:fields Wait=1 On=2 Period=3 Until=4
+type Fallback protocol.Fallback
+
 // Note stands in for protocol.Note.
 //
 //wire:fields Number=1 Kind=2 At=3 Plan=4 Until=5

@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(AskStep),
 		new(Call),
 		new(Error),
+		new(Fallback),
 		new(Freeze),
 		new(GroupRole),
 		new(Limit),
@@ -286,6 +287,48 @@ func (m *Error) ClearWire() {
 	wire.Zero(&m.Code)
 	wire.Zero(&m.Message)
 	wire.Zero(&m.Rows)
+}
+
+// WriteWire is for package wire.
+func (m *Fallback) WriteWire(w *wire.Writer) {
+	if m.Wait != 0 {
+		w.Int(1, int64(m.Wait))
+	}
+	if m.On != 0 {
+		w.Int(2, int64(m.On))
+	}
+	if m.Period != 0 {
+		w.Int(3, int64(m.Period))
+	}
+	if m.Until != 0 {
+		w.Int(4, int64(m.Until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Fallback) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Wait)
+		case 2:
+			wire.ReadInt(r, &m.On)
+		case 3:
+			wire.ReadInt(r, &m.Period)
+		case 4:
+			wire.ReadInt(r, &m.Until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Fallback) ClearWire() {
+	wire.Zero(&m.Wait)
+	wire.Zero(&m.On)
+	wire.Zero(&m.Period)
+	wire.Zero(&m.Until)
 }
 
 // WriteWire is for package wire.

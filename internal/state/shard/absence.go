@@ -17,14 +17,19 @@ type Absence struct {
 }
 
 func (c *Absence) apply(a *applier) error {
+	var quieter []int32
 	for _, slot := range c.Away {
 		if int(slot) < len(a.Devices) {
 			a.Unavailable.add(slot)
+		}
+		if a.Account(slot) != nil {
+			quieter = append(quieter, a.Devices[slot].Transformer)
 		}
 	}
 	for _, slot := range c.Back {
 		a.Unavailable.remove(slot)
 	}
+	a.presumePickups(quieter)
 	for _, slot := range c.Deaf {
 		if a.LeftUnanswered(slot, a.now) {
 			a.lift(slot, nil, a.now+protocol.Horizon/2)

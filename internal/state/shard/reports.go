@@ -34,16 +34,21 @@ type Statement struct {
 
 func (r *Reports) apply(a *applier) error {
 	a.expect(len(r.Statements))
+	var cut []int32
 	for i := range r.Statements {
 		s := &r.Statements[i]
 		account := a.Account(s.Slot)
 		if account == nil || a.Devices[s.Slot].Serial != s.Serial {
 			continue
 		}
+		if a.takePickups(account, s) {
+			cut = append(cut, a.Devices[s.Slot].Transformer)
+		}
 		a.acknowledge(account, s)
 		a.takeNotes(s)
 		a.result.Devices = append(a.result.Devices, s.Slot)
 	}
+	a.presumePickups(cut)
 	return nil
 }
 

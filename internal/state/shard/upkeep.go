@@ -48,9 +48,11 @@ func (a *applier) sweepLedger(transformer int32, ended protocol.Minute) {
 	l := &a.Transformers[transformer].Ledger
 	for i := range l.Accounts {
 		account := &l.Accounts[i]
-		d, expires := &a.Devices[account.Slot], account.Expires(ended)
-		before := account.Plans
-		account.Expire(ended)
+		d, before := &a.Devices[account.Slot], account.Plans
+		if !a.awaitsPower(account) {
+			account.Expire(ended)
+		}
+		expires := len(account.Plans) < len(before)
 		if account.Departed {
 			if account.UnsureUntil = min(account.UnsureUntil, a.now+ledger.Reach); account.UnsureUntil <= ended {
 				account.UnsureUntil = 0

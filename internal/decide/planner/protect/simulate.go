@@ -66,6 +66,9 @@ func (s *Street) simulate(p *policy) *Outcome {
 	}
 	for k := range s.Steps {
 		var t tally
+		if s.Charged != nil {
+			t.booked, t.catchUp = s.Charged[k], s.Owing[k]
+		}
 		for i := range s.Units {
 			s.open(p, i, k, &t)
 		}

@@ -22,6 +22,8 @@ type Street struct {
 	Ordered allocate.Steps
 	// Error is one standard deviation of its other load, and Bookable what the ledger lets its devices be charged together.
 	Error, Bookable []float32
+	// Charged and Owing, unless they are nil, are the turns and the catching up that the ledger counts beyond those of the plans followed.
+	Charged, Owing []float32
 	// MostCold is the share of its homes that may be expected to be a degree colder than with no plan. See ColdShare.
 	MostCold float32
 	// ExcusedUntil is the minute by which homes should be warm again after a power cut. None counts as cold before.

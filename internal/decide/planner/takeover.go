@@ -1,0 +1,108 @@
+package planner
+
+import (
+	"cmp"
+
+	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// Plans take over from pickups in two steps. The first names the power cut, and unless the device's caps fit beside its
+// neighbours' pickups, it repeats the pickup's turns by the clock. That needs no room. From there, turns change in waves as any do.
+
+const (
+	// pickupTime is how long cold homes keep to their schedules before plans take over. Plans would let them fill
+	// their transformers, and the feeder has yet to get over the homes that nobody controls.
+	pickupTime protocol.Minute = 60
+	// warmingTime is how long they have to be warm again, before the limit is given up for them.
+	warmingTime protocol.Minute = 5 * 60
+	// A cut of under briefCut leaves nobody cold.
+	briefCut protocol.Minute = 15
+	// Plans take over once quorumPct of a transformer's devices are back in touch, since the rest are charged for more than they draw.
+	quorumPct = 80
+)
+
+// pickingUp reports whether a device will still be following its schedule when a new plan could begin.
+func (d *Device) pickingUp(account *ledger.Account, now protocol.Minute) bool {
+	return account.Pickup != nil && account.PickupEnd() > now+protocol.TakeoverNotice &&
+		(!account.Pickup.Presumed || d.Silent || d.Mode == protocol.ModeFallback || d.Mode == protocol.ModeFloor)
+}
+
+// followsCaps reports whether a device would go by the caps of a new plan.
+func (d *Device) followsCaps(account *ledger.Account, now protocol.Minute) bool {
+	return !d.pickingUp(account, now) && (d.Mode != protocol.ModeFallback || account.PickupEnd() >= now)
+}
+
+// powerCut is what a transformer's devices have told of the last.
+type powerCut struct {
+	// armed counts those with a schedule, picking those of them that follow it and can be taken over, and absent those that follow it and cannot.
+	armed, picking, absent int
+	// back is when the power returned, if most of them were without it, and otherwise zero. Brief means that it was soon back.
+	back  protocol.Minute
+	brief bool
+}
+
+func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
+	var cut int
+	for _, d := range t.devices {
+		account := &t.Ledger.Accounts[d.Account]
+		if plan := account.Acknowledged(); plan == nil || plan.Pickup == nil {
+			continue
+		}
+		switch c.armed++; {
+		case !d.pickingUp(account, now):
+		case d.Silent || account.Pending() > 0 || account.Pickup.Lost >= now:
+			c.absent++
+		case !d.overriding(now):
+			c.picking++
+		}
+		if p := account.Pickup; p != nil {
+			if cut++; p.Back > c.back {
+				c.back, c.brief = p.Back, p.Back-p.Lost < briefCut
+			}
+		}
+	}
+	if 2*cut <= c.armed {
+		c.back = 0
+	}
+	return c
+}
+
+// waits reports whether the transformer is to be left to its schedules for now.
+func (c powerCut) waits(now protocol.Minute) bool {
+	return c.picking+c.absent > 0 && !c.brief && now < c.back+pickupTime || c.absent > 1 && 100*(c.armed-c.absent) < quorumPct*c.armed
+}
+
+// fit tries a plan on a draft, and reports whether it fits. If it takes over and its own caps have no room, it gets the pickup's turns.
+func (s *standby) fit(draft *ledger.Draft, index int, account *ledger.Account, plan *protocol.Plan) bool {
+	if _, fits := draft.Try(index, plan); fits || plan.Pickup == nil || plan.Pickup.TakesOver == 0 {
+		return fits
+	}
+	turns := account.Following(account.Newest(), draft.From).Caps
+	plan.Caps = ledger.Rewrite(plan.Caps, plan.Pickup.TakesOver, account.PickupEnd(), func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return turns.At(m) })
+	plan.Fallback, s.repeating = cmp.Or(plan.Fallback, account.Pickup.Turns), true
+	compile.DropIdleBoost(plan, account.Nameplate.Rated, draft.From)
+	_, fits := draft.Try(index, plan)
+	return fits
+}
+
+// allowForPickups keeps turns clear of what devices in a pickup are charged beyond its own turns.
+func (st *protectedSite) allowForPickups() {
+	l, now := st.site.view.Ledger, st.now.Minute()
+	following := l.Following(now)
+	if following == l {
+		return
+	}
+	var likely ledger.Draft
+	charged, f := &st.draft, &st.forecast
+	charged.Open(l, f.Headroom, f.Normal, now, st.End())
+	likely.Open(following, f.Headroom, f.Normal, now, st.End())
+	st.Charged, st.Owing = st.Series(), st.Series()
+	for k := range st.Charged {
+		i := st.round.Steps[k].Middle() - now
+		st.Charged[k] = measure.KW(likely.Room[i] - charged.Room[i])
+		st.Owing[k] = measure.KW(likely.Spare[i]-charged.Spare[i]) - st.Charged[k]
+	}
+}

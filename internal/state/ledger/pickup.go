@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// After a power cut a device follows its pickup in place of its plan's caps, until a plan that names that cut takes over.
+// It is charged for both, since a restart would put it back on its caps.
+
+// Pickup is a schedule that a device began when its power returned. It is never changed in place.
+type Pickup struct {
+	// Lost and Back are the minutes in which the power went and came.
+	Lost  protocol.Minute   `wire:"1"`
+	Back  protocol.Minute   `wire:"2"`
+	Turns protocol.Fallback `wire:"3"`
+	// Until is when it ends by itself, or is known to have been ended.
+	Until protocol.Minute `wire:"4"`
+	// Presumed means that only the device's neighbours have told of the cut.
+	Presumed bool `wire:"5"`
+}
+
+// PickUp charges the device for some turns from the return of its power, and for the heat that it went without.
+func (a *Account) PickUp(p Pickup, now protocol.Minute) {
+	a.advance(now)
+	d, from := a.debtor(a.Normal), p.Lost
+	if a.Pickup != nil {
+		from = max(from, a.Pickup.Back)
+	}
+	a.Owed = min(max(a.Owed, d.swing)+energy(d.needs, max(0, p.Back-from)), d.most)
+	p.Until = p.Back + p.Turns.Until + 1
+	a.Pickup = &p
+}
+
+// pickupEnd returns when the device's pickup ends if it holds p, or zero.
+func (a *Account) pickupEnd(p *protocol.Plan) protocol.Minute {
+	switch {
+	case a.Pickup == nil || p.Pickup == nil:
+		return 0
+	case p.Pickup.Answers(a.Pickup.Lost):
+		return min(a.Pickup.Until, p.Pickup.TakesOver)
+	}
+	return a.Pickup.Until
+}
+
+// PickupEnd returns the minute from which the device follows no pickup, whichever plan it holds. It may be zero.
+func (a *Account) PickupEnd() (end protocol.Minute) {
+	for _, p := range a.Plans {
+		end = max(end, a.pickupEnd(p))
+	}
+	return end
+}
+
+// closePickup notes that a pickup is over, so that later plans need not name its power cut.
+func (a *Account) closePickup(now protocol.Minute) {
+	if a.Pickup != nil && a.Pickup.Until > now && a.PickupEnd() <= now {
+		over := *a.Pickup
+		over.Until = a.PickupEnd()
+		a.Pickup = &over
+	}
+}
+
+// Following returns what the device does from now on if it holds p: that is p, with the turns of any pickup in place of its caps.
+func (a *Account) Following(p *protocol.Plan, now protocol.Minute) *protocol.Plan {
+	if a.pickupEnd(p) <= now {
+		return p
+	}
+	return a.pickingUp(p, a.Pickup.Back)
+}
+
+// pickingUp returns p with the pickup's turns, counted from a minute.
+func (a *Account) pickingUp(p *protocol.Plan, from protocol.Minute) *protocol.Plan {
+	plan, turns := *p, a.Pickup.Turns
+	plan.Caps = Rewrite(p.Caps, from, max(from, min(a.pickupEnd(p), from+turns.Until)), func(m protocol.Minute, _ protocol.Watts) protocol.Watts {
+		return a.pickupDraw(turns, m-from)
+	})
+	return &plan
+}
+
+// pickupDraw returns the most that the device draws under a schedule, so long after the power's return.
+func (a *Account) pickupDraw(turns protocol.Fallback, elapsed protocol.Minute) protocol.Watts {
+	if elapsed < turns.Until && turns.Heats(elapsed) {
+		return a.Draws()
+	}
+	return 0
+}
+
+// appendCourses appends each way in which the device may go under p.
+func (a *Account) appendCourses(courses []course, p *protocol.Plan, owed WattMinutes, now protocol.Minute) []course {
+	own := newCourse(p, owed)
+	if end := a.pickupEnd(p); end > now {
+		// The power came back part of the way through a minute, so each turn reaches into one more.
+		late := newCourse(a.pickingUp(p, a.Pickup.Back+1), 0)
+		own.debtless, late.debtless = end < a.Pickup.Until, true
+		courses = append(courses, newCourse(a.Following(p, now), owed), late)
+	}
+	return append(courses, own)
+}
+
+// following returns a copy of the account in which each plan is as Following gives it.
+func (a *Account) following(now protocol.Minute) Account {
+	follower := *a
+	follower.advance(now)
+	follower.Plans, follower.Pickup = slices.Clone(a.Plans), nil
+	for i, p := range a.Plans {
+		follower.Plans[i] = a.Following(p, now)
+	}
+	return follower
+}
+
+// Following returns the ledger as it is if no device leaves its pickup early. That is l itself if none is in one, and otherwise a copy.
+func (l *Ledger) Following(now protocol.Minute) *Ledger {
+	result := l
+	for i := range l.Accounts {
+		if a := &l.Accounts[i]; a.Pickup != nil && a.PickupEnd() > now {
+			if result == l {
+				result = l.clone()
+			}
+			result.Accounts[i] = a.following(now)
+		}
+	}
+	return result
+}
+
+// overTakes checks a plan that ends a device's pickup, in a draft that already counts it. Its caps may have been charged all
+// along, but they were never fitted beside its neighbours' pickups. So whatever it adds to the pickup's own turns must fit.
+func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (e OverbookedError, broken bool) {
+	if a.Pickup == nil || a.Pickup.Presumed || p.Pickup == nil || a.PickupEnd() <= max(d.From, a.pickupEnd(p)) {
+		return e, false
+	}
+	follower := a.following(d.From)
+	d.compareIn(&follower, a.Following(p, d.From), normal)
+	d.add(-1)
+	defer d.add(1)
+	return d.firstBreach()
+}
