@@ -32,6 +32,8 @@ type party struct {
 	owed float64
 	// fresh is the plan that the booking gave it, from when that is sent until it is judged.
 	fresh *protocol.Plan
+	// pickup is the one that it was in at the time, or nil.
+	pickup *begunPickup
 }
 
 // awaitedPlan is one that has been booked, and not yet sent.
@@ -54,6 +56,9 @@ func (j *Judge) addFigures(ledger *ledgerLog, at protocol.Instant, f *Figures) {
 		}
 		if b.parties[i] = (party{DeviceFigures: row, house: d.debt.house, log: d, owed: d.owedAt(f.Minute)}); row.Booked {
 			d.awaited = append(d.awaited, awaitedPlan{b, &b.parties[i]})
+		}
+		if d.pickupEnd > f.Minute {
+			b.parties[i].pickup = d.pickup
 		}
 	}
 }
@@ -155,6 +160,9 @@ func (p *party) after(minutes []demand, from protocol.Minute) []demand {
 	for _, plan := range p.log.plans {
 		if plan.Version <= p.Issued && p.log.possible(plan.Version) {
 			minutes = p.worstOf(minutes, plan.Plan, p.owed, grace, from)
+			if followed := p.pickingUp(plan.Plan, 0, from); followed != nil && p.pickup.known != 0 && p.pickup.known <= from {
+				minutes = p.worstOf(minutes, followed, p.owed, grace, from)
+			}
 		}
 	}
 	if p.log.acked == 0 && p.log.held == 0 {
@@ -172,6 +180,12 @@ func (p *party) before(length int, from protocol.Minute) []demand {
 		if plan.Version < p.Issued {
 			owed := max(p.owed, float64(p.Owed)*60)
 			minutes, acknowledged = p.worstOf(minutes, plan, owed, 0, from), acknowledged || plan.Version == p.Held
+			// The dispatcher knows the return of power only to the minute.
+			for later := protocol.Minute(-1); later <= 1; later++ {
+				if followed := p.pickingUp(plan, later, from); followed != nil {
+					minutes = p.worstOf(minutes, followed, owed, 0, from)
+				}
+			}
 			if plan.End() > from {
 				inForce = append(inForce, plan)
 			}

@@ -15,6 +15,7 @@ type deviceLog struct {
 	drawing               draw
 	lastPlanEnd           protocol.Minute // of the plans it has acted on or still holds
 	pickupFrom, pickupEnd protocol.Minute // of the last that it began
+	pickup                *begunPickup
 	sentVersions          []timedVersion
 	acks                  []timedVersion
 	armings               []arming
@@ -142,6 +143,9 @@ func (d *deviceLog) noted(e *Entry) {
 	d.notes = append(d.notes, madeNote{e.At, e.Note.Number, e.Note.Kind})
 	if plan := d.find(d.held); e.Note.Kind == protocol.NoteFallback && plan != nil && plan.Pickup != nil {
 		d.pickupFrom, d.pickupEnd = e.At.Minute(), e.At.Minute()+plan.Pickup.Turns.Until
+		if n := len(d.notes); n > 1 && d.notes[n-2].kind == protocol.NotePowerCut { // and not a restart with no clock
+			d.pickup = &begunPickup{Fallback: plan.Pickup.Turns, from: d.pickupFrom, note: e.Note.Number}
+		}
 	}
 }
 

@@ -71,7 +71,7 @@ func (j *Judge) addDeviceEntry(d *deviceLog, e *Entry) {
 	case Noted:
 		d.noted(e)
 	case Told:
-		d.told = max(d.told, e.Note.Number)
+		d.hear(e)
 	case Breach:
 		j.tally.violate(&j.tally.Violations.ComfortBreaches, e.At, "%s: %s", d.id, e.Reason)
 	case Returned:
