@@ -57,9 +57,7 @@ func (j *Judge) addFigures(ledger *ledgerLog, at protocol.Instant, f *Figures) {
 		if b.parties[i] = (party{DeviceFigures: row, house: d.debt.house, log: d, owed: d.owedAt(f.Minute)}); row.Booked {
 			d.awaited = append(d.awaited, awaitedPlan{b, &b.parties[i]})
 		}
-		if d.pickupEnd > f.Minute {
-			b.parties[i].pickup = d.pickup
-		}
+		b.parties[i].pickup = d.pickupIn(f.Minute)
 	}
 }
 
@@ -160,7 +158,7 @@ func (p *party) after(minutes []demand, from protocol.Minute) []demand {
 	for _, plan := range p.log.plans {
 		if plan.Version <= p.Issued && p.log.possible(plan.Version) {
 			minutes = p.worstOf(minutes, plan.Plan, p.owed, grace, from)
-			if followed := p.pickingUp(plan.Plan, 0, from); followed != nil && p.pickup.known != 0 && p.pickup.known <= from {
+			if followed := p.pickingUp(plan.Plan, 0, from); followed != nil && !p.pickup.left && p.pickup.known != 0 && p.pickup.known <= from {
 				minutes = p.worstOf(minutes, followed, p.owed, grace, from)
 			}
 		}

@@ -16,6 +16,7 @@ type deviceLog struct {
 	lastPlanEnd           protocol.Minute // of the plans it has acted on or still holds
 	pickupFrom, pickupEnd protocol.Minute // of the last that it began
 	pickup                *begunPickup
+	powerLost             protocol.Minute
 	sentVersions          []timedVersion
 	acks                  []timedVersion
 	armings               []arming
@@ -123,6 +124,7 @@ func (d *deviceLog) stored(e *Entry, tally *Tally) {
 		d.left = append(d.left, leftPlan{d.following, d.debt, e.At.Minute()})
 	}
 	d.debt.advance(d.following, e.At.Minute())
+	d.pickup = d.pickupIn(e.At.Minute())
 	d.held, d.following = e.Version, d.find(e.Version)
 }
 
@@ -143,10 +145,8 @@ func (d *deviceLog) noted(e *Entry) {
 	d.notes = append(d.notes, madeNote{e.At, e.Note.Number, e.Note.Kind})
 	if plan := d.find(d.held); e.Note.Kind == protocol.NoteFallback && plan != nil && plan.Pickup != nil {
 		d.pickupFrom, d.pickupEnd = e.At.Minute(), e.At.Minute()+plan.Pickup.Turns.Until
-		if n := len(d.notes); n > 1 && d.notes[n-2].kind == protocol.NotePowerCut { // and not a restart with no clock
-			d.pickup = &begunPickup{Fallback: plan.Pickup.Turns, from: d.pickupFrom, note: e.Note.Number}
-		}
 	}
+	d.notePickup(e)
 }
 
 func (d *deviceLog) acknowledge(e *Entry) {

@@ -5,16 +5,41 @@ import "northmere.example/rebound/protocol"
 // begunPickup is the last schedule that a device began after a power cut.
 type begunPickup struct {
 	protocol.Fallback
-	from protocol.Minute
-	note uint32
+	lost, from protocol.Minute
+	note       uint32
 	// known is the first minute after the device heard that its note is recorded, or zero. From then on every booking must count it.
 	known protocol.Minute
+	// left means that an override or another cut has ended it, which the dispatcher may not know.
+	left bool
 }
 
 func (d *deviceLog) hear(e *Entry) {
 	if d.told = max(d.told, e.Note.Number); d.pickup != nil && d.pickup.known == 0 && d.told >= d.pickup.note {
 		d.pickup.known = e.At.Minute() + 1
 	}
+}
+
+// notePickup follows the notes that begin and end one.
+func (d *deviceLog) notePickup(e *Entry) {
+	if d.pickup != nil && (e.Note.Kind == protocol.NoteOverride || e.Note.Kind == protocol.NotePowerCut) {
+		d.pickup.left = true
+	}
+	switch plan := d.following; {
+	case e.Note.Kind == protocol.NoteOverride:
+		d.powerLost = 0
+	case e.Note.Kind == protocol.NotePowerCut:
+		d.powerLost = e.Note.At.Minute()
+	case e.Note.Kind == protocol.NoteFallback && plan != nil && d.powerLost != 0 && d.powerLost < plan.Standby():
+		d.pickup, d.powerLost = &begunPickup{Fallback: plan.Pickup.Turns, lost: d.powerLost, from: e.At.Minute(), note: e.Note.Number}, 0
+	}
+}
+
+// pickupIn returns the pickup that the plan which the device holds has not ended by a minute, or nil.
+func (d *deviceLog) pickupIn(m protocol.Minute) *begunPickup {
+	if held := d.following; d.pickup == nil || held == nil || held.Pickup == nil || held.Pickup.Answers(d.pickup.lost) && held.Pickup.TakesOver <= m {
+		return nil
+	}
+	return d.pickup
 }
 
 // pickingUp returns a plan with the turns of the device's pickup in place of its caps, as if that had begun so many minutes later.
@@ -26,7 +51,7 @@ func (p *party) pickingUp(plan *protocol.Plan, later, now protocol.Minute) *prot
 	}
 	from := pickup.from + later
 	end := from + pickup.Until
-	if plan.Pickup.TakesOver > pickup.from {
+	if plan.Pickup.Answers(pickup.lost) {
 		end = min(end, plan.Pickup.TakesOver)
 	}
 	if end <= now {

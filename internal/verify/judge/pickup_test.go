@@ -41,10 +41,10 @@ func TestPickupsCountInBookings(t *testing.T) {
 		for id, end := range map[string]protocol.Minute{"a": 500, "b": 900} {
 			held[id] = &protocol.Plan{Version: 1, AdoptBy: zero + 5, Caps: protocol.Schedule{}.Then(zero+10, 0).Then(zero+end, protocol.Free), Pickup: &pickup}
 		}
-		next := &protocol.Plan{Version: 2, AdoptBy: zero + 123, Pickup: &protocol.Pickup{Turns: pickup.Turns, Standby: pickup.Standby, TakesOver: zero + 123}}
+		next := &protocol.Plan{Version: 2, AdoptBy: zero + 123, Pickup: &protocol.Pickup{Turns: pickup.Turns, Standby: pickup.Standby, TakesOver: zero + 123, Cut: zero + 50}}
 		next.Caps = next.Caps.Then(zero+10, 0).Then(zero+c.turn, 3000).Then(zero+c.turn+20, 0).Then(held[c.device].End(), protocol.Free)
 		entries := append(book(0, held),
-			Entry{At: at(100), Kind: Noted, Device: "a", Note: protocol.Note{Number: 1, Kind: protocol.NotePowerCut}},
+			Entry{At: at(100), Kind: Noted, Device: "a", Note: protocol.Note{Number: 1, Kind: protocol.NotePowerCut, At: at(50)}},
 			Entry{At: at(100), Kind: Noted, Device: "a", Note: protocol.Note{Number: 2, Kind: protocol.NoteFallback}})
 		if !c.untold {
 			entries = append(entries, Entry{At: at(105), Kind: Told, Device: "a", Note: protocol.Note{Number: 2}})
