@@ -225,5 +225,8 @@ func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 	if f.askedForPlan {
 		// One with no caps says that it has ended.
 		f.askedForPlan, r.Plan = false, cmp.Or(f.Plan(), &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
+		if held := f.memory.Plan; held != nil && held.Pickup != nil {
+			r.Plan = held // its pickup outlives its caps
+		}
 	}
 }

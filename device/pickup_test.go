@@ -9,7 +9,7 @@ import (
 // standing returns a plan with no caps, whose pickup heats from minute 10 to 25 of every 40, until minute 100.
 func standing(version protocol.Version, takesOver protocol.Minute) *protocol.Plan {
 	turns := protocol.Fallback{Wait: 10, On: 15, Period: 40, Until: 100}
-	return &protocol.Plan{Version: version, AdoptBy: zero + 600, FloorBelow: 250, Pickup: &protocol.Pickup{Turns: turns, Standby: zero + 300, TakesOver: takesOver}}
+	return &protocol.Plan{Version: version, AdoptBy: zero + 600, FloorBelow: 250, Pickup: &protocol.Pickup{Turns: turns, Standby: zero + 300, TakesOver: takesOver, Cut: zero + 20}}
 }
 
 // cutPower fails the mains now, and brings it back in some minute, with the clock or without.
@@ -61,10 +61,12 @@ func TestOnlyAPowerCutInItsStandbyStartsAPickup(t *testing.T) {
 	r.expectUntil(329, chilly, 10500)
 }
 
-func TestOnlyAPlanMadeAfterThePowerCutTakesOver(t *testing.T) {
+func TestOnlyAPlanThatNamesThePowerCutTakesOver(t *testing.T) {
 	r := newPickup(t, true)
 	r.sync(0, 0)
-	r.offer(standing(2, zero+20+protocol.TakeoverNotice))
+	earlier := standing(2, zero+205)
+	earlier.Pickup.Cut--
+	r.offer(earlier)
 	r.expectUntil(210, chilly, 0)
 	r.offer(standing(3, zero+230))
 	r.expectUntil(230, chilly, 3000)

@@ -55,10 +55,11 @@ var searches = []struct {
 	{model: "admission", defines: "ONE_QUEUE", violates: "importOwed"},
 
 	{model: "pickup"},
-	{model: "pickup", defines: "CLOCK_ENDS", violates: "halfDelivered"},
-	{model: "pickup", defines: "ANY_PLAN", violates: "halfDelivered"},
-	{model: "pickup", defines: "OWN_MINUTE", violates: "halfDelivered"},
-	{model: "pickup", defines: "ALWAYS", violates: "halfDelivered"},
+	{model: "pickup", defines: "CLOCK_ENDS", violates: "together"},
+	{model: "pickup", defines: "ANY_PLAN", violates: "together"},
+	{model: "pickup", defines: "UNCHARGED", violates: "together"},
+	{model: "pickup", defines: "FREE_ON_SEND", violates: "together"},
+	{model: "pickup", defines: "OLD_CAPS_FIT", violates: "together"},
 
 	{model: "pause"},
 	{model: "pause", defines: "NO_STAMP", violates: "confirmed"},

@@ -5,12 +5,8 @@ import "errors"
 // PicksUp says that a device follows a plan's Pickup when mains power returns.
 const PicksUp Abilities = 8
 
-const (
-	// LongestPickup bounds a pickup schedule, and LongestStandby the time from a plan's AdoptBy to the end of its standby.
-	LongestPickup, LongestStandby Minute = 8 * 60, 2 * Horizon
-	// TakeoverNotice is how long before TakesOver a plan is made.
-	TakeoverNotice Minute = 3
-)
+// LongestPickup bounds a pickup schedule, and LongestStandby the time from a plan's AdoptBy to the end of its standby.
+const LongestPickup, LongestStandby Minute = 8 * 60, 2 * Horizon
 
 // Pickup is what a device does when its power returns, so that cold homes do not all start at once.
 // It needs no clock and no link, replaces the plan's caps while it lasts, and outlives the plan.
@@ -19,12 +15,13 @@ type Pickup struct {
 	Turns Fallback `json:"turns"`
 	// Standby is the minute before which power must be lost for it to apply.
 	Standby Minute `json:"standby"`
-	// TakesOver, unless it is zero, is when the plan ends a pickup that is under way. Neighbours get the same minute.
+	// TakesOver, unless it is zero, is when the plan ends a pickup that is under way, if the power was lost no later than minute Cut.
 	TakesOver Minute `json:"takes_over,omitempty"`
+	Cut       Minute `json:"cut,omitempty"`
 }
 
-// Answers reports whether TakesOver applies to the power cut that began in a minute. A plan made before that knew nothing of it.
-func (p *Pickup) Answers(lost Minute) bool { return lost < p.TakesOver-TakeoverNotice }
+// Answers reports whether TakesOver applies to the power cut that began in a minute. The plan knew nothing of a later one.
+func (p *Pickup) Answers(lost Minute) bool { return p.TakesOver != 0 && lost <= p.Cut }
 
 // Standby returns the minute from which a power cut starts no pickup, or zero if none ever does.
 func (p *Plan) Standby() Minute {
@@ -41,7 +38,7 @@ func (p *Pickup) validate(adoptBy Minute) error {
 	switch t := p.Turns; {
 	case t.Wait < 0 || t.On < 0 || t.On > t.Period || t.Until < t.Wait || t.Until > LongestPickup:
 		return errors.New("plan's pickup needs 0 <= on <= period and 0 <= wait <= until <= 8 hours")
-	case p.Standby <= 0 || p.Standby > adoptBy+LongestStandby || p.TakesOver < 0:
+	case p.Standby <= 0 || p.Standby > adoptBy+LongestStandby || p.TakesOver < 0 || p.Cut < 0:
 		return errors.New("plan's pickup needs a standby that ends within 48 hours of its adopt-by time")
 	}
 	return nil
@@ -58,7 +55,8 @@ func appendPickup(b []byte, p *Pickup) []byte {
 	fields = appendUint(fields, 3, p.Turns.Period)
 	fields = appendUint(fields, 4, p.Turns.Until)
 	fields = appendUint(fields, 5, p.Standby)
-	return appendBytes(b, 17, appendUint(fields, 6, p.TakesOver))
+	fields = appendUint(fields, 6, p.TakesOver)
+	return appendBytes(b, 17, appendUint(fields, 7, p.Cut))
 }
 
 func decodePickup(b []byte) (*Pickup, error) {
@@ -77,6 +75,8 @@ func decodePickup(b []byte) (*Pickup, error) {
 			p.Standby = Minute(f.value)
 		case 6:
 			p.TakesOver = Minute(f.value)
+		case 7:
+			p.Cut = Minute(f.value)
 		}
 	}
 	return p, f.err

@@ -6,7 +6,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
-- [The ledger does not charge a pickup](pickups_are_not_charged.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
@@ -671,3 +670,5 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)
 - [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
+- [The ledger did not charge a pickup](pickups_are_not_charged.md)
+- [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)

@@ -106,7 +106,7 @@ func (s *standby) pickupOf(room *ledger.Standby, t *Transformer, home *Home, d *
 		next.Turns.On = min(next.Turns.On, terms.On)
 	}
 	if end := account.PickupEnd(); end > now && !d.pickingUp(account, now) {
-		next.TakesOver = min(end, now+protocol.TakeoverNotice)
+		next.TakesOver, next.Cut = min(end, now+constraint.Lead), account.Pickup.Lost
 	}
 	return next
 }
@@ -175,8 +175,8 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 		case old != nil && old.End() > now && !Protective(old):
 			continue // an event's plan is followed whatever happens to the power
 		case takesOver && picking:
-			next.TakesOver = now + protocol.TakeoverNotice
-		case held != nil && held.Turns == next.Turns && held.Standby == next.Standby && (picking || account.PickupEnd() <= now+protocol.TakeoverNotice):
+			next.TakesOver, next.Cut = now+constraint.Lead, account.Pickup.Lost
+		case held != nil && held.Turns == next.Turns && held.Standby == next.Standby && (picking || account.PickupEnd() <= now+constraint.Lead):
 			continue
 		}
 		plan := s.carrying(next, account, now)

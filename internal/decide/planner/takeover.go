@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"northmere.example/rebound/internal/decide/planner/compile"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -26,8 +27,8 @@ const (
 
 // pickingUp reports whether a device will still be following its schedule when a new plan could begin.
 func (d *Device) pickingUp(account *ledger.Account, now protocol.Minute) bool {
-	return account.Pickup != nil && account.PickupEnd() > now+protocol.TakeoverNotice &&
-		(!account.Pickup.Presumed || d.Silent || d.Mode == protocol.ModeFallback || d.Mode == protocol.ModeFloor)
+	return account.Pickup != nil && account.PickupEnd() > now+constraint.Lead &&
+		(!account.Pickup.Presumed() || d.Silent || d.Mode == protocol.ModeFallback || d.Mode == protocol.ModeFloor)
 }
 
 // followsCaps reports whether a device would go by the caps of a new plan.
@@ -53,7 +54,7 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 		}
 		switch c.armed++; {
 		case !d.pickingUp(account, now):
-		case d.Silent || account.Pending() > 0 || account.Pickup.Lost >= now:
+		case d.Silent || account.Pending() > 0:
 			c.absent++
 		case !d.overriding(now):
 			c.picking++

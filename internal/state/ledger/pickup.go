@@ -17,9 +17,12 @@ type Pickup struct {
 	Turns protocol.Fallback `wire:"3"`
 	// Until is when it ends by itself, or is known to have been ended.
 	Until protocol.Minute `wire:"4"`
-	// Presumed means that only the device's neighbours have told of the cut.
-	Presumed bool `wire:"5"`
+	// Told is Back by the device's own clock, or zero.
+	Told protocol.Minute `wire:"5"`
 }
+
+// Presumed reports whether only the device's neighbours have told of the cut.
+func (p *Pickup) Presumed() bool { return p.Told == 0 }
 
 // PickUp charges the device for some turns from the return of its power, and for the heat that it went without.
 func (a *Account) PickUp(p Pickup, now protocol.Minute) {
@@ -31,6 +34,16 @@ func (a *Account) PickUp(p Pickup, now protocol.Minute) {
 	a.Owed = min(max(a.Owed, d.swing)+energy(d.needs, max(0, p.Back-from)), d.most)
 	p.Until = p.Back + p.Turns.Until + 1
 	a.Pickup = &p
+}
+
+// Redate corrects the return of power in a pickup that is under way.
+func (a *Account) Redate(back, now protocol.Minute) {
+	if a.Pickup.Back != back && a.PickupEnd() > now {
+		a.advance(now)
+		p := *a.Pickup
+		p.Back, p.Until = back, back+p.Turns.Until+1
+		a.Pickup = &p
+	}
 }
 
 // pickupEnd returns when the device's pickup ends if it holds p, or zero.
@@ -126,11 +139,19 @@ func (l *Ledger) Following(now protocol.Minute) *Ledger {
 // overTakes checks a plan that ends a device's pickup, in a draft that already counts it. Its caps may have been charged all
 // along, but they were never fitted beside its neighbours' pickups. So whatever it adds to the pickup's own turns must fit.
 func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (e OverbookedError, broken bool) {
-	if a.Pickup == nil || a.Pickup.Presumed || p.Pickup == nil || a.PickupEnd() <= max(d.From, a.pickupEnd(p)) {
+	if a.Pickup == nil || a.PickupEnd() <= max(d.From, a.pickupEnd(p)) {
 		return e, false
 	}
-	follower := a.following(d.From)
-	d.compareIn(&follower, a.Following(p, d.From), normal)
+	follower := *a
+	switch {
+	case a.Pickup.Presumed():
+		follower.Pickup = nil // it may be in none, so the turns of one give it no room
+	case p.Pickup == nil:
+		return e, false // an exclusion waits for nobody's pickup
+	default:
+		follower, p = a.following(d.From), a.Following(p, d.From)
+	}
+	d.compareIn(&follower, p, normal)
 	d.add(-1)
 	defer d.add(1)
 	return d.firstBreach()

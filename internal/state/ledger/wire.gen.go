@@ -366,8 +366,8 @@ func (m *Pickup) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(4, int64(m.Until))
 	}
-	if m.Presumed {
-		w.Bool(5, bool(m.Presumed))
+	if m.Told != 0 {
+		w.Int(5, int64(m.Told))
 	}
 }
 
@@ -386,7 +386,7 @@ func (m *Pickup) ReadWire(r *wire.Reader) {
 		case 4:
 			wire.ReadInt(r, &m.Until)
 		case 5:
-			wire.ReadBool(r, &m.Presumed)
+			wire.ReadInt(r, &m.Told)
 		default:
 			r.Skip()
 		}
@@ -399,7 +399,7 @@ func (m *Pickup) ClearWire() {
 	wire.Zero(&m.Back)
 	(*public.Fallback)(&m.Turns).ClearWire()
 	wire.Zero(&m.Until)
-	wire.Zero(&m.Presumed)
+	wire.Zero(&m.Told)
 }
 
 // WriteWire is for package wire.

@@ -29,7 +29,7 @@ func (c *Absence) apply(a *applier) error {
 	for _, slot := range c.Back {
 		a.Unavailable.remove(slot)
 	}
-	a.presumePickups(quieter)
+	a.sharePickups(quieter)
 	for _, slot := range c.Deaf {
 		if a.LeftUnanswered(slot, a.now) {
 			a.lift(slot, nil, a.now+protocol.Horizon/2)

@@ -9,7 +9,7 @@ import (
 )
 
 // sameReturn is the most by which neighbours differ on the minute in which their power came back.
-const sameReturn protocol.Minute = 2
+const sameReturn protocol.Minute = 4
 
 // takePickups charges the pickup that a statement tells of, if any. It must precede the acknowledgement, which may rule out the plan that had it.
 func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool) {
@@ -18,50 +18,64 @@ func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool
 	}
 	for _, note := range a.Unrecorded(s.Slot, s.Notes) {
 		plan, lost, back := account.Plan(note.Plan), note.At.Minute(), min(note.Until-1, a.now)
-		if note.Until == 0 {
+		if note.Until == 0 || lost <= s.Booted && s.Booted < back {
 			back = min(s.Booted, a.now)
 		}
-		if note.Kind == protocol.NotePowerCut && plan != nil && plan.Pickup != nil && lost < plan.Standby() && back+protocol.LongestPickup > a.now {
-			account.PickUp(ledger.Pickup{Lost: min(lost, a.now), Back: back, Turns: plan.Pickup.Turns}, a.now)
+		stoodBy := plan != nil && 0 < lost && lost < plan.Standby() && a.Devices[s.Slot].OverriddenUntil <= back
+		if note.Kind == protocol.NotePowerCut && stoodBy && back+protocol.LongestPickup > a.now {
+			account.PickUp(ledger.Pickup{Lost: lost, Back: back, Told: back, Turns: plan.Pickup.Turns}, a.now)
 			began = true
 		}
 	}
 	return began
 }
 
-// presumePickups charges the silent devices of some transformers for their pickups, where most have told of a power cut or are silent.
-func (a *applier) presumePickups(transformers []int32) {
+// sharePickups sees to the power cuts that some transformers' devices have had together. Clocks that have just been set over
+// slow links differ by minutes, so all are given the middle date. Silent devices are charged as if they had told of it too.
+func (a *applier) sharePickups(transformers []int32) {
 	slices.Sort(transformers)
 	for _, t := range slices.Compact(transformers) {
 		accounts := a.Transformers[t].Ledger.Accounts
-		cut := a.commonCut(accounts)
-		for i := 0; cut != nil && i < len(accounts); i++ {
-			account := &accounts[i]
-			plan, known := account.Acknowledged(), account.Pickup != nil && account.Pickup.Back >= cut.Back-sameReturn
-			if !known && a.Unavailable.Has(account.Slot) && plan != nil && plan.Pickup != nil && cut.Lost < plan.Standby() {
-				account.PickUp(ledger.Pickup{Lost: cut.Lost, Back: cut.Back, Turns: plan.Pickup.Turns, Presumed: true}, a.now)
+		cut, common := a.commonCut(accounts)
+		for i := 0; common && i < len(accounts); i++ {
+			switch account, plan := &accounts[i], accounts[i].Acknowledged(); {
+			case sameCut(account.Pickup, &cut):
+				account.Redate(cut.Back, a.now)
+			case a.Unavailable.Has(account.Slot) && plan != nil && plan.Pickup != nil && cut.Lost < plan.Standby():
+				account.PickUp(ledger.Pickup{Lost: cut.Lost, Back: cut.Back, Turns: plan.Pickup.Turns}, a.now)
 			}
 		}
 	}
 }
 
-// commonCut returns the last power cut that a device has told of, if it seems to have been the whole transformer's.
-func (a *applier) commonCut(accounts []ledger.Account) (last *ledger.Pickup) {
+func sameCut(p, last *ledger.Pickup) bool {
+	return p != nil && p.Back >= last.Back-sameReturn && p.Back >= min(last.Lost, last.Back-1)
+}
+
+// commonCut returns the last power cut that a device has told of, and whether most have or are silent.
+func (a *applier) commonCut(accounts []ledger.Account) (last ledger.Pickup, common bool) {
 	for i := range accounts {
-		if p := accounts[i].Pickup; p != nil && !p.Presumed && (last == nil || p.Back > last.Back) {
-			last = p
+		if p := accounts[i].Pickup; p != nil && p.Told > last.Told {
+			last = *p
 		}
+	}
+	if last.Presumed() {
+		return last, false
 	}
 	var shared int
-	for i := 0; last != nil && i < len(accounts); i++ {
-		if p := accounts[i].Pickup; p != nil && p.Back >= last.Back-sameReturn || a.Unavailable.Has(accounts[i].Slot) {
+	var told []protocol.Minute
+	for i := range accounts {
+		p := accounts[i].Pickup
+		if sameCut(p, &last) || a.Unavailable.Has(accounts[i].Slot) {
 			shared++
 		}
+		if sameCut(p, &last) && !p.Presumed() {
+			told = append(told, p.Told)
+		}
 	}
-	if 2*shared <= len(accounts) {
-		return nil
-	}
-	return last
+	slices.Sort(told)
+	last.Back = told[(len(told)-1)/2]
+	return last, 2*shared > len(accounts)
 }
 
 // awaitsPower reports whether a device may be in a power cut that has outlasted its standby. Its plan is then still needed.

@@ -48,7 +48,7 @@ func (r *Reports) apply(a *applier) error {
 		a.takeNotes(s)
 		a.result.Devices = append(a.result.Devices, s.Slot)
 	}
-	a.presumePickups(cut)
+	a.sharePickups(cut)
 	return nil
 }
 

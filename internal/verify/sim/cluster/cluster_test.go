@@ -35,6 +35,8 @@ func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40
 
 func TestUpgrades(t *testing.T) { runSeeds(t, cluster.RunUpgrades, cmp.Or(*seeds, 12)) }
 
+func TestProtection(t *testing.T) { runSeeds(t, cluster.RunProtection, cmp.Or(*seeds, 16)) }
+
 func TestSpoiled(t *testing.T) { runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60)) }
 
 func TestOvertakenOrders(t *testing.T) { runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20)) }
@@ -62,6 +64,14 @@ func TestOrdersThatOnceFailed(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestProtectionThatOnceFailed(t *testing.T) {
+	for _, seed := range []uint64{126, 178, 205, 239, 295, 304, 471} {
+		if _, err := cluster.RunProtection(seed, nil); err != nil {
+			t.Error(err)
+		}
 	}
 }
 

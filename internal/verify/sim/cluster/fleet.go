@@ -72,6 +72,7 @@ func newFleet(s *simulation, file []byte) *fleet {
 
 // log takes what a device or a server did.
 func (f *fleet) log(entry judge.Entry) {
+	f.countPickups(&entry)
 	if f.judge.Add(entry); f.watch != nil {
 		f.watch.see(entry)
 	}
