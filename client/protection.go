@@ -34,6 +34,11 @@ func (c *Client) Overloads(ctx context.Context, request schema.OverloadRequest) 
 	return fetch[schema.Overloads](ctx, c, post(pathOf("overloads"), request).within(planningAttempt))
 }
 
+// Pickup returns what some feeders will draw when their power returns.
+func (c *Client) Pickup(ctx context.Context, request schema.PickupRequest) (schema.PickupForecast, error) {
+	return fetch[schema.PickupForecast](ctx, c, post(pathOf("pickups"), request).within(planningAttempt))
+}
+
 // Wear ranks transformers by what they have borne in a period.
 func (c *Client) Wear(ctx context.Context, query schema.WearQuery) (schema.WearReport, error) {
 	return fetch[schema.WearReport](ctx, c, get(pathOf("wear"), wearParameters(query, "")).within(slowAttempt))

@@ -107,6 +107,7 @@ var everyChange = []struct {
 // keepNothing are the routes that are no GET, and yet have no first answer to give again.
 var keepNothing = map[string]string{
 	"POST /v1/previews":                    "only reads",
+	"POST /v1/pickups":                     "only reads",
 	"POST /v1/overloads":                   "only reads",
 	"DELETE /v1/me/session":                "ends its own token",
 	"POST /v1/tickets":                     "gives a fresh ticket",

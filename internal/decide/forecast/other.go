@@ -255,6 +255,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	if view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt; view.Meter == MeterLive {
 		view.Metered, view.MeteredAt = t.meter.load, min(t.meter.end, now)
 	}
+	view.Heating = protocol.Watts(max(-t.slope, 0) * max(celsius(usualSetpoint)-usualGain-t.zone.outdoorNow, 0))
 	// Swings that last an hour are already in the variance from day to day.
 	d, swing := t.departure(now), max(t.swing.value-t.dayToDay, t.swing.value/4)
 	surge := d.surge

@@ -89,6 +89,8 @@ type Transformer struct {
 	Meter MeterState
 	// Other is the expected load of everything but the enrolled devices, and of batteries that charge for their owners.
 	Other Blocks
+	// Heating is the part of Other that goes with the weather, as that is now.
+	Heating protocol.Watts
 	// Error is one standard deviation of Other.
 	Error Blocks
 	// Hidden is load that a meter may be hiding, on signs too weak to doubt it. The reserve must be at least that.

@@ -29,6 +29,8 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	switch {
 	case r.Query != nil && r.Query.Overloads != nil:
 		o.previews = append(o.previews, o.foresee(r))
+	case r.Query != nil && r.Query.Pickup != nil:
+		o.previews = append(o.previews, o.foreseePickup(r))
 	case r.Query != nil:
 		view, err := o.view(r.Query)
 		o.reply(r.ID, Reply{View: view}, err)

@@ -17,21 +17,30 @@ type OverloadQuery struct {
 	Limit int
 }
 
-// foresee answers one with an errand for each section, and books nothing.
 func (o *Owner) foresee(r *Request) *job {
-	q, sections := r.Query.Overloads, slices.Clone(o.sections)
-	j, parts := &job{id: r.ID}, make([]schema.Overloads, len(sections))
+	q := r.Query.Overloads
+	return bySection(o, r,
+		func(s *section, errand *Errand, part *schema.Overloads) (work, then func()) {
+			return s.foresee(errand, &q.Order, part)
+		},
+		func(parts []schema.Overloads) *View { return &View{Overloads: SumOverloads(parts, q.Limit)} })
+}
+
+// bySection answers a query with an errand for each section, and books nothing.
+func bySection[Part any](o *Owner, r *Request, begin func(*section, *Errand, *Part) (work, then func()), sum func([]Part) *View) *job {
+	sections := slices.Clone(o.sections)
+	j, parts := &job{id: r.ID}, make([]Part, len(sections))
 	j.step = func() (bool, *Reply) {
 		if i := len(j.errands); i < len(sections) {
 			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(errand *Errand) (work, then func()) {
-				return sections[i].foresee(errand, &q.Order, &parts[i])
+				return begin(sections[i], errand, &parts[i])
 			}}))
 			return true, nil
 		}
 		if slices.ContainsFunc(j.errands, (*Errand).open) {
 			return false, nil
 		}
-		return false, &Reply{View: &View{Overloads: SumOverloads(parts, q.Limit)}}
+		return false, &Reply{View: sum(parts)}
 	}
 	return j
 }
@@ -62,7 +71,7 @@ func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.
 			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(), Protected: o.protects(index),
 		}
 	}
-	problem := s.problem(errand, nil)
+	problem := s.problem(errand, s.admitted(0))
 	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
 	var prospects []planner.Prospect
 	var feeder planner.FeederProspect

@@ -95,6 +95,7 @@ type Query struct {
 	Outstanding  *schema.OutstandingQuery `json:",omitempty"`
 	Quality      *views.QualityQuery      `json:",omitempty"`
 	Overloads    *OverloadQuery           `json:",omitempty"`
+	Pickup       *PickupQuery             `json:",omitempty"`
 	Wear         *commitment.Span         `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
@@ -117,25 +118,26 @@ type ReductionQuery struct {
 
 // View is this shard's part of the answer to a Query, in the field of the same name.
 type View struct {
-	Status       *schema.Status       `json:",omitempty"` // only the counts and loads
-	Alarms       []schema.Alarm       `json:",omitempty"`
-	Unsure       []schema.Alarm       `json:",omitempty"` // goes with Alarms: those that count only if they had begun before
-	EventStatus  *schema.EventStatus  `json:",omitempty"` // without Event
-	Transformers []schema.Transformer `json:",omitempty"`
-	Ledger       *views.Ledger        `json:",omitempty"`
-	Home         *schema.Home         `json:",omitempty"`
-	Reduction    *schema.Reduction    `json:",omitempty"`
-	Settlement   []schema.Settlement  `json:",omitempty"`
-	Moved        []settle.Part        `json:",omitempty"` // goes with Settlement
-	Settled      *Settled             `json:",omitempty"`
-	Heating      []schema.Heating     `json:",omitempty"`
-	Balance      *Balance             `json:",omitempty"`
-	Emigrants    []shard.Emigrant     `json:",omitempty"`
-	Outstanding  *schema.Outstanding  `json:",omitempty"`
-	Quality      *views.Quality       `json:",omitempty"`
-	Overloads    *schema.Overloads    `json:",omitempty"`
-	Wear         *UnfiledWear         `json:",omitempty"`
-	HouseChecks  []HouseCheck         `json:",omitempty"`
+	Status       *schema.Status         `json:",omitempty"` // only the counts and loads
+	Alarms       []schema.Alarm         `json:",omitempty"`
+	Unsure       []schema.Alarm         `json:",omitempty"` // goes with Alarms: those that count only if they had begun before
+	EventStatus  *schema.EventStatus    `json:",omitempty"` // without Event
+	Transformers []schema.Transformer   `json:",omitempty"`
+	Ledger       *views.Ledger          `json:",omitempty"`
+	Home         *schema.Home           `json:",omitempty"`
+	Reduction    *schema.Reduction      `json:",omitempty"`
+	Settlement   []schema.Settlement    `json:",omitempty"`
+	Moved        []settle.Part          `json:",omitempty"` // goes with Settlement
+	Settled      *Settled               `json:",omitempty"`
+	Heating      []schema.Heating       `json:",omitempty"`
+	Balance      *Balance               `json:",omitempty"`
+	Emigrants    []shard.Emigrant       `json:",omitempty"`
+	Outstanding  *schema.Outstanding    `json:",omitempty"`
+	Quality      *views.Quality         `json:",omitempty"`
+	Overloads    *schema.Overloads      `json:",omitempty"`
+	Pickup       *schema.PickupForecast `json:",omitempty"`
+	Wear         *UnfiledWear           `json:",omitempty"`
+	HouseChecks  []HouseCheck           `json:",omitempty"`
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

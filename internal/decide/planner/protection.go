@@ -95,7 +95,7 @@ func (r *round) protectedSite(position int) *protectedSite {
 		return nil
 	}
 	s := &r.sites[0]
-	outlook := find(r.Outlook.Transformers, position, func(t *forecast.Transformer) bool { return t.ID == s.view.ID })
+	outlook := r.outlookOf(&s.view, position)
 	st := &protectedSite{round: r, site: s, Street: protect.Street{Site: s.Site, Steps: r.Steps, Covers: measure.Hours(protect.Ahead), Error: r.Series(), Bookable: r.Series(), Simulating: r.section.Simulating}}
 	st.forecast = ledger.Booking{Headroom: r.protectedHeadroom(s, outlook), Normal: s.normal(), Running: s.running()}
 	s.Ceiling = measure.KW(s.view.Ledger.Ceiling(&st.forecast.Headroom, st.forecast.Normal, r.now.Minute()))

@@ -217,7 +217,7 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	ideal := st.Plan(following)
 	// A first look cannot know how many of its neighbours are strained.
-	if w.calm, w.gain = !ideal.Strained, st.Gain(ideal, nil); w.restsUntil != 0 {
+	if w.calm, w.gain = !ideal.Strained(), st.Gain(ideal, nil); w.restsUntil != 0 {
 		w.restsUntil = r.now.Add(restingTime)
 	} else {
 		w.restsUntil = r.now

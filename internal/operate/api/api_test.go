@@ -44,7 +44,7 @@ func TestEveryRouteRefusesNoCredentialAndTooLowARole(t *testing.T) {
 		routes["DELETE "+openadr.Root+object+"/{id}"] = schema.RoleOperator
 	}
 	for route, needed := range routes {
-		if needed == schema.RoleViewer && !strings.HasPrefix(route, "GET ") && route != "POST /v1/previews" && route != "POST /v1/overloads" && route != "POST /v1/tickets" && route != "DELETE /v1/me/session" {
+		if needed == schema.RoleViewer && !strings.HasPrefix(route, "GET ") && route != "POST /v1/previews" && route != "POST /v1/overloads" && route != "POST /v1/pickups" && route != "POST /v1/tickets" && route != "DELETE /v1/me/session" {
 			t.Errorf("%s lets a viewer change something", route)
 		}
 		want := map[schema.Role]int{"": http.StatusUnauthorized, "stranger": http.StatusUnauthorized}

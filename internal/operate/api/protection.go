@@ -16,6 +16,7 @@ type Protections interface {
 	// Protections lists the orders, newest first.
 	Protections(ctx context.Context) ([]schema.Protection, error)
 	Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error)
+	Pickup(ctx context.Context, request schema.PickupRequest) (schema.PickupForecast, error)
 	Wear(ctx context.Context, query schema.WearQuery) (schema.WearReport, error)
 }
 
@@ -42,6 +43,10 @@ func (s *service) routeProtections() {
 	answer(s, operation("POST /v1/overloads", schema.RoleViewer, "overloads", "List the transformers that will pass their limits, and what protection would do"),
 		func(ctx context.Context, in *body[schema.OverloadRequest]) (schema.Overloads, error) {
 			return s.backend.Overloads(ctx, in.Body)
+		})
+	answer(s, operation("POST /v1/pickups", schema.RoleViewer, "pickup", "Forecast what feeders will draw when their power returns"),
+		func(ctx context.Context, in *body[schema.PickupRequest]) (schema.PickupForecast, error) {
+			return s.backend.Pickup(ctx, in.Body)
 		})
 	answer(s, classed(scan, operation("GET /v1/wear", schema.RoleViewer, "wear", "Rank transformers by loss of life and time over the limit")),
 		func(ctx context.Context, in *schema.WearQuery) (schema.WearReport, error) {

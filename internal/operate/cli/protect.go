@@ -65,6 +65,7 @@ func newProtectCommand() *cobra.Command {
 	typed.addTo(command)
 	command.Flags().StringVar(&name, "name", "", "a name to know it by")
 	command.AddCommand(
+		newPickupCommand(),
 		newOverloadsCommand("preview", "Show what an order would do in the next 24 hours"),
 		timed(&cobra.Command{Use: "list", Short: "List orders, newest first"}, func(s *session, _ []string) error {
 			orders, err := s.Protections(s.ctx)

@@ -28,6 +28,11 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	admin.run("protect --scope west --start +2h --for 3h --yes", "2 ", "scheduled")
 	admin.run("protect preview --scope t4", ", and is on")
 
+	admin.run("protect pickup quarry", "Of 3 transformers, none seems to be without power")
+	admin.run("protect pickup quarry t0 --at +3h --out-for 2h", "Without power: 4 of 4 transformers", "NO TURNS KW", "t4 ")
+	admin.expect(1, "", "protect pickup quarry --at +20h", "next 18 hours")
+	admin.expect(1, "", "protect pickup nowhere", `is named "nowhere"`)
+
 	const home = "h62" // the third behind t4
 	apitest.Eventually(t, "a home's story has its turns", func() bool {
 		story, _ := admin.typed("", "home story "+home)

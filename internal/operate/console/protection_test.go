@@ -35,4 +35,10 @@ func TestAnOperatorProtectsATransformerFromTonightsList(t *testing.T) {
 	b.await("td", "ended by ana")
 	b.click("a", "The season’s wear")
 	b.await("td a", "t4")
+	b.click("nav a", "Protection")
+	b.click("a", "When power returns")
+	b.await("h1", "When power returns")
+	b.do(chromedp.SendKeys(chromedp.CSS("main [name=scope]"), "quarry"), chromedp.SendKeys(chromedp.CSS("main [name=out]"), "120"))
+	b.click("button", "Show")
+	b.await("td a", "t4")
 }

@@ -97,7 +97,10 @@ declare namespace API {
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Payment { amount: string; corrected?: string; currency: string; from: string; overrides: number; paid_kwh: number; rows: number; settled_kwh: number; statement: string; until: string }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
-  interface Pickup { standby: number; takes_over?: number; turns: Fallback }
+  interface Pickup { cut?: number; standby: number; takes_over?: number; turns: Fallback }
+  interface PickupForecast { as_of: string; at: string; devices: number; list: TransformerPickup[] | null; load: PickupStep[] | null; missing_shards?: number; out: number; out_since?: string; over_limit: number; peak_at: string; peak_kw: number; taking_turns: number; transformers: number; uncontrolled_peak_kw: number }
+  interface PickupRequest { at?: string; limit?: number; out_min?: number; scope: string[] | null }
+  interface PickupStep { from: string; load_kw: number; uncontrolled_kw: number; usual_kw: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; pickup?: Pickup; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
@@ -143,6 +146,7 @@ declare namespace API {
   interface TimeTrust { trust: 'hosts' | 'synchronised' }
   interface TimeWord { force?: boolean; now?: string; server?: string }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; load_source?: 'meter' | 'estimate' | 'forecast'; meter_at?: string; meter_stale?: boolean; meter_state?: 'missing' | 'live' | 'stale' | 'frozen' | 'dark' | 'unconfirmed' | 'faulty'; nameplate_kw: number; over_without_event?: boolean; peak_at?: string; peak_high_kw?: number; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }
+  interface TransformerPickup { feeder: string; limit_kw: number; out_since: string; peak_at: string; peak_kw: number; transformer: string; uncontrolled_peak_kw: number }
   interface Unused { id: string; message: string; readings: number; reason: string }
   interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }
   interface Wear { feeder: string; limit_kw: number; loss_of_life_hours: number; nameplate_kw: number; needed_kw: number; over_hours: number; peak_at: string; peak_kw: number; read_hours: number; transformer: string }

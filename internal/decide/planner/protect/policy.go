@@ -46,6 +46,9 @@ func ColdShare(homes, strained int) float32 {
 	return measure.Clamp(mostCold*float32(homes)/float32(max(strained, 1)), mostCold, coldest)
 }
 
+// Strained reports whether its homes come near to being as cold as they may be.
+func (o *Outcome) Strained() bool { return slices.Max(o.Cold) > mostCold/2 }
+
 // policy is how one simulation gives turns.
 type policy struct {
 	// window has the steps in which homes take turns, short those in which even their mean load does not fit, and givenUp those with no limit.
@@ -82,10 +85,9 @@ func (p *policy) enlists(u *allocate.Unit) bool {
 
 // Plan writes new turns to the ideal of each movable unit, and returns what to expect of them. It goes no further than the street needs:
 // turns alone, then heat stored beforehand, then batteries, then a narrower margin, and at last the fewest steps given up.
-func (s *Street) Plan(following *Outcome) (o *Outcome) {
-	defer func() { o.Strained = slices.Max(o.Cold) > mostCold/2 }()
+func (s *Street) Plan(following *Outcome) *Outcome {
 	p, risky := s.firstPolicy(following)
-	o = s.try(p)
+	o := s.try(p)
 	bar := max(s.MostCold, following.Cold[0]+ratchet*s.MostCold)
 	warm := func(o *Outcome) bool { return slices.Max(o.Cold) <= bar }
 	for _, further := range []func(){

@@ -9,7 +9,7 @@ import (
 // independentHours is about how long it takes for a street's thermostats to come to a fresh arrangement.
 const independentHours = 1.0
 
-// Prospect is what a street would do with no plans.
+// Prospect is what a street would do with no plans but those of events.
 type Prospect struct {
 	// Chance is that of passing its limit at all, and Minutes for how long it is expected to.
 	Chance, Minutes float32
@@ -22,8 +22,9 @@ type Prospect struct {
 // Unprotected returns what to expect before a minute, if nothing is known of the thermostats' phases.
 func (s *Street) Unprotected(until protocol.Minute) (p Prospect) {
 	var loads []load
+	s.begin()
 	for k := 0; k < len(s.Steps) && s.Steps[k].From < until; k++ {
-		loads = append(loads, s.usual(k))
+		loads = append(loads, s.underEvents(k))
 	}
 	over, worst := make([]float32, len(loads)), 1
 	for k := 1; k < len(loads); k++ {
@@ -40,7 +41,7 @@ func (s *Street) Unprotected(until protocol.Minute) (p Prospect) {
 		last++
 	}
 	p.From, p.PeakAt, p.Until = s.Steps[first].From, s.Steps[worst].From, s.Steps[last].Until
-	p.Chance, p.Mean = s.chanceEver(loads, s.Limit), s.Baseline[worst]
+	p.Chance, p.Mean = s.chanceEver(loads, s.Limit), s.Other[worst]+loads[worst].mean
 	low, high := float32(0), s.Other[worst]+s.high(worst, &loads[worst], 2*wide)
 	for range 12 {
 		if p.Peak = (low + high) / 2; s.chanceEver(loads, p.Peak) > 0.5 {
@@ -50,6 +51,26 @@ func (s *Street) Unprotected(until protocol.Minute) (p Prospect) {
 		}
 	}
 	return p
+}
+
+// underEvents advances the units that events hold through step k, and returns the load with the rest as usual.
+func (s *Street) underEvents(k int) load {
+	l, t := s.usual(k), tally{}
+	for i := range s.Units {
+		u := &s.Units[i]
+		if u.KeptUntil == 0 {
+			continue
+		}
+		if s.open(nil, i, k, &t); u.Supply != nil {
+			s.closeSupply(nil, i, k, &t, nil)
+			l.mean += u.OwnSupply(k)
+		} else {
+			l.add(-u.Drain[k], -u.Variance(u.Drain[k]), -mostFree(u, k, u.Drain[k]))
+		}
+	}
+	l.add(t.drawn, t.likely.variance, t.likely.most)
+	l.variance, l.most = max(l.variance, 0), max(l.most, l.mean)
+	return l
 }
 
 // chanceEver returns the chance that the load passes a level in any step that has one of some loads.

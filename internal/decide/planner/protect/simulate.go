@@ -55,14 +55,9 @@ func (s *Street) Follow() *Outcome { return s.simulate(nil) }
 func (s *Street) simulate(p *policy) *Outcome {
 	s.Simulating(len(s.Units))
 	o := s.newOutcome()
-	s.courses = append(s.courses[:0], make([]course, len(s.Units))...)
-	for i := range s.Units {
-		u := &s.Units[i]
-		held := u.Following.Holds(0) && !u.Overriding
-		u.State, s.courses[i] = u.Initial, course{debt: u.FirstDebt, held: held, touched: held || u.FirstDebt.Owed() > 0}
-		if p != nil {
-			u.Ideal.LiftUntil = 0
-		}
+	s.begin()
+	for i := 0; p != nil && i < len(s.Units); i++ {
+		s.Units[i].Ideal.LiftUntil = 0
 	}
 	for k := range s.Steps {
 		var t tally
@@ -78,6 +73,15 @@ func (s *Street) simulate(p *policy) *Outcome {
 		s.closeStep(p, k, &t, o)
 	}
 	return o
+}
+
+func (s *Street) begin() {
+	s.courses = append(s.courses[:0], make([]course, len(s.Units))...)
+	for i := range s.Units {
+		u := &s.Units[i]
+		held := u.Following.Holds(0) && !u.Overriding
+		u.State, s.courses[i] = u.Initial, course{debt: u.FirstDebt, held: held, touched: held || u.FirstDebt.Owed() > 0}
+	}
 }
 
 // open advances a unit, unless its cap is to be decided.
@@ -183,7 +187,8 @@ func (s *Street) closeStep(p *policy, k int, t *tally, o *Outcome) {
 			u.Ideal.Caps[k] = c.limit
 		}
 		if u.Felt {
-			if felt++; c.touched && s.Steps[k].From >= s.ExcusedUntil {
+			// No turns or lack of them can warm a home that an event holds.
+			if felt++; c.touched && k >= u.KeptUntil && s.Steps[k].From >= s.ExcusedUntil {
 				cold += chanceCold(u, u.Debt(k))
 			}
 		}

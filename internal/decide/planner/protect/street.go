@@ -44,8 +44,6 @@ type Outcome struct {
 	Load, Over, Cold []float32
 	// Held has the steps in which any device is under a cap, and GivenUp those in which the limit is not kept on purpose.
 	Held, GivenUp allocate.Steps
-	// Strained means that its homes are as cold as they may be.
-	Strained bool
 	// Credit has, for each unit that supplies, the room that it makes. It is nil for the others.
 	Credit [][]float32
 }

@@ -140,6 +140,8 @@ export const shed = (id, shed) => call('POST', path`/transformers/${id}/shed`, s
 
 /** @type {(request: API.OverloadRequest) => Promise<API.Overloads>} */
 export const overloads = request => planned('/overloads', request);
+/** @type {(request: API.PickupRequest) => Promise<API.PickupForecast>} */
+export const pickup = request => planned('/pickups', request);
 /** @type {(query: URLSearchParams) => Promise<API.WearReport>} */
 export const wear = query => call('GET', `/wear?${query}`);
 /** @type {() => Promise<API.Protection[]>} */

@@ -11,6 +11,7 @@ import { home } from './screens/home.js';
 import { ledger } from './screens/ledger.js';
 import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
+import { pickup } from './screens/pickup.js';
 import { protection, wear } from './screens/protection.js';
 import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
@@ -32,6 +33,7 @@ const serversMs = 60_000;
 const routes = [
   [/^\/plan$/, plan],
   [/^\/protection$/, protection],
+  [/^\/protection\/pickup$/, pickup],
   [/^\/protection\/wear$/, wear],
   [/^\/record$/, record],
   [/^\/week$/, week, 'live'],

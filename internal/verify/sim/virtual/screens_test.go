@@ -14,7 +14,12 @@ import (
 // watch runs a scenario with an operator who looks at the cluster every five minutes. look is told the minutes since the start.
 func watch(t *testing.T, text string, look func(minutes protocol.Minute, b *backend.Backend)) *judge.Result {
 	t.Helper()
-	s, next := newSimulation(world.New(parse(t, text)), ledger), protocol.Minute(5)
+	return watchWith(t, text, ledger, look)
+}
+
+func watchWith(t *testing.T, text string, options Options, look func(minutes protocol.Minute, b *backend.Backend)) *judge.Result {
+	t.Helper()
+	s, next := newSimulation(world.New(parse(t, text)), options), protocol.Minute(5)
 	s.options.Progress = func(now protocol.Instant) {
 		if due := next; now.Minute() >= s.world.Start.Minute()+due {
 			next += 5

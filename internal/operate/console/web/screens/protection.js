@@ -19,7 +19,7 @@ export async function protection(query) {
   const list = overloads.list ?? [];
   return [
     heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
-      link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(typed))),
+      link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(typed))),
     panel('Orders', '', orderTable(orders)),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
     incomplete(overloads.missing_shards),
