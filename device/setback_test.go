@@ -120,7 +120,7 @@ func TestNoRunStartsInAPickupThatThePlanTakingOverWouldEnd(t *testing.T) {
 	for takesOver, want := range map[protocol.Minute]protocol.CentiC{now + 3: 1900, now + 7: 2100} {
 		plan := &protocol.Plan{
 			Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{{From: now}, {From: now + 60, Watts: protocol.Free}},
-			Pickup: &protocol.Pickup{Turns: protocol.Fallback{On: 20, Period: 40, Until: 200}, Standby: now + 600, TakesOver: takesOver},
+			Pickup: &protocol.Pickup{Turns: protocol.Fallback{On: 20, Period: 40, Until: 200}, Standby: now + 600, TakesOver: takesOver, Cut: now - 60},
 		}
 		s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Deadband: 100, MinRun: 5 * protocol.OneMinute},
 			device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start(), PowerLost: (now - 60).Start()})

@@ -174,7 +174,7 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 			continue
 		case old != nil && old.End() > now && !Protective(old):
 			continue // an event's plan is followed whatever happens to the power
-		case takesOver && picking:
+		case takesOver && picking && !account.Pickup.Presumed():
 			next.TakesOver, next.Cut = now+constraint.Lead, account.Pickup.Lost
 		case held != nil && held.Turns == next.Turns && held.Standby == next.Standby && (picking || account.PickupEnd() <= now+constraint.Lead):
 			continue

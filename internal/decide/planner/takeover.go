@@ -54,7 +54,7 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 		}
 		switch c.armed++; {
 		case !d.pickingUp(account, now):
-		case d.Silent || account.Pending() > 0:
+		case d.Silent || account.Pending() > 0 || account.Pickup.Presumed():
 			c.absent++
 		case !d.overriding(now):
 			c.picking++

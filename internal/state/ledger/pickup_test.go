@@ -49,7 +49,7 @@ func (s *street) adopt(t *testing.T, grants ...ledger.Grant) {
 func (s *street) cutPower() (back protocol.Minute) {
 	back, s.now = now+100, now+105
 	for i := range s.Accounts {
-		s.Accounts[i].PickUp(ledger.Pickup{Lost: now + 10, Back: back, Turns: s.Accounts[i].Newest().Pickup.Turns}, s.now)
+		s.Accounts[i].PickUp(ledger.Pickup{Lost: now + 10, Back: back, Told: back, Turns: s.Accounts[i].Newest().Pickup.Turns}, s.now)
 	}
 	return back
 }
