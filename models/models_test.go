@@ -61,6 +61,13 @@ var searches = []struct {
 	{model: "pickup", defines: "FREE_ON_SEND", violates: "together"},
 	{model: "pickup", defines: "OLD_CAPS_FIT", violates: "together"},
 
+	{model: "budget"},
+	{model: "budget", defines: "AT_ONCE", violates: "booked"},
+	{model: "budget", defines: "ANY_ANSWER", violates: "booked"},
+	{model: "budget", defines: "NO_BOOKINGS", violates: "booked"},
+	{model: "budget", defines: "OWN_IS_FREE", violates: "booked"},
+	{model: "budget", defines: "NEVER_MOVES", violates: "share"},
+
 	{model: "pause"},
 	{model: "pause", defines: "NO_STAMP", violates: "confirmed"},
 	{model: "pause", defines: "NO_DROP", violates: "confirmed"},

@@ -17,17 +17,28 @@ type Fleet struct {
 func (f Fleet) HomesIn(scope Scope) int {
 	homes := 0
 	for _, feeder := range f.Feeders {
-		if len(scope) == 0 || slices.Contains(scope, feeder.Name) || slices.Contains(scope, feeder.Region) {
+		if f.Selects(scope, feeder) {
 			homes += feeder.Homes
 		}
 	}
 	return homes
 }
 
+// Selects reports whether a scope takes in one of the feeders.
+func (f Fleet) Selects(scope Scope, feeder Feeder) bool {
+	return len(scope) == 0 || slices.Contains(scope, feeder.Name) || slices.Contains(scope, feeder.Region) || f.namesSubstation(scope, feeder.Substation)
+}
+
+// namesSubstation reports whether a scope has a substation's name, and no region or feeder has that too.
+func (f Fleet) namesSubstation(scope Scope, name string) bool {
+	return name != "" && slices.Contains(scope, name) && !slices.ContainsFunc(f.Feeders, func(other Feeder) bool { return other.Name == name || other.Region == name })
+}
+
 // Feeder sums up one feeder.
 type Feeder struct {
 	Name         string `json:"name"`
 	Region       string `json:"region,omitempty"`
+	Substation   string `json:"substation,omitempty"`
 	Transformers int    `json:"transformers"`
 	Homes        int    `json:"homes"`
 }

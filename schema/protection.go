@@ -11,14 +11,18 @@ const MaxProtectionMin = 527_040
 // MaxFeederKW is the highest limit that an order may set.
 const MaxFeederKW = 1_000_000
 
+// MaxLimitSteps is the most changes to one order's limit: a week of quarter hours.
+const MaxLimitSteps = 700
+
 // Protect asks for transformers to be kept under their limits, with no event.
 type Protect struct {
-	RequestID   string    `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second order."`
-	Name        string    `json:"name,omitempty" maxLength:"128"`
-	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
-	Start       time.Time `json:"start,omitzero" required:"false" doc:"Left out, it starts at once."`
-	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it stands until it is ended."`
-	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this. Several share it in proportion to their forecast peaks."`
+	RequestID   string      `json:"request_id" minLength:"1" maxLength:"128" doc:"Chosen by the caller. A retry with the same id makes no second order."`
+	Name        string      `json:"name,omitempty" maxLength:"128"`
+	Scope       Scope       `json:"scope,omitempty" maxItems:"4096" doc:"Region, substation, feeder and transformer names. Empty means the whole fleet."`
+	Start       time.Time   `json:"start,omitzero" required:"false" doc:"Left out, it starts at once."`
+	DurationMin int         `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it stands until it is ended."`
+	LimitKW     float64     `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this."`
+	Steps       []LimitStep `json:"steps,omitempty" maxItems:"700" doc:"Later changes to limit_kw, in order."`
 }
 
 // ProtectionState says whether an order is in force.
@@ -44,15 +48,16 @@ type Protection struct {
 	End       time.Time       `json:"end,omitzero" required:"false" doc:"Absent while it is a standing order."`
 	EndedBy   string          `json:"ended_by,omitempty" doc:"The operator who ended it, unless it ran its time."`
 	LimitKW   float64         `json:"limit_kw,omitempty" doc:"What the whole load of its feeders is held under."`
-	Shares    []FeederShare   `json:"shares,omitempty"`
+	Steps     []LimitStep     `json:"steps,omitempty"`
+	Shares    []FeederShare   `json:"shares,omitempty" doc:"What each feeder has of the limit now, or as the order starts. Absent until it has been divided, which takes a minute or so."`
 }
 
 // OverloadRequest asks which transformers will pass their limits in the next 24 hours, and what protection would do about it.
 type OverloadRequest struct {
-	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, feeder and transformer names. Empty means the whole fleet."`
+	Scope       Scope     `json:"scope,omitempty" maxItems:"4096" doc:"Region, substation, feeder and transformer names. Empty means the whole fleet."`
 	Start       time.Time `json:"start,omitzero" required:"false" doc:"When the order would start. Left out, at once."`
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it would be a standing order."`
-	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this. Several share it in proportion to their forecast peaks."`
+	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this."`
 	Limit       int       `json:"limit,omitempty" minimum:"0" maximum:"100000" doc:"How many transformers to list, the worst first. The default is 100."`
 }
 
@@ -64,6 +69,7 @@ type Overloads struct {
 	List          []Overload       `json:"list" doc:"Transformers that are likely to pass their limit with no protection, or that would take turns. The longest over come first."`
 	MissingShards int              `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
 	Feeders       []FeederOverload `json:"feeders,omitempty" doc:"Present if limit_kw was given."`
+	Limits        []LimitOverload  `json:"limits,omitempty" doc:"Each rating and each order's limit that lies wholly in scope. The longest over come first."`
 }
 
 // FeederShare is one feeder's part of an order's limit.
@@ -74,11 +80,8 @@ type FeederShare struct {
 
 // FeederOverload is what is expected of a feeder while an order limits it, with no protection and with it.
 type FeederOverload struct {
-	FeederShare
-	PeakKW           float64 `json:"peak_kw"`
-	ProtectedPeakKW  float64 `json:"protected_peak_kw"`
-	OverMin          int     `json:"over_min"`
-	ProtectedOverMin int     `json:"protected_over_min"`
+	Feeder string `json:"feeder"`
+	LoadProspect
 }
 
 // OverloadTotals sums over the transformers in scope.

@@ -75,6 +75,8 @@ var everyChange = []struct {
 	{route: "DELETE /v1/homes/{home}"},
 	{route: "POST /v1/homes/{home}/enrol"},
 	{route: "PUT /v1/freeze", body: `{"frozen":true}`},
+	{route: "POST /v1/ratings", body: `{"feeders":[{"name":"f0","limit_kw":900}]}`},
+	{route: "POST /v1/imports/ratings", body: "feeders:feeder,limit_kw\nf1,900"},
 	{route: "PUT /v1/past-overrides", body: `{"overrides":800,"home_hours":20000}`},
 	{route: "PUT /v1/programmes/{programme}", path: "/v1/programmes/autumn", body: `{"from":"2026-10-01T00:00:00Z","until":"2026-11-01T00:00:00Z","currency":"USD","rate_per_kwh":"0.5"}`},
 	{route: "PUT /v1/programmes/{programme}", path: "/v1/programmes/summer", body: `{"from":"2026-07-01T00:00:00Z","until":"2026-08-01T00:00:00Z","currency":"USD","rate_per_kwh":"0.5"}`},

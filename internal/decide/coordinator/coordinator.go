@@ -50,6 +50,7 @@ type Coordinator struct {
 	shedIn    []grid.Shard
 	watch     watch
 	importer  importer
+	sharing   sharing
 	emigrants []emigrants // that have yet to be traced
 	// These are the timer readings from which a Sweep, a DateSuspensions, a Lag and a Redate may be proposed again.
 	sweepAt, dateAt, lagAt, redateAt protocol.Millis
@@ -100,6 +101,7 @@ func (k *Coordinator) Step(now protocol.Instant, timer protocol.Millis) Effects 
 	k.askYields()
 	k.admit()
 	k.askBalances()
+	k.shareBudgets()
 	k.traceEmigrants()
 	k.sweep()
 	effects := k.effects

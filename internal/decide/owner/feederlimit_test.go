@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -14,7 +16,17 @@ import (
 func limitedFeeder(t *testing.T, limit protocol.Watts) (*rig, protection.Order) {
 	r := newRig(t, 1, 40)
 	r.metered(3*24*60, streetOther) // so that its forecast needs little margin
-	return r, protection.Order{ID: 1, From: r.minute(120), Until: r.minute(180), Limit: limit, Shares: []protection.Share{{Feeder: "elm", Watts: limit}}}
+	return r, protection.Order{ID: 1, From: r.minute(120), Until: r.minute(180), Limit: limit}
+}
+
+// budgetsOf gives the feeder the whole limit of each order that has one.
+func budgetsOf(orders ...protection.Order) (budgets []budget.Budget) {
+	for _, order := range orders {
+		if order.Limit > 0 {
+			budgets = append(budgets, budget.Budget{Key: budget.Key{Order: order.ID}, Limit: order.Limits(), Shares: []budget.Share{budget.NewShare(budget.Section{Feeder: "elm"}, 1, 1)}})
+		}
+	}
+	return budgets
 }
 
 func (r *rig) feederAlarmed() bool {
@@ -24,8 +36,9 @@ func (r *rig) feederAlarmed() bool {
 func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
-	if f := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order}}).Overloads.Feeders[0]; f.PeakKW <= 60 || f.OverMin < 45 || f.ProtectedOverMin > 0 {
-		t.Errorf("the preview is %+v", f)
+	preview, middle := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order, Budget: budgetsOf(order)[0]}}).Loads[0], order.From+30
+	if preview.Usual.At(middle) <= limit || preview.Protected.At(middle) > limit {
+		t.Errorf("the preview is %+v", preview)
 	}
 	r.protect(order)
 	r.metered(60, streetOther)
@@ -54,5 +67,22 @@ func TestAFeederLimitThatIsNotNearHoldsNobody(t *testing.T) {
 	r.protect(order)
 	if r.metered(180, streetOther); r.plansSent() > 0 {
 		t.Errorf("%d plans were sent", r.plansSent())
+	}
+}
+
+func TestASectionGivesWattsUpOnlyOnceItsDevicesHaveTheirTurns(t *testing.T) {
+	const limit = 60_000
+	r, order := limitedFeeder(t, limit)
+	booked := func() protocol.Watts {
+		return r.view(owner.Query{Needs: &owner.NeedsQuery{Feeders: []string{"elm"}}}).Needs[0].Booked.At(order.From + 30)
+	}
+	r.change(&shard.Freeze{Frozen: true})
+	r.protect(order)
+	if r.metered(20, streetOther); booked() <= limit {
+		t.Errorf("with no plan made, it has booked only %d W", booked())
+	}
+	r.change(&shard.Freeze{})
+	if r.metered(20, streetOther); booked() > limit {
+		t.Errorf("with its turns planned, it has booked %d W", booked())
 	}
 }

@@ -1,11 +1,11 @@
 package owner
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/schema"
 )
@@ -13,17 +13,28 @@ import (
 // OverloadQuery asks what an order would do for the transformers in its scope.
 type OverloadQuery struct {
 	Order protection.Order
+	// Budget is this shard's part of the order's own, if it has a limit.
+	Budget budget.Budget
 	// Limit is how many to list.
 	Limit int
 }
 
+// SectionLoad is the whole load of a section that has a limit, with no protection and with it.
+type SectionLoad struct {
+	Feeder           string
+	Usual, Protected budget.Profile
+}
+
 func (o *Owner) foresee(r *Request) *job {
 	q := r.Query.Overloads
+	var loads []SectionLoad
 	return bySection(o, r,
 		func(s *section, errand *Errand, part *schema.Overloads) (work, then func()) {
-			return s.foresee(errand, &q.Order, part)
+			return s.foresee(errand, q, part, &loads)
 		},
-		func(parts []schema.Overloads) *View { return &View{Overloads: SumOverloads(parts, q.Limit)} })
+		func(parts []schema.Overloads) *View {
+			return &View{Overloads: SumOverloads(parts, q.Limit), Loads: loads}
+		})
 }
 
 // bySection answers a query with an errand for each section, and books nothing.
@@ -50,20 +61,19 @@ func SumOverloads(parts []schema.Overloads, limit int) *schema.Overloads {
 	sum := &schema.Overloads{List: []schema.Overload{}}
 	for i := range parts {
 		sum.Add(parts[i].OverloadTotals)
-		sum.Feeders = append(sum.Feeders, parts[i].Feeders...)
 		sum.List = append(sum.List, parts[i].List...)
 	}
-	slices.SortFunc(sum.Feeders, func(a, b schema.FeederOverload) int { return cmp.Compare(a.Feeder, b.Feeder) })
 	slices.SortFunc(sum.List, schema.CompareOverloads)
 	sum.List = sum.List[:min(len(sum.List), limit)]
 	return sum
 }
 
-func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.Overloads) (work, then func()) {
-	o, limits, name := s.owner, s.limitsOf(order), s.stored().Feeder
+func (s *section) foresee(errand *Errand, q *OverloadQuery, into *schema.Overloads, loads *[]SectionLoad) (work, then func()) {
+	o, limits, name := s.owner, s.limitsOf(&q.Order), s.stored().Feeder
 	if limits == nil {
 		return nil, nil
 	}
+	limits = append(limits, s.budgetLimits(append(slices.Clip(o.state.Budgets), q.Budget), []protection.Order{q.Order})...)
 	rows := make([]schema.Overload, len(s.members))
 	for position, index := range s.members {
 		t := o.state.Transformers[index]
@@ -76,8 +86,8 @@ func (s *section) foresee(errand *Errand, order *protection.Order, into *schema.
 	var prospects []planner.Prospect
 	var feeder planner.FeederProspect
 	return func() { prospects, feeder = planner.Foresee(problem, limits...) }, func() {
-		if share := order.LimitOn(name); share > 0 {
-			into.Feeders = append(into.Feeders, feederOverload(schema.FeederShare{Feeder: name, LimitKW: share.KW()}, feeder))
+		if len(feeder.Usual.Watts) > 0 {
+			*loads = append(*loads, SectionLoad{name, feeder.Usual, feeder.Protected})
 		}
 		for _, p := range prospects {
 			addProspect(into, rows[p.Transformer], p)

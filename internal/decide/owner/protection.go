@@ -43,10 +43,11 @@ func (s *section) protectingLimits() []planner.Limit {
 			n.limits, n.ordersEnd = append(n.limits, limits...), max(n.ordersEnd, state.Protections[i].Until)
 		}
 	}
+	n.limits = append(n.limits, s.budgetLimits(state.Budgets, state.Protections)...)
 	return n.limits
 }
 
-// limitsOf returns an order's limit on the section's transformers, and then any on its whole load. It returns nil if the order covers none of it.
+// limitsOf returns an order's limit on the section's transformers, or nil if the order covers none of it.
 func (s *section) limitsOf(order *protection.Order) (limits []planner.Limit) {
 	var positions []int
 	for position, t := range s.members {
@@ -57,11 +58,7 @@ func (s *section) limitsOf(order *protection.Order) (limits []planner.Limit) {
 	if positions == nil {
 		return nil
 	}
-	limits = append(limits, planner.Protecting(positions, order.Span()))
-	if share := order.LimitOn(s.stored().Feeder); share > 0 {
-		limits = append(limits, planner.HoldingSection(share, order.Span()))
-	}
-	return limits
+	return []planner.Limit{planner.Protecting(positions, order.Span())}
 }
 
 // protective reports whether the section has an order that is not over, or plans that were made for one.

@@ -29,6 +29,7 @@ type quote struct {
 	// away counts the homes that were out of touch, and forecasts is the owner's count.
 	away, forecasts int
 	offer           planner.Offer
+	limits          []planner.Limit
 	// homes counts those to which it gives a plan.
 	homes int
 	// outlook is a sounding's forecast, until outlookLife is over.
@@ -48,11 +49,11 @@ func (s foreseen) Outlook() *forecast.Outlook { return s.outlook }
 func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote, func()) {
 	away, homes := s.away()
 	q := &quote{from: s.footing(), asked: asked, admitted: s.beside(asked), away: away, forecasts: s.owner.forecasts}
-	q.from.urgent = true
+	q.from.urgent, q.limits = true, s.protectingLimits()
 	var sized *quote
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
-		same := r.Quoted && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted)
+		same := r.Quoted && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.limits, q.limits)
 		same = same && slices.EqualFunc(old.from.transformers, q.from.transformers, func(a, b standing) bool { return a.basis == b.basis })
 		if !same || s.owner.elapsed(old.from.at, quoteLife) {
 			continue

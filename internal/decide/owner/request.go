@@ -3,6 +3,7 @@ package owner
 import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/decide/views"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -97,6 +98,7 @@ type Query struct {
 	Overloads    *OverloadQuery           `json:",omitempty"`
 	Pickup       *PickupQuery             `json:",omitempty"`
 	Wear         *commitment.Span         `json:",omitempty"`
+	Needs        *NeedsQuery              `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Settled names an event, whose settlement is added up.
@@ -138,6 +140,8 @@ type View struct {
 	Pickup       *schema.PickupForecast `json:",omitempty"`
 	Wear         *UnfiledWear           `json:",omitempty"`
 	HouseChecks  []HouseCheck           `json:",omitempty"`
+	Needs        []budget.Need          `json:",omitempty"`
+	Loads        []SectionLoad          `json:",omitempty"` // goes with Overloads
 	// Archived, in place of a Reduction or Settlement, says that the event's
 	// figures are final and have moved to the record. OpenArchive reads them.
 	Archived bool `json:",omitempty"`

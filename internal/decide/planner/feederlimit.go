@@ -7,21 +7,45 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/protect"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
 const noLimit = math.MaxFloat32
 
-// HoldingSection returns the limit that keeps a section's whole load under a figure for some minutes. It goes with Protecting for all its transformers.
-func HoldingSection(watts protocol.Watts, span commitment.Span) Limit {
-	return Limit{Watts: protocol.Schedule{{From: span.From, Watts: watts}, {From: span.Until, Watts: protocol.Free}}, Holds: true}
+// HoldingSection returns the limit that keeps a section's whole load under a bound for some minutes. It goes with Protecting for all its transformers.
+func HoldingSection(bound protocol.Schedule, span commitment.Span) Limit {
+	watts := protocol.Schedule{{From: span.From, Watts: bound.At(span.From)}}
+	for _, step := range bound {
+		if step.From > span.From && step.From < span.Until {
+			watts = append(watts, step)
+		}
+	}
+	if watts[len(watts)-1].Watts != protocol.Free {
+		watts = append(watts, protocol.Step{From: span.Until, Watts: protocol.Free})
+	}
+	return Limit{Watts: watts, Holds: true}
+}
+
+// sectionLimit returns the kW that events may take the section to in step k.
+func (r *round) sectionLimit(k int) float32 {
+	kept := func(limit protocol.Watts) float32 {
+		if limit == protocol.Free {
+			return noLimit
+		}
+		return (1 - protect.CommonError) * measure.KW(limit)
+	}
+	m := r.Steps[k].Middle()
+	return min(kept(r.problem.limitOn(-1, m)), max(kept(r.problem.lowest(m, func(l *Limit) bool { return l.Yields })), r.Feeder.Baseline[k]))
 }
 
 // FeederProspect is what is expected of a section that has a limit, in the minutes for which it has one. Loads are in kW.
 type FeederProspect struct {
-	Peak, ProtectedPeak       float32
-	Minutes, ProtectedMinutes protocol.Minute
+	ProtectedPeak    float32
+	ProtectedMinutes protocol.Minute
+	// Usual and Protected are its whole load for a day, with no turns and with them.
+	Usual, Protected budget.Profile
 }
 
 // sharing is a protecting round's division of the section's limit.
@@ -86,23 +110,19 @@ func (r *round) feederProspect(until protocol.Minute) (p FeederProspect) {
 		return p
 	}
 	all := slices.DeleteFunc(slices.Clone(r.sharing.saved), func(saved []float32) bool { return saved == nil })
-	for k := 1; k < len(r.Steps) && r.Steps[k].From < until; k++ {
-		limit, usual := r.sharing.limit[k], r.sharing.pool.Usual[k]
-		if r.problem.limitOn(-1, r.Steps[k].Middle()) == protocol.Free || limit == noLimit {
-			continue
-		}
-		load := usual
+	loads := r.Series()
+	for k, step := range r.Steps {
+		loads[k] = r.sharing.pool.Usual[k]
 		for _, saved := range all {
-			load -= saved[k] * float32(r.sharing.sites) / float32(len(all))
+			loads[k] -= saved[k] * float32(r.sharing.sites) / float32(len(all))
 		}
-		p.Peak, p.ProtectedPeak = max(p.Peak, usual), max(p.ProtectedPeak, load)
-		if usual > limit {
-			p.Minutes += r.Steps[k].Until - r.Steps[k].From
-		}
-		if load > limit {
-			p.ProtectedMinutes += r.Steps[k].Until - r.Steps[k].From
+		if limit := r.problem.limitOn(-1, step.Middle()); k > 0 && step.From < until && limit != protocol.Free {
+			if p.ProtectedPeak = max(p.ProtectedPeak, loads[k]); loads[k] > measure.KW(limit) {
+				p.ProtectedMinutes += step.Until - step.From
+			}
 		}
 	}
+	p.Usual, p.Protected = r.profile(r.sharing.pool.Usual), r.profile(loads)
 	return p
 }
 

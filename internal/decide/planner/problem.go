@@ -38,6 +38,8 @@ type Limit struct {
 	Watts protocol.Schedule
 	// Holds means that homes are held for it with no event too. See Protecting.
 	Holds bool
+	// Yields means that a section may draw what it would have with no event, if that is more.
+	Yields bool
 }
 
 // Work is how much simulation an answer took. Its time goes with Steps.
@@ -77,10 +79,19 @@ const everything protocol.Watts = 1 << 28
 
 // limitOn returns the lowest of the limits in a minute on the transformer at a position, or on the section if that is negative. It may be Free.
 func (p *Problem) limitOn(position int, m protocol.Minute) protocol.Watts {
-	lowest := protocol.Free
-	for _, l := range p.Limits {
+	return p.lowest(m, func(l *Limit) bool {
 		_, applies := slices.BinarySearch(l.Only, position)
-		if w := l.Watts.At(m); (applies || l.Only == nil && position < 0) && w != protocol.Free && (lowest == protocol.Free || w < lowest) {
+		return applies || l.Only == nil && position < 0 && !l.Yields
+	})
+}
+
+func (p *Problem) lowest(m protocol.Minute, counts func(*Limit) bool) protocol.Watts {
+	lowest := protocol.Free
+	for i := range p.Limits {
+		if !counts(&p.Limits[i]) {
+			continue
+		}
+		if w := p.Limits[i].Watts.At(m); w != protocol.Free && (lowest == protocol.Free || w < lowest) {
 			lowest = w
 		}
 	}

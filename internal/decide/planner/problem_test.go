@@ -30,6 +30,7 @@ func TestLimitsBoundRecovery(t *testing.T) {
 	whole, _ := Capacity(s.problem(), order)
 	for _, limit := range []Limit{
 		{Watts: protocol.Schedule{}.Then(order.End, 195_000)},
+		{Watts: protocol.Schedule{}.Then(order.End, 150_000), Yields: true},
 		{Watts: protocol.Schedule{}.Then(order.End, 42_000), Only: []int{0, 1, 2, 3, 4}},
 	} {
 		p := s.problem()

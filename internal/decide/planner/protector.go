@@ -106,8 +106,10 @@ func (p *protector) due(problem Problem) (due Reading) {
 		p.notes, p.watches, p.next = make([]turnNotes, problem.Section.Len()), make([]watch, problem.Section.Len()), problem.Now.Add(listening)
 		p.standbys = make([]standby, problem.Section.Len())
 	case !slices.EqualFunc(p.limits, problem.Limits, same):
-		p.next = min(p.next, problem.Now)
-		clear(p.watches)
+		// A share that has moved is news as a new forecast is, and ends nobody's rest.
+		if p.next = min(p.next, problem.Now); !slices.EqualFunc(p.limits, problem.Limits, func(a, b Limit) bool { return same(a, b) || a.Only == nil && b.Only == nil }) {
+			clear(p.watches)
+		}
 	}
 	if p.limits = problem.Limits; p.routine(problem.Now) || p.alerted && problem.Now.Sub(p.forecastAt) >= alertInterval {
 		return Reading{Whole: true}

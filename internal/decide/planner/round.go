@@ -11,7 +11,6 @@ import (
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
-	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
@@ -116,9 +115,7 @@ func (r *round) addAll() {
 	r.WeighErrors(r.pool)
 	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
 	for k := range r.Steps {
-		if limit := r.problem.limitOn(-1, r.Steps[k].Middle()); limit != protocol.Free {
-			r.Recovery[k] = min(r.Recovery[k], (1-protect.CommonError)*measure.KW(limit))
-		}
+		r.Recovery[k] = min(r.Recovery[k], r.sectionLimit(k))
 	}
 	copy(r.Ceiling, r.Recovery)
 }

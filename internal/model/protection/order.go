@@ -23,9 +23,9 @@ type Order struct {
 	// Homes may be held for it from From. At Until they begin to be let go.
 	From  protocol.Minute `wire:"3"`
 	Until protocol.Minute `wire:"4"`
-	// Limit, unless it is zero, bounds the whole load of the feeders that have Shares of it.
-	Limit  protocol.Watts `wire:"1050,since5"`
-	Shares []Share        `wire:"1051,since5"`
+	// Limit, unless it is zero, bounds the whole load of its scope. Later has the changes to it, in order.
+	Limit protocol.Watts `wire:"1050,since5"`
+	Later Steps          `wire:"1240,since5"`
 }
 
 // Span returns the minutes in which the order is in force.

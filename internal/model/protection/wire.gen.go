@@ -11,7 +11,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Order),
 		new(Scope),
-		new(Share),
+		new(Step),
 	}
 }
 
@@ -37,10 +37,10 @@ func (m *Order) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
-		if len(m.Shares) > 0 {
-			for i := range m.Shares {
-				at := w.Begin(1051)
-				m.Shares[i].WriteWire(w)
+		if len(m.Later) > 0 {
+			for i := range m.Later {
+				at := w.Begin(1240)
+				m.Later[i].WriteWire(w)
 				w.End(at)
 				w.Break()
 			}
@@ -64,8 +64,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Until)
 		case 1050:
 			wire.ReadInt(r, &m.Limit)
-		case 1051:
-			next := wire.Next(r, &m.Shares)
+		case 1240:
+			next := wire.Next(r, &m.Later)
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
@@ -82,7 +82,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Until)
 	wire.Zero(&m.Limit)
-	wire.Zero(&m.Shares)
+	wire.Zero(&m.Later)
 }
 
 // WriteWire is for package wire.
@@ -134,9 +134,9 @@ func (m *Scope) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *Share) WriteWire(w *wire.Writer) {
-	if m.Feeder != "" {
-		w.String(1, string(m.Feeder))
+func (m *Step) WriteWire(w *wire.Writer) {
+	if m.From != 0 {
+		w.Int(1, int64(m.From))
 	}
 	if m.Watts != 0 {
 		w.Int(2, int64(m.Watts))
@@ -144,11 +144,11 @@ func (m *Share) WriteWire(w *wire.Writer) {
 }
 
 // ReadWire is for package wire.
-func (m *Share) ReadWire(r *wire.Reader) {
+func (m *Step) ReadWire(r *wire.Reader) {
 	for r.More() {
 		switch r.Field() {
 		case 1:
-			wire.ReadString(r, &m.Feeder)
+			wire.ReadInt(r, &m.From)
 		case 2:
 			wire.ReadInt(r, &m.Watts)
 		default:
@@ -158,7 +158,7 @@ func (m *Share) ReadWire(r *wire.Reader) {
 }
 
 // ClearWire is for package wire.
-func (m *Share) ClearWire() {
-	wire.Zero(&m.Feeder)
+func (m *Step) ClearWire() {
+	wire.Zero(&m.From)
 	wire.Zero(&m.Watts)
 }

@@ -114,7 +114,7 @@ func zonesCost(size int64) callers.Bytes {
 // noteImport records an import of history or weather. One of the fleet records itself, with what it changed.
 func (s *service) noteImport(ctx context.Context, tables []string, dryRun bool) error {
 	switch {
-	case dryRun || slices.Contains(tables, schema.TableHomes):
+	case dryRun || slices.Contains(tables, schema.TableHomes) || slices.Contains(tables, schema.TableFeeders):
 		return nil
 	case slices.Contains(tables, schema.TableHouseMeters):
 		return s.backend.Note(ctx, caller(ctx), "asked to import house meters")

@@ -222,6 +222,10 @@ func (b *slowReads) SettlementTotal(context.Context, protocol.EventID) (none sch
 	return none, b.work()
 }
 
+func (b *slowReads) Ratings(context.Context) (none schema.Ratings, _ error) {
+	return none, b.work()
+}
+
 func (b *slowReads) MeterCheck(context.Context, protocol.EventID) (none schema.MeterCheck, _ error) {
 	return none, b.work()
 }

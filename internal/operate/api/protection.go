@@ -17,6 +17,9 @@ type Protections interface {
 	Protections(ctx context.Context) ([]schema.Protection, error)
 	Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error)
 	Pickup(ctx context.Context, request schema.PickupRequest) (schema.PickupForecast, error)
+	Ratings(ctx context.Context) (schema.Ratings, error)
+	// Rate heeds the options DryRun and Confirm.
+	Rate(ctx context.Context, by string, ratings schema.Ratings, options schema.ImportOptions) (schema.RatingsResult, error)
 	Wear(ctx context.Context, query schema.WearQuery) (schema.WearReport, error)
 }
 
@@ -40,6 +43,7 @@ var wearSheet = sheet[schema.Wear]{
 }
 
 func (s *service) routeProtections() {
+	s.routeRatings()
 	answer(s, operation("POST /v1/overloads", schema.RoleViewer, "overloads", "List the transformers that will pass their limits, and what protection would do"),
 		func(ctx context.Context, in *body[schema.OverloadRequest]) (schema.Overloads, error) {
 			return s.backend.Overloads(ctx, in.Body)

@@ -110,9 +110,14 @@ type shardReply struct {
 // gather puts one request to several owners. It returns the replies in order and
 // counts the shards that were unavailable. It fails if all were, or if any refused.
 func (b *Backend) gather(ctx context.Context, shards []grid.Shard, request owner.Request) (replies []shardReply, missing int, err error) {
+	return b.gatherEach(ctx, shards, func(grid.Shard) owner.Request { return request })
+}
+
+// gatherEach is gather with a request of its own for each shard.
+func (b *Backend) gatherEach(ctx context.Context, shards []grid.Shard, request func(grid.Shard) owner.Request) (replies []shardReply, missing int, err error) {
 	all := make([]*owner.Reply, len(shards))
 	errs := b.each(shards, func(i int, id grid.Shard) (err error) {
-		all[i], err = b.Host.Ask(ctx, id, request)
+		all[i], err = b.Host.Ask(ctx, id, request(id))
 		return err
 	})
 	for i, err := range errs {

@@ -35,3 +35,11 @@ func (b *Backend) Commit(ctx context.Context, command *control.Command) (schema.
 func (b *Backend) AwaitEvent(ctx context.Context, id protocol.EventID) (schema.Event, error) {
 	return b.awaitDecision(ctx, control.Outcome{Event: id})
 }
+
+// AwaitOrders implements openadr.Store.
+func (b *Backend) AwaitOrders(ctx context.Context) error {
+	if b.await(ctx, DeliveryGrace, func(s *control.State) bool { return len(s.Behind()) == 0 }) != nil {
+		return schema.Errorf(schema.Unavailable, "it is recorded, but has yet to reach every shard; send it again to learn when it has")
+	}
+	return nil
+}

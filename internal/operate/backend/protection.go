@@ -3,11 +3,12 @@ package backend
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/budget"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
@@ -15,17 +16,7 @@ import (
 
 // Protect implements api.Protections. It answers once every shard has the order.
 func (b *Backend) Protect(ctx context.Context, by string, order schema.Protect) (schema.Protection, error) {
-	command := control.ProtectCommand(by, order)
-	if order.LimitKW != 0 {
-		// A repeat may be divided differently, and is still the same request.
-		asked := sha256.Sum256(wire.Append(nil, control.ProtectOf(order)))
-		shared, err := b.shareLimit(ctx, order)
-		if err != nil {
-			return schema.Protection{}, err
-		}
-		command.Change, command.Digest = shared, asked[:]
-	}
-	outcome, err := b.dispatch(ctx, *command)
+	outcome, err := b.dispatch(ctx, *control.ProtectCommand(by, order))
 	if err != nil {
 		return schema.Protection{}, err
 	}
@@ -55,10 +46,7 @@ func (b *Backend) Protections(ctx context.Context) ([]schema.Protection, error) 
 // Overloads implements api.Protections.
 func (b *Backend) Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error) {
 	const usualLimit = 100
-	change, err := b.shareLimit(ctx, schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW})
-	if err != nil {
-		return schema.Overloads{}, err
-	}
+	change := control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW})
 	return b.foresee(ctx, change, cmp.Or(request.Limit, usualLimit))
 }
 
@@ -70,14 +58,26 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, listed i
 	}
 	defer done()
 	now, query := b.Host.Clock.Now(), &owner.OverloadQuery{Limit: listed}
+	var budgets []budget.Budget
+	var proposed budget.Budget
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
-		query.Order, reach, err = s.ProtectionFor(change, now)
+		if query.Order, reach, err = s.ProtectionFor(change, now); err == nil && change.Limit != 0 {
+			proposed = s.BudgetOf(&query.Order)
+		}
+		budgets = s.Budgets()
 		return reach, err
 	})
+	if err == nil {
+		proposed, err = b.divided(ctx, proposed, &query.Order, reach.Shards, now.Minute())
+	}
 	if err != nil {
 		return schema.Overloads{}, err
 	}
-	replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Query: &owner.Query{Overloads: query}})
+	replies, missing, err := b.gatherEach(ctx, reach.Shards, func(id grid.Shard) owner.Request {
+		own := *query
+		own.Budget = proposed.For(id)
+		return owner.Request{Query: &owner.Query{Overloads: &own}}
+	})
 	if err != nil {
 		return schema.Overloads{}, err
 	}
@@ -87,5 +87,6 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, listed i
 	}
 	sum := owner.SumOverloads(parts, query.Limit)
 	sum.AsOf, sum.Until, sum.MissingShards = now.Time(), (now.Minute() + planner.Foresight).Start().Time(), missing
+	addLimits(sum, append(slices.Clip(budgets), proposed), replies, now.Minute())
 	return *sum, nil
 }

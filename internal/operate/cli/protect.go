@@ -15,7 +15,7 @@ import (
 // fineScopeFlag is scopeFlag for a scope that can name transformers.
 func fineScopeFlag(command *cobra.Command, scope *schema.Scope) {
 	scopeFlag(command, scope)
-	command.Flags().Lookup("scope").Usage = "region, feeder and transformer `names` (default the whole fleet)"
+	command.Flags().Lookup("scope").Usage = "region, substation, feeder and transformer `names` (default the whole fleet)"
 }
 
 // protectFlags is an order as typed.
@@ -141,7 +141,10 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 			return err
 		}
 		overloads, err := s.Overloads(s.ctx, typed.OverloadRequest)
-		return s.show(overloads, err, func(p page) { s.writeOverloads(p, overloads) })
+		return s.show(overloads, err, func(p page) {
+			s.writeOverloads(p, overloads)
+			s.writeLimits(p, overloads.Limits, cmp.Or(typed.Limit, 100))
+		})
 	})
 	typed.addTo(command)
 	command.Flags().IntVar(&typed.Limit, "limit", 20, "how many transformers to list")
@@ -150,9 +153,18 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 
 func describeOverloads(o schema.Overloads) []string {
 	lines := describeTransformerOverloads(o)
-	for _, f := range o.Feeders {
-		lines = append(lines, fmt.Sprintf("Feeder %s would reach %.0f kW, and pass its %.0f kW for %s. With the order it would reach %.0f kW, and pass it for %s.",
-			f.Feeder, f.PeakKW, f.LimitKW, schema.Count(f.OverMin, "minute"), f.ProtectedPeakKW, schema.Count(f.ProtectedOverMin, "minute")))
+	describe := func(what string, p schema.LoadProspect) {
+		lines = append(lines, fmt.Sprintf("%s would reach %.0f kW, and pass its %.0f kW for %s. With the order it would reach %.0f kW, and pass it for %s.",
+			what, p.PeakKW, p.LimitKW, schema.Count(p.OverMin, "minute"), p.ProtectedPeakKW, schema.Count(p.ProtectedOverMin, "minute")))
+	}
+	for _, l := range o.Limits {
+		if l.Kind == schema.LimitProposed && len(o.Feeders) > 1 {
+			describe("The whole scope", l.LoadProspect)
+		}
+	}
+	const fewFeeders = 8
+	for i := 0; i < len(o.Feeders) && len(o.Feeders) <= fewFeeders; i++ {
+		describe("Feeder "+o.Feeders[i].Feeder, o.Feeders[i].LoadProspect)
 	}
 	return lines
 }

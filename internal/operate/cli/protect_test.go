@@ -65,11 +65,30 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if len(first.Shares) != 2 || again.ID != first.ID {
+	if again.ID != first.ID {
 		t.Fatalf("it gave %+v, and then %+v", first, again)
 	}
-	if sum := first.Shares[0].LimitKW + first.Shares[1].LimitKW; sum > 200 || sum < 199.9 || first.Shares[0].LimitKW < 50 || first.Shares[1].LimitKW < 50 {
+	apitest.Eventually(t, "the limit is divided", func() bool {
+		first, _ = town.Admin.Protection(t.Context(), again.ID)
+		return len(first.Shares) == 2
+	})
+	if sum := first.Shares[0].LimitKW + first.Shares[1].LimitKW; sum > 200 || sum < 190 || first.Shares[0].LimitKW < 50 || first.Shares[1].LimitKW < 50 {
 		t.Errorf("its shares are %+v", first.Shares)
 	}
 	admin.expect(1, "", "protect --scope oak,east --limit-kw 300 --request-id p2 --yes", "p2")
+
+	feeders := filepath.Join(t.TempDir(), "feeders.csv")
+	if err := os.WriteFile(feeders, []byte("Feeder;Substation;Limit (MW)\noak;Mill Road;0,11\nquarry;Mill Road;\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	admin.run("rating import --feeders "+feeders, "The feeder oak: 110 kW in substation Mill Road", "2 changes")
+	admin.run("rating feeder oak --substation mill --yes", "1 change")
+	admin.expect(1, "", "rating feeder quarry --substation MILL --yes", "spelt in another way")
+	admin.expect(1, "", "rating feeder ash --limit-kw 50 --yes", "import the fleet first")
+	admin.run("rating feeder quarry --substation mill --yes", "1 change")
+	admin.expect(1, "n\n", "rating substation mill --limit-kw 0.2", "check the unit")
+	admin.run("rating substation mill --limit-kw 210 --yes", "210 kW")
+	admin.run("rating list", "mill", "210", "110")
+	admin.run("transformer tonight --scope mill", "substation mill", "feeder oak", "order 3")
+	admin.run("record --kind action", "substation mill to 210 kW")
 }

@@ -40,9 +40,10 @@ declare namespace API {
   interface EventStatus { as_of: string; at_risk_kw: number; booked_kw: number; devices: DeviceCounts; event: Event; homes: HomeCounts; late_homes?: number; late_recovery?: string; missing_shards?: number; moving_kw: number; outstanding?: Outstanding; recovered_by?: string }
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
-  interface Feeder { homes: number; name: string; region?: string; transformers: number }
+  interface Feeder { homes: number; name: string; region?: string; substation?: string; transformers: number }
   interface FeederCheck { error_kw: number; feeder: string; homes: number; homes_read: number; metered_kw: number; reported_kw: number; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
-  interface FeederOverload { feeder: string; limit_kw: number; over_min: number; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
+  interface FeederOverload { feeder: string; limit_kw: number; over_min: number; peak_at?: string; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
+  interface FeederRating { limit_kw?: number; name: string; substation?: string }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
   interface FeederShare { feeder: string; limit_kw: number }
   interface FieldChange { field: string; new: string; old: string }
@@ -75,6 +76,8 @@ declare namespace API {
   interface LedgerLimit { from: string; limit_kw: number }
   interface LedgerMinute { allowance_kw: number; at: string; at_risk_kw?: number; booked: boolean; granted_kw: number; headroom_kw: number; limit_kw: number; meter_kw?: number; other_kw: number; reserve_kw: number }
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
+  interface LimitOverload { kind: 'feeder' | 'substation' | 'order' | 'proposed'; limit_kw: number; name?: string; over_min: number; peak_at?: string; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
+  interface LimitStep { from: string; limit_kw?: number }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
   interface Matches { accounts?: string[] | null; homes: string[] | null; transformers: string[] | null }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; site?: string; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
@@ -93,7 +96,7 @@ declare namespace API {
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond'; transformer: string; until?: string }
   interface OverloadRequest { duration_min?: number; limit?: number; limit_kw?: number; scope?: string[] | null; start?: string }
-  interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
+  interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Payment { amount: string; corrected?: string; currency: string; from: string; overrides: number; paid_kwh: number; rows: number; settled_kwh: number; statement: string; until: string }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
@@ -107,9 +110,11 @@ declare namespace API {
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
-  interface Protect { duration_min?: number; limit_kw?: number; name?: string; request_id: string; scope?: string[] | null; start?: string }
-  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; operator: string; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended' }
+  interface Protect { duration_min?: number; limit_kw?: number; name?: string; request_id: string; scope?: string[] | null; start?: string; steps?: LimitStep[] | null }
+  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; operator: string; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended'; steps?: LimitStep[] | null }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
+  interface Ratings { feeders?: FeederRating[] | null; substations?: SubstationRating[] | null }
+  interface RatingsResult { changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
   interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
@@ -140,6 +145,7 @@ declare namespace API {
   interface Step { from: number; watts: number }
   interface Story { absent?: string; home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }
+  interface SubstationRating { limit_kw?: number; name: string }
   interface Temperature { at: string; outdoor_c: number }
   interface Ticket { ticket: string }
   interface TimeStatus { by_word?: boolean; doubt?: string; known: boolean; trust: 'hosts' | 'synchronised'; unproven_s?: number }

@@ -35,6 +35,7 @@ var (
 		"green button": "Name,Ann\n\nMeter,TYPE,DATE,START TIME,END TIME,USAGE,UNITS\nm,Electric usage,2027-01-18,00:00,00:14,0.25,kWh\nm,Electric usage,2027-01-18,00:15,00:29,0.5,kWh\n",
 		"two channels": "ESIID,USAGE_DATE,USAGE_START_TIME,USAGE_END_TIME,USAGE_KWH,ESTIMATED_ACTUAL,CONSUMPTION_SURPLUSGENERATION\nm,01/18/2027,00:00,00:15,0.25,A,Consumption\nm,01/18/2027,00:00,00:15,0,A,Surplus Generation\nm,01/18/2027,00:15,00:30,0.5,E,Consumption\n",
 		"two columns":  "Meter Number;Start Time;kWh Delivered;kWh Received\nm;18.01.2027 00:00;0,25;0\nm;18.01.2027 00:15;0,5;0\n",
+		"title case":   "Meter,End Time,K Wh Delivered\nm,2027-01-18 00:15,0.25\nm,2027-01-18 00:30,0.5\n",
 		"other units":  "meter,interval_end,value,uom\nm,2027-01-18T05:15Z,250,Wh\nm,2027-01-18T05:15Z,241,V\nm,2027-01-18T05:15Z,3,kVARh\nm,2027-01-18T05:30Z,500,Wh\n",
 		"a register":   "meter_id,interval_end,Register (kWh)\nm,2027-01-18 00:00,48100.5\nm,2027-01-18 00:15,48100.75\nm,2027-01-18 00:30,48101.25\n",
 		"a day a row":  "Meter,Date,UOM" + quarterEnds + ",Total\nm,2027-01-18,kWh" + quarters + ",36\n",
@@ -94,4 +95,25 @@ func FuzzHouses(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkADayOf2000HouseMeters(b *testing.B) {
+	long, wide := new(strings.Builder), new(strings.Builder)
+	long.WriteString("meter_id,home_id,interval_end,kWh\n")
+	wide.WriteString("meter_id,home_id,date,unit" + quarterEnds + "\n")
+	for m := range 2000 {
+		fmt.Fprintf(wide, "m%d,h%[1]d,2027-01-18,kWh%s\n", m, quarters)
+		for n := 1; n <= 96; n++ {
+			fmt.Fprintf(long, "m%d,h%[1]d,2027-01-18 %02d:%02d,0.%03d\n", m, n/4, n%4*15, n*7)
+		}
+	}
+	for name, file := range map[string]string{"long": long.String(), "wide": wide.String()} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if _, err := readHouses(file); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
 }

@@ -35,6 +35,7 @@ type Reader struct {
 	faulty  int
 
 	rows                     grid.Rows
+	ratings                  schema.Ratings
 	banks                    map[string]*bank
 	lines                    map[string]map[string]int // by table and id, the first line that named it
 	spellings                map[[2]string]string      // by column and loosely spelt name, the first spelling

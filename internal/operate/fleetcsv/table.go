@@ -37,6 +37,8 @@ var tables = map[string]table{
 	schema.TableWeather:       weatherTable,
 	schema.TableHouseMeters:   houseTable,
 	schema.TableMeterMap:      meterMapTable,
+	schema.TableFeeders:       feederTable,
+	schema.TableSubstations:   substationTable,
 }
 
 // Columns lists a table's columns.
@@ -202,7 +204,7 @@ func fold(name string) string {
 
 var (
 	timeColumns = []string{"time", "interval_end", "interval_start"}
-	nameColumns = []string{"transformer_id", "home_id", "device_id", "feeder", "region", "weather_zone", "zone"}
+	nameColumns = []string{"transformer_id", "home_id", "device_id", "feeder", "substation", "region", "weather_zone", "zone"}
 	// describingHeaders are the usual names, folded, of columns that say how to read others.
 	describingHeaders = map[string][]string{
 		"unit":      {"unit", "units", "uom", "unitofmeasure", "unitofmeasurement", "eenheid", "einheit", "unité", "unite", "unidad", "unità", "enhet", "yksikkö"},

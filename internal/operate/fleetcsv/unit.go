@@ -86,6 +86,7 @@ var (
 		to   string
 	}{
 		{regexp.MustCompile(`(?i)(^|[^a-z])w/(o|out)?([ _]|$)`), "$1 "},
+		{regexp.MustCompile(`(?i)(^|[^a-z])([km])[ _-](wh?)([^a-z]|$)`), "$1$2$3$4"},
 		{regexp.MustCompile(`(?i)(?:(k)ilo|(m)ega)[ _-]?watts?`), " ${1}${2}w "},
 		{regexp.MustCompile(`(?i)(^|[^a-z])watts?`), "$1 watts "},
 		{regexp.MustCompile(`(?i)(?:([km])w|(?:^|[^a-z])w(?:atts)?)[ _.·*-]*h(?:ours?|rs?)?([^a-z]|$)`), " ${1}wh $2"},

@@ -65,6 +65,8 @@ func (d *dispatcher) Shelf(context.Context) (control.Shelf, error) {
 	return restarted.Shelf(d.instant()), err
 }
 
+func (*dispatcher) AwaitOrders(context.Context) error { return nil }
+
 func (d *dispatcher) AwaitEvent(_ context.Context, id protocol.EventID) (schema.Event, error) {
 	return d.state.Event(id, d.instant())
 }

@@ -50,11 +50,20 @@ func (s *server) searchEvents(ctx context.Context, r request) ([]event, error) {
 			found = append(found, e.view())
 		}
 	}
+	for _, l := range st.limits {
+		if (!onlyActive || l.isOpen()) && r.matches("programID", l.sent.ProgramID) && r.matches("targets", l.live.Scope...) {
+			found = append(found, l.view())
+		}
+	}
 	return page(r, found)
 }
 
 func (s *server) readEvent(ctx context.Context, r request) (event, error) {
-	found, err := s.event(ctx, r.PathValue("id"))
+	st, err := s.read(ctx)
+	if l, found := st.limit(r.PathValue("id")); found || err != nil {
+		return l.view(), err
+	}
+	found, err := st.event(r.PathValue("id"))
 	if err != nil {
 		return event{}, err
 	}
@@ -71,6 +80,9 @@ func (s *server) createEvent(ctx context.Context, r request) (event, error) {
 	digest := sha256.Sum256(body)
 	idPrefix := fmt.Sprintf("openadr-%x-", digest[:12])
 	return transact(ctx, s, func(st stored) (event, error) {
+		if sent.isLimit() {
+			return s.createLimit(ctx, r.by, st, sent)
+		}
 		for _, l := range st.events {
 			if l.isOpen(s.backend.Now()) && (strings.HasPrefix(l.called().Call.RequestID, idPrefix) || sameDocument(l.sent, sent)) {
 				return s.answerRepeat(ctx, l)
@@ -179,6 +191,9 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 		return event{}, err
 	}
 	return transact(ctx, s, func(st stored) (event, error) {
+		if l, found := st.limit(r.PathValue("id")); found {
+			return s.updateLimit(ctx, r.by, st, l, update)
+		}
 		l, err := st.event(r.PathValue("id"))
 		if err != nil {
 			return event{}, err
@@ -286,6 +301,9 @@ func (s *server) change(ctx context.Context, by string, st stored, l linked, cha
 
 func (s *server) deleteEvent(ctx context.Context, r request) (event, error) {
 	return transact(ctx, s, func(st stored) (event, error) {
+		if l, found := st.limit(r.PathValue("id")); found {
+			return s.deleteLimit(ctx, r.by, st, l)
+		}
 		l, err := st.event(r.PathValue("id"))
 		if err != nil {
 			return event{}, err

@@ -106,6 +106,11 @@ func (s *server) deleteProgram(ctx context.Context, r request) (program, error) 
 				return deleted, schema.Errorf(schema.Conflict, "event %s is in this program; delete its events first", e.id())
 			}
 		}
+		for _, l := range st.limits {
+			if l.sent.ProgramID == deleted.ID {
+				return deleted, schema.Errorf(schema.Conflict, "event %s is in this program; delete its events first", l.id())
+			}
+		}
 		key, note := programPrefix+deleted.ID, &control.Note{Detail: fmt.Sprintf("asked to delete the OpenADR program %q", deleted.Name)}
 		_, err = s.commit(ctx, st, &control.Command{By: r.by, Change: note}, control.DocumentWrite{Key: key, Needs: []string{key}, Beside: control.EventDocuments})
 		return deleted, err

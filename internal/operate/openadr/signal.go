@@ -23,6 +23,8 @@ const (
 	maxLevel          = 3
 	leastKW           = 0.001
 	maxLength         = 12 * time.Hour
+	// endless stands for the duration forever.
+	endless = 100 * 365 * 24 * time.Hour
 )
 
 // signal is what an event's intervals ask for: a value, and any that it changes to, over one span. A value of zero asks for nothing.
@@ -35,6 +37,9 @@ type signal struct {
 
 // signalOf reads an event, and widens or narrows nothing. A start that the standard spells as "now" becomes now.
 func signalOf(e eventRequest, now time.Time) (asked signal, err error) {
+	if e.isLimit() {
+		return asked, invalid("a cut cannot become a limit; delete the event and create another")
+	}
 	parts, err := partsOf(e, now)
 	if err != nil || len(parts) == 0 {
 		return asked, err
@@ -128,8 +133,8 @@ func appendParts(parts []signal, own period, payloads []valuesMap, next, now tim
 	payload, values := payloads[0].Type, payloads[0].Values
 	for _, raw := range values {
 		switch value, isNumber := raw.(float64); {
-		case payload != payloadSimple && payload != payloadRelative:
-			return nil, invalid("payload %.130s cannot be honoured; send %s or %s", payload, payloadSimple, payloadRelative)
+		case payload != payloadSimple && payload != payloadRelative && payload != payloadLimit:
+			return nil, invalid("payload %.130s cannot be honoured; send %s, %s or %s", payload, payloadSimple, payloadRelative, payloadLimit)
 		case !isNumber || value < 0:
 			return nil, invalid("its value must be a number, 0 or more")
 		case payload == payloadSimple && (value > maxLevel || value != math.Trunc(value)):
@@ -186,6 +191,9 @@ func check(e eventRequest, asked signal) error {
 var durationPattern = regexp.MustCompile(`^P(?:0+Y)?(?:0+M)?(?:0+W|(\d{1,3})D)?(?:T(?:(\d{1,4})H)?(?:(\d{1,6})M)?(?:(\d{1,8}(?:\.\d+)?)S)?)?$`)
 
 func parseDuration(text string) (time.Duration, error) {
+	if text == forever {
+		return endless, nil
+	}
 	parts := durationPattern.FindStringSubmatch(text)
 	if parts == nil || !strings.ContainsAny(text, "0123456789") {
 		return 0, invalid("duration %.40q must be a length such as PT3H, of %.0f hours at most", text, maxLength.Hours())

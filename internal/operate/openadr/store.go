@@ -28,6 +28,8 @@ type Store interface {
 	Commit(ctx context.Context, command *control.Command) (schema.Event, error)
 	// AwaitEvent returns an event once it is decided, and its shards have it as it stands.
 	AwaitEvent(ctx context.Context, id protocol.EventID) (schema.Event, error)
+	// AwaitOrders returns once every shard has the protection orders as they stand.
+	AwaitOrders(ctx context.Context) error
 }
 
 // stored is what one read gives. A request is judged by that alone.
@@ -36,6 +38,7 @@ type stored struct {
 	// programs and events are oldest first. The events are those that were called through OpenADR, and not refused or deleted.
 	programs []program
 	events   []linked
+	limits   []limit
 }
 
 func (s *server) read(ctx context.Context) (st stored, err error) {
@@ -67,7 +70,8 @@ func (s *server) read(ctx context.Context) (st stored, err error) {
 			st.events = append(st.events, l)
 		}
 	}
-	return st, nil
+	err = st.readLimits()
+	return st, err
 }
 
 // lineOf returns an event and those that continue it.

@@ -113,7 +113,7 @@ func checkReports(e eventRequest, scope schema.Scope, fleet schema.Fleet) error 
 
 func feedersIn(fleet schema.Fleet, scope schema.Scope) (names []string) {
 	for _, feeder := range fleet.Feeders {
-		if (schema.Fleet{Feeders: []schema.Feeder{feeder}}).HomesIn(scope) > 0 {
+		if feeder.Homes > 0 && fleet.Selects(scope, feeder) {
 			names = append(names, feeder.Name)
 		}
 	}

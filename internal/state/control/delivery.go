@@ -63,6 +63,7 @@ func (b *builder) add(key mark) {
 	case SettingsKey:
 		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained, Seasons: s.books.seasons(), PastOverrides: s.pastOverrides}
 		u.Settings.Protections = s.protectionsOwed()
+		u.Settings.Budgets = s.budgetsOwed(b.to)
 	case OrderKey:
 		if e := s.event(key.event); e != nil {
 			u.Verdicts = append(u.Verdicts, e.verdict())

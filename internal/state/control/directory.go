@@ -22,6 +22,9 @@ type Directory struct {
 	alike           alike `wire:"-"`
 
 	tenancies table[tenancies, *tenancies] `wire:"1060,since5"`
+	// These have a row only for what has a rating, or is in a substation.
+	feeders     table[rating, *rating] `wire:"1240,since5"`
+	substations table[rating, *rating] `wire:"1241,since5"`
 }
 
 type transformerRow struct {
@@ -202,7 +205,9 @@ func (d *Directory) Summary() schema.Fleet {
 		fleet.Homes += int(t.homes)
 	}
 	for _, name := range slices.Sorted(maps.Keys(feeders)) {
-		fleet.Feeders = append(fleet.Feeders, feeders[name])
+		f := feeders[name]
+		f.Substation = d.substationOf(name)
+		fleet.Feeders = append(fleet.Feeders, f)
 	}
 	return fleet
 }

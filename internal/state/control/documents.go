@@ -21,7 +21,15 @@ const (
 	maxDocumentBytes = 64 << 10
 	// EventDocuments, followed by the request id of a call, is the key of a document that lasts only as long as that event.
 	EventDocuments = "openadr/events/"
+	// LimitDocuments, followed by the LimitName of a protection order, is the key of one that lasts as long as any such order.
+	LimitDocuments = EventDocuments + "limit/"
 )
+
+// LimitName returns what the request ids of an order and its replacements have in common.
+func LimitName(requestID string) string {
+	name, _, _ := strings.Cut(requestID, "/")
+	return name
+}
 
 // ReadAgain is the code of a refusal because documents have changed since they were read. It is not for operators to see.
 const ReadAgain schema.Code = "read_again"
@@ -104,6 +112,9 @@ func (s *State) dropStrayDocuments() {
 			kept[e.call.RequestID] = true
 		}
 	}
+	for i := range s.protections {
+		kept[LimitDocuments[len(EventDocuments):]+LimitName(s.protections[i].requestID)] = true
+	}
 	for i := len(s.documents.rows) - 1; i >= 0; i-- {
 		if id, ofEvent := strings.CutPrefix(s.documents.rows[i].name, EventDocuments); ofEvent && !kept[id] {
 			s.documents.remove(s.documents.rows[i].name)
@@ -117,6 +128,8 @@ type Shelf struct {
 	Documents map[string]Document
 	// Events are oldest first.
 	Events []ScopedEvent
+	// Protections are newest first.
+	Protections []schema.Protection
 }
 
 // Document is a stored value, which must not be modified. Modified is zero if it is not known.
@@ -145,7 +158,7 @@ func (s *State) Shelf(now protocol.Instant) Shelf {
 		}
 		shelf.Documents[d.name] = view
 	}
-	shelf.Events = s.ScopedEvents(now)
+	shelf.Events, shelf.Protections = s.ScopedEvents(now), s.Protections(now)
 	return shelf
 }
 

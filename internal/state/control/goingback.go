@@ -60,6 +60,7 @@ func (s *State) Overrule(id grid.Shard, held *shard.State, torn bool) *shard.Ove
 // Resend gives the shards everything again, since they may lack what they are thought to have.
 func (s *State) Resend(now protocol.Instant) {
 	s.settingsChanged()
+	s.doubtBudgets()
 	s.desired.repeatReleases(now)
 	for _, e := range s.events {
 		if e.lastEnd()+shard.RollKept >= now.Minute() {

@@ -15,8 +15,6 @@ import (
 const (
 	// Every shard is sent every order that is not over, so both they and their names are bounded.
 	maxProtections, maxProtectedNames = 256, 20_000
-	// maxSharers is more feeders than a substation has.
-	maxSharers = 64
 	// protectionsKept bounds the list of orders. The record keeps who gave and ended the older ones.
 	protectionsKept = 1024
 	// maxProtectionNotice is how far ahead an order may start.
@@ -48,9 +46,11 @@ type Protect struct {
 	// Start is zero for at once, and Minutes for a standing order.
 	Start   protocol.Instant `wire:"3"`
 	Minutes int              `wire:"4"`
-	// Limit and Shares are as in the order. One feeder needs no Shares.
-	Limit  protocol.Watts     `wire:"1050,since5"`
-	Shares []protection.Share `wire:"1051,since5"`
+	// Limit and Later are as in the order.
+	Limit protocol.Watts   `wire:"1050,since5"`
+	Later protection.Steps `wire:"1240,since5"`
+	// Replaces, unless zero, is an order that is ended if this one is given. Nobody else must have ended it.
+	Replaces protection.ID `wire:"1241,since5"`
 }
 
 // ProtectCommand returns the command for an operator's order. The host sets its time.
@@ -62,7 +62,14 @@ func ProtectCommand(by string, order schema.Protect) *Command {
 func ProtectOf(order schema.Protect) *Protect {
 	p := &Protect{Name: order.Name, Scope: order.Scope, Minutes: order.DurationMin}
 	if order.LimitKW != 0 {
-		p.Limit = max(1, protocol.WattsOf(min(order.LimitKW, schema.MaxFeederKW)))
+		p.Limit = limitOf(order.LimitKW)
+	}
+	for _, given := range order.Steps {
+		step := protection.Step{From: protocol.InstantOf(schema.NextMinute(given.From)).Minute(), Watts: protocol.Free}
+		if given.LimitKW > 0 {
+			step.Watts = limitOf(given.LimitKW)
+		}
+		p.Later = append(p.Later, step)
 	}
 	if !order.Start.IsZero() {
 		p.Start = protocol.InstantOf(schema.NextMinute(order.Start))
@@ -74,10 +81,7 @@ func ProtectOf(order schema.Protect) *Protect {
 func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Order, Reach, error) {
 	scope, reach, err := s.Directory.Select(p.Scope)
 	start := cmp.Or(p.Start, now)
-	order := protection.Order{Scope: scope, From: max(start, now).Minute(), Until: protection.Standing, Limit: p.Limit, Shares: p.Shares}
-	if p.Limit != 0 && len(scope.Feeders) == 1 {
-		order.Shares = []protection.Share{{Feeder: scope.Feeders[0], Watts: p.Limit}}
-	}
+	order := protection.Order{Scope: scope, From: max(start, now).Minute(), Until: protection.Standing, Limit: p.Limit, Later: p.Later}
 	if p.Minutes > 0 {
 		order.Until = start.Minute() + protocol.Minute(p.Minutes)
 	}
@@ -89,8 +93,10 @@ func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Orde
 		err = schema.Errorf(schema.Invalid, "the start is over %d days ahead; give the order nearer the time", maxProtectionNotice/protocol.Horizon)
 	case start < (now.Minute()-protocol.Horizon).Start() || order.Until <= order.From:
 		err = schema.Errorf(schema.Invalid, "that time has passed; choose a later start, or give none to start now")
-	case p.Limit != 0 && (len(p.Scope) == 0 || len(scope.Feeders) > maxSharers || len(scope.Transformers) > 0):
-		err = schema.Errorf(schema.Invalid, "a limit in kW is for up to %d whole feeders; name them or their region in the scope, and no transformer", maxSharers)
+	case p.Limit != 0 && len(scope.Transformers) > 0:
+		err = schema.Errorf(schema.Invalid, "a limit in kW is for whole feeders; name them, their substation or their region in the scope, and no transformer")
+	case len(p.Later) > 0 && (p.Limit == 0 || !rising(p.Later, start.Minute(), order.Until)):
+		err = schema.Errorf(schema.Invalid, "steps go with limit_kw, in order of time, a minute or more apart, and between the order's start and its end")
 	case reach.Homes == 0:
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
 	}
@@ -102,17 +108,26 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	if order.Limit != 0 && !sharesFit(&order) {
-		return Outcome{}, schema.Errorf(schema.Conflict, "the feeders in scope changed while the limit was being divided among them; give the order again")
+	var replaced *protectionRow
+	if p.Replaces != 0 {
+		if replaced, err = s.findProtection(p.Replaces); err != nil || replaced.endedBy != "" {
+			return Outcome{}, schema.Errorf(schema.Conflict, "order %d has been ended, so nothing takes its place", p.Replaces)
+		}
+	}
+	if order.Limit != 0 && s.sharesBeside(p.Replaces)+len(s.BudgetOf(&order).Shares) > maxShares {
+		return Outcome{}, schema.Errorf(schema.Conflict, "the limits of open orders can cover %d feeders in all; end some first", maxShares)
 	}
 	open, names := 1, len(order.Scope.Transformers)
 	for i := range s.protections {
-		if other := &s.protections[i].order; other.Until > c.At.Minute() {
+		if other := &s.protections[i].order; other.Until > c.At.Minute() && other.ID != p.Replaces {
 			open, names = open+1, names+len(other.Scope.Transformers)
 		}
 	}
 	if open > maxProtections || names > maxProtectedNames {
 		return Outcome{}, schema.Errorf(schema.Conflict, "at most %d orders, naming %d transformers in all, can be open at once; end some, or protect whole feeders, which holds homes only where it is needed", maxProtections, maxProtectedNames)
+	}
+	if replaced != nil {
+		_, _ = (&EndProtection{ID: p.Replaces}).apply(s, c) // it has been found
 	}
 	s.retireProtections(c.At.Minute())
 	s.lastProtection++
@@ -120,6 +135,7 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	row := protectionRow{order: order, named: distinct(p.Scope), name: p.Name, requestID: c.RequestID, by: c.By, at: c.At}
 	s.protections = append(s.protections, row)
 	s.settingsChanged()
+	s.rebudget(c.At.Minute())
 	lasts := "until it is ended"
 	if order.Until != protection.Standing {
 		lasts = fmt.Sprint("until ", readable(order.Until))
@@ -127,20 +143,22 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	if order.Limit > 0 {
 		lasts += fmt.Sprintf(", and holds it under %g kW", order.Limit.KW())
 	}
+	if len(order.Later) > 0 {
+		lasts += fmt.Sprintf(" at first, with %s to that", schema.Count(len(order.Later), "change"))
+	}
 	s.note(c, action{verb: schema.VerbProtect, protection: order.ID, detail: fmt.Sprintf("order %d protects %s from %v %s", order.ID, row.scopeInWords(), readable(order.From), lasts)})
 	return Outcome{Protection: order.ID}, nil
 }
 
-// sharesFit reports whether each of an order's feeders has a share, and those stay within its limit.
-func sharesFit(order *protection.Order) bool {
-	left := int64(order.Limit)
-	for _, feeder := range order.Scope.Feeders {
-		share := order.LimitOn(feeder)
-		if left -= int64(share); share <= 0 {
+// rising reports whether some steps come one after another, between two minutes.
+func rising(steps protection.Steps, after, before protocol.Minute) bool {
+	for _, step := range steps {
+		if step.From <= after {
 			return false
 		}
+		after = step.From
 	}
-	return left >= 0 && len(order.Shares) == len(order.Scope.Feeders)
+	return after < before
 }
 
 // retireProtections marks the orders that are over, and drops the oldest of those to leave room for one more.
@@ -180,6 +198,7 @@ func (e *EndProtection) apply(s *State, c *Command) (Outcome, error) {
 	row.given = row.order.Until
 	row.order.Until, row.endedBy, row.over = c.At.Minute(), c.By, true
 	s.settingsChanged()
+	s.rebudget(c.At.Minute())
 	s.note(c, action{verb: schema.VerbUnprotect, protection: e.ID, detail: fmt.Sprintf("ended order %d, which protected %s", e.ID, row.scopeInWords())})
 	return Outcome{}, nil
 }
@@ -222,7 +241,7 @@ func (s *State) Protection(id protection.ID, now protocol.Instant) (schema.Prote
 	if err != nil {
 		return schema.Protection{}, err
 	}
-	return row.view(now.Minute()), nil
+	return s.withShares(row.view(now.Minute()), now.Minute()), nil
 }
 
 // ProtectionAsGiven returns an order as it was when it was given, which is the answer to every repeat of that request.
@@ -240,7 +259,7 @@ func (s *State) ProtectionAsGiven(id protection.ID) (schema.Protection, error) {
 func (s *State) Protections(now protocol.Instant) []schema.Protection {
 	orders := make([]schema.Protection, 0, len(s.protections))
 	for i := range slices.Backward(s.protections) {
-		orders = append(orders, s.protections[i].view(now.Minute()))
+		orders = append(orders, s.withShares(s.protections[i].view(now.Minute()), now.Minute()))
 	}
 	return orders
 }
@@ -250,8 +269,8 @@ func (r *protectionRow) view(now protocol.Minute) schema.Protection {
 		ID: int(r.order.ID), RequestID: r.requestID, Name: r.name, Scope: r.named, Operator: r.by, GivenAt: r.at.Time(),
 		Start: r.order.From.Start().Time(), End: r.order.Until.Start().Time(), EndedBy: r.endedBy, State: schema.ProtectionInForce, LimitKW: r.order.Limit.KW(),
 	}
-	for _, share := range r.order.Shares {
-		view.Shares = append(view.Shares, schema.FeederShare{Feeder: share.Feeder, LimitKW: share.Watts.KW()})
+	for _, step := range r.order.Later {
+		view.Steps = append(view.Steps, schema.LimitStep{From: step.From.Start().Time(), LimitKW: max(step.Watts, 0).KW()})
 	}
 	switch {
 	case r.order.Until <= now || r.endedBy != "":

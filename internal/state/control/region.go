@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -124,6 +125,13 @@ func (d *Directory) feedersIn(scope schema.Scope) (map[string]bool, error) {
 		t := &d.transformers.rows[i]
 		if byFeeder, byRegion := match(t.Feeder), match(t.Region); byFeeder || byRegion {
 			feeders[t.Feeder] = true
+		}
+	}
+	// A name means a substation only if no feeder or region has it, so that adding one widens no scope.
+	taken := maps.Clone(matched)
+	for _, f := range d.feeders.rows {
+		if wider, listed := taken[f.substation]; listed && !wider && match(f.substation) {
+			feeders[f.name], matched[f.name] = true, true
 		}
 	}
 	for _, name := range scope {

@@ -16,6 +16,11 @@ func (d *Directory) Select(names schema.Scope) (scope protection.Scope, reach Re
 	for i := range d.transformers.rows {
 		regions[d.transformers.rows[i].Region], feeders[d.transformers.rows[i].Feeder] = true, true
 	}
+	for _, f := range d.feeders.rows {
+		if f.substation != "" && d.transformers.get(f.substation) == nil {
+			feeders[f.substation] = true
+		}
+	}
 	var wide schema.Scope
 	for _, name := range slices.Sorted(slices.Values(distinct(names))) {
 		switch {

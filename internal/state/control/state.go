@@ -21,6 +21,7 @@ package control
 
 import (
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -59,6 +60,8 @@ type State struct {
 	// protections is in rising order of id.
 	protections    []protectionRow `wire:"980,since5"`
 	lastProtection protection.ID   `wire:"981,since5"`
+	// budgets is never changed in place.
+	budgets []budget.Budget `wire:"1240,since5"`
 
 	pastOverrides shard.PastOverrides `wire:"910,since5"`
 

@@ -16,6 +16,7 @@ func WireMessages() []wire.Message {
 		new(BackedUp),
 		new(Batch),
 		new(Briefing),
+		new(BudgetMoves),
 		new(Call),
 		new(CallSeries),
 		new(Close),
@@ -45,6 +46,7 @@ func WireMessages() []wire.Message {
 		new(Limits),
 		new(Listing),
 		new(MoveHome),
+		new(MoveShares),
 		new(Note),
 		new(Notice),
 		new(OnlyDocument),
@@ -58,6 +60,7 @@ func WireMessages() []wire.Message {
 		new(PutOperator),
 		new(Raise),
 		new(RaiseLevel),
+		new(Rate),
 		new(Reassess),
 		new(Redate),
 		new(Reenrol),
@@ -130,6 +133,8 @@ func WireMessages() []wire.Message {
 		new(notices),
 		new(password),
 		new(protectionRow),
+		new(rating),
+		new(ratingRow),
 		new(refusal),
 		new(request),
 		new(revision),
@@ -459,6 +464,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Rate:
+		w.Needs(5, "Rate", func() {
+			at := w.Begin(1240)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *MoveShares:
+		w.Needs(5, "MoveShares", func() {
+			at := w.Begin(1241)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -733,6 +750,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(SawPasswords)
 			*v = m
 			r.Member(m)
+		case 1240:
+			m := new(Rate)
+			*v = m
+			r.Member(m)
+		case 1241:
+			m := new(MoveShares)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -996,6 +1021,48 @@ func (m *Briefing) ClearWire() {
 	wire.Zero(&m.Stale)
 	wire.Zero(&m.round)
 	wire.Zero(&m.lastType)
+}
+
+// WriteWire is for package wire.
+func (m *BudgetMoves) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Key.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.Moves) > 0 {
+		for i := range m.Moves {
+			at := w.Begin(2)
+			m.Moves[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *BudgetMoves) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Key.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Moves)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *BudgetMoves) ClearWire() {
+	m.Key.ClearWire()
+	wire.Zero(&m.Moves)
 }
 
 // WriteWire is for package wire.
@@ -1568,6 +1635,26 @@ func (m *Directory) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(5) {
+		if len(m.feeders.rows) > 0 {
+			for i := range m.feeders.rows {
+				at := w.Begin(1240)
+				m.feeders.rows[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(5) {
+		if len(m.substations.rows) > 0 {
+			for i := range m.substations.rows {
+				at := w.Begin(1241)
+				m.substations.rows[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1598,6 +1685,16 @@ func (m *Directory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1240:
+			next := wire.Next(r, &m.feeders.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 1241:
+			next := wire.Next(r, &m.substations.rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1612,6 +1709,8 @@ func (m *Directory) ClearWire() {
 	wire.Zero(&m.devices)
 	wire.Zero(&m.enrolledDevices)
 	wire.Zero(&m.tenancies)
+	wire.Zero(&m.feeders)
+	wire.Zero(&m.substations)
 }
 
 // FinishWire is for package wire.
@@ -1627,6 +1726,12 @@ func (m *Directory) FinishWire(r *wire.Reader) {
 	}
 	if !r.Failed() {
 		m.tenancies.afterDecode()
+	}
+	if !r.Failed() {
+		m.feeders.afterDecode()
+	}
+	if !r.Failed() {
+		m.substations.afterDecode()
 	}
 	if !r.Failed() {
 		m.afterDecode()
@@ -2364,6 +2469,38 @@ func (m *MoveHome) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *MoveShares) WriteWire(w *wire.Writer) {
+	if len(m.Budgets) > 0 {
+		for i := range m.Budgets {
+			at := w.Begin(1)
+			m.Budgets[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *MoveShares) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Budgets)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *MoveShares) ClearWire() {
+	wire.Zero(&m.Budgets)
+}
+
+// WriteWire is for package wire.
 func (m *Note) WriteWire(w *wire.Writer) {
 	if m.Detail != "" {
 		w.String(1, string(m.Detail))
@@ -2749,13 +2886,18 @@ func (m *Protect) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
-		if len(m.Shares) > 0 {
-			for i := range m.Shares {
-				at := w.Begin(1051)
-				m.Shares[i].WriteWire(w)
+		if len(m.Later) > 0 {
+			for i := range m.Later {
+				at := w.Begin(1240)
+				m.Later[i].WriteWire(w)
 				w.End(at)
 				w.Break()
 			}
+		}
+	}
+	if w.Has(5) {
+		if m.Replaces != 0 {
+			w.Int(1241, int64(m.Replaces))
 		}
 	}
 }
@@ -2775,11 +2917,13 @@ func (m *Protect) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Minutes)
 		case 1050:
 			wire.ReadInt(r, &m.Limit)
-		case 1051:
-			next := wire.Next(r, &m.Shares)
+		case 1240:
+			next := wire.Next(r, &m.Later)
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1241:
+			wire.ReadInt(r, &m.Replaces)
 		default:
 			r.Skip()
 		}
@@ -2793,7 +2937,8 @@ func (m *Protect) ClearWire() {
 	wire.Zero(&m.Start)
 	wire.Zero(&m.Minutes)
 	wire.Zero(&m.Limit)
-	wire.Zero(&m.Shares)
+	wire.Zero(&m.Later)
+	wire.Zero(&m.Replaces)
 }
 
 // WriteWire is for package wire.
@@ -2900,6 +3045,52 @@ func (m *RaiseLevel) ReadWire(r *wire.Reader) {
 
 // ClearWire is for package wire.
 func (m *RaiseLevel) ClearWire() {
+}
+
+// WriteWire is for package wire.
+func (m *Rate) WriteWire(w *wire.Writer) {
+	if len(m.substations) > 0 {
+		for i := range m.substations {
+			at := w.Begin(1)
+			m.substations[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.feeders) > 0 {
+		for i := range m.feeders {
+			at := w.Begin(2)
+			m.feeders[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rate) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.substations)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.feeders)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rate) ClearWire() {
+	wire.Zero(&m.substations)
+	wire.Zero(&m.feeders)
 }
 
 // WriteWire is for package wire.
@@ -4077,6 +4268,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Leave(1064, at)
 		}
 	}
+	if w.Has(5) {
+		if len(m.budgets) > 0 {
+			for i := range m.budgets {
+				at := w.Begin(1240)
+				m.budgets[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4268,6 +4469,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.keys.ReadWire(r)
 			r.Leave(end)
+		case 1240:
+			next := wire.Next(r, &m.budgets)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4321,6 +4527,7 @@ func (m *State) ClearWire() {
 	m.signOn.ClearWire()
 	m.backups.ClearWire()
 	m.keys.ClearWire()
+	wire.Zero(&m.budgets)
 }
 
 // FinishWire is for package wire.
@@ -6716,6 +6923,82 @@ func (m *protectionRow) ClearWire() {
 	wire.Zero(&m.endedBy)
 	wire.Zero(&m.over)
 	wire.Zero(&m.given)
+}
+
+// WriteWire is for package wire.
+func (m *rating) WriteWire(w *wire.Writer) {
+	if m.name != "" {
+		w.String(1, string(m.name))
+	}
+	if m.substation != "" {
+		w.String(2, string(m.substation))
+	}
+	if m.limit != 0 {
+		w.Int(3, int64(m.limit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *rating) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.name)
+		case 2:
+			wire.ReadString(r, &m.substation)
+		case 3:
+			wire.ReadInt(r, &m.limit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *rating) ClearWire() {
+	wire.Zero(&m.name)
+	wire.Zero(&m.substation)
+	wire.Zero(&m.limit)
+}
+
+// WriteWire is for package wire.
+func (m *ratingRow) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.rating.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.givesSubstation {
+		w.Bool(2, bool(m.givesSubstation))
+	}
+	if m.givesLimit {
+		w.Bool(3, bool(m.givesLimit))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *ratingRow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.rating.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadBool(r, &m.givesSubstation)
+		case 3:
+			wire.ReadBool(r, &m.givesLimit)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *ratingRow) ClearWire() {
+	m.rating.ClearWire()
+	wire.Zero(&m.givesSubstation)
+	wire.Zero(&m.givesLimit)
 }
 
 // WriteWire is for package wire.

@@ -13,6 +13,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/model/season"
@@ -43,6 +44,8 @@ type State struct {
 	Frozen bool `wire:"3"`
 	// Protections are the orders to keep transformers under their limits. The array is never changed in place.
 	Protections []protection.Order `wire:"980,since5"`
+	// Budgets has its sections' shares of the limits on whole loads. It is never changed in place.
+	Budgets []budget.Budget `wire:"1240,since5"`
 	// Clock is the time of the last command.
 	Clock protocol.Instant `wire:"4"`
 	// SettingsVersion is that of the freeze, the retention and the past overrides.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/model/season"
@@ -48,6 +49,8 @@ type Settings struct {
 	PastOverrides PastOverrides `wire:"910,since5"`
 	// Protections has every order that may still be in force.
 	Protections []protection.Order `wire:"980,since5"`
+	// Budgets has this shard's own shares.
+	Budgets []budget.Budget `wire:"1240,since5"`
 }
 
 // HomeUpdate is a home as its holder should have it.
@@ -111,7 +114,7 @@ func (u *Update) apply(a *applier) error {
 		a.SettingsVersion, a.PastOverrides = u.Version, u.Settings.PastOverrides
 		a.Seasons = u.Settings.Seasons
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
-		a.Protections = u.Settings.Protections
+		a.Protections, a.Budgets = u.Settings.Protections, u.Settings.Budgets
 	}
 	for _, zone := range u.Weather {
 		a.putWeather(zone, u.Version)

@@ -3562,6 +3562,16 @@ func (m *Settings) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(5) {
+		if len(m.Budgets) > 0 {
+			for i := range m.Budgets {
+				at := w.Begin(1240)
+				m.Budgets[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3590,6 +3600,11 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1240:
+			next := wire.Next(r, &m.Budgets)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3603,6 +3618,7 @@ func (m *Settings) ClearWire() {
 	m.PastOverrides.ClearWire()
 	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
+	wire.Zero(&m.Budgets)
 }
 
 // WriteWire is for package wire.
@@ -3840,6 +3856,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Uint(1061, uint64(m.OverridesApart))
 		}
 	}
+	if w.Has(5) {
+		if len(m.Budgets) > 0 {
+			for i := range m.Budgets {
+				at := w.Begin(1240)
+				m.Budgets[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3969,6 +3995,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1061:
 			wire.ReadUint(r, &m.OverridesApart)
+		case 1240:
+			next := wire.Next(r, &m.Budgets)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4005,6 +4036,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
 	wire.Zero(&m.OverridesApart)
+	wire.Zero(&m.Budgets)
 }
 
 // FinishWire is for package wire.

@@ -17,6 +17,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
@@ -45,6 +46,7 @@ var ByFolder = map[string][]wire.Message{
 	"internal/decide/owner":            owner.WireMessages(),
 	"internal/decide/settle":           settle.WireMessages(),
 	"internal/edge/relay":              relay.WireMessages(),
+	"internal/model/budget":            budget.WireMessages(),
 	"internal/model/commitment":        commitment.WireMessages(),
 	"internal/model/grid":              grid.WireMessages(),
 	"internal/model/protection":        protection.WireMessages(),

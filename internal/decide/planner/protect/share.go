@@ -30,24 +30,33 @@ func NewPool(series func() []float32) *Pool {
 func (p *Pool) Add(s *Street) {
 	for k := range s.Steps {
 		p.Usual[k] += s.Baseline[k]
-		p.flexible[k] += s.flexible(k)
+		p.flexible[k] += s.Flexible(k)
 		p.other[k] += s.Error[k] * s.Error[k]
 		p.free[k] += s.usual(k).variance
 		p.inTurns[k] += s.MeanTurn() * s.MeanTurn() / 4
 	}
 }
 
+// spread returns one standard deviation of the feeder's load in step k, given the variance of its devices.
+func (p *Pool) spread(k int, devices float32) float32 {
+	common := CommonError * p.Usual[k]
+	return measure.Sqrt(devices + p.other[k] + common*common)
+}
+
+// Margins returns how far under its limit the feeder is planned in step k: usually, and when its homes need the room.
+func (p *Pool) Margins(k int) (usual, narrow float32) {
+	spread := p.spread(k, min(p.inTurns[k], p.free[k]))
+	return risk.Quantile * spread, risk.Likely / 2 * spread
+}
+
 // Give gives a street its share of a limit in step k. What the feeder has too much or too little is divided by what each street's homes could give.
 func (p *Pool) Give(s *Street, k int, limit float32) {
-	if s.flexible(k) == 0 || p.flexible[k] == 0 {
+	if s.Flexible(k) == 0 || p.flexible[k] == 0 {
 		return
 	}
-	common := CommonError * p.Usual[k]
-	room := func(sigmas, devices float32) float32 {
-		return limit - p.Usual[k] - sigmas*measure.Sqrt(devices+p.other[k]+common*common)
-	}
+	room := func(sigmas, devices float32) float32 { return limit - p.Usual[k] - sigmas*p.spread(k, devices) }
 	share := func(sigmas float32) float32 {
-		return s.Baseline[k] + max(room(sigmas, min(p.inTurns[k], p.free[k]))/p.flexible[k], -1)*s.flexible(k)
+		return s.Baseline[k] + max(room(sigmas, min(p.inTurns[k], p.free[k]))/p.flexible[k], -1)*s.Flexible(k)
 	}
 	if s.shares == nil {
 		s.shares = make([]shares, len(s.Steps))
@@ -64,8 +73,8 @@ type shares struct {
 	usual, narrow float32
 }
 
-// flexible returns the load that turns could take off the street in step k.
-func (s *Street) flexible(k int) (load float32) {
+// Flexible returns the load that turns could take off the street in step k.
+func (s *Street) Flexible(k int) (load float32) {
 	for i := range s.Units {
 		if u := &s.Units[i]; u.Supply == nil && u.Unfit == resource.Fit && !u.Stopped && u.Reluctance < 1 && !u.Overriding && !u.Excluded {
 			load += u.Drain[k]

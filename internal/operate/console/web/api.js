@@ -144,6 +144,12 @@ export const overloads = request => planned('/overloads', request);
 export const pickup = request => planned('/pickups', request);
 /** @type {(query: URLSearchParams) => Promise<API.WearReport>} */
 export const wear = query => call('GET', `/wear?${query}`);
+/** @type {() => Promise<API.Ratings>} */
+export const ratings = () => call('GET', '/ratings');
+/** @type {(ratings: API.Ratings) => Promise<API.RatingsResult>} */
+export const tryRatings = ratings => call('POST', '/ratings?dry_run=true', ratings);
+/** @type {(ratings: API.Ratings, conditions: Conditions) => Promise<API.RatingsResult>} */
+export const rate = (ratings, conditions) => change('POST', '/ratings?confirm=true', conditions, ratings);
 /** @type {() => Promise<API.Protection[]>} */
 export const protections = () => call('GET', '/protections');
 /** @type {(order: API.Protect) => Promise<API.Protection>} */

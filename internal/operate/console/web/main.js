@@ -13,6 +13,7 @@ import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
 import { pickup } from './screens/pickup.js';
 import { protection, wear } from './screens/protection.js';
+import { ratings } from './screens/ratings.js';
 import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
 import { account, residents } from './screens/residents.js';
@@ -35,6 +36,7 @@ const routes = [
   [/^\/protection$/, protection],
   [/^\/protection\/pickup$/, pickup],
   [/^\/protection\/wear$/, wear],
+  [/^\/protection\/ratings$/, ratings],
   [/^\/record$/, record],
   [/^\/week$/, week, 'live'],
   [/^\/capacity$/, capacity, 'live'],

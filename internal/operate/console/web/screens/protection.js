@@ -5,6 +5,7 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, kw, length, moment, number, parseLocal, startOfDay, words } from '../format.js';
 import { badge, control, exportButtons, facts, field, heading, inZone, link, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { limitsPanel } from './ratings.js';
 import { incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
@@ -19,6 +20,7 @@ export async function protection(query) {
   const list = overloads.list ?? [];
   return [
     heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
+      link('/protection/ratings', 'Ratings'),
       link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(typed))),
     panel('Orders', '', orderTable(orders)),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
@@ -28,6 +30,7 @@ export async function protection(query) {
       tile('Protection would save', number(overloads.saved), 'of those'),
       tile('Minutes over, in all', number(overloads.over_min), `${number(overloads.protected_over_min)} with protection`),
       tile('Homes that would take turns', number(overloads.held_homes), `of ${number(overloads.homes)}`)),
+    limitsPanel(overloads),
     panel(list.length < most ? 'The next 24 hours' : `The worst ${most} in the next 24 hours`, 'with no protection', overloadTable(list)),
   ];
 }
@@ -108,7 +111,7 @@ function protect(scope) {
             Scope: `${scopeName(order.scope)}: ${count(overloads.transformers, 'transformer')}`,
             Lasts: order.duration_min ? length(order.duration_min) : 'Until it is ended',
             'In the next 24 hours': `${number(overloads.likely)} would likely pass a limit, and this would save ${number(overloads.saved)}`,
-            ...Object.fromEntries((overloads.feeders ?? []).map(f => [`Feeder ${f.feeder}, under ${kw(f.limit_kw)}`,
+            ...Object.fromEntries((overloads.limits ?? []).filter(l => l.kind === 'proposed').map(f => [`The whole load, under ${kw(f.limit_kw)}`,
               `${kw(f.peak_kw)} and ${count(f.over_min, 'minute')} over; with this order, ${kw(f.protected_peak_kw)} and ${number(f.protected_over_min)}`])),
             'Taking turns': `${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
           }),

@@ -1,0 +1,71 @@
+package openadr
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
+)
+
+// limitEvent starts an hour from now, and divides its duration among its values.
+func (d *dispatcher) limitEvent(duration, values string, more ...string) string {
+	return d.part(append(more,
+		fmt.Sprintf(`"intervalPeriod": {"start": %q, "duration": %q}`, d.now.Add(time.Hour).Format(time.RFC3339), duration),
+		`"payloadDescriptors": [{"objectType": "EVENT_PAYLOAD_DESCRIPTOR", "payloadType": "IMPORT_CAPACITY_LIMIT", "units": "KW"}]`,
+		`"intervals": [{"id": 0, "payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [`+values+`]}]}]`)...)
+}
+
+// expectLimits takes the open orders' limits, as kW at minutes from now.
+func (d *dispatcher) expectLimits(want string) {
+	d.t.Helper()
+	var got string
+	for _, order := range d.state.Protections(d.instant()) {
+		if order.State == schema.ProtectionEnded {
+			continue
+		}
+		for _, step := range append(append([]schema.LimitStep{{From: order.Start, LimitKW: order.LimitKW}}, order.Steps...), schema.LimitStep{From: order.End}) {
+			if !step.From.IsZero() {
+				got += fmt.Sprintf("%g@%g ", step.LimitKW, step.From.Sub(d.now).Minutes())
+			}
+		}
+	}
+	if strings.TrimSpace(got) != want {
+		d.t.Errorf("the limits are %q, want %q", got, want)
+	}
+}
+
+func TestACapacityLimitIsAProtectionOrder(t *testing.T) {
+	d := newDispatcher(t)
+	body := d.limitEvent("PT3H", "900, 900, 800")
+	path := "/events/" + d.expect(http.StatusCreated, "POST /events", body).ID
+	if again := d.expect(http.StatusCreated, "POST /events", body); "/events/"+again.ID != path || d.count("/events?active=true") != 1 {
+		t.Errorf("a retry made %s beside %s", again.ID, path)
+	}
+	d.expectLimits("900@60 800@180 0@240")
+
+	d.expect(http.StatusOK, "PUT "+path, d.limitEvent("PT2H", "700, 600", `"duration": "PT3H"`))
+	d.expectLimits("700@60 600@120 700@180 0@240")
+	for _, wrong := range []string{d.limitEvent("PT1H", "0"), strings.Replace(body, `"KW"`, `"KVA"`, 1), d.limitEvent("PT2H", "1, 2", `"duration": "P9999Y"`),
+		d.limitEvent("PT1H", "5", `"targets": ["nowhere"]`), strings.Replace(body, `"type": "IMPORT_CAPACITY_LIMIT", "values": [900, 900, 800]`, `"type": "SIMPLE", "values": [1]`, 1)} {
+		d.expect(http.StatusBadRequest, "PUT "+path, wrong)
+	}
+	standing := d.limitEvent("P9999Y", "500")
+	d.expect(http.StatusOK, "PUT "+path, standing)
+	d.expectLimits("500@60")
+
+	d.do(&control.EndProtection{ID: 3})
+	d.expect(http.StatusOK, "PUT "+path, standing)
+	d.expect(http.StatusConflict, "PUT "+path, body)
+	if d.expectLimits(""); d.count("/events?active=true") != 0 || d.count("/events") != 1 {
+		t.Error("a limit that the control room has ended is active, or gone")
+	}
+
+	path = "/events/" + d.expect(http.StatusCreated, "POST /events", body).ID
+	d.expect(http.StatusOK, "DELETE "+path, "")
+	d.expect(http.StatusNotFound, "GET "+path, "")
+	d.expectLimits("")
+}
