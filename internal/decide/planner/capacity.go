@@ -24,12 +24,30 @@ type pitch struct {
 }
 
 // Sizing is the part of an offer that does not depend on the ask, and takes most of the work.
-type Sizing struct{ whole Offer } // with no plans
+type Sizing struct {
+	whole Offer // with no plans
+	// rough means that its capacity is a sample's.
+	rough bool
+}
+
+// lightens reports whether an ask should have lighter plans than the capacity's.
+// One within a tenth of a rough capacity may be over the true one, and would be spared little.
+func (s *Sizing) lightens(ask protocol.Watts) bool {
+	return ask < s.whole.Capacity && (!s.rough || ask < s.whole.Capacity-s.whole.Capacity/10)
+}
+
+// pitch returns that of the capacity's own plans.
+func (s *Sizing) pitch() pitch {
+	at := s.whole.pitch
+	at.aim = everything
+	return at
+}
 
 func offerIn(p Problem, order Order) Offer {
 	near := inReach(p.Now.Minute(), append(slices.Clip(p.Asks), order))
-	n, plan := around(p, order), func(at pitch) Offer { return firstPlans(p.with(near), at) }
-	size := plan
+	first := firstRounds{problem: p.with(near)}
+	defer first.close()
+	n, size, plan, sizing := around(p, order), first.plans, first.plans, p.Sized
 	switch {
 	case len(near) == 0 || near[len(near)-1].Event != order.Event:
 		// Solve makes the plans of an order that is out of reach, when its time comes.
@@ -56,21 +74,27 @@ func offerIn(p Problem, order Order) Offer {
 			}
 			return whole
 		}
+	case sizing == nil && len(order.Peers) == 0:
+		sizing = first.sizeRoughly()
 	}
 	var offer Offer
-	sizing := p.Sized
-	if sizing == nil || len(order.Peers) > 0 {
+	switch {
+	case sizing == nil || len(order.Peers) > 0:
 		offer = size(pitch{aim: everything})
-		sizing = &Sizing{Offer{Capacity: offer.Capacity, Steps: offer.Steps, Beside: offer.Beside, yielded: offer.yielded, pitch: offer.pitch}}
+		sizing = &Sizing{whole: Offer{Capacity: offer.Capacity, Steps: offer.Steps, Beside: offer.Beside, yielded: offer.yielded, pitch: offer.pitch}}
 		if offer.Unplanned = p.Sounding && order.Ask < offer.Capacity && len(order.Peers) == 0; offer.Unplanned {
 			offer.Proposals = nil
 		} else {
 			offer = share(p, offer, order, plan)
 		}
-	} else {
+	case !sizing.lightens(order.Ask):
+		offer = size(sizing.pitch())
+	case p.Sounding && sizing.rough:
+		offer = Offer{Firm: order.Ask, Capacity: sizing.whole.Capacity, Unplanned: true}
+	default:
 		var lighter bool
 		whole := sizing.whole
-		whole.Firm, whole.pitch.aim = order.Ask, everything
+		whole.Firm, whole.pitch = order.Ask, sizing.pitch()
 		// The capacity's own plans are needed only if no lighter ones will do.
 		if offer, lighter = lighten(whole, &order, plan); !lighter {
 			offer = size(whole.pitch)
@@ -83,13 +107,17 @@ func offerIn(p Problem, order Order) Offer {
 
 // lighten gives an ask that is under the capacity plans which aim no deeper than it needs. The capacity's own are the last resort.
 func lighten(whole Offer, order *Order, plan func(pitch) Offer) (_ Offer, lighter bool) {
-	for i := 0; i < allocate.Tries && !order.Shed && 0 < order.Ask && order.Ask < whole.Capacity; i++ {
-		at := whole.pitch
-		at.aim = protocol.Watts(float64(order.Ask) * math.Pow(float64(whole.Capacity)/float64(order.Ask), float64(i*i)/(allocate.Tries*allocate.Tries)))
-		if light := plan(at); light.Firm == order.Ask && len(whole.Steps.Over(light.Steps)) == 0 {
+	at, ask := whole.pitch, float64(order.Ask)
+	at.aim = order.Ask
+	for i := 1; i <= allocate.Tries && !order.Shed && 0 < order.Ask && at.aim < whole.Capacity; i++ {
+		light := plan(at)
+		if light.Firm == order.Ask && len(whole.Steps.Over(light.Steps)) == 0 {
 			light.Capacity = whole.Capacity
 			return whole.within(light), true
 		}
+		// Plans that fell short gain about half of what is added to their aim.
+		short, rung := ask/max(float64(light.Firm), ask/allocate.Alarming), float64(i*i)/(allocate.Tries*allocate.Tries)
+		at.aim = protocol.Watts(max(float64(at.aim)*short*short, ask*math.Pow(float64(whole.Capacity)/ask, rung)))
 	}
 	return whole, false
 }

@@ -106,13 +106,58 @@ func (r *round) slack(u *allocate.Unit) compile.Course {
 	return slack
 }
 
-// firstPlans makes the offer to the last of a problem's orders, which are all in reach.
-// With short notice it promises what the plans give as the ledger takes them.
-func firstPlans(p Problem, at pitch) Offer {
-	r := newRound(p.pitched(at), p.Section.Outlook())
+// firstRounds makes first plans for the last of a problem's orders, which are all in reach, at one pitch after another.
+type firstRounds struct {
+	problem Problem
+	// sized, unless it is nil, is a round that has been sized for all there is, and has yet to make plans.
+	sized *round
+}
+
+func (f *firstRounds) open(at pitch) *round {
+	r := newRound(f.problem.pitched(at), f.problem.Section.Outlook())
+	r.sizeFirst(at)
+	return r
+}
+
+func (f *firstRounds) close() {
+	if f.sized != nil {
+		f.sized.close()
+	}
+}
+
+// sizeRoughly returns what the section's sample says of its capacity, or nil if it says nothing.
+func (f *firstRounds) sizeRoughly() *Sizing {
+	f.sized = f.open(pitch{aim: everything})
+	r := f.sized
+	order, least, roughly := r.newOrder(), measure.KW(everything), r.Roughly()
+	if roughly == nil || len(order.Shape) > 0 || order.End <= r.Origin() {
+		return nil
+	}
+	for k := 1; k < len(r.Steps); k++ {
+		if step := &r.Steps[k]; max(order.Start, order.Earlier.End()) <= step.From && step.From < order.End {
+			least = min(least, r.Sure(k)*(roughly(k)-step.Promised))
+		}
+	}
+	return &Sizing{whole: Offer{Capacity: measure.Watts(max(0, least)), pitch: pitch{ease: r.Guide.Ease, sized: true}}, rough: true}
+}
+
+func (f *firstRounds) plans(at pitch) Offer {
+	r := f.sized
+	if f.sized = nil; r == nil {
+		return f.open(at).firstPlans(at)
+	}
+	r.orders = f.problem.pitched(at).Asks
+	r.sumAsks()
+	r.leaveToThoseWhoWait()
+	r.SpareSmallAsk(r.deepestAsk())
+	return r.firstPlans(at)
+}
+
+// firstPlans makes a sized round's offer, and closes it. With short notice it promises what the plans give as the ledger takes them.
+func (r *round) firstPlans(at pitch) Offer {
 	defer r.close()
 	var offer Offer
-	if r.sizeFirst(at); r.hasNotice(r.newOrder()) {
+	if r.hasNotice(r.newOrder()) {
 		r.simulateLater()
 		offer, r.First = r.offer(at), true
 	}

@@ -65,14 +65,23 @@ func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook)
 		if k == 0 || step.From < r.CutEnd() {
 			r.times.After = min(k+1, len(r.Steps)-1)
 		}
-		for i := range orders {
-			if o := &orders[i]; step.Cutting && o.cut().Has(step.From) {
+	}
+	r.sumAsks()
+	return r
+}
+
+// sumAsks works out what the orders want, and have been promised, in each step.
+func (r *round) sumAsks() {
+	for k := range r.Steps {
+		step := &r.Steps[k]
+		step.Ask, step.Promised = 0, 0
+		for i := range r.orders {
+			if o := &r.orders[i]; step.Cutting && o.cut().Has(step.From) {
 				step.Ask += measure.KW(o.wantedAt(step.From)) / r.Sure(k)
 				step.Promised += measure.KW(o.PromisedAt(step.From)) / r.Sure(k)
 			}
 		}
 	}
-	return r
 }
 
 func (r *round) close() {

@@ -1,6 +1,8 @@
 package allocate
 
 import (
+	"cmp"
+
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/risk"
 )
@@ -89,13 +91,18 @@ func (x *Section) Flatten() {
 		return
 	}
 	c := &x.Cuts[len(x.Cuts)-1]
-	x.simulate(Afresh, x.Overrides.Rate, true)
-	x.steady = *x.DepthOf(c)
-	x.lower(&x.steady.Level, c, 0.25, func() { x.simulate(Afresh, x.Overrides.Rate, true) })
+	m := cmp.Or(x.sample(), x)
+	simulate := func() { m.simulate(Afresh, x.Overrides.Rate, true) }
+	simulate()
+	m.steady = *m.DepthOf(c)
+	// A sample's homes give a little more or less than the section's, so only the share carries over.
+	if share := m.lower(&m.steady.Level, c, 0.25, simulate); m != x {
+		x.flatter = share
+	}
 }
 
-// lower flattens a cut by way of a level that its simulations go by.
-func (x *Section) lower(level *float32, c *constraint.Cut, least float32, simulate func()) {
+// lower flattens a cut by way of a level that its simulations go by. It returns the share of the aim that is left.
+func (x *Section) lower(level *float32, c *constraint.Cut, least float32, simulate func()) float32 {
 	was := *level
 	aimed := min(was, x.deepestAim(c, was))
 	share := x.flatten(c, least, func(share float32) {
@@ -105,7 +112,12 @@ func (x *Section) lower(level *float32, c *constraint.Cut, least float32, simula
 	if *level = was; share < 1 {
 		*level = share * aimed
 	}
+	return share
 }
 
 // Shallower has later simulations aim a good deal less deep than Flatten chose.
-func (x *Section) Shallower() { x.steady.Level /= Alarming }
+func (x *Section) Shallower() {
+	if x.steady.Level /= Alarming; x.sampled != nil {
+		x.sampled.Shallower()
+	}
+}

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -55,7 +56,7 @@ func (v Verdict) Strain() float32 {
 
 // judgeCut notes by how many kW the section passes its ceiling in step k.
 func (x *Section) judgeCut(k int, over float32) {
-	if step := &x.Steps[k]; !step.Ahead() && x.Feeder.Homes >= constraint.SmallFeeder {
+	if step := &x.Steps[k]; !step.Ahead() && x.Guide.Homes >= constraint.SmallFeeder {
 		// Once a cut has begun, the little that is left to spare would cost all its firm power.
 		if step.Cut != nil && step.Cut.Start < x.Steps[0].From {
 			over /= 2
@@ -134,7 +135,9 @@ func (x *Section) Size(bound float32) {
 		return
 	}
 	x.First, x.offering, x.Guide.Level, x.Guide.strained = false, x.First, 0, false
-	x.Guide.Ease = 1 - x.deepestShare(bound)
+	m := cmp.Or(x.sample(), x)
+	x.Guide.Ease = 1 - m.deepestShare(bound)
+	x.Guide.strained = m.Guide.strained
 	x.First = x.offering
 }
 

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -102,7 +103,8 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	}
 	x.begin(mode, rate)
 	defer x.restoreOverrides()
-	x.Simulations++
+	counted := cmp.Or(x.whole, x)
+	counted.Simulations++
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
 		if mode >= Afresh && !x.Local && !x.Verdict.done && x.judge(k) && mode == Sizing || cutsOnly && !step.Ahead() {
@@ -123,7 +125,7 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 				s.result.Load[k] = s.Baseline[k]
 				firm += s.Baseline[k]
 			} else {
-				x.UnitSteps += len(s.Units)
+				counted.UnitSteps += len(s.Units)
 				firm += x.openStep(s, k, deciding)
 			}
 		}

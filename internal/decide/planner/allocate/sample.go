@@ -1,0 +1,110 @@
+package allocate
+
+import (
+	"cmp"
+	"slices"
+)
+
+// The search for an offer's depth takes several simulations, and only the last, which makes the plans, needs every home.
+// So a section of a large event searches on a sample: a section of its own, with one in every few of the sites, and as large
+// a part of every ask and of the feeder's room. journal/searching-on-a-sample.md has its errors.
+
+const (
+	// A sample has one site in sparsest, or more if it would then have fewer than sampleSites or sampleUnits.
+	sparsest, sampleSites, sampleUnits = 10, 10, 180
+	// Its depth is out by about 3%. That evens out in an event with fewestAlike times the section's homes, and a smaller one is quick anyway.
+	fewestAlike = 4
+)
+
+// DrawSample has the searches of a whole round use a sample from now on, if the section can have one. Pool is the homes of the event in question.
+func (x *Section) DrawSample(pool int) {
+	if pool >= fewestAlike*x.Feeder.Homes {
+		x.sampled = x.part(x.sampleOfSites())
+	}
+}
+
+// Roughly returns about the kW that first plans could promise in a step of the last cut, going by the sample. It is nil if there is none.
+func (x *Section) Roughly() func(k int) float32 {
+	m := x.sample()
+	if m == nil {
+		return nil
+	}
+	m.simulate(Afresh, x.Overrides.Rate, true)
+	load := m.Load()
+	return func(k int) float32 {
+		_, firm := m.Promise(k, min(m.Feeder.Baseline[k]-load[k], m.DepthOf(m.Steps[k].Cut).Safe))
+		return firm * float32(x.Feeder.Homes) / float32(m.Feeder.Homes)
+	}
+}
+
+// sample returns the section's sample, aimed and guided as the section is now, or nil if it has none. It shares the section's
+// units, so a simulation of either spoils the other's results.
+func (x *Section) sample() *Section {
+	m := x.sampled
+	if m == nil || x.smallAsk > 0 {
+		return nil
+	}
+	share := float32(m.Feeder.Homes) / float32(x.Feeder.Homes)
+	for k := range x.Steps {
+		m.Steps[k].Ask, m.Steps[k].Promised = share*x.Steps[k].Ask, share*x.Steps[k].Promised
+	}
+	m.Guide.Keep(&x.Guide)
+	m.Guide.Level *= share
+	m.First, m.offering = x.First, x.offering
+	return m
+}
+
+// part returns a section of just some of the sites, or nil if there are none.
+func (x *Section) part(sites []Site) *Section {
+	if sites == nil {
+		return nil
+	}
+	m := &Section{Simulating: x.Simulating, Frame: x.Frame.Beside(), Sites: sites, Guide: x.Guide, SizedFrom: x.SizedFrom, whole: x}
+	homes := 0
+	for i := range sites {
+		homes += sites[i].Homes
+	}
+	share := float32(homes) / float32(x.Feeder.Homes)
+	m.Feeder = x.Feeder.Part(&m.Frame, homes, m.Total(func(s *Site) []float32 { return s.Baseline }))
+	m.Recovery, m.Ceiling, m.margins = m.Series(), m.Series(), make([]margin, len(x.Steps))
+	for k, whole := range x.margins {
+		m.Recovery[k] = m.Feeder.Baseline[k] + share*(x.Recovery[k]-x.Feeder.Baseline[k])
+		m.margins[k] = margin{Errors: whole.Errors, missed: share * whole.missed}
+		m.margins[k].Draw, m.margins[k].Swing = share*whole.Draw, share*whole.Swing
+	}
+	return m
+}
+
+// sampleOfSites returns sites that are evenly spread from the tightest to the roomiest, since the tight ones have the cold homes.
+// It returns none if that would save little, or if the orders differ from site to site.
+func (x *Section) sampleOfSites() []Site {
+	type ranked struct {
+		site *Site
+		room float32
+	}
+	var order []ranked
+	units := 0
+	for i := range x.Sites {
+		s := &x.Sites[i]
+		if s.InScope != x.Sites[0].InScope || s.Shed != (Steps{}) {
+			return nil
+		}
+		var room float32
+		for k, spare := range s.Spare {
+			room += spare * x.Steps[k].Hours
+		}
+		if units += len(s.Units); len(s.Units) > 0 {
+			order = append(order, ranked{s, room / float32(s.Homes)})
+		}
+	}
+	stride := min(sparsest, len(order)/sampleSites, units/sampleUnits)
+	if stride < 2 {
+		return nil
+	}
+	slices.SortStableFunc(order, func(a, b ranked) int { return cmp.Compare(a.room, b.room) })
+	sites := make([]Site, len(order)/stride)
+	for i := range sites {
+		sites[i] = *order[(2*i+1)*len(order)/(2*len(sites))].site
+	}
+	return sites
+}
