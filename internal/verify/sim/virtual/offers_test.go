@@ -28,7 +28,7 @@ func BenchmarkOffers(b *testing.B) {
 		until string
 	}{
 		{"speed", 0.025, "d1 16:45:35"}, {"speed-cold", 0.025, "d1 16:45:35"}, {"northmere", 0.025, "d1 16:49"}, {"deep-cold", 0.025, "d1 16:49"},
-		{"real-homes", 1, "d1 14:30"}, {"six-million", 0.004, "d1 16:38:50"},
+		{"real-homes", 2.5, "d1 14:30"}, {"six-million", 0.006, "d1 16:38:50"},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			var simulated atomic.Int64
