@@ -59,7 +59,7 @@ func (x *Section) part(sites []Site) *Section {
 	if sites == nil {
 		return nil
 	}
-	m := &Section{Simulating: x.Simulating, Frame: x.Frame.Beside(), Sites: sites, Guide: x.Guide, SizedFrom: x.SizedFrom, whole: x}
+	m := &Section{Simulating: x.Simulating, Frame: x.Beside(), Sites: sites, Guide: x.Guide, SizedFrom: x.SizedFrom, whole: x}
 	homes := 0
 	for i := range sites {
 		homes += sites[i].Homes
