@@ -19,6 +19,8 @@ type pitch struct {
 	// ease is as in allocate.Guide. Unless it is sized, the round works it out.
 	ease  float32
 	sized bool
+	// roughly means that its sample may do that alone, if the ask is well within what that gives.
+	roughly bool
 	// afresh means that what is planned for earlier cuts may change too.
 	afresh bool
 }
@@ -26,15 +28,17 @@ type pitch struct {
 // Sizing is the part of an offer that does not depend on the ask, and takes most of the work.
 type Sizing struct {
 	whole Offer // with no plans
-	// rough means that its capacity is a sample's.
-	rough bool
+	// sampled means that its capacity is a sample's, and rough that its ease is too.
+	sampled, rough bool
 }
 
 // lightens reports whether an ask should have lighter plans than the capacity's.
-// One within a tenth of a rough capacity may be over the true one, and would be spared little.
 func (s *Sizing) lightens(ask protocol.Watts) bool {
-	return ask < s.whole.Capacity && (!s.rough || ask < s.whole.Capacity-s.whole.Capacity/10)
+	return ask < s.whole.Capacity && (!s.sampled || wellWithin(ask, s.whole.Capacity))
 }
+
+// wellWithin reports whether an ask is under a sample's capacity by a tenth. A greater one may be over the true one, and would be spared little.
+func wellWithin(ask, capacity protocol.Watts) bool { return ask < capacity-capacity/10 }
 
 // pitch returns that of the capacity's own plans.
 func (s *Sizing) pitch() pitch {
@@ -74,7 +78,7 @@ func offerIn(p Problem, order Order) Offer {
 			}
 			return whole
 		}
-	case sizing == nil && len(order.Peers) == 0:
+	case len(order.Peers) == 0 && (sizing == nil || sizing.rough && !sizing.lightens(order.Ask)):
 		sizing = first.sizeRoughly()
 	}
 	var offer Offer
@@ -89,7 +93,7 @@ func offerIn(p Problem, order Order) Offer {
 		}
 	case !sizing.lightens(order.Ask):
 		offer = size(sizing.pitch())
-	case p.Sounding && sizing.rough:
+	case p.Sounding && sizing.sampled:
 		offer = Offer{Firm: order.Ask, Capacity: sizing.whole.Capacity, Unplanned: true}
 	default:
 		var lighter bool
@@ -97,6 +101,7 @@ func offerIn(p Problem, order Order) Offer {
 		whole.Firm, whole.pitch = order.Ask, sizing.pitch()
 		// The capacity's own plans are needed only if no lighter ones will do.
 		if offer, lighter = lighten(whole, &order, plan); !lighter {
+			whole.pitch.sized = !sizing.rough
 			offer = size(whole.pitch)
 		}
 	}

@@ -125,20 +125,28 @@ func (f *firstRounds) close() {
 	}
 }
 
-// sizeRoughly returns what the section's sample says of its capacity, or nil if it says nothing.
+// sizeRoughly sizes a round. It returns what the section's sample says of the capacity, or nil if that says nothing.
 func (f *firstRounds) sizeRoughly() *Sizing {
-	f.sized = f.open(pitch{aim: everything})
-	r := f.sized
+	f.sized = f.open(pitch{aim: everything, roughly: true})
+	whole := Offer{Capacity: f.sized.roughCapacity(), pitch: pitch{ease: f.sized.Guide.Ease, sized: true}}
+	if whole.Capacity == 0 {
+		return nil
+	}
+	return &Sizing{whole: whole, sampled: true, rough: f.sized.rough}
+}
+
+// roughCapacity returns about what a sized round could promise, or zero if it has no sample to tell from.
+func (r *round) roughCapacity() protocol.Watts {
 	order, least, roughly := r.newOrder(), measure.KW(everything), r.Roughly()
 	if roughly == nil || len(order.Shape) > 0 || order.End <= r.Origin() {
-		return nil
+		return 0
 	}
 	for k := 1; k < len(r.Steps); k++ {
 		if step := &r.Steps[k]; max(order.Start, order.Earlier.End()) <= step.From && step.From < order.End {
 			least = min(least, r.Sure(k)*(roughly(k)-step.Promised))
 		}
 	}
-	return &Sizing{whole: Offer{Capacity: measure.Watts(max(0, least)), pitch: pitch{ease: r.Guide.Ease, sized: true}}, rough: true}
+	return measure.Watts(max(0, least))
 }
 
 func (f *firstRounds) plans(at pitch) Offer {

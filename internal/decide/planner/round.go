@@ -33,6 +33,8 @@ type round struct {
 	draft      ledger.Draft
 	// wary means that the round counts on no plan that has long gone unanswered. One that makes plans cannot be: the ledger charges for those.
 	wary bool
+	// rough means that only its sample has been sized.
+	rough bool
 }
 
 // Rounds are pooled because one holds megabytes, and a server has many sections but plans only a few at a time.

@@ -1,7 +1,6 @@
 package allocate
 
 import (
-	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -130,15 +129,27 @@ func (x *Section) judge(k int) bool {
 }
 
 // Size sets Guide.Ease as low as keeps the verdict within the given strain. It simulates as a later round would, which is what homes will get.
-func (x *Section) Size(bound float32) {
+func (x *Section) Size(bound float32) { x.SizeUnless(bound, func() bool { return false }) }
+
+// SizeUnless is Size, but leaves the ease as the section's sample has it, if that then passes a test. It reports whether it did.
+func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool) {
 	if !slices.ContainsFunc(x.Cuts, func(c constraint.Cut) bool { return c.Last > 0 }) {
-		return
+		return false
 	}
 	x.First, x.offering, x.Guide.Level, x.Guide.strained = false, x.First, 0, false
-	m := cmp.Or(x.sample(), x)
-	x.Guide.Ease = 1 - m.deepestShare(bound)
-	x.Guide.strained = m.Guide.strained
-	x.First = x.offering
+	defer func() { x.First = x.offering }()
+	m := x.sample()
+	if m == nil {
+		x.Guide.Ease = 1 - x.deepestShare(bound)
+		return false
+	}
+	guess := m.deepestShare(bound)
+	if x.Guide.Ease, x.Verdict, x.First = 1-guess, m.Verdict, x.offering; roughWillDo() {
+		return true
+	}
+	x.First = false
+	x.Guide.Ease = 1 - x.corrected(guess, m.deepest, bound)
+	return false
 }
 
 // probe is a share of what the allowances give, and the strain that so deep a cut was found to cause.
@@ -157,7 +168,7 @@ func (x *Section) probe(share, bound float32) probe {
 func (x *Section) deepestShare(bound float32) float32 {
 	top := x.flatShare()
 	whole := x.probe(top, bound)
-	if whole.strain <= 1 {
+	if x.deepest = (probe{top, whole.strain}); whole.strain <= 1 {
 		return top
 	}
 	low, high, most, bracketed := probe{}, whole, float32(1), false

@@ -2,6 +2,7 @@ package allocate
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -12,7 +13,7 @@ import (
 const (
 	// A sample has one site in sparsest, or more if it would then have fewer than sampleSites or sampleUnits.
 	sparsest, sampleSites, sampleUnits = 10, 10, 180
-	// Its depth is out by about 3%. That evens out in an event with fewestAlike times the section's homes, and a smaller one is quick anyway.
+	// What it leaves uncorrected evens out in an event with fewestAlike times the section's homes, and a smaller one is quick anyway.
 	fewestAlike = 4
 )
 
@@ -21,6 +22,35 @@ func (x *Section) DrawSample(pool int) {
 	if pool >= fewestAlike*x.Feeder.Homes {
 		x.sampled = x.part(x.sampleOfSites())
 	}
+}
+
+// corrected returns the deepest share that keeps the whole section within a strain, given its sample's, and that one's deepest probe.
+// Chance swings weigh more in a sample, so on a tight feeder it stops short by a few percent. One simulation of every home mends that.
+func (x *Section) corrected(share float32, deepest probe, bound float32) float32 {
+	if share == deepest.share && deepest.strain < 1/(Alarming*Alarming) {
+		return share
+	}
+	unusual := share == 0 || share == deepest.share && deepest.strain > 1
+	for i, other := 0, deepest; i < Tries && !unusual; i++ {
+		p := x.probe(share, bound)
+		if p.strain <= 1 && share == deepest.share {
+			return share
+		}
+		share, other = min(p.meeting(other), deepest.share), p
+		if unusual = x.Verdict.Sag > 0; !unusual && 2-Alarming < p.strain && p.strain < Alarming {
+			return share
+		}
+	}
+	return x.deepestShare(bound)
+}
+
+// meeting returns the share at which the strain would be one, if it goes as a power of the depth from this probe to another.
+func (p probe) meeting(other probe) float32 {
+	power := 3.0 // as on most cold nights
+	if apart := math.Log(float64(other.share / p.share)); math.Abs(apart) > nearEnough && min(p.strain, other.strain, p.share, other.share) > 0 {
+		power = min(max(math.Log(float64(other.strain/p.strain))/apart, power/2), 2*power)
+	}
+	return p.share * float32(math.Pow(float64(max(p.strain, nearEnough)), -1/power))
 }
 
 // Roughly returns about the kW that first plans could promise in a step of the last cut, going by the sample. It is nil if there is none.
