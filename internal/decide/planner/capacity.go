@@ -37,6 +37,14 @@ func (s *Sizing) lightens(ask protocol.Watts) bool {
 	return ask < s.whole.Capacity && (!s.sampled || wellWithin(ask, s.whole.Capacity))
 }
 
+// firstAim returns what lighter plans first aim at. In a large event that is a little more than the ask, since a near miss doubles its time.
+func (s *Sizing) firstAim(ask protocol.Watts) protocol.Watts {
+	if s.sampled {
+		return ask + ask/50
+	}
+	return ask
+}
+
 // wellWithin reports whether an ask is under a sample's capacity by a tenth. A greater one may be over the true one, and would be spared little.
 func wellWithin(ask, capacity protocol.Watts) bool { return ask < capacity-capacity/10 }
 
@@ -100,7 +108,7 @@ func offerIn(p Problem, order Order) Offer {
 		whole := sizing.whole
 		whole.Firm, whole.pitch = order.Ask, sizing.pitch()
 		// The capacity's own plans are needed only if no lighter ones will do.
-		if offer, lighter = lighten(whole, &order, plan); !lighter {
+		if offer, lighter = lighten(whole, &order, sizing.firstAim(order.Ask), plan); !lighter {
 			whole.pitch.sized = !sizing.rough
 			offer = size(whole.pitch)
 		}
@@ -111,9 +119,9 @@ func offerIn(p Problem, order Order) Offer {
 }
 
 // lighten gives an ask that is under the capacity plans which aim no deeper than it needs. The capacity's own are the last resort.
-func lighten(whole Offer, order *Order, plan func(pitch) Offer) (_ Offer, lighter bool) {
+func lighten(whole Offer, order *Order, firstAim protocol.Watts, plan func(pitch) Offer) (_ Offer, lighter bool) {
 	at, ask := whole.pitch, float64(order.Ask)
-	at.aim = order.Ask
+	at.aim = firstAim
 	for i := 1; i <= allocate.Tries && !order.Shed && 0 < order.Ask && at.aim < whole.Capacity; i++ {
 		light := plan(at)
 		if light.Firm == order.Ask && len(whole.Steps.Over(light.Steps)) == 0 {

@@ -6,12 +6,10 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-func TestASectionOfALargeEventSearchesOnASampleAndSimulatesEveryHomeOnce(t *testing.T) {
+func TestASectionOfALargeEventOffersAsMuchAfterSearchingOnASample(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []protocol.Watts{49_000, roomy} {
-		s := buildStreet(t, 60, limit, 4)
-		s.now = evening - 4*60
-		s.runUntil(evening)
+		s := newStreet(t, 60, limit, 4)
 		offer := func(ask protocol.Watts, pool int) Offer {
 			order := s.order(10, 180, 0)
 			order.Ask, order.Pool = ask, pool
@@ -19,7 +17,7 @@ func TestASectionOfALargeEventSearchesOnASampleAndSimulatesEveryHomeOnce(t *test
 		}
 		// The two pools give the same margins.
 		exact, whole := offer(everything, 4*s.homes()-1), offer(everything, 4*s.homes())
-		if ratio := float64(whole.Firm) / float64(exact.Firm); ratio < 0.95 || ratio > 1.05 || 3*whole.Work.Steps > 2*exact.Work.Steps {
+		if ratio := float64(whole.Firm) / float64(exact.Firm); exact.Firm == 0 || ratio < 0.98 || ratio > 1.02 || 4*whole.Work.Steps > 3*exact.Work.Steps {
 			t.Errorf("under %d W a sample gives %d W after %+v, and every home %d W after %+v", limit, whole.Firm, whole.Work, exact.Firm, exact.Work)
 		}
 		for pct := protocol.Watts(20); pct < 130; pct += 8 {

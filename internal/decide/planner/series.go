@@ -24,7 +24,7 @@ func share(p Problem, whole Offer, order Order, plan func(pitch) Offer) Offer {
 		}
 	}
 	if firm == whole.Firm {
-		offer, _ := lighten(whole, &order, plan)
+		offer, _ := lighten(whole, &order, order.Ask, plan)
 		return offer
 	}
 	// The shape stays, so the deepest steps give way first.
