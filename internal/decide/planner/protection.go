@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/decide/planner/risk"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -158,14 +159,20 @@ func (st *protectedSite) allow(i int, home *Home, d *Device) {
 }
 
 // wishes turns the ideal into plans.
-func (st *protectedSite) wishes() (wishes []compile.Wish) {
+func (st *protectedSite) wishes(ideal *protect.Outcome) (wishes []compile.Wish) {
+	var givenUp []grid.Span
+	for k := range st.round.Steps {
+		if ideal.GivenUp.Has(k) {
+			givenUp = append(givenUp, grid.Span{From: st.Boundary(k, st.Phase), Until: st.Boundary(k+1, st.Phase)})
+		}
+	}
 	for i, m := range st.site.members {
 		u := &st.Units[i]
 		from := max(1, u.KeptUntil)
 		if !u.Movable || !Protective(m.plan) && !slices.ContainsFunc(u.Ideal.Caps[from:], capped) {
 			continue
 		}
-		wish := compile.Wish{Account: m.account, Slot: st.site.view.Ledger.Accounts[m.account].Slot, Plan: new(protocol.Plan), Slack: st.slack(u)}
+		wish := compile.Wish{Account: m.account, Slot: st.site.view.Ledger.Accounts[m.account].Slot, Plan: new(protocol.Plan), Slack: st.slack(u), GivenUp: givenUp}
 		if compile.RenderTurns(wish.Plan, &st.Timeline, st.Site, u); u.KeptUntil > 0 {
 			wish.From = st.Boundary(u.KeptUntil, st.Phase)
 		}

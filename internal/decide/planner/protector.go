@@ -229,7 +229,7 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	st.expect(ideal)
 	w.expected, w.unkept = st.highest(ideal), st.unkept(ideal)
-	*n = turnNotes{left: st.wishes(), forecast: st.forecast, credits: st.credits(ideal)}
+	*n = turnNotes{left: st.wishes(ideal), forecast: st.forecast, credits: st.credits(ideal)}
 	return true
 }
 

@@ -40,6 +40,8 @@ type Wish struct {
 	Again bool
 	// Follows means that it must wait until most of its neighbours have answered their plans.
 	Follows bool
+	// GivenUp has the minutes in which the transformer's limit is not to be kept, so that no turn may stand in them.
+	GivenUp []grid.Span
 }
 
 // Expected returns the plan that a device will most likely follow, or nil if none is in force.

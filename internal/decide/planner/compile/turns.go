@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -36,6 +37,7 @@ func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes 
 			if len(a.next.Caps) == 0 {
 				a.next.Restart = a.next.End()
 			}
+			a.old = withoutTurns(a.old, w.GivenUp, f.origin)
 			// A withdrawal only lifts caps, so it leaves no home colder.
 			if !f.revertUntilFits(&a, l.ForecastOf(b).From) || !b.SpendsReserve && !f.keepWarm(&a) || !f.finish(&a) {
 				f.Undo(a.Account)
@@ -49,6 +51,24 @@ func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes 
 	}
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	return grants, left
+}
+
+// withoutTurns returns a plan, which may be nil, with no cap in place of its turns in some minutes. A device that fell back
+// on one of those turns would keep all its neighbours from going free beside it, and they would get no heat at all.
+func withoutTurns(old *protocol.Plan, spans []grid.Span, from protocol.Minute) *protocol.Plan {
+	if old == nil || len(spans) == 0 {
+		return old
+	}
+	plan := *old
+	for _, span := range spans {
+		plan.Caps = ledger.Map(plan.Caps, max(from, span.From), span.Until, func(limit protocol.Watts) protocol.Watts {
+			if limit > 0 {
+				return protocol.Free
+			}
+			return limit
+		})
+	}
+	return &plan
 }
 
 // revertUntilFits gives a plan the old one's cap in each block that has no room for its own, and reports whether it then fits. Blocks are counted from a minute.

@@ -105,12 +105,18 @@ func (f *fitter) keepOldTurns(a *attempt, most allowance) bool {
 // withOldTurn returns a plan's caps with the last of an old plan's turns, before a minute, that they lack and may have.
 func (f *fitter) withOldTurn(plan, old *protocol.Plan, before protocol.Minute) protocol.Schedule {
 	lacks := func(m protocol.Minute) bool {
-		return old.Caps.At(m) > 0 && plan.Caps.At(m) == 0 && (m < plan.CutEnd || m >= plan.Restart)
+		// Where a limit is given up, a protected home gets its heat under no cap.
+		heats := old.Caps.At(m) > 0 || old.Caps.At(m) == protocol.Free && ledger.Slotless(plan)
+		return heats && plan.Caps.At(m) == 0 && (m < plan.CutEnd || m >= plan.Restart)
 	}
 	for m := min(before, old.Caps.End()) - 1; m >= f.origin; m-- {
 		if lacks(m) {
 			step := old.Caps.Index(m)
-			return ledger.Rewrite(plan.Caps, max(f.origin, old.Caps[step].From), old.Caps[step+1].From, func(m protocol.Minute, limit protocol.Watts) protocol.Watts {
+			from, until := m+1-constraint.FineStep, m+1
+			if old.Caps.At(m) > 0 {
+				from, until = old.Caps[step].From, old.Caps[step+1].From
+			}
+			return ledger.Rewrite(plan.Caps, max(f.origin, from), until, func(m protocol.Minute, limit protocol.Watts) protocol.Watts {
 				if lacks(m) {
 					return old.Caps.At(m)
 				}
