@@ -672,3 +672,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
+- [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)

@@ -80,6 +80,8 @@ type device struct {
 	// Of a battery:
 	housemates *household
 	mayExport  bool
+	// teachesFrom is since when only protecting turns have disturbed it, or zero.
+	teachesFrom protocol.Instant
 }
 
 // deviceMemory is the part of a device that is saved for the next owner.

@@ -38,7 +38,7 @@ type lesson struct{ hours, watts, indoor, aboveWalls, rise float32 }
 
 // pendingLesson returns what the house has done since its checkpoint, if that was its ordinary life and is fresh.
 func (d *device) pendingLesson() (lesson, bool) {
-	if !d.undisturbed(d.lesson.at) || d.At.Sub(d.lesson.at) > 30*protocol.OneMinute || d.lesson.at < d.PowerBackAt.Start() {
+	if !d.teaches() || d.At.Sub(d.lesson.at) > 30*protocol.OneMinute || d.lesson.at < d.PowerBackAt.Start() {
 		return lesson{}, false
 	}
 	return d.sinceCheckpoint()
