@@ -97,6 +97,7 @@ func (t *trial) enrol(transformers []int) {
 	for i := 0; i < len(transformers) && !t.noHistory; i++ {
 		history := t.world.History(transformers[i])
 		t.models.LearnHistory(t.world.Start, []grid.History{history}, nil)
+		t.HouseMeters(t.world.Start, t.world.HouseHistory(transformers[i]))
 	}
 }
 
@@ -210,6 +211,11 @@ func (t *trial) Meters(now protocol.Instant, readings []grid.MeterReading) {
 	for _, reading := range readings {
 		t.models.ObserveMeter(now, reading)
 	}
+}
+
+// HouseMeters implements world.BillingNetwork.
+func (t *trial) HouseMeters(now protocol.Instant, readings []grid.HouseReadings) {
+	t.models.LearnHouses(now, grid.Streets(readings), nil)
 }
 
 func (t *trial) log(entry judge.Entry) {
