@@ -174,7 +174,33 @@ func (l lag) variance(t *transformer, m protocol.Minute, usual float32) float32 
 	days, guess := float32(max(m-l.newest, 0))/float32(protocol.Horizon), t.guessVariance(usual/max(t.size(), 1))
 	// What is filled in for an unread home is all of its load, heating too.
 	whole := (usual + t.noEvent) / max(t.billing.homes, 1)
-	return min(dailyDrift*dailyDrift*usual*usual*days, guess) + levelSpread*levelSpread*whole*whole*t.billing.homes*l.unread/max(1-l.unread, 0.5)
+	// No live meter will show its swings within the hour. A quarter hour has four times the bursts' variance, of which some is allowed for already.
+	bursts := max((4-quarterHourVariance)*t.section.roughness-swingSpread*swingSpread, 0) * usual * usual / max(t.size(), 1)
+	return bursts + min(dailyDrift*dailyDrift*usual*usual*days, guess) + levelSpread*levelSpread*whole*whole*t.billing.homes*l.unread/max(1-l.unread, 0.5)
+}
+
+// fitRoughness finds how bursty the streets that rest on billing meters are. A burst raises one hour and not the next, so
+// it makes successive changes cancel. A car or a cold day does not.
+func (s *section) fitRoughness(n *neighbourhood) {
+	var cancelled, squares float32
+	day := n.day()
+	for _, t := range s.transformers {
+		var run int
+		var last, change float32
+		for i := 0; i < len(t.kept.hours) && t.restsOnHouses(); i++ {
+			h := &t.kept.hours[i]
+			other, known := h.other()
+			if run++; !known || h.lacking > 0 {
+				run = 0
+			}
+			own := other - day[t.hourOf(t.kept.start(i))]*t.size()
+			if run >= 3 {
+				cancelled, squares = cancelled-change*(own-last), squares+other*other/max(t.size(), 1)
+			}
+			last, change = own, own-last
+		}
+	}
+	s.roughness = max(cancelled, 0) / max(squares, 1)
 }
 
 // housesStanding says whether a transformer's billing meters are enough to go by.

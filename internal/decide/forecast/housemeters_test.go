@@ -133,3 +133,21 @@ func TestHouseMetersShowACutByThemselves(t *testing.T) {
 	near(t, "the reduction", got, want, 3*spread)
 	near(t, "its error", spread, 0, want/10)
 }
+
+func TestHouseMetersShowBurstsThatTheirHourlyMeansHide(t *testing.T) {
+	errorWith := func(hoursAlike int) protocol.Watts {
+		s, h := unmetered()
+		s.learn(h)
+		var watts float64
+		s.LearnHouses(s.now, billed(h, 6*24, func(hour int) float64 {
+			if hour%hoursAlike == 0 {
+				watts = 900 * s.random.ExpFloat64()
+			}
+			return watts
+		}), nil)
+		return s.view().Error[0]
+	}
+	if bursts, slow := errorWith(1), errorWith(5); 10*bursts < 13*slow {
+		t.Errorf("the error is %d W with bursts, and %d with slow swings of the same size", bursts, slow)
+	}
+}

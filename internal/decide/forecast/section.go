@@ -25,6 +25,8 @@ type section struct {
 	scheduled  bool         // some heater has had a schedule
 	// underPanels counts the batteries whose homes were lately seen to give power back: in the last sweep, and in this one.
 	underPanels [2]int
+	// roughness is the variance of the bursts in an hour's mean of one home's load, as a share of its square.
+	roughness float32
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
@@ -124,6 +126,7 @@ func (s *section) prepare(now protocol.Instant) {
 	if !s.prepared { // some usual load has been learned again
 		n, s.prepared = s.fitNeighbourhood(), true
 	}
+	s.fitRoughness(n)
 	if s.fitOtherLoad(n); s.regrouped {
 		s.rebaseHouseholds(now)
 	}

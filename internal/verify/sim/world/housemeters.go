@@ -3,6 +3,7 @@ package world
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -77,7 +78,7 @@ func (w *World) HouseHistory(t int) []grid.HouseReadings {
 func hoursOf(meters []grid.HouseReadings, from, until int) []grid.HouseReadings {
 	part := make([]grid.HouseReadings, len(meters))
 	for i, m := range meters {
-		m.Start, m.Load = m.Start+protocol.Minute(60*from), m.Load[from:until]
+		m.Start, m.Load = m.Start+protocol.Minute(60*from), slices.Clone(m.Load[from:until])
 		part[i] = m
 	}
 	return part
