@@ -44,8 +44,8 @@ type tally struct {
 	likely, full load
 	// booked is as the ledger counts it, catchUp what that adds for free devices that owe heat, and granted the part in turns.
 	booked, catchUp, granted float32
-	// drawn is what the simulation itself expects.
-	drawn float32
+	// drawn is what the simulation itself expects, and running the same with each free thermostat that seems to be on counted in full.
+	drawn, running float32
 }
 
 // Follow returns what to expect under the plans now held.
@@ -139,6 +139,7 @@ func (s *Street) advance(i, k int, t *tally) {
 		likely := (c.draw + most) / 2
 		t.likely.add(likely, likely*(most-likely), most)
 		t.full.add(most, 0, most)
+		t.running += c.draw
 		t.booked, t.granted, t.drawn = t.booked+c.limit, t.granted+c.limit, t.drawn+c.draw
 		return
 	}
@@ -157,6 +158,7 @@ func (s *Street) advance(i, k int, t *tally) {
 		variance = max(0, mean*(u.Full-mean))
 	}
 	c.freeFor += hours
+	t.running += max(mean, c.draw)
 	t.likely.add(mean, variance, mostFree(u, k, c.draw))
 	t.full.add(mean, variance, mostFree(u, k, c.draw))
 	t.booked, t.drawn = t.booked+u.Allowance, t.drawn+mean

@@ -95,23 +95,23 @@ func (s *Street) room(p *policy, k int, t *tally) float32 {
 
 // giveUp grants no turn in step k. The neediest homes are left free, up to the load that the street would have reached anyway.
 func (s *Street) giveUp(p *policy, k int, t *tally) {
-	fits := func(i int) bool {
-		return s.Other[k]+t.drawn+s.Units[i].FreeDraw() <= p.usualPeak && s.mayGoFree(i, k, t)
+	fits := func(i int, peak float32) bool {
+		return s.Other[k]+t.running+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
 	}
 	for _, i := range s.order {
 		u, c := &s.Units[i], &s.courses[i]
 		switch {
 		case u.Supply != nil && c.held:
 			continue
-		case u.Supply == nil && !fits(i):
+		case u.Supply == nil && !fits(i, p.usualPeak):
 			c.limit = 0
 		}
 		s.advance(i, k, t)
 	}
-	// What the homes leave refills batteries, which can then save a later step.
+	// What the homes leave under the peak of the mean refills batteries, which can then save a later step.
 	for _, i := range s.order {
 		if u, c := &s.Units[i], &s.courses[i]; c.open {
-			if u.Lack <= 0 || !fits(i) {
+			if u.Lack <= 0 || !fits(i, p.meanPeak) {
 				c.limit = 0
 			}
 			s.advance(i, k, t)
