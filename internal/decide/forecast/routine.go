@@ -132,6 +132,15 @@ func (p *past) ordinaryHours(power series) func(func(int) bool) {
 	}
 }
 
-func (d *device) hourOfBlock(start protocol.Minute, block int) wallTime {
-	return d.wall(middleOf(start, block))
+// blockTimes returns the middle of each block of an outlook by the wall clock, which it looks up only if that changes.
+func (d *device) blockTimes(start protocol.Minute) (times [BlockCount]wallTime) {
+	const apart = wallTime(BlockMinutes)
+	first := d.wall(middleOf(start, 0))
+	steady := d.wall(middleOf(start, BlockCount-1))-first == apart*wallTime(BlockCount-1)
+	for block := range times {
+		if times[block] = first + apart*wallTime(block); !steady {
+			times[block] = d.wall(middleOf(start, block))
+		}
+	}
+	return times
 }

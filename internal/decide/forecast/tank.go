@@ -123,8 +123,8 @@ func (t *tank) teach(d *device, p *past, power series) {
 
 func (t *tank) describe(d *device, a *Appliance, _ protocol.Minute) {
 	a.Most = protocol.Watts(t.power(d))
-	for block := range a.draw {
-		a.draw[block] = min(protocol.Watts(d.appliance.routine.smooth(d.hourOfBlock(a.start, block))), a.Most)
+	for block, at := range d.blockTimes(a.start) {
+		a.draw[block] = min(protocol.Watts(d.appliance.routine.smooth(at)), a.Most)
 	}
 	// A tank that is left alone is soon as full as its thermostat keeps it, whatever it holds just now.
 	top := cmp.Or(t.top, float32(d.capacity))

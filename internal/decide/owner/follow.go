@@ -64,6 +64,9 @@ func (o *Owner) follow(result *shard.Result) {
 		o.doubtExpectations()
 		o.views.Changed()
 	case *shard.Absence, *shard.Learn, *shard.File:
+	case *shard.Book:
+		o.followEvents()
+		o.views.Rebooked()
 	default:
 		o.followEvents()
 		o.views.Changed()

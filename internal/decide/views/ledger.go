@@ -38,7 +38,7 @@ func (r *Reader) Ledger(q *LedgerQuery) (*Ledger, error) {
 	t, now := r.state.Transformers[index], r.owner.Now().Minute()
 	view := &Ledger{Number: index, From: now - shownBehind, Until: t.Ledger.End()}
 	if view.Until <= now {
-		view.Until = stepStart(now, len(loadAhead{}))
+		view.Until = stepStart(now, len(prospect{}.load))
 	}
 	view.Ledger = schema.Ledger{Transformer: r.surveyed().transformers[index], AsOf: r.owner.Now().Time(), Devices: []schema.DeviceState{}}
 	view.Ledger.Transformer.LimitKW = t.Limit.KW() // the survey may be older than a derating

@@ -2,6 +2,7 @@ package views
 
 import (
 	"math"
+	"time"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
@@ -14,8 +15,12 @@ import (
 // A transformer's load with no event is forecast for surveyAhead, in steps of surveyStep.
 const surveyAhead, surveyStep protocol.Minute = 12 * 60, 30
 
-// loadAhead is that forecast, from the step that holds the survey's time.
-type loadAhead [surveyAhead / surveyStep]protocol.Watts
+// prospect is that forecast, from the step that holds the survey's time.
+type prospect struct {
+	load, high [surveyAhead / surveyStep]protocol.Watts
+	// pickup is what a transformer with no power will draw when it returns.
+	pickup protocol.Watts
+}
 
 func stepStart(surveyed protocol.Minute, step int) protocol.Minute {
 	return surveyed - surveyed%surveyStep + protocol.Minute(step)*surveyStep
@@ -88,17 +93,19 @@ func notePeak(view *schema.Transformer, m protocol.Minute, load protocol.Watts) 
 	}
 }
 
-// describeForecast fills in the load with no event, which counts toward the peak once the last plan has ended.
-func (r *Reader) describeForecast(t *shard.Transformer, outlook *forecast.Outlook, expected *forecast.Transformer, ahead *loadAhead, view *schema.Transformer) {
-	now, end := r.owner.Now().Minute(), t.Ledger.End()
-	for step := range ahead {
-		m := max(now, stepStart(now, step))
-		load, spread := noEventLoad(outlook, expected, m)
-		ahead[step], view.OverWithoutEvent = load, view.OverWithoutEvent || load > t.Limit
-		if m >= end {
+// describePeak gives the peak of what is booked, and then of the load with no event, once the last plan has ended.
+func (r *Reader) describePeak(t *shard.Transformer, surveyed protocol.Minute, ahead *prospect, view *schema.Transformer) {
+	view.PeakKW, view.PeakAt, view.PeakHighKW, view.AtRiskKW, view.AtRiskMin = 0, time.Time{}, 0, 0, 0
+	r.describeLedger(&t.Ledger, view)
+	end := t.Ledger.End()
+	for step, load := range ahead.load {
+		if m := max(surveyed, stepStart(surveyed, step)); m >= end {
 			notePeak(view, m, load)
-			view.PeakHighKW = max(view.PeakHighKW, (load + 2*spread).KW())
+			view.PeakHighKW = max(view.PeakHighKW, ahead.high[step].KW())
 		}
+	}
+	if view.Dark() {
+		view.PeakKW, view.PeakAt, view.PeakHighKW = max(view.PeakKW, ahead.pickup.KW()), time.Time{}, 0
 	}
 }
 
@@ -146,7 +153,7 @@ func (r *Reader) forecastDuring(index int32, from, until protocol.Minute) (steps
 	if s.transformers[index].Dark() {
 		return nil
 	}
-	for step, load := range s.ahead[index] {
+	for step, load := range s.ahead[index].load {
 		start := stepStart(s.at.Minute(), step)
 		if first, last := max(start, from, r.owner.Now().Minute()), min(start+surveyStep, until); first < last {
 			steps = append(steps, schema.LedgerForecast{From: timeOf(first), Until: timeOf(last), LoadKW: load.KW()})

@@ -1,8 +1,6 @@
 package views
 
 import (
-	"time"
-
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -17,16 +15,21 @@ const (
 // survey is the state of every transformer. It is made only when somebody asks, and shared by those who ask soon after.
 type survey struct {
 	at           protocol.Instant
-	changed      bool
 	transformers []schema.Transformer
 	meters       []forecast.MeterState
-	ahead        []loadAhead
+	ahead        []prospect
+	// changed and rebooked say that all of it is out of date, or only what the ledgers give, which were read at ledgersAt.
+	changed, rebooked bool
+	ledgersAt         protocol.Instant
 	// unruly is the load that no plan can lower: other load, and devices under an override.
 	unruly []protocol.Watts
 }
 
 // Changed says that the state has changed, so that the survey is soon made again.
 func (r *Reader) Changed() { r.survey.changed = true }
+
+// Rebooked is Changed for a booking. Those never stop under protection, and change no forecast, which is nine tenths of the work.
+func (r *Reader) Rebooked() { r.survey.rebooked = true }
 
 // Forget drops the survey, so that the next view has a new one.
 func (r *Reader) Forget() { r.survey = survey{} }
@@ -37,11 +40,11 @@ func (r *Reader) Transformer(index int32) *schema.Transformer {
 }
 
 // surveyServes returns how old the survey may be. Making one costs a fifth of planning a call, and would hold it up.
-func (r *Reader) surveyServes() protocol.Millis {
+func (r *Reader) surveyServes(changed bool) protocol.Millis {
 	switch {
 	case r.owner.Arming():
 		return surveyLife + surveyGrace
-	case r.survey.changed:
+	case changed:
 		return protocol.Second
 	}
 	return surveyLife
@@ -49,12 +52,25 @@ func (r *Reader) surveyServes() protocol.Millis {
 
 func (r *Reader) surveyed() *survey {
 	s := &r.survey
-	if age := r.owner.Now().Sub(s.at); len(s.transformers) == len(r.state.Transformers) && max(age, -age) < r.surveyServes() {
+	age := r.owner.Now().Sub(s.at)
+	if len(s.transformers) != len(r.state.Transformers) || max(age, -age) >= r.surveyServes(s.changed) {
+		r.surveyForecasts()
+	} else if !s.rebooked || r.owner.Now().Sub(s.ledgersAt) < r.surveyServes(true) {
 		return s
 	}
-	n := len(r.state.Transformers)
+	s.rebooked, s.ledgersAt = false, r.owner.Now()
+	for i, t := range r.state.Transformers {
+		if view := &s.transformers[i]; view.ID != "" {
+			r.describePeak(t, s.at.Minute(), &s.ahead[i], view)
+		}
+	}
+	return s
+}
+
+func (r *Reader) surveyForecasts() {
+	s, n := &r.survey, len(r.state.Transformers)
 	*s = survey{at: r.owner.Now(), transformers: make([]schema.Transformer, n), meters: make([]forecast.MeterState, n), unruly: make([]protocol.Watts, n)}
-	s.ahead = make([]loadAhead, n)
+	s.ahead = make([]prospect, n)
 	for _, section := range r.state.Sections {
 		outlook := r.models.Survey(section.Feeder, r.owner.Now())
 		for i := range outlook.Transformers {
@@ -65,20 +81,22 @@ func (r *Reader) surveyed() *survey {
 			}
 		}
 	}
-	return s
 }
 
-func (r *Reader) describe(index int32, outlook *forecast.Outlook, expected *forecast.Transformer, ahead *loadAhead) schema.Transformer {
+func (r *Reader) describe(index int32, outlook *forecast.Outlook, expected *forecast.Transformer, ahead *prospect) schema.Transformer {
 	t := r.state.Transformers[index]
 	view := schema.Transformer{
 		ID: t.ID, Feeder: t.Feeder, Region: t.Region, WeatherZone: t.WeatherZone, Homes: r.owner.Enrolled(index),
 		NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(),
 	}
 	r.describeLoad(outlook, expected, &view)
-	r.describeLedger(&t.Ledger, &view)
-	r.describeForecast(t, outlook, expected, ahead, &view)
+	now := r.owner.Now().Minute()
+	for step := range ahead.load {
+		load, spread := noEventLoad(outlook, expected, max(now, stepStart(now, step)))
+		ahead.load[step], ahead.high[step], view.OverWithoutEvent = load, load+2*spread, view.OverWithoutEvent || load > t.Limit
+	}
 	if view.Dark() {
-		view.PeakKW, view.PeakAt, view.PeakHighKW = max(view.PeakKW, r.pickup(outlook, expected).KW()), time.Time{}, 0
+		ahead.pickup = r.pickup(outlook, expected)
 	}
 	return view
 }

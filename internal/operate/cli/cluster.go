@@ -70,10 +70,10 @@ func showCluster(s *session, _ []string) error {
 		}
 		if len(cluster.Sites) > 0 {
 			p.gap()
-			p.heading("SITE", "NODES", "IF IT WERE LOST NOW")
+			p.heading("SITE", "SERVERS", "GATEWAYS UP", "IF IT WERE LOST NOW")
 		}
 		for _, site := range cluster.Sites {
-			p.row(site.Name, strings.Join(slices.Concat(site.Servers, site.Gateways), ", "), map[bool]string{true: "outlived: ", false: "NOT outlived: "}[site.Outlived]+site.Reason)
+			p.row(site.Name, strings.Join(site.Servers, ", "), len(site.Gateways), map[bool]string{true: "outlived: ", false: "NOT outlived: "}[site.Outlived]+site.Reason)
 		}
 		p.gap()
 		writeTimeStatus(p, cluster.Time)
