@@ -115,6 +115,7 @@ func newSimLoadCommand() *cobra.Command {
 	var options scenario.Options
 	var seed int64
 	var profile, part string
+	var hours uint16
 	command := &cobra.Command{
 		Use:   "load FILE --profile FILE",
 		Short: "Load a scenario's fleet, forecast and history into a cluster, for a run in parts",
@@ -129,11 +130,12 @@ func newSimLoadCommand() *cobra.Command {
 			if err := errors.Join(scenarioErr, profileErr, partErr); err != nil {
 				return exitError{2, err}
 			}
-			_, err := live.Load(command.Context(), world.New(s), config, index, count)
+			_, err := live.Load(command.Context(), world.New(s), config, index, count, int(hours))
 			return err
 		},
 	}
 	command.Flags().StringVar(&profile, "profile", "", "an administrator's profile for the cluster")
+	command.Flags().Uint16Var(&hours, "hours", 0, "the hours of history to load, up to 168; by default a large fleet gets fewer, down to 24")
 	command.Flags().StringVar(&part, "part", "1/1", "load the history of part I/N only; part 1 also loads the fleet, and must finish first")
 	command.Flags().Int64Var(&seed, "seed", 0, "replace the scenario's seed")
 	command.Flags().Float64Var(&options.Scale, "scale", 1, "multiply the size of the grid")

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,9 @@ const (
 )
 
 // Load gives a cluster what a utility has before a run: some history of one part of count, and with
-// part 0 the whole fleet and the forecast. It returns how long the import of the fleet took.
-func Load(ctx context.Context, w *world.World, profile client.Config, part, count int) (took time.Duration, _ error) {
+// part 0 the whole fleet and the forecast. Zero hours of history means as many as suit the fleet's size.
+// It returns how long the import of the fleet took.
+func Load(ctx context.Context, w *world.World, profile client.Config, part, count, hours int) (took time.Duration, _ error) {
 	admin, err := client.New(patiently(profile))
 	if err != nil {
 		return 0, err
@@ -53,7 +55,7 @@ func Load(ctx context.Context, w *world.World, profile client.Config, part, coun
 	} else if status.Homes < w.Homes {
 		return 0, errors.New("load part 1 first, which has the fleet")
 	}
-	return took, loadHistory(ctx, w, w.Part(part, count), admin)
+	return took, loadHistory(ctx, w, w.Part(part, count), cmp.Or(hours, max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)), admin)
 }
 
 func loadFleet(ctx context.Context, w *world.World, admin *client.Client) (took time.Duration, err error) {
@@ -78,8 +80,7 @@ func loadFleet(ctx context.Context, w *world.World, admin *client.Client) (took 
 	return took, nil
 }
 
-func loadHistory(ctx context.Context, w *world.World, all []int, admin *client.Client) error {
-	intervals := max(maxHistoryRows/max(w.Homes, 1), minHistoryIntervals)
+func loadHistory(ctx context.Context, w *world.World, all []int, intervals int, admin *client.Client) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for transformers := range slices.Chunk(all, hoursPerUpload/min(intervals, 7*24)) {

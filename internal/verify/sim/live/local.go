@@ -82,7 +82,7 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 	}()
 	var imported time.Duration
 	if began := time.Now(); options.From == 0 {
-		if imported, err = Load(ctx, w, cluster.Profile, 0, 1); err != nil {
+		if imported, err = Load(ctx, w, cluster.Profile, 0, 1, 0); err != nil {
 			return nil, nil, err
 		}
 		fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
