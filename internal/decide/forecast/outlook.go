@@ -126,7 +126,7 @@ func (m *Models) Outlook(feeder string, now protocol.Instant) *Outlook {
 // LaterOutlook is the Outlook that would be made at a later time, if nothing were heard until then.
 func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlook {
 	o := m.outlookOfParts(feeder, now, later)
-	m.sumLoad(o, later.Minute())
+	m.sumLoad(o, now.Minute())
 	if s := m.section(feeder); s != nil {
 		s.doubtHeating(o)
 		s.spreadHeating(o, now.Minute())

@@ -110,7 +110,8 @@ func (d *device) addNoEventLoad(load *[BlockCount]float32, h *Heater, deadband f
 	}
 	const followed = 24 // blocks; following it further is slow and gains little
 	c, s, block := h.climate, d.shadow, 0
-	for minutes := c.start + BlockMinutes - now; block < followed && s.belief() > 0; block, minutes = block+1, BlockMinutes {
+	// A later day does not begin with the phases of the present, which would come back in it as a peak.
+	for minutes := c.start + BlockMinutes - now; c.start <= now && block < followed && s.belief() > 0; block, minutes = block+1, BlockMinutes {
 		load[block] += h.scale * d.noEventDraw(&s, float32(minutes)/60, c.air[block], deadband)
 	}
 	for setpoint := celsius(d.setpoint); block < BlockCount; block++ {
