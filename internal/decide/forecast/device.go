@@ -96,8 +96,8 @@ type deviceMemory struct {
 	thermometer intake.Thermometer `wire:"25"`
 	nameplate   thermal.Plant      `wire:"21"`
 	plant       thermal.Plant      `wire:"8"` // as it now runs
-	// tethered says that it is behind a hub, which a new owner must know even if that has died.
-	tethered bool `wire:"1050,since5"`
+	// abilities are as it last declared. A new owner must know them before it hears from the device, and even if its hub has died.
+	abilities protocol.Abilities `wire:"1050,since5"`
 	// joined is when it came to its transformer, or zero if it cannot be the successor of a device that leaves.
 	joined protocol.Minute `wire:"670"`
 	// unseen is the degrees by which its house has probably warmed since its reading last moved.
@@ -180,7 +180,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		d.quietFrom, d.quietUntil = cmp.Or(d.At, d.heard).Minute(), at.Minute()
 	}
 	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
-	d.tethered = r.Abilities.Has(protocol.Tethered)
+	d.abilities = r.Abilities
 	if d.Supplied, d.Mode, d.Adrift = d.energy.Supplied.Total, r.Mode, d.energy.Adrift(); !d.inferred() {
 		d.Drawn, d.Power = d.energy.Drawn.Total, d.energy.Power
 	}

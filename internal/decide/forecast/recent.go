@@ -15,8 +15,8 @@ type Latest struct {
 	HomeLoad         protocol.Watts
 	// Car is a charger's. Its Needs is zero if the car does not tell.
 	Car protocol.Car
-	// Lasting are those of its abilities that survive Save and Restore.
-	Lasting protocol.Abilities
+	// Abilities survive Save and Restore.
+	Abilities protocol.Abilities
 }
 
 // Latest returns a device's newest report.
@@ -25,10 +25,7 @@ func (m *Models) Latest(slot grid.Slot) Latest {
 		return Latest{}
 	}
 	d := &m.devices[slot]
-	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad}
-	if d.tethered {
-		latest.Lasting = protocol.Tethered
-	}
+	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad, Abilities: d.abilities}
 	if a := d.appliance; a != nil && a.car != nil {
 		latest.Car = protocol.Car{State: a.car.state, Needs: a.car.needs, Due: a.routine.due}
 	}

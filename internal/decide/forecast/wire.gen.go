@@ -1077,8 +1077,8 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(5) {
-		if m.tethered {
-			w.Bool(1050, bool(m.tethered))
+		if m.abilities != 0 {
+			w.Uint(1050, uint64(m.abilities))
 		}
 	}
 }
@@ -1236,7 +1236,7 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			m.appliance.ReadWire(r)
 			r.Leave(end)
 		case 1050:
-			wire.ReadBool(r, &m.tethered)
+			wire.ReadUint(r, &m.abilities)
 		default:
 			r.Skip()
 		}
@@ -1290,7 +1290,7 @@ func (m *deviceMemory) ClearWire() {
 	m.flow.ClearWire()
 	wire.Zero(&m.mirror)
 	wire.Zero(&m.appliance)
-	wire.Zero(&m.tethered)
+	wire.Zero(&m.abilities)
 }
 
 // WriteWire is for package wire.

@@ -16,5 +16,5 @@ func (v viewed) Stranded(slot grid.Slot) bool {
 	latest := v.models.Latest(slot)
 	// A mode that an earlier owner saved may be from before its plan began.
 	planned := c.heard == 0 && c.acknowledged != nil && c.acknowledged.End() > latest.Heard.Minute() && c.acknowledged.Start() < v.started.Minute()
-	return latest.Lasting.Has(protocol.Tethered) && (planned || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
+	return latest.Abilities.Has(protocol.Tethered) && (planned || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
 }
