@@ -177,3 +177,11 @@ func limitOf(step protocol.Step) protocol.Watts {
 	}
 	return step.Watts
 }
+
+// boost returns that of the plan, while it lasts.
+func (f *Follower) boost(timer protocol.Millis) protocol.CentiC {
+	if f.terms.boost > 0 && !f.PickingUp() && f.clock.known && f.clock.now(timer).Minute() < f.terms.boostUntil {
+		return f.terms.boost
+	}
+	return 0
+}

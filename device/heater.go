@@ -142,13 +142,6 @@ func (h *Heater) mayUseStrips(room Room, limit protocol.Watts) bool {
 	return t.wantsStrips(room) && limit >= t.Needs()+t.Spec.Strips
 }
 
-func (h *Heater) boost(timer protocol.Millis) protocol.CentiC {
-	if h.terms.boost > 0 && !h.PickingUp() && h.clock.known && h.clock.now(timer).Minute() < h.terms.boostUntil {
-		return h.terms.boost
-	}
-	return 0
-}
-
 // floorOf returns the comfort floor. Under the lowest floor it heats as its thermostat would, which may be set lower still.
 func (h *Heater) floorOf(room Room) protocol.CentiC {
 	return max(room.Setpoint-h.terms.floorBelow, min(protocol.LowestFloor, room.Setpoint-h.Thermostat.Spec.Deadband/2))

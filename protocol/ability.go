@@ -11,7 +11,7 @@ const (
 	Resumes Abilities = 1 << iota
 
 	// AllAbilities is every ability of this release.
-	AllAbilities Abilities = 1<<iota - 1 | Episodes | PicksUp
+	AllAbilities Abilities = 1<<iota - 1 | Episodes | PicksUp | Fills
 )
 
 // Has reports whether a includes all of wanted.

@@ -26,6 +26,8 @@ type use struct {
 	limit float32 `wire:"5"`
 	// gaveBackAt is when its home, leaving enrolled devices aside, last gave power back.
 	gaveBackAt protocol.Minute `wire:"910,since5"`
+	// boosted says that a plan has filled it, so what it holds is no sign of where it rests.
+	boosted bool `wire:"1140,since5"`
 	// exports says that it is supplying more than its home and its plan account for.
 	exports bool `wire:"-"`
 	// own says that no plan has altered its power in the last minute.
@@ -123,6 +125,7 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 	if d.typicalWatts = s.perHome; !d.undisturbed(now) && d.Power > 0 && d.stored < d.resting {
 		d.disturbed = now // it is still making up for a plan
 	}
+	d.watchBoost(now, plan)
 	heard := !d.silent(now) && !d.energy.Unmeasured()
 	if heard && d.At != d.sweptAt {
 		d.watchGridFlow(now)
@@ -141,7 +144,7 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 			wish = min(d.plant.Rated, float32(d.reserve-d.resting)/elapsed)
 		}
 		noEvent = d.runUse(&charge, wish, elapsed)
-		if d.resting = protocol.WattHours(charge + 0.5); d.habit == nil && !d.use.exports {
+		if d.resting = protocol.WattHours(charge + 0.5); d.habit == nil && !d.use.exports && !d.use.boosted {
 			d.resting = max(d.resting, d.stored)
 		}
 	}
@@ -151,6 +154,15 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 		d.use.spentAt = now.Minute()
 	}
 	return noEvent
+}
+
+// watchBoost follows what a plan has put into a battery, until that is spent or the battery does something of its own.
+func (d *device) watchBoost(now protocol.Instant, plan *protocol.Plan) {
+	if m := now.Minute(); plan != nil && plan.Boost > 0 && plan.Start() <= m && m < plan.BoostUntil {
+		d.use.boosted = true
+	} else if d.undisturbed(now) && (d.stored <= d.resting || d.Power != 0) {
+		d.use.boosted = false
+	}
 }
 
 // watchSupply compares a battery's power with its plan and its home's load.
@@ -206,6 +218,9 @@ func (d *device) learnWish(now protocol.Minute) {
 	}
 	if float32(d.reserve-d.stored) > d.margin() {
 		u.fills = float32(d.Power) > little && d.homeLoad >= 0
+	}
+	if u.boosted {
+		return
 	}
 	if d.Power == 0 || d.habit != nil {
 		d.resting = d.stored

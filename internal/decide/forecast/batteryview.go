@@ -9,6 +9,9 @@ import (
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
 	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
+	if d.use.boosted {
+		b.Resting = d.resting
+	}
 	b.Wanted, b.Disobeys = max(b.Resting, b.Reserve), d.disobeys() || d.use.exports
 	b.household, b.Guessed = d.share()*d.household.or(1)/sectionSize, d.household.count == 0
 	if d.habit == nil {
@@ -46,6 +49,9 @@ type Battery struct {
 	section   *Outlook
 	supply    *Blocks // nil if it rests
 }
+
+// Rests reports whether it has shown no programme of its own.
+func (b *Battery) Rests() bool { return b.supply == nil }
 
 // Supply returns what it gives its home in minute m with no event, for its owner's own ends.
 func (b *Battery) Supply(m protocol.Minute) protocol.Watts {

@@ -4338,6 +4338,11 @@ func (m *use) WriteWire(w *wire.Writer) {
 			w.Int(910, int64(m.gaveBackAt))
 		}
 	}
+	if w.Has(5) {
+		if m.boosted {
+			w.Bool(1140, bool(m.boosted))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4356,6 +4361,8 @@ func (m *use) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.limit)
 		case 910:
 			wire.ReadInt(r, &m.gaveBackAt)
+		case 1140:
+			wire.ReadBool(r, &m.boosted)
 		default:
 			r.Skip()
 		}
@@ -4370,6 +4377,7 @@ func (m *use) ClearWire() {
 	wire.Zero(&m.spentAt)
 	wire.Zero(&m.limit)
 	wire.Zero(&m.gaveBackAt)
+	wire.Zero(&m.boosted)
 }
 
 // WriteWire is for package wire.

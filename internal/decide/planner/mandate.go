@@ -168,7 +168,7 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 // warmFrom returns the minute from which a device may be warmed for the next cut that it serves, if that is sooner than any may.
 // A cancel frees a thermostat at once only if it resumes its own call. Any other would wait for hours more.
 func (r *round) warmFrom(own *served, home *grid.Home, d *Device) protocol.Minute {
-	if !d.Abilities.Has(protocol.Resumes) {
+	if !d.Abilities.Has(protocol.Resumes) && !d.Abilities.Has(protocol.Fills) {
 		return ledger.Never
 	}
 	from := own.warmFrom

@@ -22,7 +22,9 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 		return "run normally"
 	}
 	var parts []string
-	if plan.Boost > 0 && plan.BoostUntil > issued {
+	if boosts := plan.Boost > 0 && plan.BoostUntil > issued; boosts && len(plan.Discharge) > 0 {
+		parts = append(parts, "fill up until "+t.minute(plan.BoostUntil))
+	} else if boosts {
 		parts = append(parts, fmt.Sprintf("preheat by %.1f °C until %s", plan.Boost.C(), t.minute(plan.BoostUntil)))
 	}
 	if supply := t.describeSupply(plan.Discharge, issued); supply != "" {

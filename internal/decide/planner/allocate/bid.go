@@ -147,7 +147,7 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 		if step.Cut != nil {
 			later = max(0, x.untilDue(u, step)-1)
 		}
-		claim = u.Lack - laterShare*u.Full*later/u.Mass
+		claim = u.Lack + u.Lift - laterShare*u.Full*later/u.Mass
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
 		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance {
 			claim = min(claim, recovered)

@@ -80,7 +80,7 @@ func (u *Unit) done(k int, cutting, ahead bool) bool {
 		// Holding the reluctant would keep them cold for next to no power.
 		return u.NeedsSurge(k) || u.Reluctance > 0 && !ahead
 	}
-	return u.refilled() && u.Unsure <= 0
+	return u.refilled() && u.Unsure <= 0 && (u.Lift == 0 || u.Waits)
 }
 
 // refilled reports whether a unit lacks too little for a turn.

@@ -109,7 +109,7 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
 	movable = movable && !x.staysProtected(s, u, k) && x.obey(s, u, k)
-	warming := u.enlisted && u.Felt && x.warms(s, u, k)
+	warming := x.warms(s, u, k)
 	filling := x.fills(s, u, k)
 	u.deciding = movable && (u.held || warming || filling || u.enlisted && s.InScope.Has(k))
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0

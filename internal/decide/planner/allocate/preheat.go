@@ -18,8 +18,11 @@ func (x *Section) preheats(s *Site, k int) bool {
 
 // warms reports whether a unit is held for that in step k.
 func (x *Section) warms(s *Site, u *Unit, k int) bool {
-	return u.enlisted && u.Felt && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
+	return u.enlisted && u.stocksUp() && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
 }
+
+// stocksUp reports whether a unit keeps what it is given hours ahead of a cut.
+func (u *Unit) stocksUp() bool { return u.Felt || u.Supply != nil && u.Boost > 0 }
 
 // tooSoonToWarm reports whether a boost would begin too soon for a unit, if it applied in step k.
 func (x *Section) tooSoonToWarm(u *Unit, k int) bool {
@@ -40,7 +43,7 @@ func (x *Section) warmFrom(s *Site, c *constraint.Cut) int {
 		if u.held && u.Following.LiftUntil > 0 {
 			return c.Warming
 		}
-		if u.Felt {
+		if u.stocksUp() {
 			mass, wanted = mass+u.Mass, wanted+u.Mass*(u.Boost+u.Band)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
 )
 
 const (
@@ -65,5 +66,9 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 	s.Deepest = levels(resting - reserve)
 	s.Initial = State{Lack: levels(resting - stored), Stock: stored - reserve, On: reading.InTurn}
 	s.Initial.Unsure = unsureShare * s.Initial.Lack * s.Mass
+	// One with a programme of its own keeps its room for that.
+	if reading.Abilities.Has(protocol.Fills) && model.Rests() && model.Heard != 0 {
+		s.Boost, s.Initial.Lack = levels(capacity-resting), s.Initial.Lack-levels(stored-resting)
+	}
 	return s
 }

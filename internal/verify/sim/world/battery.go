@@ -38,7 +38,7 @@ func drawBattery(kind *scenario.HomeType, s *chance.Stream) batteryTraits {
 		return protocol.WattHours(math.Round(capacity * pct.Draw(s) / 100))
 	}
 	return batteryTraits{
-		spec:      device.BatterySpec{Rated: max(watts(kind.BatteryKW.Draw(s)), 1), MayExport: kind.BatteryMayExport},
+		spec:      device.BatterySpec{Rated: max(watts(kind.BatteryKW.Draw(s)), 1), MayExport: kind.BatteryMayExport, FillsTo: protocol.WattHours(math.Round(capacity))},
 		capacity:  protocol.WattHours(math.Round(capacity)),
 		resting:   share(kind.BatteryStartPct.Or(usualStartPct)),
 		reserve:   share(kind.BatteryReservePct.Or(usualReservePct)),
