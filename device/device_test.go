@@ -311,6 +311,28 @@ func TestBatteryCoversItsHomeKeepsItsReserveAndRechargesInItsTurn(t *testing.T) 
 	}
 }
 
+func TestABoostFillsOnlyABatteryThatSaysSo(t *testing.T) {
+	for fillsTo, want := range map[protocol.WattHours]protocol.Watts{0: 0, 9500: 2000} {
+		b, _ := NewBattery(BatterySpec{Rated: 5000, FillsTo: fillsTo}, Boot{Tick: tick, Store: new(RAMStore)})
+		var report protocol.Report
+		if b.FillReport(0, &report); report.Abilities.Has(protocol.Fills) != (want > 0) {
+			t.Errorf("filling to %d Wh, it declares %d", fillsTo, report.Abilities)
+		}
+		p := plan(1, 60)
+		p.Caps, p.Boost, p.BoostUntil = append(protocol.Schedule{{From: zero + 3, Watts: 2000}}, p.Caps...), 1, zero+8
+		b.Receive(0, &protocol.Downlink{Plan: p, Time: zero.Start(), TimeEcho: report.AskTime})
+		for _, c := range []struct {
+			minute protocol.Millis
+			stored protocol.WattHours
+			want   protocol.Watts
+		}{{1, 8000, 0}, {5, 8000, want}, {6, 9500, 0}, {9, 9000, 0}} {
+			if got := b.Step(c.minute*protocol.OneMinute, Charge{Stored: c.stored, Resting: 8000}); got != c.want {
+				t.Errorf("minute %d with %d of %d Wh: %d W, want %d W", c.minute, c.stored, fillsTo, got, c.want)
+			}
+		}
+	}
+}
+
 func TestFileStoreKeepsTheMemory(t *testing.T) {
 	store := FileStore(filepath.Join(t.TempDir(), "memory.json"))
 	if m, err := store.Load(); err != nil || m.Boots != 0 {

@@ -20,7 +20,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
-- [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
@@ -34,6 +33,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Fixed
 
+- [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)

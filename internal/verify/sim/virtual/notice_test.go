@@ -42,3 +42,34 @@ func TestACancelInLongPreheatingFreesHomesForTheRestOfTheDay(t *testing.T) {
 		t.Errorf("homes are under a plan for %.1f hours if it is cancelled at noon, and for %.1f an hour later", early, late)
 	}
 }
+
+func TestBatteriesAreFullAsACutWithNoticeBegins(t *testing.T) {
+	t.Parallel()
+	lacking := func(end string) float64 {
+		_, result := simulate(t, parse(t, `
+run: {start: d1 12:30, end: `+end+`}
+grid:
+  limit_x_nameplate: 1.5
+  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 4, kva: 50, homes_each: 20}]}]
+timeline:
+- {at: d1 13:00, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 3}
+`), ledger)
+		requirePromises(t, result)
+		if result.PlanHours > 16 {
+			t.Errorf("homes are under a plan for %.1f hours", result.PlanHours)
+		}
+		return *result.EndBatteryDebtPct
+	}
+	// They rest at 77% on average, and go back to that.
+	if before, after := lacking("d1 17:01"), lacking("d2 15:00"); before > -15 || after < -2 || after > 2 {
+		t.Errorf("batteries lack %.1f%% of their capacity as the cut begins, and %.1f%% the next day", before, after)
+	}
+}
+
+func TestANewOwnerPromisesAsMuchBeforeItHasHeardFromItsDevices(t *testing.T) {
+	t.Parallel()
+	old, next := withNotice(t, -21, "").Events[0], withNotice(t, -21, "- {at: d1 08:00:00.001, do: kill_servers, which: {pick: busiest}, restart_after_s: 600}").Events[0]
+	if next.Admitted < old.Admitted-0.07 {
+		t.Errorf("%.2f kW a home are admitted, and %.2f if no server fails", next.Admitted, old.Admitted)
+	}
+}

@@ -59,7 +59,7 @@ timeline:
 	}
 }
 
-func TestTheEveningOfADayAskedForAllIsKnownToSag(t *testing.T) {
+func TestTheEveningOfADayAskedForAllIsDelivered(t *testing.T) {
 	t.Parallel()
 	text := `
 extends: two-peaks.yaml
@@ -68,18 +68,12 @@ timeline:
 - {at: d1 15:10, do: call_event, event: E1, start: d2 06:00, duration_min: 240, ask_kw_per_home: 4}
 - {at: d1 15:10, do: call_event, event: E2, with: E1, start: d2 16:00, duration_min: 240, ask_kw_per_home: 4}
 `
-	for seed := int64(8102); seed < 8106; seed++ {
-		s, err := scenario.Parse([]byte(text), scenarioFolder, scenario.Options{Seed: &seed, Scale: 0.3})
-		if err != nil {
-			t.Fatal(err)
-		}
-		_, result := simulate(t, s, ledger)
-		switch e := result.Events[1]; {
-		case *e.Firm < 0.35*e.Admitted:
-			t.Fatalf("it gives %.2f of %.2f kW a home, which is worse than is known", *e.Firm, e.Admitted)
-		case *e.Firm < 0.9*e.Admitted:
-			return
-		}
+	s, err := scenario.Parse([]byte(text), scenarioFolder, scenario.Options{Seed: new(int64(8102)), Scale: 0.3})
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Error("the evening is delivered on four seeds. If it is mended, require that here")
+	_, result := simulate(t, s, ledger)
+	if e := result.Events[1]; e.Admitted < 1 || *e.Firm < 0.9*e.Admitted {
+		t.Errorf("it gives %.2f of %.2f kW a home", *e.Firm, e.Admitted)
+	}
 }
