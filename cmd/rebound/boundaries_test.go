@@ -48,7 +48,7 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 	}{
 		{"the dispatcher must not see the simulator", not(is("internal/(verify|operate/(cli|api/apitest))|acceptance|experiments|cmd")), is("internal/(verify|operate/api/apitest)"), true},
 		{"the judge shares nothing with the dispatcher", is("internal/verify/judge"), not(is("protocol")), true},
-		{"the simulated world knows only the device's side", is("internal/verify/sim/world"), not(is("protocol|device|internal/(model/grid|verify/(judge|sim))")), true},
+		{"the simulated world knows only the device's side", is("internal/verify/sim/world"), not(is("protocol|device|internal/(model/grid|hub/(steward|driver)|verify/(judge|sim))")), true},
 		{"base is plumbing", is("internal/base"), not(is("protocol|internal/base")), true},
 		{"the model rests on base alone", is("internal/model"), not(is("protocol|internal/(base|model)")), true},
 		{"replication has no energy concepts", is("internal/cluster/replica"), not(is("internal/(base/(quiet|wire)|cluster/replica)")), true},

@@ -79,7 +79,7 @@ func (p *Partition) watchBoost(h *home, r *room, air float64, stages device.Stag
 	if c.setpoint != h.setpoint {
 		c.setpoint, c.setAt = h.setpoint, p.now
 	}
-	if r.heater.Demand().Target <= h.setpoint {
+	if r.target() <= h.setpoint {
 		c.overheated = false
 		return
 	}
@@ -88,7 +88,7 @@ func (p *Partition) watchBoost(h *home, r *room, air float64, stages device.Stag
 	switch {
 	case h.habits.heating == grid.Furnace:
 		p.breach(r.node, &c.overheated, "a home that burns gas was boosted")
-	case !holdsAhead(r.heater.Plan(), p.now.Minute(), h.spec.Rated):
+	case !holdsAhead(r.node.follower.Plan(), p.now.Minute(), h.spec.Rated):
 		p.breach(r.node, &c.overheated, "the home was boosted with no hold ahead")
 	case heats && air > h.setpoint.C()+mostBoostC+sensorErrorC:
 		p.breach(r.node, &c.overheated, "the home was heated over 1.5 °C above its setpoint")
@@ -104,7 +104,7 @@ func holdsAhead(plan *protocol.Plan, now protocol.Minute, rated protocol.Watts) 
 
 // underPlanAt reports whether the thermostat holds a plan that could be keeping the heat off.
 func (r *room) underPlanAt(m protocol.Minute) bool {
-	plan := r.heater.Plan()
+	plan := r.node.follower.Plan()
 	return plan != nil && (r.node.mode != protocol.ModeNormal || plan.Caps.At(m) != protocol.Free)
 }
 

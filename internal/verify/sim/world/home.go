@@ -36,6 +36,7 @@ type room struct {
 	setbacks map[protocol.Version]Setback // by the plan that each goes with
 	// unruly runs the heat in place of heater, in a device that ignores plans.
 	unruly *device.Thermostat
+	hub    *hub // nil unless one drives its thermostat
 }
 
 func (p *Partition) startHome(h *home, number int, t *traits, s *site, c *conditions) {
@@ -112,6 +113,9 @@ func (p *Partition) stepHome(h *home, s *site, position int, mains bool) protoco
 }
 
 func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int, mains bool) protocol.Watts {
+	if r.hub != nil {
+		return p.stepBehindHub(h, r, position, mains)
+	}
 	n := r.node
 	if n == nil || !p.hasPower(n) {
 		if n != nil {
@@ -160,7 +164,7 @@ func (p *Partition) fillReport(n *node, r *protocol.Report) {
 	case chargerOf(h.number):
 		h.charger.FillReport(p.timerOf(n), r)
 	default:
-		n.follower.FillReport(p.timerOf(n), r)
+		p.fillHeaterReport(n, r)
 		room := &h.rooms[n.id.room()]
 		flaws = room.flaws
 		r.Indoor, r.Setpoint = flaws.temperature(room.indoor), h.setpoint

@@ -161,7 +161,7 @@ func (p *Partition) receive(n *node, e *event) {
 	} else if d.Plan != nil && d.Plan.Version > old[2].Version {
 		old[1], old[2] = old[2], d.Plan
 	}
-	if n.follower.Receive(p.timerOf(n), d) {
+	if p.handOver(n, d) {
 		p.reportNow(n)
 	}
 }

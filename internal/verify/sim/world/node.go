@@ -29,7 +29,7 @@ type node struct {
 	// What it draws in this tick, and why.
 	power, asked    protocol.Watts
 	mode            protocol.Mode
-	off             bool
+	off, tethered   bool
 	version         protocol.Version
 	drawn, supplied int64 // in watt-milliseconds
 
@@ -38,10 +38,13 @@ type node struct {
 }
 
 // timer is a crystal that runs a little fast or slow.
-type timer struct{ drift float64 }
+type timer struct {
+	drift  float64
+	origin protocol.Millis // when it last began from zero
+}
 
 func (t timer) at(elapsed protocol.Millis) protocol.Millis {
-	return elapsed + protocol.Millis(float64(elapsed)*t.drift)
+	return elapsed + protocol.Millis(float64(elapsed)*t.drift) - t.origin
 }
 
 func (p *Partition) timerOf(n *node) protocol.Millis { return n.timer.at(p.now.Sub(p.world.Start)) }
@@ -81,7 +84,8 @@ func (w *World) deviceChance(d Device) chance.Stream { return w.chance.Named("de
 func (p *Partition) startNode(n *node, d Device, h *home, s *site) {
 	clocks, stream := &p.world.Clocks, p.world.deviceChance(d).Named("clock")
 	offset := scenario.Seconds(clocks.OffsetS.Draw(&stream))
-	*n = node{home: h, id: d, port: p.ports[d], timer: timer{clocks.DriftPPM.Draw(&stream) / 1e6}}
+	*n = node{home: h, id: d, port: p.ports[d], timer: timer{drift: clocks.DriftPPM.Draw(&stream) / 1e6}}
+	n.tethered = d.IsHeater() && p.world.behindHub(h.number)
 	n.store = &flash{partition: p, node: n, name: d.ID(), clockOffset: offset, clockError: max(offset, -offset, claimedClockError)}
 	// An outlier does not know that it is one, so its claimed error stays as it was.
 	if outliers := clocks.Outliers; outliers != nil && stream.Percent(outliers.DevicesPct) {
@@ -114,6 +118,10 @@ func (p *Partition) boot(n *node) {
 		h.battery.Battery, err = device.NewBattery(h.battery.spec, boot)
 		n.follower = &h.battery.Follower
 	default:
+		if n.tethered {
+			err = p.bootHub(n, &boot)
+			break
+		}
 		r := &h.rooms[n.id.room()]
 		r.heater, err = device.NewHeater(h.habits.heater, boot)
 		if n.follower = &r.heater.Follower; r.unruly != nil {
