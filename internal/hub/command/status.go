@@ -16,7 +16,7 @@ import (
 var (
 	modes = map[protocol.Mode]string{
 		protocol.ModeNormal: "normal", protocol.ModePlan: "following its plan", protocol.ModeFloor: "at its floor",
-		protocol.ModeOverride: "overridden", protocol.ModeFallback: "waiting its turn, with no clock",
+		protocol.ModeOverride: "overridden", protocol.ModeFallback: "taking turns after a restart",
 	}
 	cars = map[protocol.CarState]string{
 		protocol.CarAway: "no car", protocol.CarWants: "its car wants power", protocol.CarFull: "its car wants no more", protocol.CarAsleep: "its car ignored a turn, and is left free",

@@ -15,7 +15,9 @@ func (s *Store) holdBySetpoint(rated, sag float32) {
 	s.Deepest = min(s.Deepest, s.Floor-min(floorClearance, (s.Floor+sag)/4))
 	s.Boost = setpointStep * float32(int(s.Boost/setpointStep))
 	// A setpoint cannot limit its power, so the hub lets it run only under a cap that covers its nameplate.
-	s.Turn = max(s.Turn, rated)
+	if s.Turn = max(s.Turn, rated); s.thaw > 0 {
+		s.Turn += s.Surge // its defrosts run the strips, whatever the setpoint
+	}
 	s.Least, s.Grain = s.Turn, s.Turn
 	// Nor can it start a run: a thermostat that has been held waits for the bottom of its swing.
 	s.setBack = true

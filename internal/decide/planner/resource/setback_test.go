@@ -14,3 +14,12 @@ func TestAHeaterBehindAHubTakesWholeTurnsAndWaitsForItsOwnCall(t *testing.T) {
 		}
 	}
 }
+
+func TestATurnBehindAHubCoversTheStripsOfADefrost(t *testing.T) {
+	for thaw, want := range map[float32]float32{0: 3, 0.4: 10.5} {
+		s := Store{Turn: 3, Full: 3, Least: 3, Surge: 7.5, thaw: thaw}
+		if s.holdBySetpoint(3, 0); s.Least != want {
+			t.Errorf("with %v kW for defrosts, its turns are of %v kW", thaw, s.Least)
+		}
+	}
+}
