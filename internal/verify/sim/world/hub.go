@@ -73,7 +73,7 @@ func (p *Partition) exchange(r *room) {
 func (p *Partition) stepBehindHub(h *home, r *room, position int, mains bool) protocol.Watts {
 	b, n, thermostat, timer := r.hub, r.node, &r.heater.Thermostat, p.now.Sub(p.world.Start)
 	turned := b.own != h.setpoint
-	if turned {
+	if turned || n.store.overridePending { // with the hub down, a resident has only the dial
 		b.own, b.dial = h.setpoint, h.setpoint
 	}
 	if !mains {
