@@ -114,14 +114,15 @@ func (l *Load) Surges() float32 { return surgeSigmas * max(0, l.Error-usualError
 // devices draw little more than they would anyway, whatever the other load does. The last two
 // only ever shrink the reserve. Nothing is granted that is expected to pass the limit.
 func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32) {
-	expected, variance := e.Surge(overriding)+e.Adrift(), overriding*(1-overriding)*e.surgeSquared
+	expected, variance := e.Surge(overriding)+e.adrift.disobeying, overriding*(1-overriding)*e.surgeSquared
 	doubt := measure.Sqrt(l.Error*l.Error + variance)
 	rare := float32(Rare)
 	if l.Behind {
 		rare = Quantile + Likely/2
 	}
-	underPeak := min(max(l.Limit, l.UsualPeak)-rare*doubt, l.Limit-Likely*doubt) - l.Other
+	silent := measure.Sqrt(e.adrift.silentSquared) // a margin, and no expected load: nearly all have only lost their links
+	underPeak := min(max(l.Limit, l.UsualPeak)-rare*doubt-silent, l.Limit-Likely*doubt) - l.Other
 	asUsual := min(l.Normal+Quantile*e.Swing()-Rare*measure.Sqrt(variance), l.Limit-l.Other)
 	available = min(max(underPeak, asUsual), l.Limit-l.Other-l.Hidden) - expected - leastMargin*l.Limit
-	return available - l.Withheld, min(expected+rare*l.Error, l.Limit-l.Other-available) + l.Withheld
+	return available - l.Withheld, min(expected+silent+rare*l.Error, l.Limit-l.Other-available) + l.Withheld
 }
