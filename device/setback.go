@@ -78,7 +78,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	if s.Step(timer, room); power == 0 {
 		s.run = lockedRun{}
 	} else if s.run.needs == 0 {
-		s.run = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs(), found: !s.watching || !s.clock.known}
+		s.run = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs(), found: !s.watching || !s.clock.known || s.mode == protocol.ModeOverride}
 	}
 	s.watching = true
 	t, own, floor := &s.Thermostat, room.Setpoint, s.floorOf(room)
@@ -149,7 +149,7 @@ func (s *SetBack) watchFloor(timer protocol.Millis, heats bool) {
 type lockedRun struct {
 	until protocol.Millis
 	needs protocol.Watts
-	// One that was found began before the device was watched or the time known, so no cap had a say. Floor says that the floor called for it.
+	// One that was found began before the device was watched or the time known, or in an override, so no cap had a say. Floor says that the floor called for it.
 	found, floor bool
 }
 

@@ -129,3 +129,16 @@ func TestNoRunStartsInAPickupThatThePlanTakingOverWouldEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatOutlastsAnOverrideIsNotCalledHeld(t *testing.T) {
+	const now protocol.Minute = 30_000_000
+	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{{From: now}, {From: now + 60, Watts: protocol.Free}}}
+	s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Deadband: 100, MinRun: 5 * protocol.OneMinute},
+		device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan, OverrideUntil: now + 2}, Clock: now.Start()})
+	for _, minute := range []protocol.Millis{0, 1, 4} {
+		s.Aim(minute*protocol.OneMinute, device.Room{Indoor: 2050, Setpoint: 2100}, device.Scale{}, protocol.Watts(min(minute, 1)*3000))
+	}
+	if s.Mode() != protocol.ModeNormal {
+		t.Errorf("it draws past its cap in mode %d", s.Mode())
+	}
+}
