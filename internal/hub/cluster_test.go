@@ -100,7 +100,8 @@ func newStreet(t *testing.T, of []model) *street {
 	for i, m := range of {
 		var config hub.Config
 		h := &home{appliance: p.install(t, m, &config), id: fmt.Sprint("d", i), dir: hub.Dir(filepath.Join(dir, fmt.Sprint(i)))}
-		h.run(append(initFlags(&config), "init", "--gateways", h.route(s.cluster.Servers()[i%3].MQTT), "--ca", filepath.Join(dir, "cluster", identity.AuthorityFile)), "token", "The settings are in")
+		gateways := h.route(s.cluster.Servers()[i%3].MQTT) + "," + h.route(s.cluster.Servers()[(i+1)%3].MQTT)
+		h.run(append(initFlags(&config), "init", "--gateways", gateways, "--ca", filepath.Join(dir, "cluster", identity.AuthorityFile)), "token", "The settings are in")
 		if _, key, ok := strings.Cut(h.run(append(h.pairFlags(), "--id", h.id), passwords, "is paired as "+h.id), "  password  "); ok {
 			h.Password = strings.TrimSpace(key)
 		}
@@ -287,6 +288,20 @@ func (s *street) alarmed(code, says string) bool {
 	return slices.ContainsFunc(alarms, func(a schema.Alarm) bool { return a.Code == code && strings.Contains(a.Message, says) })
 }
 
+// killOwner ends the server that owns the street's shard.
+func (s *street) killOwner() {
+	s.await("its owner is killed", func() bool {
+		view, _ := s.admin.Cluster(s.Context())
+		for _, server := range s.cluster.Servers() {
+			if slices.ContainsFunc(view.Members, func(m schema.Member) bool { return m.Name == server.Name && m.Shards > 0 }) {
+				server.Kill()
+				return true
+			}
+		}
+		return false
+	})
+}
+
 func TestAnEventOnRealServers(t *testing.T) {
 	t.Parallel()
 	s := newStreet(t, slices.Concat(models[:5], models[6:7], models[8:]))
@@ -317,6 +332,7 @@ func TestAnEventOnRealServers(t *testing.T) {
 	offline.offline.Store(true)
 	offline.end(syscall.SIGKILL)
 	s.restart(offline)
+	s.killOwner()
 	unpaired := next("the battery covers its home", func(h *home, r protocol.Report) bool { return h.Watts < 0 && r.Power < 0 })
 	overriding := next("another thermostat follows a plan", func(h *home, _ protocol.Report) bool { return h.Kind == driver.Thermostat })
 	s.mu.Lock()
