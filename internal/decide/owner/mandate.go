@@ -52,8 +52,9 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 	var cutEnd, madeUntil protocol.Minute
 	for position, t := range s.members {
 		shed := slices.ContainsFunc(orders, func(order planner.Order) bool { return order.Shed && slices.Contains(order.Only, position) })
-		for _, a := range o.state.Transformers[t].Ledger.Accounts {
-			if plan := a.Newest(); !a.Departed && plan != nil && plan.End() > now && !planner.Protective(plan) {
+		accounts := o.state.Transformers[t].Ledger.Accounts
+		for i := range accounts {
+			if plan := accounts[i].Newest(); !accounts[i].Departed && plan != nil && !planner.Protective(plan) && plan.End() > now {
 				if cutEnd = max(cutEnd, plan.CutEnd); !shed && plan.Start() <= now+shard.Notice {
 					madeUntil = max(madeUntil, min(now, cmp.Or(plan.CutEnd, now)))
 				}
