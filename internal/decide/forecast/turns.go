@@ -16,6 +16,7 @@ func (d *device) watchTurns(now protocol.Instant, plan *protocol.Plan) {
 }
 
 // teaches reports whether what the house has done since its checkpoint shows its nature.
+// One whose loss comes from its totals would take the heat that turns move in and out of it for loss.
 func (d *device) teaches() bool {
-	return d.undisturbed(d.lesson.at) || d.teachesFrom != 0 && d.teachesFrom < d.lesson.at
+	return d.undisturbed(d.lesson.at) || d.teachesFrom != 0 && d.teachesFrom < d.lesson.at && !d.upkeep.used
 }
