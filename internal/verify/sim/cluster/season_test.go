@@ -1,0 +1,10 @@
+package cluster_test
+
+import (
+	"cmp"
+	"testing"
+
+	"northmere.example/rebound/internal/verify/sim/cluster"
+)
+
+func TestSeason(t *testing.T) { runSeeds(t, cluster.RunSeason, cmp.Or(*seeds, 10)) }
