@@ -103,7 +103,8 @@ type Story struct {
 	Home  Home        `json:"home"`
 	Lines []StoryLine `json:"lines"`
 	// Absent says why there is nothing to tell of the event that was asked for.
-	Absent string `json:"absent,omitempty" doc:"Why the home had no part in the event, if one was asked for and it had none."`
+	Absent  string `json:"absent,omitempty" doc:"Why the home had no part in the event, if one was asked for and it had none."`
+	Earlier bool   `json:"earlier,omitempty" doc:"There is more before the days that were asked for."`
 }
 
 // StoryLine is one sentence of a Story.

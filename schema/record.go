@@ -12,7 +12,10 @@ type RecordQuery struct {
 	Event protocol.EventID `query:"event"`
 	Home  string           `query:"home"`
 
-	Transformer string `query:"transformer" doc:"Every entry about this transformer. It cannot be given with a home or an event."`
+	Transformer string `query:"transformer" doc:"Only entries about this transformer. It cannot be given with a home."`
+
+	// NeededFrom, if set, lets a server leave out the days before it.
+	NeededFrom time.Time
 
 	// Kind is applied by the API. With nothing else, any kind but action is looked for in the whole record.
 	Kind string `query:"kind" enum:"all,action,plan,ack,decline,note,headroom,override,floor_run,fallback,held,restart,power_cut" doc:"Only entries of this kind, or notes of this kind. By itself, all gives the whole record."`

@@ -86,7 +86,7 @@ func (s *service) routeEvents() {
 	answer(s, classed(scan, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened")), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
-			if in.Event != 0 && in.Home == "" {
+			if in.Event != 0 && in.Home == "" && in.Transformer == "" {
 				return selectRecord(ctx, s.backend.RecordInOrder, in.RecordQuery, yield)
 			}
 			return selectRecord(ctx, s.backend.Record, in.RecordQuery, yield)
@@ -130,8 +130,8 @@ type recordReader func(context.Context, schema.RecordQuery, func(schema.Entry) e
 
 // selectRecord counts a home's override once, however many devices it freed. The whole record keeps the others' notes, marked as echoes.
 func selectRecord(ctx context.Context, read recordReader, in schema.RecordQuery, yield func(schema.Entry) error) error {
-	if in.Transformer != "" && (in.Home != "" || in.Event != 0) {
-		return schema.Errorf(schema.Invalid, "give transformer by itself, without home or event")
+	if in.Transformer != "" && in.Home != "" {
+		return schema.Errorf(schema.Invalid, "give transformer or home, and not both")
 	}
 	seen, whole := overrides{}, in.Kind == "" || in.Kind == schema.AllKinds
 	return read(ctx, in, func(entry schema.Entry) error {

@@ -25,6 +25,7 @@ type homeInput[T any] struct {
 type storyInput struct {
 	HomePath
 	Event protocol.EventID `query:"event" doc:"Absent means all."`
+	Days  int              `query:"days" minimum:"0" maximum:"3660" doc:"Only the latest. Absent means all."`
 }
 
 func (s *service) routeHomes() {
@@ -97,7 +98,12 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 		return schema.Story{}, err
 	}
 	var entries []schema.Entry
-	err = s.backend.Record(ctx, schema.RecordQuery{Home: in.Home, Event: in.Event}, func(entry schema.Entry) error {
+	query, from := schema.RecordQuery{Home: in.Home, Event: in.Event}, time.Time{}
+	if in.Days > 0 {
+		from = s.backend.Now().AddDate(0, 0, -in.Days)
+		query.NeededFrom = from.AddDate(0, 0, -2) // for the plans that its first lines are about
+	}
+	err = s.backend.Record(ctx, query, func(entry schema.Entry) error {
 		entries = append(entries, entry)
 		return nil
 	})
@@ -109,6 +115,9 @@ func (s *service) story(ctx context.Context, in *storyInput) (schema.Story, erro
 		events = slices.DeleteFunc(events, func(event schema.Event) bool { return event.ID != in.Event })
 	}
 	told := schema.Story{Home: home, Lines: teller.Tell(entries, events)}
+	early := func(line schema.StoryLine) bool { return line.At.Before(from) }
+	told.Earlier = slices.ContainsFunc(told.Lines, early)
+	told.Lines = slices.DeleteFunc(told.Lines, early)
 	if in.Event == 0 || len(events) == 0 {
 		return told, err
 	}

@@ -32,7 +32,8 @@ func (b *Backend) actions(query schema.RecordQuery, served []protocol.EventID) (
 	}
 	return slices.DeleteFunc(actions, func(a schema.Entry) bool {
 		// The shards have each release, with the events that it freed the home from.
-		return wholeEvent && (!slices.Contains(a.Events, query.Event) || a.Action.Verb == schema.VerbRelease)
+		elsewhere := query.Transformer != "" && a.Transformer != "" && a.Transformer != query.Transformer
+		return wholeEvent && (elsewhere || !slices.Contains(a.Events, query.Event) || a.Action.Verb == schema.VerbRelease)
 	})
 }
 

@@ -44,6 +44,8 @@ type Backend struct {
 
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 	surveys      surveys
+	finalReports finals[*schema.Reduction]
+	finalTotals  finals[*owner.Settled]
 	discovered   atomic.Pointer[discovered]
 }
 

@@ -105,6 +105,9 @@ func (b *Backend) describeSeason(ctx context.Context, view *schema.Home, holder 
 		if p, running := s.ProgrammeAt(now); running {
 			events, minutes := use.Sum(p.Season(), 0)
 			booked, ahead := use.Sum(grid.Span{From: now + 1, Until: p.Season().Until}, 0)
+			if view.Unenrolled || view.Medical { // whatever plans it had for them
+				events, minutes, booked, ahead = events-booked, minutes-ahead, 0, 0
+			}
 			view.Season = &schema.HomeSeason{
 				Programme: s.DescribeProgramme(p), Events: int(events), Hours: float64(minutes) / 60, BookedEvents: int(booked), BookedHours: float64(ahead) / 60,
 			}

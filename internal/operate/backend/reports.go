@@ -32,14 +32,25 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	if err != nil {
 		return schema.Reduction{}, err
 	}
-	views := make([]*owner.View, len(replies))
-	for i, r := range replies {
-		views[i] = r.View
-	}
-	reduction, err := ask.Merge(views, func(i int) (*settle.Book, error) { return b.archive(ctx, replies[i].shard, id) })
+	err = b.eachArchived(replies, func(r shardReply) (err error) {
+		r.View.Reduction, err = b.finalReports.of(ctx, b, finalKey{shard: r.shard, event: id, query: query}, func(book *settle.Book) *schema.Reduction {
+			if part, ok := book.Reduction(id, query, nil); ok {
+				return &part
+			}
+			return nil
+		})
+		return err
+	})
 	if err != nil {
 		return schema.Reduction{}, err
 	}
+	var parts []schema.Reduction
+	for _, r := range replies {
+		if r.View.Reduction != nil {
+			parts = append(parts, *r.View.Reduction)
+		}
+	}
+	reduction := settle.Merge(parts...)
 	if reduction.Event == 0 && unknown != nil && missing == 0 {
 		return schema.Reduction{}, unknown
 	}
@@ -89,10 +100,13 @@ func (b *Backend) archive(ctx context.Context, id grid.Shard, event protocol.Eve
 
 func (b *Backend) selection(id grid.Shard, query schema.RecordQuery) (selection record.Selection) {
 	b.Host.PeekShard(id, func(s *shard.State) {
-		if selection = s.Select(query.Event, query.Home, query.Transformer); query.Kind == "override" {
-			selection.OverridesFrom = s.OverridesApart
+		if selection = s.Select(query.Event, query.Home, query.Transformer); query.Kind == "override" || query.Kind == string(schema.EntryAction) {
+			selection.OverridesFrom = s.OverridesApart // a shard's only actions are releases, which are overrides
 		}
 	})
+	if !query.NeededFrom.IsZero() {
+		selection.First = max(selection.First, record.DayOf(protocol.InstantOf(query.NeededFrom)))
+	}
 	return selection
 }
 
@@ -140,7 +154,7 @@ func (b *Backend) RecordInOrder(ctx context.Context, query schema.RecordQuery, y
 func (b *Backend) imported(shards []grid.Shard, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	var homes []string
 	switch {
-	case query.Transformer != "":
+	case query.Transformer != "" && query.Event == 0:
 		b.Host.PeekShard(shards[0], func(s *shard.State) {
 			t, known := s.FindTransformer(query.Transformer)
 			for i := range s.Homes {

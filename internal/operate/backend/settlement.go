@@ -65,17 +65,17 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 	if err != nil {
 		return total, err
 	}
+	err = b.eachArchived(replies, func(r shardReply) (err error) {
+		r.View.Settled, err = b.finalTotals.of(ctx, b, finalKey{shard: r.shard, event: id}, func(book *settle.Book) *owner.Settled { return owner.SumSettlement(book, id, nil) })
+		return err
+	})
+	if err != nil {
+		return total, err
+	}
 	feeders := map[string]schema.SettledSum{}
 	var moved []settle.Part
 	for _, r := range replies {
 		part := r.View.Settled
-		if r.View.Archived {
-			book, err := b.archive(ctx, r.shard, id)
-			if err != nil {
-				return total, err
-			}
-			part = owner.SumSettlement(book, id, nil)
-		}
 		if moved = append(moved, part.Moved...); part.Reduction != nil {
 			total.CutKWh += part.Reduction.CutKWh
 		}

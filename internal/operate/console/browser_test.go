@@ -3,8 +3,10 @@ package console_test
 import (
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +17,15 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func TestMain(m *testing.M) { apitest.Main(m) }
+// mostAtOnce bounds the tests that run side by side, unless -parallel is given. Each has a browser and three servers.
+const mostAtOnce = 8
+
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), mostAtOnce))); err != nil {
+		panic(err)
+	}
+	apitest.Main(m)
+}
 
 // markup would change the page's title if it were ever taken for HTML.
 const markup = `<img src=x onerror="document.title='run'">=1+1`

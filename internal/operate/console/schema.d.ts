@@ -143,7 +143,7 @@ declare namespace API {
   interface StatementLine { account: string; amount: string; currency: string; events: number; homes: string[] | null; overrides: number; paid_kwh: number; settled_kwh: number }
   interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }
   interface Step { from: number; watts: number }
-  interface Story { absent?: string; home: Home; lines: StoryLine[] | null }
+  interface Story { absent?: string; earlier?: boolean; home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }
   interface SubstationRating { limit_kw?: number; name: string }
   interface Temperature { at: string; outdoor_c: number }

@@ -34,6 +34,14 @@ func (w *Writes) writeOverrides(batch Writer) {
 	}
 }
 
+// runStart returns the first key of a transformer's day, in the table of overrides if that will do.
+func (s *Selection) runStart(day Day, transformer uint32) []byte {
+	if s.OverridesFrom != 0 && day >= s.OverridesFrom {
+		return binary.BigEndian.AppendUint32(appendDay(nil, overrideTable, day), transformer)
+	}
+	return appendHistoryPrefix(nil, day, transformer)
+}
+
 // scanDays visits every block of the selection's days, or where they will do, just their overrides.
 func (s *Selection) scanDays(scan Scanner, visit func(key, value []byte) error) error {
 	whole := s.Last + 1

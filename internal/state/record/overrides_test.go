@@ -37,6 +37,11 @@ func TestOverridesAreListedWithoutReadingTheRest(t *testing.T) {
 			t.Errorf("from day %d, %d rows gave %d of %d overrides", first, s.visited, len(got), len(want))
 		}
 	}
+	one := record.Selection{First: firstDay + 2, Last: firstDay + 3, Transformers: []uint32{1}}
+	want := slices.DeleteFunc(s.read(t, one), func(e schema.Entry) bool { return e.Kind == schema.EntryAck })
+	if one.OverridesFrom = firstDay + 2; len(want) == 0 || !reflect.DeepEqual(s.read(t, one), want) || s.visited != len(want) {
+		t.Errorf("one transformer's %d overrides took %d rows, or differ", len(want), s.visited)
+	}
 	if (&record.Writes{Level: wire.Format5, KeepFrom: firstDay + 4}).WriteTo(s); len(s.rows) > 0 {
 		t.Errorf("retention left %d rows", len(s.rows))
 	}

@@ -50,7 +50,7 @@ func (s *Selection) Read(scan Scanner, yield func(schema.Entry) error) error {
 	}
 	for day := s.First; day <= s.Last; day++ {
 		for _, transformer := range s.Transformers {
-			if err := scan(appendHistoryPrefix(nil, day, transformer), appendHistoryPrefix(nil, day, transformer+1), visit); err != nil {
+			if err := scan(s.runStart(day, transformer), s.runStart(day, transformer+1), visit); err != nil {
 				return err
 			}
 		}

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -34,7 +36,18 @@ func (w *Wear) Add(more Wear) {
 
 // ReadWear visits the wear of every period that ends after one minute, and no later than another.
 func ReadWear(scan Scanner, from, until protocol.Minute, visit func(Wear)) (err error) {
-	for day := from; err == nil && day < until; day = NextDay(day) {
+	// A seek reads a block even where it finds nothing, so the days before the first page are passed over.
+	day := until
+	err = scan(appendDay(nil, pageTable, DayOf(from.Start())), appendDay(nil, pageTable, DayOf(until.Start())+1), func(key, _ []byte) error {
+		for day = from; DayOf(day.Start()) < Day(binary.BigEndian.Uint16(key[1:])); {
+			day = NextDay(day)
+		}
+		return errEnough
+	})
+	if errors.Is(err, errEnough) {
+		err = nil
+	}
+	for ; err == nil && day < until; day = NextDay(day) {
 		first, last := Page{Run: WearRuns, Until: day + 1}, Page{Run: ^uint32(0), Until: NextDay(day)}
 		err = scan(first.appendKey(nil), last.appendKey(nil), func(key, value []byte) error {
 			var page Page

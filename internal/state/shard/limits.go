@@ -42,7 +42,7 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 		case !s.limited(e) || slices.Contains(replaced, e.Event):
 		case slices.ContainsFunc(home.Devices, e.Planned.Has):
 			use.Add(e.Event, cut(e), now-2*protocol.Horizon)
-		case e.End > now && home.Standing == Enrolled && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
+		case e.End > now && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
 			ahead = append(ahead, e)
 		}
 	}

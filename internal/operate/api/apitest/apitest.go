@@ -18,6 +18,7 @@ import (
 	"northmere.example/rebound/internal/verify/sim/live"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
 )
 
 // AsProgram makes the test binary act as the rebound command, so that servers are real processes.
@@ -59,6 +60,12 @@ func Start(t *testing.T, more ...string) Town {
 // Run runs any scenario until the test ends.
 func Run(t *testing.T, text string) Town {
 	t.Helper()
+	return RunAfter(t, text, 0)
+}
+
+// RunAfter is Run, with the first part of the scenario played in virtual time.
+func RunAfter(t *testing.T, text string, past time.Duration) Town {
+	t.Helper()
 	s, err := scenario.Parse([]byte(text), "", scenario.Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -70,9 +77,13 @@ func Run(t *testing.T, text string) Town {
 		Cluster: local.Options{Shards: 2, Env: []string{AsProgram + "=1", "GOMAXPROCS=2"}},
 		Started: func(cluster *local.Cluster) { started <- cluster },
 	}
+	w := world.New(s)
+	if past > 0 {
+		options.From = protocol.InstantOf(w.Start.Time().Add(past))
+	}
 	go func() {
 		defer close(ended)
-		_, _, runErr = live.RunLocal(t.Context(), world.New(s), options)
+		_, _, runErr = live.RunLocal(t.Context(), w, options)
 	}()
 	t.Cleanup(func() { <-ended })
 

@@ -161,8 +161,8 @@ export const endProtection = (id, conditions) => change('POST', path`/protection
 export const search = text => call('GET', path`/search?text=${text}`);
 /** @type {(id: string) => Promise<API.Home>} */
 export const home = id => call('GET', path`/homes/${id}`);
-/** @type {(home: string, event: string) => Promise<API.Story>} */
-export const story = (home, event) => call('GET', path`/homes/${home}/story?event=${event}`);
+/** @type {(home: string, event: string, days: number | string) => Promise<API.Story>} */
+export const story = (home, event, days) => call('GET', path`/homes/${home}/story?event=${event}&days=${days}`);
 /** @type {(home: string, release: API.Release) => Promise<API.ReleaseResult>} */
 export const release = (home, release) => call('POST', path`/homes/${home}/release`, release);
 /** @type {(home: string, optOut: API.OptOut, conditions: Conditions) => Promise<void>} */
@@ -217,8 +217,8 @@ export const removeOperator = (name, conditions) => change('DELETE', path`/opera
 /** @type {(account: string) => Promise<API.Account>} */
 export const account = account => call('GET', path`/accounts/${account}`);
 
-/** It has no time limit, since a large event's record takes long to sort. @type {(event: string, kind: string, after: string) => Promise<API.RecordPage>} */
-export const recordPage = (event, kind, after) => request('GET', path`/record/page?event=${event}&kind=${kind}&after=${after}`, readJSON);
+/** It has no time limit, since a large event's record takes long to sort. @type {(event: string, transformer: string, kind: string, after: string) => Promise<API.RecordPage>} */
+export const recordPage = (event, transformer, kind, after) => request('GET', path`/record/page?event=${event}&transformer=${transformer}&kind=${kind}&after=${after}`, readJSON);
 
 /** Saves an export, once all of it has arrived. @param {string} target @param {string} name */
 export async function download(target, name) {

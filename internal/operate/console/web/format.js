@@ -85,6 +85,7 @@ const offsetName = timeFormat({ timeZoneName: 'longOffset' });
 export function age(at) {
   if (!at) return 'never';
   const seconds = Math.max(0, (now() - Date.parse(at)) / 1000);
+  if (seconds >= 3 * 86_400) return `${Math.floor(seconds / 86_400)} days ago`;
   return `${seconds < 100 ? `${number(seconds)} s` : length(Math.floor(seconds / 60))} ago`;
 }
 

@@ -1,7 +1,7 @@
 // The parts that screens are made of.
 
 import * as api from './api.js';
-import { h, svg, update } from './dom.js';
+import { byID, h, svg, update } from './dom.js';
 import { age } from './format.js';
 import { hasRole, mayOperate, refresh, zone } from './session.js';
 
@@ -104,7 +104,7 @@ export function control(name, text, onclick, lacking = mayOperate() ? '' : 'oper
 export const agentsControl = (name, text, onclick) => control(name, text, onclick, hasRole('agent', 'operator', 'admin') ? '' : 'agent or operator');
 
 /** On a phone, a table with more columns than this gives each row a card. */
-const narrowColumns = 5;
+const narrowColumns = 4;
 
 /**
  * A table. A title that starts with # marks a column of numbers.
@@ -118,6 +118,23 @@ export function table(rows, columns, ifNone = 'None.') {
   return h('div.scroll', {}, h(titles.length > narrowColumns ? 'table.cards' : 'table', {},
     h('thead', {}, h('tr', {}, titles.map(title => h(`th.${style(title)}`, {}, title.replace('#', ''))))),
     h('tbody', {}, rows.map(row => h('tr', {}, titles.map(title => h(`td.${style(title)}`, { 'data-title': title.replace('#', '').trim() }, columns[title](row))))))));
+}
+
+/** How long a screen waits for its slow part, before it is drawn without. */
+const patienceMs = 400;
+let slowParts = 0;
+
+/**
+ * The part of a screen that can take seconds with a large fleet. The rest neither waits for it nor fails with it.
+ * @param {string} meanwhile @param {Promise<Content>} content
+ */
+export async function later(meanwhile, content) {
+  const id = `slow-${++slowParts}`;
+  const settled = content.catch(error => h('p.problem', {}, explain(error), ' ', h('button.small', { type: 'button', onclick: refresh }, 'Try again')));
+  const soon = await Promise.race([settled, new Promise(resolve => setTimeout(resolve, patienceMs))]);
+  // The timeout lets the screen be drawn first. If it has been left or drawn afresh, nothing has this id.
+  if (!soon) settled.then(ready => setTimeout(() => byID(id) && update(byID(id), ready)));
+  return h('div.stack', { id }, soon || h('div.panel', {}, empty(meanwhile)));
 }
 
 /** @param {Record<string, Content>} pairs */

@@ -76,6 +76,11 @@ timeline:
 			if home := must[schema.Home](t)(b.Home(ctx, "h0")); home.Season == nil || home.Season.Events != 1 || !slices.Equal(home.SparedFrom, []protocol.EventID{2}) {
 				t.Errorf("a home in the west has used %+v, and is spared %v", home.Season, home.SparedFrom)
 			}
+			must[int](t)(0, b.UnenrolHome(ctx, "ana", "h59"))
+		case 160:
+			if stays, left := must[schema.Home](t)(b.Home(ctx, "h58")).Season, must[schema.Home](t)(b.Home(ctx, "h59")).Season; stays.BookedEvents != 1 || stays.BookedHours != 2 || left.Events != 0 {
+				t.Errorf("a home in the east has used %+v, and one that was unenrolled %+v", stays, left)
+			}
 		case 18 * 60: // the event that it replaces must not count against it
 			moved := must[schema.ChangeResult](t)(b.Change(ctx, "ana", 3, schema.ChangeRequest{RequestID: "later", Amend: &schema.Amendment{Start: b.Now().Add(8*time.Hour + 30*time.Minute)}})).Event
 			if moved.AdmittedKWPerHome < 0.3 {

@@ -13,10 +13,14 @@ import { outstanding } from './shared.js';
 /** By the protocol's number. @type {[string, import('../widgets.js').Tone][]} */
 const modes = [['normal', ''], ['under a plan', 'active'], ['running despite its plan', 'warning'], ['overridden', 'warning'], ['no clock', 'warning']];
 
+/** By mid-winter a whole story is a thousand lines, and a resident calls about the last few. */
+const recentDays = 3;
+
 /** @param {URLSearchParams} query @param {string} id */
 export async function home(query, id) {
   const event = query.get('event') ?? '';
-  const { home, lines, absent } = await api.story(id, event);
+  const whole = event !== '' || query.has('whole');
+  const { home, lines, absent, earlier } = await api.story(id, event, whole ? '' : recentDays);
   const [optOut] = optOutsOf(home);
   return [
     heading([
@@ -40,9 +44,9 @@ export async function home(query, id) {
     }, 'No devices are enrolled.')),
     enrolment(home),
     programmePanel(home),
-    panel(event ? `Its story in event ${event}` : 'Its story',
-      [event !== '' && link(api.path`/homes/${id}`, 'All events'), ...(hasRole('agent') ? [] : exportButtons(api.path`/record?home=${id}&event=${event}&`, `record-home-${id}${event && `-event-${event}`}`))],
-      story(lines ?? [], absent, query.has('all'), api.path`/homes/${id}?event=${event}`)),
+    panel(event ? `Its story in event ${event}` : earlier ? `Its story in the last ${recentDays} days` : 'Its story',
+      [earlier && link(api.path`/homes/${id}?whole`, 'From the beginning'), event !== '' && link(api.path`/homes/${id}`, 'All events'), ...(hasRole('agent') ? [] : exportButtons(api.path`/record?home=${id}&event=${event}&`, `record-home-${id}${event && `-event-${event}`}`))],
+      story(lines ?? [], absent, query.has('all'), api.path`/homes/${id}?event=${event}` + (query.has('whole') ? '&whole' : ''))),
   ];
 }
 

@@ -4,7 +4,7 @@ import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, kw, length, moment, number, parseLocal, startOfDay, words } from '../format.js';
-import { badge, control, exportButtons, facts, field, heading, inZone, link, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { badge, control, exportButtons, facts, field, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { limitsPanel } from './ratings.js';
 import { incomplete, namesIn, scopeName } from './shared.js';
 
@@ -16,14 +16,22 @@ const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], 
 /** @param {URLSearchParams} query */
 export async function protection(query) {
   const typed = query.get('scope') ?? '';
-  const [orders, overloads] = await Promise.all([api.protections(), api.overloads({ scope: namesIn(typed), limit: most })]);
-  const list = overloads.list ?? [];
+  const orders = await api.protections();
   return [
     heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
       link('/protection/ratings', 'Ratings'),
       link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(typed))),
     panel('Orders', '', orderTable(orders)),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
+    await later('Working out the next 24 hours…', tonight(typed)),
+  ];
+}
+
+/** @param {string} typed a scope */
+async function tonight(typed) {
+  const overloads = await api.overloads({ scope: namesIn(typed), limit: most });
+  const list = overloads.list ?? [];
+  return [
     incomplete(overloads.missing_shards),
     h('div.tiles', {},
       tile('Likely to pass a limit', number(overloads.likely), `of ${count(overloads.transformers, 'transformer')}, until ${moment(overloads.until)}`, overloads.likely > 0 ? 'warning' : ''),

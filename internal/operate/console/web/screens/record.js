@@ -4,7 +4,7 @@ import * as api from '../api.js';
 import { h } from '../dom.js';
 import { clock, kw, minuteMs, moment, number, words } from '../format.js';
 import { session } from '../session.js';
-import { empty, explain, exportButtons, field, heading, homeLink, link, panel, search, select, table, transformerLink } from '../widgets.js';
+import { explain, exportButtons, field, heading, homeLink, link, panel, search, select, table, transformerLink } from '../widgets.js';
 import { eventName, find } from './shared.js';
 
 /** @type {[string, string][]} */
@@ -12,7 +12,8 @@ const kinds = [
   ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'],
   ['action', 'Operators’ actions'], ['plan', 'Plans'], ['ack', 'Acknowledgements']];
 
-const mostHomesListed = 20_000;
+/** Homes times events, in what can be read in about half a second. Overrides and releases are stored apart. */
+const mostHomes = { whole: 5000, apart: 1_000_000 };
 
 /** By the protocol's number. */
 const notes = ['', 'Resident’s override', 'Ran at its floor or deadline', 'Lost its clock', 'Plan took effect', 'Recovery began', 'Power cut'];
@@ -22,11 +23,14 @@ export async function record(query) {
   const [home, event] = ['home', 'event'].map(name => query.get(name) ?? '');
   // The whole record is costly to read, so it is shown only when it is chosen.
   const kind = query.get('kind') ?? (event ? 'all' : 'action');
-  const [events, found] = await Promise.all([api.events(), (home ? find('home', home, id => api.path`/homes/${id}?event=${event}`) : entriesIfQuick(query, event, kind)).catch(error => h('p.problem', {}, explain(error)))]);
+  const events = await api.events();
+  const about = events.filter(each => !event || String(each.id) === event);
+  const found = await (home ? find('home', home, id => api.path`/homes/${id}?event=${event}`) : quickEntries(query, about, kind)).catch(error => h('p.problem', {}, explain(error)));
   const choices = events.map(each => /** @type {[number, string]} */ ([each.id, `${eventName(each)}, ${moment(each.call.start)}`]));
   const chosen = events.find(each => String(each.id) === event);
   const form = /** @type {HTMLFormElement} */ (search('form.panel.row', '/record',
     field('Home', h('input', { name: 'home', placeholder: 'id', value: home })),
+    field('Transformer', h('input', { name: 'transformer', placeholder: 'any', value: query.get('transformer') ?? '' })),
     field('Event', select('event', [['', 'Any'], ...choices], event)),
     field('Show', select('kind', kinds, kind)),
     h('button.primary', {}, 'Search'),
@@ -43,23 +47,37 @@ function settlement({ id, phase, promises }) {
   return h('div.actions', {}, h('span.muted', {}, `Settlement of event ${id}`), exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`));
 }
 
-/** Each page reads all that it is a part of, so a large fleet's whole record is only for export. @param {URLSearchParams} query @param {string} event @param {string} kind */
-async function entriesIfQuick(query, event, kind) {
-  if (event || kind === 'action' || (session.status?.homes ?? 0) <= mostHomesListed) return entryPanel(query, event, kind);
-  return panel('All events', exportButtons(api.path`/record?kind=${kind}&`, `record-${kind}`), empty('That is too much to list for a fleet of this size. Choose an event, or export it.'));
+/**
+ * Each page reads all that it is a part of. Where that is too much, it lists the worst transformer's entries, and says so.
+ * @param {URLSearchParams} query @param {API.Event[]} events those that it is about @param {string} kind
+ */
+async function quickEntries(query, events, kind) {
+  const [event, typed] = ['event', 'transformer'].map(name => query.get(name) ?? '');
+  const size = events.reduce((sum, each) => sum + each.homes, event ? 0 : session.status?.homes ?? 0);
+  if (typed || (kind === 'action' && !event) || size <= (kind === 'action' || kind === 'override' ? mostHomes.apart : mostHomes.whole)) return entryPanel(query, event, typed, kind);
+  const [worst] = await api.transformers({ event, limit: 1 });
+  return [
+    h('div.panel.heading.narrowed', {}, h('p', {}, 'Those are too many entries to search at once, so they are listed one transformer at a time. Name another above, or export them all.'),
+      h('div.actions', {}, exportsOf(event, '', kind))),
+    worst && await entryPanel(query, event, worst.id, kind),
+  ];
 }
 
-/** @param {URLSearchParams} query its afters are those of every page up to this one @param {string} event @param {string} kind */
-async function entryPanel(query, event, kind) {
+/** @param {string} event @param {string} transformer @param {string} kind */
+const exportsOf = (event, transformer, kind) => exportButtons(api.path`/record?event=${event}&transformer=${transformer}&kind=${kind}&`,
+  ['record', event && `event-${event}`, transformer, kind !== 'all' && kind].filter(Boolean).join('-'));
+
+/** @param {URLSearchParams} query its afters are those of every page up to this one @param {string} event @param {string} transformer @param {string} kind */
+async function entryPanel(query, event, transformer, kind) {
   const trail = query.getAll('after');
-  const { entries, before, total, next } = await api.recordPage(event, kind, trail.at(-1) ?? '');
+  const { entries, before, total, next } = await api.recordPage(event, transformer, kind, trail.at(-1) ?? '');
   const page = (/** @type {string[]} */ afters, /** @type {string} */ text) =>
-    link(`/record?${new URLSearchParams([['event', event], ['kind', kind], ...afters.map(after => ['after', after])])}`, text);
+    link(`/record?${new URLSearchParams([['event', event], ['transformer', transformer], ['kind', kind], ...afters.map(after => ['after', after])])}`, text);
   const shown = kinds.find(([value]) => value === kind)?.[1] ?? words(kind);
-  return panel(event ? `Event ${event}: ${shown}` : shown,
+  return panel(`${event && `Event ${event}: `}${shown}${transformer && `, on transformer ${transformer}`}`,
     [total > 0 && h('span.rows', {}, `${number(before + 1)} to ${number(before + (entries?.length ?? 0))} of ${number(total)}`),
       trail.length > 0 && page(trail.slice(0, -1), 'Earlier'), next && page([...trail, next], 'Later'),
-      ...exportButtons(api.path`/record?event=${event}&kind=${kind}&`, ['record', event && `event-${event}`, kind !== 'all' && kind].filter(Boolean).join('-'))],
+      ...exportsOf(event, transformer, kind)],
     table(entries, {
       When: entry => moment(happenedAt(entry)),
       Event: entry => entry.events?.flatMap((id, i) => [i > 0 && ', ', link(`/events/${id}`, id)]) ?? '–',
