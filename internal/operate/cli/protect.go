@@ -123,7 +123,7 @@ func (s *session) writeProtections(p page, orders ...schema.Protection) {
 	}
 	p.heading("ORDER", "NAME", "STATE", "SCOPE", "FROM", "UNTIL", "GIVEN BY", "ENDED BY")
 	for _, o := range orders {
-		until, scope := "it is ended", scopeInWords(o.Scope)
+		until, scope := "no end", scopeInWords(o.Scope)
 		if o.LimitKW > 0 {
 			scope += fmt.Sprintf(", under %g kW", o.LimitKW)
 		}

@@ -23,7 +23,7 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	admin.expect(1, "n\n", "protect --scope t4", "Of 1 transformer", "It stands until it is ended", "nothing was changed")
 
 	const order = "protect --scope t4 --name elm --request-id p1 --yes"
-	admin.run(order, "1 ", "elm", "in force", "it is ended", "admin")
+	admin.run(order, "1 ", "elm", "in force", "no end", "admin")
 	admin.run(order, "protect end 1")
 	admin.run("protect --scope west --start +2h --for 3h --yes", "2 ", "scheduled")
 	admin.run("protect preview --scope t4", ", and is on")

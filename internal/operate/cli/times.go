@@ -31,7 +31,7 @@ func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, er
 	spelt := strings.Replace(text, "T", " ", 1)
 	today := now.In(zone)
 	word, clock, _ := strings.Cut(spelt, " ")
-	if days := map[string]int{"yesterday": -1, "tomorrow": 1}[word]; days != 0 && clock != "" {
+	if days, named := map[string]int{"yesterday": -1, "today": 0, "tomorrow": 1}[word]; named && clock != "" {
 		spelt = time.Date(today.Year(), today.Month(), today.Day()+days, 0, 0, 0, 0, time.UTC).Format(time.DateOnly) + " " + clock
 	} else if !strings.Contains(spelt, " ") && strings.Contains(spelt, ":") {
 		spelt = today.Format(time.DateOnly) + " " + spelt

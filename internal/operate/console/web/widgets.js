@@ -110,12 +110,13 @@ const narrowColumns = 4;
  * A table. A title that starts with # marks a column of numbers.
  * @template Row
  * @param {Row[] | null | undefined} rows @param {Record<string, (row: Row) => Content>} columns @param {Content} ifNone
+ * @param {boolean} wide whether it does not fit a phone
  */
-export function table(rows, columns, ifNone = 'None.') {
+export function table(rows, columns, ifNone = 'None.', wide = Object.keys(columns).length > narrowColumns) {
   if (!rows?.length) return empty(ifNone);
   const titles = Object.keys(columns);
   const style = (/** @type {string} */ title) => (title.startsWith('#') ? 'number' : '');
-  return h('div.scroll', {}, h(titles.length > narrowColumns ? 'table.cards' : 'table', {},
+  return h('div.scroll', {}, h(wide ? 'table.cards' : 'table', {},
     h('thead', {}, h('tr', {}, titles.map(title => h(`th.${style(title)}`, {}, title.replace('#', ''))))),
     h('tbody', {}, rows.map(row => h('tr', {}, titles.map(title => h(`td.${style(title)}`, { 'data-title': title.replace('#', '').trim() }, columns[title](row))))))));
 }

@@ -3,7 +3,8 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, count, length, moment, mw, parseLocal, words } from '../format.js';
+import { clock, count, dateOf, length, moment, mw, parseLocal, startOfDay, words } from '../format.js';
+import { now } from '../session.js';
 import { facts, field, inZone, table } from '../widgets.js';
 import { admittedRange } from './promises.js';
 import { eventName } from './shared.js';
@@ -24,10 +25,11 @@ export function parseShape(typed) {
 /** @param {API.AnsweredStep[] | null | undefined} steps */
 export const stepLines = steps => (steps ?? []).map(step => h('div.step', {}, `${mw(step.admitted_kw)} of ${mw(step.asked_kw)} from ${clock(step.from)} to ${clock(step.until)}`));
 
-/** @param {string} blank what an empty field means */
-const askFields = blank => [
-  field('Length, minutes', h('input', { name: 'minutes', type: 'number', min: 1, max: 720, placeholder: blank })),
-  field('Ask, MW', h('input', { name: 'mw', type: 'number', min: 0.001, step: 'any', placeholder: blank })),
+/** @param {string} blank what an empty field means @param {number} [minutes] */
+const askFields = (blank, minutes) => [
+  h('div.pair', {},
+    field('Length, minutes', h('input', { name: 'minutes', type: 'number', min: 1, max: 720, placeholder: blank, value: minutes })),
+    field('Ask, MW', h('input', { name: 'mw', type: 'number', min: 0.001, step: 'any', placeholder: blank }))),
   field('Or a shape', [h('input', { name: 'shape' }), h('span.muted', {}, shapeHint)]),
 ];
 
@@ -77,16 +79,17 @@ function startsOf({ date, first, second, days }) {
     .flatMap(day => [first, second].filter(Boolean).map(time => new Date(parseLocal(`${day}T${time}`)).toISOString()));
 }
 
-/** Calls one or two peaks a day, which share what there is. @param {string[]} scope */
-export function callSeries(scope) {
+/** Calls one or two peaks a day, which share what there is. @param {string[]} scope @param {number} [minutes] the length to offer */
+export function callSeries(scope, minutes) {
   confirmAction({
     title: `Call a series of peaks in ${scope.join(', ') || 'the whole fleet'}`,
     fields: [
-      field('First day', h('input', { name: 'date', type: 'date' })),
-      field('Days running', h('input', { name: 'days', type: 'number', min: 1, max: 7, value: 1 })),
+      h('div.pair', {},
+        field('First day', h('input', { name: 'date', type: 'date', value: dateOf(startOfDay(dateOf(now()), 1)) })),
+        field('Days running', h('input', { name: 'days', type: 'number', min: 1, max: 7, value: 1 }))),
       field(inZone('First peak'), h('input', { name: 'first', type: 'time', value: '06:00' })),
       field(inZone('Second peak, if any'), h('input', { name: 'second', type: 'time', value: '16:00' })),
-      askFields('')],
+      askFields('', minutes)],
     prepare: async (typed, requestID) => {
       const ask = askOf(typed);
       if (!typed.date || !(ask.shape || (ask.duration_min && ask.ask_kw))) return notYet('Fill in the first day, and a length and an ask or else a shape.', 'Call');

@@ -80,7 +80,7 @@ const orderTable = orders => table(orders, {
   State: order => badge(words(order.state), order.state === 'in_force' ? 'active' : ''),
   Scope: order => scopeName(order.scope) + (order.limit_kw ? `, under ${kw(order.limit_kw)}` : ''),
   From: order => moment(order.start),
-  Until: order => (order.end ? moment(order.end) : 'it is ended'),
+  Until: order => (order.end ? moment(order.end) : 'no end'),
   'Given by': order => order.operator,
   '': order => (order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}` : control('button.small', 'End…', () => end(order))),
 }, 'No transformer is protected.');

@@ -9,7 +9,7 @@ import { eventName, find } from './shared.js';
 
 /** @type {[string, string][]} */
 const kinds = [
-  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'],
+  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'], ['power_cut', 'Power cuts'],
   ['action', 'Operators’ actions'], ['plan', 'Plans'], ['ack', 'Acknowledgements']];
 
 /** Homes times events, in what can be read in about half a second. Overrides and releases are stored apart. */

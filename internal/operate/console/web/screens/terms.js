@@ -82,7 +82,7 @@ export function issueStatement({ name = '', until: seasonEnds }) {
         consequences: [facts({
           Period: `from ${moment(foreseen.from)} until ${moment(foreseen.until)}`,
           Events: number(foreseen.events?.length ?? 0),
-          Settled: `${kwh(foreseen.settled_kwh)} in ${count(foreseen.rows, 'row')}, with ${count(foreseen.overrides, 'override')}`,
+          'Paid for': `${kwh(foreseen.paid_kwh)} in ${count(foreseen.rows, 'row')}, with ${count(foreseen.overrides, 'override')}`,
           Amount: money(foreseen.amount, foreseen.currency),
         }), h('p', {}, 'Once issued, it can never be changed or withdrawn.')],
         verb: `Issue for ${money(foreseen.amount, foreseen.currency)}`,

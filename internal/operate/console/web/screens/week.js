@@ -43,7 +43,7 @@ export async function week(query) {
   const oldest = hours.flatMap(hour => hour.as_of ?? []).sort()[0];
   return [
     heading('Week ahead', 'The load, what could still be cut, and what is promised.',
-      link(api.path`/capacity?scope=${scope}`, 'Capacity by temperature'), control('button', 'Book a series of peaks…', () => callSeries(scope ? [scope] : []))),
+      link(api.path`/capacity?scope=${scope}`, 'Capacity by temperature'), control('button', 'Book a series of peaks…', () => callSeries(scope ? [scope] : [], outlook.duration_min))),
     search('form.panel.row', '/week', scopeField(fleet, scope),
       field('Cuts of', select('minutes', [60, 120, 180, 240, 300, 360].map(each => [each, length(each)]), minutes)), h('button.primary', {}, 'Show')),
     ...progress(outlook),
@@ -118,6 +118,6 @@ export async function capacity(query) {
       Outdoors: row => `${row.outdoor_c} °C`,
       From: row => `${String(row.hour).padStart(2, '0')}:00`,
       ...Object.fromEntries(lengths.map(minutes => [`#${length(minutes)}`, (/** @type {API.CapacityCell} */ row) => firm(row, minutes)])),
-    })),
+    }, 'None.', false)),
   ];
 }
