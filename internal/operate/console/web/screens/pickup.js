@@ -20,7 +20,8 @@ export async function pickup(query) {
       field(inZone('Closed at, if not now'), h('input', { name: 'at', type: 'datetime-local', value: at })),
       field('Minutes without power, to suppose an outage', h('input', { name: 'out', type: 'number', min: 1, max: 43200, value: out })),
       h('button', {}, 'Show')),
-    forecast && [incomplete(forecast.missing_shards), describe(forecast)],
+    forecast && incomplete(forecast.missing_shards),
+    forecast && describe(forecast),
   ];
 }
 
