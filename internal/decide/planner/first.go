@@ -56,7 +56,7 @@ func (r *round) chilled() (bySite [][]*allocate.Unit, count, homes int) {
 		s := &r.Sites[i]
 		var units []*allocate.Unit
 		for j := range s.Units {
-			if u := &s.Units[j]; u.Movable && r.Chills(u, u.Ideal.Caps) {
+			if u := &s.Units[j]; u.Movable && r.Chills(u) {
 				units = append(units, u)
 			}
 		}
@@ -75,7 +75,7 @@ func (s *site) unbooked(grants []ledger.Grant, wishes []compile.Wish) []compile.
 }
 
 // harms reports whether a unit is better off with the plan that it has, or with none, than with its ideal.
-func (r *round) harms(u *allocate.Unit) bool { return !u.Excluded && r.Chills(u, u.Ideal.Caps) }
+func (r *round) harms(u *allocate.Unit) bool { return !u.Excluded && r.Chills(u) }
 
 // isNewcomer reports whether a wish is for a heater that has no plan.
 func (s *site) isNewcomer(w compile.Wish) bool {
@@ -91,6 +91,11 @@ func (s *site) crowded(wishes []compile.Wish) bool {
 // newcomers returns those of some wishes that are newcomers'.
 func (s *site) newcomers(wishes []compile.Wish) []compile.Wish {
 	return slices.DeleteFunc(slices.Clone(wishes), func(w compile.Wish) bool { return !s.isNewcomer(w) })
+}
+
+// slackAt returns slack for a site's accounts.
+func (r *round) slackAt(s *site) func(account int) compile.Course {
+	return func(account int) compile.Course { return r.slack(&s.Units[s.unitOf[account]]) }
 }
 
 // slack returns how much more a unit's home could go without than it does under its ideal, and stay off its floor.

@@ -323,8 +323,8 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 		replaced := bySlot(wishes)
 		n.left = slices.DeleteFunc(n.left, func(old compile.Wish) bool { return replaced[old.Slot] != nil })
 	}
-	if n.left = append(n.left, left...); len(left) > 0 {
-		n.waves = 1
+	for _, w := range left {
+		n.left, n.waves = append(n.left, w.Lasting()), 1
 	}
 	// Headroom that has fallen is committed even with no plan, so that operators see what is at risk.
 	if len(proposal.Booking.Grants) > 0 {

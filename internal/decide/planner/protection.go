@@ -172,11 +172,11 @@ func (st *protectedSite) wishes(ideal *protect.Outcome) (wishes []compile.Wish) 
 		if !u.Movable || !Protective(m.plan) && !slices.ContainsFunc(u.Ideal.Caps[from:], capped) {
 			continue
 		}
-		wish := compile.Wish{Account: m.account, Slot: st.site.view.Ledger.Accounts[m.account].Slot, Plan: new(protocol.Plan), Slack: st.slack(u), GivenUp: givenUp}
+		wish := compile.Wish{Account: m.account, Slot: st.site.view.Ledger.Accounts[m.account].Slot, Plan: new(protocol.Plan), Slack: st.slackAt(st.site), GivenUp: givenUp}
 		if compile.RenderTurns(wish.Plan, &st.Timeline, st.Site, u); u.KeptUntil > 0 {
 			wish.From = st.Boundary(u.KeptUntil, st.Phase)
 		}
-		wishes = append(wishes, wish)
+		wishes = append(wishes, wish.Lasting())
 	}
 	return wishes
 }

@@ -56,7 +56,7 @@ func (p Plant) Heat(watts float32, a Air) float32 {
 func (p Plant) PartGain(share float32) float32 { return 1 + p.Bend*max(1-share, 0) }
 
 // Duty returns the share of the time that the main stage must run to hold a temperature. It may exceed 1.
-func (p Plant) Duty(h House, indoor float32, a Air) float32 {
+func (p *Plant) Duty(h House, indoor float32, a Air) float32 {
 	need := h.Loss * (indoor - a.Balance)
 	if p.Kind == grid.HeatPump {
 		need *= a.PerCOP
@@ -65,7 +65,7 @@ func (p Plant) Duty(h House, indoor float32, a Air) float32 {
 }
 
 // Normal returns the mean draw that holds a setpoint.
-func (p Plant) Normal(h House, setpoint float32, a Air) float32 {
+func (p *Plant) Normal(h House, setpoint float32, a Air) float32 {
 	duty := p.Duty(h, setpoint, a)
 	if duty <= 1 {
 		return p.atDuty(duty)
@@ -81,7 +81,7 @@ func (p Plant) Drawing(heat float32, a Air) float32 {
 	return p.atDuty(heat / p.Output(a))
 }
 
-func (p Plant) atDuty(duty float32) float32 {
+func (p *Plant) atDuty(duty float32) float32 {
 	switch {
 	case duty <= 0:
 		return 0
@@ -92,7 +92,7 @@ func (p Plant) atDuty(duty float32) float32 {
 }
 
 // beyond returns the draw at a duty of over one, if strips make up what is short of some heat per hour.
-func (p Plant) beyond(duty, heat float32, a Air) float32 {
+func (p *Plant) beyond(duty, heat float32, a Air) float32 {
 	short, thaw := (heat-p.Output(a))*p.Rated, min((duty-1)*p.Rated, p.Thaw)
 	return p.Rated + min(thaw+max(short-thaw*p.Output(a), 0), p.Strips)
 }

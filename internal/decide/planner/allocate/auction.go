@@ -1,7 +1,8 @@
 package allocate
 
 import (
-	"cmp"
+	"math"
+	"math/bits"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/measure"
@@ -43,6 +44,10 @@ type auction struct {
 	// Bids above the bar win. Those at it win in turn until left is spent.
 	bar  int
 	left float32
+
+	// made and keys are scratch, for ranking one site's bids.
+	made []bid
+	keys []uint64
 }
 
 func (a *auction) enter(bids []bid) {
@@ -124,11 +129,12 @@ func (x *Section) admitBids(s *Site, k int) {
 	if s.refused = -mustRun; drawn <= s.room-s.doubt-s.lent && booked <= min(s.bookable, s.underCeiling) {
 		return
 	}
-	sortBids(s.bids)
 	drawn, booked = 0, 0
 	var leaving float32 // what the ledger charges for the catching up of those that leave
-	kept := s.bids[:0]
-	for _, b := range s.bids {
+	x.auction.made = append(x.auction.made[:0], s.bids...)
+	made, kept := x.auction.made, s.bids[:0]
+	for _, place := range x.auction.rank(made) {
+		b := &made[uint32(place)]
 		u, room, leeway := &s.Units[b.unit], s.room, s.leeway
 		if u.Supply != nil {
 			room = s.unfelt
@@ -151,10 +157,10 @@ func (x *Section) admitBids(s *Site, k int) {
 			continue
 		case drawn+b.drawn <= room && booked+b.booked <= min(s.bookable, s.underCeiling-leaving):
 			drawn, booked = drawn+b.drawn, booked+b.booked
-		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(&b) <= s.underCeiling) &&
+		case b.mayLeave && drawn+u.FreeDraw()-u.idle <= leeway && (!u.held || booked+leaving+u.charged(b) <= s.underCeiling) &&
 			(!u.held || b.rescue || b.leaves || s.starved && !x.First && u.Debt(k) > veryCold || !x.fallsInStep(s, s.circleOf(int(b.unit)), u, k, elapsed)):
 			if u.held {
-				leaving, u.rhythm = leaving+u.charged(&b), u.rhythmFrom(k, elapsed)
+				leaving, u.rhythm = leaving+u.charged(b), u.rhythmFrom(k, elapsed)
 			}
 			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours))-u.idle), true
 			drawn += u.FreeDraw() - u.idle
@@ -164,7 +170,7 @@ func (x *Section) admitBids(s *Site, k int) {
 			}
 			continue
 		}
-		kept = append(kept, b)
+		kept = append(kept, *b)
 	}
 	s.bids = kept
 }
@@ -172,16 +178,30 @@ func (x *Section) admitBids(s *Site, k int) {
 // charged returns what the ledger would add for a unit's catching up, if it left in place of its first bid.
 func (u *Unit) charged(b *bid) float32 { return b.booked + max(u.Turn, u.FreeDraw()) - b.cap }
 
-// sortBids puts the strongest first. On the usual twenty, the library's sort takes a fifth of an offer's time.
-func sortBids(bids []bid) {
-	if len(bids) > 64 {
-		slices.SortStableFunc(bids, func(a, b bid) int { return cmp.Compare(b.claim, a.claim) })
-		return
+// rank returns the places of some bids in the low halves of its numbers, from the strongest bid to the weakest. Equal ones keep their order.
+func (a *auction) rank(bids []bid) []uint64 {
+	n := len(bids)
+	a.keys = slices.Grow(a.keys[:0], 2*n)[:2*n]
+	keys, ranked := a.keys[:n], a.keys[n:]
+	for i := range bids {
+		claim := math.Float32bits(bids[i].claim + 0) // which turns a negative zero positive
+		keys[i] = uint64(claim^(^uint32(int32(claim)>>31)>>1))<<32 | uint64(i)
 	}
-	for i, b := range bids {
-		for ; i > 0 && bids[i-1].claim < b.claim; i-- {
-			bids[i] = bids[i-1]
+	// Counting has no branch to mispredict, so on a street's few dozen bids it beats any sort.
+	const mostCounted = 80
+	if n > mostCounted {
+		slices.Sort(keys)
+		return keys
+	}
+	for i := 0; i < n; i += 2 {
+		one, other := keys[i], keys[min(i+1, n-1)]
+		var beforeOne, beforeOther uint64
+		for _, key := range keys {
+			_, first := bits.Sub64(key, one, 0)
+			_, second := bits.Sub64(key, other, 0)
+			beforeOne, beforeOther = beforeOne+first, beforeOther+second
 		}
-		bids[i] = b
+		ranked[beforeOne], ranked[beforeOther] = one, other
 	}
+	return ranked
 }

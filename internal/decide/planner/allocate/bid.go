@@ -48,10 +48,18 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		owed = x.owed(u, k) // only that much of its draw comes before the ceiling
 	}
 	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
-		floor := max(u.Under(from), u.idle)
-		b := bid{
-			claim: claim, unit: int32(i), mayLeave: mayLeave && from == 0, rescue: rescue, cap: to - from,
-			expected: max(0, min(u.Under(to), wanted)-floor), drawn: max(0, u.Under(to)-floor), booked: max(to, prepaid) - max(from, prepaid),
+		// It is filled in where it lies. Copying one that has just been written field by field stalls the processor.
+		s.bids = append(s.bids, bid{})
+		b, floor, under := &s.bids[len(s.bids)-1], u.idle, u.Under(to)
+		if from > 0 {
+			floor = max(u.Under(from), floor)
+		}
+		b.claim, b.unit, b.mayLeave, b.rescue, b.cap, b.booked = claim, int32(i), mayLeave && from == 0, rescue, to-from, to-from
+		if b.expected, b.drawn = min(under, wanted), under; floor > 0 {
+			b.expected, b.drawn = max(0, b.expected-floor), max(0, under-floor)
+		}
+		if prepaid > from {
+			b.booked = max(0, to-prepaid)
 		}
 		if claim < mustRun && from >= owed {
 			if b.claim -= slope * from; from < booked {
@@ -64,19 +72,18 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 			b.claim = mustRun + u.precedence(k)
 		}
 		if pledged && from > booked-supplyGrain/100 {
-			x.Deferred = x.Deferred || b.grade() > x.lastBar(k)
+			x.Deferred, s.bids = x.Deferred || b.grade() > x.lastBar(k), s.bids[:len(s.bids)-1]
 			return
 		}
-		// What its home's battery has to spare costs the section nothing.
-		covered := min(b.expected, home.cover)
-		if u.Waits {
-			covered = 0 // it would only move the debt to the battery, and lose some on the way
+		// What its home's battery has to spare costs the section nothing. For one that waits it would only move the debt to the battery, and lose some on the way.
+		if home.cover > 0 && !u.Waits {
+			covered := min(b.expected, home.cover)
+			if home.cover -= covered; covered > 0.75*b.expected {
+				b.claim = mustRun
+			}
+			b.expected -= covered
 		}
-		if home.cover -= covered; covered > 0.75*b.expected {
-			b.claim = mustRun
-		}
-		b.expected = (1 - u.Overridden) * (b.expected - covered)
-		s.bids = append(s.bids, b)
+		b.expected *= 1 - u.Overridden
 	}
 }
 

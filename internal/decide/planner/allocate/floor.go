@@ -5,7 +5,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
-	"northmere.example/rebound/internal/model/commitment"
 )
 
 // A home that falls to its comfort floor runs there whatever its plan says, and the ledger has booked no room for that.
@@ -25,11 +24,7 @@ const (
 
 // towardsFloor returns the debt that is so large a share of that way in step k, less the wary part of what is kept for drift.
 func (x *Section) towardsFloor(u *Unit, share, wary float32, k int) float32 {
-	debt := u.Deepest + share*(u.Floor-u.Deepest)
-	if step := &x.Steps[k]; step.Cut != nil {
-		debt *= 1 - wary*drift*measure.Clamp(measure.Hours(min(step.From-step.Cut.End, commitment.Recovery)), 0, step.Elapsed)
-	}
-	return debt
+	return (u.Deepest + share*(u.Floor-u.Deepest)) * (1 - wary*drift*x.Steps[k].Recovering)
 }
 
 // needsRescue reports whether a held home would come near its floor if it got no heat in step k, or is very cold and overspent.
@@ -161,10 +156,13 @@ func (u *Unit) BookIdeal() {
 	}
 }
 
-// Chills reports whether some caps would take a home near its floor, and nearer than the plan that it follows does.
-func (x *Section) Chills(u *Unit, caps []float32) bool {
-	chill := x.Chill(u, caps)
-	return chill > 0 && chill > x.Chill(u, u.Following.Caps)
+// Chills reports whether a unit's ideal would take its home near its floor, and nearer than the plan that it follows does.
+func (x *Section) Chills(u *Unit) bool {
+	if u.mayChill {
+		chill := x.Chill(u, u.Ideal.Caps)
+		u.mayChill = chill > 0 && chill > x.Chill(u, u.Following.Caps)
+	}
+	return u.mayChill
 }
 
 // Spare leaves a unit out of this round's plans, for lack of room to warm it again.

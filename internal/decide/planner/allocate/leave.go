@@ -29,11 +29,8 @@ const (
 
 // releaseUnits ends, with step k, the plans of a few units that have caught up.
 func (x *Section) releaseUnits(s *Site, k int) {
-	step, felt := &x.Steps[k], 0
+	step := &x.Steps[k]
 	for u := range s.units {
-		if u.Felt {
-			felt++
-		}
 		done := u.deciding && u.done(k, s.InScope.Has(k), step.Ahead())
 		if u.deciding && u.Waits && !u.Excluded && !s.InScope.Has(k) {
 			done = x.waited(s, u, k, done)
@@ -50,7 +47,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 	}
 	// One that has just had a turn is known to fit.
 	end := step.Elapsed + step.Hours
-	s.releases += float32(felt) * step.Hours / measure.Hours(commitment.LeavingTime)
+	s.releases += float32(s.felt) * step.Hours / measure.Hours(commitment.LeavingTime)
 	for before := s.releases + 1; 1 <= s.releases && s.releases < before; {
 		before = s.releases
 		for c := range s.circles() {
@@ -172,7 +169,7 @@ func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 		return 0
 	}
 	hold := shortestHold + 2*(c.End-c.Start)
-	if s.holds(false, func(u *Unit) bool { return !u.Waits && !u.refilled() }) {
+	if circle(s.Units[len(s.Units)-s.supplying:]).fullest(false, func(u *Unit) bool { return !u.refilled() }) != nil {
 		hold *= 2
 	}
 	return max(0, measure.Hours(step.From-c.End-min(hold, commitment.Recovery)))

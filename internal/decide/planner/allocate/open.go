@@ -199,9 +199,16 @@ func (x *Section) hold(s *Site, u *Unit, k int, limit float32) float32 {
 	if step.Cutting {
 		s.result.Given += (1 - u.Overridden) * (u.Drain[k] - draw) * step.Hours
 	}
-	if debt := u.Debt(k); u.Waits {
+	debt := u.Debt(k)
+	// A boost may go unheeded, so a home must keep clear without it.
+	if x.mode == Afresh && (debt > x.towardsFloor(u, floorShare, 1, k)-leastAllowed || u.Lift > 0) {
+		u.mayChill = true
+	}
+	switch {
+	case x.mode == Sizing || x.First && !x.Local: // no plans are chosen by their harm
+	case u.Waits:
 		s.result.Harm += max(0, debt-max(0, u.Bound(k))) * step.Hours
-	} else if debt > recovered {
+	case debt > recovered:
 		s.result.Harm += max(0, debt-x.tolerated(u, step)) * step.Hours
 	}
 	return draw

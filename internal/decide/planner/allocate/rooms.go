@@ -2,13 +2,20 @@ package allocate
 
 // A home with a thermostat in each room is several units, but it is cold or warm as one, and the guards count homes.
 
-// weighHomes works out the mass of each unit's home, and the site's mean.
+// weighHomes works out the mass of each unit's home, and the site's mean. It also counts the site's units by kind.
 func (x *Section) weighHomes(s *Site) {
 	homes := x.homes[:s.Homes]
 	clear(homes)
+	s.felt, s.cars, s.supplying = 0, 0, 0
 	for u := range s.units {
-		if u.Felt {
+		switch {
+		case u.Felt:
 			homes[u.Home].mass += u.Mass
+			s.felt++
+		case u.Floors != nil:
+			s.cars++
+		case u.Supply != nil:
+			s.supplying++
 		}
 	}
 	for u := range s.units {

@@ -69,6 +69,7 @@ func (x *Section) holdAgain(s *Site, k int) (budget float32) {
 			break
 		}
 		drawn -= u.drawsUnasked(k, hours)
+		u.mayChill = true
 		u.held, u.Satisfied, u.Settles = true, true, 0 // so it makes no bid in this step
 	}
 	return budget

@@ -105,9 +105,10 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	defer x.restoreOverrides()
 	counted := cmp.Or(x.whole, x)
 	counted.Simulations++
+	judged := !x.Local && (mode == Sizing || mode == Afresh && !x.First)
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
-		if mode >= Afresh && !x.Local && !x.Verdict.done && x.judge(k) && mode == Sizing || cutsOnly && !step.Ahead() {
+		if judged && !x.Verdict.done && x.judge(k) && mode == Sizing || cutsOnly && !step.Ahead() {
 			return
 		}
 		if step.Opens {
@@ -187,19 +188,15 @@ func (x *Section) begin(mode Mode, rate float32) {
 			held := u.Following.Holds(0) && !u.Overriding
 			u.State, u.course = u.Initial, course{debt: u.FirstDebt, held: held, touched: held}
 			if mode >= Afresh {
-				u.Ideal.LiftUntil = 0
-				unlimit(u.Ideal.Caps)
-				unlimit(u.Ideal.Supply)
+				u.Ideal.LiftUntil, u.mayChill = 0, mode == Sizing
+				copy(u.Ideal.Caps, unlimited)
+				copy(u.Ideal.Supply, unlimited)
 			}
 		}
 	}
 }
 
-func unlimit(limits []float32) {
-	for k := range limits {
-		limits[k] = Free
-	}
-}
+var unlimited = slices.Repeat([]float32{Free}, constraint.MaxSteps)
 
 // isQuiet reports whether nothing is left to simulate at a site.
 func (s *Site) isQuiet(step *constraint.Step) bool {

@@ -13,7 +13,7 @@ import (
 // squeezed reports whether a site is recovering in step k, and has room that will be gone before its homes would usually have left.
 func (x *Section) squeezed(s *Site, k int) bool {
 	step := &x.Steps[k]
-	if step.Cut == nil || step.Ahead() || s.Spare[k] <= 0 {
+	if s.cars == 0 || step.Cut == nil || step.Ahead() || s.Spare[k] <= 0 {
 		return false
 	}
 	for j := k + 1; j < len(x.Steps) && x.Steps[j].Elapsed < step.Elapsed+measure.Hours(commitment.LeavingTime); j++ {

@@ -93,6 +93,9 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 // backlog returns what a site's held units owe in step k, as a share of the room for turns until its cars are due, or zero if
 // it holds none. Each car alone may have hours in hand, when there is no longer room for them all.
 func (x *Section) backlog(s *Site, k int) float32 {
+	if s.cars == 0 || x.Steps[k].Cutting {
+		return 0
+	}
 	var owed, room float32
 	var floors []float32
 	for u := range s.units {
@@ -102,7 +105,7 @@ func (x *Section) backlog(s *Site, k int) float32 {
 			}
 		}
 	}
-	if floors == nil || x.Steps[k].Cutting {
+	if floors == nil {
 		return 0
 	}
 	// A car that has been left for last must begin as long before its deadline as it needs.

@@ -33,7 +33,8 @@ type Wish struct {
 	// Near means that its last cut is near enough for its restart slot to be moved out of it.
 	Near bool
 	// Slack is how much more its home could go without than it does under the plan, and stay off its floor.
-	Slack Course
+	// Few wishes need it, so it is worked out on demand, for their account.
+	Slack func(account int) Course
 	// First means that it comes from a round of first plans, which no wave may follow.
 	First bool
 	// Again means that it is worth sending even if it changes nothing, since only a new version meets a recall.
@@ -42,6 +43,20 @@ type Wish struct {
 	Follows bool
 	// GivenUp has the minutes in which the transformer's limit is not to be kept, so that no turn may stand in them.
 	GivenUp []grid.Span
+}
+
+// Lasting returns the wish as it can be kept, once the round that made it is over.
+func (w Wish) Lasting() Wish {
+	slack := w.slack()
+	w.Slack = func(int) Course { return slack }
+	return w
+}
+
+func (w *Wish) slack() Course {
+	if w.Slack == nil {
+		return nil
+	}
+	return w.Slack(w.Account)
 }
 
 // Expected returns the plan that a device will most likely follow, or nil if none is in force.

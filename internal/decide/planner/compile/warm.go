@@ -48,8 +48,8 @@ func (f *fitter) keepWarm(a *attempt) bool {
 	if a.old != nil {
 		old = f.debts(a.Account, a.old.Caps)
 	}
-	wished := f.debts(a.Account, a.wished)
-	most := func(m protocol.Minute) ledger.WattMinutes { return max(wished.at(m)+a.Slack.at(m), old.at(m)) }
+	wished, slack := f.debts(a.Account, a.wished), a.slack()
+	most := func(m protocol.Minute) ledger.WattMinutes { return max(wished.at(m)+slack.at(m), old.at(m)) }
 	return a.old != nil && f.keepOldTurns(a, most) || f.endSooner(a, most)
 }
 

@@ -40,8 +40,8 @@ type Ask struct {
 // Step is one interval of a timeline.
 type Step struct {
 	From, Until protocol.Minute
-	// Hours is its length, and Elapsed the hours before it.
-	Hours, Elapsed float32
+	// Hours is its length, and Elapsed the hours before it. Recovering counts those since its cut ended, as far as a recovery lasts.
+	Hours, Elapsed, Recovering float32
 	// Cut is the cut under way or next to come, or else the last. It is nil if all were cancelled.
 	Cut *Cut
 	// Cutting means that the step lies within Cut, and Begins that an order begins with it.
@@ -197,6 +197,9 @@ func (t *Timeline) add(from, until protocol.Minute, sharp bool) {
 	if k > 0 {
 		s.Elapsed = measure.Hours(from - t.Steps[0].From)
 	}
+	if s.Cut != nil {
+		s.Recovering = measure.Clamp(measure.Hours(min(from-s.Cut.End, commitment.Recovery)), 0, s.Elapsed)
+	}
 	if s.Cutting && k > 0 {
 		if s.Cut.Last < 0 {
 			s.Cut.First = k
@@ -239,7 +242,10 @@ func (s *Step) Middle() protocol.Minute { return (s.From + s.Until) / 2 }
 
 // HoursBefore returns how much of the step lies before a minute.
 func (s *Step) HoursBefore(m protocol.Minute) float32 {
-	return measure.Clamp(measure.Hours(m-s.From), 0, s.Hours)
+	if m >= s.Until {
+		return s.Hours
+	}
+	return measure.Hours(max(0, m-s.From))
 }
 
 // Ahead reports whether a cut is under way or still to come.

@@ -267,7 +267,10 @@ func (s *Store) AtFloor(drain, hours float32) float32 { return s.Keeping(s.Floor
 // Keeping returns the mean draw that ends a step with its sensed part lacking no more than so many levels, as far as a turn can.
 func (s *Store) Keeping(lack, drain, hours float32) float32 {
 	need, mass := s.felt(drain, hours)
-	return measure.Clamp(need-(lack-s.Lack)*mass/hours, 0, s.Full)
+	if draw := need - (lack-s.Lack)*mass/hours; draw > 0 {
+		return min(draw, s.Full)
+	}
+	return 0
 }
 
 // UntilFull returns the mean draw of a run that stops at the top of its swing, or of its boost, whatever its power.
@@ -360,7 +363,10 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 }
 
 func (s *Store) surge(hours float32) float32 {
-	return measure.Clamp((s.Lack+s.sagged-s.SurgeFrom)*s.air/hours/SurgeEfficiency, 0, s.Surge)
+	if past := s.Lack + s.sagged - s.SurgeFrom; past > 0 && s.Surge > 0 {
+		return min(past*s.air/hours/SurgeEfficiency, s.Surge)
+	}
+	return 0
 }
 
 func (s *Store) fill(draw, drain, hours float32) {
@@ -379,5 +385,9 @@ func (s *Store) Coasted(short, hours float32) float32 {
 	if s.exchange > 0 {
 		return s.coastedWithWalls(short, hours)
 	}
-	return s.Lack + (short/s.Mass-s.Leak*s.Lack)*hours*(1-s.Leak*min(hours, 1/(s.Leak+1e-6))/2)
+	leaked := s.Leak * hours
+	if leaked > 1 {
+		leaked = 1
+	}
+	return s.Lack + (short/s.Mass-s.Leak*s.Lack)*hours*(1-leaked/2)
 }
