@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -52,14 +53,15 @@ func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until 
 	}
 	d.Room, d.Granted, d.Spare, d.differs = zeroed(d.Room, n), zeroed(d.Granted, n), zeroed(d.Spare, n), zeroed(d.differs, n)
 	var sum charge
+	rooms, grants, spares, sums := d.Room[:n], d.Granted[:n], d.Spare[:n], d.sums[:n]
 	for i := 0; i < n; {
 		m := now + protocol.Minute(i)
 		sum, d.differs[i] = sum.plus(d.sums[i]), true
 		room, spare, granted := h.Available(m)-sum.load, d.ceiling(m)-sum.total, sum.granted
 		// The same figures hold until the next step, or the next block.
 		blockEnd := min(n, i+int(Block-((m-h.From)%Block+Block)%Block))
-		for first := i; i < blockEnd && (i == first || d.sums[i] == charge{}); i++ {
-			d.Room[i], d.Granted[i], d.Spare[i], d.sums[i] = room, granted, spare, sum
+		for first := i; i < blockEnd && (i == first || sums[i] == charge{}); i++ {
+			rooms[i], grants[i], spares[i], sums[i] = room, granted, spare, sum
 		}
 	}
 }
@@ -141,7 +143,7 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 // firstBreach returns the first bound that the changes last compared would break, if any.
 func (d *Draft) firstBreach() (e OverbookedError, broken bool) {
 	for _, c := range d.changes {
-		for m := c.from; m < c.until; m++ {
+		for m := d.firstTight(c); m < c.until; m++ {
 			if e, broken = d.breach(m, c.charge); broken {
 				return e, true
 			}
@@ -178,13 +180,31 @@ func (d *Draft) compareIn(a *Account, p *protocol.Plan, normal protocol.Watts) {
 	d.changes = appendChanges(d.changes[:0], d.old, d.new)
 }
 
+// firstTight returns the first minute of a change in which it may break a bound, or else its end.
+func (d *Draft) firstTight(c change) protocol.Minute {
+	from, until := c.from-d.From, c.until-d.From
+	room, spare, sums, driven := d.Room[from:until], d.Spare[from:until], d.sums[from:until], d.headroom.Limit-c.driven
+	if c.granted <= 0 && c.load <= 0 {
+		c.load = math.MinInt32
+	}
+	for i := range room {
+		if c.load > room[i] || c.total > spare[i] || sums[i].driven > driven {
+			return c.from + protocol.Minute(i)
+		}
+	}
+	return c.until
+}
+
 func (d *Draft) add(sign protocol.Watts) {
 	for _, c := range d.changes {
-		for i := c.from - d.From; i < c.until-d.From; i++ {
-			d.Room[i] -= sign * c.load
-			d.Granted[i] += sign * c.granted
-			d.Spare[i] -= sign * c.total
-			d.sums[i].driven += sign * c.driven
+		from, until := c.from-d.From, c.until-d.From
+		room, granted, spare, sums := d.Room[from:until], d.Granted[from:until], d.Spare[from:until], d.sums[from:until]
+		added := charge{sign * c.granted, sign * c.load, sign * c.total, sign * c.driven}
+		for i := range room {
+			room[i] -= added.load
+			granted[i] += added.granted
+			spare[i] -= added.total
+			sums[i].driven += added.driven
 		}
 	}
 }
