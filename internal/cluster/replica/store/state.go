@@ -7,8 +7,8 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 )
 
-// PieceBytes is about how large a piece of a state should be. Pebble reuses its buffers only for values well under 256 KiB.
-const PieceBytes = 128 << 10
+// PieceBytes is about how large a piece of a state should be.
+const PieceBytes = 256 << 10
 
 // Pieces gives visit the pieces of a state, in order, and stops at the first error.
 // A piece is valid only during its visit, and an empty one may be left out.
