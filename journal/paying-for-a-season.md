@@ -24,7 +24,7 @@ Measured through the API on one real server with three busy cores, by `TestALarg
 | Issuing it | 4.2 s | 5.4 s |
 | Exporting it once issued | 0.6, 0.7, 0.9 s | 0.6, 0.6, 1.0 s |
 
-Closing an event from real archives, and a report with an event that is still open, have been run only on small fleets.
+Closing an event from real archives, and a report with an event that is still open, were [timed later](a-past-for-the-demo.md).
 
 ## Rounding
 

@@ -41,7 +41,7 @@ function timeAxis(span, x, bottom) {
   }
   const present = now();
   if (present > span.from && present < span.until) {
-    marks.push(svg('line.now', { x1: x(present), x2: x(present), y1: margin.top - 4, y2: bottom }), svg('text.middle.now', { x: x(present), y: 12 }, 'now'));
+    marks.push(svg('line.now', { x1: x(present), x2: x(present), y1: margin.top - 4, y2: bottom }), svg('text.middle.now', { x: Math.max(x(present), x(span.from) + 12), y: 12 }, 'now'));
   }
   return svg('g', {}, marks);
 }
