@@ -101,7 +101,7 @@ func (v viewed) Unfiled(index int32, from, until protocol.Minute) (page record.P
 		}
 	}
 	// A draft has a place for every minute from now on, and from may be years ahead.
-	v.draft.Open(&t.Ledger, t.Ledger.Headroom, nil, now, min(until, now+ledger.Reach))
+	v.draft.Open(t.Ledger.Following(now), t.Ledger.Headroom, nil, now, min(until, now+ledger.Reach))
 	for m, end := max(from, now), t.Ledger.End(); m < until; m++ {
 		var w window
 		if w.fill(&v.draft, &t.Ledger.Headroom, m); !w.booked {

@@ -63,7 +63,7 @@ func (o *Owner) traceLedgers() {
 		o.filing.busyUntil = o.minute + 1
 	}
 	for i := range o.transformers {
-		t, l := &o.transformers[i], &o.state.Transformers[i].Ledger
+		t, l := &o.transformers[i], o.state.Transformers[i].Ledger.Following(o.minute)
 		if l.Headroom.Until() <= o.minute || len(o.active) == 0 && l.End() <= o.minute {
 			continue
 		}

@@ -47,7 +47,7 @@ func ForeseeReturn(p Problem, positions []int, outage Outage) (returns []Return)
 		devices := make([]protect.Unpowered, len(st.Units))
 		for _, d := range t.devices {
 			if i := st.site.unitOf[d.Account]; i < len(devices) && st.site.members[i].account == d.Account {
-				if devices[i] = d.unpowered(t, one.Lost, now); devices[i].Turns != nil {
+				if devices[i] = d.unpowered(t, one.Lost); devices[i].Turns != nil {
 					one.TakingTurns++
 				}
 			}
@@ -63,8 +63,8 @@ func ForeseeReturn(p Problem, positions []int, outage Outage) (returns []Return)
 	return returns
 }
 
-func (d *Device) unpowered(t *Transformer, lost, now protocol.Minute) protect.Unpowered {
-	u := protect.Unpowered{Since: max(lost, min(d.Heard.Minute(), now)), Capacity: measure.KWh(d.Nameplate.Capacity)}
+func (d *Device) unpowered(t *Transformer, lost protocol.Minute) protect.Unpowered {
+	u := protect.Unpowered{Capacity: measure.KWh(d.Nameplate.Capacity)}
 	if u.Read = d.Heard != 0 && d.Setpoint != 0; u.Read {
 		u.Lack = measure.Degrees(d.Setpoint - d.Indoor)
 	}

@@ -34,10 +34,9 @@ type Heaters struct{ cold, usual Quarters }
 
 // Unpowered is what is known of a device in an outage.
 type Unpowered struct {
-	// Since is the later of the loss of power and its last report. If Read, its room was then Lack degrees under its setpoint.
-	Since protocol.Minute
-	Read  bool
-	Lack  float32
+	// If Read, its last report had its room Lack degrees under its setpoint.
+	Read bool
+	Lack float32
 	// Capacity is a tank's kWh.
 	Capacity float32
 	Caps     protocol.Schedule
@@ -94,11 +93,11 @@ func (s *Street) stepOf(m protocol.Minute, k int) int {
 
 // cool takes a unit to the end of an outage.
 func (s *Street) cool(u *allocate.Unit, d *Unpowered, o Outage) {
-	if u.State = u.Initial; u.Felt && d.Read && !u.Blind && d.Since < s.Steps[0].From {
+	if u.State = u.Initial; u.Felt && d.Read && !u.Blind && o.Lost < s.Steps[0].From {
 		u.Lack = d.Lack // its forecast has taken it to be heating since
 	}
 	floor, k := u.Floor, 0
-	for m := d.Since; m < o.Back; m += constraint.FineStep {
+	for m := o.Lost; m < o.Back; m += constraint.FineStep {
 		for next := s.stepOf(m, k); k < next; k++ {
 			u.Begin(k + 1)
 		}

@@ -67,7 +67,7 @@ func TestWhatAFeederWillPickUpIsForeseen(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			var forecast schema.PickupForecast
+			var supposed, forecast schema.PickupForecast
 			truths := watchTruly(t, fmt.Sprintf(`%s
 run: {start: d1 16:00, end: d2 07:15}
 timeline:
@@ -76,13 +76,18 @@ timeline:
 - {at: d1 17:27, do: kill_servers, which: all, restart_after_s: 172800}
 `, c.grid, c.order, c.out), func(minutes protocol.Minute, b *backend.Backend) {
 				request := schema.PickupRequest{Scope: schema.Scope{"elm"}, At: (b.Host.Clock.Now().Minute() - minutes + 60 + protocol.Minute(c.out)).Start().Time()}
-				if minutes == 50 || minutes == 80 {
+				if minutes == 55 {
+					supposed, _ = b.Pickup(t.Context(), schema.PickupRequest{Scope: request.Scope, OutMin: 120})
+				} else if minutes == 50 || minutes == 80 {
 					var err error
 					if forecast, err = b.Pickup(t.Context(), request); err != nil || forecast.Out != int(minutes/80)*12 {
 						t.Errorf("after %d minutes, %d transformers seem to have no power (error: %v)", minutes, forecast.Out, err)
 					}
 				}
 			})
+			if supposed.Out != 12 || supposed.Load[1].UncontrolledKW < 1.2*supposed.Load[1].UsualKW {
+				t.Errorf("after a supposed outage of two hours: %+v", supposed)
+			}
 			var peak, worst float64
 			for i, step := range forecast.Load {
 				var load float64
