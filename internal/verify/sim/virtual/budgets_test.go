@@ -1,0 +1,32 @@
+package virtual
+
+import "testing"
+
+// No fixed division keeps this limit: the cold passes from one feeder to the other during the evening.
+const twoPeaksOneLimit = `
+run: {start: d1 14:00, end: d2 00:00}
+weather:
+  outdoor_c_by_zone:
+    default: [{at: d1 12:00, c: -15}, {at: d1 18:00, c: -16}, {at: d1 21:00, c: -6}, {at: d2 06:00, c: -5}]
+    hills: [{at: d1 12:00, c: -2}, {at: d1 18:00, c: -5}, {at: d1 21:00, c: -19}, {at: d2 06:00, c: -19}]
+grid:
+  limit_x_nameplate: 2
+  feeders:
+  - {name: oak, region: mill, weather_zone: default, home_mix: typical, transformers: [{count: 25, kva: 50, homes_each: 20}]}
+  - {name: elm, region: mill, weather_zone: hills, home_mix: typical, transformers: [{count: 25, kva: 50, homes_each: 20}]}
+timeline:
+- {at: d1 14:01, do: protect, operator: ann, scope: mill, limit_kw_per_home: 2.15}
+- {at: d1 18:20, do: cut_links, scope: elm, pct_of_devices: 60, for_min: 70}
+- {at: d1 18:58, do: kill_servers, which: all, restart_after_s: 300}
+`
+
+func TestFeedersThatPeakInTurnKeepOneLimit(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, seed int64) {
+		s := parse(t, twoPeaksOneLimit)
+		s.Seed = seed
+		_, result := simulate(t, s, ledger)
+		if requirePromises(t, result); len(result.GuardsFailed) > 0 {
+			t.Errorf("guards failed:\n%s", asJSON(result))
+		}
+	})
+}
