@@ -42,5 +42,5 @@ What fixed shares strand, where feeders peak at different times, was not measure
 
 ## Not done
 
-Shares that move between feeders. OpenADR's capacity limit is not mapped.
+Fixed shares have since given way to [budgets that move](budgets-that-move.md).
 A street that cannot give its share does not pass it to one that could. With under a day of meter readings the forecast's error, and so the margin, can be a third of the load, and homes are then held more than is needed.
