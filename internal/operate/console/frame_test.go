@@ -60,6 +60,7 @@ func TestThePageFollowsWhatChangesAroundIt(t *testing.T) {
 		setZone(t, town, "America/Chicago")
 		b.await("main label", "Start, in America/Chicago")
 		b.await(".notice", "from America/Santiago to America/Chicago")
+		b.await(".tile", "CST") // the preview is worked out afresh, and would take the focus from a later step
 		b.click("button", "Call this event")
 		b.await("dialog", "Jan 18, 23:00 CST")
 	})
