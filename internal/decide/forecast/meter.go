@@ -28,6 +28,9 @@ func (d *enrolledDraw) add(from *device, least, likely, most float32) {
 	if least == most {
 		d.Heard++
 	}
+	if from.teachesFrom != 0 && !from.undisturbed(from.At) {
+		d.Protected++
+	}
 	if !from.plant.Heats() {
 		d.Batteries += likely
 	}
@@ -190,6 +193,7 @@ func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw, devices int)
 	draw.Swapped = max(swapped, m.swapped)
 	m.switchedBefore, m.crossed, m.swapped = m.switched, 0, swapped
 	draw.minute, draw.Heard = minute, draw.Heard/float32(max(devices, 1))
+	draw.Protected /= float32(max(devices, 1))
 	if m.watched++; draw.Heard == 0 && devices > 0 {
 		m.watched = 0 // the power may be off, and the meter with it
 	}

@@ -13,6 +13,8 @@ const (
 	mostApart, apartWithOne = 0.25, 1.1
 	// Late reports and homes that are mapped to the wrong transformer only ever lower a gain, so a low one is allowed this share more.
 	usualGain = 0.9
+	// No step counts while more than this share of the devices take turns.
+	mostProtected = 0.25
 	// repairOdds are the log odds at which a meter is taken to have been put right.
 	repairOdds = 7
 )
@@ -81,6 +83,7 @@ func (m *Meter) followMultiplier(heaters, meter float32, r *Reading) {
 	switch p := &m.multiplier; {
 	case !p.wrong && m.Faulty() && (m.Finding.Reason != MeterWrongScale || r.OwnPast):
 		*p = multiplier{}
+	case r.Devices.Protected > mostProtected: // their steps are mostly late reports, which would pass for a low gain
 	case r.Minutes <= longestInterval && !m.pickingUp(r.Until):
 		p.add(heaters, meter, r)
 	}

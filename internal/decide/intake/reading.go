@@ -27,6 +27,8 @@ type Draw struct {
 	Heard float32
 	// Swapped is the most power that some heaters took up as others gave it up, within a minute or two.
 	Swapped float32
+	// Protected is the share of the devices that have lately taken turns to keep the load level.
+	Protected float32
 }
 
 // Blend moves a mean draw toward another, by a share of the way.
@@ -34,7 +36,7 @@ func (d *Draw) Blend(to *Draw, share float32) {
 	move := func(from, to float32) float32 { return from + share*(to-from) }
 	*d = Draw{
 		move(d.Least, to.Least), move(d.Likely, to.Likely), move(d.Most, to.Most),
-		move(d.Heaters, to.Heaters), move(d.Batteries, to.Batteries), move(d.Heard, to.Heard), move(d.Swapped, to.Swapped),
+		move(d.Heaters, to.Heaters), move(d.Batteries, to.Batteries), move(d.Heard, to.Heard), move(d.Swapped, to.Swapped), move(d.Protected, to.Protected),
 	}
 }
 

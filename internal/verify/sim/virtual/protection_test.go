@@ -1,6 +1,11 @@
 package virtual
 
-import "testing"
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+)
 
 // Houses that learned nothing under their turns were taken to be in a wind once the cut began.
 func TestAnEventOnTopOfANewOrderPassesItsGuards(t *testing.T) {
@@ -19,4 +24,20 @@ timeline:
 	if requirePromises(t, result); len(result.GuardsFailed) > 0 {
 		t.Errorf("it fails %v", result.GuardsFailed)
 	}
+}
+
+// Turns keep the load level, and what was left of the heaters' steps had sound meters read as a third of the truth.
+func TestTurnsCastNoDoubtOnSoundMeters(t *testing.T) {
+	t.Parallel()
+	watch(t, `
+run: {start: d1 12:00, end: d1 22:00}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: centre, home_mix: electric, transformers: [{count: 12, kva: 50, homes_each: 23}]}]}
+timeline: [{at: d1 12:01, do: protect, operator: day-shift, scope: all}]
+`, func(minutes protocol.Minute, b *backend.Backend) {
+		for _, shown := range listed(t, b) {
+			if minutes%60 == 0 && shown.MeterStale {
+				t.Errorf("after %d minutes, the meter of %s is %s", minutes, shown.ID, shown.MeterState)
+			}
+		}
+	})
 }
