@@ -50,6 +50,26 @@ The morning's 0.43 is all that its tanks draw. The evening peak fell short of it
 | Letting no tank or car go there until it is pressed | 5 and 2. Seeds differ by as much, so the 5 to 3 above may be chance too |
 | Letting chargers bid to leave too | The ledger charges a freed one for a whole night's need, so they found no room, and got no turns meanwhile |
 
+## A second attempt
+
+The first two bugs below were tried again, with other kinds of change. None was kept, since none passed a guard that had failed and most cost kW.
+"Night" is time over the limit in `night-event` with tanks and cars, on seed 1. "Added" is transformers with added overload on seeds 1 and 2: first of 50 with no servers, then of 81 in `real-homes` with tanks and cars.
+
+| Change | Night, 318 homes | Night, 616 homes | Added, no servers | Added, real homes |
+|---|---|---|---|---|
+| None | 113% | 115% | 4, 6 | 7, 2 |
+| Tanks yield to homes only if the later room covers half of what they will want | 111% | | 6, 4 | |
+| A tank that finds no turn may leave | 114% | | 5, 8 | |
+| Both, and all leave before the morning's showers as before the cars | 122% | | 6, 4 | |
+| A street whose peak comes after the cut keeps no debt | | 110% | 6 | |
+| A street holds only the share of its tanks and cars that it can repay | | 111% | 5 | 3, 2 |
+| The last two together | | 108% | 6 | |
+| Cars outrank warm homes once their backlog fills the night | | | | 4, 2 |
+| Turns leave a margin for free tanks' bursts | | | 3, 6 | 3, 2 |
+| The share, the margin, and cars first from a backlog of 0.7 | | | 4, 4 | 8, 2 |
+
+Holding a share took 3 to 7 points off the time over the limit in `real-homes` and `all-electric`, and is the one to build on. Three streets that were traced had three causes: cars freed together with tanks, cars forced by their deadline, and showers on a street that was 0.6% over.
+
 ## What is still wrong
 
 Most of this was found by putting `all-electric`'s tanks and cars into other scenarios.

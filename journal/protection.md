@@ -22,6 +22,28 @@ Figures are time over the limit, as a percentage of the same run with no protect
 | Heat pumps near their strips | Hold them; let them go | Over two nights 22.8 and 28.7%; 20.7 and 26.3% |
 | Batteries | Refill in any room that is left | 25.1% to 23.0% |
 
+## Quarter-hours that are given up
+
+"Tight" is 50 streets of electric heat on a usual evening, and "cold" 40 usual streets for 36 hours of deep cold. All but the last row were measured while [sound meters were still being doubted](bugs/turns_get_sound_meters_doubted.md), which turned out to be nearly all of the first figure.
+
+| Change | Tight, seed 1 | Cold, seed 1 | Kept |
+|---|---|---|---|
+| None | 3.1% | 24.2% | |
+| A device that falls back on an old turn in a given-up step goes free there instead | 3.9% | 23.8% | Yes. That turn had kept all its neighbours at no heat, and `protect` went from 2.8 to 1.7% on the seed that showed it |
+| With that, steps are given up in runs | 5.2% | 24.1% | |
+| With that, batteries refill in them | 3.9% | 22.7% | Only up to the peak of the mean. Up to the usual peak it added overload |
+| With both, as late as possible | 4.1% | 25.4% | |
+| With both, up to 1.4 standard deviations and not 1 | 4.1% | 21.1%, and added overload | |
+| With both, strained streets share all the cold that the others leave | 3.7% | 21.0%, with 3.8% of homes cold and not 2.8. Nothing on seed 2 | |
+| Freed homes count in full, and not at the chance that they are on | | 23.4% became 23.7% | Yes. Added overload went from two runs in four to none |
+
+## Cost
+
+For a device in the first hour of an order, with `six-million`'s homes: 115 µs of planning, 31 of copying under the lock, 9 to apply on each replica, and 220 bytes of log.
+One device that was heard from late used to give its whole street new pickups. Keeping it a place took the plans for each device from 3.0 to 1.7, and the log from 330 bytes.
+
+A server's memory had seemed to grow all week. Its live heap is flat. The rest falls back on the tenth day, as Pebble's table of 32 MB would when it is flushed; with 120 homes it takes that long to fill.
+
 ## Wrong guesses
 
 - A run stuck at 7.9% looked like the planner's fault. The intake had doubted a sound meter, because homes that swap turns change their own draw and not the meter's.
@@ -49,7 +71,6 @@ The spread matters more than the start, since each home that leaves runs flat ou
 |---|---|---|---|---|---|
 | Excess pickup in rotating outages | -9% | 6% | 22% | 37% | 46% |
 
-It is 1.1, so that homes do warm. On a tight street the plans that took over at first gave the limit up at once, to keep pace with homes that would have run flat out. They now have four hours.
+It is 1.1, so that homes do warm. On a tight street the plans that took over at first gave the limit up at once, to keep pace with homes that would have run flat out. They now have five hours.
 
-The ledger does not charge pickups. Charging each device for both its pickup and its new plan leaves no room on a full street, so plans would have to repeat the pickup's own minutes and change in many waves.
-One minute for the whole street needs one wave, and is safe unless it reaches only some devices. Where links took up to 90 minutes to return, that cost nothing measurable. It is not a guarantee.
+At first the ledger did not charge pickups. [It does now](charging-pickups.md).
