@@ -24,9 +24,9 @@ func TestGarbageIsGivenBackOnlyWhenThereIsMuchOfItAndTheServerIsCalm(t *testing.
 		heap
 		want bool
 	}{
-		"after a call": {heap{9*gb + gb/100, 5 * gb, 3 * gb}, true},
-		"in a call":    {heap{10 * gb, 5 * gb, 3 * gb}, false},
-		"at rest":      {heap{9*gb + gb/100, 3*gb + gb/10, 3 * gb}, false},
+		"after a call": {heap{allocated: 9*gb + gb/100, held: 5 * gb, live: 3 * gb}, true},
+		"in a call":    {heap{allocated: 10 * gb, held: 5 * gb, live: 3 * gb}, false},
+		"at rest":      {heap{allocated: 9*gb + gb/100, held: 3*gb + gb/10, live: 3 * gb}, false},
 	} {
 		if got := c.worthTidying(before, tidied); got != c.want {
 			t.Errorf("%s: %v", name, got)
@@ -40,5 +40,19 @@ func TestGarbageIsGivenBackOnlyWhenThereIsMuchOfItAndTheServerIsCalm(t *testing.
 func TestALargeServerKeepsMostOfItsMemoryForTheFleet(t *testing.T) {
 	if got, _ := heapLimit("", 32<<30); got != 28<<30 {
 		t.Errorf("got %d MiB", got>>20)
+	}
+}
+
+func TestALargeHeapIsCollectedFromHalfWayToItsGoal(t *testing.T) {
+	const gb = 1 << 30
+	for h, want := range map[heap]bool{
+		{allocated: 107 * gb, live: 16 * gb, goal: 28 * gb}: true,
+		{allocated: 105 * gb, live: 16 * gb, goal: 28 * gb}: false,
+		{allocated: 102 * gb, live: 2 * gb, goal: 4 * gb}:   false,
+		{allocated: 101 * gb, live: 29 * gb, goal: 28 * gb}: false, // the runtime is collecting all the time
+	} {
+		if h.halfWay(heap{allocated: 100 * gb}) != want {
+			t.Errorf("%+v: want %t", h, want)
+		}
 	}
 }

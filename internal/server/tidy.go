@@ -23,14 +23,18 @@ const (
 type heap struct {
 	// allocated is the total so far, held what the process has from the system, and live what the last collection found.
 	allocated, held, live uint64
+	// goal is the size by which the next collection must end, and cycles counts those that have.
+	goal, cycles uint64
 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
 	}
 	metrics.Read(samples)
-	return heap{samples[0].Value.Uint64(), samples[1].Value.Uint64() - samples[2].Value.Uint64(), samples[3].Value.Uint64()}
+	read := func(i int) uint64 { return samples[i].Value.Uint64() }
+	return heap{allocated: read(0), held: read(1) - read(2), live: read(3), goal: read(4), cycles: read(5)}
 }
 
 // worthTidying reports whether a heap is calm, and holds much more than it did when it was last tidied.

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+)
+
+// After a calm spell the collector starts just short of its goal. A burst then reaches that goal at once, and everything that
+// allocates waits for the whole collection. On a large heap that outlasts the other servers' patience, and each shard that
+// they take costs them more memory. So a large heap is collected from half way. See journal/six-million-devices.md.
+const (
+	aheadLook = 250 * time.Millisecond
+	// largeHeap takes about a second to collect, on the cores that go with it.
+	largeHeap = 4 << 30
+)
+
+// halfWay reports whether a large heap has used half of the room that it had after the last collection.
+func (h heap) halfWay(collected heap) bool {
+	return h.live >= largeHeap && h.goal > h.live && h.allocated-collected.allocated > (h.goal-h.live)/2
+}
+
+func keepAhead(ctx context.Context) {
+	for collected := readHeap(); clock.Sleep(ctx, aheadLook); {
+		if now := readHeap(); now.cycles != collected.cycles {
+			collected = now
+		} else if now.halfWay(collected) {
+			runtime.GC()
+		}
+	}
+}
