@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/state/control"
 )
 
 const (
@@ -109,7 +110,7 @@ func (c *certificates) extend(presented *x509.Certificate, held identity.Term) [
 	defer c.mu.Unlock()
 	c.stamps[name] = held.Keys
 	behind := c.rotated && held.Keys != "" && held.Keys != c.authorities.Stamp()
-	if !held.Due(now) && !behind || !c.host.Load().Ready() {
+	if !held.Due(now) && !behind || !c.host.Load().Ready() || c.outdated() {
 		delete(c.gateways, name)
 		return nil
 	}
@@ -123,6 +124,18 @@ func (c *certificates) extend(presented *x509.Certificate, held identity.Term) [
 		der = append(der, c.authorities.CertificatesDER()...)
 	}
 	return der
+}
+
+// outdated reports whether the server's files have yet to follow a step of a rotation. It would take back a gateway that has.
+func (c *certificates) outdated() bool {
+	var accepted [][]byte
+	c.host.Load().PeekControl(func(s *control.State) {
+		if ring, _ := s.Rings(); ring.Old != nil {
+			accepted = ring.Accepted(nil)
+		}
+	})
+	present, err := identity.ParseAuthorities(accepted...)
+	return err != nil || present != nil && present.Stamp() != c.authorities.Stamp()
 }
 
 // follow has some authorities sign from now on, and gateways take them.

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/base/durable"
@@ -44,12 +45,11 @@ func (c *Credentials) Accept(der []byte) error {
 	if err != nil || len(given) == 0 {
 		return errors.Join(errors.New("the renewed certificate cannot be read"), err)
 	}
-	var authorities []byte
-	for _, root := range given[1:] {
-		authorities = append(authorities, certificatePEM(root.Raw)...)
-	}
+	authorities := certificatesPEM(given[1:])
 	if authorities != nil {
-		if err := c.Trust(authorities); err != nil {
+		// Until the new certificate is saved, the node needs the signer of its old one, which may have been retired.
+		retired := slices.DeleteFunc(slices.Clone(c.trust.Load().roots), func(root *x509.Certificate) bool { return slices.ContainsFunc(given[1:], root.Equal) })
+		if err := c.Trust(slices.Concat(authorities, certificatesPEM(retired))); err != nil {
 			return err
 		}
 	}
@@ -68,5 +68,15 @@ func (c *Credentials) Accept(der []byte) error {
 	if old := c.Term(); authorities == nil && !renewed.Leaf.NotAfter.After(old.Until) && !renewed.Leaf.NotBefore.Before(old.From) {
 		return nil
 	}
-	return durable.WriteFile(c.path, pair)
+	if err := durable.WriteFile(c.path, pair); err != nil || authorities == nil {
+		return err
+	}
+	return c.Trust(authorities)
+}
+
+func certificatesPEM(all []*x509.Certificate) (text []byte) {
+	for _, certificate := range all {
+		text = append(text, certificatePEM(certificate.Raw)...)
+	}
+	return text
 }

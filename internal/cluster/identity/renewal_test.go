@@ -83,3 +83,12 @@ func TestRenewalKeepsTheNodeAndNeverShortens(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayWhoseAuthorityHasBeenRetiredCatchesUp(t *testing.T) {
+	gateway := issue(t, must(NewAuthority("old")), Node{Name: "g", Role: Gateway}, t.TempDir())
+	present := Authorities{must(NewAuthority("new"))}
+	err := gateway.Accept(append(must(present[0].Extend(gateway.current().Leaf, gateway.Expires())), present.CertificatesDER()...))
+	if keys := gateway.Term().Keys; err != nil || keys != present.Stamp() {
+		t.Errorf("it has the keys %s, want %s: %v", keys, present.Stamp(), err)
+	}
+}
