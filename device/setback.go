@@ -10,6 +10,9 @@ import (
 // A thermostat that pulses its heater is in one floor run until it has drawn nothing for pulseGap.
 const pulseGap = 2 * protocol.OneMinute
 
+// longestNudge covers a meter that is a minute late.
+const longestNudge = 90 * protocol.Second
+
 // Scale is the setpoints that a thermostat takes: Origin plus whole steps, in degrees Celsius, from Least to Most.
 // A zero Step or Most is no limit.
 type Scale struct {
@@ -61,6 +64,9 @@ func (s Scale) below(own, depth protocol.CentiC) protocol.CentiC {
 type SetBack struct {
 	Heater
 	limit        protocol.Watts
+	rested       protocol.Millis // the timer when it can start again, if its minimum rest is as long as its minimum run
+	owesNudge    bool
+	nudgeEnds    protocol.Millis // the timer, or zero
 	watching     bool
 	floorRunEnds protocol.Millis // the timer, or zero
 }
@@ -76,6 +82,9 @@ func NewSetBack(spec HeaterSpec, boot Boot) (SetBack, error) {
 // and power is what the equipment draws, or zero if that is only standby.
 func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power protocol.Watts) protocol.CentiC {
 	if s.Step(timer, room); power == 0 {
+		if s.run.needs != 0 || !s.watching {
+			s.rested = timer + s.Thermostat.Spec.MinRun + s.tick
+		}
 		s.run = lockedRun{}
 	} else if s.run.needs == 0 {
 		s.run = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs(), found: !s.watching || !s.clock.known || s.mode == protocol.ModeOverride}
@@ -85,6 +94,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	held := scale.below(own, own-floor-t.Spec.Deadband/2)
 	switch s.limit = s.demand.Limit; {
 	case s.mode == protocol.ModeOverride:
+		s.owesNudge, s.nudgeEnds = false, 0
 		return own
 	case s.mode == protocol.ModeFloor:
 		if s.floorRunEnds, s.run.floor = timer+pulseGap, power > 0; power >= t.Spec.Rated/2 {
@@ -93,6 +103,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 		// It should have started by itself, so its deadband may be wider than its nameplate says.
 		return min(own, max(held, s.withoutStrips(scale.Up(floor+t.Spec.Deadband), room, scale)))
 	case s.limit < t.Needs():
+		s.owesNudge, s.nudgeEnds = true, 0
 		top := held + t.Spec.Deadband/2
 		if power < t.Spec.Rated/2 {
 			top += t.Spec.Deadband // a proportional thermostat begins gently, well above its setpoint
@@ -110,10 +121,25 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	if s.demand.Target > own {
 		aim = max(own, scale.Down(s.demand.Target))
 	}
+	if starts := scale.Up(room.Indoor + t.Spec.Deadband/2); s.nudges(timer, starts+t.Spec.Deadband/2 <= own+boostCeiling, power) {
+		aim = max(aim, starts)
+	}
 	if s.limit < t.Needs()+t.Spec.Strips {
 		aim = max(held, s.withoutStrips(aim, room, scale))
 	}
 	return aim
+}
+
+// nudges reports whether the setpoint should be raised for a moment, to start a run. The protocol has a held thermostat
+// call for heat until it is fully warm, but a low setpoint ends its call, and it would wait for the bottom of its swing.
+func (s *SetBack) nudges(timer protocol.Millis, safe bool, power protocol.Watts) bool {
+	switch {
+	case power > 0 || !s.Thermostat.Calling || s.limit == unlimited:
+		s.owesNudge, s.nudgeEnds = false, 0
+	case s.owesNudge && safe && timer >= s.rested:
+		s.owesNudge, s.nudgeEnds = false, timer+longestNudge
+	}
+	return safe && timer < s.nudgeEnds
 }
 
 // withoutStrips lowers a setpoint until it leads the room by too little to start any strips.

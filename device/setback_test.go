@@ -142,3 +142,24 @@ func TestARunThatOutlastsAnOverrideIsNotCalledHeld(t *testing.T) {
 		t.Errorf("it draws past its cap in mode %d", s.Mode())
 	}
 }
+
+func TestAThermostatInsideItsSwingIsStartedForItsTurn(t *testing.T) {
+	const now protocol.Minute = 30_000_000
+	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{
+		{From: now}, {From: now + 10, Watts: 3000}, {From: now + 20}, {From: now + 30, Watts: 3000}, {From: now + 40}, {From: now + 50, Watts: protocol.Free},
+	}}
+	s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Deadband: 100}, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
+	for _, c := range []struct {
+		minute protocol.Millis
+		power  protocol.Watts
+		aim    protocol.CentiC
+	}{
+		{1, 0, 1900}, {11, 0, 2150}, {11, 3000, 2100},
+		{21, 0, 1900}, {31, 0, 2150}, {33, 0, 2100}, // it does not start
+		{41, 0, 1900}, {51, 0, 2100}, // it is free
+	} {
+		if aim := s.Aim(c.minute*protocol.OneMinute, device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); aim != c.aim {
+			t.Errorf("%+v: it is set to %d", c, aim)
+		}
+	}
+}

@@ -19,7 +19,5 @@ func (s *Store) holdBySetpoint(rated, sag float32) {
 		s.Turn += s.Surge // its defrosts run the strips, whatever the setpoint
 	}
 	s.Least, s.Grain = s.Turn, s.Turn
-	// Nor can it start a run: a thermostat that has been held waits for the bottom of its swing.
-	s.setBack = true
-	s.Initial.Satisfied = s.Band > 0 && !s.Initial.On && s.Initial.Lack < s.Band
+	s.setBack = s.Band > 0
 }

@@ -65,7 +65,7 @@ type Store struct {
 	Stopped bool
 	// Resumes means that its own control takes up the call that it would have had, once no cap applies.
 	Resumes bool
-	// setBack means that a hold ends its own control's call, where it would usually start one.
+	// setBack means that it waits for the bottom of its swing, if it is freed from a hold.
 	setBack bool
 	// Blind means that its lack can only be reckoned.
 	Blind bool
@@ -304,9 +304,6 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	s.Satisfied = turn && s.Band > 0 && (draw == 0 || !s.Satisfied && draw < s.Full)
 	s.switches = 0
 	s.fill(draw, drain, hours)
-	if s.setBack && !turn {
-		s.Satisfied = s.Band > 0 && s.Lack+s.Lift < s.Band
-	}
 	s.rests = s.Lack < s.Band && (s.rests || s.Satisfied || s.Lack <= -s.Band)
 	return draw
 }
@@ -324,7 +321,9 @@ const wornTurn = 0.9
 const rounding = 0.002
 
 // Idle reports whether it would stay off if its cap ended now. A thermostat that has been held back goes on to the top of its swing, unless it resumes its own call.
-func (s *Store) Idle() bool { return s.Satisfied || s.Resumes && s.rests }
+func (s *Store) Idle() bool {
+	return s.Satisfied || s.Resumes && s.rests || s.setBack && !s.On && s.Lack < s.Band
+}
 
 // Release ends a cap.
 func (s *Store) Release() {

@@ -97,7 +97,7 @@ func (p *Partition) watchBoost(h *home, r *room, air float64, stages device.Stag
 
 // holdsAhead reports whether a plan keeps a heater below its rating at any time from now on.
 func holdsAhead(plan *protocol.Plan, now protocol.Minute, rated protocol.Watts) bool {
-	return slices.ContainsFunc(plan.Caps[max(plan.Caps.Index(now), 0):], func(step protocol.Step) bool {
+	return plan != nil && slices.ContainsFunc(plan.Caps[max(plan.Caps.Index(now), 0):], func(step protocol.Step) bool {
 		return step.Watts != protocol.Free && step.Watts < rated
 	})
 }
