@@ -63,6 +63,8 @@ func (s Scale) below(own, depth protocol.CentiC) protocol.CentiC {
 // No setpoint that it gives lets the room fall below the comfort floor, so each is safe if it is the last.
 type SetBack struct {
 	Heater
+	// Electric says that it is known to burn no fuel. Only then is its setpoint ever raised to start a run.
+	Electric     bool
 	limit        protocol.Watts
 	rested       protocol.Millis // the timer when it can start again, if its minimum rest is as long as its minimum run
 	owesNudge    bool
@@ -121,7 +123,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	if s.demand.Target > own {
 		aim = max(own, scale.Down(s.demand.Target))
 	}
-	if starts := scale.Up(room.Indoor + t.Spec.Deadband/2); s.nudges(timer, starts+t.Spec.Deadband/2 <= own+boostCeiling, power) {
+	if starts := scale.Up(room.Indoor + t.Spec.Deadband/2); s.nudges(timer, starts+t.Spec.Deadband/2 <= own+boostCeiling && s.Electric && s.holdsAgain(timer), power) {
 		aim = max(aim, starts)
 	}
 	if s.limit < t.Needs()+t.Spec.Strips {
@@ -140,6 +142,15 @@ func (s *SetBack) nudges(timer protocol.Millis, safe bool, power protocol.Watts)
 		s.owesNudge, s.nudgeEnds = false, timer+longestNudge
 	}
 	return safe && timer < s.nudgeEnds
+}
+
+// holdsAgain reports whether a turn that goes unused would be missed.
+func (s *SetBack) holdsAgain(timer protocol.Millis) bool {
+	plan := s.Plan()
+	if s.PickingUp() || plan == nil || !s.clock.known {
+		return s.PickingUp()
+	}
+	return slices.ContainsFunc(plan.Caps[plan.Caps.Index(s.clock.now(timer).Minute())+1:], func(step protocol.Step) bool { return limitOf(step) < s.Thermostat.Needs() })
 }
 
 // withoutStrips lowers a setpoint until it leads the room by too little to start any strips.

@@ -149,6 +149,8 @@ func TestAThermostatInsideItsSwingIsStartedForItsTurn(t *testing.T) {
 		{From: now}, {From: now + 10, Watts: 3000}, {From: now + 20}, {From: now + 30, Watts: 3000}, {From: now + 40}, {From: now + 50, Watts: protocol.Free},
 	}}
 	s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Deadband: 100}, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
+	furnace := s
+	s.Electric = true
 	for _, c := range []struct {
 		minute protocol.Millis
 		power  protocol.Watts
@@ -160,6 +162,9 @@ func TestAThermostatInsideItsSwingIsStartedForItsTurn(t *testing.T) {
 	} {
 		if aim := s.Aim(c.minute*protocol.OneMinute, device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); aim != c.aim {
 			t.Errorf("%+v: it is set to %d", c, aim)
+		}
+		if aim := furnace.Aim(c.minute*protocol.OneMinute, device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); aim > 2100 {
+			t.Errorf("%+v: a furnace is set to %d", c, aim)
 		}
 	}
 }

@@ -139,6 +139,9 @@ func (a *appliance) pairFlags() []string {
 	if a.Capacity != 0 {
 		flags = append(flags, "--capacity-kwh", fmt.Sprint(float64(a.Capacity)/1000))
 	}
+	if a.Kind == driver.Thermostat {
+		flags = append(flags, "--kind", "resistance")
+	}
 	if a.Kind == driver.Charger {
 		flags = append(flags, "--charger")
 	}

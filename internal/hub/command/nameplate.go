@@ -1,6 +1,7 @@
 package command
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -36,7 +37,7 @@ var (
 	ratings     = []rating{
 		{"kw", "its rated_kw", nil, 0, 0.05, 100, func(p *hub.Pairing, v float64) { p.Rated = protocol.WattsOf(v) }},
 		{"strips-kw", "a heat pump's strips_kw", thermostats, 0, 0, 100, func(p *hub.Pairing, v float64) { p.Strips = protocol.WattsOf(v) }},
-		{"min-run-s", "its min_run_s (default 300 if it has strips or can cool)", thermostats, 0, 0, 3600, func(p *hub.Pairing, v float64) { p.MinRun = protocol.Millis(1000 * v) }},
+		{"min-run-s", "its min_run_s (default 300 for a heat pump)", thermostats, 0, 0, 3600, func(p *hub.Pairing, v float64) { p.MinRun = protocol.Millis(1000 * v) }},
 		{"deadband-c", "a thermostat's whole swing", thermostats, 1, 0.1, 4, func(p *hub.Pairing, v float64) { p.Deadband = centi(v) }},
 		{"capacity-kwh", "its capacity_kwh", []driver.Kind{driver.Tank, driver.Battery}, 0, 0.5, 500, func(p *hub.Pairing, v float64) { p.Capacity = protocol.WattHours(1000 * v) }},
 		{"hot-c", "the temperature to which a tank's own thermostat heats it", tanks, 60, 45, 90, func(p *hub.Pairing, v float64) { p.Hot = centi(v) }},
@@ -50,6 +51,7 @@ func addNameplateFlags(command *cobra.Command) {
 	for _, r := range ratings {
 		command.Flags().Float64(r.flag, r.usual, r.usage)
 	}
+	command.Flags().String("kind", "", "a thermostat's kind: heat_pump, resistance or furnace")
 	command.Flags().Bool("may-export", false, "a battery's may_export")
 	command.Flags().String("temperature-sensor", "", "in Home Assistant, the entity that gives its temperature")
 	command.Flags().String("power-sensor", "", "in Home Assistant, the entity that gives its power")
@@ -64,7 +66,7 @@ func describe(command *cobra.Command, seen *hub.Seen, p *hub.Pairing) error {
 		}
 	}
 	for flag, applies := range map[string]bool{
-		"may-export": kind == driver.Battery, "charger-password-file": kind == driver.Charger,
+		"kind": kind == driver.Thermostat, "may-export": kind == driver.Battery, "charger-password-file": kind == driver.Charger,
 		"temperature-sensor": seen.Driver == hub.HomeAssistant, "power-sensor": seen.Driver == hub.HomeAssistant, "restarts-at-c": seen.Driver == hub.HomeAssistant,
 	} {
 		if flags.Changed(flag) && !applies {
@@ -85,7 +87,12 @@ func describe(command *cobra.Command, seen *hub.Seen, p *hub.Pairing) error {
 			return fmt.Errorf("a %s needs --%s, from %g to %g", kind, r.flag, r.least, r.most)
 		}
 	}
-	if (p.Strips > 0 || seen.Compressor) && !flags.Changed("min-run-s") {
+	heating := flags.Lookup("kind").Value.String()
+	p.Electric = slices.Contains([]string{"heat_pump", "resistance", "baseboard"}, heating)
+	if kind == driver.Thermostat && !p.Electric && heating != "furnace" {
+		return errors.New("a thermostat needs --kind, as in its enrolment: heat_pump, resistance or furnace")
+	}
+	if heating == "heat_pump" && !flags.Changed("min-run-s") {
 		p.MinRun = usualMinRun
 	}
 	if perAmp := p.Supply.PerAmp(); kind == driver.Charger {

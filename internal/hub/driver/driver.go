@@ -42,8 +42,6 @@ type Found struct {
 	Kind                 Kind
 	// Unfit says why the hub cannot drive it, if it cannot.
 	Unfit string
-	// Compressor says that it seems to have one, and so a minimum run.
-	Compressor bool
 	// Needs names the flags that pairing it takes, beyond the usual ones.
 	Needs []string
 }

@@ -97,7 +97,7 @@ func (h *Instance) List(ctx context.Context) (found []driver.Found, err error) {
 		features := int(e.number("supported_features").Value)
 		switch e.domain() {
 		case "climate":
-			if f.Kind, f.Compressor = driver.Thermostat, e.hasMode("cool", "heat_cool"); features&(takesTarget|takesRange) == 0 || !e.hasMode("heat", "heat_cool", "auto") {
+			if f.Kind = driver.Thermostat; features&(takesTarget|takesRange) == 0 || !e.hasMode("heat", "heat_cool", "auto") {
 				f.Unfit = "it takes no heating setpoint"
 			}
 		case "water_heater":

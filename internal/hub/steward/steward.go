@@ -36,6 +36,8 @@ type Spec struct {
 	Strips   protocol.Watts  `json:"strips_w,omitempty"`
 	Deadband protocol.CentiC `json:"deadband_centi_c,omitempty"`
 	MinRun   protocol.Millis `json:"min_run_ms,omitempty"`
+	// Electric says that a thermostat's heater is known to burn no fuel.
+	Electric bool `json:"electric,omitempty"`
 	// Capacity is what a battery holds, or a tank above cold water when it is Hot. It heats by itself at RestartsAt, unless it says otherwise.
 	Capacity   protocol.WattHours `json:"capacity_wh,omitempty"`
 	Hot        protocol.CentiC    `json:"hot_centi_c,omitempty"`

@@ -24,6 +24,7 @@ type thermostat struct {
 func newThermostat(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
 	heater := device.HeaterSpec{Rated: spec.Rated, Strips: spec.Strips, Deadband: spec.Deadband, StripsBelow: stripsBelow, MinRun: spec.MinRun}
 	setBack, err := device.NewSetBack(heater, boot)
+	setBack.Electric = spec.Electric
 	t := &thermostat{setBack: setBack, hand: hand{keeper: k, slack: setpointSlack}, model: device.Thermostat{Spec: heater}}
 	return t, &t.setBack.Follower, err
 }

@@ -107,3 +107,41 @@ func TestARatingThatDiffersFromThePlansOrTheMetersIsNamed(t *testing.T) {
 		}
 	}
 }
+
+// The meter is a minute late, the room is light, and the hub crashes as it first raises the setpoint.
+func TestStartingARunHeatsNoRoomPastItsSwing(t *testing.T) {
+	const start protocol.Minute = 30_000_000
+	plan := &protocol.Plan{Version: 1, AdoptBy: start, FloorBelow: 250, Caps: protocol.Schedule{{From: start}, {From: start + 2, Watts: 3000}, {From: start + 20}, {From: start + 30, Watts: protocol.Free}}}
+	for i := range 16 {
+		indoor, crashes, dial, heating, raised := protocol.CentiC(2060+10*(i/2)), i%2 == 1, protocol.CentiC(2100), false, false
+		var meter [30]protocol.Watts
+		var disk Kept
+		store := &device.RAMStore{Memory: device.Memory{Held: 1, Plan: plan}}
+		boot := func(timer protocol.Millis) *Steward {
+			s, _ := New(Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100, Electric: true}, Start{
+				Timer: timer, Clock: start.Start().Add(timer), Memory: store.Memory, Store: store, Kept: disk, Keep: func(k *Kept) error { disk = *k; return nil },
+			})
+			return s
+		}
+		s := boot(0)
+		for n, timer := 0, 2*protocol.Second; timer < 40*protocol.OneMinute; n, timer = n+1, timer+2*protocol.Second {
+			late := &meter[n%len(meter)]
+			if order, due := s.Observe(timer, driver.Reading{Power: driver.Just(*late), Temperature: driver.Just(indoor), Setpoint: driver.Just(dial), Scale: halves}); due {
+				dial = order.Setpoint
+			}
+			if raised = raised || dial > 2100; dial > 2100 && crashes {
+				timer, crashes = 35*protocol.OneMinute, false
+				s = boot(timer)
+			}
+			if heating, *late = indoor <= dial-50 || heating && indoor < dial+50, 0; heating {
+				indoor, *late = indoor+2, 3000
+			}
+			if indoor > 2150 {
+				t.Fatalf("case %d: the room is at %d, and is set to %d", i, indoor, dial)
+			}
+		}
+		if !raised || dial != 2100 || store.Memory.OverrideUntil != 0 {
+			t.Errorf("case %d: raised: %t; it is left at %d, with %+v", i, raised, dial, store.Memory)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -51,6 +52,7 @@ func (p *Partition) bootHub(n *node, boot *device.Boot) (err error) {
 		return nil
 	}
 	spec := steward.Spec{Kind: driver.Thermostat, Rated: heater.Rated, Strips: heater.Strips, Deadband: heater.Deadband, MinRun: heater.MinRun}
+	spec.Electric = n.home.habits.heating != grid.Furnace
 	if b.steward, err = steward.New(spec, start); err == nil {
 		n.follower = b.steward.Follower()
 	}
