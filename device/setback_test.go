@@ -168,3 +168,15 @@ func TestAThermostatInsideItsSwingIsStartedForItsTurn(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail: see journal/bugs/defrost_behind_hub_passes_cap.md. Once that is mended, assert the opposite.
+func TestATurnWithNoRoomForStripsIsTakenAgainAfterADefrost(t *testing.T) {
+	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Strips: 5000, StripsBelow: 150, Deadband: 100}, 3000, 250)
+	var aim protocol.CentiC
+	for minute, power := range []protocol.Watts{3000, 8000, 8000, 0} {
+		aim = s.Aim(protocol.Millis(minute)*protocol.OneMinute, device.Room{Indoor: 2040, Setpoint: 2100}, device.Scale{}, power)
+	}
+	if aim != 2100 {
+		t.Errorf("it is now set to %d", aim)
+	}
+}

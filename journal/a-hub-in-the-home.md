@@ -74,7 +74,7 @@ The first reserve, which looked merely cautious, broke the promise: a twentieth 
 A quarter of a degree of clearance in place of half admitted 0.04 more and delivered no more. Rounding the boost changed nothing.
 
 Before all these there were about 160 breaches a run. A replan would end a run that the thermostat's own minimum then kept going. The hub now declines such a plan.
-The few that remain were not traced.
+[The rest were traced later](trying-the-hub.md).
 
 ## Chargers and batteries
 

@@ -60,7 +60,7 @@ The hub leaves the timer at 60 s, which would end another program's holds. A hyb
 
 The driver uses the REST API, and not the WebSocket one.
 
-**Opened:** `water_heater/__init__.py`, and from `climate/__init__.py` the attributes and the `set_temperature` service, in several versions. The REST views and the switch's source were not opened.
+**Opened:** `water_heater/__init__.py`, and from `climate/__init__.py` the attributes and the `set_temperature` service, in several versions. Later also a version of the REST views from about 2021, `display_temp`, and the generic thermostat as far as `set_temperature`. The switch's source was not opened.
 
 **Right:** the feature bits; conversion to and from the installation's unit; sending both ends of a range; a water heater whose state is unknown.
 

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"os"
 	"os/exec"
@@ -52,8 +53,9 @@ type played struct {
 	Complaints []string
 }
 
+// freeAddress picks a loopback host of its own, since on 127.0.0.1 any connection may take the port meanwhile.
 func freeAddress(t *testing.T) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.49.%d.%d:0", rand.N(256), 1+rand.N(254)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -135,7 +135,7 @@ func (s *site) running() []protocol.Watts {
 		running[i] = accounts[i].Running
 	}
 	for i, m := range s.members {
-		running[m.account] = ledger.RunningOf(accounts[m.account].Nameplate, measure.Watts(s.Units[i].Turn), measure.Watts(s.Units[i].Full))
+		running[m.account] = ledger.RunningOf(accounts[m.account].Nameplate, measure.Watts(s.Units[i].Turn-s.Units[i].Passing), measure.Watts(s.Units[i].Full))
 	}
 	return running
 }

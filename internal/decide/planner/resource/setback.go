@@ -17,7 +17,7 @@ func (s *Store) holdBySetpoint(rated, sag float32, metered bool) {
 	// A setpoint cannot limit its power, so the hub lets it run only under a cap that covers its nameplate.
 	if s.Turn = max(s.Turn, rated); metered {
 		// Its defrosts run the strips, whatever the setpoint. Those of a unit with no meter are in the other load.
-		s.Turn += s.Surge
+		s.Turn, s.Passing = s.Turn+s.Surge, s.Surge
 	}
 	s.Least, s.Grain = s.Turn, s.Turn
 	s.setBack = s.Band > 0

@@ -67,6 +67,8 @@ type Store struct {
 	Resumes bool
 	// setBack means that it waits for the bottom of its swing, if it is freed from a hold.
 	setBack bool
+	// Passing is the part of Turn that it draws only for moments.
+	Passing float32
 	// Blind means that its lack can only be reckoned.
 	Blind bool
 	// Unfit says why it must take no part, if it must not.
