@@ -42,7 +42,7 @@ It showed turns going unused: a thermostat at 20.7 °C, given back its 21, does 
 For the last, adding silent hubs to the variance gave 288 to 328, but no longer keeps one hub's whole draw beside the other errors. With 5% of hubs dead on tight transformers,
 the margin raised firm kW from 0.74-0.89 to 0.87-1.01. Time over the limit went from 58-90% of the twin's to 68-84%, and was worse on two seeds of three.
 
-The larger turn at first reached the ledger as the unit's running draw, so each turn seemed to repay 10.7 kW of debt. It is now left out of that.
+The larger turn at first reached the ledger as the unit's running draw, so each turn seemed to repay 10.7 kW of debt. It is now left out of that, and the last draws past a cap, on seeds 8101 and 8102, went with it.
 
 ## Turns that go unused
 
