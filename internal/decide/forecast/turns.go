@@ -5,7 +5,7 @@ import "northmere.example/rebound/protocol"
 // A protected house may be under a plan for weeks. Its turns earn no pay, so nobody has a reason to bend what they show, and it learns from them.
 
 // watchTurns must precede the noting of a minute's disturbance.
-func (d *device) watchTurns(now protocol.Instant, plan *protocol.Plan) {
+func (d *device) watchTurns(plan *protocol.Plan) {
 	switch turns := d.Mode == protocol.ModePlan && plan != nil && len(plan.Events) == 0 && plan.CutEnd == 0; {
 	case !turns && d.Mode != protocol.ModeNormal:
 		d.teachesFrom = 0

@@ -76,9 +76,10 @@ timeline:
 - {at: d1 17:27, do: kill_servers, which: all, restart_after_s: 172800}
 `, c.grid, c.order, c.out), func(minutes protocol.Minute, b *backend.Backend) {
 				request := schema.PickupRequest{Scope: schema.Scope{"elm"}, At: (b.Host.Clock.Now().Minute() - minutes + 60 + protocol.Minute(c.out)).Start().Time()}
-				if minutes == 55 {
+				switch minutes {
+				case 55:
 					supposed, _ = b.Pickup(t.Context(), schema.PickupRequest{Scope: request.Scope, OutMin: 120})
-				} else if minutes == 50 || minutes == 80 {
+				case 50, 80:
 					var err error
 					if forecast, err = b.Pickup(t.Context(), request); err != nil || forecast.Out != int(minutes/80)*12 {
 						t.Errorf("after %d minutes, %d transformers seem to have no power (error: %v)", minutes, forecast.Out, err)
