@@ -675,3 +675,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
+- [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)

@@ -158,6 +158,15 @@ func (st *protectedSite) allow(i int, home *Home, d *Device) {
 	}
 }
 
+func (st *protectedSite) movable() (units int) {
+	for i := range st.Units {
+		if st.Units[i].Movable {
+			units++
+		}
+	}
+	return units
+}
+
 // wishes turns the ideal into plans.
 func (st *protectedSite) wishes(ideal *protect.Outcome) (wishes []compile.Wish) {
 	var givenUp []grid.Span

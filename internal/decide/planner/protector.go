@@ -50,6 +50,8 @@ type watch struct {
 	// That is cut short if there is twice as much to gain as they left.
 	restsUntil protocol.Instant
 	gain       float32
+	// movable is how many devices could be given plans then. It is cut short too if many more can now.
+	movable int
 }
 
 // Unkept returns for how much of the next protect.Ahead the last look expected a protected transformer to pass its limit, and whether there has been one.
@@ -210,7 +212,8 @@ func (p *protector) look(r *round, position int) bool {
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true
 	}
-	rested := w.alerted || r.now >= w.restsUntil
+	movable := st.movable()
+	rested := w.alerted || movable > w.movable+len(st.Units)/4 || r.now >= w.restsUntil
 	forced := s.repeating || rested && st.Outgrown()
 	s.repeating = false
 	w.expected, w.unkept, w.alerted = st.highest(following), st.unkept(following), false
@@ -218,6 +221,7 @@ func (p *protector) look(r *round, position int) bool {
 		return false
 	}
 	ideal := st.Plan(following)
+	w.movable = movable
 	// A first look cannot know how many of its neighbours are strained.
 	if w.calm, w.gain = !ideal.Strained(), st.Gain(ideal, nil); w.restsUntil != 0 {
 		w.restsUntil = r.now.Add(restingTime)

@@ -216,6 +216,9 @@ func (s *State) appendRecalled(found []Excess, account *ledger.Account, r Recall
 	if r.lapsed(now) || !madeFor && slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return s.Event(id) == nil }) {
 		return found
 	}
+	if !madeFor && ledger.Slotless(plan) && s.Level.Has(wire.Format5) {
+		return found // a cancel does not end a transformer's protection
+	}
 	judged := *plan
 	if judged.Version = r.Through + 1; madeFor {
 		judged.Version = r.Through

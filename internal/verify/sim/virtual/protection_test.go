@@ -41,3 +41,19 @@ timeline: [{at: d1 12:01, do: protect, operator: day-shift, scope: all}]
 		}
 	})
 }
+
+// Preheated homes come back in step, which is when they most need their turns.
+func TestProtectionGoesOnAfterACancelInPreheating(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+run: {start: d1 13:00, end: d1 22:00}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: elm, home_mix: new_build, transformers: [{count: 16, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 13:01, do: protect, operator: day-shift, scope: all}
+- {at: d1 13:20, do: call_event, event: E1, start: d1 18:00, duration_min: 180, ask_kw_per_home: 2.5}
+- {at: d1 17:30, do: cancel_event, event: E1}
+`), ledger)
+	if requirePromises(t, result); badness("over_limit", result) > 10 || result.AddedOverloadTransformers > 0 {
+		t.Errorf("%.0f%% of the twins' time over the limit, and added overload on %d", badness("over_limit", result), result.AddedOverloadTransformers)
+	}
+}
