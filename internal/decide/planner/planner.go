@@ -267,6 +267,9 @@ func (p *Planner) steer(r *round, changed bool) {
 			return
 		}
 	}
+	if next != nil && next.Last > 0 {
+		r.DrawSample(r.pool(next.Last))
+	}
 	if flat {
 		r.Size(allocate.Alarming)
 	} else {

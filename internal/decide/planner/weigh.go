@@ -275,7 +275,7 @@ func Expect(p Problem, order Ask, frozen bool) Expectation {
 	case frozen:
 		r.simulate(allocate.AsPlanned)
 	default:
-		r.simulate(allocate.Afresh)
+		r.SimulateCuts()
 	}
 	var expected commitment.Profile
 	for k := 1; k < len(r.Steps); k++ {

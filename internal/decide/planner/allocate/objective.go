@@ -143,12 +143,29 @@ func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool
 		x.Guide.Ease = 1 - x.deepestShare(bound)
 		return false
 	}
-	guess := m.deepestShare(bound)
-	if x.Guide.Ease, x.Verdict, x.First = 1-guess, m.Verdict, x.offering; roughWillDo() {
+	// An offer's first plans are flattened again, but a later round's depth is what homes get.
+	flat := x
+	if x.offering {
+		flat = m
+	}
+	top := flat.flatShare()
+	first := m.probe(top, bound)
+	share, found := top, true
+	if first.strain > 1 {
+		share, found = m.homeIn(first.meeting(first), top, first, bound)
+	}
+	x.Guide.Ease, x.First = 1-share, x.offering
+	if x.offering && first.strain < 1/(Alarming*Alarming) {
+		return false
+	} else if found && roughWillDo() {
 		return true
 	}
+	// Chance swings weigh more in a sample, so on a tight feeder it stops short by a few percent. A simulation of every home mends that.
 	x.First = false
-	x.Guide.Ease = 1 - x.corrected(guess, m.deepest, bound)
+	if share, found = x.homeIn(share, top, first, bound); !found {
+		share = x.deepestShare(bound)
+	}
+	x.Guide.Ease = 1 - share
 	return false
 }
 
@@ -168,7 +185,7 @@ func (x *Section) probe(share, bound float32) probe {
 func (x *Section) deepestShare(bound float32) float32 {
 	top := x.flatShare()
 	whole := x.probe(top, bound)
-	if x.deepest = (probe{top, whole.strain}); whole.strain <= 1 {
+	if whole.strain <= 1 {
 		return top
 	}
 	low, high, most, bracketed := probe{}, whole, float32(1), false

@@ -24,31 +24,35 @@ func (x *Section) DrawSample(pool int) {
 	}
 }
 
-// corrected returns the deepest share that keeps the whole section within a strain, given its sample's, and that one's deepest probe.
-// Chance swings weigh more in a sample, so on a tight feeder it stops short by a few percent. One simulation of every home mends that.
-func (x *Section) corrected(share float32, deepest probe, bound float32) float32 {
-	if share == deepest.share && deepest.strain < 1/(Alarming*Alarming) {
-		return share
-	}
-	unusual := share == 0 || share == deepest.share && deepest.strain > 1
-	for i, other := 0, deepest; i < Tries && !unusual; i++ {
-		p := x.probe(share, bound)
-		if p.strain <= 1 && share == deepest.share {
-			return share
+// homeIn returns the deepest share, up to top, that keeps the section within a strain. It starts from a guess and an earlier probe.
+// It reports false if the strain does not simply grow with the depth, as when the promises alone are too much.
+func (x *Section) homeIn(share, top float32, other probe, bound float32) (_ float32, found bool) {
+	for i := range Tries {
+		p, owed := x.probe(share, bound), float32(1)
+		if p.strain <= 1 && share == top {
+			return share, true
 		}
-		share, other = min(p.meeting(other), deepest.share), p
-		if unusual = x.Verdict.Sag > 0; !unusual && 2-Alarming < p.strain && p.strain < Alarming {
-			return share
+		for j, d := range x.Depths {
+			if x.Cuts[j].Last > 0 {
+				owed = min(owed, d.owed)
+			}
+		}
+		if p.strain > 1 && (share <= owed || x.Verdict.Sag > 0 || i > 0 && p.share < other.share && p.strain >= other.strain) {
+			break
+		}
+		p.share = max(p.share, owed)
+		if share, other = min(p.meeting(other), top), p; 2-Alarming < p.strain && p.strain < Alarming {
+			return share, true
 		}
 	}
-	return x.deepestShare(bound)
+	return share, false
 }
 
 // meeting returns the share at which the strain would be one, if it goes as a power of the depth from this probe to another.
 func (p probe) meeting(other probe) float32 {
-	power := 3.0 // as on most cold nights
-	if apart := math.Log(float64(other.share / p.share)); math.Abs(apart) > nearEnough && min(p.strain, other.strain, p.share, other.share) > 0 {
-		power = min(max(math.Log(float64(other.strain/p.strain))/apart, power/2), 2*power)
+	power := 3.0 // as with heaters alone; beside tanks and cars, the last few percent all fall on them
+	if apart := math.Log(float64(other.share / p.share)); math.Abs(apart) > nearEnough/5 && min(p.strain, other.strain, p.share, other.share) > 0 {
+		power = min(max(math.Log(float64(other.strain/p.strain))/apart, power/2), 4*power)
 	}
 	return p.share * float32(math.Pow(float64(max(p.strain, nearEnough)), -1/power))
 }
@@ -80,7 +84,7 @@ func (x *Section) sample() *Section {
 	}
 	m.Guide.Keep(&x.Guide)
 	m.Guide.Level *= share
-	m.First, m.offering = x.First, x.offering
+	m.First, m.offering = x.First, true // its homes give too unevenly to tell whether a promise is kept
 	return m
 }
 

@@ -92,6 +92,9 @@ type usage struct {
 // auction picks the winners for the whole section. Then the bidders advance too.
 func (x *Section) Simulate(mode Mode, rate float32) { x.simulate(mode, rate, false) }
 
+// SimulateCuts simulates new plans, only until the last cut ends.
+func (x *Section) SimulateCuts() { x.simulate(Afresh, x.Overrides.Rate, true) }
+
 // simulate is Simulate, and may stop as the last cut ends.
 func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	if x.Simulating != nil {
