@@ -27,6 +27,7 @@ A promise rests on booked plans, so every home must be read, described, simulate
 | Flatten first plans on it | 147 to 134, and 131 to 124 | The same |
 | Correct the sample's depth with a simulation of every home | 69 to 89, and 67 to 85 | Restored |
 | An ask well within the sample's capacity makes no plans for the whole of that. Measured only with the first two | `speed`: 114 to 57 | The same |
+| Later rounds search on the sample, by the power law below, and an expectation stops at the end of its cut | A whole run of `six-million` at 0.006: 94 and 77 core-seconds to 77 and 72 | The same within 0.03 on five scenarios |
 | Work that changed nothing, listed below | 63 to 53 and 61 to 42, side by side, on `speed` and `speed-cold` | The same checksums |
 
 The last row is several small changes, whose shares of the profile were each too small to time alone on that machine:
@@ -36,6 +37,16 @@ The last row is several small changes, whose shares of the profile were each too
 - Streets with no car skip the cars' rules, and first plans skip the harm and the verdict that nobody reads.
 
 Marking homes found an old error. One that sags below its floor with no plan at all was counted as chilled by its plan. Of 1,017 that the mark missed in `real-homes`, all but three were such, and those were within 0.03 °C.
+
+Taken together, in three runs of each build in turn:
+
+| | Before | After | Simulations of a device, for each home |
+|---|---|---|---|
+| `speed` | 154, 175, 118 | 57, 61, 58 | 11.3 to 3.9 |
+| `speed-cold` | 147, 179, 140 | 53, 52, 59 | 12.0 to 4.1 |
+| `deep-cold` | 179, 159, 179 | 79, 58, 51 | 15.8 to 6.0 |
+
+The later build also sounds its sections before they plan, which spares most raises and costs a mild night about 10 µs.
 
 ## How wrong a sample is
 
