@@ -48,8 +48,13 @@ func (s *section) owed() *shard.Event {
 func (o *Owner) replan() bool {
 	for _, s := range o.sections {
 		routine := o.elapsed(s.plannedAt, s.pause) && !s.called() // it would only change the ledgers under the offer
-		if s.live() && !s.replanning.open() && (s.urgent || routine || s.owed() != nil) && s.idle() {
+		switch {
+		case !s.live() || s.replanning.open() || !s.idle():
+		case s.urgent || routine || s.owed() != nil:
 			s.plan()
+			return true
+		case !s.called() && s.joinersDue():
+			s.join()
 			return true
 		}
 	}
@@ -136,6 +141,9 @@ func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) 
 	orders, crew := s.replanOrders(s.admitted(0)), s.planner
 	var proposals []planner.Proposal
 	if due := s.due(orders); due.Any() {
+		if due.Whole {
+			s.joiners = nil
+		}
 		problem := s.problem(errand, orders)
 		problem.Section = due.Snapshot(mandated{onErrand: onErrand{s, errand}, orders: orders})
 		work = func() { proposals = planner.Solve(problem, crew).Proposals }

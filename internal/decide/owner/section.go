@@ -29,6 +29,8 @@ type section struct {
 	// redone is the last event whose offer was made again, because the section had changed under it.
 	redone protocol.EventID
 	quotes []*quote // oldest first
+	// joiners is nil unless its latest first plans left homes out, and no whole round has come since.
+	joiners *joiners
 	// sounded is its answer to the latest sounding, or nil.
 	sounded *sounding
 

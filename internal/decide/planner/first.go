@@ -201,6 +201,8 @@ func (r *round) firstPlans(at pitch) Offer {
 	}
 	if offer.Proposals = proposals; offer.Firm == 0 && !r.newOrder().Shed {
 		offer.Proposals, offer.Load = nil, r.loadAsPlanned()
+	} else if !r.hasNotice(r.newOrder()) && !r.newOrder().Shed {
+		offer.LeftOut = r.leftOut()
 	}
 	return offer
 }

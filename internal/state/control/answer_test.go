@@ -167,6 +167,21 @@ func TestARaisePlansAgainOnlyWhereThereIsRoom(t *testing.T) {
 	}
 }
 
+func TestNothingIsReservedUntilTheAskOfEachHomeIsKnown(t *testing.T) {
+	c, call := loadedInOne(t), smallCall("raised")
+	c.do(&control.Derate{Transformer: "f0-t0", PctOfBefore: 35})
+	call.AskKWPerHome = 0.3
+	id := c.must(control.CallCommand("ann", call)).Event
+	for ; c.event(id).Decision == schema.Pending; c.step() {
+		if e := c.shards[0].state.Event(id); e != nil && e.AskPerHome == 300 && len(e.Commitments) > 0 {
+			t.Fatal("plans were booked for an ask that had to be raised")
+		}
+	}
+	if e := c.event(id); e.Decision != schema.Admitted || c.shards[0].state.Event(id).AskPerHome <= 300 {
+		t.Errorf("it was %s, with no raise: %s", e.Decision, e.Reason)
+	}
+}
+
 func TestASecondShedOfATransformerTakesNothingFromTheFirst(t *testing.T) {
 	c := loaded(t)
 	shed := func(id string, minutes int) error {

@@ -1,0 +1,88 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/measure"
+)
+
+// First plans must fit beside the normal draw of every neighbour that has yet to answer, so on tight transformers they leave
+// homes out. The answers make the room, and those homes need wait for no more than that. See journal/late-joiners.md.
+
+// joinersOverload bounds what they may be expected to add to a transformer's time over its limit. That is judged by the quarter hour.
+const joinersOverload = 15
+
+// LeftOut says where an offer's first plans lacked the room for some homes, and how they were steered. The zero value is nowhere.
+type LeftOut struct {
+	positions []int
+	guide     allocate.Guide
+	outlook   *forecast.Outlook
+}
+
+// Any reports whether there are such homes.
+func (l LeftOut) Any() bool { return len(l.positions) > 0 }
+
+// leftOut is for a round whose first plans have been booked.
+func (r *round) leftOut() LeftOut {
+	l := LeftOut{guide: r.Guide}
+	for i := range r.sites {
+		s := &r.sites[i]
+		wanting := s.Limited == allocate.ByRoom
+		for j, m := range s.members {
+			wanting = wanting || m.plan == nil && s.Units[j].Booked.Caps == nil && (s.Units[j].Spared() || s.planned(j))
+		}
+		if wanting && r.newOrder().covers(s.position) {
+			l.positions, l.outlook = append(l.positions, s.position), r.Outlook
+		}
+	}
+	return l
+}
+
+// Snapshot returns a problem with a copy of as much of its section as Join reads.
+func (l LeftOut) Snapshot(p Problem) Problem {
+	p.Section = Reading{Positions: l.positions}.Snapshot(p.Section)
+	return p
+}
+
+// Join makes first plans for those homes, beside the ones that their neighbours now hold.
+func (l LeftOut) Join(p Problem) (proposals []Proposal) {
+	p = part{Section: p.Section, positions: shedAfter(0, p.Asks), rest: true}.of(p)
+	if p.Asks = inReach(p.Now.Minute(), p.Asks); len(p.Asks) == 0 {
+		return nil
+	}
+	r := newRound(p, l.outlook)
+	defer r.close()
+	r.Local, r.Guide, r.Rise = true, l.guide, l.guide.Rise
+	for _, position := range l.positions {
+		r.add(position)
+	}
+	for i := range r.sites {
+		for j, m := range r.sites[i].members {
+			r.Sites[i].Units[j].Movable = r.Sites[i].Units[j].Movable && m.plan == nil
+		}
+	}
+	r.simulate(allocate.AsPlanned)
+	r.First = true
+	r.simulateWarm()
+	for i := range r.sites {
+		s := &r.sites[i]
+		if r.hoursOver(s, s.Ideal.Load) > r.hoursOver(s, s.Following.Load)+measure.Hours(joinersOverload) {
+			continue // these plans may be the last, and nothing would then make up for it
+		}
+		r.reserveCatchUp(s, &s.Ideal)
+		proposal, _ := r.book(s, r.wishes(s, false))
+		proposals = append(proposals, proposal)
+	}
+	return slices.DeleteFunc(proposals, func(p Proposal) bool { return len(p.Booking.Grants) == 0 })
+}
+
+// hoursOver returns for how long a load is expected to take a site past its limit.
+func (r *round) hoursOver(s *site, load []float32) (hours float32) {
+	for k, step := range r.Steps {
+		hours += step.Hours * float32(math.Erfc(float64((s.Limit-load[k])/max(s.Swing(), 1e-3))/math.Sqrt2)/2)
+	}
+	return hours
+}
