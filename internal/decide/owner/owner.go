@@ -89,7 +89,7 @@ type Owner struct {
 	// absencesAt is when it last compared who is unavailable with what the state says.
 	absencesAt protocol.Instant
 
-	// calledAt is when it was last at work on a call.
+	// calledAt is when it was last at work on a call, or a wide cancel.
 	calledAt protocol.Instant
 
 	secondAt, learnedAt, sweptAt protocol.Instant

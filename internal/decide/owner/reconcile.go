@@ -199,7 +199,9 @@ func (s *section) withdraw(planning bool) {
 	}
 	o.backlog = slices.DeleteFunc(o.backlog, func(index int32) bool { return !o.transformers[index].listed })
 	if len(book.Parts) > 0 {
-		s.submit(book)
+		if s.submit(book); 2*len(book.Parts) > len(s.members) {
+			o.calledAt = o.now
+		}
 	}
 }
 

@@ -138,7 +138,9 @@ func (b *bench) takeResult(result *judge.Result) {
 	take(reconnect, result.ReconnectP99)
 	for _, e := range result.Events {
 		take(rejoin, e.RejoinP99)
-		take(joinedLater, e.JoinedLaterPct)
+		if e.Event != previewed {
+			take(joinedLater, e.JoinedLaterPct)
+		}
 		take(armedFirst, e.ArmedP99OfFirst)
 		switch {
 		case b.killedAtCall(e.Event):
@@ -146,7 +148,7 @@ func (b *bench) takeResult(result *judge.Result) {
 			take(armedWithKill, e.ArmedP99)
 		case e.Event == previewed:
 			take(answerPreviewed, &e.Answer)
-			take(armedPreviewed, e.ArmedP99)
+			take(armedPreviewed, e.ArmedP99OfFirst) // the next call's plans name it too, in homes that it did not need
 		case e.Event == crowding:
 			take(answerCrowded, &e.Answer)
 		default:

@@ -23,16 +23,16 @@ const (
 	previewed   = "previewed"
 	unpreviewed = "unpreviewed"
 	withKill    = "with-a-kill"
-	standing    = "standing"
 	crowding    = "crowding"
 )
 
 const (
 	// previewLead is how long before its call a preview is asked for. An operator reads it meanwhile.
-	previewLead = 25 * protocol.Second
-	// cancelAfter comes before the second round of planning, whose plans the promise does not rest on.
-	cancelAfter = 25 * protocol.Second
-	drillLength = 50 * protocol.Second
+	previewLead = 15 * protocol.Second
+	// Followers catch up within settling of a call or a cancel.
+	settling = 20 * protocol.Second
+	// secondRound is how long after a call every section has been planned again, which brings in more homes.
+	secondRound = 58 * protocol.Second
 	// statusLead is how long before its cancel an operator looks at an event.
 	statusLead  = 5 * protocol.Second
 	inForcePoll = 100 * time.Millisecond
@@ -42,7 +42,7 @@ const (
 // are drawn at random, so that no answer can be kept ready. Links are made perfect, so that every wait is the cluster's.
 func Drills(s *scenario.Scenario, random *rand.Rand) []byte {
 	var text strings.Builder
-	at, opens := s.Start.Add(firstStep+previewLead), s.Start.Add(10*protocol.OneMinute)
+	at, opens := s.Start.Add(firstStep), s.Start.Add(10*protocol.OneMinute)
 	step := func(at protocol.Instant, format string, args ...any) {
 		local := s.Local(at)
 		fmt.Fprintf(&text, "- {at: '%v:%06.3f', do: %s}\n", local, (local.OfDay % protocol.OneMinute).Seconds(), fmt.Sprintf(format, args...))
@@ -54,17 +54,21 @@ func Drills(s *scenario.Scenario, random *rand.Rand) []byte {
 	}
 	text.WriteString("links:\n  unreachable_pct_at_any_time: 0\n  message_loss_pct: {wifi: 0, cellular: 0}\n  reorder_pct: 0\n")
 	text.WriteString("  one_way_delay_s: {wifi: &none {p50: 0, p95: 0, p99: 0, max: 0}, cellular: *none}\ntimeline:\n")
-	for _, event := range []string{previewed, unpreviewed, withKill} {
-		if call(event, opens); event == withKill && s.Run.Servers >= 3 {
-			step(at.Add(300), "kill_servers, which: {pick: busiest}, restart_after_s: 10")
-		}
-		step(at.Add(cancelAfter), "cancel_event, event: %s", event)
-		at = at.Add(drillLength)
+	cancel := func(event string, after protocol.Millis) {
+		step(at.Add(after), "cancel_event, event: %s", event)
+		at = at.Add(after + settling)
 	}
-	end := call(standing, opens)
-	at = at.Add(cancelAfter)
+	if call(withKill, opens); s.Run.Servers >= 3 {
+		step(at.Add(300), "kill_servers, which: {pick: busiest}, restart_after_s: 10")
+	}
+	cancel(withKill, settling+10*protocol.Second)
+	call(unpreviewed, opens)
+	cancel(unpreviewed, secondRound)
+	at = at.Add(previewLead)
+	end := call(previewed, opens)
+	at = at.Add(settling)
 	call(crowding, end.Add(8*protocol.Hour))
-	fmt.Fprintf(&text, "run: {end: %v, clock_speedup_x: 1}\n", s.Local(at.Add(drillLength+protocol.OneMinute)))
+	fmt.Fprintf(&text, "run: {end: %v, clock_speedup_x: 1}\n", s.Local(at.Add(2*settling)))
 	return []byte(text.String())
 }
 
