@@ -47,7 +47,8 @@ func (s *section) owed() *shard.Event {
 // replan gives a turn to one section that is due, and reports whether there was one.
 func (o *Owner) replan() bool {
 	for _, s := range o.sections {
-		routine := o.elapsed(s.plannedAt, s.pause) && !s.called() // it would only change the ledgers under the offer
+		// A routine turn would only change the ledgers under an offer, or take the processors from its delivery.
+		routine := o.elapsed(s.plannedAt, s.pause) && !s.called() && (!o.arming() || o.elapsed(s.plannedAt, s.pause+armingTime))
 		switch {
 		case !s.live() || s.replanning.open() || !s.idle():
 		case s.urgent || routine || s.owed() != nil:
@@ -94,6 +95,9 @@ func (s *section) rank() Rank {
 func (s *section) due(orders []planner.Order) planner.Reading {
 	// A reservation is decided within seconds, and only what an operator has changed cannot wait for that.
 	listed := func(t int32) bool { return s.owner.transformers[t].listed }
+	if len(orders) == 0 {
+		s.planner.Planner = planner.Planner{} // or it would learn of a cancel only with the next call, and plan that again at once
+	}
 	if len(orders) == 0 && !s.protective() || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
 		return planner.Reading{}
 	}
