@@ -30,7 +30,7 @@ func (r *round) leftOut() LeftOut {
 	l := LeftOut{guide: r.Guide}
 	for i := range r.sites {
 		s := &r.sites[i]
-		wanting := s.Limited == allocate.ByRoom
+		wanting := false
 		for j, m := range s.members {
 			wanting = wanting || m.plan == nil && s.Units[j].Booked.Caps == nil && (s.Units[j].Spared() || s.planned(j))
 		}
@@ -66,7 +66,7 @@ func (l LeftOut) Join(p Problem) (proposals []Proposal) {
 	}
 	r.simulate(allocate.AsPlanned)
 	r.First = true
-	r.simulateWarm()
+	r.simulate(allocate.Afresh)
 	for i := range r.sites {
 		s := &r.sites[i]
 		if r.hoursOver(s, s.Ideal.Load) > r.hoursOver(s, s.Following.Load)+measure.Hours(joinersOverload) {
