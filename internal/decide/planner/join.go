@@ -15,6 +15,9 @@ import (
 // joinersOverload bounds what they may be expected to add to a transformer's time over its limit. That is judged by the quarter hour.
 const joinersOverload = 15
 
+// Fewer than one home in joinersOneIn is not worth an exchange of its own, and waits for the next round.
+const joinersOneIn = 200
+
 // LeftOut says where an offer's first plans lacked the room for some homes, and how they were steered. The zero value is nowhere.
 type LeftOut struct {
 	positions []int
@@ -27,16 +30,20 @@ func (l LeftOut) Any() bool { return len(l.positions) > 0 }
 
 // leftOut is for a round whose first plans have been booked.
 func (r *round) leftOut() LeftOut {
-	l := LeftOut{guide: r.Guide}
+	l, devices := LeftOut{guide: r.Guide, outlook: r.Outlook}, 0
 	for i := range r.sites {
-		s := &r.sites[i]
-		wanting := false
+		s, before := &r.sites[i], devices
 		for j, m := range s.members {
-			wanting = wanting || m.plan == nil && s.Units[j].Booked.Caps == nil && (s.Units[j].Spared() || s.planned(j))
+			if m.plan == nil && s.Units[j].Booked.Caps == nil && (s.Units[j].Spared() || s.planned(j)) && r.newOrder().covers(s.position) {
+				devices++
+			}
 		}
-		if wanting && r.newOrder().covers(s.position) {
-			l.positions, l.outlook = append(l.positions, s.position), r.Outlook
+		if devices > before {
+			l.positions = append(l.positions, s.position)
 		}
+	}
+	if devices*joinersOneIn < r.Feeder.Homes {
+		return LeftOut{}
 	}
 	return l
 }
