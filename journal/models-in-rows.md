@@ -32,7 +32,7 @@ Totals, of 71 to 144 bytes a home, make patches of 26 to 38.
 |---|---|
 | Send saves round the log, have a majority sync them, and log only their names | Not built. It logs 1.7 KB less, but the same bytes reach the same disks. It is a second replication protocol, with its own repair for an empty server, and its own part in backups, salvage and forced gates. |
 | Apply patches to rows | Apply cannot read rows. After a restart they are ahead of the state, so the base would be gone. |
-| A difference that follows the messages' fields | Not built. It might halve a patch, but is a codec of our own. |
+| A difference that follows the messages' fields | Put off as a codec of our own, and [built later](#patches-by-field). |
 | **Log patches, and store each as a row** | Snapshots, backups and salvage already carry rows. The state holds only the chain's number and length. A new owner applies at most 16. |
 
 Lasting saves are hourly, and as before in a cut, and when history is imported, a home or a transformer moves, or the power fails.
@@ -62,4 +62,23 @@ The first column is of 982751f3, whose planner differs.
 
 The target was 6,000. Leaving the totals out of routine saves after a cut would take off about 1,200, but an owner could then start from models that are newer than its totals, which nothing has tested.
 
-In the seeded simulation, each new owner and each server at the end must be able to read every chain that its state names. 600 seeds each of ordinary faults, restores, forced gates and upgrades passed.
+## Patches by field
+
+Zstandard spends about as much on finding its place again after each changed number as on the number. So a patch now pairs each field with the base's, and writes its change in a column of like changes, which is then compressed.
+It needs no schema, and a checksum of the result rejects any other base. On one night's saves of 4,854 homes, with the import's, in bytes a home:
+
+| | Before | After |
+|---|---|---|
+| Models, by field | 3,813 | 2,804 |
+| Totals, by field | 2,820 | 1,962 |
+| Bookings, compressed whole | 1,389 | 831 |
+| Meter readings and past ledgers, compressed whole | 651 | 320 |
+
+The benchmark above then gives **5,905**. Compressing each column by itself saved only 1 to 4% more.
+
+It costs time. The first version decoded every field, and took 9 µs a home to apply a patch of models. A bit for each field, so that unchanged ones are copied, made that 4 µs, and the totals 6% larger.
+Making one takes 9 µs, against 6 with Zstandard alone, all on a crowded machine. A new owner applies up to 16, so it now reads its sections side by side.
+
+## Checks
+
+These were made with the first kind of patch. In the seeded simulation, each new owner and each server at the end must be able to read every chain that its state names. 600 seeds each of ordinary faults, restores, forced gates and upgrades passed.
