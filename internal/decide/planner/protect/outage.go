@@ -47,7 +47,12 @@ type Unpowered struct {
 // AfterOutage follows the street through an outage, given what is known of each unit. If none is Lost, it keeps its usual load.
 func (s *Street) AfterOutage(o Outage, devices []Unpowered, heaters *Heaters) (r Return) {
 	s.Simulating(len(s.Units))
-	r.Usual = s.quarters(o, func(k int, _ protocol.Minute) float32 { return s.Baseline[k] })
+	r.Usual = s.quarters(o, func(k int, _ protocol.Minute) float32 {
+		if o.Lost == 0 {
+			return s.Baseline[k]
+		}
+		return s.settled(k)
+	})
 	r.Load, r.Uncontrolled = r.Usual, r.Usual
 	for i := 0; o.Lost != 0 && i < len(s.Units); i++ {
 		u := &s.Units[i]
@@ -62,6 +67,15 @@ func (s *Street) AfterOutage(o Outage, devices []Unpowered, heaters *Heaters) (r
 		}
 	}
 	return r
+}
+
+// settled returns the load in step k with no heater catching up. Baseline has that of an earlier outage, which a restart would count again.
+func (s *Street) settled(k int) float32 {
+	load := s.Other[k]
+	for i := range s.Units {
+		load += s.Units[i].Drain[k] - s.Units[i].OwnSupply(k)
+	}
+	return load
 }
 
 // AddUnenrolled has so many kW of heating that nobody controls come back as enrolled heaters would.

@@ -61,6 +61,7 @@ func TestWhatAFeederWillPickUpIsForeseen(t *testing.T) {
 		"no order":       {elm, "", 180},
 		"protected":      {elm, protected, 180},
 		"a short cut":    {elm, "", 30},
+		"a second cut":   {elm, "- {at: d1 16:01, do: grid_outage, scope: all, for_min: 44, links_return_after_s: 60}", 25},
 		"a long cut":     {elm, protected, 480},
 		"tanks and cars": {strings.Replace(withAppliances, "count: 50", "count: 12", 1), "", 180},
 		"unenrolled":     {unenrolled, protected, 180},
