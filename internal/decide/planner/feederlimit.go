@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/protect"
@@ -38,6 +39,48 @@ func (r *round) sectionLimit(k int) float32 {
 	}
 	m := r.Steps[k].Middle()
 	return min(kept(r.problem.limitOn(-1, m)), max(kept(r.problem.lowest(m, func(l *Limit) bool { return l.Yields })), r.Feeder.Baseline[k]))
+}
+
+// easeLimit raises a limit under which the promises that stand cannot be repaid, by as little as will do, and at most to the events' own ceiling.
+// Homes that were held under it would all have to run as their recovery fell due, and make a higher peak than with no limit.
+func (r *round) easeLimit() {
+	var most float32
+	for k := range r.Steps {
+		most = max(most, r.unlimited[k]-r.sectionLimit(k))
+	}
+	if most == 0 {
+		return
+	}
+	kept, guide := slices.Clone(r.Recovery), r.Guide
+	raise := func(by float32) {
+		for k := range kept {
+			r.Recovery[k] = kept[k] + measure.Clamp(r.unlimited[k]-r.sectionLimit(k), 0, by)
+		}
+	}
+	try := func(by float32) allocate.Verdict {
+		raise(by)
+		r.Guide.Ease = 1 // only the promises
+		r.simulate(allocate.Sizing)
+		r.Guide = guide
+		return r.Verdict
+	}
+	best := try(most)
+	suffices := func(by float32) bool {
+		v := try(by)
+		return v.Burst <= best.Burst+r.Feeder.Swing()/2 && v.Cold <= max(allocate.MostCold, best.Cold)*allocate.Alarming
+	}
+	var low float32
+	if suffices(0) {
+		return
+	}
+	for range allocate.Tries + 1 {
+		if middle := (low + most) / 2; suffices(middle) {
+			most = middle
+		} else {
+			low = middle
+		}
+	}
+	raise(most)
 }
 
 // FeederProspect is what is expected of a section that has a limit, in the minutes for which it has one. Loads are in kW.

@@ -254,6 +254,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 // steer works out a whole round's ideal. A cut is sized when its orders change and until it begins,
 // and is then held flat, unless the guards come to be at risk.
 func (p *Planner) steer(r *round, changed bool) {
+	r.easeLimit()
 	next := r.Steps[1].Cut
 	begun := next == nil || next.Start < r.Steps[0].From
 	// Only a change to the cut itself may deepen it once it has begun.

@@ -35,6 +35,8 @@ type round struct {
 	wary bool
 	// rough means that only its sample has been sized.
 	rough bool
+	// unlimited is what Recovery would be with no limit on the section.
+	unlimited []float32
 }
 
 // Rounds are pooled because one holds megabytes, and a server has many sections but plans only a few at a time.
@@ -124,9 +126,9 @@ func (r *round) addAll() {
 	r.leaveOutOthers()
 	r.SpareSmallAsk(r.deepestAsk())
 	r.WeighErrors(r.pool)
-	r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series()
+	r.unlimited, r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series(), r.Series()
 	for k := range r.Steps {
-		r.Recovery[k] = min(r.Recovery[k], r.sectionLimit(k))
+		r.Recovery[k] = min(r.unlimited[k], r.sectionLimit(k))
 	}
 	copy(r.Ceiling, r.Recovery)
 }

@@ -40,6 +40,8 @@ type Verdict struct {
 	// Over is the greatest share by which homes that must run take the section past its ceiling, as a mean over about an hour.
 	// Simulated homes change together as a step begins, and real ones do not.
 	Over, lately float32
+	// Burst is the same in kW, on a section of any size, and with nothing excused.
+	Burst, bursting float32
 
 	done bool
 }
@@ -55,6 +57,10 @@ func (v Verdict) Strain() float32 {
 
 // judgeCut notes by how many kW the section passes its ceiling in step k.
 func (x *Section) judgeCut(k int, over float32) {
+	if step, v := &x.Steps[k], &x.Verdict; !step.Ahead() {
+		v.bursting += (max(0, over) - v.bursting) * min(1, step.Hours)
+		v.Burst = max(v.Burst, v.bursting)
+	}
 	if step := &x.Steps[k]; !step.Ahead() && x.Guide.Homes >= constraint.SmallFeeder {
 		// Once a cut has begun, the little that is left to spare would cost all its firm power.
 		if step.Cut != nil && step.Cut.Start < x.Steps[0].From {

@@ -1,6 +1,9 @@
 package virtual
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // No fixed division keeps this limit: the cold passes from one feeder to the other during the evening.
 const twoPeaksOneLimit = `
@@ -27,6 +30,28 @@ func TestFeedersThatPeakInTurnKeepOneLimit(t *testing.T) {
 		_, result := simulate(t, s, ledger)
 		if requirePromises(t, result); len(result.GuardsFailed) > 0 {
 			t.Errorf("guards failed:\n%s", asJSON(result))
+		}
+	})
+}
+
+// The cut has been made, and cannot be repaid under the limit. So that is passed, but evenly and by little.
+func TestALimitThatComesDuringACutMakesNoNewPeak(t *testing.T) {
+	eachSeed(t, 1, func(t *testing.T, seed int64) {
+		s := parse(t, `
+run: {start: d1 13:00, end: d2 04:00}
+grid:
+  limit_x_nameplate: 1.3
+  feeders:
+  - {name: elm, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}
+timeline:
+- {at: d1 13:20, do: call_event, event: E1, start: d1 15:00, duration_min: 150, ask_kw_per_home: 0.9}
+- {at: d1 16:01, do: protect, limit_kw_per_home: 2.25}
+`)
+		s.Seed = seed
+		_, result := simulate(t, s, ledger)
+		others := slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "scope_limit" })
+		if requirePromises(t, result); others || *result.ScopePeakPct > 110 {
+			t.Errorf("it made a peak, or left homes cold:\n%s", asJSON(result))
 		}
 	})
 }
