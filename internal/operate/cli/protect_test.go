@@ -68,11 +68,11 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	if again.ID != first.ID {
 		t.Fatalf("it gave %+v, and then %+v", first, again)
 	}
-	apitest.Eventually(t, "the limit is divided", func() bool {
+	apitest.Eventually(t, "all of the limit is divided", func() bool {
 		first, _ = town.Admin.Protection(t.Context(), again.ID)
-		return len(first.Shares) == 2
+		return len(first.Shares) == 2 && first.Shares[0].LimitKW+first.Shares[1].LimitKW >= 199.9
 	})
-	if sum := first.Shares[0].LimitKW + first.Shares[1].LimitKW; sum > 200 || sum < 190 || first.Shares[0].LimitKW < 50 || first.Shares[1].LimitKW < 50 {
+	if sum := first.Shares[0].LimitKW + first.Shares[1].LimitKW; sum > 200 || first.Shares[0].LimitKW < 50 || first.Shares[1].LimitKW < 50 {
 		t.Errorf("its shares are %+v", first.Shares)
 	}
 	admin.expect(1, "", "protect --scope oak,east --limit-kw 300 --request-id p2 --yes", "p2")
