@@ -15,6 +15,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [Under protection, a cancel in preheating raises a feeder's peak](protected_cancel_raises_feeder_peak.md)
+- [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
@@ -671,6 +673,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)
 - [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
+- [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
+- [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)

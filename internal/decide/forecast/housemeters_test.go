@@ -151,3 +151,28 @@ func TestHouseMetersShowBurstsThatTheirHourlyMeansHide(t *testing.T) {
 		t.Errorf("the error is %d W with bursts, and %d with slow swings of the same size", bursts, slow)
 	}
 }
+
+// This is expected to fail: see journal/bugs/house_meters_hide_quarter_hours.md.
+func TestHouseMetersShowAQuarterHourThatIsHighEveryDay(t *testing.T) {
+	s, h := unmetered()
+	s.learn(h)
+	streets := billed(h, 6*24, s.about(900))
+	for i := range streets[0].Meters {
+		r := &streets[0].Meters[i]
+		hours := r.Load
+		r.Load, r.Interval = nil, 15
+		for _, mean := range hours {
+			r.Load = append(r.Load, mean+600, mean-200, mean-200, mean-200)
+		}
+	}
+	s.LearnHouses(s.now, streets, nil)
+	var allowed protocol.Watts
+	for block, view := 0, s.view(); block < int(60/BlockMinutes); block++ {
+		allowed = max(allowed, view.Other[block]+3*view.Error[block])
+	}
+	if drawn := protocol.Watts(20 * 1500); allowed >= drawn {
+		t.Errorf("it now allows %d W for %d: close the bug, and take it out of the README", allowed, drawn)
+	} else {
+		t.Logf("it allows %d W for %d, as is known", allowed, drawn)
+	}
+}

@@ -87,6 +87,9 @@ func TestBillingAllowsForMetersThatAreMissingOrRenamed(t *testing.T) {
 		"one exports":                {meters{a, b, with(b, func(r *grid.HouseReadings) { r.Exported = true })}, nil, 2, 1000, ""},
 		"a home's meter is named":    {meters{a, b}, meters{with(b, func(r *grid.HouseReadings) { r.Meter, r.Home = "m7", "b" })}, 2, 4000, "2 repeated;"},
 		"all are corrected":          {meters{a, b}, meters{a, steady("b", 2000, 2)}, 2, 3000, ""},
+		"only one is corrected":      {meters{a, b}, meters{steady("b", 2000, 2)}, 2, 4000, "2 repeated;"},
+		"and comes twice":            {meters{a, b}, meters{steady("b", 2000, 2), steady("b", 2000, 2)}, 2, 4000, "4 repeated;"},
+		"and comes with a new one":   {meters{a, b}, meters{steady("b", 2000, 2), steady("c", 500, 2)}, 3, 4500, "2 repeated;"},
 		"one is impossible":          {meters{b}, meters{steady("a", 1e6, 2)}, 2, 6000, "2 impossible;"},
 		"one is early":               {meters{b}, meters{steady("a", 1000, 50)}, 2, 4000, "2 ahead;"},
 	} {
