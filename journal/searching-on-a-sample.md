@@ -64,6 +64,7 @@ The likely cause is that free thermostats' swings are three times as large a par
 
 Strain grows as a power of the depth: about the third with heaters alone, and the ninth beside tanks and cars. The older search supposes a square, and crept up on its answer in four or five probes.
 It also probed depths under the promise, which all give the same simulation. The sample's search takes the power from its last two probes, and knows where the promise lies. Later rounds use it too, and always end on every home.
+Over eleven whole nights that changed firm kW by 0.01 or less but for one gain of 0.03, and failed no guard. Added overloads went from 8 to 12 in all: from 3 to 8 on the first seven nights, and from 5 to 4 on four more.
 The older search remains for small events, and for strain that a shallower cut does not ease.
 
 ## What failed, or was left
