@@ -112,7 +112,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return mustRun, 0, true
 	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(s, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it
-	case wanted+max(0, u.Unsure)/step.Hours < resource.LeastShare*u.Least || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
+	case !u.canUseTurn(wanted, step.Hours) || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false
 	case u.Waits:
 		if claim, slope, wants = x.claimWaiting(s, u, k, wanted); claim == mustRun {
@@ -132,6 +132,11 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		claim += habit
 	}
 	return min(claim, strongest), slope, wants
+}
+
+// canUseTurn reports whether a unit that wants so many kW may draw enough of a turn of so many hours to matter.
+func (u *Unit) canUseTurn(wanted, hours float32) bool {
+	return wanted+max(0, u.Unsure)/hours >= resource.LeastShare*u.Least
 }
 
 // orderBegins reports whether an order begins with step k, and the site has a part in that step.

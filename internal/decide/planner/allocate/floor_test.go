@@ -30,7 +30,7 @@ func TestOnlyAHomeNearItsFloorComesBeforeTheCeiling(t *testing.T) {
 func TestAHomeWhoseSensorHasFailedLeavesOnceItHasCaughtUp(t *testing.T) {
 	u := Unit{Store: resource.Store{Felt: true, Blind: true}}
 	for lack, leaves := range map[float32]bool{0: true, 1: false} {
-		if u.Lack = lack; u.done(0, true, true) != leaves {
+		if u.Lack = lack; u.done(0, 0.25, true, true) != leaves {
 			t.Errorf("in a cut, with a lack of %g, it leaves: %v", lack, !leaves)
 		}
 	}

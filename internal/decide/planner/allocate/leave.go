@@ -31,7 +31,7 @@ const (
 func (x *Section) releaseUnits(s *Site, k int) {
 	step := &x.Steps[k]
 	for u := range s.units {
-		done := u.deciding && u.done(k, s.InScope.Has(k), step.Ahead())
+		done := u.deciding && u.done(k, step.Hours, s.InScope.Has(k), step.Ahead())
 		if u.deciding && u.Waits && !u.Excluded && !s.InScope.Has(k) {
 			done = x.waited(s, u, k, done)
 		}
@@ -64,8 +64,8 @@ func (x *Section) releaseUnits(s *Site, k int) {
 	s.releases = min(s.releases, 1)
 }
 
-// done reports whether a unit should leave after step k without waiting for its neighbours.
-func (u *Unit) done(k int, cutting, ahead bool) bool {
+// done reports whether a unit should leave after step k, of so many hours, without waiting for its neighbours.
+func (u *Unit) done(k int, hours float32, cutting, ahead bool) bool {
 	switch {
 	case u.Stopped:
 		return true
@@ -76,8 +76,12 @@ func (u *Unit) done(k int, cutting, ahead bool) bool {
 	case u.Felt:
 		// Holding the reluctant would keep them cold for next to no power.
 		return u.NeedsSurge(k) || u.Reluctance > 0 && !ahead
+	case u.Waits:
+		return u.refilled() && u.Unsure <= 0
 	}
-	return u.refilled() && u.Unsure <= 0 && (u.Lift == 0 || u.Waits)
+	// A battery that lacks too little to bid for a turn would get no fuller by staying.
+	hours = max(hours, measure.Hours(constraint.FineStep))
+	return !u.canUseTurn(max(0, u.Lack)*u.Mass/hours, hours) && u.Lift == 0
 }
 
 // refilled reports whether a unit lacks too little for a turn.

@@ -1,0 +1,83 @@
+package virtual
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// lastPlanSlip previews a shortening in a freeze, so many minutes into a run, and makes it a minute later.
+// It returns how far from the previewed time the last plan ends.
+func lastPlanSlip(t *testing.T, seed int, previewAt protocol.Minute) time.Duration {
+	t.Helper()
+	s := newSimulation(world.New(parse(t, fmt.Sprint("seed: ", seed, `
+run: {start: d1 16:40, end: d1 17:00}
+links: {unreachable_pct_at_any_time: 0}
+grid:
+  limit_x_nameplate: 1.4
+  feeders:
+  - {name: oak, region: west, home_mix: typical, transformers: [{count: 3, kva: 50, homes_each: 15}]}
+  - {name: quarry, region: east, home_mix: typical, transformers: [{count: 3, kva: 50, homes_each: 15}]}
+timeline:
+- {at: d1 16:40:30, do: call_event, event: E1, scope: west, start: d1 16:44, duration_min: 120, ask_kw_per_home: 0.6}
+- {at: d1 16:45, do: override_wave, scope: west, pct_of_homes: 40, within_min: 1}
+`))), ledger)
+	var shown schema.ChangeResult
+	var got schema.EventStatus
+	var last protocol.Minute
+	s.options.Progress = func(now protocol.Instant) {
+		minute := now.Minute() - s.world.Start.Minute()
+		if minute == last {
+			return
+		}
+		last = minute
+		s.tasks.Go(func() {
+			var err error
+			switch b := s.strategy.(*product).backend; minute {
+			case 8:
+				err = b.SetFreeze(t.Context(), "ana", schema.Freeze{Frozen: true})
+			case previewAt:
+				shown, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "shorten", ByMin: -60, DryRun: true})
+			case previewAt + 1:
+				_, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "shorten", ByMin: -60})
+			case previewAt + 5:
+				got, err = b.EventStatus(t.Context(), 1)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if _, _, err := s.run(t.Context()); err != nil || shown.RecoveredBy.IsZero() || got.RecoveredBy.IsZero() {
+		t.Fatalf("it was to end at %v, and ends at %v: %v", shown.RecoveredBy, got.RecoveredBy, err)
+	}
+	return got.RecoveredBy.Sub(shown.RecoveredBy).Abs()
+}
+
+// In each, one of the two rounds leaves a battery with too little in doubt for another turn.
+func TestNoFullBatteryPutsOffTheEndOfAShortenedEvent(t *testing.T) {
+	t.Parallel()
+	for seed, previewAt := range map[int]protocol.Minute{103: 10, 122: 9, 133: 12} {
+		if slip := lastPlanSlip(t, seed, previewAt); slip > 15*time.Minute {
+			t.Errorf("seed %d: the last plan ends %v from the time shown", seed, slip)
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/last_plan_end_wanders.md.
+func TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown(t *testing.T) {
+	t.Parallel()
+	var worst time.Duration
+	for seed := 101; seed <= 110; seed++ {
+		worst = max(worst, lastPlanSlip(t, seed, 9))
+	}
+	if t.Log(worst); worst <= 15*time.Minute {
+		t.Error("it now passes: close the bug, and take it out of the README")
+	} else if worst > 2*time.Hour {
+		t.Errorf("the last plan ends %v from the time shown, which is worse than is known", worst)
+	}
+}

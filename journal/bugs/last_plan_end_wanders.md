@@ -1,0 +1,18 @@
+# In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave
+
+- **Status:** open
+- **Found by:** a sweep, after [full batteries were let go](last_plan_end_jumps_between_replans.md)
+- **How it shows:** Of 200 shortenings made a minute after their previews (45 homes, 40 seeds), 49 ended over 15 minutes from the time shown, either way.
+- **Cause:** A preview and its change are two rounds. In the same minute they agree exactly. A home leaves only after a turn, and only if it would not then run in step with its neighbours. One that just misses its chance waits most of a cycle, and the figure is the last home's.
+- **Tried:**
+
+  | For homes that are overdue | Over 15 minutes | Over 60 | Worst |
+  |---|---|---|---|
+  | As it is | 49 | 11 | 93 |
+  | They need not have had a turn | 33 | 4 | 88 |
+  | Nor be out of step | 20 | 1 | 75 |
+
+  Neither closes it, and both weaken rules against overloads and echoes, so neither was kept. Their cost was not measured.
+  The change could book its preview's plans, as a call does. The rehearsal would then need the section planner's memory, which it now lacks.
+- **Test:** `TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown` in internal/verify/sim/virtual, which is expected to fail.
+  The town of `TestAShorteningInAFreezeEndsPlansWhenItsDialogSays` moves by 27 minutes between 16:53 and 16:54 in virtual time, so that test could meet this on a very slow machine.
