@@ -50,7 +50,9 @@ func (j *Judge) addFigures(ledger *ledgerLog, at protocol.Instant, f *Figures) {
 		row := &f.Devices[i]
 		d := j.device(row.Device)
 		d.debt.advance(d.following, f.Minute)
-		d.debt.house, d.reckoned = houseOf(row), true
+		h := houseOf(row)
+		h.wasCold = d.debt.wasCold
+		d.debt.house, d.reckoned = h, true
 		if len(d.awaited) == 0 {
 			d.earlier = slices.DeleteFunc(d.earlier, func(p *protocol.Plan) bool { return p.Version < row.Held })
 		}

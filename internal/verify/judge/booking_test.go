@@ -154,4 +154,9 @@ func TestGraceCoversRoundingAsStripsStop(t *testing.T) {
 			t.Fatalf("a debt of %.0f is judged to last %d minutes, and one a little larger lasts %d", owed, judged, rounded)
 		}
 	}
+	for owed := 0.0; owed < h.cold/2; owed += 100 {
+		if judged, exact := lasts(owed, grace), lasts(owed, 0); judged < exact-grace-1 {
+			t.Fatalf("a debt of %.0f, which needs no strips, is judged to last %d of its %d minutes", owed, judged, exact)
+		}
+	}
 }

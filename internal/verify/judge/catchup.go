@@ -46,6 +46,8 @@ type house struct {
 	swing float64
 	// cold is the debt above which its strips may run.
 	cold float64
+	// wasCold means that its debt has come near that.
+	wasCold bool
 }
 
 func houseOf(f *DeviceFigures) house {
@@ -67,6 +69,11 @@ func houseOf(f *DeviceFigures) house {
 	}
 	h.cold = min(180*h.normal, h.deepest-15*(h.gains+h.strips/3))
 	return h
+}
+
+// nearsStrips reports whether the dispatcher may reckon that strips run at a debt.
+func (h *house) nearsStrips(owed float64) bool {
+	return h.strips > 0 && owed > h.cold-grace*(h.gains+h.strips)
 }
 
 // stay follows a house through a plan.
@@ -139,6 +146,7 @@ func (d *debt) advance(plan *protocol.Plan, until protocol.Minute) {
 	if plan != nil && until > d.at {
 		s := d.under(plan, d.owed)
 		for m := d.at; m < until && (m < plan.End() || s.owed > 0); m++ {
+			d.wasCold = d.wasCold || d.nearsStrips(s.owed)
 			s.live(m)
 			s.mayBeHeldAfter(m)
 		}
@@ -159,10 +167,14 @@ type demand struct {
 // Minutes after the end of the result have only its normal draw. Grace is taken off each spell of catching up.
 func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float64, from protocol.Minute) []demand {
 	s, end, known := h.under(plan, min(owed, h.deepest)), plan.End(), len(minutes)
+	slack := grace * h.gains
 	for m := from; m <= max(end, from) || s.owed > 0 || int(m-from) < known; m++ {
-		limit, catchingUp := s.live(m)
 		// Rounding can give the strips one minute more, which makes up for several without them.
-		if grace > 0 && s.owed < max(grace*h.gains, h.gains+h.strips/3) {
+		if grace > 0 && (h.wasCold || h.nearsStrips(s.owed)) {
+			slack = max(slack, h.gains+h.strips/3)
+		}
+		limit, catchingUp := s.live(m)
+		if s.owed < slack {
 			catchingUp = 0
 		} else if grace > 0 && s.owed < h.cold+grace*(h.gains+h.strips) {
 			catchingUp = min(catchingUp, h.rated)
