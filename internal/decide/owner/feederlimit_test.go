@@ -36,8 +36,16 @@ func (r *rig) feederAlarmed() bool {
 func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
-	preview, middle := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order, Budget: budgetsOf(order)[0]}}).Loads[0], order.From+30
-	if preview.Usual.At(middle) <= limit || preview.Protected.At(middle) > limit {
+	preview := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order, Budget: budgetsOf(order)[0]}}).Loads[0]
+	minutesOver := func(load func(protocol.Minute) protocol.Watts) (minutes int) {
+		for m := order.From; m < order.Until; m++ {
+			if load(m) > limit {
+				minutes++
+			}
+		}
+		return minutes
+	}
+	if minutesOver(preview.Usual.At) < 45 || minutesOver(preview.Protected.At) > 0 {
 		t.Errorf("the preview is %+v", preview)
 	}
 	r.protect(order)
