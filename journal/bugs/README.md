@@ -33,6 +33,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
+- [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
+- [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 
 ## Fixed
 
@@ -680,3 +682,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
+- [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)

@@ -65,3 +65,25 @@ timeline:
 		t.Error("the outlook was never complete")
 	}
 }
+
+// This is expected to fail: see journal/bugs/shorter_cut_gets_less_in_deep_cold.md.
+func TestInDeepColdAShortCutIsKnownToGetLessThanALongOne(t *testing.T) {
+	t.Parallel()
+	var capacity schema.Capacity
+	watch(t, `
+seed: 7
+run: {start: d1 12:00, end: d1 12:30}
+grid:
+  limit_x_nameplate: 1.2
+  feeders: [{name: oak, home_mix: typical, transformers: [{count: 16, kva: 50, homes_each: 20}]}]
+`, func(_ protocol.Minute, b *backend.Backend) {
+		capacity = must[schema.Capacity](t)(b.Capacity(t.Context(), schema.CapacityQuery{OutdoorC: []float64{-25}, Hours: []int{16}, DurationsMin: []int{60, 240}}))
+	})
+	if capacity.Pending > 0 {
+		t.Fatal("the outlook was never complete")
+	}
+	short, long := *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW
+	if t.Logf("one hour gets %.0f kW, and four get %.0f", short, long); short >= long {
+		t.Error("it now passes: close the bug, and take it out of the README")
+	}
+}
