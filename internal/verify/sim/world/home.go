@@ -114,7 +114,7 @@ func (p *Partition) stepHome(h *home, s *site, position int, mains bool) protoco
 
 func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int, mains bool) protocol.Watts {
 	if r.hub != nil {
-		return p.stepBehindHub(h, r, position, mains)
+		return p.stepBehindHub(h, r, truth, position, mains)
 	}
 	n := r.node
 	if n == nil || !p.hasPower(n) {
@@ -143,13 +143,18 @@ func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int,
 	draw := h.heat(&r.warmth, stages, r.heater.Demand())
 	p.draw(n, h.known(stages, draw), h.known(stages, draw))
 	p.watchHeating(h, r, air, stages)
-	if n.mode != protocol.ModeNormal && n.mode != protocol.ModeOverride && h.habits.heating == grid.HeatPump {
+	n.countWear(truth, stages.Main && !wasRunning)
+	return draw
+}
+
+// countWear counts a tick that a heat pump spends under a plan, and whether its compressor started in it.
+func (n *node) countWear(truth *judge.Truth, started bool) {
+	if n.mode != protocol.ModeNormal && n.mode != protocol.ModeOverride && n.home.habits.heating == grid.HeatPump {
 		truth.CompressorTime += tick
-		if stages.Main && !wasRunning {
+		if started {
 			truth.CompressorStarts++
 		}
 	}
-	return draw
 }
 
 // fillReport writes what a device's logic and its sensors say.

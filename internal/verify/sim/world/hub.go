@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/steward"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
 
@@ -72,7 +73,7 @@ func (p *Partition) exchange(r *room) {
 }
 
 // stepBehindHub is stepRoom for such a room. A hub reads several times in a tick, so it sees what its order has done.
-func (p *Partition) stepBehindHub(h *home, r *room, position int, mains bool) protocol.Watts {
+func (p *Partition) stepBehindHub(h *home, r *room, truth *judge.Truth, position int, mains bool) protocol.Watts {
 	b, n, thermostat, timer := r.hub, r.node, &r.heater.Thermostat, p.now.Sub(p.world.Start)
 	turned := b.own != h.setpoint
 	if turned || n.store.overridePending { // with the hub down, a resident has only the dial
@@ -95,6 +96,7 @@ func (p *Partition) stepBehindHub(h *home, r *room, position int, mains bool) pr
 		p.exchange(r)
 	}
 	sensed.Setpoint = b.dial
+	wasRunning := thermostat.Running
 	stages, demand := thermostat.Step(timer, sensed), h.unplanned()
 	demand.Target = b.dial
 	draw := h.heat(&r.warmth, stages, demand)
@@ -106,7 +108,9 @@ func (p *Partition) stepBehindHub(h *home, r *room, position int, mains bool) pr
 	} else {
 		p.draw(n, b.power, b.power)
 	}
-	p.watchHeating(h, r, air, stages)
+	if p.watchHeating(h, r, air, stages); alive {
+		n.countWear(truth, stages.Main && !wasRunning)
+	}
 	return draw
 }
 
