@@ -2,6 +2,6 @@
 
 - **Status:** open
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario/derated`, with `-kinds`
-- **How it showed:** `derated` is promised 1.00 kW a home, where it was 0.91, and gives 0.85. Its worst quarter hour is 79.5% of the promise, where it was 89.9%. `over_limit` is 142%, past the test's bound of 135%.
+- **How it showed:** `derated` is promised 1.00 kW a home, where it was 0.91, and gives 0.85. Its worst quarter hour is 79.5% of the promise, where it was 89.9%. `over_limit` was 142%, past the test's bound of 135%. It is 132% since full batteries are let go.
 - **Cause:** The stacked margins were wider than the errors that they were for, and that paid for part of a derating. [The one margin](../one-margin.md) has no term for faults. Why `over_limit` rose was not traced; it varies by seed, and seed 1 gave 152% before.
 - **Not tried:** A reserve for faults that the operator sets. Asking for less than is available does the same.

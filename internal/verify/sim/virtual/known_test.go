@@ -21,8 +21,8 @@ var knownFailures = map[string]map[string]float64{
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
 var pastTheirBounds = map[string]map[string]float64{
-	"derated":        {"over_limit": 143, "delivered": 22}, // journal/bugs/larger_promise_leaves_less_for_faults.md
-	"half-delivered": {"delivered": 55},                    // journal/bugs/half_delivered_gives_less.md
+	"derated":        {"delivered": 22}, // journal/bugs/larger_promise_leaves_less_for_faults.md
+	"half-delivered": {"delivered": 55}, // journal/bugs/half_delivered_gives_less.md
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.
