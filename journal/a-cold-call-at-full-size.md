@@ -58,3 +58,37 @@ Afterwards the shed's shard is asked again, and only once it has the shed's verd
 `models/admission.pml` does not cover this. A test makes the shed at every step of a call, and compares each decision with what the shards hold. `TestOvertakenOrders` does so at random, under faults.
 
 On the same timeline and cores, in one run each on a crowded machine, the slowest of five sheds went from 5.4 s beside a call of 5.5, to 1.8 s beside one of 14.8. That call was slower for a planner that had grown, and for the sheds, whose feeders it planned twice; the two were not told apart.
+
+## Around the planner
+
+The drills were profiled with `perf`, every process at once, on 96,000 homes in five full shards and four cores of a crowded machine. Cutting that profile into half seconds showed who had the cores at each moment.
+
+| CPU, µs a home | |
+|---|---|
+| Booking, committing, sending and acknowledging a call, without the followers' applying | about 47, and 22 more in the simulators |
+| A cancel | about 57, of which 13 is finding what can be withdrawn |
+| A snapshot | 4.5, of which 3 is the forecast |
+| A takeover, for each home of the shard | 22, nearly all reading and decoding models |
+| An offer for about all there is, sized on a sample | 130 |
+
+So arming 600,000 homes takes 1.4 s of 20 cores with no planning at all, much of it the kernel's, for one packet each way. Planning still binds every call with no preview: the answer is two thirds of the time or more.
+
+| Change | What was seen, in single runs |
+|---|---|
+| [Sounding](sounding.md) | A confirmed call was answered in 0.9 s in place of 2.9. |
+| [Joining once neighbours have answered](late-joiners.md) | At full size, armed p99 with no preview went from 54 to 77 s, to 7.5 to 11.3. |
+| Servers on one host divide its cores among their planners. Each had taken them all, so 100 threads planned on 20 cores | The slowest exclusion went from 1.25 s to 0.28, and the slowest shed from 4.6 to 1.0. This was measured together with sounding. |
+| The same, but in equal shares | Dropped. A server that led two shards of five had one core for them, and calls took 18 to 21 s. Shares go by the groups led. |
+| A planner with no orders forgets its last ones | It had learned of a cancel only with the next call, and planned that again at once: 10 core-seconds beside the call's own 12. Not timed by itself afterwards. |
+| Saves and routine rounds wait while a call or a wide cancel is delivered | A save had taken 0.7 core-seconds beside one call. Not timed by itself. |
+| A new owner reads its sections side by side | At full size a takeover takes 0.2 to 0.4 s at rest, and 0.5 to 1.9 beside a call. |
+| A standby with decoded models | Still not built. In the quiet cold run, the call with a kill was armed no later than the one without. |
+
+Five runs of the drills at full size, and one earlier, overbooked no minute. So the [ledger's mend](episodes.md) holds there. None of the nine runs at that size ended without a result, and why two once did is not known.
+
+These were not traced, for want of a profile at full size:
+
+- A shed takes 1 to 3 s there, against 0.4 to 1.4 at a sixth of the size. It simulates its whole feeder, and sheds are decided one at a time.
+- The slow cancels, of 7 to 9 s, all came 20 s after a killed server was restarted.
+- Two runs failed the count of reports at rest. So few reports suggest that the two readings were taken together, because the first was late. A third run had a preview of 58 s at about that time.
+- Shards changed owners in one run whose host withheld its cores, and in another just after its timeline, as every device disconnected.
