@@ -160,7 +160,7 @@ func (p *party) after(minutes []demand, from protocol.Minute) []demand {
 	for _, plan := range p.log.plans {
 		if plan.Version <= p.Issued && p.log.possible(plan.Version) {
 			minutes = p.worstOf(minutes, plan.Plan, p.owed, grace, from)
-			if followed := p.pickingUp(plan.Plan, 0, from); followed != nil && !p.pickup.left && p.pickup.known != 0 && p.pickup.known <= from {
+			if followed := p.pickingUp(p.pickup, plan.Plan, 0, from); followed != nil && !p.pickup.left && p.pickup.knownIn(from) {
 				minutes = p.worstOf(minutes, followed, p.owed, grace, from)
 			}
 		}
@@ -181,9 +181,11 @@ func (p *party) before(length int, from protocol.Minute) []demand {
 			owed := max(p.owed, float64(p.Owed)*60)
 			minutes, acknowledged = p.worstOf(minutes, plan, owed, 0, from), acknowledged || plan.Version == p.Held
 			// The dispatcher knows the return of power only to the minute.
-			for later := protocol.Minute(-1); later <= 1; later++ {
-				if followed := p.pickingUp(plan, later, from); followed != nil {
-					minutes = p.worstOf(minutes, followed, owed, 0, from)
+			for _, pickup := range p.pickup.counted(from) {
+				for later := protocol.Minute(-1); later <= 1; later++ {
+					if followed := p.pickingUp(pickup, plan, later, from); followed != nil {
+						minutes = p.worstOf(minutes, followed, owed, 0, from)
+					}
 				}
 			}
 			if plan.End() > from {

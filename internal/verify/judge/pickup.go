@@ -11,6 +11,20 @@ type begunPickup struct {
 	known protocol.Minute
 	// left means that an override or another cut has ended it, which the dispatcher may not know.
 	left bool
+	// earlier is the one that it cut short, which the dispatcher counts until it hears of this one.
+	earlier *begunPickup
+}
+
+func (b *begunPickup) knownIn(m protocol.Minute) bool { return b.known != 0 && b.known <= m }
+
+// counted lists the pickups that the dispatcher can have been counting in a minute.
+func (b *begunPickup) counted(m protocol.Minute) (pickups []*begunPickup) {
+	for ; b != nil; b = b.earlier {
+		if pickups = append(pickups, b); b.knownIn(m) {
+			break
+		}
+	}
+	return pickups
 }
 
 func (d *deviceLog) hear(e *Entry) {
@@ -30,7 +44,7 @@ func (d *deviceLog) notePickup(e *Entry) {
 	case e.Note.Kind == protocol.NotePowerCut:
 		d.powerLost = e.Note.At.Minute()
 	case e.Note.Kind == protocol.NoteFallback && plan != nil && d.powerLost != 0 && d.powerLost < plan.Standby():
-		d.pickup, d.powerLost = &begunPickup{Fallback: plan.Pickup.Turns, lost: d.powerLost, from: e.At.Minute(), note: e.Note.Number}, 0
+		d.pickup, d.powerLost = &begunPickup{Fallback: plan.Pickup.Turns, lost: d.powerLost, from: e.At.Minute(), note: e.Note.Number, earlier: d.pickup}, 0
 	}
 }
 
@@ -42,10 +56,9 @@ func (d *deviceLog) pickupIn(m protocol.Minute) *begunPickup {
 	return d.pickup
 }
 
-// pickingUp returns a plan with the turns of the device's pickup in place of its caps, as if that had begun so many minutes later.
+// pickingUp returns a plan with the turns of a pickup in place of its caps, as if that had begun so many minutes later.
 // It returns nil if the plan leaves none of the pickup from a minute on.
-func (p *party) pickingUp(plan *protocol.Plan, later, now protocol.Minute) *protocol.Plan {
-	pickup := p.pickup
+func (p *party) pickingUp(pickup *begunPickup, plan *protocol.Plan, later, now protocol.Minute) *protocol.Plan {
 	if pickup == nil || plan.Pickup == nil {
 		return nil
 	}

@@ -68,7 +68,7 @@ func TestOrdersThatOnceFailed(t *testing.T) {
 }
 
 func TestProtectionThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{126, 178, 205, 239, 295, 304, 471} {
+	for _, seed := range []uint64{126, 178, 205, 239, 295, 304, 471, 1087, 1133} {
 		if _, err := cluster.RunProtection(seed, nil); err != nil {
 			t.Error(err)
 		}
