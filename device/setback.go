@@ -123,7 +123,9 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	if s.demand.Target > own {
 		aim = max(own, scale.Down(s.demand.Target))
 	}
-	if starts := scale.Up(room.Indoor + t.Spec.Deadband/2); s.nudges(timer, starts+t.Spec.Deadband/2 <= own+boostCeiling && s.Electric && s.holdsAgain(timer), power) {
+	starts := scale.Up(room.Indoor + t.Spec.Deadband/2)
+	// Starting units with strips gained no kW, and added time over the limit.
+	if s.nudges(timer, s.Electric && t.Spec.Strips == 0 && starts+t.Spec.Deadband/2 <= own+boostCeiling && s.holdsAgain(timer), power) {
 		aim = max(aim, starts)
 	}
 	if s.limit < t.Needs()+t.Spec.Strips {
@@ -144,11 +146,11 @@ func (s *SetBack) nudges(timer protocol.Millis, safe bool, power protocol.Watts)
 	return safe && timer < s.nudgeEnds
 }
 
-// holdsAgain reports whether a turn that goes unused would be missed.
+// holdsAgain reports whether the plan in force has a hold ahead, without which no home may be boosted.
 func (s *SetBack) holdsAgain(timer protocol.Millis) bool {
 	plan := s.Plan()
 	if s.PickingUp() || plan == nil || !s.clock.known {
-		return s.PickingUp()
+		return false
 	}
 	return slices.ContainsFunc(plan.Caps[plan.Caps.Index(s.clock.now(timer).Minute())+1:], func(step protocol.Step) bool { return limitOf(step) < s.Thermostat.Needs() })
 }

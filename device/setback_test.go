@@ -180,3 +180,17 @@ func TestATurnWithNoRoomForStripsIsTakenAgainAfterADefrost(t *testing.T) {
 		t.Errorf("it is now set to %d", aim)
 	}
 }
+
+func TestAUnitWithStripsIsNotStartedForItsTurn(t *testing.T) {
+	const now protocol.Minute = 30_000_000
+	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{{From: now}, {From: now + 10, Watts: 3000}, {From: now + 20}, {From: now + 30, Watts: protocol.Free}}}
+	for strips, want := range map[protocol.Watts]protocol.CentiC{0: 2150, 5000: 2100} {
+		s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Strips: strips, StripsBelow: 150, Deadband: 100}, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
+		s.Electric = true
+		room, scale := device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}
+		s.Aim(protocol.OneMinute, room, scale, 0)
+		if aim := s.Aim(11*protocol.OneMinute, room, scale, 0); aim != want {
+			t.Errorf("with %d W of strips it is set to %d", strips, aim)
+		}
+	}
+}

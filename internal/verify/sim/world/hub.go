@@ -19,7 +19,9 @@ type hub struct {
 	kept    steward.Kept
 	// dial is the thermostat's setpoint, and own what its resident last set.
 	dial, own protocol.CentiC
-	power     protocol.Watts
+	// heatedTo is the dial at which it took its last step. A hub can take that back within the tick.
+	heatedTo protocol.CentiC
+	power    protocol.Watts
 	// dark says that the thermostat has had no power since its last step.
 	dark bool
 }
@@ -95,7 +97,7 @@ func (p *Partition) stepBehindHub(h *home, r *room, truth *judge.Truth, position
 	if r.indoor = sensed.Indoor; alive {
 		p.exchange(r)
 	}
-	sensed.Setpoint = b.dial
+	sensed.Setpoint, b.heatedTo = b.dial, b.dial
 	wasRunning := thermostat.Running
 	stages, demand := thermostat.Step(timer, sensed), h.unplanned()
 	demand.Target = b.dial
@@ -114,10 +116,10 @@ func (p *Partition) stepBehindHub(h *home, r *room, truth *judge.Truth, position
 	return draw
 }
 
-// target returns the setpoint to which a room is being heated.
+// target returns the highest setpoint that a room has had in this tick.
 func (r *room) target() protocol.CentiC {
 	if r.hub != nil {
-		return r.hub.dial
+		return max(r.hub.heatedTo, r.hub.dial)
 	}
 	return r.heater.Demand().Target
 }
