@@ -9,6 +9,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
+- [A hub can leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
+- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
