@@ -124,7 +124,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 		aim = max(own, scale.Down(s.demand.Target))
 	}
 	starts := scale.Up(room.Indoor + t.Spec.Deadband/2)
-	// Starting units with strips gained no kW, and added time over the limit.
+	// Starting units with strips gained no kW, and added time over the limit on most seeds: see journal/trying-the-hub.md.
 	if s.nudges(timer, s.Electric && t.Spec.Strips == 0 && starts+t.Spec.Deadband/2 <= own+boostCeiling && s.holdsAgain(timer), power) {
 		aim = max(aim, starts)
 	}

@@ -56,11 +56,33 @@ The protocol has a held thermostat call for heat. A low setpoint does the opposi
 | real-homes, 0.4: time over the limit | 43%, 19% | 88%, 94% |
 
 With neither, `rooms` ended 0.34 to 0.37 °C below its twins. Starting freed thermostats too gained nothing, so the planner expects those to wait.
-The raised setpoint is undone within one tick of the simulator, so its watch on boosts seldom sees it. `TestStartingARunHeatsNoRoomPastItsSwing` follows the room with a meter that is a minute late.
+`TestStartingARunHeatsNoRoomPastItsSwing` follows the room with a meter that is a minute late.
 
 A pickup is still twice as steep as with firmware. The likely cause, not measured apart, is that no setpoint may go under the floor: a cold room runs to a degree above it, and a very cold one starts its strips.
 
-rough-night behind hubs misses the guard on its report, by 0.076 to 0.090 kW a home against 0.07, and its mean is too low. With firmware one seed of five did. That was not traced.
+rough-night behind hubs misses the guard on its report, by 0.076 to 0.090 kW a home against 0.07, and its mean is too low. With firmware one seed of five did. That [was not traced](bugs/rough_night_behind_hubs_misreported.md).
+
+## A second look at the raised setpoint
+
+The comfort guard read the dial after the hub had taken the raise back, in the same tick. So it missed every raise that worked. It now also sees the dial at which the thermostat took its step; its rules are unchanged.
+It then found 2 boosts with no hold ahead in pickup (0.1, seed 9302), where it had found none. They were in a pickup's own turns. Making none there changed no figure on either seed, so all the gain is in the plan that takes over.
+
+| Scale; seeds | No raise, and the planner expects a wait | Raised for all electric heat | **Not in a pickup's own turns, nor with strips** |
+|---|---|---|---|
+| pickup, 0.1; 9301, 9302: rise in load | 73%, 69% | 52%, 48% | 54%, 51% |
+| Its time over the limit | 30%, 20% | 10%, 8% | 11%, 9% |
+| two-peaks, 0.1; the same: the evening's promise | 0.58, 0.61 | 0.80, 0.80 | 0.80, 0.80 |
+| Its firm kW | 0.47, 0.39 | 0.74, 0.52 | 0.66, 0.66 |
+| Its recovery, in minutes | 178, 47 | 152, 77 | 164, 211 |
+| real-homes, 0.2; 9311 to 9313: time over the limit | 69%, 25%, 29% | 179%, 0%, 232% | 87%, 31%, 29% |
+| Its transformers with added overload | 0, 2, 0 | 0, 0, 1 | 0, 1, 0 |
+| real-homes, 0.4; 8101, 8102: time over the limit | 43%, 19% | 88%, 94% | 101%, 13% |
+
+The last column was run after other changes to the planner, but for seeds 9311 to 9313, on which the rule for strips was chosen. Time over the limit swings widely on real-homes: its means are 37%, 119% and 52%, and the rule lost on two seeds of five. Why strips matter was not traced.
+With no raise, and a planner that still expects the run, pickup rose by 74% and 70%, and two-peaks' evening was firm at 0.64 and 0.58.
+
+The simulator excuses a draw past the cap in the tick in which a resident turns the dial. Of 177 such turns under a plan, in 240 homes, 86 were past the cap. None had been past it in the tick before, and all were overrides by the next. The transformer and the comfort guard still see that tick.
+That run, and one with hubs that die in preheating, showed [setpoints left too high](bugs/hub_leaves_setpoint_too_high.md). A hub dies only between ticks, so no simulated one dies in a raise that works.
 
 ## A new owner
 
