@@ -31,8 +31,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
-- [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
@@ -102,6 +100,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
+- [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
@@ -152,6 +151,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
 - [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
+- [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
 - [After a derating, a promise kept a cut that could not be repaid](derating_before_start_keeps_cut_it_cannot_repay.md)

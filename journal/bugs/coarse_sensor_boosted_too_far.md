@@ -1,8 +1,9 @@
 # A room with a coarse sensor is preheated too far
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario/preheated-rooms`, with `-kinds`
-- **How it showed:** One room of about 12,000 was heated just over 1.5 °C above its setpoint, which breaks the promise of comfort. `rebound sim run scenarios/preheated-rooms.yaml --until 'd1 14:50' --out out` shows it in 40 s, for `h1145-heat3`.
-- **Cause:** That room got a boost of 0.79 °C, and the five others of its home, whose thermostats are alike, 0.53. So its crest had been learned a quarter degree too low, which is one step of its sensor.
-  `highestCrest` adds half a step to the highest reading. Probably a reading taken once a minute also misses the top of the swing, and after one or two stops that is not made up for.
-- **Not tried:** Adding a whole step until several stops agree, or a minute's rise. Either lessens the boost of other rooms with coarse sensors, so measure `cold-week` with it.
+- **How it showed:** One room of about 12,000 was heated just over 1.5 °C above its setpoint, which breaks the promise of comfort. It got a boost of 0.79 °C, and the five others of its home 0.53.
+- **Cause:** Not the sensor, though the error was just one of its steps. The thermostat's only stop before the call came in a silence of 16 minutes. It was on before and off after, so the reading with which it returned was taken for its crest.
+  A gap was meant to show as the slip of the thermostat's shadow, but a house with a mirror runs no shadow.
+- **Fix:** A stop shows the crest only if the report before it is at most 90 seconds older.
+- **Test:** `TestAStopInASilenceDoesNotShowTheCrest` in internal/decide/forecast, and the scenario

@@ -1,19 +1,14 @@
 # The report in deep cold is off again
 
-- **Status:** open
-- **Found by:** `TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff` and `TestTheReportIsTrueOfRelaysAndOfStrips` in internal/verify/sim/virtual
-- **How it showed:** In `real-homes-cold`, at a scale of 0.4, the worst quarter hour's report is 0.08 to 0.10 kW a home out on seeds 1, 2 and 9. They were within 0.07 before [the forecasts changed](../real-homes-foreseen.md).
-- **Cause:** Not traced. The error grows with the cut, which is now deeper, and undoing any one of these changes does not mend both seeds. Figures are the error and the firm kW a home, from single runs.
+- **Status:** fixed
+- **Found by:** `TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff` in internal/verify/sim/virtual
+- **How it showed:** In `real-homes-cold`, at a scale of 0.4, the worst quarter hour's report was 0.08 to 0.10 kW a home out on seeds 1, 2 and 9, once [the forecasts changed](../real-homes-foreseen.md). Undoing those changes one at a time showed nothing, since they had only made the cut deeper.
+- **Cause:** Two, found by splitting the error by kind of device. Figures are kW a home on seed 1.
 
-| Undone | Seed 1 | Seed 9 |
-|---|---|---|
-| Nothing | 0.100; 0.68 | 0.090; 0.65 |
-| Plans take walls from the trackers | 0.087; 0.43 | 0.071; 0.45 |
-| Strips wait for a sag | 0.082; 0.42 | 0.068; 0.44 |
-| Inverters' houses store as their peers do | 0.110; 0.70 | 0.092; 0.68 |
-| An inverter is studied at its least speed | 0.094; 0.66 | 0.041; 0.51 |
-| A heat pump that has never switched is not studied | 0.109; 0.68 | 0.093; 0.66 |
+  | Cause | Baseline's error before | After |
+  |---|---|---|
+  | A defrost seemed to cost 4% of a compressor's heat with strips, and 7.5% under a cap, which keeps them off. Both went into one mean. So as a cut went on, mirrors that had their strips paid for defrosts that had none | +0.03 rising to +0.06 | 0 to +0.02 |
+  | A battery that covers its home was given its heater's mean draw to cover. Part of that comes in runs of 10 kW, and its inverter gives 5. So its baseline ran out too soon | -0.024, then +0.027 | Within 0.01, on another seed |
 
-The baseline of inverters with strips is 0.03 to 0.06 kW a home too high throughout the cut. That of other heat pumps, and of batteries late in the cut, is about 0.02 too high.
-
-Undoing both the sag and the study at least speed brings all three seeds within 0.06. But it halves what is admitted, and `all-strips` is then 0.082 out.
+- **Fix:** Defrosts under a cap are kept apart. A battery's baseline covers only what its inverter can of each run.
+- **Test:** The same, at 0.07 again

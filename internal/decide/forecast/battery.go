@@ -92,7 +92,7 @@ func (d *device) runUse(charge *float32, wish, hours float32) float32 {
 func (d *device) usualHomeLoad(perHome float32) float32 {
 	load := d.household.or(1) * perHome
 	for heater := range d.heaters {
-		load += heater.scale() * heater.normal
+		load += d.coverable(heater, heater.normal, load)
 	}
 	return d.share() * load
 }
@@ -105,10 +105,26 @@ func (d *device) noEventHomeLoad(now protocol.Instant, s *section) float32 {
 	load := d.houseLoad()
 	for heater := range d.heaters {
 		if !heater.undisturbed(now) {
-			load += heater.scale() * (heater.shadowed - float32(heater.lastPower()))
+			load -= heater.scale() * float32(heater.lastPower())
+			load += d.coverable(heater, heater.shadowed, load)
 		}
 	}
 	return d.share() * load
+}
+
+// coverable returns how much of a heater's mean draw a battery and its housemates could supply, on top of some load.
+// The heater draws in runs, and those of strips are more than most inverters give.
+func (d *device) coverable(heater *device, mean, load float32) float32 {
+	p, room := heater.plant.Times(heater.scale()), cmp.Or(d.use.limit, d.plant.Rated)/d.share()-load
+	if mean *= heater.scale(); !p.Heats() || mean <= 0 {
+		return mean
+	}
+	strips, running := min(max(mean-p.Rated, p.Thaw*mean/p.Rated), p.Strips), p.Rated
+	if heater.steers() {
+		running = mean - strips
+	}
+	within := func(room, draw float32) float32 { return min(max(room/max(draw, 1), 0), 1) }
+	return (mean-strips)*within(room, running) + strips*within(room-running, p.Strips)
 }
 
 // pastUse returns what a battery would have drawn in an earlier minute, when homes' load was a share of what it is now.
@@ -257,6 +273,18 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 	}
 }
 
+// chargingHalves divides a history's hour. A battery charges at a steady power until it stops, so an hour
+// that has less than the one on one side of it, and more than that on the other, had its part next to the first.
+func chargingHalves(power []float32, hour int) (first, second float32) {
+	own := power[hour]
+	if own <= 0 || hour == 0 || hour == len(power)-1 {
+		return own, own
+	}
+	before, after := max(power[hour-1], 0)-own, own-max(power[hour+1], 0)
+	tilt := max(min(before, after), 0) + min(max(before, after), 0)
+	return own + tilt, own - tilt
+}
+
 // learnUse takes a battery's habit from its history, if it supplied its home in ordinary hours.
 func (d *device) learnUse(p *past, power series) {
 	had := d.habit != nil
@@ -269,7 +297,9 @@ func (d *device) learnUse(p *past, power series) {
 	var used bool
 	for hour := range power.hours {
 		if !p.disturbed[hour] {
-			d.teachHabit(d.wall(p.minute(hour)), d.useLevel(power.value[hour]))
+			first, second := chargingHalves(power.value, hour)
+			d.useLevel(max(first, second)) // it may rescale the habit, and both halves must be in the same terms
+			d.teachHabit(d.wall(p.minute(hour)), d.useLevel(first), d.useLevel(second))
 			used = used || power.value[hour] < -leastUse*d.plant.Rated
 		}
 	}

@@ -7,12 +7,12 @@ const widestCrest = 0.75
 
 // crest is how far above its setpoint a thermostat heats. A boost moves that up by as much, so each room has its own bound.
 type crest struct {
-	// degrees is the highest that it has lately been seen at while heating. It counts once the thermostat has stopped by itself.
+	// degrees is the highest that it has lately been seen at while heating. It counts once the thermostat has been seen to stop by itself.
 	degrees float32 `wire:"1"`
 	shown   bool    `wire:"2"`
 }
 
-// watchCrest takes a minute of a heater's ordinary life. Heated says that it ran in the minute before.
+// watchCrest takes a minute of a heater's ordinary life. Heated says that it ran when it was last heard.
 func (d *device) watchCrest(now protocol.Instant, heated bool) {
 	const forgets = 0.02 // of the excess over this stop, at each
 	c, offset := &d.crest, celsius(d.indoor-d.setpoint)
@@ -20,7 +20,9 @@ func (d *device) watchCrest(now protocol.Instant, heated bool) {
 	if !heated || d.thermometer.Blind() || !d.ownSwitch(now) || offset > 2 {
 		return
 	}
-	if c.degrees = max(c.degrees, offset); d.off(float32(d.Power)) && offset >= 0 {
+	// One that stopped in a silence has cooled since, by any amount.
+	const prompt = 90 * protocol.Second
+	if c.degrees = max(c.degrees, offset); d.off(float32(d.Power)) && offset >= 0 && d.At.Sub(d.sweptAt) <= prompt {
 		c.degrees, c.shown = c.degrees-forgets*(c.degrees-offset), true
 	}
 }

@@ -36,9 +36,10 @@ func (d *device) seeHabit(m wallTime, level float32) {
 	d.unmarkTaught(slotOf(m))
 }
 
-// teachHabit takes a history's level for the hour that begins in minute m.
-func (d *device) teachHabit(m wallTime, level float32) {
-	for _, m := range [...]wallTime{m, m + wallTime(slotMinutes)} {
+// teachHabit takes a history's levels for the halves of the hour that begins in minute m.
+func (d *device) teachHabit(m wallTime, first, second float32) {
+	for i, level := range [...]float32{first, second} {
+		m := m + wallTime(i)*wallTime(slotMinutes)
 		if slot := slotOf(m); d.habit[slot] == 0 || d.taughtSlots.has(slot) {
 			d.habit.set(m, level)
 			d.markTaught(slot)

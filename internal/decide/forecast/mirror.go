@@ -70,7 +70,7 @@ func (d *device) control(a thermal.Air) thermal.Control {
 		Body: m.tracker.Body(&z.mirrors.crowd, a), Unit: d.mirroredUnit(), Setpoint: d.noEventSetpoint(), Band: z.deadband(),
 		Sag: m.sag.or(z.mirrors.sag.or(thermal.StripsSag)),
 	}
-	if f := d.frost(); !d.feedsMirror() {
+	if f := d.frost(false); !d.feedsMirror() {
 		c.Balance, c.COP = z.now.Balance-z.mirrors.behind, z.now.COP
 	} else if d.pumps() {
 		c.Frost, c.Thaw = f.share(), f.thaw.value*d.plant.Strips

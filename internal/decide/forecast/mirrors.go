@@ -11,7 +11,7 @@ import (
 type mirrors struct {
 	crowd thermal.Crowd `wire:"1"`
 	sag   mean          `wire:"2"`
-	// frosts is by the sort of heat pump: whether it modulates, and whether it reports its strips.
+	// frosts is by the sort of heat pump: whether it modulates, and whether it reports strips in its defrosts.
 	frosts [4]frost `wire:"3"`
 	// behind is the degrees by which houses with coarse sensors have lately drawn more than the zone's weather explains, as at sunset.
 	behind float32 `wire:"5"`
@@ -39,12 +39,14 @@ func (f *frost) add(o thermal.Outcome) {
 	f.given, f.lost = keep*f.given+o.Given, keep*f.lost+o.Lost
 }
 
-func (d *device) frost() *frost {
+// frost returns what its defrosts cost, under a cap or with none. A cap keeps the strips out of them. The compressor's efficiency
+// is only a typical one, so strips seem to give more or less than they do, and that error is in the cost of the defrosts that have them.
+func (d *device) frost(capped bool) *frost {
 	var sort int
 	if d.steers() {
 		sort = 1
 	}
-	if d.plant.Strips > 0 && !d.relay() {
+	if d.plant.Strips > 0 && !d.relay() && !capped {
 		sort += 2
 	}
 	return &d.transformer.zone.mirrors.frosts[sort]
@@ -195,8 +197,8 @@ func (d *device) feedsMirror() bool { return !d.thermometer.Blind() && !d.tooCoa
 const longestStep = 6 * protocol.OneMinute
 
 func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
-	m, all, f := d.mirror, &d.transformer.zone.mirrors, d.frost()
-	sag := celsius(d.setpoint) - s.Indoor
+	m, all, f := d.mirror, &d.transformer.zone.mirrors, d.frost(false)
+	sag, present := celsius(d.setpoint)-s.Indoor, d.frost(d.Mode == protocol.ModePlan)
 	d.watchTop(s, sag)
 	u := d.mirroredUnit()
 	// One that is off, or at its least in a room that is too warm, answers no draught. A heat pump that has never switched may yet turn out to steer.
@@ -204,14 +206,14 @@ func (d *device) followStep(a thermal.Air, alone bool, s thermal.Step) {
 	level := max(s.First, s.Last)
 	s.Cycling = alone && d.steers() && (d.off(level) || sag < tooWarm && level <= (1+sameLevel)*d.unit.least)
 	if s.Steered = alone && (d.steers() || d.pumps() && !d.unit.switches) && !s.Cycling; u.Pumps {
-		s.Frost = f.share()
+		s.Frost = present.share()
 	}
 	o := m.tracker.Follow(&all.crowd, u, a, s)
 	if m.surprise = o.Surprise; !u.Pumps || o.Given <= 0 {
 		return
 	}
 	if all.crowd.Known {
-		f.add(o)
+		present.add(o)
 	}
 	d.plant.Thaw = f.thaw.value * u.Strips
 	const thawMemory, ownMemory, zoneMemory = 50_000, 100, 1000 // steps

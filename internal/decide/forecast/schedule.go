@@ -198,11 +198,11 @@ func (d *device) learnSchedule(p *past, power, indoor series) {
 		d.habit = new(week)
 	}
 	for hour := range aims.hours {
+		level := setpointLevel(high)
 		if aims.value[hour] < (low+high)/2 {
-			d.teachHabit(d.wall(p.minute(hour)), setpointLevel(low))
-		} else {
-			d.teachHabit(d.wall(p.minute(hour)), setpointLevel(high))
+			level = setpointLevel(low)
 		}
+		d.teachHabit(d.wall(p.minute(hour)), level, level)
 	}
 }
 

@@ -125,7 +125,7 @@ func (d *device) relay() bool {
 func (d *device) learnedPlant() thermal.Plant {
 	u, p := &d.unit, d.nameplate
 	if d.modulates() && p.Kind == grid.HeatPump {
-		p.Bend = thermal.UsualBend
+		p.Bend = d.bend()
 	}
 	// A nameplate is in true watts, and a plant in those that the device reports.
 	plate := p.Rated / max(1, d.scale())
@@ -145,6 +145,22 @@ func (d *device) learnedPlant() thermal.Plant {
 	return p
 }
 
+// bend returns the part-load curve of a heat pump that modulates: the usual one, as its zone's cuts have corrected it.
+// Strips take as much for its defrosts at any speed, and give less for it than the compressor, so they flatten the curve.
+func (d *device) bend() float32 {
+	if d.mirror == nil {
+		return thermal.UsualBend
+	}
+	const perThaw, matters = 2, 0.04
+	z := d.transformer.zone
+	thaw := d.frost(false).thaw.value * d.nameplate.Strips / d.nameplate.Rated
+	bend := max(thermal.UsualBend+z.mirrors.crowd.Bend()-perThaw*thaw*(1-z.now.PerCOP), 0)
+	if d.plant.Bend > 0 && max(bend-d.plant.Bend, d.plant.Bend-bend) < matters {
+		return d.plant.Bend
+	}
+	return bend
+}
+
 // rerate puts the house's model in terms of the equipment as it now runs.
 func (d *device) rerate() {
 	p, was := d.learnedPlant(), d.plant
@@ -155,6 +171,9 @@ func (d *device) rerate() {
 	if u := &d.upkeep; u.hours > 0 && was.Kind == grid.HeatPump {
 		usual := u.heat / u.hours * d.transformer.zone.now.PerCOP // share of full power
 		ratio *= p.PartGain(usual*ratio) / was.PartGain(usual)
+	}
+	if p.Kind == was.Kind {
+		p.Thaw = min(was.Thaw, p.Strips)
 	}
 	d.plant, d.foreseen = p, nil
 	d.evidence.Rescale(float64(ratio))

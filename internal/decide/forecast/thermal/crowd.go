@@ -107,6 +107,9 @@ func (c *Crowd) EndMinute() {
 	}
 }
 
+// Bend returns how much more than UsualBend its units that modulate have shown.
+func (c *Crowd) Bend() float32 { return c.Values[commonBend] }
+
 // Witnesses returns how many houses showed the weather in the last minute.
 func (c *Crowd) Witnesses() float32 { return c.witnesses }
 

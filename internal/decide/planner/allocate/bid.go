@@ -45,7 +45,7 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	useful := wanted + max(0, u.Unsure)/step.Hours
 	var owed float32
 	if u.Divisible() {
-		owed = x.owed(u, k) // only that much of its draw comes before the ceiling
+		owed = max(x.owed(u, k), x.clearOfFloor(u, k)) // only that much of its draw comes before the ceiling
 	}
 	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
 		// It is filled in where it lies. Copying one that has just been written field by field stalls the processor.
@@ -108,7 +108,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
-	case x.outranksCeiling(u, k) || x.overspent(u, k) && (!u.Divisible() || step.Cutting):
+	case (!u.LightAir || !u.Divisible() || s.Shed.Has(k)) && x.outranksCeiling(u, k) || x.overspent(u, k) && (!u.Divisible() || step.Cutting):
 		return mustRun, 0, true
 	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(s, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it

@@ -14,6 +14,8 @@ import (
 const (
 	// coldestKept is the levels that a home may still lack when recovery is due, whatever the objective allows the rest.
 	coldestKept = 0.65
+	// mostLead bounds what is counted on of walls, which show how long they last only in a cut.
+	mostLead = 2
 	// leastAllowed is the shallowest cut, in levels, that is worth a plan.
 	leastAllowed = 0.1
 	// forgivingHours is how long a debt lasts, on average, while it leaks away.
@@ -102,11 +104,12 @@ func (x *Section) prepare(c *constraint.Cut) {
 	x.prepared = c
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		var finest float32
+		var finest, returning float32
 		for u := range s.units {
 			switch {
 			case u.Felt:
 				x.prepareUnit(s, u, c)
+				returning += u.Returning
 			case u.Waits:
 				u.gain = x.deferrable(u, c)
 			default:
@@ -114,6 +117,7 @@ func (x *Section) prepare(c *constraint.Cut) {
 			}
 		}
 		byDue, settled := x.roomAfter(c, func(k int) float32 { return s.Spare[k] })
+		byDue, settled = byDue-measure.Clamp(byDue, 0, returning), max(settled-returning, min(settled, leastAllowed))
 		// Small turns also get the room that is too little for a large one.
 		s.bearable = share(s.units, byDue, settled, finest*measure.Hours(x.settled(c)-c.End))
 		s.bearable.bySurge = s.surgeDepth(settled)
@@ -152,6 +156,7 @@ func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
 	}
 	u.gainByDue, u.gain = x.roomAfter(c, func(k int) float32 {
 		own := max(0, u.Surplus(k)) / u.Mass
+		u.clear = u.ClearOfSurge(k)
 		if u.setBack == 0 {
 			return own
 		} else if k >= u.setBack {
@@ -268,12 +273,16 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 
 // allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.
 func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
-	if u.weak() {
-		keep = min(keep, own.bySurge)
+	// Light air springs back once the cut is over. Given the power and the room, it is warm long before its walls are.
+	kept, lead := float32(coldestKept), min(u.Lead(), mostLead)
+	if u.LightAir {
+		ahead := min(max(0, lead*recovered-coldestKept)+min(u.gain/2, coldestKept), own.depth)
+		if kept, keep = kept+ahead, keep+ahead; u.gain > u.Deepest {
+			keep = min(keep, own.depth) // where there is no room it is let go, and then keeps nothing
+		}
 	}
-	kept := float32(coldestKept)
-	if u.LightAir && u.gain > 1 {
-		kept, keep = kept+coldestKept, keep+coldestKept // its air is warm long before its walls are
+	if u.weak() {
+		keep = min(keep, measure.Clamp(lead*u.clear, own.bySurge, own.bySurge/resource.SurgeEfficiency))
 	}
 	if u.setBack > 0 {
 		kept = recovered - u.Band/2 // it will coast for hours with whatever it still lacks

@@ -18,6 +18,8 @@ const (
 	lastResort = 0.55
 	// airError is how closely turns can hold a home's air at a level, if it follows its heater.
 	airError = warmEnough / 2
+	// airPace is the levels an hour by which such air is brought up before recovery is due.
+	airPace = 0.15
 	// Any plan may run blind all night. It keeps this share more in hand for each hour of recovery that it looks ahead.
 	drift = 0.025
 )
@@ -65,12 +67,22 @@ func (u *Unit) followsHeater() bool { return u.LightAir || u.Divisible() }
 // the heater, however warm its walls are. So one that is on or off gets its heat about when its own thermostat would call.
 func (x *Section) owed(u *Unit, k int) float32 {
 	step := &x.Steps[k]
-	if !u.Felt || step.Cut == nil || step.From < step.Cut.Due-constraint.FineMargin {
+	if !u.Felt || step.Cut == nil || step.From < step.Cut.Due-2*constraint.FineMargin {
 		return 0
 	}
-	// It is brought there over the last two hours, since all of that air at once would be a peak.
-	kept := 1 - max(u.Band-leastAllowed, airError) + warmEnough*max(0, measure.Hours(step.Cut.Due+constraint.FineStep-step.From))
+	// It is brought there by degrees, since all of that air at once would be a peak.
+	left := max(0, measure.Hours(step.Cut.Due+constraint.FineStep-step.From))
+	kept := 1 - max(u.Band-warmEnough, leastAllowed) + airPace*left
 	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], step.Hours)
+}
+
+// clearOfFloor returns the part of a modulating unit's draw that comes before the ceiling, for its floor's sake.
+// Light air answers at once, so it needs no whole turn. Many such turns would come together, as a cut nears its end.
+func (x *Section) clearOfFloor(u *Unit, k int) float32 {
+	if !x.outranksCeiling(u, k) {
+		return 0
+	}
+	return max(u.Least/2, u.Keeping(u.Lack-u.Debt(k)+u.Deepest, u.Drain[k], x.Steps[k].Hours))
 }
 
 // nearsFloor reports whether it would come that near, in a cut or not.

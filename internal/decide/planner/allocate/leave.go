@@ -1,6 +1,8 @@
 package allocate
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
@@ -29,11 +31,14 @@ const (
 
 // releaseUnits ends, with step k, the plans of a few units that have caught up.
 func (x *Section) releaseUnits(s *Site, k int) {
-	step := &x.Steps[k]
+	step, room := &x.Steps[k], float32(unknown)
 	for u := range s.units {
 		done := u.deciding && u.done(k, step.Hours, s.InScope.Has(k), step.Ahead())
 		if u.deciding && u.Waits && !u.Excluded && !s.InScope.Has(k) {
 			done = x.waited(s, u, k, done)
+		}
+		if done && u.Surge > 0 && !u.Stopped && !u.Excluded && !u.Blind {
+			done = x.surgeFits(s, u, &room)
 		}
 		if done {
 			u.release()
@@ -62,6 +67,31 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		}
 	}
 	s.releases = min(s.releases, 1)
+}
+
+// unknown stands for a room that has yet to be worked out.
+const unknown = math.MaxFloat32
+
+// surgeFits reports whether the ledger has room for a unit's strips once it leaves, and takes that room. Heat pumps that
+// need their strips would otherwise all leave as the cut ends, and their neighbours would find no turn while those are charged.
+func (x *Section) surgeFits(s *Site, u *Unit, room *float32) bool {
+	debt := u.debt
+	debt.Release()
+	charged := measure.KW(debt.Free(constraint.FineStep))
+	if charged <= u.Turn+supplyGrain {
+		return true
+	}
+	if *room == unknown {
+		*room = s.underCeiling
+		for i := range s.bids {
+			*room -= s.bids[i].booked
+		}
+	}
+	if charged-u.won > *room {
+		return false
+	}
+	*room -= charged - u.won
+	return true
 }
 
 // done reports whether a unit should leave after step k, of so many hours, without waiting for its neighbours.
@@ -225,6 +255,8 @@ func (u *Unit) needs(k int) float32 {
 // then let go once the cut is over and their whole run fits, or held only from later in the cut. The next round holds them again.
 func (x *Section) mayLeave(s *Site, u *Unit, k int, claim float32) bool {
 	switch step := &x.Steps[k]; {
+	case s.starved && u.LightAir && u.Divisible() && s.Spare[k] > 0 && s.overdue == 0:
+		return false // its caps keep its air warm on little more than its normal draw, and once free it would run flat out for hours
 	case s.starved:
 		// A battery that waited until every home was free would find no room beside them for its whole charge.
 		return u.Felt || step.From >= step.Cut.Due-lastChance || u.Waits && (claim >= boundClaim/2 || u.Floors != nil && s.backlog > 1)

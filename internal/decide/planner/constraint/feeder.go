@@ -57,7 +57,7 @@ func (d *Feeder) Doubted(k int) float32 { return d.Lift[k] + ceilingPlay/4*d.Bas
 //
 // The margin follows other load, which is what comes in bursts. So it is widest near the peak, and leaves most of the night's room.
 func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 {
-	ceiling, share := f.Series(), burstiness*f.roughness()
+	ceiling, share := f.Series(), burstiness*f.roughness(f.CutEnd())
 	sigma := func(other float32) float32 { return measure.Sqrt(share*other*share*other + d.variance) }
 	for k, step := range f.Steps {
 		from, until := f.Steps[0].From, step.Until

@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -91,11 +92,20 @@ func (f *Frame) Sure(k int) float32 {
 func (f *Frame) Spread(k int) float32 { return f.Outlook.Spread[f.Outlook.Block(f.Steps[k].Middle())] }
 
 // roughness returns how far an hour's other load typically lies from the mean of the hours on either side, as a share of it.
-// History comes by the hour, so this is the only sign of peaks that are shorter than that.
-func (f *Frame) roughness() float32 {
-	const hour = int(60 / forecast.BlockMinutes)
-	var bends []float32
-	for other, i := &f.Outlook.Other, hour; i+hour < len(other); i++ {
+// History comes by the hour, so this is the only sign of peaks that are shorter than that. It goes by the hours of a recovery
+// that begins in minute m, if those are the smoother, since solar panels bend the day's load and bring no peaks.
+func (f *Frame) roughness(m protocol.Minute) float32 {
+	const length = int(commitment.Recovery / forecast.BlockMinutes)
+	from := min(max(f.block(m), hour), forecast.BlockCount-hour-length)
+	return min(f.medianBend(from, from+length), f.medianBend(hour, forecast.BlockCount-hour))
+}
+
+// hour is in blocks.
+const hour = int(60 / forecast.BlockMinutes)
+
+func (f *Frame) medianBend(from, until int) float32 {
+	bends := make([]float32, 0, forecast.BlockCount)
+	for other, i := &f.Outlook.Other, from; i < until; i++ {
 		around := float32(other[i-hour]+other[i+hour]) / 2
 		bend := (float32(other[i]) - around) / max(around, float32(other[i]), 1)
 		bends = append(bends, max(bend, -bend))

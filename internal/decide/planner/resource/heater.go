@@ -51,6 +51,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		s.Reluctance, s.Boost = 1, 0 // much cold for little power, and a boost would burn gas
 	}
 	s.thaw = measure.KW(model.Thaw())
+	s.Unbounded += s.thaw
 	sag := model.Sag
 	for k, m := range times.Middles {
 		// Strips join in only once the house has sagged, which can take all night. A steady home's forecast has that already.
@@ -131,14 +132,20 @@ func (s *Store) followSchedule(model *forecast.Heater, reading Reading, times *T
 	}
 	for k, m := range times.Middles {
 		setpoint := model.SetpointAt(m)
-		if k >= times.After && back > 0 && model.Steady() {
-			setpoint += back
+		if k >= times.After && back > 0 && setpoint == model.SetpointAt(0) {
+			setpoint, s.Returning = setpoint+back, back*s.Mass*s.Lead()
 		}
 		s.Raised[k], last, lowest = setpoint-last, setpoint, min(lowest, setpoint)
+		if s.exchange > 0 {
+			continue
+		}
 		excused += s.Raised[k]
 		s.Excused[k] = excused
 		excused -= s.Leak * excused * times.Hours[k]
 		excused -= measure.Clamp(excused, -s.Drain[k]*times.Hours[k]/s.Mass, max(0, s.Full-s.Drain[k])*times.Hours[k]/s.Mass)
+	}
+	if s.exchange > 0 {
+		s.excuseWithWalls(excused, times)
 	}
 	return lowest
 }
@@ -150,7 +157,7 @@ func (s *Store) bound(floorBelow protocol.CentiC, setpoint, sag float32) {
 	s.FloorBelow, s.Floor = protocol.CentiC(floor*100+0.5), floor-sag
 	s.Deepest = min(noticedLack, floor-min(floorClearance, floor/4))
 	if s.Surge > 0 {
-		s.Deepest = min(s.Deepest, stripsLack)
+		s.Deepest = min(s.Deepest, sag+(stripsLack-sag)*s.Lead()) // strips bring light air back within minutes
 	}
 	if s.Deepest -= sag; margin < leastMargin {
 		s.Unfit = NoMargin

@@ -22,6 +22,7 @@ const (
 	// stray is the levels by which a store may lie outside its swing by chance.
 	stray = 0.3
 	// unaided is the share of its full draw that does any good, in a store whose surge a turn keeps off. Strips also make up for a heat pump's defrosts.
+	// Light air shows each defrost, so there the drain has them already.
 	unaided = 0.88
 	// SurgeEfficiency is the heat from a watt of strips, against a watt of compressor.
 	SurgeEfficiency = 0.4
@@ -81,6 +82,8 @@ type Store struct {
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
 	// with no event. Both are nil if there is no such change.
 	Raised, Excused []float32
+	// Returning is the kWh that it will take once its resident undoes a change that was made for the cut. No baseline has them.
+	Returning float32
 	// thaw is what its surge adds in passing, on average, however full it is. A turn keeps that off too.
 	thaw float32
 	// sagging is how much nearer to its surge it would have come by each step with no event. It is nil if it keeps up.
@@ -181,10 +184,18 @@ func (s *Store) NeedsSurge(k int) bool { return s.Surge > 0 && s.Surplus(k) <= 0
 // Surges reports whether it would have fallen far enough by step k, with no event, for its surge to keep it from falling further.
 func (s *Store) Surges(k int) bool { return s.Surge > 0 && s.Drain[k] > s.Full+s.thaw+rounding }
 
+// ClearOfSurge returns what it could lack in step k, and not bring on its surge.
+func (s *Store) ClearOfSurge(k int) float32 {
+	if s.sagging != nil {
+		return s.SurgeFrom - s.sagging[k]
+	}
+	return s.SurgeFrom
+}
+
 // Surplus returns what a whole turn leaves it beyond its drain in step k.
 func (s *Store) Surplus(k int) float32 {
 	surplus := s.worth(s.Full, s.Drain[k]) - s.Drain[k]
-	if s.Surge > 0 {
+	if s.Surge > 0 && !s.LightAir {
 		surplus -= (1 - unaided) * s.Full
 	}
 	return surplus

@@ -10,6 +10,8 @@ type walls struct {
 	air float32 // kWh that raise the sensed part alone by one level
 	// exchange and wallRate are as in forecast.Walls, and zero for a store that fills as one.
 	exchange, wallRate float32
+	// excusedLead, unless it is nil, is how much more the air would lack than the walls with no event, by step.
+	excusedLead []float32
 }
 
 // keptGap returns the share of the gap between air and walls that is left once the walls have followed for part of a step.
@@ -29,7 +31,32 @@ func (s *Store) WholeDebt(k int) float32 {
 	if s.exchange == 0 {
 		return s.Debt(k)
 	}
-	return s.Debt(k) - (s.Lack-s.wallLack)*(1-s.air/s.Mass)
+	lead := s.Lack - s.wallLack
+	if s.excusedLead != nil {
+		lead -= s.excusedLead[k]
+	}
+	return s.Debt(k) - lead*(1-s.air/s.Mass)
+}
+
+// excuseWithWalls works out what a heavy house would lack with no event, as its resident's changes come. It would now lack so many levels.
+// Its walls take hours longer than its air to follow, and that would otherwise pass for a debt.
+func (s *Store) excuseWithWalls(lack float32, times *Times) {
+	free := *s
+	free.State, free.Band = State{Lack: lack, wallLack: min(lack, s.Initial.wallLack)}, 0
+	s.excusedLead = times.Series()
+	for k, hours := range times.Hours {
+		free.Begin(k)
+		s.Excused[k], s.excusedLead[k] = free.Lack, free.Lack-free.wallLack
+		free.RunFree(s.Drain[k], hours)
+	}
+}
+
+// Lead returns the levels that its sensed part lacks as a cut ends, for each that it will lack once the walls have evened that out.
+func (s *Store) Lead() float32 {
+	if s.exchange == 0 {
+		return 1
+	}
+	return s.air * (1 + s.exchange/s.wallRate) / s.Mass
 }
 
 // Steadying returns the draw that would hold its lack steady in a step.

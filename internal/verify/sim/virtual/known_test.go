@@ -13,10 +13,9 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"derated":         {"over_limit": 135, "delivered": 11},
-	"half-delivered":  {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"preheated-rooms": {comfort: 1},      // journal/bugs/coarse_sensor_boosted_too_far.md
-	"real-homes":      {"delivered": 15}, // journal/bugs/real_homes_cold_admits_less.md
+	"derated":        {"over_limit": 135, "delivered": 11},
+	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
+	"real-homes":     {"delivered": 15}, // journal/bugs/real_homes_cold_admits_less.md
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
