@@ -48,16 +48,20 @@ func (s sun) plain() float32 {
 	return min(max(s.swing/appliances-1, 0), 1)
 }
 
+// dark returns how far an hour of UTC counts as free of sunshine.
+func (s sun) dark(hour int) float32 {
+	if light(s.sinceNoon(protocol.Minute(60*hour))) > 0 {
+		return 1 - s.plain()
+	}
+	return 1
+}
+
 // afterDark returns a profile's scatter without its sunlit hours. Whether the warm days of one week were also the
 // sunny ones is chance, which a slope on the outdoor temperature would carry into the night. Its clock is some hours forward.
 func (s sun) afterDark(p *profile, forward int) (sum scatter) {
 	for hour := range p {
-		weight := float32(1)
-		if light(s.sinceNoon(protocol.Minute(60*(hour+hoursPerDay-forward)))) > 0 {
-			weight -= s.plain()
-		}
 		var part scatter
-		part.add(p[hour].scatter, weight)
+		part.add(p[hour].scatter, s.dark(hour+hoursPerDay-forward))
 		sum.add(part, 1)
 	}
 	return sum

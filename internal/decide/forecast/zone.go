@@ -150,14 +150,17 @@ func (z *zone) fitGains(other *[hoursPerDay]float32) {
 		const doubt = 50
 		means[hour] = seen.value*seen.weight/(seen.weight+doubt) - z.gainSlope*seen.outdoor
 	}
-	var mean, together, alone float32
+	// The sun gives most while the load is low, and would hide what appliances give. So that is fitted after dark.
+	var mean, hours, together, alone float32
 	var blurred [hoursPerDay]float32 // as history's gains are
 	for hour := range other {
 		blurred[hour] = blur(other[(hour+hoursPerDay-1)%hoursPerDay], other[hour], other[(hour+1)%hoursPerDay])
-		mean += other[hour] / hoursPerDay
+		mean, hours = mean+z.sun.dark(hour)*blurred[hour], hours+z.sun.dark(hour)
 	}
+	mean /= hours
 	for hour, load := range blurred {
-		together, alone = together+(load-mean)*means[hour], alone+(load-mean)*(load-mean)
+		weighed := z.sun.dark(hour) * (load - mean)
+		together, alone = together+weighed*means[hour], alone+weighed*(load-mean)
 	}
 	// A load that hardly varies explains nothing.
 	perWatt := max(together, 0) / (alone + 0.05*mean*mean + 1)
