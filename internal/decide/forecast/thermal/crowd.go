@@ -49,8 +49,8 @@ type Crowd struct {
 
 // feeling sums the houses' misses in the present minute.
 type feeling struct {
-	miss, perDegree, weight, houses float32
-	walls                           [wallKinds]float32
+	miss, perDegree, weight, houses, stirs float32
+	walls                                  [wallKinds]float32
 }
 
 // equations are the normal equations for a change to the common values.
@@ -77,6 +77,8 @@ func (c *Crowd) feel(miss, perDegree, grain float32, walls [wallKinds]float32) {
 	for i, degrees := range walls {
 		f.walls[i] += weight * degrees
 	}
+	stir := walls[0] - walls[wallKinds-1]
+	f.stirs += weight * stir * stir
 	f.miss, f.perDegree, f.weight, f.houses = f.miss+weight*min(max(miss, -most), most), f.perDegree+weight*perDegree, f.weight+weight, f.houses+1
 }
 
@@ -98,12 +100,15 @@ func (c *Crowd) EndMinute() {
 	if c.changing = max(c.changing-1, 0); size > sudden+blur || c.changing > 0 && size > still+blur {
 		c.changing = lastsMinutes / max(trust, 0.4)
 	}
-	clear(c.masked[:])
+	// Even in steady weather, some of what all the walls seem to do together is a slow error in the free heat.
+	// It can be spared as far as houses differ, since that shows their rate too.
+	common := (f.walls[0] - f.walls[wallKinds-1]) / f.weight
+	masked := max(1-common*common*f.weight/(f.stirs+1e-9), 0) * f.weight / f.houses / 2
 	if c.witnesses = min(f.houses, coarseWorth*f.weight); c.changing > 0 {
-		for i, sum := range f.walls {
-			c.masked[i] = sum / f.weight
-		}
-		c.Warmth += share * trust * miss
+		masked, c.Warmth = 1, c.Warmth+share*trust*miss
+	}
+	for i, sum := range f.walls {
+		c.masked[i] = masked * sum / f.weight
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 var knownFailures = map[string]map[string]float64{
 	"derated":        {"over_limit": 135, "delivered": 11},
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"real-homes":     {"delivered": 15}, // journal/bugs/real_homes_cold_admits_less.md
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
