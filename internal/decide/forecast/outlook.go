@@ -43,6 +43,8 @@ type Outlook struct {
 	Spread [BlockCount]float32
 	// Unknown and Unseen are one standard deviation of the share by which all the houses together draw, and store, more or less than is supposed.
 	Unknown, Unseen float32
+	// Sunny means that its homes plainly feel the sun by day.
+	Sunny bool
 	// Colder is how much colder than its weather forecast the homes show it to be.
 	Colder protocol.CentiC
 }
@@ -161,6 +163,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	for i, z := range s.zones {
 		climates[i] = z.climate(now.Minute(), o.Start)
 		climates[i].suppose(z, m.supposed)
+		o.Sunny = o.Sunny || z.sun.plain() > 0
 		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))
 	}
 	for i, t := range s.transformers {

@@ -92,12 +92,16 @@ func (f *Frame) Sure(k int) float32 {
 func (f *Frame) Spread(k int) float32 { return f.Outlook.Spread[f.Outlook.Block(f.Steps[k].Middle())] }
 
 // roughness returns how far an hour's other load typically lies from the mean of the hours on either side, as a share of it.
-// History comes by the hour, so this is the only sign of peaks that are shorter than that. It goes by the hours of a recovery
+// History comes by the hour, so this is the only sign of peaks that are shorter than that. Under a sun it goes by the hours of a recovery
 // that begins in minute m, if those are the smoother, since solar panels bend the day's load and bring no peaks.
 func (f *Frame) roughness(m protocol.Minute) float32 {
+	day := f.medianBend(hour, forecast.BlockCount-hour)
+	if !f.Outlook.Sunny {
+		return day
+	}
 	const length = int(commitment.Recovery / forecast.BlockMinutes)
 	from := min(max(f.block(m), hour), forecast.BlockCount-hour-length)
-	return min(f.medianBend(from, from+length), f.medianBend(hour, forecast.BlockCount-hour))
+	return min(f.medianBend(from, from+length), day)
 }
 
 // hour is in blocks.
