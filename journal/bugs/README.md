@@ -32,6 +32,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
+- [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
@@ -151,7 +152,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
 - [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
-- [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
 - [After a derating, a promise kept a cut that could not be repaid](derating_before_start_keeps_cut_it_cannot_repay.md)

@@ -1,6 +1,6 @@
 # Real homes in deep cold admit less than they did, and pass limits more
 
-- **Status:** open in part. With later changes to the planner, seed 131 passes `over_limit` and `added_overload`, and `real-homes-cold` gives 0.28; 0.49. `real-homes` now delivers 86% of its promise there, which was not traced. Without 6df7395e it gives 0.550 of 0.605 in place of 0.519 of 0.607, so that change only deepens a sag that was there.
+- **Status:** open in part. [More is now admitted](../what-binds-real-homes.md), and seed 131 of `real-homes` is delivered. Some seeds of `real-homes-cold` still fail `over_limit`: homes on strips alone are let go on transformers that are near their limits all night.
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario/real-homes-cold` and `/real-homes`, with `-kinds`
 - **How it showed:** At a scale of 0.4, with [the mended forecasts](../real-homes-foreseen.md). Figures are admitted and firm kW a home, from single runs.
 

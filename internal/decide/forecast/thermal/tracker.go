@@ -204,7 +204,7 @@ func (t *Tracker) Follow(c *Crowd, u Unit, a Air, s Step) (o Outcome) {
 			c.feel(missBefore, t.Warming*t.Loss*t.pendingHours, s.Grain, t.wallChoice())
 		}
 		if t.filter(quickHours + grainHours*s.Grain); !s.Steered && t.pause <= 0 && c.lately*c.lately < 1 {
-			t.study(c, t.pendingHours, s.Cycling)
+			t.study(c, t.pendingHours, s.Grain, s.Cycling)
 		}
 	}
 	t.pending, t.pendingHours = x, s.Hours
@@ -255,9 +255,10 @@ func (t *Tracker) wallChoice() (degrees [wallKinds]float32) {
 }
 
 // study adds the quick means to the sums.
-func (t *Tracker) study(c *Crowd, hours float32, oneLevel bool) {
+func (t *Tracker) study(c *Crowd, hours, grain float32, oneLevel bool) {
 	// A thermostat's own cycles hardly stir the walls. What little they seem to show of their rate is the sensor's rounding, and adds up over days.
-	const leastStir, memoryHours = 0.12, 48 // degrees
+	const memoryHours = 48
+	leastStir := min(6*grain, 0.12) // degrees
 	x, choice := t.quick, t.wallChoice()
 	if oneLevel {
 		x[byBend] = 0

@@ -156,7 +156,9 @@ func (x *Section) prepareUnit(s *Site, u *Unit, c *constraint.Cut) {
 	}
 	u.gainByDue, u.gain = x.roomAfter(c, func(k int) float32 {
 		own := max(0, u.Surplus(k)) / u.Mass
-		u.clear = u.ClearOfSurge(k)
+		if u.LightAir { // only there are the strips' runs in defrosts told from those in a sag
+			u.clear = u.ClearOfSurge(k)
+		}
 		if u.setBack == 0 {
 			return own
 		} else if k >= u.setBack {
