@@ -22,8 +22,9 @@ const (
 	// stray is the levels by which a store may lie outside its swing by chance.
 	stray = 0.3
 	// unaided is the share of its full draw that does any good, in a store whose surge a turn keeps off. Strips also make up for a heat pump's defrosts.
-	// Light air shows each defrost, so there the drain has them already.
 	unaided = 0.88
+	// showsDefrosts is the exchange from which air is light enough to show each defrost, so that the drain has them already.
+	showsDefrosts = 0.5
 	// SurgeEfficiency is the heat from a watt of strips, against a watt of compressor.
 	SurgeEfficiency = 0.4
 )
@@ -195,7 +196,7 @@ func (s *Store) ClearOfSurge(k int) float32 {
 // Surplus returns what a whole turn leaves it beyond its drain in step k.
 func (s *Store) Surplus(k int) float32 {
 	surplus := s.worth(s.Full, s.Drain[k]) - s.Drain[k]
-	if s.Surge > 0 && !s.LightAir {
+	if s.Surge > 0 && s.exchange < showsDefrosts {
 		surplus -= (1 - unaided) * s.Full
 	}
 	return surplus
