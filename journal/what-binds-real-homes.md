@@ -28,7 +28,7 @@ A battery that charges until 01:40 was forecast at two thirds of its power for t
 | A strong heater on a full transformer is let go, and so keeps no debt. It may keep only as much as there is room for. Weak ones keep a little less. Seed 8001 | 113% | 0.61; 0.59, 108% |
 | Inverters' draw was forecast 8% too high. Strips in defrosts flatten the part-load curve: as a trial, a bend of 0.05 for 0.25. Seeds 8001 and 8002 | 0.61; 0.60, and 0.51; 0.60 | 0.64; 0.72, and 0.55; 0.64 |
 
-With every link lost after the call, one seed of six fails `added_overload` or `over_limit`, narrowly. Keeping weak heat pumps above their strips, which was kept, changes only which seed. So does giving them a third less room.
+With every link lost after the call, one seed of six fails `added_overload` or `over_limit`, narrowly. Keeping weak inverters above their strips, which was kept, changes only which seed. For single-speed units too, it took the report of `all-strips` just past 0.07. So does giving them a third less room.
 
 The bend is now the usual one, less what the strips in defrosts explain, plus what the zone's cuts have shown.
 A thermostat that was turned down for a cut was also never expected back up, since any change of setpoint made its forecast unsteady. It now is.

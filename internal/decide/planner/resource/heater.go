@@ -156,7 +156,7 @@ func (s *Store) bound(floorBelow protocol.CentiC, setpoint, sag float32) {
 	floor := measure.Clamp(margin, 0, measure.Degrees(floorBelow))
 	s.FloorBelow, s.Floor = protocol.CentiC(floor*100+0.5), floor-sag
 	s.Deepest = min(noticedLack, floor-min(floorClearance, floor/4))
-	if s.NeedsSurge(0) {
+	if s.Divisible() && s.NeedsSurge(0) {
 		s.Deepest = min(s.Deepest, stripsLack)
 	} else if s.Surge > 0 {
 		s.Deepest = min(s.Deepest, sag+(stripsLack-sag)*s.Lead()) // its compressor takes over from them within minutes, in light air
