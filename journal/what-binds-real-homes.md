@@ -49,6 +49,8 @@ Deeper cuts showed a bias of 3 to 6% in a first cut. With each house's true wall
 
 ## What still binds
 
+At full size, on seeds 8202 to 8206, `real-homes` gives 0.72; 0.75 and passes every guard. `real-homes-cold` gives 0.55; 0.63, and one seed adds overload to 4 transformers of 270.
+
 - On a mild night, every home at 1.95 °C gives a level of 0.84 to 0.90 before margins. The ceiling allows 0.7 to 0.87.
 - In deep cold, first plans. A home on strips alone is charged its normal draw while it is off, and 7.5 kW in a turn, so half of them must be left out until their neighbours answer.
 - Batteries' own charging after midnight takes 0.24 kWh a home of the recovery's room. Putting it off was not tried.

@@ -1,6 +1,6 @@
 # Real homes in deep cold admit less than they did, and pass limits more
 
-- **Status:** open in part. [More is now admitted](../what-binds-real-homes.md), and seed 131 of `real-homes` is delivered. Some seeds of `real-homes-cold` still fail `over_limit`: homes on strips alone are let go on transformers that are near their limits all night.
+- **Status:** open in part. [More is now admitted](../what-binds-real-homes.md), and seed 131 of `real-homes` is delivered. Some seeds of `real-homes-cold` still fail `over_limit` or `added_overload`: homes on strips alone are let go on transformers that are near their limits all night.
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario/real-homes-cold` and `/real-homes`, with `-kinds`
 - **How it showed:** At a scale of 0.4, with [the mended forecasts](../real-homes-foreseen.md). Figures are admitted and firm kW a home, from single runs.
 
