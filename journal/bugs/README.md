@@ -286,6 +286,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Imports could take 1 GiB on a host that has no more](import_budget_ignores_host.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
+- [The judge took an old charge for a new one, where strips barely needed their last minute](judge_takes_old_charge_for_new_as_strips_stop.md)
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)

@@ -180,6 +180,12 @@ func (p *party) before(length int, from protocol.Minute) []demand {
 		if plan.Version < p.Issued {
 			owed := max(p.owed, float64(p.Owed)*60)
 			minutes, acknowledged = p.worstOf(minutes, plan, owed, 0, from), acknowledged || plan.Version == p.Held
+			if p.strips > 0 {
+				// Where their last minute is barely needed, rounding may have stopped them before it, and the rest then takes longer.
+				sooner := p.house
+				sooner.cold += p.gains
+				minutes = sooner.worstOf(minutes, plan, owed, 0, from)
+			}
 			// The dispatcher knows the return of power only to the minute.
 			for _, pickup := range p.pickup.counted(from) {
 				for later := protocol.Minute(-1); later <= 1; later++ {

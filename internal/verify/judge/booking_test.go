@@ -160,3 +160,16 @@ func TestGraceCoversRoundingAsStripsStop(t *testing.T) {
 		}
 	}
 }
+
+// By the judge's count, a debt of 2146 Wh needs a thirteenth minute of strips for 11 watt-minutes, and is gone at minute 267.
+// In the ledger's whole watts it needs twelve, and is charged until 273.
+func TestEarlierChargeAllowsForStripsThatStopAMinuteSooner(t *testing.T) {
+	held := &protocol.Plan{Version: 4, Caps: protocol.Schedule{}.Then(zero, 3000).Then(zero+16, protocol.Free)}
+	for owed, until := range map[protocol.WattHours]int{2146: 274, 2160: 269, 2190: 274} {
+		f := &DeviceFigures{Rated: 3000, Strips: 7500, Normal: 3259, Owed: owed, Held: 4, Issued: 5}
+		p := party{DeviceFigures: f, house: houseOf(f), log: &deviceLog{earlier: []*protocol.Plan{held}}}
+		if got := slices.IndexFunc(p.before(300, zero), func(d demand) bool { return d.driven == 0 }); got != until+grace {
+			t.Errorf("a debt of %d Wh counts as charged for %d minutes, want %d", owed, got, until+grace)
+		}
+	}
+}
