@@ -21,7 +21,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
@@ -32,13 +31,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
+- [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
-- [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 
 ## Fixed
 
+- [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
+- [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
+- [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
 - [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)

@@ -7,3 +7,4 @@
 - **Fix:** Homes that first plans would chill are left out. A trimmed plan ends before its home is too cold, latecomers wait for their neighbours' answers, and homes leave out of step (../last-homes-on-a-tight-transformer.md). The script's call gets 64 to 72 kW, against 99 at 83ba994.
   The peaks that remain come hours into a blind recovery, while a few homes still take turns beside many free ones. Later plans can hold a freed home again (../holding-homes-again.md); that has not been tried in first plans.
 - **Test:** `TestFirstPlansAloneTakeNoHomeToItsFloor` in internal/decide/owner; `TestALatecomersOnlyPlanTakesNoHomeToItsFloor` and `TestHomesThatAreLetGoDoNotComeBackInStep` in internal/decide/planner/floor_test.go
+- **Last seen:** In two runs of four. In one, the highest peak came 13 hours after the start, with 15 of 20 heaters in step and nearly all free. The script has no history, so their periods are not known when the plans are made.

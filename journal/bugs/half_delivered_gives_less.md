@@ -14,3 +14,4 @@
 - **Cause:** The promise is a tenth larger than the release's, while the same 46 to 47% of devices get a plan. That accounts for about five of the nine points lost. Homes also give 0.03 to 0.08 less firm kW, and why is not known.
 - **Since then:** With [one margin](../one-margin.md) seed 109 is promised 1.018 and gives 0.419, or 45.3%. The test's bound was moved from 49% to 45% for that.
 - **No effect, on seed 109:** Letting first plans aim deeper than their promise, and not letting neighbours stand in for a heat pump's draw.
+- **What binds:** Every link is down all night, so nothing can be made up. 46% of devices have a plan, and all that can be held is already off in the last quarter hour. 55% would need a promise of about 0.85.

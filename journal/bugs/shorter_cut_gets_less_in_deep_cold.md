@@ -1,6 +1,6 @@
 # In deep cold, a short afternoon cut is offered less than a long one
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** `rebound capacity` on the practice fleet of 310 homes
 - **How it shows:** Firm kW, by length:
 
@@ -17,4 +17,5 @@
   The first row was not traced.
 - **Why it is open:** Offering the long cut's figure for the short one would promise a recovery by 23:00 on room that comes later. Lowering the long one's would admit less than can be delivered.
   A mend must let a transformer with no room lend the little that its homes may keep, and show that this adds no overload.
-- **Test:** `TestInDeepColdAShortCutIsKnownToGetLessThanALongOne` in internal/verify/sim/virtual, which is expected to fail
+- **Fix:** Transformers with no room for turns [pause their homes](../limits-in-the-cold.md). One hour then got 129 kW, and four 67. No rule forces that order.
+- **Test:** `TestInDeepColdAShortCutGetsNoLessThanALongOne` in internal/verify/sim/virtual

@@ -56,7 +56,11 @@ func (r *round) chilled() (bySite [][]*allocate.Unit, count, homes int) {
 		s := &r.Sites[i]
 		var units []*allocate.Unit
 		for j := range s.Units {
-			if u := &s.Units[j]; u.Movable && r.Chills(u) {
+			switch u := &s.Units[j]; {
+			case !u.Movable || !r.Chills(u):
+			case s.Pauses():
+				u.Spare() // it has no turns to leave to its neighbours
+			default:
 				units = append(units, u)
 			}
 		}

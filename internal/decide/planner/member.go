@@ -53,7 +53,12 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 		reading.Held, reading.InTurn = u.Following.Holds(0) && !u.Overriding, u.Following.Caps[0] > 0
 		reading.Withheld = float32(account.Owes(now)) / 60_000
 	}
-	u.Store, u.Ideal.Caps = describe(reading), r.Series()
+	// A hold that ends within the first step is not sampled. Its heater is off for that, and not because it is satisfied.
+	ending := u.Capped && !u.Following.Holds(0) && !u.Overriding && m.plan.Caps.At(now) == 0
+	reading.Held = reading.Held || ending
+	if u.Store, u.Ideal.Caps = describe(reading), r.Series(); ending {
+		u.StartReleased()
+	}
 	if u.Supply != nil {
 		u.Ideal.Supply = r.Series()
 	}

@@ -3,6 +3,7 @@ package allocate
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
@@ -121,13 +122,33 @@ func (x *Section) prepare(c *constraint.Cut) {
 		// Small turns also get the room that is too little for a large one.
 		s.bearable = share(s.units, byDue, settled, finest*measure.Hours(x.settled(c)-c.End))
 		s.bearable.bySurge = s.surgeDepth(settled)
-		s.repays = x.repays(s, c)
+		s.repays, s.relieved = x.repays(s, c), x.relieved(s, c)
 	}
 	if !x.Local {
 		byDue, settled := x.roomAfter(c, func(k int) float32 { return x.Recovery[k] - x.Feeder.Baseline[k] })
 		x.Guide.bearable = share(x.units, byDue, settled, 0)
 	}
 }
+
+// relieved reports whether a site can repay more than its turns do: it passes its limit with no event too, and its load
+// falls soon enough for homes to be let go under that peak.
+func (x *Section) relieved(s *Site, c *constraint.Cut) bool {
+	peak := slices.Max(s.Baseline[c.First : c.Last+1])
+	for k := c.Last + 1; k < len(x.Steps) && x.Steps[k].From < min(c.Due, c.Settled()); k++ {
+		if s.Baseline[k]+s.MeanTurn() < peak {
+			return s.Relief[c.Last+1] > 0
+		}
+	}
+	return false
+}
+
+// mayPause reports whether a unit may be paused for a cut. At short notice that is left to first plans, or it would be armed late.
+func (x *Section) mayPause(u *Unit, c *constraint.Cut) bool {
+	return x.First || x.offering || u.Following.Caps != nil || c.Start > x.Origin()+2*constraint.FineStep
+}
+
+// Pauses reports whether the last simulation had the site take part with no turns.
+func (s *Site) Pauses() bool { return s.pauses }
 
 // surgeDepth returns the levels that a site's weak homes may keep, if it has so many kWh to repay a cut with. Their strips will make
 // those up unasked, at several times the cost and in no turn, so they may have only half of what the other homes leave.
@@ -192,6 +213,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 	for i := range x.Sites {
 		s := &x.Sites[i]
 		s.joins = x.allow(s, c)
+		s.pauses = !s.joins && s.relieved && s.InScope.Has(c.Last) && x.Guide.reach >= 1
 		clear(x.homes[:s.Homes])
 		var available, idle, limited int
 		var spared bool
@@ -212,7 +234,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 				if u.Felt && !u.held && !s.Shed.Has(c.First) {
 					worth = u.allowed-x.Guide.unspent >= leastAllowed
 				}
-				if u.enlisted = s.joins && worth && x.calledOn(s, u, c); !worth {
+				if u.enlisted = (s.joins || s.pauses && x.mayPause(u, c)) && worth && x.calledOn(s, u, c); !worth {
 					limited++
 				}
 			}
@@ -241,8 +263,8 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 	own, feeder := &s.bearable, &x.Guide.bearable
 	keep := float32(coldestKept)
-	// Where the promises alone are too much for the guards, a site keeps no more than it can repay.
-	if x.Guide.strained {
+	// Where the promises alone are too much for the guards, a site that has only turns to repay with keeps no more than they can.
+	if x.Guide.strained && s.Relief[min(c.Last+1, len(x.Steps)-1)] == 0 {
 		keep = min(keep, own.depth)
 	}
 	var spendable float32
@@ -254,6 +276,9 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 		case u.Felt:
 			u.repayable = u.allowance(own, feeder, keep)
 			u.allowed = min(u.Deepest, u.repayable) - max(0, u.Favour)
+			if s.relieved && !u.weak() {
+				u.repayable += min(recovered, u.gainByDue)
+			}
 			spendable += max(0, u.allowed-x.Guide.unspent-min(u.Lack, 0)) * u.Mass
 		case u.Waits:
 			u.allowed = max(0, u.Bound(c.Last))

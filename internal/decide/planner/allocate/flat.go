@@ -1,6 +1,8 @@
 package allocate
 
 import (
+	"slices"
+
 	"cmp"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -55,8 +57,16 @@ func (x *Section) flatten(c *constraint.Cut, least float32, try func(share float
 // hoped returns the rate of overrides at which a cut must last. One that began too deep can still be lowered, but none can be raised.
 func (x *Section) hoped() float32 { return max(0, x.Overrides.Rate-risk.Likely*x.Overrides.Error) }
 
+// asksMore reports whether any step is asked for more than it is promised.
+func (x *Section) asksMore() bool {
+	return slices.ContainsFunc(x.Steps, func(s constraint.Step) bool { return s.Ask > s.Promised })
+}
+
 // flatShare returns the greatest share of what the allowances give at which every cut lasts.
 func (x *Section) flatShare() float32 {
+	if !x.asksMore() {
+		return 1 // no cut aims below its promise
+	}
 	try := func(share float32) {
 		x.Guide.Ease = 1 - share
 		x.simulate(Sizing, x.hoped(), true)

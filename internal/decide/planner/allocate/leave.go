@@ -212,6 +212,9 @@ func (x *Section) overdue(s *Site, step *constraint.Step) float32 {
 // starves reports whether a site's turns, from step k on, would fall well short of repaying what its held units owe in time.
 func (x *Section) starves(s *Site, k int) bool {
 	step := &x.Steps[k]
+	if s.pauses && step.Cutting {
+		return s.Relief[k] > 0
+	}
 	if s.Relief[k] == 0 || step.Cutting && (s.repays || s.joins) {
 		return false
 	}

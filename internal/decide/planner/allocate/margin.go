@@ -72,9 +72,36 @@ func (x *Section) Modelled(k int) float32 { return max(0, 1-risk.Quantile*x.marg
 // Promise returns what is expected of a simulated reduction in step k, and what may be promised on it.
 // Most of the devices that are silent will soon be back, and add their part. But first plans may be the last, so no more is promised than they give.
 func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
-	m := &x.margins[k]
+	m := x.margins[k]
+	if !x.First { // only a later round can take their turns away
+		m.Rationed = max(0, reduction-x.heldOff(k))
+	}
 	expected = max(reduction, min(reduction*(1+min(x.awaited(), passingSilence)), x.DepthOf(x.Steps[k].Cut).Later, x.aim(k, math.MaxFloat32))) - m.missed
 	return expected, min(reduction-m.missed, expected-m.Margin(expected))
+}
+
+// heldOff returns the kW of step k's reduction that come from devices which the last simulation gave one turn at most in its cut.
+func (x *Section) heldOff(k int) (given float32) {
+	c := x.Steps[k].Cut
+	for u := range x.units {
+		plan := &u.Ideal
+		if !plan.Holds(k) {
+			plan = &u.Following
+		}
+		if u.Supply != nil || !plan.Holds(k) {
+			continue
+		}
+		turns := 0
+		for j := c.First; j <= c.Last && turns <= 1; j++ {
+			if plan.Caps[j] != 0 {
+				turns++
+			}
+		}
+		if turns <= 1 {
+			given += u.Drain[k]
+		}
+	}
+	return given
 }
 
 // aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.

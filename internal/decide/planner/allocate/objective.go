@@ -202,6 +202,9 @@ func (x *Section) deepestShare(bound float32) float32 {
 		if bearable && !bracketed && tried.strain >= whole.strain {
 			return top // a shallower cut does not ease it
 		}
+		if x.onlyPromises() {
+			next = 0 // any lesser share would be simulated just the same
+		}
 		if next == 0 {
 			if x.offering && x.overAnyway == 0 && x.Verdict.Over > mostOver { // giving nothing would not mend it
 				x.overAnyway = x.Verdict.Over - mostOver/2
@@ -225,6 +228,10 @@ func (x *Section) deepestShare(bound float32) float32 {
 		if next = low.towards(high, most); bracketed && min(most-low.strain, high.share-low.share) < nearEnough {
 			break
 		}
+		// Paused homes make the strain too uneven for more tries to pay, where the cut will be sized again.
+		if bracketed && !x.offering && slices.ContainsFunc(x.Sites, func(s Site) bool { return s.pauses }) && tried.strain > 1/Alarming {
+			break
+		}
 		// Each try is on the far side of the estimate, so that the two come to lie close around it.
 		if step := nearEnough * high.share / 2; !bracketed {
 			next = max(0, min(next, tried.towards(last, most))-step)
@@ -233,6 +240,16 @@ func (x *Section) deepestShare(bound float32) float32 {
 		}
 	}
 	return low.towards(high, most)
+}
+
+// onlyPromises reports whether the last simulation aimed at no more than is promised.
+func (x *Section) onlyPromises() bool {
+	for i := range x.Cuts {
+		if c := &x.Cuts[i]; x.energy(c, x.Depths[i].Level) > x.energy(c, 0) {
+			return false
+		}
+	}
+	return true
 }
 
 // towards returns the share at which a strain would be reached, going by this probe and a deeper one. Strain grows about as the square of the depth.

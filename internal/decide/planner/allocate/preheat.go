@@ -18,7 +18,7 @@ func (x *Section) preheats(s *Site, k int) bool {
 
 // warms reports whether a unit is held for that in step k.
 func (x *Section) warms(s *Site, u *Unit, k int) bool {
-	return u.enlisted && u.stocksUp() && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
+	return u.enlisted && !s.pauses && u.stocksUp() && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
 }
 
 // stocksUp reports whether a unit keeps what it is given hours ahead of a cut.

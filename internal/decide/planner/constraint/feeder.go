@@ -82,16 +82,17 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 	return ceiling
 }
 
-// coming returns the mean no-event load of the next hours, if recovery is overdue in step k.
+// coming returns the highest mean that the no-event load has from step k until any of the next hours, if recovery is overdue.
 // Held under a rising load, it could only end in the next peak, on top of it.
 func (d *Feeder) coming(f *Frame, k int) float32 {
 	step := &f.Steps[k]
 	if step.Cut == nil || step.From < step.Cut.Due {
 		return 0
 	}
-	var sum, hours float32
+	var sum, hours, highest float32
 	for ; k < len(f.Steps) && f.Steps[k].From < step.From+peakAfter; k++ {
 		sum, hours = sum+d.Baseline[k]*f.Steps[k].Hours, hours+f.Steps[k].Hours
+		highest = max(highest, sum/hours)
 	}
-	return sum / hours
+	return highest
 }

@@ -345,6 +345,13 @@ func (s *Store) Release() {
 	s.On, s.switches, s.Lift = !s.Satisfied, 0, 0
 }
 
+// StartReleased has simulations find it as a cap has just ended.
+func (s *Store) StartReleased() {
+	s.State = s.Initial
+	s.Release()
+	s.Initial = s.State
+}
+
 // RunFree advances it under no cap, and returns its mean draw.
 func (s *Store) RunFree(drain, hours float32) float32 {
 	s.Lift, s.Owing = 0, s.On && (s.Owing || s.Lack > s.Band)

@@ -34,6 +34,8 @@ type Errors struct {
 	Overrides Overrides
 	// Weather is the share by which Draw may differ, because the weather does from its forecast.
 	Weather float32
+	// Rationed is the kW of the reduction that comes from batteries, and from homes that get turns. Zero means that it is not known.
+	Rationed float32
 	// Unknown and Unseen are the shares by which houses that have yet to show it may draw, and store, less than is supposed.
 	Unknown, Unseen float32
 }
@@ -58,7 +60,7 @@ func (e *Errors) Margin(given float32) float32 {
 	chance := e.Swing*e.Swing*(1-off) + lost*lost*e.Overrides.Rate/max(e.Hours, stirHours)/homes
 	chance *= homes / max(float32(e.Pool), homes, schema.ConfidentHomes)
 	chance = min(chance, mostChance*given*mostChance*given)
-	overrides, weather, model := lost*e.Overrides.Error, given*off*e.Weather, given*e.Model()
+	overrides, weather, model := lost*e.Overrides.Error, min(given*off, max(0, given-e.Rationed))*e.Weather, given*e.Model()
 	// The worst of several swings is short on most nights, and strays less from that than one swing does.
 	usual, once := sigmas(0.5, e.Exposed/stirHours), sigmas(schema.PromiseConfidence, 1)
 	beyond := sigmas(schema.PromiseConfidence, e.Exposed/stirHours) - usual

@@ -13,13 +13,12 @@ import (
 // knownFailures lists the guards that a scenario is known to fail, each with the worst that it may do, as badness measures that.
 // docs/performance.md gives the reasons.
 var knownFailures = map[string]map[string]float64{
-	"derated":        {"over_limit": 135, "delivered": 11},
+	"derated":        {"over_limit": 135},
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
 var pastTheirBounds = map[string]map[string]float64{
-	"derated":        {"delivered": 22}, // journal/bugs/larger_promise_leaves_less_for_faults.md
 	"half-delivered": {"delivered": 55}, // journal/bugs/half_delivered_gives_less.md
 }
 

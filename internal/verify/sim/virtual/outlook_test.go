@@ -66,8 +66,7 @@ timeline:
 	}
 }
 
-// This is expected to fail: see journal/bugs/shorter_cut_gets_less_in_deep_cold.md.
-func TestInDeepColdAShortCutIsKnownToGetLessThanALongOne(t *testing.T) {
+func TestInDeepColdAShortCutGetsNoLessThanALongOne(t *testing.T) {
 	t.Parallel()
 	var capacity schema.Capacity
 	watch(t, `
@@ -83,7 +82,7 @@ grid:
 		t.Fatal("the outlook was never complete")
 	}
 	short, long := *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW
-	if t.Logf("one hour gets %.0f kW, and four get %.0f", short, long); short >= long {
-		t.Error("it now passes: close the bug, and take it out of the README")
+	if t.Logf("one hour gets %.0f kW, and four get %.0f", short, long); short < long {
+		t.Error("the shorter cut gets less")
 	}
 }

@@ -1,0 +1,43 @@
+package virtual
+
+import (
+	"slices"
+	"testing"
+)
+
+// With no event these transformers are at their limits all evening, and a few kW under them at night.
+func TestTransformersWithNoRoomForTurnsStillGiveInDeepCold(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -24}]}}
+grid:
+  limit_x_nameplate: 1.2
+  feeders: [{name: oak, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
+`), ledger)
+	requirePromises(t, result)
+	e := result.Events[0]
+	t.Logf("%.2f kW a home are admitted, and the mean is %.2f", e.Admitted, *e.Mean)
+	if e.Admitted < 0.33 || *e.Mean < e.Admitted || len(result.GuardsFailed) > 0 {
+		t.Errorf("it gives %.2f kW a home, and fails %v", *e.Mean, result.GuardsFailed)
+	}
+}
+
+func TestASmallCutOnTheNextMorningIsNotPreheatedForAndSparesTheEveningsPeak(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+seed: 3
+run: {start: d1 16:45, end: d2 21:00}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: valley, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
+weather: {forecast_too_warm_by_c: 0.5}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 0.57}
+`), ledger)
+	requirePromises(t, result)
+	if mean := *result.Events[0].Mean; mean > 0.8 || slices.Contains(result.GuardsFailed, "feeder_rebound") {
+		t.Errorf("it gives %.2f kW a home, and the feeder reaches %.1f%% of its peak", mean, *result.WorstFeederReboundPct)
+	}
+}
