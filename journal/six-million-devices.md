@@ -1,3 +1,52 @@
 # Six million devices in one cluster
 
 **Question.** One machine holds about 700,000 simulated devices. Do five servers of 8 cores and 32 GiB, in three sites, hold `six-million.yaml` through its call, its lost site and the return of empty servers? If not, what stops them first?
+
+**Answer.** Half of it holds. The whole does not: it falls over a minute after protection is ordered for every transformer at once, before the call. What stops it is CPU, and then memory.
+
+## Set-up
+
+Five servers in three sites, 40 ms apart. Each other machine had 8 cores, and ran simulator parts and the gateways that they reached over loopback: 430,000 devices and 50 gateways at half size, and 600,000 and 70 at full. A process may open 20,000 files, and three fifths of the gateways must hold every device.
+Two fifths of the gateways on each machine belonged to the site that was lost. They and its two servers were killed three minutes after the call, and the servers came back empty four minutes later.
+
+Loading was slow at first because each upload of history waits for several commits, and all went through one server. With uploads seven times the size, through every server and with no delay between sites, twice the fleet took half the time.
+Reading the record took 11 minutes: one caller has four turns on a server, and holds one while it waits for another site.
+
+## Half size, first run
+
+At dd66e2da, before any work on planning. No violation. The call took 59 s, and empty servers were voting after 43 and 50 s.
+
+| A server, 1,000,000 homes | Live heap, GB | Resident, GiB |
+|---|---|---|
+| Loaded | 5.2 | 5.8 |
+| Protected | 7.0 | 16.4 at most, and 9 once calm |
+| After the call | | 20 |
+| With a site lost | 11.4 | 23.5 |
+
+The largest parts were each shard's devices (1.3 GB), plans (1.5), and the owner's models (1.3). Better layouts would give about 15%, so I made none. The profiles showed three other things.
+
+- **A server with no cgroup had no heap limit,** and would have doubled past its machine. It now reads the machine's memory too.
+- **A status took a tenth of a server's CPU.** Any booking made the next view forecast every device again, under the shard's lock, and under protection bookings never stop. Now a booking renews only the ledgers' part, which was a tenth of that.
+- **Pebble made over a quarter of all garbage.** It reuses its buffers only under 256 KiB, which is just the size of a checkpoint's pieces. I halved them, and took that back: the comparison with the release counts a state's bytes, and the pieces were only 4% of the garbage. The rest is models' rows, of up to 1 MB.
+
+## Full size, three times
+
+I expected twice the figures above: 23 GB live, under a limit of 28 GiB. At rest it was 11 GiB and about one core. The fleet took 4 minutes to import, and all 6,020,178 devices connected within 3 more.
+
+| Attempt | What I thought | What happened after `protect` |
+|---|---|---|
+| 1 | It fits | Servers stood still for 4 to 8 s, after 30 s. Shards began to move after 55 s. Takeovers grew from 2 s to 47, and a server ran out of memory after 3 minutes |
+| 2 | The standstills are the collector's. After a calm spell it starts just short of its goal, so a burst makes everything wait for a whole collection. Collect from half way | That part was right: those collections had under 0.1 s of assists, and no standstill was logged until shards were moving. But they began to move after 45 s, some 20 times over, and a server ran out of memory after 2 minutes |
+| 3 | A server that is behind for 3 s gives all its shards away at once, to whoever is not. Keep them while most servers are strained, or for a second for every 2 MB of state. Perhaps the network is full too | One machine had been taken back, so there were four servers. Shards went round as before. Retransmissions stayed near 200 a second, at up to 58,000 segments, and the cores were full |
+
+The half-way rule stays, for heaps over 4 GiB. The rule of attempt 3 showed no gain, on a run that was unfair to it, so it is not in the code.
+
+So the network did not bind. Ordering protection plans and books 6,000,000 devices, while every model has its first save. Links between servers were silent for over 5 s with no pause of the whole process, so I think that their readers wait behind busy goroutines, and that most moves were elections. I did not log which.
+Each takeover of 190,000 devices then decodes about 1 GB, a server does ten at once, and it goes on with those that it has already lost.
+
+## What to try next
+
+1. Log why each shard moved.
+2. Take over one or two shards at a time, and drop a takeover whose term has passed.
+3. Pace a new order's first plans, and the first saves, by how far the appliers are behind.
+4. Scale the patience with the size of the state, since a needless election costs more than a late one.
