@@ -8,9 +8,21 @@ import (
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/decide/owner"
 )
 
-func sideBySide(pieces int, work func(int)) { sched.Each(sched.Machine{}, pieces, work) }
+// sideBySide shares half of the cores among all of a server's takeovers. With a goroutine for every section,
+// heartbeats wait behind a hundred of them, and each election that follows begins more takeovers.
+func sideBySide(cores int) owner.Each {
+	places := make(chan struct{}, max(cores/2, 1))
+	return func(pieces int, work func(int)) {
+		sched.Each(sched.Machine{}, pieces, func(i int) {
+			places <- struct{}{}
+			defer func() { <-places }()
+			work(i)
+		})
+	}
+}
 
 func (s *Server) countPlanners() int { return planners(runtime.GOMAXPROCS(0), s.Node.Status()) }
 

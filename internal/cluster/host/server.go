@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -57,7 +58,7 @@ func Open(config Config) (*Server, error) {
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
 		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(),
-		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide, SurvivePanics: true,
+		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(runtime.GOMAXPROCS(0)), SurvivePanics: true,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.Hub.SetReady(false)
