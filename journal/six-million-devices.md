@@ -44,9 +44,16 @@ The half-way rule stays, for heaps over 4 GiB. The rule of attempt 3 showed no g
 So the network did not bind. Ordering protection plans and books 6,000,000 devices, while every model has its first save. Links between servers were silent for over 5 s with no pause of the whole process, so I think that their readers wait behind busy goroutines, and that most moves were elections. I did not log which.
 Each takeover of 190,000 devices then decodes about 1 GB, a server does ten at once, and it goes on with those that it has already lost.
 
+## Half size again, and a cause
+
+I ran half size again at a571ae03, only to confirm it on the day's code. The call took 36 s. But shards changed owners 54 times before any fault, and 707 times in the five minutes after the site was lost. For four of those no status had figures, and the empty servers had not caught up when I stopped it.
+
+So it was not only size. Between the two runs, takeovers had been made to read their sections side by side, to shorten a failover at 600,000 homes. That starts a goroutine for each section, and ten takeovers at once put over a hundred in front of every heartbeat.
+All three full-size attempts had that too. A server's takeovers now share half of its cores.
+
 ## What to try next
 
-1. Log why each shard moved.
+1. Full size again, with that bound. Log why each shard moved.
 2. Take over one or two shards at a time, and drop a takeover whose term has passed.
 3. Pace a new order's first plans, and the first saves, by how far the appliers are behind.
 4. Scale the patience with the size of the state, since a needless election costs more than a late one.

@@ -4,6 +4,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
+- [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
+- [Four things seen under protection](seen_under_protection.md)
 - [A defrost behind a hub can pass its cap](defrost_behind_hub_passes_cap.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
