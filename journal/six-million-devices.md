@@ -51,6 +51,12 @@ I ran half size again at a571ae03, only to confirm it on the day's code. The cal
 So it was not only size. Between the two runs, takeovers had been made to read their sections side by side, to shorten a failover at 600,000 homes. That starts a goroutine for each section, and ten takeovers at once put over a hundred in front of every heartbeat.
 All three full-size attempts had that too. A server's takeovers now share half of its cores.
 
+| Half size, one run each | Before | With that bound, and a later planner |
+|---|---|---|
+| Takeovers before any fault | 54 | 7 |
+| After the site was lost | 707 in five minutes | 14 in the first 80 s, none of them after the first 20 |
+| The call, s | 36 | 24 |
+
 ## What to try next
 
 1. Full size again, with that bound. Log why each shard moved.

@@ -13,7 +13,7 @@ const sameReturn protocol.Minute = 4
 
 // takePickups charges the pickup that a statement tells of, if any. It must precede the acknowledgement, which may rule out the plan that had it.
 func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool) {
-	if len(s.Notes) == 0 || !a.Level.Has(wire.Format5) {
+	if len(s.Notes) == 0 {
 		return false
 	}
 	for _, note := range a.Unrecorded(s.Slot, s.Notes) {
@@ -22,7 +22,8 @@ func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool
 			back = min(s.Booted, a.now)
 		}
 		stoodBy := plan != nil && 0 < lost && lost < plan.Standby() && a.Devices[s.Slot].OverriddenUntil <= back
-		if note.Kind == protocol.NotePowerCut && stoodBy && back+protocol.LongestPickup > a.now {
+		// Below format 5 no plan is booked with a pickup, but a device may send one back after a restore.
+		if note.Kind == protocol.NotePowerCut && stoodBy && back+protocol.LongestPickup > a.now && a.Level.Has(wire.Format5) {
 			account.PickUp(ledger.Pickup{Lost: lost, Back: back, Told: back, Turns: plan.Pickup.Turns}, a.now)
 			began = true
 		}
