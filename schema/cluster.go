@@ -59,7 +59,7 @@ type Upgrade struct {
 
 // FinishUpgrade raises the format level to the latest. It cannot be undone.
 type FinishUpgrade struct {
-	WithoutAbsent bool `json:"without_absent,omitempty" doc:"Go on although some nodes do not answer. A server among them then runs only on the new release."`
+	WithoutAbsent bool `json:"without_absent,omitempty" doc:"Go on although some nodes do not answer. A server among them then runs only on the new version."`
 }
 
 // GatewayLinks says whether a gateway is connected to the servers.

@@ -70,7 +70,7 @@ type Event struct {
 	CalledBy string           `json:"called_by"`
 	CalledAt time.Time        `json:"called_at"`
 
-	Shed string `json:"shed,omitempty" doc:"The transformer, if the event sheds one. Its call then has no scope and no ask."`
+	Shed string `json:"shed,omitempty" doc:"The transformer, if the event is an emergency cut. Its call then has no scope and no ask."`
 
 	Decision Decision `json:"decision" enum:"pending,admitted,scaled_down,refused"`
 	Reason   string   `json:"reason,omitempty" doc:"Why it was scaled down or refused, in one sentence."`
@@ -183,7 +183,7 @@ var reasonWords = map[string]string{
 	CauseWithdrawn:         "homes have since been excluded, opted out, unenrolled or moved",
 	CauseDerated:           "transformers' limits have since been lowered",
 	CauseFrozen:            "new plans are frozen",
-	CauseShed:              "a transformer is being shed",
+	CauseShed:              "a transformer has an emergency cut",
 	CauseForecast:          "the latest forecast and readings leave less to cut",
 }
 

@@ -36,7 +36,7 @@ type PickupStep struct {
 	From           time.Time `json:"from"`
 	LoadKW         float64   `json:"load_kw" doc:"With the schedules and plans that devices hold."`
 	UncontrolledKW float64   `json:"uncontrolled_kw" doc:"If none followed any."`
-	UsualKW        float64   `json:"usual_kw" doc:"With no power cut and no plans."`
+	UsualKW        float64   `json:"usual_kw" doc:"With no outage and no plans."`
 }
 
 // TransformerPickup is one transformer's part.

@@ -15,7 +15,7 @@ const (
 type TimeStatus struct {
 	Known     bool       `json:"known"`
 	Doubt     string     `json:"doubt,omitempty" doc:"Why it is not known, and what to do."`
-	ByWord    bool       `json:"by_word,omitempty" doc:"It rests on an administrator's word, which the clocks do not bear out yet."`
+	ByWord    bool       `json:"by_word,omitempty" doc:"An administrator set it, and the clocks do not agree with it yet."`
 	Trust     ClockTrust `json:"trust" enum:"hosts,synchronised" doc:"Which clocks can give the time after all servers restart."`
 	UnprovenS float64    `json:"unproven_s,omitempty" doc:"How much of it no timer has counted. Settlement and retention wait for that."`
 }

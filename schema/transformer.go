@@ -29,10 +29,10 @@ type Transformer struct {
 	LoadSource LoadSource `json:"load_source,omitempty" enum:"meter,estimate,forecast" doc:"An estimate adds devices' reports to the forecast of other load. With forecast, neither a meter nor a device is heard, and the load is not known."`
 	MeterAt    time.Time  `json:"meter_at,omitzero"`
 	MeterStale bool       `json:"meter_stale,omitempty" doc:"Its readings are not used. meter_state says why."`
-	MeterState string     `json:"meter_state,omitempty" enum:"missing,live,stale,frozen,dark,unconfirmed,faulty" doc:"Dark means a power cut."`
+	MeterState string     `json:"meter_state,omitempty" enum:"missing,live,stale,frozen,dark,unconfirmed,faulty" doc:"Dark means an outage."`
 
-	PeakKW     float64   `json:"peak_kw" doc:"The highest load booked until the last plan ends, or forecast after that and within 12 hours. In a power cut, what may be picked up when it ends."`
-	PeakAt     time.Time `json:"peak_at,omitzero" doc:"Absent in a power cut."`
+	PeakKW     float64   `json:"peak_kw" doc:"The highest load booked until the last plan ends, or forecast after that and within 12 hours. In an outage, what may be picked up when it ends."`
+	PeakAt     time.Time `json:"peak_at,omitzero" doc:"Absent in an outage."`
 	PeakHighKW float64   `json:"peak_high_kw,omitempty" doc:"What a quarter hour with nothing booked may reach, by the forecast's error and heaters that run together."`
 	AtRiskKW   float64   `json:"at_risk_kw" doc:"The most by which grants that cannot be withdrawn exceed the headroom."`
 	AtRiskMin  int       `json:"at_risk_min"`
@@ -86,7 +86,7 @@ type Ledger struct {
 	NotKept []Gap         `json:"not_kept,omitempty" doc:"What was booked then is not known: it is beyond retention, or a server failed before it had filed those minutes."`
 
 	Forecast []LedgerForecast `json:"forecast,omitempty" doc:"Its whole load with no event, for up to 12 hours from now."`
-	Events   []Event          `json:"events,omitempty" doc:"The events and sheds that have it in scope, and have yet to end or had a cut in this time."`
+	Events   []Event          `json:"events,omitempty" doc:"The events and emergency cuts that have it in scope, and have yet to end or had a cut in this time."`
 }
 
 // LedgerForecast is the load expected in a stretch of time.

@@ -50,7 +50,7 @@ func (s *service) routeCluster() {
 		})
 	act(s, operation("POST /v1/cluster/rotate-certificates", schema.RoleAdmin, "rotate-certificates", "Give every server a fresh certificate"),
 		func(ctx context.Context, _ *nothing) error { return s.backend.RotateCertificates(ctx, caller(ctx)) })
-	answer(s, operation("POST /v1/cluster/finish-upgrade", schema.RoleAdmin, "finish-upgrade", "Raise the format level, once every node runs the new release"),
+	answer(s, operation("POST /v1/cluster/finish-upgrade", schema.RoleAdmin, "finish-upgrade", "Raise the format level, once every node runs the new version"),
 		func(ctx context.Context, in *body[schema.FinishUpgrade]) (schema.Upgrade, error) {
 			return s.backend.FinishUpgrade(ctx, caller(ctx), in.Body)
 		})
@@ -58,7 +58,7 @@ func (s *service) routeCluster() {
 		func(ctx context.Context, in *body[schema.ForceGate]) (schema.Gate, error) {
 			return s.backend.ForceGate(ctx, caller(ctx), in.Body.AcceptLoss)
 		})
-	act(s, operation("PUT /v1/cluster/time", schema.RoleAdmin, "set-time", "Give an administrator's word on the time"), onBehalf(s.backend.SetTime))
+	act(s, operation("PUT /v1/cluster/time", schema.RoleAdmin, "set-time", "Set the cluster's time"), onBehalf(s.backend.SetTime))
 	act(s, operation("PUT /v1/cluster/time/trust", schema.RoleAdmin, "trust-clocks", "Choose which clocks can give the time"), onBehalf(s.backend.TrustClocks))
 
 	backup := operation("POST /v1/cluster/backup", schema.RoleAdmin, "backup", "Download a backup")

@@ -44,7 +44,7 @@ func (s *service) routeTransformers() {
 		})
 	answer(s, operation("GET /v1/transformers/{transformer}/ledger", schema.RoleViewer, "ledger", "Read a transformer's bookings by minute"), s.ledger)
 	restrict(s, operation("POST /v1/transformers/{transformer}/derate", schema.RoleOperator, "derate", "Set a transformer's limit"), s.derate)
-	answer(s, operation("POST /v1/transformers/{transformer}/shed", schema.RoleOperator, "shed", "Cut all that can be cut on a transformer now"),
+	answer(s, operation("POST /v1/transformers/{transformer}/shed", schema.RoleOperator, "shed", "Call an emergency cut: all that can be cut on a transformer, now"),
 		func(ctx context.Context, in *transformerInput[schema.Shed]) (schema.Event, error) {
 			return s.backend.Shed(ctx, caller(ctx), in.Transformer, in.Body)
 		})

@@ -65,7 +65,7 @@ func (b *Backend) meterClockAlarms() []schema.Alarm {
 	}
 	return []schema.Alarm{{
 		ID: "time_disputed", Code: "time_disputed", Severity: schema.Warning,
-		Message: fmt.Sprintf("Most meters' readings are dated %s the cluster's time, which no devices have borne out. Check the servers' clocks and the feed's.",
+		Message: fmt.Sprintf("Most meters' readings are dated %s the cluster's time, which no device has verified. Check the servers' clocks and the feed's.",
 			aheadOf(ahead/protocol.OneMinute*protocol.OneMinute)),
 	}}
 }

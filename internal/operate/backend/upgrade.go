@@ -60,9 +60,9 @@ func (b *Backend) FinishUpgrade(ctx context.Context, by string, finish schema.Fi
 func (b *Backend) raiseLevel(ctx context.Context, by string, u schema.Upgrade, withoutAbsent bool) error {
 	switch {
 	case len(u.Behind) > 0:
-		return schema.Errorf(schema.Conflict, "an earlier release, which cannot work at format %d, still runs on %s; upgrade that first", u.Latest, strings.Join(u.Behind, ", "))
+		return schema.Errorf(schema.Conflict, "an earlier version, which cannot work at format %d, still runs on %s; upgrade that first", u.Latest, strings.Join(u.Behind, ", "))
 	case len(u.Absent) > 0 && !withoutAbsent:
-		return schema.Errorf(schema.Unavailable, "there is no answer from %s, which may have an earlier release; start or remove that, or repeat this with --without-absent", strings.Join(u.Absent, ", "))
+		return schema.Errorf(schema.Unavailable, "there is no answer from %s, which may have an earlier version; start or remove that, or repeat this with --without-absent", strings.Join(u.Absent, ", "))
 	}
 	if _, err := b.submit(ctx, control.Command{Level: wire.CurrentFormat, By: by, Change: new(control.RaiseLevel)}); err != nil {
 		return err
@@ -77,6 +77,6 @@ func (b *Backend) upgradeAlarms() []schema.Alarm {
 	}
 	return []schema.Alarm{{
 		ID: "upgrade_unfinished", Code: "upgrade_unfinished", Severity: schema.Warning,
-		Message: "Every server and gateway runs the new release, but some of its features and fixes are off. Once you are sure not to go back, run 'rebound cluster finish-upgrade'.",
+		Message: "Every server and gateway runs the new version, but some of its features and fixes are off. Once you are sure not to go back, run 'rebound cluster finish-upgrade'.",
 	}}
 }

@@ -23,7 +23,7 @@ func newPreviewCommand() *cobra.Command {
 	var request schema.PreviewRequest
 	var lengths []string
 	var shape string
-	command := timed(&cobra.Command{Use: "preview", Short: "Ask how much an event could give, without reserving anything"},
+	command := timed(&cobra.Command{Use: "preview", Short: "Ask how much an event could give, without booking anything"},
 		func(s *session, _ []string) (err error) {
 			if request.Start, err = s.moment("start"); err != nil {
 				return err

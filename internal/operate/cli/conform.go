@@ -35,7 +35,7 @@ func newConformCommand() *cobra.Command {
 	command.Flags().StringVar(&flags.listen, "listen", "127.0.0.1:8883", "address for the device to connect to")
 	command.Flags().StringSliceVar(&flags.hosts, "host", []string{"localhost", "127.0.0.1"}, "names and addresses by which the device knows this machine")
 	command.Flags().StringVar(&flags.kind, "kind", "", "what the device is, as in an import; a water heater must be named, since its reports look like a battery's")
-	command.Flags().BoolVar(&flags.handsOn, "hands-on", false, "also ask for a power cut and an override, which a person performs")
+	command.Flags().BoolVar(&flags.handsOn, "hands-on", false, "also ask for an outage and an override, which a person performs")
 	return command
 }
 

@@ -31,6 +31,6 @@ func TestAnswersAboutHomesAndTransformers(t *testing.T) {
 		}
 	}
 	admin.run("freeze", "frozen")
-	admin.expect(1, "", "transformer shed t3", "this shed will be refused")
+	admin.expect(1, "", "transformer shed t3", "this emergency cut will be refused")
 	admin.run("alarm ack overload:t9", "There is no alarm overload:t9", "acknowledged: 0")
 }

@@ -49,7 +49,7 @@ func runLivingFleet(ctx context.Context, stdout io.Writer, out string, speed flo
 	defer messaging.Close()
 	go func() { _ = messaging.Serve(p.receiver) }() // a failure shows as the alarm notices_failing
 
-	fmt.Fprintf(stdout, "First, %d homes live through three cold days in virtual time, with four events and a power cut.\n", w.Homes)
+	fmt.Fprintf(stdout, "First, %d homes live through three cold days in virtual time, with four events and an outage.\n", w.Homes)
 	_, _, err = live.RunLocal(ctx, w, live.Local{Out: out, Progress: stdout, From: w.Start.Add(practicePast), Started: func(cluster *local.Cluster) {
 		fmt.Fprintf(stdout, "\nThe clock runs %g times as fast as life. Press Ctrl-C to stop.\n", speed)
 		if link, err := p.furnish(ctx, cluster); err != nil {

@@ -17,7 +17,7 @@ func writeTimeStatus(p page, t schema.TimeStatus) {
 	case !t.Known:
 		state = "not known, since " + t.Doubt
 	case t.ByWord:
-		state = "known by an administrator's word"
+		state = "set by an administrator"
 	}
 	trusted := map[schema.ClockTrust]string{schema.TrustHosts: "the hosts' own, synchronised or not", schema.TrustSynchronised: "only synchronised ones"}
 	p.line("Time: %s", state)
@@ -27,7 +27,7 @@ func writeTimeStatus(p page, t schema.TimeStatus) {
 func newSetTimeCommand() *cobra.Command {
 	var word schema.TimeWord
 	var typed string
-	command := timed(&cobra.Command{Use: "set-time", Short: "Give your word on what time it is"}, func(s *session, _ []string) error {
+	command := timed(&cobra.Command{Use: "set-time", Short: "Set the cluster's time, overruling clocks and devices"}, func(s *session, _ []string) error {
 		began, says := time.Now(), "the clock of server "+word.Server
 		if word.Server == "" {
 			var err error
@@ -36,7 +36,7 @@ func newSetTimeCommand() *cobra.Command {
 					return exitError{2, fmt.Errorf("--to %q is not a time in full; write it as 2027-01-18T17:30:00-05:00, or as now", typed)}
 				}
 			}
-			says = "your word that it is " + s.format(word.Now, "Mon 2 Jan 2006 15:04:05 MST")
+			says = "the time that you gave, " + s.format(word.Now, "Mon 2 Jan 2006 15:04:05 MST")
 		}
 		if err := s.confirmThat("The cluster and every device will go by %s. The cluster has %s.", says, s.format(s.now, "Mon 2 Jan 2006 15:04:05 MST")); err != nil {
 			return err

@@ -46,7 +46,7 @@ func showStatus(s *session, _ []string) error {
 		writeHealth(p, status.Health)
 		p.row("Fleet", schema.Count(status.Homes, "home")+" behind "+schema.Count(status.Transformers, "transformer"))
 		if status.Freeze.Unknown {
-			p.row("Frozen", "unknown, since no server that answers is in touch with the cluster")
+			p.row("Frozen", "unknown, since no server that answers can reach the cluster")
 		} else if status.Freeze.Frozen {
 			p.row("Frozen", cmp.Or(status.Freeze.Reason, "no new cuts are planned"))
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 func newTransformerCommand() *cobra.Command {
-	return family("transformer", "Read ledgers, derate and shed",
+	return family("transformer", "Read ledgers, derate, and call emergency cuts",
 		newTransformerListCommand(), newLedgerCommand(), newDerateCommand(), newShedCommand(),
 		newWearCommand(), newOverloadsCommand("tonight", "List those that will pass their limits in the next 24 hours, and which protection would save"),
 		exporting(remote(&cobra.Command{Use: "heating [TRANSFORMER]", Short: "Export hot spots, loss of life and proposed winter ratings"}, exportHeating)),
@@ -59,7 +59,7 @@ func (s *session) writeTransformers(p page, transformers ...schema.Transformer) 
 			cmp.Or(t.MeterState, "stale") + " meter":                                        t.MeterStale && t.MeterState != "missing",
 			"no meter":                                                                      t.MeterState == "missing",
 			"load estimated":                                                                t.LoadSource == schema.LoadEstimated,
-			"power cut":                                                                     t.Dark(),
+			"outage":                                                                        t.Dark(),
 		}))
 	}
 }
@@ -95,7 +95,7 @@ func (s *session) writeLedger(p page, ledger schema.Ledger) {
 	for _, event := range ledger.Events {
 		part := "is in"
 		if event.Shed != "" {
-			part = "is shed as"
+			part = "has an emergency cut as"
 		}
 		p.line("It %s event %s, from %s to %s.", part, eventTitle(event), s.local(event.Call.Start), s.local(event.End))
 	}
@@ -227,7 +227,7 @@ func newDerateCommand() *cobra.Command {
 func (s *session) overLimit(transformer string) string {
 	ledger, err := s.Ledger(s.ctx, transformer, schema.Span{})
 	if t := ledger.Transformer; err == nil && t.LoadSource != schema.LoadForecast && t.LoadKW > t.LimitKW {
-		return fmt.Sprintf(" It carries %s now, which is more. A limit holds back only homes that are protected or in an event; to lower the load now, protect it or shed it.", power(t.LoadKW))
+		return fmt.Sprintf(" It carries %s now, which is more. A limit holds back only homes that are protected or in an event; to lower the load now, protect it, or call an emergency cut with 'rebound transformer shed'.", power(t.LoadKW))
 	}
 	return ""
 }
@@ -235,7 +235,7 @@ func (s *session) overLimit(transformer string) string {
 func newShedCommand() *cobra.Command {
 	var shed schema.Shed
 	var length string
-	command := changing(&cobra.Command{Use: "shed TRANSFORMER", Short: "Cut all that can be cut on one transformer, now"},
+	command := changing(&cobra.Command{Use: "shed TRANSFORMER", Short: "Call an emergency cut: all that can be cut on one transformer, now. Nobody loses power"},
 		func(s *session, args []string) (err error) {
 			if shed.DurationMin, err = parseMinutes(length); err != nil {
 				return err
@@ -246,7 +246,7 @@ func newShedCommand() *cobra.Command {
 				return err
 			}
 			if status.Freeze.Frozen && !status.Freeze.Unknown {
-				consequences = "New plans are frozen, so this shed will be refused. Run 'rebound unfreeze' first."
+				consequences = "New plans are frozen, so this emergency cut will be refused. Run 'rebound unfreeze' first."
 			}
 			look := func() error {
 				ledger, err := s.Ledger(s.ctx, args[0], schema.Span{})

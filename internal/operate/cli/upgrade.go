@@ -10,14 +10,14 @@ import (
 
 func newFinishUpgradeCommand() *cobra.Command {
 	var finish schema.FinishUpgrade
-	command := remote(&cobra.Command{Use: "finish-upgrade", Short: "Raise the format level, once every server and gateway runs the new release"},
+	command := remote(&cobra.Command{Use: "finish-upgrade", Short: "Raise the format level, once every server and gateway runs the new version"},
 		func(s *session, _ []string) error {
-			if err := s.confirmThat("Once the format level is raised, no server can go back to an earlier release."); err != nil {
+			if err := s.confirmThat("Once the format level is raised, no server can go back to an earlier version."); err != nil {
 				return err
 			}
 			upgrade, err := s.FinishUpgrade(s.ctx, finish)
 			if schema.CodeOf(err) == schema.NotFound {
-				err = schema.Errorf(schema.Conflict, "the server at %s still runs an earlier release; upgrade every server and gateway first", s.Server())
+				err = schema.Errorf(schema.Conflict, "the server at %s still runs an earlier version; upgrade every server and gateway first", s.Server())
 			}
 			return s.show(upgrade, err, func(p page) { writeUpgrade(p, upgrade) })
 		})
@@ -30,7 +30,7 @@ func writeUpgrade(p page, u schema.Upgrade) {
 	case u.Level == 0 && u.Latest != 0:
 		p.line("Format level: not known to this server yet")
 	case u.Level == 0:
-		p.line("Format level: 4. The server that answered runs an earlier release; an upgraded one can tell where the upgrade stands.")
+		p.line("Format level: 4. The server that answered runs an earlier version; an upgraded one can tell where the upgrade stands.")
 	case u.Level == u.Latest:
 		p.line("Format level: %d, the latest", u.Level)
 	case len(u.Behind)+len(u.Absent) > 0:

@@ -144,16 +144,16 @@ func TestScreensShowTrueFigures(t *testing.T) {
 	})
 	b.step("a shed has its figure, outlasts a freeze, and warns of a second", func(t *testing.T, b browser) {
 		b.visit("/transformers/t4")
-		b.click("button", "Shed now")
-		b.click("dialog button", "Shed for")
-		b.await(".tile", "that can be shed")
+		b.click("button", "Emergency cut")
+		b.click("dialog button", "Cut for")
+		b.await(".tile", "that can be cut")
 		shed := newestEvent(t, town)
 		if shed.AdmittedKW < 5 {
 			t.Errorf("%.1f kW are admitted", shed.AdmittedKW)
 		}
 		b.visit("/transformers/t4")
-		b.click("button", "Shed now")
-		b.await("dialog .problem", "t4 is already being shed")
+		b.click("button", "Emergency cut")
+		b.await("dialog .problem", "t4 already has an emergency cut")
 
 		awaitTime(t, town, shed.Call.Start.Add(4*time.Minute))
 		freeze(t, town, true)

@@ -35,7 +35,7 @@ func TestThePageFollowsWhatChangesAroundIt(t *testing.T) {
 		freeze(t, town, true)
 		b.await(".banner", "frozen")
 		b.visit("/transformers/t4")
-		b.click("button", "Shed now")
+		b.click("button", "Emergency cut")
 		b.await("dialog:has(.confirm:disabled)", "Unfreeze first")
 		freeze(t, town, false)
 		b.await("dialog:has(.confirm:enabled)", "holds back up to 15 homes")

@@ -178,7 +178,7 @@ func TestHomesTransformersAndAlarmsInTheBrowser(t *testing.T) {
 		b.visit("/transformers/t2")
 		b.await("h1", "t2")
 		must(t, town.Admin.SetFreeze(t.Context(), schema.Freeze{Frozen: true}))
-		b.click("button", "Shed now")
+		b.click("button", "Emergency cut")
 		b.await("dialog:has(.confirm:disabled)", "would be refused")
 	})
 }

@@ -35,12 +35,12 @@ func TestScreensTellWhatWasDone(t *testing.T) {
 		says(t, town, "transformer derate t5 --limit-kw 5", "now, which is more")
 	})
 	b.step("a shed is in kW, and in its ledger", func(t *testing.T, b browser) {
-		b.click("button", "Shed now")
-		b.click("dialog button", "Shed for")
-		b.find("main", "that can be shed", "!found.textContent.includes('MW')")
+		b.click("button", "Emergency cut")
+		b.click("dialog button", "Cut for")
+		b.find("main", "that can be cut", "!found.textContent.includes('MW')")
 		b.visit("/transformers/t4")
-		b.await(".remarks", "It is shed as Event 2")
-		says(t, town, "transformer ledger t4", "It is shed as event 2")
+		b.await(".remarks", "It has an emergency cut as Event 2")
+		says(t, town, "transformer ledger t4", "It has an emergency cut as event 2")
 	})
 	b.step("tomorrow's event is named, and has no homes or settlement yet", func(t *testing.T, b browser) {
 		_, err := town.Admin.Call(t.Context(), schema.Call{Name: "late", Scope: schema.Scope{"east"}, Start: tomorrow, DurationMin: 120, AskKW: 5})
@@ -130,7 +130,7 @@ func TestScreensTellWhatWasDone(t *testing.T) {
 		b.alter("^/v1/transformers[?]", `Object.assign(answer[0], {meter_state: 'dark', load_kw: 0, peak_at: undefined});
 			Object.assign(answer[1], {meter_state: 'frozen', meter_stale: true, load_source: 'forecast'})`)
 		b.visit("/transformers")
-		b.find("tr", "power cut", "found.cells[5].textContent === '0%' && found.cells[7].textContent === 'return'")
+		b.find("tr", "outage", "found.cells[5].textContent === '0%' && found.cells[7].textContent === 'return'")
 		b.find("tr", "frozen meter", "found.cells[5].textContent === 'unknown'")
 	})
 	b.step("part of an extension is not shown for the whole", func(_ *testing.T, b browser) {

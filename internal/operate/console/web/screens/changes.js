@@ -77,7 +77,7 @@ export function confirmEvent(event) {
     title: `Confirm ${eventName(event)}`,
     prepare: async (_, requestID) => ({
       consequences: [
-        facts({ 'Cut ends': moment(event.unconfirmed_end), Asked: event.shed ? 'all that can be shed' : unitOf(event).write(event.asked_kw) }),
+        facts({ 'Cut ends': moment(event.unconfirmed_end), Asked: event.shed ? 'all that can be cut' : unitOf(event).write(event.asked_kw) }),
         h('p.muted', {}, 'What is left of it is called as a new event, which may be scaled down or refused. Check first that nobody cancelled it after the backup.')],
       verb: 'Confirm the event',
       act: async () => {

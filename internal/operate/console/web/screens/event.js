@@ -74,7 +74,7 @@ function powerTiles({ event, as_of, at_risk_kw }, reduction) {
   const [parts, { write }] = [event.promises ?? [], unitOf(event)];
   const admitted = cutting ? admittedBetween(event, at, at + 1) : admittedBetween(event, 0, Infinity);
   return [
-    event.shed ? tile('Asked', 'all', 'that can be shed') : tile(event.steps ? 'Asked, mean' : 'Asked', write(event.asked_kw), event.steps?.map(step => h('div', {}, `${write(step.asked_kw)} from ${clock(step.from)}`)) ?? perHome(event.call.ask_kw_per_home ?? 0)),
+    event.shed ? tile('Asked', 'all', 'that can be cut') : tile(event.steps ? 'Asked, mean' : 'Asked', write(event.asked_kw), event.steps?.map(step => h('div', {}, `${write(step.asked_kw)} from ${clock(step.from)}`)) ?? perHome(event.call.ask_kw_per_home ?? 0)),
     parts.length === 0
       ? tile('Admitted', '–', event.admitted_kw > 0 ? `no cut is left; it was ${write(event.admitted_kw)}` : 'there is no cut')
       : tile(cutting ? 'Admitted now' : parts.length > 1 ? 'Admitted, mean' : 'Admitted', write(admitted),

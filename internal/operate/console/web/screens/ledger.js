@@ -25,7 +25,7 @@ export async function ledger(query, id) {
     heading([`Transformer ${t.id}`, ...transformerBadges(t)],
       ['Feeder ', link(api.path`/transformers?feeder=${t.feeder}`, t.feeder), ` · ${count(t.homes, 'enrolled home')} · shard ${t.shard}`],
       t.derated && control('button', 'Use the imported limit…', () => useImportedLimit(t.id)),
-      control('button', 'Change limit…', () => derate(t)), control('button.grave', 'Shed now…', () => shed(t))),
+      control('button', 'Change limit…', () => derate(t)), control('button.grave', 'Emergency cut…', () => shed(t))),
     h('div.tiles', {},
       tile('Limit now', kw(t.limit_kw), `nameplate ${kw(t.nameplate_kw)}`),
       t.load_source === 'forecast'
@@ -52,7 +52,7 @@ function loadSource({ meter_at, meter_stale, meter_state }) {
 function remarks({ events, devices }) {
   const unreached = [...new Set(devices?.filter(device => device.outstanding).map(device => device.home))];
   return h('div.remarks', {},
-    events?.map(event => h('p', {}, event.shed ? 'It is shed as ' : 'It is in ', link(`/events/${event.id}`, eventName(event)), `, from ${moment(event.call.start)} to ${clock(event.end)}.`)),
+    events?.map(event => h('p', {}, event.shed ? 'It has an emergency cut as ' : 'It is in ', link(`/events/${event.id}`, eventName(event)), `, from ${moment(event.call.start)} to ${clock(event.end)}.`)),
     unreached.length > 0 && h('p.problem', {}, 'A confirmed change is not yet in force in ', unreached.flatMap((home, i) => [i > 0 && ', ', homeLink(home)]), '.'));
 }
 
@@ -180,7 +180,7 @@ function derate(shown) {
           : 'Under a lower one, homes that can be reached are replanned, and what cannot be withdrawn shows as at risk.'),
         // It gives no figure, which would move while the dialog is read.
         t.load_source !== 'forecast' && t.load_kw > Number(limit)
-          && h('p.problem', {}, 'That is below its present load. A limit holds back only homes that are in an event; to lower the load now, shed it.')],
+          && h('p.problem', {}, 'That is below its present load. A limit holds back only homes that are in an event; to lower the load now, call an emergency cut.')],
         verb: `Set ${exactKW(Number(limit))}`,
         act: (limit !== doubted || confirm) && act,
       };
@@ -206,7 +206,7 @@ function useImportedLimit(id) {
 /** @param {API.Transformer} t */
 function shed(t) {
   confirmAction({
-    title: `Shed ${t.id} now`,
+    title: `Emergency cut on ${t.id}`,
     fields: field('For', select('minutes', [15, 30, 60, 120].map(minutes => [minutes, length(minutes)]), 60)),
     grave: true,
     prepare: async ({ minutes }, requestID) => {
@@ -215,9 +215,9 @@ function shed(t) {
       const act = async () => { location.hash = `#/events/${(await api.shed(t.id, { request_id: requestID, duration_min: Number(minutes) })).id}`; };
       return {
         consequences: [
-          running.map(each => h('p.problem', {}, `${t.id} is already being shed until ${clock(each.end)}, as event ${each.id}.`)),
-          h('p', {}, frozen ? 'New plans are frozen, so a shed would be refused. Unfreeze first.' : `It holds back up to ${count(t.homes, 'home')}, and recovery is in turns.`)],
-        verb: `Shed for ${length(Number(minutes))}`,
+          running.map(each => h('p.problem', {}, `${t.id} already has an emergency cut until ${clock(each.end)}, as event ${each.id}.`)),
+          h('p', {}, frozen ? 'New plans are frozen, so an emergency cut would be refused. Unfreeze first.' : `It holds back up to ${count(t.homes, 'home')}, and recovery is in turns. Nobody loses power.`)],
+        verb: `Cut for ${length(Number(minutes))}`,
         act: !frozen && act,
       };
     },

@@ -60,7 +60,7 @@ export async function plan(query) {
   const fleet = await api.fleet();
   setTimeout(() => location.hash.startsWith('#/plan') && formNow() && showOutlook());
   return [
-    heading('Plan and call', 'The real planner works this out, and reserves nothing until you call.',
+    heading('Plan and call', 'The real planner works this out, and books nothing until you call.',
       control('button.series', 'Call a series of peaks…', () => callSeries(scopeOf(queryOf(formNow()))))),
     h('div.with-side', {}, formOf(query, fleet), h('div.stack', { id: 'outlook' })),
   ];

@@ -8,7 +8,7 @@ import { pastOverridesPanel } from './pastoverrides.js';
 import { incomplete } from './shared.js';
 
 const most = 100;
-const kinds = { meter: 'Meters', history: 'Meter histories', house_meters: 'Streets’ house meters', weather: 'Weather zones', device: 'Devices' };
+const kinds = { meter: 'Meters', history: 'Meter histories', house_meters: 'House meters', weather: 'Weather zones', device: 'Devices' };
 
 /** @param {API.KindQuality} k */
 function kindTile(k) {

@@ -9,14 +9,14 @@ import { eventName, find } from './shared.js';
 
 /** @type {[string, string][]} */
 const kinds = [
-  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'], ['power_cut', 'Power cuts'],
+  ['all', 'Everything'], ['override', 'Overrides'], ['floor_run', 'Runs despite a plan'], ['fallback', 'Lost clocks'], ['power_cut', 'Outages'],
   ['action', 'Operators’ actions'], ['plan', 'Plans'], ['ack', 'Acknowledgements']];
 
 /** Homes times events, in what can be read in about half a second. Overrides and releases are stored apart. */
 const mostHomes = { whole: 5000, apart: 1_000_000 };
 
 /** By the protocol's number. */
-const notes = ['', 'Resident’s override', 'Ran at its floor or deadline', 'Lost its clock', 'Plan took effect', 'Recovery began', 'Power cut'];
+const notes = ['', 'Resident’s override', 'Ran at its floor or deadline', 'Lost its clock', 'Plan took effect', 'Recovery began', 'Outage'];
 
 /** @param {URLSearchParams} query */
 export async function record(query) {

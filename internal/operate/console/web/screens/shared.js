@@ -49,7 +49,7 @@ export function transformerBadges(t) {
     t.derated && badge(`limit set by an operator; imported as ${kw(t.imported_limit_kw ?? 0)}`, 'warning'),
     t.over_without_event && badge('over with no event', 'warning'),
     !t.over_without_event && (t.peak_high_kw ?? 0) > t.limit_kw && badge(`may reach ${kw(t.peak_high_kw ?? 0)}`),
-    t.meter_state === 'dark' && badge('power cut', 'critical'),
+    t.meter_state === 'dark' && badge('outage', 'critical'),
     t.meter_stale && (t.meter_state === 'missing' ? badge('no meter', '') : badge(`${t.meter_state ?? 'stale'} meter`, 'warning')),
   ];
 }
