@@ -114,7 +114,7 @@ The one collection that follows a surge, about 4 µs a device, falls between its
 | Plan pushed and acknowledged, µs | 22.2, 21.2, 21.4 | 51.8, 55.5, 47.2 | 2.4 |
 | Connect, µs | 399, 372, 397 | 755, 786, 753 | 1.9 |
 
-Connects are still just short of twice. Mosquitto's cost 620 µs in the last round, so part of the better ratio is not ours.
+Connects are still just short of twice. Mosquitto's cost 620 µs when last measured, so part of the better ratio is not ours.
 
 ## Taken out again
 

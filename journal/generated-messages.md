@@ -4,7 +4,7 @@
 
 Every stored or sent type had a `Code` method that listed its fields in order: 136 methods, about 1,200 lines. The bytes had no tags.
 So a new field needed a new format, with a test of the format number at the field and at each rule that used it. A dropped field stayed as 31 zero bytes in every device's running totals.
-A field left out of its method was silently not stored, and no other program could read the data. The next round of work adds fields to nearly every one of these types.
+A field left out of its method was silently not stored, and no other program could read the data. The next features add fields to nearly every one of these types.
 
 ## Options
 

@@ -14,7 +14,7 @@ In each case the bound was for one caller, and nothing said who gives way when a
 
 ## The lobby
 
-The 3 s rule was there so that idle sockets could not fill the lobby. A longer time only moves the cliff: the brief allows each message two minutes, and a login is three messages.
+The 3 s rule was there so that idle sockets could not fill the lobby. A longer time only moves the cliff: a message may take two minutes, and a login is three messages.
 
 What works is to make progress certain. The older half of the lobby have seats that nobody can take, for up to 6 minutes. The younger half stand, and give way after 3 s as before.
 Slow devices drain through the seats. Idle sockets can take the seats, but a prompt device still gets in standing.

@@ -1,12 +1,12 @@
 # Where the documents disagreed
 
-The review of 83ba994 found 21 places where the documents promised less than the brief, or contradicted each other. Each was read again against the code.
+The review of 83ba994 found 21 places where the documents promised less than the requirements, or contradicted each other. Each was read again against the code.
 The numbers are the review's. Those on replication, time and backups (6, 7, 8, 14 and 16) are in [limits that stay](limits-that-stay.md).
 
 | | The disagreement | Outcome |
 |---|---|---|
 | 1 | No transformer is overloaded, against 33 of 30,000 | Stands in part. Overrides, floor runs and other load are not the dispatcher's to refuse. What it can still mend is [a bug](bugs/first_plans_hold_homes_at_floor.md), not a limit |
-| 2 | 0.5 to 1.5 kW a home, against 0.2 to 0.6 with real equipment | Stands. More would leave homes that cannot be warmed again, and the brief has such an event scaled down |
+| 2 | 0.5 to 1.5 kW a home, against 0.2 to 0.6 with real equipment | Stands. More would leave homes that cannot be warmed again, and the requirements have such an event scaled down |
 | 3 | Grants never exceed headroom, against headroom that stays at what was granted | Headroom is now shown less what is at risk. A plan that a silent device holds cannot be taken back when room falls, so the excess is shown and nothing is added. After a restore, an excluded home is still freed among turns that nobody knows |
 | 4 | No new peak, against 3 points on feeders of 1,000 homes or more | Stands, as the guard's allowance for chance. `textbook` cut to 100, 300 and 800 homes and asked for 1.5 kW reached at most 103.2%, 101.8% and 99.5% of its twin's peak, over six seeds each |
 | 5 | Never overbooked, against 18 failing seeds of 10,000 | Those seeds were mended, and run in CI. A sweep of 10,000 passed, with a stricter check |

@@ -77,7 +77,7 @@ func withTestData(t *testing.T, name string) *scenario.Scenario {
 	for _, file := range []string{"burlington.yaml", name + ".yaml"} {
 		text, err := os.ReadFile(scenarioFolder + file)
 		if err == nil {
-			err = os.WriteFile(filepath.Join(folder, file), bytes.ReplaceAll(text, []byte("../../shared/data"), []byte(testData(t))), 0o600)
+			err = os.WriteFile(filepath.Join(folder, file), bytes.ReplaceAll(text, []byte("../data"), []byte(testData(t))), 0o600)
 		}
 		if err != nil {
 			t.Fatal(err)
