@@ -40,10 +40,4 @@ func LoadConfig(path string) (Config, error) {
 }
 
 // Save writes a profile that only its owner can read.
-func (c Config) Save(path string) error {
-	data, err := json.MarshalIndent(c, "", "  ")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(data, '\n'))
-}
+func (c Config) Save(path string) error { return durable.WriteJSON(path, c) }

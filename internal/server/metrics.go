@@ -97,7 +97,7 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 	c.Host.PeekControl(func(state *control.State) {
 		s.gauge("backup_age_seconds", "Time since the last backup, or since the cluster was first used if there has been none.", state.Unsaved(c.Host.Clock.Now()).Duration().Seconds())
 	})
-	s.drops("server", c.Server.Hub.Stats().Drops)
+	s.drops("server", c.Server.Hub.Drops())
 
 	owned, stats := c.Host.Owned()
 	s.gauge("shards_owned", "Shards that this server owns.", float64(len(owned)))

@@ -2,6 +2,7 @@
 package durable
 
 import (
+	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -19,6 +20,15 @@ func WriteFile(path string, data []byte) error {
 		_, err := w.Write(data)
 		return err
 	})
+}
+
+// WriteJSON is WriteFile for a value, as indented JSON.
+func WriteJSON(path string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteFile(path, append(data, '\n'))
 }
 
 // Write is WriteFile for whatever write produces. If that fails, the file stays as it was.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 
+	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/cluster/identity"
 )
 
@@ -52,12 +53,12 @@ func (s Secrets) sound() bool {
 
 func saveConfig(dir string, config Config) error {
 	config.Checksum = config.sum()
-	return writeJSON(filepath.Join(dir, configFile), config)
+	return durable.WriteJSON(filepath.Join(dir, configFile), config)
 }
 
 func saveSecrets(dir string, secrets Secrets) error {
 	secrets.Checksum = secrets.sum()
-	return writeJSON(filepath.Join(dir, secretsFile), secrets)
+	return durable.WriteJSON(filepath.Join(dir, secretsFile), secrets)
 }
 
 // ReplaceKeys gives the server in dir the authority and the devices' secret that are now in use.

@@ -213,15 +213,5 @@ func (h *Hub) Kick(routes ...grid.Route) {
 	}
 }
 
-// HubStats is a hub's figures, for metrics.
-type HubStats struct {
-	Gateways int
-	Drops    map[Drop]uint64
-}
-
-// Stats returns the present figures.
-func (h *Hub) Stats() HubStats {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	return HubStats{len(h.gateways), h.drops.Counts()}
-}
+// Drops counts what the hub has dropped, by reason.
+func (h *Hub) Drops() map[Drop]uint64 { return h.drops.Counts() }

@@ -59,8 +59,8 @@ func TestAStalledGatewayHasABoundedBacklog(t *testing.T) {
 	for range maxDownlinkBytes / len(payload) * 2 {
 		gateway.send(grid.Route{}, payload)
 	}
-	if frame := gateway.collect(nil); len(frame) > maxFrameBytes || hub.Stats().Drops[DropGatewayBehind] == 0 {
-		t.Errorf("a frame of %d bytes, and drops %v", len(frame), hub.Stats().Drops)
+	if frame := gateway.collect(nil); len(frame) > maxFrameBytes || hub.Drops()[DropGatewayBehind] == 0 {
+		t.Errorf("a frame of %d bytes, and drops %v", len(frame), hub.Drops())
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
 )
 
@@ -75,7 +76,7 @@ func (s *service) routeCluster() {
 // routeHealth adds the checks for supervisors and load balancers, which hold no credential.
 func (s *service) routeHealth(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
-		writeJSON(w, http.StatusOK, s.backend.Health())
+		callers.WriteJSON(w, http.StatusOK, s.backend.Health())
 	})
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		health := s.backend.Health()
@@ -83,6 +84,6 @@ func (s *service) routeHealth(mux *http.ServeMux) {
 			s.writeError(w, schema.Errorf(schema.Unavailable, "%s is not ready: %s", health.Server, strings.Join(health.Problems, "; ")))
 			return
 		}
-		writeJSON(w, http.StatusOK, health)
+		callers.WriteJSON(w, http.StatusOK, health)
 	})
 }

@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
 )
 
@@ -84,11 +84,5 @@ func (s *service) writeError(w http.ResponseWriter, err error) {
 	if problem.Code == schema.Unauthenticated {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	writeJSON(w, problem.GetStatus(), problem)
-}
-
-func writeJSON(w http.ResponseWriter, status int, value any) {
-	w.Header().Set("Content-Type", typeJSON)
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
+	callers.WriteJSON(w, problem.GetStatus(), problem)
 }

@@ -39,7 +39,7 @@ func (s *service) routeSignOn(mux *http.ServeMux) {
 			s.writeError(w, err)
 			return
 		}
-		writeJSON(w, http.StatusOK, answer)
+		callers.WriteJSON(w, http.StatusOK, answer)
 	}
 	mux.HandleFunc("GET /sign-on", func(w http.ResponseWriter, r *http.Request) {
 		serve(w, r, func(ctx context.Context) (any, error) { return s.backend.SignOnOffer(ctx) })

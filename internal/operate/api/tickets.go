@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
 )
 
@@ -72,7 +73,7 @@ func (s *service) routeTickets(mux *http.ServeMux) {
 		})
 	mux.HandleFunc("POST /sign-in", func(w http.ResponseWriter, r *http.Request) {
 		if token := tickets.redeem(r.Header.Get("Ticket")); token != "" {
-			writeJSON(w, http.StatusOK, map[string]string{"token": token})
+			callers.WriteJSON(w, http.StatusOK, map[string]string{"token": token})
 			return
 		}
 		s.writeError(w, schema.Errorf(schema.Unauthenticated, "that link has been used, or is over five minutes old"))

@@ -191,13 +191,13 @@ func (d *Door) serve(w http.ResponseWriter, r *http.Request, next http.Handler) 
 	v := r.Context().Value(visitKey{}).(*visit)
 	switch {
 	case headerBytes(r) > maxHeaderBytes:
-		refuse(w, http.StatusRequestHeaderFieldsTooLarge, schema.Errorf(schema.TooLarge, "a request's address and headers may have %d KiB", maxHeaderBytes>>10))
+		WriteJSON(w, http.StatusRequestHeaderFieldsTooLarge, schema.Errorf(schema.TooLarge, "a request's address and headers may have %d KiB", maxHeaderBytes>>10))
 		return
 	case len(r.Host) > maxHostBytes:
-		refuse(w, http.StatusBadRequest, schema.Errorf(schema.Invalid, "the header Host is too long to name a host"))
+		WriteJSON(w, http.StatusBadRequest, schema.Errorf(schema.Invalid, "the header Host is too long to name a host"))
 		return
 	case !d.begin(v):
-		refuse(w, http.StatusServiceUnavailable, schema.Errorf(schema.Unavailable, "this server has too many of your requests in hand; wait for some to finish"))
+		WriteJSON(w, http.StatusServiceUnavailable, schema.Errorf(schema.Unavailable, "this server has too many of your requests in hand; wait for some to finish"))
 		return
 	}
 	defer d.end(v)
@@ -218,10 +218,11 @@ func headerBytes(r *http.Request) int {
 	return n
 }
 
-func refuse(w http.ResponseWriter, status int, why *schema.Error) {
+// WriteJSON answers a caller.
+func WriteJSON(w http.ResponseWriter, status int, value any) {
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(why) // fails only if the caller has gone
+	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
 }
 
 // patientWriter gives the caller stallTimeout to take each part of an answer.

@@ -8,11 +8,12 @@ import (
 	"strings"
 
 	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
 )
 
 func describeAuth(w http.ResponseWriter, r *http.Request) {
-	write(w, http.StatusOK, map[string]string{"tokenURL": "https://" + r.Host + Root + "/auth/token"})
+	callers.WriteJSON(w, http.StatusOK, map[string]string{"tokenURL": "https://" + r.Host + Root + "/auth/token"})
 }
 
 // The standard's scopes that this server grants.
@@ -69,7 +70,7 @@ func (s *server) grant(w http.ResponseWriter, secret string, allowed, asked []st
 		token = scopedPrefix + base64.RawURLEncoding.EncodeToString(s.backend.Sealer().Seal(nil, nil, []byte(secret+" "+granted), nil))
 	}
 	w.Header().Set("Cache-Control", "no-store")
-	write(w, http.StatusOK, map[string]string{"access_token": token, "token_type": "Bearer", "scope": granted})
+	callers.WriteJSON(w, http.StatusOK, map[string]string{"access_token": token, "token_type": "Bearer", "scope": granted})
 }
 
 func scopesOf(role schema.Role) []string {
@@ -102,5 +103,5 @@ func (s *server) admit(r *http.Request, role schema.Role, scopes ...string) (req
 }
 
 func refuseGrant(w http.ResponseWriter, status int, code, description string) {
-	write(w, status, map[string]string{"error": code, "error_description": description})
+	callers.WriteJSON(w, status, map[string]string{"error": code, "error_description": description})
 }

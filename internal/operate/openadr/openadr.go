@@ -10,7 +10,6 @@ package openadr
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"maps"
 	"net/http"
 	"slices"
@@ -21,6 +20,7 @@ import (
 	jsonv2 "github.com/go-json-experiment/json"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -125,7 +125,7 @@ func route[Out any](s *server, method, path string, handle func(context.Context,
 			s.fail(w, err)
 			return
 		}
-		write(w, status, out)
+		callers.WriteJSON(w, status, out)
 	})
 }
 
@@ -138,13 +138,7 @@ func writeProblem(w http.ResponseWriter, status int, detail string) {
 	if status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", "Bearer")
 	}
-	write(w, status, map[string]any{"title": http.StatusText(status), "status": status, "detail": detail})
-}
-
-func write(w http.ResponseWriter, status int, value any) {
-	w.Header().Set("Content-Type", "application/json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(value) // fails only if the caller has gone
+	callers.WriteJSON(w, status, map[string]any{"title": http.StatusText(status), "status": status, "detail": detail})
 }
 
 func invalid(format string, args ...any) error { return schema.Errorf(schema.Invalid, format, args...) }
