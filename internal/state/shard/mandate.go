@@ -1,19 +1,15 @@
 package shard
 
 import (
-	"cmp"
-	"errors"
-	"fmt"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
-// This file says what each device may be held for. The owner withdraws the rest, and every replica refuses to add to it.
+// This file says what each device may be held for. The owner withdraws the rest, and every replica refuses to add to it: see forbids.go.
 
 // Notice is the time that a new plan is given to reach its device. What an old plan does within it is past changing.
 const Notice protocol.Minute = 3
@@ -249,92 +245,6 @@ func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
 	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released))
 }
 
-// MayEndLater reports whether a withdrawal may put off the end of a device's plan. In a freeze under format 4, only a battery's may.
-func (s *State) MayEndLater(account *ledger.Account) bool {
-	return !s.Frozen || account.Nameplate.Kind.Supplies() || s.Level.Has(wire.Format5)
-}
-
-// Forbids says why a device must not be given a plan, whatever room there is.
-// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home it must end no later too.
-// No other plan may add a hold to a part that does not meet a recall.
-func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal bool, now protocol.Minute) error {
-	d, held := &s.Devices[account.Slot], *account
-	held.Abort()
-	restricted := s.appendRestricted(nil, account.Slot, plan, now)
-	excluded := len(restricted) > 0 && restricted[0].Excluded || d.Standing != Enrolled || s.Medical(account.Slot)
-	if !withdrawal && len(restricted) == 0 && !excluded {
-		for _, r := range d.Recalls {
-			for _, part := range s.appendRecalled(nil, account, r, plan, false, now) {
-				if !keepsWithin(&held, plan, false, part.From, min(part.Until, plan.End())) {
-					return fmt.Errorf("plan would hold a home in minutes that event %d has given up", r.Event)
-				}
-			}
-		}
-		return nil
-	}
-	var cutEnd protocol.Minute
-	for _, old := range held.Plans {
-		cutEnd = max(cutEnd, old.CutEnd)
-	}
-	until, mayPutOff := plan.End(), withdrawal && !excluded && len(restricted) == 0 && s.MayEndLater(account)
-	later := until > max(held.End(), now)
-	switch {
-	case later && !mayPutOff:
-		return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
-	case mayPutOff && s.Level.Has(wire.Format5):
-		until = min(until, nextHeld(&held, now)) // a free home stays so until then, and from then on a cap only paces its recovery
-	case mayPutOff && s.Frozen:
-		until = min(until, begins(&held)) // from then on, a cap only puts off a battery's refill
-	case later:
-		until = now // its neighbour's catching up has put it off, and it only makes the same recovery longer
-	}
-	if plan.CutEnd > cutEnd || !keepsWithin(&held, plan, excluded, now, until) || !keepsWithin(&held, &protocol.Plan{Discharge: plan.Discharge}, excluded, now, plan.End()) {
-		return errors.New("plan would start a new cut, which a restriction or a freeze forbids")
-	}
-	return nil
-}
-
-// begins returns the first minute in which any plan that a device may hold applies, or ledger.Never.
-func begins(account *ledger.Account) protocol.Minute {
-	first := ledger.Never
-	for _, plan := range account.Plans {
-		first = min(first, cmp.Or(plan.Start(), ledger.Never))
-	}
-	return first
-}
-
-// nextHeld returns the first minute from now on in which any plan that a device may hold has a cap, or ledger.Never.
-// A home that is let go for a while in its recovery has not been freed, so for that it is now.
-func nextHeld(account *ledger.Account, now protocol.Minute) protocol.Minute {
-	first := ledger.Never
-	for _, plan := range account.Plans {
-		m := now
-		for recovering := plan.CutEnd <= now && now < plan.End(); !recovering && m < first && plan.Caps.At(m) == protocol.Free; {
-			m = nextStep(plan, m)
-		}
-		first = min(first, m)
-	}
-	return first
-}
-
-// keepsWithin reports whether a plan withholds heat or spends charge only in minutes in which one that the device may hold does.
-// Unless strictly, it may also take away their turns.
-func keepsWithin(account *ledger.Account, plan *protocol.Plan, strictly bool, from, until protocol.Minute) bool {
-	for m := from; m < until; {
-		capped, spends, next := false, false, nextStep(plan, m)
-		for _, old := range account.Plans {
-			limit := old.Caps.At(m)
-			capped = capped || restrains(account, limit) || !strictly && limit != protocol.Free
-			spends, next = spends || old.Discharge.At(m) > 0, min(next, nextStep(old, m))
-		}
-		if restrains(account, plan.Caps.At(m)) && !capped || plan.Discharge.At(m) > 0 && !spends {
-			return false
-		}
-		m = next
-	}
-	return true
-}
-
 // withholds reports whether a plan keeps heat or charge from a device, or spends its charge, between two minutes.
 func withholds(account *ledger.Account, plan *protocol.Plan, from, until protocol.Minute) bool {
 	for m := from; m < until; m = nextStep(plan, m) {
@@ -359,18 +269,4 @@ func nextStep(plan *protocol.Plan, m protocol.Minute) protocol.Minute {
 		}
 	}
 	return next
-}
-
-// issueReserved lets a reserved plan be served, unless a restriction has overtaken it.
-func (a *applier) issueReserved(account *ledger.Account) {
-	if !account.Reserved {
-		return
-	}
-	if len(a.appendRestricted(nil, account.Slot, account.Plans[len(account.Plans)-1], a.now)) > 0 {
-		account.Abort()
-		return
-	}
-	plan := account.Issue()
-	a.answerRecalls(account, plan, false, true)
-	a.issue(account.Slot, plan)
 }

@@ -1,13 +1,10 @@
 package shard
 
 import (
-	"bytes"
-	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
-	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
 
@@ -124,140 +121,6 @@ func (a *applier) doubtAgain(account *ledger.Account) {
 	d := &a.Devices[account.Slot]
 	d.UnsureUntil, d.Known = a.LostPlansEnd, account.Held
 	account.Doubt()
-	a.changed(d.Transformer)
-}
-
-// fenceWindow is how long a device has to adopt the plan that a Fence gives it.
-const fenceWindow protocol.Minute = 5
-
-// Fence gives an empty plan of the new generation to devices that hold one that a restore lost. Once they
-// acknowledge it, they can never act on the lost one. It also frees those that are Stranded. Only an owner makes a Fence.
-//
-//wire:kind 15
-type Fence struct {
-	// Slots are charged for catching up, even if their plan no longer restrains them: it may have only just ended.
-	Slots []grid.Slot `wire:"1"`
-	// Ahead has those that have seen a later generation than the shard's. They would ignore its versions, so theirs go on from there.
-	Ahead []Seen `wire:"160"`
-}
-
-// Seen is the highest version that a device has named.
-type Seen struct {
-	Slot    grid.Slot        `wire:"1"`
-	Version protocol.Version `wire:"2"`
-}
-
-func (f *Fence) apply(a *applier) error {
-	for _, seen := range f.Ahead {
-		if account := a.Account(seen.Slot); account != nil && a.Devices[seen.Slot].UnsureUntil != 0 && seen.Version.Generation() <= HighestGeneration {
-			account.Issued = max(account.Issued, seen.Version)
-		}
-	}
-	for _, slot := range f.Slots {
-		account := a.Account(slot)
-		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) {
-			continue
-		}
-		account.Abort()
-		adoptBy := max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)
-		if t := a.Transformers[a.Devices[slot].Transformer]; a.Medical(slot) {
-			adoptBy = max(adoptBy, a.heldUntil(slot))
-			t.UnbookedUntil = max(t.UnbookedUntil, adoptBy)
-			a.changed(a.Devices[slot].Transformer)
-		}
-		var events []protocol.EventID
-		if newest := account.Newest(); newest != nil && a.Devices[slot].UnsureUntil == 0 {
-			events = newest.Events
-		}
-		a.lift(slot, events, adoptBy)
-	}
-	return nil
-}
-
-// Stranded reports whether a device may be held, and cannot wait for room: its home is medical, or it
-// is excluded in some other way on a transformer where lost plans may take up the whole ledger.
-func (s *State) Stranded(slot grid.Slot, now protocol.Minute) bool {
-	return s.Unmet(slot, now).Excluded && (s.Medical(slot) || s.Unsure(s.Transformers[s.Devices[slot].Transformer], now))
-}
-
-// Lifting reports whether a plan with no caps is on its way to a device, and can still be adopted.
-func (s *State) Lifting(slot grid.Slot, now protocol.Minute) bool {
-	account := s.Account(slot)
-	newest := account.Newest()
-	return newest != nil && newest.Version > account.Held && newest.End() == 0 && newest.AdoptBy > now+Notice && newest.Version.Generation() >= s.Generation
-}
-
-// lostDebt returns what a device is taken to have to catch up, after a cut of which the ledger knows nothing.
-func lostDebt(account *ledger.Account) ledger.WattMinutes {
-	const minutes = 60
-	return ledger.WattMinutes(account.Nameplate.Rated) * minutes
-}
-
-// HighestGeneration is the last that a device is believed to have seen. It leaves room for later ones.
-const HighestGeneration = math.MaxUint32 - 1<<28
-
-// underrated is how many times its nameplate a device may have been given in a turn, because it was seen to draw that.
-const underrated = 3
-
-// Recovers reports whether a plan that a device has sent back is one that a restore lost, and that the ledger can charge.
-func (s *State) Recovers(slot grid.Slot, held protocol.Version, plan *protocol.Plan, now protocol.Minute) bool {
-	d := &s.Devices[slot]
-	return plan != nil && d.UnsureUntil != 0 && plan.Version == held && held > d.Known && held.Generation() != s.Generation && held.Generation() <= HighestGeneration &&
-		max(plan.End(), plan.AdoptBy, plan.Restart) <= now+ledger.Reach && plan.RestartLoad() <= underrated*(d.Rated+d.Strips)
-}
-
-// isIssued reports whether a plan that has come back is the very one that the ledger has under its version, so that only its acknowledgement was lost.
-func isIssued(account *ledger.Account, plan *protocol.Plan) bool {
-	known := account.Plan(plan.Version)
-	return known != nil && bytes.Equal(protocol.AppendPlan(nil, known), protocol.AppendPlan(nil, plan))
-}
-
-// recoverPlan enters a plan that a device has sent back. It is a fact, not a grant: it is charged, and at risk if it does not fit.
-func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
-	d, plan := &a.Devices[s.Slot], s.Plan
-	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
-	var unknown ledger.WattMinutes
-	if plan.Version != d.Known+1 {
-		unknown = lostDebt(account)
-	}
-	owed := max(account.Owes(a.now), account.OwesUnderLost(plan, unknown, a.now), unknown)
-	// A device keeps only the version of a plan that has ended, and the record has the plan itself if it was issued here.
-	sent := *account
-	sent.Abort()
-	served, ours := d.eventsOf(plan.Version)
-	recorded := plan.End() == 0 && sent.Plan(plan.Version) != nil
-	if plan.End() > 0 && plan.Start() <= a.now {
-		owed = max(owed, lostDebt(account))
-	}
-	later := slices.DeleteFunc(slices.Clone(account.Plans), func(p *protocol.Plan) bool { return p.Version <= plan.Version })
-	account.Plans, account.Owed, account.OwedAt = append([]*protocol.Plan{plan}, later...), owed, a.now
-	account.Held, account.Issued = plan.Version, max(account.Issued, plan.Version)
-	if s.Declined.Generation() != a.Generation && s.Declined.Generation() <= max(a.Generation, plan.Version.Generation()) {
-		account.Issued = max(account.Issued, s.Declined)
-	}
-	a.reassure(s.Slot)
-	if recorded && ours {
-		a.mention(served, func(e *Event) { e.Armed.add(s.Slot) })
-		a.record(d, record.Entry{Kind: record.Acknowledged, Events: served, Version: plan.Version})
-	} else if !recorded && len(later) == 0 {
-		// A lost plan served no event that has been called since, even if a clock that was ahead gave it the later generation.
-		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool {
-			return !a.knowsEventOf(plan, id) || a.Overruled != 0 && a.Event(id).Generation == a.Overruled
-		})
-		d.serve(plan.Version, events)
-		a.mention(events, func(e *Event) {
-			e.Planned.add(s.Slot)
-			e.Armed.add(s.Slot)
-			e.PlansEnd = max(e.PlansEnd, plan.End())
-		})
-		a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
-		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: plan.Version})
-	}
-	d.Recalls = slices.Clone(d.Recalls)
-	for i := range d.Recalls {
-		r := &d.Recalls[i]
-		r.Through, r.Made, r.Needed = max(r.Through, plan.Version), max(r.Made, plan.Version), 0
-	}
 	a.changed(d.Transformer)
 }
 
