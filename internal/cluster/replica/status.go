@@ -51,6 +51,7 @@ func (n *Node) publish(c *core.Core, changed bool) {
 	if changed = changed || !slices.Equal(old.Members, next.Members); changed {
 		next.changed = make(chan struct{})
 		defer close(old.changed)
+		n.logHindrances(&old.Status, &next.Status)
 	}
 	n.picture.Store(next)
 	if next.Ready && !old.Ready {

@@ -14,6 +14,7 @@ func refuseSecondValues(command *cobra.Command, args []string) (err error) {
 	// The command has already been parsed, so any other fault has been reported.
 	_ = command.Flags().ParseAll(args, func(flag *pflag.Flag, value string) error {
 		_, list := flag.Value.(pflag.SliceValue)
+		list = list || flag.Value.Type() == "stringToString"
 		if first, seen := given[flag.Name]; seen && first != value && !list && !repeat {
 			err = exitError{2, fmt.Errorf("--%s takes one value, and was given both %q and %q", flag.Name, first, value)}
 		}
