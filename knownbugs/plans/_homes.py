@@ -19,49 +19,13 @@ def show(p):
     )
 
 
-def off(d, a, b):
-    """The minutes from a until b in which the plan that a device has stored lets it run nothing."""
-    return sum(0 <= at(d.plan["caps"], m) < d.needs for m in range(int(a // 60), int(b // 60))) if d.plan else 0
-
-
 def verdict(faulty, text):
     say(("FAULT: " if faulty else "ok: ") + text)
     sys.exit(1 if faulty else 0)
 
 
-def need(holds, text):
-    if not holds:
-        say("could not finish: " + text)
-        sys.exit(2)
-
-
 def change(c, event, **what):
     return c.ok("POST", f"/v1/events/{event}/changes", dict(request_id=rid(), **what))
-
-
-def freeze(c, frozen=True):
-    c.ok("PUT", "/v1/freeze", dict(frozen=frozen, reason="test"))
-
-
-def owed(c, query=""):
-    o = c.ok("GET", "/v1/outstanding" + query)
-    return o["reachable"] + o["silent"] + o["shards"]
-
-
-def backup(c):
-    code, out = c.cli("cluster", "backup", c.tmp + "/backup")
-    need(code == 0, out)
-
-
-def restore(c):
-    for n in c.names:
-        c.kill(n)
-    shutil.rmtree(c.dir)
-    subprocess.run([c.bin, "restore", c.tmp + "/backup", "--dir", c.dir, *c.spec], check=True, stdout=subprocess.DEVNULL)
-    c.profile()
-    for n in c.names:
-        c.start(n)
-    c.ready()
 
 
 def equip(d):
@@ -130,11 +94,6 @@ class Homes(Fleet):
     def dial(f, d):
         equip(d)
         Fleet.dial(f, d)
-
-    def override(f, d):
-        now = f.c.now()
-        d.until = end_of(d.plan)
-        d.notes.append([len(d.notes) + 1, 1, int(now * 1000) - 200, d.held, d.until])
 
     def add(f, id, home, like):
         """Connects a device that has just been enrolled, in the house that `like` was in."""
@@ -289,14 +248,3 @@ class Homes(Fleet):
 
     def over(f, t, a, b, limit):
         return sum(f.kw(t, m) > limit for m in range(int(a // 60), int(b // 60)) if m in f.load[t])
-
-    def feeder_peak(f, a, b, twin=False):
-        """The highest mean load of all transformers together over a quarter of an hour."""
-        loads = (f.twin_load if twin else f.load).values()
-        kw = [sum(x[m][0] / x[m][1] for x in loads) for m in range(int(a // 60), int(b // 60))]
-        return round(max(sum(kw[i : i + 15]) / 15 for i in range(len(kw) - 14)))
-
-    def turns(f, ds):
-        """The most that the stored plans of some devices allow at once, from five minutes ahead, with the other load."""
-        now = int(f.c.now() // 60)
-        return max(sum(max(0, d.cap(m)) for d in ds) for m in range(now + 5, now + 900)) / 1000 + f.other * f.n
