@@ -54,6 +54,10 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 		{"replication has no energy concepts", is("internal/cluster/replica"), not(is("internal/(base/(quiet|wire)|cluster/replica)")), true},
 		{"replicated state must not depend on what only a leader runs", is("internal/state"), is("internal/decide"), true},
 		{"the edge holds no state and decides nothing", is("internal/edge"), is("internal/(state|decide|operate)"), true},
+		{"what runs in a home knows the dispatcher only by its protocol", is("device|internal/hub|cmd/rebound-hub"), not(is("protocol|device|internal/(base|hub|edge/(mqtt|poll)|operate/screen)")), true},
+		{"the client knows the dispatcher only by its API", is("client"), not(is("protocol|schema|internal/base")), true},
+		{"the cluster runs with no operator's interface", is("internal/cluster"), is("internal/(operate|server)"), true},
+		{"the planner sees ledgers, and nothing else of the state", is("internal/decide/planner"), is("internal/state/(shard|control|record)"), true},
 		{"pure packages use only each other", pure.MatchString, not(pure.MatchString), true},
 		{"pure packages have no I/O or randomness", pure.MatchString, is("os|net|log|math/rand|crypto/rand"), false},
 	}
