@@ -256,6 +256,11 @@ func (s *simulation) runUntil(done func() bool) {
 	}
 }
 
+func (s *simulation) pass(d millis) {
+	end := s.now + d
+	s.runUntil(func() bool { return s.now >= end })
+}
+
 // demand runs until a condition holds, and fails if that takes too long.
 func (s *simulation) demand(what string, condition func() bool) {
 	for deadline := s.now + recoveryLimit; !condition(); {

@@ -90,11 +90,6 @@ func (f *forks) run() {
 	}
 }
 
-func (f *forks) pass(d millis) {
-	until := f.now + d
-	f.runUntil(func() bool { return f.now >= until })
-}
-
 // separate cuts some machines off from the rest.
 func (f *forks) separate(some []*machine) {
 	f.faults.eachRoute(func(r route) { f.network.cut[r] = slices.Contains(some, r.from) != slices.Contains(some, r.to) })

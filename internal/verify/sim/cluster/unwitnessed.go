@@ -46,11 +46,6 @@ func RunUnwitnessed(seed uint64, trace io.Writer) (Result, error) {
 	})
 }
 
-func (c *clocks) pass(d millis) {
-	end := c.now + d
-	c.runUntil(func() bool { return c.now >= end })
-}
-
 func (c *clocks) restartUnwitnessed() {
 	c.restartAll()
 	by := pick(c.simulation, 0, 30*protocol.OneMinute, protocol.Hour, 12*protocol.Hour, year)
