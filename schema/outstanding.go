@@ -5,7 +5,7 @@ import "northmere.example/rebound/protocol"
 // Outstanding counts what confirmed changes have yet to reach. They are in force once all of it is zero.
 type Outstanding struct {
 	Reachable int `json:"reachable" doc:"Homes that are reachable, and may still hold a plan that a change has ruled out. After five minutes that is an alarm."`
-	Silent    int `json:"silent" doc:"Such homes that are out of touch. They follow their plans until they are heard from."`
+	Silent    int `json:"silent" doc:"Such homes that are silent. They follow their plans until they are heard from."`
 	Shards    int `json:"shards" doc:"Shards that have yet to take a change, or did not answer. Their homes may be left out of the counts."`
 }
 

@@ -98,7 +98,7 @@ func (t Teller) obstacle(event schema.Event, home schema.Home, scope []string) s
 		applies bool
 		words   string
 	}{
-		{event.Shed != "" && event.Shed != home.Transformer, fmt.Sprintf("The event sheds only transformer %s, and the home is on %s.", event.Shed, home.Transformer)},
+		{event.Shed != "" && event.Shed != home.Transformer, fmt.Sprintf("The event is an emergency cut on transformer %s alone, and the home is on %s.", event.Shed, home.Transformer)},
 		{event.Shed == "" && len(scope) > 0 && !slices.Contains(scope, home.Feeder), fmt.Sprintf("It is now on feeder %s, which was outside the scope.", home.Feeder)},
 		{home.Unenrolled, "It is unenrolled."},
 		{home.Medical, "It is excluded as a medical home."},

@@ -60,7 +60,7 @@ func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
 		Text: fmt.Sprintf("%s called %s, from %s to %s.", event.CalledBy, name, t.clock(event.Call.Start), t.clock(end)),
 	}}
 	if event.Shed != "" {
-		lines[0].Text = fmt.Sprintf("%s shed transformer %s, as event %d, from %s to %s.", event.CalledBy, event.Shed, event.ID, t.clock(event.Call.Start), t.clock(end))
+		lines[0].Text = fmt.Sprintf("%s called an emergency cut on transformer %s, as event %d, from %s to %s.", event.CalledBy, event.Shed, event.ID, t.clock(event.Call.Start), t.clock(end))
 	}
 	for i, change := range event.Changes {
 		t.told = change.At
@@ -136,7 +136,7 @@ var deeds = map[schema.Verb]string{
 	schema.VerbExtend:   "extended an event",
 	schema.VerbShorten:  "shortened an event",
 	schema.VerbCancel:   "cancelled an event",
-	schema.VerbShed:     "shed a transformer",
+	schema.VerbShed:     "called an emergency cut",
 	schema.VerbDerate:   "changed a transformer's limit",
 	schema.VerbRelease:  "released the home from its plans, as an override",
 	schema.VerbMove:     "moved the home to another transformer",
