@@ -64,7 +64,8 @@ type Follower struct {
 	savedNote    uint32          // the newest note in the store
 	fullUntil    protocol.Millis // the timer until which the store is taken to have no room for a plan, or zero
 	run          lockedRun
-	unread       *Boot // kept until the store can be read
+	leastTurn    protocol.Watts // zero unless it declares RunsStrips
+	unread       *Boot          // kept until the store can be read
 }
 
 func newFollower(boot Boot) (Follower, error) {
@@ -159,7 +160,7 @@ func (f *Follower) rememberDoubt(timer protocol.Millis) {
 func (f *Follower) decide(timer protocol.Millis) bool {
 	plan, next := f.offered, f.memory
 	f.offered = nil
-	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy && !f.spoilsOverride(timer, plan) && !f.cutsRun(timer, plan) {
+	if _, latest := f.clock.bounds(timer); latest.Minute() < plan.AdoptBy && !f.spoilsOverride(timer, plan) && !f.cutsRun(timer, plan) && !f.starves(plan) {
 		next.Held, next.Plan = plan.Version, plan
 		next.Engaged = next.Engaged && f.Plan() != nil
 	} else {

@@ -10,9 +10,6 @@ import (
 // A thermostat that pulses its heater is in one floor run until it has drawn nothing for pulseGap.
 const pulseGap = 2 * protocol.OneMinute
 
-// longestNudge covers a meter that is a minute late.
-const longestNudge = 90 * protocol.Second
-
 // Scale is the setpoints that a thermostat takes: Origin plus whole steps, in degrees Celsius, from Least to Most.
 // A zero Step or Most is no limit.
 type Scale struct {
@@ -60,15 +57,11 @@ func (s Scale) below(own, depth protocol.CentiC) protocol.CentiC {
 }
 
 // SetBack follows plans for a thermostat that runs its own equipment, and takes only a setpoint.
-// No setpoint that it gives lets the room fall below the comfort floor, so each is safe if it is the last.
+// Such a thermostat has no timer, so each setpoint must be safe if it is the last: none lets the room fall below
+// the comfort floor, and none is above the resident's own. It therefore ignores a plan's boost.
 type SetBack struct {
 	Heater
-	// Electric says that it is known to burn no fuel. Only then is its setpoint ever raised to start a run.
-	Electric     bool
 	limit        protocol.Watts
-	rested       protocol.Millis // the timer when it can start again, if its minimum rest is as long as its minimum run
-	owesNudge    bool
-	nudgeEnds    protocol.Millis // the timer, or zero
 	watching     bool
 	floorRunEnds protocol.Millis // the timer, or zero
 }
@@ -80,13 +73,22 @@ func NewSetBack(spec HeaterSpec, boot Boot) (SetBack, error) {
 	return SetBack{Heater: heater}, err
 }
 
+// CountStrips says that the strips may join any run, whatever the setpoint. From now on a turn must cover them.
+func (s *SetBack) CountStrips() {
+	t := &s.Thermostat
+	t.Unit.Least = t.Spec.Rated + t.Spec.Strips
+	s.abilities, s.leastTurn = s.abilities|protocol.RunsStrips, t.Unit.Least
+}
+
+// starves reports whether a plan would hold a device that is now free, with turns that it cannot use.
+func (f *Follower) starves(plan *protocol.Plan) bool {
+	return f.leastTurn > 0 && f.Plan() == nil && slices.ContainsFunc(plan.Caps, func(step protocol.Step) bool { return 0 < step.Watts && step.Watts < f.leastTurn })
+}
+
 // Aim takes the place of Step, and returns the setpoint to give the thermostat. The room's setpoint is the resident's own,
 // and power is what the equipment draws, or zero if that is only standby.
 func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power protocol.Watts) protocol.CentiC {
 	if s.Step(timer, room); power == 0 {
-		if s.run.needs != 0 || !s.watching {
-			s.rested = timer + s.Thermostat.Spec.MinRun + s.tick
-		}
 		s.run = lockedRun{}
 	} else if s.run.needs == 0 {
 		s.run = lockedRun{until: timer + s.Thermostat.Spec.MinRun, needs: s.Thermostat.Needs(), found: !s.watching || !s.clock.known || s.mode == protocol.ModeOverride}
@@ -96,16 +98,17 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	held := scale.below(own, own-floor-t.Spec.Deadband/2)
 	switch s.limit = s.demand.Limit; {
 	case s.mode == protocol.ModeOverride:
-		s.owesNudge, s.nudgeEnds = false, 0
 		return own
 	case s.mode == protocol.ModeFloor:
-		if s.floorRunEnds, s.run.floor = timer+pulseGap, power > 0; power >= t.Spec.Rated/2 {
+		if s.floorRunEnds, s.run.floor = timer+pulseGap, power > 0; s.floor.strips {
+			return own // the room is cooling all the same, and the held setpoint is too near to start the strips
+		}
+		if power >= t.Spec.Rated/2 {
 			return held
 		}
 		// It should have started by itself, so its deadband may be wider than its nameplate says.
 		return min(own, max(held, s.withoutStrips(scale.Up(floor+t.Spec.Deadband), room, scale)))
 	case s.limit < t.Needs():
-		s.owesNudge, s.nudgeEnds = true, 0
 		top := held + t.Spec.Deadband/2
 		if power < t.Spec.Rated/2 {
 			top += t.Spec.Deadband // a proportional thermostat begins gently, well above its setpoint
@@ -118,41 +121,11 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 		return held
 	case power == 0 && (!s.runFits(timer) || !s.fitsTakeOver(timer)):
 		return held
+	case s.limit != unlimited:
+		// Room for strips in a turn is for its defrosts. They give far less heat for each watt.
+		return max(held, s.withoutStrips(own, room, scale))
 	}
-	aim := own
-	if s.demand.Target > own {
-		aim = max(own, scale.Down(s.demand.Target))
-	}
-	starts := scale.Up(room.Indoor + t.Spec.Deadband/2)
-	// Starting units with strips gained no kW, and added time over the limit on most seeds: see journal/trying-the-hub.md.
-	if s.nudges(timer, s.Electric && t.Spec.Strips == 0 && starts+t.Spec.Deadband/2 <= own+boostCeiling && s.holdsAgain(timer), power) {
-		aim = max(aim, starts)
-	}
-	if s.limit < t.Needs()+t.Spec.Strips {
-		aim = max(held, s.withoutStrips(aim, room, scale))
-	}
-	return aim
-}
-
-// nudges reports whether the setpoint should be raised for a moment, to start a run. The protocol has a held thermostat
-// call for heat until it is fully warm, but a low setpoint ends its call, and it would wait for the bottom of its swing.
-func (s *SetBack) nudges(timer protocol.Millis, safe bool, power protocol.Watts) bool {
-	switch {
-	case power > 0 || !s.Thermostat.Calling || s.limit == unlimited:
-		s.owesNudge, s.nudgeEnds = false, 0
-	case s.owesNudge && safe && timer >= s.rested:
-		s.owesNudge, s.nudgeEnds = false, timer+longestNudge
-	}
-	return safe && timer < s.nudgeEnds
-}
-
-// holdsAgain reports whether the plan in force has a hold ahead, without which no home may be boosted.
-func (s *SetBack) holdsAgain(timer protocol.Millis) bool {
-	plan := s.Plan()
-	if s.PickingUp() || plan == nil || !s.clock.known {
-		return false
-	}
-	return slices.ContainsFunc(plan.Caps[plan.Caps.Index(s.clock.now(timer).Minute())+1:], func(step protocol.Step) bool { return limitOf(step) < s.Thermostat.Needs() })
+	return own
 }
 
 // withoutStrips lowers a setpoint until it leads the room by too little to start any strips.

@@ -8,10 +8,10 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// setBackUnder returns a thermostat that is under one cap for an hour.
+// setBackUnder returns a thermostat that is under one cap for an hour, in a plan that asks for a boost.
 func setBackUnder(t *testing.T, spec device.HeaterSpec, limit protocol.Watts, floorBelow protocol.CentiC) device.SetBack {
 	const now protocol.Minute = 30_000_000
-	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: floorBelow, Caps: protocol.Schedule{{From: now - 1, Watts: limit}, {From: now + 60, Watts: protocol.Free}}}
+	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: floorBelow, Boost: 90, BoostUntil: now + 60, Caps: protocol.Schedule{{From: now - 1, Watts: limit}, {From: now + 60, Watts: protocol.Free}}}
 	s, err := device.NewSetBack(spec, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
 	if err != nil {
 		t.Fatal(err)
@@ -143,54 +143,11 @@ func TestARunThatOutlastsAnOverrideIsNotCalledHeld(t *testing.T) {
 	}
 }
 
-func TestAThermostatInsideItsSwingIsStartedForItsTurn(t *testing.T) {
-	const now protocol.Minute = 30_000_000
-	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{
-		{From: now}, {From: now + 10, Watts: 3000}, {From: now + 20}, {From: now + 30, Watts: 3000}, {From: now + 40}, {From: now + 50, Watts: protocol.Free},
-	}}
-	s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Deadband: 100}, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
-	furnace := s
-	s.Electric = true
-	for _, c := range []struct {
-		minute protocol.Millis
-		power  protocol.Watts
-		aim    protocol.CentiC
-	}{
-		{1, 0, 1900}, {11, 0, 2150}, {11, 3000, 2100},
-		{21, 0, 1900}, {31, 0, 2150}, {33, 0, 2100}, // it does not start
-		{41, 0, 1900}, {51, 0, 2100}, // it is free
-	} {
-		if aim := s.Aim(c.minute*protocol.OneMinute, device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); aim != c.aim {
+func TestStripsAreCalledWhenTheCompressorCannotHoldTheFloor(t *testing.T) {
+	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Strips: 5000, StripsBelow: 150, Deadband: 100}, 0, 250)
+	for minute, c := range []struct{ indoor, aim protocol.CentiC }{{1850, 1900}, {1845, 1900}, {1840, 2100}, {1870, 2100}, {1880, 1900}} {
+		if aim := s.Aim(protocol.Millis(minute)*protocol.OneMinute, device.Room{Indoor: c.indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, 3000); aim != c.aim {
 			t.Errorf("%+v: it is set to %d", c, aim)
-		}
-		if aim := furnace.Aim(c.minute*protocol.OneMinute, device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); aim > 2100 {
-			t.Errorf("%+v: a furnace is set to %d", c, aim)
-		}
-	}
-}
-
-// This is expected to fail: see journal/bugs/defrost_behind_hub_passes_cap.md. Once that is mended, assert the opposite.
-func TestATurnWithNoRoomForStripsIsTakenAgainAfterADefrost(t *testing.T) {
-	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Strips: 5000, StripsBelow: 150, Deadband: 100}, 3000, 250)
-	var aim protocol.CentiC
-	for minute, power := range []protocol.Watts{3000, 8000, 8000, 0} {
-		aim = s.Aim(protocol.Millis(minute)*protocol.OneMinute, device.Room{Indoor: 2040, Setpoint: 2100}, device.Scale{}, power)
-	}
-	if aim != 2100 {
-		t.Errorf("it is now set to %d", aim)
-	}
-}
-
-func TestAUnitWithStripsIsNotStartedForItsTurn(t *testing.T) {
-	const now protocol.Minute = 30_000_000
-	plan := &protocol.Plan{Version: 1, AdoptBy: now, FloorBelow: 250, Caps: protocol.Schedule{{From: now}, {From: now + 10, Watts: 3000}, {From: now + 20}, {From: now + 30, Watts: protocol.Free}}}
-	for strips, want := range map[protocol.Watts]protocol.CentiC{0: 2150, 5000: 2100} {
-		s, _ := device.NewSetBack(device.HeaterSpec{Rated: 3000, Strips: strips, StripsBelow: 150, Deadband: 100}, device.Boot{Tick: protocol.Second, Store: new(device.RAMStore), Memory: device.Memory{Held: 1, Plan: plan}, Clock: now.Start()})
-		s.Electric = true
-		room, scale := device.Room{Indoor: 2080, Setpoint: 2100}, device.Scale{Step: 0.5}
-		s.Aim(protocol.OneMinute, room, scale, 0)
-		if aim := s.Aim(11*protocol.OneMinute, room, scale, 0); aim != want {
-			t.Errorf("with %d W of strips it is set to %d", strips, aim)
 		}
 	}
 }

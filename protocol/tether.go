@@ -1,8 +1,12 @@
 package protocol
 
 // Tethered says that a hub follows the plan on the device's behalf. If the hub dies, the device may stay held or
-// stay free, whatever its plan says. A heater is held by its setpoint, and so heats SetBackLoss above its floor.
+// stay free, whatever its plan says. A heater is held by its setpoint, which stands SetBackLoss or more above its floor, and takes no boost.
 const Tethered Abilities = 1 << 8
 
-// SetBackLoss is how much of the depth to its comfort floor a Tethered heater cannot give.
+// RunsStrips says that a Tethered heater's backup strips may join any run, as in a defrost, and that its meter counts them.
+// It heats only under a cap that covers both stages.
+const RunsStrips Abilities = 1 << 9
+
+// SetBackLoss is half of a usual thermostat's deadband, by which the room falls below the setpoint that holds it.
 const SetBackLoss CentiC = 50

@@ -24,7 +24,7 @@ type model struct {
 func (m model) hasControls() bool { return m.Kind == driver.Thermostat || m.Kind == driver.Tank }
 
 var (
-	baseboard = steward.Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100, Electric: true}
+	baseboard = steward.Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100}
 	cylinder  = steward.Spec{Kind: driver.Tank, Rated: 3000, Capacity: 3000, Hot: 6000, RestartsAt: 4500}
 	wallbox   = steward.Spec{Kind: driver.Charger, Rated: 7200, Least: 1440}
 	cabinet   = steward.Spec{Kind: driver.Battery, Rated: 5000, Capacity: 50_000}

@@ -7,12 +7,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [Four things seen under protection](seen_under_protection.md)
-- [A defrost behind a hub can pass its cap](defrost_behind_hub_passes_cap.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
-- [A hub can leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
+- [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
@@ -274,6 +273,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
+- [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
+- [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
+- [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
 - [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
 - [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)

@@ -37,8 +37,6 @@ type Heater struct {
 	Stopped bool
 	// Satisfied means that the room alone has left its thermostat not calling. One that resumes its own call stays off when it is freed.
 	Satisfied bool
-	// Metered means that it reports what it truly draws, and not its nameplate.
-	Metered bool
 	// Cooling means that what it draws cools the house.
 	Cooling bool
 
@@ -161,7 +159,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
-		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied, Metered: !d.relay(),
+		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
 		house: b.deep(), plant: d.plant.Times(scale), scale: scale, climate: climate,
 		Walls: b.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},

@@ -18,3 +18,7 @@ func (v viewed) Stranded(slot grid.Slot) bool {
 	planned := c.heard == 0 && c.acknowledged != nil && c.acknowledged.End() > latest.Heard.Minute() && c.acknowledged.Start() <= v.started.Minute()+1
 	return latest.Abilities.Has(protocol.Tethered) && (planned || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
 }
+
+func (o *Owner) runsStrips(slot grid.Slot) bool {
+	return o.models.Latest(slot).Abilities.Has(protocol.RunsStrips)
+}

@@ -225,7 +225,7 @@ func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.E
 }
 
 func (o *Owner) street(index int32) reconcile.Street {
-	return reconcile.Street{State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent}
+	return reconcile.Street{State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent, RunsStrips: o.runsStrips}
 }
 
 // awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.

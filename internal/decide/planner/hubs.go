@@ -38,3 +38,11 @@ func (s *site) tolerance() protocol.Watts {
 	usual := s.view.Limit / 20
 	return min(usual, cmp.Or(measure.Watts(s.Adrift()/2), usual))
 }
+
+// lockRun keeps a heater behind a hub on until its turn has lasted a minimum run. No setpoint can end that run,
+// so its hub would decline a plan that did, and the turn would be taken twice: by it, and by the neighbour that got it.
+func lockRun(u *allocate.Unit, plan *protocol.Plan, now protocol.Minute) {
+	if u.BySetpoint && u.Initial.On && u.MinRun > 0 && plan != nil && plan.Caps.At(now) > 0 {
+		u.Initial.Settles = u.MinRun + measure.Hours(plan.Caps[plan.Caps.Index(now)].From+1-now)
+	}
+}

@@ -73,6 +73,7 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 		s.Add(&u.Store, drain)
 	}
 	s.allowForHub(u, d, account, now)
+	lockRun(u, m.plan, now)
 	if u.Rank = u.Lottery * s.lot(account.Slot); u.Felt {
 		m.normal = protocol.Watts(drain * 1000)
 		u.Allowance = measure.KW(max(m.normal, d.Nameplate.Rated/4)) // the ledger believes no less

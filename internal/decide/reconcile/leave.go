@@ -117,6 +117,8 @@ func (r *Reconciler) wayOut(l *leaver) *protocol.Plan {
 	turn := max(a.Draws(), l.old.RestartLoad()) // a plan that came with the home was made by a planner that knew its draw
 	if l.battery {
 		turn = cmp.Or(l.old.RestartLoad(), turn)
+	} else if r.RunsStrips != nil && r.RunsStrips(a.Slot) {
+		turn = max(turn, a.Nameplate.Rated+a.Nameplate.Strips)
 	}
 	run := protocol.Plan{Caps: fill(l.old.Caps, start, l.old.Caps.End(), turn), Discharge: l.Withdrawn(l.old.Discharge)}
 	end := start

@@ -30,6 +30,8 @@ type Street struct {
 	Now         protocol.Minute
 	// Silent reports whether a device is out of touch.
 	Silent func(grid.Slot) bool
+	// RunsStrips, unless it is nil, reports whether a heater's turns must cover its strips.
+	RunsStrips func(grid.Slot) bool
 	// Forecast, if it has one, takes the place of the forecast last committed.
 	Forecast ledger.Booking
 	// Planning means that the planner is about to look at it, so cuts under way and turns at risk are left to that.

@@ -88,8 +88,7 @@ func describe(command *cobra.Command, seen *hub.Seen, p *hub.Pairing) error {
 		}
 	}
 	heating := flags.Lookup("kind").Value.String()
-	p.Electric = slices.Contains([]string{"heat_pump", "resistance", "baseboard"}, heating)
-	if kind == driver.Thermostat && !p.Electric && heating != "furnace" {
+	if kind == driver.Thermostat && !slices.Contains([]string{"heat_pump", "resistance", "baseboard", "furnace"}, heating) {
 		return errors.New("a thermostat needs --kind, as in its enrolment: heat_pump, resistance or furnace")
 	}
 	if heating == "heat_pump" && !flags.Changed("min-run-s") {

@@ -122,6 +122,8 @@ type Reading struct {
 	Scale                 device.Scale
 	// Ungoverned says that Setpoint does not govern its heating at present, as when it is turned off.
 	Ungoverned bool
+	// Polled says that Setpoint may be only the bridge's echo of an order, until it next asks the device.
+	Polled bool
 
 	// On is a switch's state, and RestartsAt the temperature at which it turns itself on, if it says.
 	On         Maybe[bool]

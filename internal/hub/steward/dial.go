@@ -40,6 +40,8 @@ type hand struct {
 	slack int32
 	// converted says that the device may work in another unit than it is shown in.
 	converted bool
+	// polled says that its bridge may show an order for minutes before it shows what the device made of it.
+	polled bool
 
 	shown, wanted int32
 	shownAt       protocol.Millis // since when it has shown that
@@ -57,24 +59,28 @@ func (h *hand) near(a, b int32) bool { return max(a-b, b-a) <= h.slack }
 // own returns the resident's setting.
 func (h *hand) own() int32 { return h.keeper.Dial.Own }
 
-// theirs reports whether a value is one that the hub did not cause.
+// theirs reports whether a value is one that the hub did not cause. Once an order has settled, that is any other value, however near.
 func (h *hand) theirs(value int32) bool {
 	d := &h.keeper.Dial
-	if len(d.Given) == 0 {
+	switch len(d.Given) {
+	case 0:
 		return !d.Known || value != d.Own
+	case 1:
+		return value != d.Given[0]
 	}
 	return !slices.ContainsFunc(d.Given, func(given int32) bool { return h.near(given, value) })
 }
 
 // rounded reports whether a value that the device has just come to show could be a coarse copy of one of our orders.
-func (h *hand) rounded(timer protocol.Millis, before, value int32) bool {
+// It showed the one before for so long.
+func (h *hand) rounded(value, before int32, stood protocol.Millis) bool {
 	d := &h.keeper.Dial
 	if len(d.Given) == 0 || h.slack == 0 {
 		return false
 	}
 	last := d.Given[len(d.Given)-1]
 	if len(d.Given) == 1 {
-		return h.converted && timer-h.sentAt < echoing && h.near(value, (last+50)/100*100)
+		return stood < echoing && (h.polled && h.near(value, last) || h.converted && h.near(value, (last+50)/100*100))
 	}
 	return last != d.Own && before == h.sentOver && value < last && last-value <= truncation ||
 		slices.ContainsFunc(d.Given, func(given int32) bool {
@@ -101,7 +107,7 @@ func (h *hand) answers() bool {
 // restrains the device now, or for which the hub has changed it. The change is stored by the next call of turn,
 // after the override. A crash between the two then finds the change again, and the override stands once.
 func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrides bool) {
-	d, before := &h.keeper.Dial, h.shown
+	d, before, stood := &h.keeper.Dial, h.shown, timer-cmp.Or(h.shownAt, timer)
 	if value != h.shown || h.shownAt == 0 {
 		h.shownAt = timer
 	}
@@ -109,7 +115,7 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 	foreignAt := cmp.Or(h.foreignAt, timer)
 	h.foreignAt = 0
 	switch n := len(d.Given); {
-	case value != before && h.theirs(value) && h.rounded(timer, before, value):
+	case value != before && h.theirs(value) && h.rounded(value, before, stood):
 		// A thermostat with coarser steps than it claims has rounded our order. Taking that for the resident's would lose their own setting.
 		d.Given, h.copies, h.keeper.dirty = slices.Insert(d.Given, 0, value), append(h.copies, value), true
 		h.sentAt, h.wait = timer, max(h.wait, repeatAfter) // to repeat it would only start the echo again

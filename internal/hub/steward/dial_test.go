@@ -86,3 +86,26 @@ func TestAResidentWhoStepsUpJustAfterAnOrderOverrides(t *testing.T) {
 		t.Errorf("each press is taken for a rounding of the last, and %+v is kept", h.keeper.Dial)
 	}
 }
+
+func TestASmallChangeToASettledOrderIsTheResidents(t *testing.T) {
+	for _, c := range []struct {
+		polled, overrides bool
+		after             protocol.Millis
+	}{{false, true, protocol.OneMinute}, {true, true, 6 * protocol.OneMinute}, {true, false, protocol.OneMinute}} {
+		for _, changed := range []int32{1870, 1889, 1899, 1910} {
+			h, shown, overridden := hand{keeper: &keeper{store: func(*Kept) error { return nil }}, wanted: 1900, slack: setpointSlack, polled: c.polled}, int32(2100), false
+			for timer := 2 * protocol.Second; timer < 15*protocol.OneMinute && !overridden; timer += 2 * protocol.Second {
+				if timer == c.after {
+					shown = changed
+				}
+				overridden = h.see(timer, shown, true)
+				if setting, send := h.turn(timer, false); send {
+					shown = setting
+				}
+			}
+			if overridden != c.overrides || h.own() == changed != c.overrides {
+				t.Errorf("%+v: after a change to %d, %+v is kept", c, changed, h.keeper.Dial)
+			}
+		}
+	}
+}

@@ -36,8 +36,6 @@ type Spec struct {
 	Strips   protocol.Watts  `json:"strips_w,omitempty"`
 	Deadband protocol.CentiC `json:"deadband_centi_c,omitempty"`
 	MinRun   protocol.Millis `json:"min_run_ms,omitempty"`
-	// Electric says that a thermostat's heater is known to burn no fuel.
-	Electric bool `json:"electric,omitempty"`
 	// Capacity is what a battery holds, or a tank above cold water when it is Hot. It heats by itself at RestartsAt, unless it says otherwise.
 	Capacity   protocol.WattHours `json:"capacity_wh,omitempty"`
 	Hot        protocol.CentiC    `json:"hot_centi_c,omitempty"`
@@ -88,6 +86,8 @@ type Steward struct {
 	read    bool
 	leaving bool
 	gap     gap
+	// offered is the largest cap of the last plan that it was sent.
+	offered protocol.Watts
 
 	// wrong says that the device is not doing as it was told, and changed when that began or ended.
 	wrong, disobeys bool
@@ -178,6 +178,9 @@ func (s *Steward) Override(timer protocol.Millis) bool {
 // Receive takes a downlink. A plan that restrains a device is left unanswered while that cannot be made to follow it,
 // so the dispatcher goes on charging for every plan that it might hold.
 func (s *Steward) Receive(timer protocol.Millis, d protocol.Downlink) {
+	if d.Plan != nil {
+		s.offered = d.Plan.RestartLoad()
+	}
 	if d.Plan != nil && d.Plan.End() != 0 && (s.disobeys || !s.InReach(timer)) {
 		d.Plan = nil
 	}
@@ -224,11 +227,12 @@ func (s *Steward) Misrated() error {
 	if most := s.spec.Rated + s.spec.Strips; s.power > most+most/4 {
 		return fmt.Errorf("it draws %g kW, and was paired as %g; check --kw and --strips-kw, and its enrolment", s.power.KW(), most.KW())
 	}
-	var turn protocol.Watts
+	turn := s.offered
 	if plan := s.Holds(); plan != nil {
-		for _, step := range plan.Caps {
-			turn = max(turn, step.Watts)
-		}
+		turn = plan.RestartLoad()
+	}
+	if s.keeper.RunsStrips && 0 < turn && turn < s.spec.Rated+s.spec.Strips {
+		return fmt.Errorf("turns of %g kW do not cover --kw and --strips-kw; if the next plan's do not either, pair it with its enrolment's ratings", turn.KW())
 	}
 	if 0 < turn && turn < s.spec.Rated {
 		return fmt.Errorf("its turns of %g kW are too small for --kw %g, so it gets no heat in them; pair it with its enrolment's rated_kw", turn.KW(), s.spec.Rated.KW())

@@ -54,7 +54,7 @@ func (t *tank) water(r *driver.Reading) device.Water {
 func (t *tank) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	t.hand.visible, t.hand.slack = false, 0
 	if r.Setpoint.Known {
-		t.hand.slack, t.hand.converted = setpointSlack, r.Scale.Converted
+		t.hand.slack, t.hand.converted, t.hand.polled = setpointSlack, r.Scale.Converted, r.Polled
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.tank.Follower))
 	} else if r.On.Known {
 		var setting int32

@@ -24,7 +24,6 @@ type thermostat struct {
 func newThermostat(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
 	heater := device.HeaterSpec{Rated: spec.Rated, Strips: spec.Strips, Deadband: spec.Deadband, StripsBelow: stripsBelow, MinRun: spec.MinRun}
 	setBack, err := device.NewSetBack(heater, boot)
-	setBack.Electric = spec.Electric
 	t := &thermostat{setBack: setBack, hand: hand{keeper: k, slack: setpointSlack}, model: device.Thermostat{Spec: heater}}
 	return t, &t.setBack.Follower, err
 }
@@ -38,7 +37,7 @@ func restrained(f *device.Follower) bool {
 }
 
 func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
-	if t.hand.visible, t.hand.converted = false, r.Scale.Converted; r.Setpoint.Known {
+	if t.hand.visible, t.hand.converted, t.hand.polled = false, r.Scale.Converted, r.Polled; r.Setpoint.Known {
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.setBack.Follower))
 	}
 	spec := &t.model.Spec
@@ -46,7 +45,23 @@ func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power pr
 	if governed(r) {
 		stages = t.model.Step(timer, device.Room{Indoor: r.Temperature.Value, Setpoint: r.Setpoint.Value})
 	}
+	k := t.hand.keeper
+	if !k.RunsStrips && spec.Strips > 0 && r.Power.Known && t.showsStrips(r.Power.Value, stages) {
+		k.RunsStrips = true
+		k.save()
+	}
+	if k.RunsStrips {
+		t.setBack.CountStrips()
+	}
 	return drawOf(r, spec.Draw(device.Stages{Main: true, Strips: stages.Strips}), stages.Main), turned
+}
+
+// showsStrips reports whether a reading of power will count strips that the thermostat has not called for. A true meter does so in
+// every defrost. A figure that only repeats the nameplate does not, unless it is seen to pass a turn by their power.
+func (t *thermostat) showsStrips(power protocol.Watts, called device.Stages) bool {
+	spec, limit := &t.model.Spec, t.setBack.Limit()
+	measured := power > spec.Rated/standbyShare && power != spec.Rated && power != spec.Strips && power != spec.Rated+spec.Strips
+	return measured || !called.Strips && limit >= spec.Rated && power-spec.Strips/2 > limit
 }
 
 func (t *thermostat) step(timer protocol.Millis, r *driver.Reading, power protocol.Watts) protocol.Watts {

@@ -53,9 +53,12 @@ func (w *wall) follow(t *testing.T, floorBelow protocol.CentiC, check func(proto
 	})
 	own, shown := w.set, w.shown(0)
 	for timer := 2 * protocol.Second; timer < 35*protocol.OneMinute; timer += 2 * protocol.Second {
-		reading := driver.Reading{Power: driver.Just[protocol.Watts](0), Temperature: driver.Just(protocol.CentiC(100 * own)), Setpoint: driver.Just(w.shown(timer)), Scale: w.scale}
+		reading := driver.Reading{Power: driver.Just[protocol.Watts](0), Temperature: driver.Just(protocol.CentiC(100 * own)), Setpoint: driver.Just(w.shown(timer)), Scale: w.scale, Polled: w.echo > settling}
 		if order, due := s.Observe(timer, reading); due {
 			w.set, w.ordered, w.orderedAt = w.takes(order.Setpoint.C()), order.Setpoint.C(), timer
+		}
+		if w.shown(protocol.Hour) > shown {
+			t.Fatalf("a hub that died after %v would leave it at %.2f", timer.Duration(), w.set)
 		}
 		if r := s.Report(timer); r.Fault != 0 || r.Mode == protocol.ModeOverride {
 			t.Fatalf("after %v it is set to %.2f, and reports %+v", timer.Duration(), w.set, r)
@@ -108,40 +111,37 @@ func TestARatingThatDiffersFromThePlansOrTheMetersIsNamed(t *testing.T) {
 	}
 }
 
-// The meter is a minute late, the room is light, and the hub crashes as it first raises the setpoint.
-func TestStartingARunHeatsNoRoomPastItsSwing(t *testing.T) {
+func TestAHeatPumpWhoseMeterCountsItsStripsRunsOnlyInTurnsThatCoverThem(t *testing.T) {
 	const start protocol.Minute = 30_000_000
-	plan := &protocol.Plan{Version: 1, AdoptBy: start, FloorBelow: 250, Caps: protocol.Schedule{{From: start}, {From: start + 2, Watts: 3000}, {From: start + 20}, {From: start + 30, Watts: protocol.Free}}}
-	for i := range 16 {
-		indoor, crashes, dial, heating, raised := protocol.CentiC(2060+10*(i/2)), i%2 == 1, protocol.CentiC(2100), false, false
-		var meter [30]protocol.Watts
-		var disk Kept
-		store := &device.RAMStore{Memory: device.Memory{Held: 1, Plan: plan}}
-		boot := func(timer protocol.Millis) *Steward {
-			s, _ := New(Spec{Kind: driver.Thermostat, Rated: 3000, Deadband: 100, Electric: true}, Start{
-				Timer: timer, Clock: start.Start().Add(timer), Memory: store.Memory, Store: store, Kept: disk, Keep: func(k *Kept) error { disk = *k; return nil },
-			})
-			return s
+	turnsOf := func(version protocol.Version, turn protocol.Watts) *protocol.Plan {
+		return &protocol.Plan{Version: version, AdoptBy: start + 5, FloorBelow: 250, Caps: protocol.Schedule{{From: start - 1, Watts: turn}, {From: start + 30, Watts: protocol.Free}}}
+	}
+	var disk Kept
+	boot := func(memory device.Memory) *Steward {
+		s, _ := New(Spec{Kind: driver.Thermostat, Rated: 3000, Strips: 5000, Deadband: 100}, Start{
+			Clock: start.Start(), Memory: memory, Store: new(device.RAMStore), Kept: Kept{RunsStrips: disk.RunsStrips}, Keep: func(k *Kept) error { disk = *k; return nil },
+		})
+		return s
+	}
+	isSetBack := func(s *Steward, power protocol.Watts) bool {
+		_, due := s.Observe(1, driver.Reading{Power: driver.Just(power), Temperature: driver.Just[protocol.CentiC](2040), Setpoint: driver.Just[protocol.CentiC](2100)})
+		return due
+	}
+	for power, counts := range map[protocol.Watts]bool{10: false, 3000: false, 2450: true, 8000: true} {
+		disk = Kept{}
+		s := boot(device.Memory{Held: 1, Plan: turnsOf(1, 3000)})
+		if isSetBack(s, 0) || isSetBack(s, power) != counts || (s.Misrated() != nil) != counts {
+			t.Errorf("after drawing %d W in a turn of 3,000, it keeps %+v", power, disk)
 		}
-		s := boot(0)
-		for n, timer := 0, 2*protocol.Second; timer < 40*protocol.OneMinute; n, timer = n+1, timer+2*protocol.Second {
-			late := &meter[n%len(meter)]
-			if order, due := s.Observe(timer, driver.Reading{Power: driver.Just(*late), Temperature: driver.Just(indoor), Setpoint: driver.Just(dial), Scale: halves}); due {
-				dial = order.Setpoint
-			}
-			if raised = raised || dial > 2100; dial > 2100 && crashes {
-				timer, crashes = 35*protocol.OneMinute, false
-				s = boot(timer)
-			}
-			if heating, *late = indoor <= dial-50 || heating && indoor < dial+50, 0; heating {
-				indoor, *late = indoor+2, 3000
-			}
-			if indoor > 2150 {
-				t.Fatalf("case %d: the room is at %d, and is set to %d", i, indoor, dial)
-			}
+
+		s = boot(device.Memory{})
+		isSetBack(s, 0)
+		s.Receive(1, protocol.Downlink{Time: start.Start(), TimeEcho: s.Report(1).AskTime, Plan: turnsOf(1, 3000)})
+		if r := s.Report(1); r.Abilities.Has(protocol.RunsStrips) != counts || r.Declined == 1 != counts {
+			t.Errorf("after drawing %d W and a restart, it answers such turns with %+v", power, r)
 		}
-		if !raised || dial != 2100 || store.Memory.OverrideUntil != 0 {
-			t.Errorf("case %d: raised: %t; it is left at %d, with %+v", i, raised, dial, store.Memory)
+		if s.Receive(1, protocol.Downlink{Plan: turnsOf(2, 8000)}); s.Report(1).Held != 2 || isSetBack(s, 0) {
+			t.Errorf("after drawing %d W, it does not use a turn that covers its strips", power)
 		}
 	}
 }

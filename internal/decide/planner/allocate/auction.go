@@ -176,7 +176,7 @@ func (x *Section) admitBids(s *Site, k int) {
 }
 
 // charged returns what the ledger would add for a unit's catching up, if it left in place of its first bid.
-func (u *Unit) charged(b *bid) float32 { return b.booked + max(u.Turn, u.FreeDraw()) - b.cap }
+func (u *Unit) charged(b *bid) float32 { return b.booked + max(u.Turn-u.Passing, u.FreeDraw()) - b.cap }
 
 // rank returns the places of some bids in the low halves of its numbers, from the strongest bid to the weakest. Equal ones keep their order.
 func (a *auction) rank(bids []bid) []uint64 {

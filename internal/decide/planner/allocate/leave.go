@@ -78,7 +78,7 @@ func (x *Section) surgeFits(s *Site, u *Unit, room *float32) bool {
 	debt := u.debt
 	debt.Release()
 	charged := measure.KW(debt.Free(constraint.FineStep))
-	if charged <= u.Turn+supplyGrain {
+	if charged <= u.Turn-u.Passing+supplyGrain {
 		return true
 	}
 	if *room == unknown {

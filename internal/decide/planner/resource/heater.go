@@ -89,7 +89,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 	s.start(model, reading)
 	s.bound(floorBelow, s.followSchedule(model, reading, times), model.Sag)
 	if reading.Abilities.Has(protocol.Tethered) {
-		s.holdBySetpoint(measure.KW(nameplate.Rated), model.Sag, model.Metered)
+		s.holdBySetpoint(measure.KW(nameplate.Rated), measure.KW(nameplate.Strips), model, reading)
 	}
 	switch {
 	case model.Cooling || s.Drain[times.After] == 0 && s.Drain[0] == 0:

@@ -1,6 +1,9 @@
 package resource
 
 import (
+	"math"
+
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/protocol"
 )
@@ -8,17 +11,36 @@ import (
 // setpointStep is the degrees between the setpoints that thermostats on sale take.
 const setpointStep = 0.5
 
-// holdBySetpoint narrows what a house can give when a hub holds it by lowering its setpoint. The thermostat then
-// heats by itself around that setpoint, which is above the floor, and a run goes on to the top of its deadband.
-func (s *Store) holdBySetpoint(rated, sag float32, metered bool) {
-	s.Floor = max(0, s.Floor-measure.Degrees(protocol.SetBackLoss))
-	s.Deepest = min(s.Deepest, s.Floor-min(floorClearance, (s.Floor+sag)/4))
-	s.Boost = setpointStep * float32(int(s.Boost/setpointStep))
+// setBack describes a house that a hub holds by lowering its setpoint. Its thermostat goes on working around that setpoint.
+type setBack struct {
+	// BySetpoint means that it is such a house.
+	BySetpoint bool
+	// runsTo is the lack at which a run ends in a hold. crest is how far a unit that modulates overshoots, after its setpoint has jumped back up.
+	runsTo, crest float32
+}
+
+// holdBySetpoint describes a house as its hub can drive it.
+func (s *Store) holdBySetpoint(rated, strips float32, model *forecast.Heater, reading Reading) {
+	own, loss := measure.Degrees(reading.Setpoint), measure.Degrees(protocol.SetBackLoss)
+	held := setpointStep * float32(math.Ceil(float64(own-measure.Degrees(s.FloorBelow)+loss-rounding)/setpointStep))
+	depth, band := max(0, own-held)-model.Sag, min(measure.Degrees(model.Deadband)/2, loss)
+	s.setBack = setBack{BySetpoint: true, runsTo: depth - band, crest: max(0, band-s.Band)}
+	if reading.Held {
+		s.Initial.overshoot = s.crest
+	}
+	s.Floor = max(0, min(s.Floor, depth+band))
+	s.Deepest = min(s.Deepest, s.Floor-min(floorClearance, (s.Floor+model.Sag)/4))
+	s.Boost = 0 // a hub that died would leave it standing
 	// A setpoint cannot limit its power, so the hub lets it run only under a cap that covers its nameplate.
-	if s.Turn = max(s.Turn, rated); metered {
-		// Its defrosts run the strips, whatever the setpoint. Those of a unit with no meter are in the other load.
-		s.Turn, s.Passing = s.Turn+s.Surge, s.Surge
+	if s.Turn = max(s.Turn, rated); reading.Abilities.Has(protocol.RunsStrips) {
+		s.Turn, s.Passing = max(s.Turn, rated+strips), max(0, rated+strips-s.Turn)
+		s.Full, s.thaw = s.Unbounded, 0 // its turns have the strips' heat in them too
 	}
 	s.Least, s.Grain = s.Turn, s.Turn
-	s.setBack = s.Band > 0
+}
+
+// runningOn returns the mean draw of a run that a hold finds below the top of its lowered swing.
+func (s *Store) runningOn(drain, hours float32) float32 {
+	need, mass := s.felt(drain, hours)
+	return s.Full * min(1, (s.Lack-s.runsTo)*mass/max((s.Full-need)*hours, 1e-6))
 }

@@ -1,25 +1,64 @@
 package resource
 
-import "testing"
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+)
+
+func behindHub(s Store, reading Reading) Store {
+	s.Mass, s.air, s.FloorBelow, s.Floor, s.Deepest, s.Boost = 5, 5, 250, 2.5, 1.95, 0.9
+	s.holdBySetpoint(3.25, 7.5, &forecast.Heater{Deadband: 100}, reading)
+	return s
+}
 
 func TestAHeaterBehindAHubTakesWholeTurnsAndWaitsForItsOwnCall(t *testing.T) {
-	s := Store{Turn: 2.9, Full: 2.9, Least: 0.8, Mass: 5, Band: 0.5, Floor: 2.5, Deepest: 2, walls: walls{air: 5}}
-	s.holdBySetpoint(3.2, 0, false)
-	if s.Divisible() || s.Turn != 3.2 {
-		t.Errorf("its turns are of %v to %v kW, and its hub needs 3.2", s.Least, s.Turn)
+	s := behindHub(Store{Turn: 2.9, Full: 2.9, Least: 0.8, Band: 0.5}, Reading{Setpoint: 2100})
+	if s.Divisible() || s.Turn != 3.25 || s.Boost != 0 {
+		t.Errorf("its turns are of %v to %v kW, and its boost is %v", s.Least, s.Turn, s.Boost)
 	}
 	for hour := range 4 {
-		if s.RunHeld(0, 1, 1); s.Idle() != (hour < 2) {
+		s.RunHeld(0, 1, 1)
+		if turn := s; s.Idle() != (hour < 2) || (turn.RunHeld(3.25, 1, 0.25) == 0) != (hour < 2) {
 			t.Errorf("lacking %v degrees, it is idle: %t", s.Lack, s.Idle())
 		}
 	}
 }
 
+func TestAHeaterBehindAHubWorksAroundItsLoweredSetpoint(t *testing.T) {
+	for own, floor := range map[protocol.CentiC]float32{2100: 2.5, 2125: 2.25} {
+		s := behindHub(Store{Turn: 3, Full: 3, Band: 0.5}, Reading{Setpoint: own})
+		for _, c := range []struct {
+			above     float32
+			on, heats bool
+		}{{0, false, true}, {0.1, false, false}, {0.9, true, true}, {1.1, true, false}} {
+			if s.State = (State{Lack: floor - c.above, On: c.on}); s.RunHeld(0, 1, 0.25) > 0 != c.heats {
+				t.Errorf("set to %d, it is not so that %+v", own, c)
+			}
+		}
+	}
+}
+
+func TestAnInverterBehindAHubOvershootsOnceAfterAHold(t *testing.T) {
+	s := behindHub(Store{Turn: 3, Full: 3, Least: 0.8}, Reading{Setpoint: 2100})
+	s.RunHeld(0, 1, 0.25)
+	var warmest float32
+	for range 24 {
+		s.RunHeld(s.Turn, 1, 0.25)
+		warmest = min(warmest, s.Lack)
+	}
+	if warmest > -0.49 || s.Lack < -0.01 {
+		t.Errorf("it lacks %v degrees at the least, and %v in the end", warmest, s.Lack)
+	}
+}
+
 func TestATurnBehindAHubCoversTheStripsOfADefrost(t *testing.T) {
-	for metered, want := range map[bool]float32{false: 3, true: 10.5} {
-		s := Store{Turn: 3, Full: 3, Least: 3, Surge: 7.5}
-		if s.holdBySetpoint(3, 0, metered); s.Least != want {
-			t.Errorf("metered: %t; its turns are of %v kW", metered, s.Least)
+	for abilities, want := range map[protocol.Abilities]float32{0: 3.25, protocol.RunsStrips: 10.75} {
+		for _, turn := range []float32{3, 7.5} { // the second is heated by its strips alone
+			if s := behindHub(Store{Turn: turn, Full: turn}, Reading{Setpoint: 2100, Abilities: abilities}); s.Least != max(want, turn) || s.Turn-s.Passing != max(turn, 3.25) {
+				t.Errorf("with abilities %d its turns are of %v kW, %v of them in passing", abilities, s.Least, s.Passing)
+			}
 		}
 	}
 }

@@ -67,8 +67,7 @@ type Store struct {
 	Stopped bool
 	// Resumes means that its own control takes up the call that it would have had, once no cap applies.
 	Resumes bool
-	// setBack means that it waits for the bottom of its swing, if it is freed from a hold.
-	setBack bool
+	setBack
 	// Passing is the part of Turn that it draws only for moments.
 	Passing float32
 	// Blind means that its lack can only be reckoned.
@@ -112,6 +111,8 @@ type State struct {
 	Lack     float32
 	wallLack float32
 	sagged   float32
+	// overshoot is how far past its target a turn that began now would take it.
+	overshoot float32
 	// Lift is the boost in force.
 	Lift float32
 	// On means drawing, or free to. Owing means under no cap, in a run that began below its own swing.
@@ -276,7 +277,13 @@ func (s *Store) FreeDraw() float32 {
 }
 
 // AtFloor returns the mean draw that its floor forces in a step with no turn.
-func (s *Store) AtFloor(drain, hours float32) float32 { return s.Keeping(s.Floor, drain, hours) }
+func (s *Store) AtFloor(drain, hours float32) float32 {
+	draw := s.Keeping(s.Floor, drain, hours)
+	if s.BySetpoint && s.On && s.Lack > s.runsTo {
+		return max(draw, s.runningOn(drain, hours))
+	}
+	return draw
+}
 
 // Keeping returns the mean draw that ends a step with its sensed part lacking no more than so many levels, as far as a turn can.
 func (s *Store) Keeping(lack, drain, hours float32) float32 {
@@ -290,7 +297,7 @@ func (s *Store) Keeping(lack, drain, hours float32) float32 {
 // UntilFull returns the mean draw of a run that stops at the top of its swing, or of its boost, whatever its power.
 func (s *Store) UntilFull(drain, hours float32) float32 {
 	need, mass := s.felt(drain, hours)
-	return max(0, need+(s.Lack+s.Band+s.Lift)*mass/hours)
+	return max(0, need+(s.Lack+s.Band+s.Lift+s.overshoot)*mass/hours)
 }
 
 // afterResting returns the mean draw of a run that starts at the bottom of its swing.
@@ -302,6 +309,9 @@ func (s *Store) afterResting(drain, hours float32) float32 {
 // RunHeld advances it under a cap, and returns its mean draw.
 func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	turn, draw := limit > 0 && limit >= s.Least*wornTurn, s.AtFloor(drain, hours)
+	if s.BySetpoint && turn {
+		s.Satisfied = s.Idle() // the low setpoint ended its call
+	}
 	switch {
 	case turn && s.Satisfied:
 		draw = s.afterResting(drain, hours)
@@ -316,7 +326,11 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	}
 	s.Settles -= hours
 	s.Satisfied = turn && s.Band > 0 && (draw == 0 || !s.Satisfied && draw < s.Full)
-	s.switches = 0
+	if s.switches = 0; !turn {
+		s.overshoot = s.crest
+	} else if draw < s.Full {
+		s.overshoot = 0
+	}
 	s.fill(draw, drain, hours)
 	s.rests = s.Lack < s.Band && (s.rests || s.Satisfied || s.Lack <= -s.Band)
 	return draw
@@ -336,7 +350,7 @@ const rounding = 0.002
 
 // Idle reports whether it would stay off if its cap ended now. A thermostat that has been held back goes on to the top of its swing, unless it resumes its own call.
 func (s *Store) Idle() bool {
-	return s.Satisfied || s.Resumes && s.rests || s.setBack && !s.On && s.Lack < s.Band
+	return s.Satisfied || s.Resumes && s.rests || s.BySetpoint && s.Band > 0 && !s.On && s.Lack < s.Band
 }
 
 // Release ends a cap.
@@ -354,7 +368,7 @@ func (s *Store) StartReleased() {
 
 // RunFree advances it under no cap, and returns its mean draw.
 func (s *Store) RunFree(drain, hours float32) float32 {
-	s.Lift, s.Owing = 0, s.On && (s.Owing || s.Lack > s.Band)
+	s.Lift, s.overshoot, s.Owing = 0, 0, s.On && (s.Owing || s.Lack > s.Band)
 	var draw, surge float32
 	switch {
 	case drain >= s.Unbounded:

@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -25,45 +24,41 @@ func TestHubsBoostNoHomeAsPowerReturns(t *testing.T) {
 	requirePromises(t, result)
 }
 
-// stillBoostsWrongly requires homes behind hubs to be boosted when they may not be, and every other promise to hold.
-func stillBoostsWrongly(t *testing.T, text string, worst float64) {
+func keepsPromisesBehindHubs(t *testing.T, text string) {
 	t.Helper()
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(smallStreet+behindHubs+text), "", scenario.Options{})), ledger)
-	switch got := badness(comfort, result); {
-	case got == 0:
-		t.Error("no home is boosted wrongly now: try other seeds, close the bug, and take it out of the README")
-	case got > worst:
-		t.Errorf("%g homes are boosted wrongly, and no more than %g are known", got, worst)
-	}
-	for _, finding := range result.Findings {
-		if !strings.Contains(finding, "boosted") {
-			t.Error(finding)
-		}
-	}
-	result.Violations.ComfortBreaches = 0
 	requirePromises(t, result)
 }
 
-// This is expected to fail: see journal/bugs/hub_leaves_setpoint_too_high.md.
 func TestAHubThatDiesInPreheatingLeavesNoBoost(t *testing.T) {
 	t.Parallel()
-	stillBoostsWrongly(t, `
+	keepsPromisesBehindHubs(t, `
 run: {start: d1 12:00, end: d2 02:00}
 timeline:
 - {at: d1 12:10, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
 - {at: d1 16:30, do: reboot_devices, scope: all, pct_of_devices: 10, down_s: 36000}
-`, 12)
+`)
 }
 
-// This is expected to fail: see journal/bugs/hub_leaves_setpoint_too_high.md.
-func TestAHubKeepsASetpointThatIsLoweredToItsHold(t *testing.T) {
-	t.Parallel()
-	stillBoostsWrongly(t, `
+const turnedDown = `
 run: {end: d1 22:00}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
 - {at: d1 19:20, do: change_setpoints, scope: all, pct_of_homes: 40, by_c: -2, for_min: 60}
-`, 30)
+`
+
+func TestAHubKeepsASetpointThatIsLoweredToItsHold(t *testing.T) {
+	t.Parallel()
+	keepsPromisesBehindHubs(t, turnedDown)
+}
+
+// This is expected to fail: see journal/bugs/hub_misses_its_own_setpoint.md.
+func TestAHubKeepsASetpointThatIsLoweredExactlyToItsHold(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(smallStreet+behindHubs+turnedDown), "", scenario.Options{Seed: new(int64(5))})), ledger)
+	if got := result.Violations.ComfortBreaches; got == 0 || got > 6 {
+		t.Errorf("%d homes are set too high, and 1 to 6 are known. If none is, try other seeds, and close the bug", got)
+	}
 }
 
 // This is expected to fail: see journal/bugs/rough_night_behind_hubs_misreported.md.

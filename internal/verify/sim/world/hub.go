@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/steward"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
@@ -55,7 +54,6 @@ func (p *Partition) bootHub(n *node, boot *device.Boot) (err error) {
 		return nil
 	}
 	spec := steward.Spec{Kind: driver.Thermostat, Rated: heater.Rated, Strips: heater.Strips, Deadband: heater.Deadband, MinRun: heater.MinRun}
-	spec.Electric = n.home.habits.heating != grid.Furnace
 	if b.steward, err = steward.New(spec, start); err == nil {
 		n.follower = b.steward.Follower()
 	}
