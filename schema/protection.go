@@ -59,6 +59,7 @@ type OverloadRequest struct {
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it would be a standing order."`
 	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this."`
 	Limit       int       `json:"limit,omitempty" minimum:"0" maximum:"100000" doc:"How many transformers to list, the worst first. The default is 100."`
+	AtOnce      bool      `json:"at_once,omitempty" doc:"Answer without waiting, with figures up to about 15 minutes old. See pending. It has no effect with start, duration_min, limit_kw or a transformer in scope."`
 }
 
 // Overloads is the preview of a protection order, and tonight's list.
@@ -67,6 +68,7 @@ type Overloads struct {
 	Until time.Time `json:"until" doc:"The end of the time that the figures cover."`
 	OverloadTotals
 	List          []Overload       `json:"list" doc:"Transformers that are likely to pass their limit with no protection, or that would take turns. The longest over come first."`
+	Pending       int              `json:"pending,omitempty" doc:"With at_once, transformers that are still being worked out. They are left out, or shown as before the latest change. Ask again."`
 	MissingShards int              `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
 	Feeders       []FeederOverload `json:"feeders,omitempty" doc:"Present if limit_kw was given."`
 	Limits        []LimitOverload  `json:"limits,omitempty" doc:"Each rating and each order's limit that lies wholly in scope. The longest over come first."`

@@ -127,11 +127,7 @@ func (p *past) check(sum deviceSum, unused *intake.Refusals) (load series, f int
 func (m *Models) CheckHistory(now protocol.Instant, histories []grid.History) (unused intake.Refusals) {
 	for i := range histories {
 		if t := m.transformers[histories[i].Transformer]; t != nil && histories[i].Interval > 0 {
-			t.section.prepareSites()
-			t.startTallies(m.devices, now)
-			p := newPast(&histories[i], t, now.Minute(), &unused)
-			p.readDevices(m.devices, &unused)
-			p.check(p.sumDevices(m.devices), &unused)
+			m.checked(now, &histories[i], t, &unused)
 		}
 	}
 	return unused

@@ -75,7 +75,7 @@ func TestWearCountsOnlyWhatWasReadInItsOwnHours(t *testing.T) {
 		day.Blocks = append(day.Blocks, forecast.PastBlock{Start: block * 15, Load: 50_000, Outdoor: 2000, Unread: block == 50})
 	}
 	limitAt := func(m protocol.Minute) protocol.Watts { return 60_000 - 20_000*protocol.Watts(m/900) }
-	wear := Wear(50_000, limitAt, day, 720, 1080)
+	wear := Wear(50_000, limitAt, day, 720, 1080)[0]
 	if wear.Read != 345 || wear.Over != 180 || wear.LifeSeconds != 345*60 || wear.Peak != 50_000 || math.Abs(float64(wear.Needed-50_000)) > 10 {
 		t.Errorf("six hours at rated load give %+v", wear)
 	}

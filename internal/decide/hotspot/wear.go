@@ -19,8 +19,9 @@ var ratings = sync.OnceValue(func() (table [2*tabledDegrees + 1]float64) {
 	return table
 })
 
-// Wear sums up the quarter-hours of a day that begin in some minutes. The earlier ones say how warm it began, and limitAt gives its limit.
-func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) (wear record.Wear) {
+// Wear sums up the quarter-hours of a day that begin in some minutes, for each period in which any was read.
+// The earlier ones say how warm it began, and limitAt gives its limit.
+func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) (periods []record.Wear) {
 	table := ratings()
 	for block, heated := range heating(nameplate, day) {
 		if block.Start < from || block.Start >= until || block.Unread {
@@ -35,7 +36,12 @@ func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts
 		if load > limitAt(block.Start) {
 			quarter.Over = forecast.BlockMinutes
 		}
+		if n := len(periods); n == 0 || periods[n-1].PeriodEnd() <= block.Start {
+			periods = append(periods, record.Wear{})
+		}
+		wear := &periods[len(periods)-1]
 		wear.Add(quarter)
+		wear.Quarters |= 1 << (block.Start % record.WearPeriod / forecast.BlockMinutes)
 	}
-	return wear
+	return periods
 }

@@ -63,7 +63,7 @@ func (o *Owner) follow(result *shard.Result) {
 		o.followEvents()
 		o.doubtExpectations()
 		o.views.Changed()
-	case *shard.Absence, *shard.Learn, *shard.File:
+	case *shard.Absence, *shard.Learn, *shard.File, *shard.FileWear:
 	case *shard.Book:
 		o.followEvents()
 		o.views.Rebooked()

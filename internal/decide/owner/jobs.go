@@ -27,6 +27,8 @@ type job struct {
 func (o *Owner) Request(now protocol.Instant, r *Request) {
 	o.now = now
 	switch {
+	case r.Query != nil && r.Query.Overloads != nil && r.Query.Overloads.Kept:
+		o.previews = append(o.previews, o.tonight(r))
 	case r.Query != nil && r.Query.Overloads != nil:
 		o.previews = append(o.previews, o.foresee(r))
 	case r.Query != nil && r.Query.Pickup != nil:
@@ -96,7 +98,7 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 
 func (o *Owner) change(id uint64, change shard.Change) {
 	switch change.(type) {
-	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.Unreserve, *shard.File:
+	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.Unreserve, *shard.File, *shard.FileWear:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}

@@ -48,6 +48,7 @@ func (o *Owner) upkeep() {
 	o.commitAbsences()
 	o.expect()
 	o.filePast()
+	o.keepTonight()
 	if !o.timeInDoubt() && o.elapsed(o.sweptAt, sweepEvery) && len(o.state.Transformers) > 0 {
 		o.sweptAt = o.now
 		o.propose(&shard.Sweep{ReportGap: o.reportGap, Unproven: o.unproven}, nil)
@@ -143,7 +144,19 @@ func (o *Owner) pastEvents() (spans []forecast.Span) {
 // learnHistory answers once the models of every section that learned something are committed.
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
 	unused := o.models.LearnHistory(o.now, history, o.pastEvents()).List
-	o.replyOnceSaved(id, Reply{Unused: unused}, o.taught(len(history), func(i int) string { return history[i].Transformer }))
+	sections := o.taught(len(history), func(i int) string { return history[i].Transformer })
+	pages := o.importedWear(history)
+	if len(pages) == 0 {
+		o.replyOnceSaved(id, Reply{Unused: unused}, sections)
+		return
+	}
+	o.propose(&shard.FileWear{Pages: pages}, func(result *shard.Result) {
+		if result.Err != nil {
+			o.reply(id, Reply{}, result.Err)
+			return
+		}
+		o.replyOnceSaved(id, Reply{Unused: unused}, sections)
+	})
 }
 
 // taught notes that so many transformers have learned something, and returns their sections.

@@ -17,6 +17,8 @@ type OverloadQuery struct {
 	Budget budget.Budget
 	// Limit is how many to list.
 	Limit int
+	// Kept asks for a prompt answer, from what has been worked out before. The order must be a standing one for whole feeders, with no limit.
+	Kept bool `json:",omitempty"`
 }
 
 // SectionLoad is the whole load of a section that has a limit, with no protection and with it.
@@ -61,6 +63,9 @@ func SumOverloads(parts []schema.Overloads, limit int) *schema.Overloads {
 	sum := &schema.Overloads{List: []schema.Overload{}}
 	for i := range parts {
 		sum.Add(parts[i].OverloadTotals)
+		if sum.Pending += parts[i].Pending; sum.AsOf.IsZero() || !parts[i].AsOf.IsZero() && parts[i].AsOf.Before(sum.AsOf) {
+			sum.AsOf = parts[i].AsOf
+		}
 		sum.List = append(sum.List, parts[i].List...)
 	}
 	slices.SortFunc(sum.List, schema.CompareOverloads)

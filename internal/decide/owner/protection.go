@@ -29,6 +29,8 @@ type protectionNotes struct {
 	// unkept has what the planner last expected of each transformer that it protects.
 	unkept map[int32]protocol.Minute
 	feeder planner.FeederProspect
+
+	tonight tonight
 }
 
 // protectingLimits returns the section's limits. The result is never changed.

@@ -1,17 +1,17 @@
 package owner
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/hotspot"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
 
-// WearPeriod is how much of a transformer's wear is filed at a time.
-const WearPeriod protocol.Minute = 6 * 60
-
 // Wear is filed with the meters, and so exactly once, but wearLead ahead of them: the hours before it are needed too, and a day is remembered.
-const wearLead = 3 * WearPeriod
+const wearLead = 3 * record.WearPeriod
 
 // UnfiledWear is the wear that is not yet in the record, which has all that came before From.
 type UnfiledWear struct {
@@ -21,13 +21,13 @@ type UnfiledWear struct {
 
 // wearFiled returns the minute before which wear is filed, once the meters are filed until another.
 func wearFiled(meters protocol.Minute) protocol.Minute {
-	return meters/WearPeriod*WearPeriod + wearLead
+	return meters/record.WearPeriod*record.WearPeriod + wearLead
 }
 
 // wearPages returns those that go with the meters of some minutes.
 func (o *Owner) wearPages(from, until protocol.Minute) (pages []record.Page) {
-	for start := wearFiled(from); start < wearFiled(until) && o.state.Level.Has(wire.Format5); start += WearPeriod {
-		for _, page := range o.pages(start, start+WearPeriod, o.addWear) {
+	for start := wearFiled(from); start < wearFiled(until) && o.state.Level.Has(wire.Format5); start += record.WearPeriod {
+		for _, page := range o.pages(start, start+record.WearPeriod, o.addWear) {
 			page.Run += record.WearRuns
 			pages = append(pages, page)
 		}
@@ -38,10 +38,34 @@ func (o *Owner) wearPages(from, until protocol.Minute) (pages []record.Page) {
 func (o *Owner) addWear(page *record.Page, transformer int32, from, until protocol.Minute) {
 	t := o.state.Transformers[transformer]
 	limitAt := func(m protocol.Minute) protocol.Watts { return t.AppendLimits(nil, transformer, m, m+1)[0].Watts }
-	if wear := hotspot.Wear(t.Nameplate, limitAt, o.models.Day(t.ID, o.now), from, until); wear.Read > 0 {
-		wear.Transformer = transformer
-		page.Wear = append(page.Wear, wear)
+	if periods := hotspot.Wear(t.Nameplate, limitAt, o.models.Day(t.ID, o.now), from, until); len(periods) > 0 {
+		periods[0].Transformer = transformer
+		for _, later := range periods[1:] {
+			periods[0].Add(later)
+		}
+		page.Wear = append(page.Wear, periods[0])
 	}
+}
+
+// importedWear returns the pages for those hours of some histories that have been filed already. The models remember the rest.
+func (o *Owner) importedWear(histories []grid.History) (pages []record.Page) {
+	for i := 0; i < len(histories) && o.state.Level.Has(wire.Format5); i++ {
+		t, known := o.state.FindTransformer(histories[i].Transformer)
+		if !known {
+			continue
+		}
+		row := o.state.Transformers[t]
+		limitAt := func(protocol.Minute) protocol.Watts { return row.Limit }
+		for _, wear := range hotspot.Wear(row.Nameplate, limitAt, o.models.Believed(o.now, &histories[i]), 0, wearFiled(o.unfiled().Meters)) {
+			wear.Transformer = t
+			at := slices.IndexFunc(pages, func(p record.Page) bool { return p.Until == wear.PeriodEnd() })
+			if at < 0 {
+				at, pages = len(pages), append(pages, record.Page{Run: record.ImportedWear, Until: wear.PeriodEnd()})
+			}
+			pages[at].Wear = append(pages[at].Wear, wear)
+		}
+	}
+	return pages
 }
 
 // unfiledWear returns what there is of it in some minutes.

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
@@ -13,7 +14,7 @@ func TestEachQuarterHourCountsOnceInTheSeasonsWearThroughNewOwnersAndADerating(t
 	r := newRig(t, 1, 4)
 	r.run(13) // to a quarter of an hour
 	r.setLimit(100_000)
-	span := commitment.Span{From: r.minute(0) / owner.WearPeriod * owner.WearPeriod, Until: r.minute(0) + 4*protocol.Horizon}
+	span := commitment.Span{From: r.minute(0) / record.WearPeriod * record.WearPeriod, Until: r.minute(0) + 4*protocol.Horizon}
 	const hours, deratedFor = 40, 9
 	for hour := range hours {
 		if hour == hours-deratedFor {
@@ -35,4 +36,35 @@ func TestEachQuarterHourCountsOnceInTheSeasonsWearThroughNewOwnersAndADerating(t
 	if sum.Read != hours*60 || sum.Over != deratedFor*60 || sum.Peak < 26_000 || sum.Needed < sum.Peak*3/4 || sum.Needed > sum.Peak*5/6 {
 		t.Errorf("the wear is %+v", sum)
 	}
+}
+
+func TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts(t *testing.T) {
+	r := newRig(t, 1, 4)
+	r.run(1)
+	r.setLimit(28_000)
+	start := (r.minute(0)-4*protocol.Horizon)/record.WearPeriod*record.WearPeriod + 60
+	// The first quarter of each hour has the peak.
+	send := func(fromHour, untilHour int, peak protocol.Watts) {
+		h := grid.History{Transformer: "t0", Start: start + protocol.Minute(60*fromHour), Interval: 15}
+		for hour := fromHour; hour < untilHour; hour++ {
+			h.Load = append(h.Load, peak, 20_000+protocol.Watts(hour*7%24)*200, 21_000, 22_000)
+		}
+		if reply := r.ask(owner.Request{History: []grid.History{h}}); len(reply.Unused) > 0 {
+			t.Fatalf("it did not use %+v", reply.Unused)
+		}
+	}
+	expect := func(over protocol.Minute, peak protocol.Watts) {
+		t.Helper()
+		var sum record.Wear
+		if err := record.ReadWear(r.record.scan, start-60, r.minute(0), sum.Add); err != nil || sum.Read != 48*60 || sum.Over != over || sum.Peak != peak {
+			t.Errorf("the wear is %+v: %v", sum, err)
+		}
+	}
+	send(0, 24, 30_000)
+	send(24, 48, 30_000)
+	send(0, 24, 30_000)
+	expect(48*15, 30_000)
+	r.failOver()
+	send(0, 48, 27_000)
+	expect(0, 27_000)
 }

@@ -47,17 +47,13 @@ func (b *Backend) Protections(ctx context.Context) ([]schema.Protection, error) 
 func (b *Backend) Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error) {
 	const usualLimit = 100
 	change := control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW})
-	return b.foresee(ctx, change, cmp.Or(request.Limit, usualLimit))
+	kept := request.AtOnce && change.Start == 0 && change.Minutes == 0 && change.Limit == 0
+	return b.foresee(ctx, change, &owner.OverloadQuery{Limit: cmp.Or(request.Limit, usualLimit), Kept: kept})
 }
 
-// foresee previews an order, and lists so many transformers.
-func (b *Backend) foresee(ctx context.Context, change *control.Protect, listed int) (schema.Overloads, error) {
-	done, err := b.Host.AdmitPreview()
-	if err != nil {
-		return schema.Overloads{}, err
-	}
-	defer done()
-	now, query := b.Host.Clock.Now(), &owner.OverloadQuery{Limit: listed}
+// foresee previews an order. It fills in the rest of the query.
+func (b *Backend) foresee(ctx context.Context, change *control.Protect, query *owner.OverloadQuery) (schema.Overloads, error) {
+	now := b.Host.Clock.Now()
 	var budgets []budget.Budget
 	var proposed budget.Budget
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
@@ -67,10 +63,17 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, listed i
 		budgets = s.Budgets()
 		return reach, err
 	})
-	if err == nil {
-		proposed, err = b.divided(ctx, proposed, &query.Order, reach.Shards, now.Minute())
-	}
 	if err != nil {
+		return schema.Overloads{}, err
+	}
+	if query.Kept = query.Kept && len(query.Order.Scope.Transformers) == 0; !query.Kept {
+		done, err := b.Host.AdmitPreview()
+		if err != nil {
+			return schema.Overloads{}, err
+		}
+		defer done()
+	}
+	if proposed, err = b.divided(ctx, proposed, &query.Order, reach.Shards, now.Minute()); err != nil {
 		return schema.Overloads{}, err
 	}
 	replies, missing, err := b.gatherEach(ctx, reach.Shards, func(id grid.Shard) owner.Request {
@@ -86,7 +89,8 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, listed i
 		parts[i] = *replies[i].View.Overloads
 	}
 	sum := owner.SumOverloads(parts, query.Limit)
-	sum.AsOf, sum.Until, sum.MissingShards = now.Time(), (now.Minute() + planner.Foresight).Start().Time(), missing
+	sum.AsOf, sum.MissingShards = cmp.Or(sum.AsOf, now.Time()), missing
+	sum.Until = (minuteOf(sum.AsOf) + planner.Foresight).Start().Time()
 	addLimits(sum, append(slices.Clip(budgets), proposed), replies, now.Minute())
 	return *sum, nil
 }

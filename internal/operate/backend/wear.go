@@ -72,8 +72,8 @@ func (b *Backend) wearSpan(query schema.WearQuery) (span commitment.Span, err er
 	case from.Before(now.AddDate(0, 0, -mostWearDays)):
 		err = schema.Errorf(schema.Invalid, "the period begins over ten years ago; give a later start")
 	default:
-		span.From = protocol.InstantOf(from).Minute() / owner.WearPeriod * owner.WearPeriod
-		span.Until = (protocol.InstantOf(until).Minute() + owner.WearPeriod - 1) / owner.WearPeriod * owner.WearPeriod
+		span.From = protocol.InstantOf(from).Minute() / record.WearPeriod * record.WearPeriod
+		span.Until = (protocol.InstantOf(until).Minute() + record.WearPeriod - 1) / record.WearPeriod * record.WearPeriod
 	}
 	return span, err
 }

@@ -251,7 +251,7 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 	s.writePromises(p, "Given up", result.GivenUp)
 	p.row("Homes replanned", result.Homes)
 	if !result.RecoveredBy.IsZero() {
-		p.row("Last plan ends", "about "+s.local(result.RecoveredBy))
+		p.row("Last plan ends", "about "+s.local(result.RecoveredBy)+"; allow up to two hours more")
 	}
 	p.outstanding(result.Outstanding)
 }

@@ -69,3 +69,13 @@ func TestACapacityLimitIsAProtectionOrder(t *testing.T) {
 	d.expect(http.StatusNotFound, "GET "+path, "")
 	d.expectLimits("")
 }
+
+func TestALimitInMegawattsIsRefused(t *testing.T) {
+	d := newDispatcher(t)
+	for _, values := range []string{"9.5", "9500, 9.5"} {
+		d.expect(http.StatusBadRequest, "POST /events", d.limitEvent("PT2H", values))
+	}
+	if d.expectLimits(""); d.count("/events") != 0 {
+		t.Error("a refused limit is listed")
+	}
+}

@@ -99,9 +99,30 @@ func (s *State) ProtectionFor(p *Protect, now protocol.Instant) (protection.Orde
 		err = schema.Errorf(schema.Invalid, "steps go with limit_kw, in order of time, a minute or more apart, and between the order's start and its end")
 	case reach.Homes == 0:
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
+	case p.Limit != 0:
+		err = s.Directory.checkLimits(&order)
 	}
 	return order, reach, err
 }
+
+// checkLimits refuses a limit that is so far under its transformers' nameplates that it must be in MW, or for one home.
+func (d *Directory) checkLimits(order *protection.Order) error {
+	var nameplates int64
+	for _, section := range d.sections() {
+		if order.Scope.Covers(&section.sample) {
+			nameplates += section.size
+		}
+	}
+	for _, step := range order.Limits() {
+		if step.Watts != protocol.Free && farUnder(step.Watts, nameplates) {
+			return schema.Errorf(schema.Invalid, "no order could come near a limit of %g kW, on transformers of %d kW in all; give it in kW, for the whole load of the scope",
+				step.Watts.KW(), nameplates/1000)
+		}
+	}
+	return nil
+}
+
+func farUnder(limit protocol.Watts, nameplates int64) bool { return int64(limit) < nameplates/20 }
 
 func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	order, _, err := s.ProtectionFor(p, c.At)

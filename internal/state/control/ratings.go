@@ -119,7 +119,7 @@ func (s *State) CheckRate(r *Rate) (schema.RatingsResult, error) {
 				say(&refusal.Rows, "substation %q is spelt in another way for another feeder; use one spelling", after.substation)
 			case after.limit == 0 && before.limit != 0:
 				say(&result.NeedsConfirming, "it takes a rating away")
-			case after.limit != before.limit && (int64(after.limit) < size/20 || int64(after.limit) > 100*size):
+			case after.limit != before.limit && (farUnder(after.limit, size) || int64(after.limit) > 100*size):
 				say(&result.NeedsConfirming, "%g kW is far from the %d kW of its transformers' nameplates; check the unit", after.limit.KW(), size/1000)
 			}
 			if seen[row.name] = true; after != before {

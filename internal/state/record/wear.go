@@ -4,13 +4,20 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 )
 
+// WearPeriod is how much of a transformer's wear is filed at a time.
+const WearPeriod protocol.Minute = 6 * 60
+
 // WearRuns is added to the Run of a page that has only Wear. Those lie together, so a season is read without its bookings.
 const WearRuns = 1 << 31
+
+// ImportedWear is the Run of a page with the Wear that a history gives. It is read first, so a meter's own readings prevail.
+const ImportedWear = WearRuns - 1
 
 // Wear is what one transformer has borne in some hours. The parts of a season add up.
 type Wear struct {
@@ -24,7 +31,12 @@ type Wear struct {
 	PeakAt      protocol.Minute `wire:"6"`
 	// Needed is the least nameplate that would have carried every quarter-hour in that weather, ageing no faster than rated.
 	Needed protocol.Watts `wire:"7"`
+	// Quarters has a bit for each quarter-hour of its period that was read. It means nothing in a sum of periods.
+	Quarters uint32 `wire:"8"`
 }
+
+// PeriodEnd returns the minute after the period that it is of.
+func (w *Wear) PeriodEnd() protocol.Minute { return w.PeakAt/WearPeriod*WearPeriod + WearPeriod }
 
 // Add counts in other hours of the same transformer.
 func (w *Wear) Add(more Wear) {
@@ -34,7 +46,35 @@ func (w *Wear) Add(more Wear) {
 	w.Read, w.Over, w.LifeSeconds, w.Needed = w.Read+more.Read, w.Over+more.Over, w.LifeSeconds+more.LifeSeconds, max(w.Needed, more.Needed)
 }
 
-// ReadWear visits the wear of every period that ends after one minute, and no later than another.
+// period is what has been filed of one period, by transformer. No two parts of a transformer share a quarter-hour.
+type period [][]Wear
+
+// add takes in a part that was filed later. It replaces those that it overlaps, unless they cover more.
+func (p *period) add(w Wear) {
+	*p = append(*p, make(period, max(0, int(w.Transformer)+1-len(*p)))...)
+	parts, overlaps := &(*p)[w.Transformer], func(old Wear) bool { return old.Quarters&w.Quarters != 0 }
+	var lost protocol.Minute
+	for _, old := range *parts {
+		if overlaps(old) {
+			lost += old.Read
+		}
+	}
+	if lost <= w.Read {
+		*parts = append(slices.DeleteFunc(*parts, overlaps), w)
+	}
+}
+
+// drain visits each part, and keeps the memory for another day.
+func (p period) drain(visit func(Wear)) {
+	for i, parts := range p {
+		for _, w := range parts {
+			visit(w)
+		}
+		p[i] = parts[:0]
+	}
+}
+
+// ReadWear visits the wear of every period that ends after one minute, and no later than another. No quarter-hour counts twice.
 func ReadWear(scan Scanner, from, until protocol.Minute, visit func(Wear)) (err error) {
 	// A seek reads a block even where it finds nothing, so the days before the first page are passed over.
 	day := until
@@ -47,18 +87,22 @@ func ReadWear(scan Scanner, from, until protocol.Minute, visit func(Wear)) (err 
 	if errors.Is(err, errEnough) {
 		err = nil
 	}
+	var periods [protocol.Horizon / WearPeriod]period
 	for ; err == nil && day < until; day = NextDay(day) {
-		first, last := Page{Run: WearRuns, Until: day + 1}, Page{Run: ^uint32(0), Until: NextDay(day)}
+		first, last := Page{Run: ImportedWear, Until: day + 1}, Page{Run: ^uint32(0), Until: NextDay(day)}
 		err = scan(first.appendKey(nil), last.appendKey(nil), func(key, value []byte) error {
 			var page Page
 			if err := wire.Decode(value, &page); err != nil {
 				return fmt.Errorf("record row %x: %w", key, err)
 			}
 			for i := 0; i < len(page.Wear) && from < page.Until && page.Until <= until; i++ {
-				visit(page.Wear[i])
+				periods[page.Until%protocol.Horizon/WearPeriod].add(page.Wear[i])
 			}
 			return nil
 		})
+		for _, p := range periods {
+			p.drain(visit)
+		}
 	}
 	return err
 }

@@ -761,6 +761,13 @@ func (m *Page) WriteWire(w *wire.Writer) {
 				}
 				w.End(at)
 			}
+			{
+				at := w.Begin(8)
+				for i := range m.Wear {
+					w.PutUint(uint64(m.Wear[i].Quarters))
+				}
+				w.End(at)
+			}
 			w.End(at)
 		}
 	})
@@ -1029,6 +1036,11 @@ func (m *Page) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadInt(r, &rows[i].Needed)
 					}
+				case 8:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadUint(r, &rows[i].Quarters)
+					}
 				default:
 					r.Skip()
 				}
@@ -1122,6 +1134,9 @@ func (m *Wear) WriteWire(w *wire.Writer) {
 	if m.Needed != 0 {
 		w.Int(7, int64(m.Needed))
 	}
+	if m.Quarters != 0 {
+		w.Uint(8, uint64(m.Quarters))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1142,6 +1157,8 @@ func (m *Wear) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.PeakAt)
 		case 7:
 			wire.ReadInt(r, &m.Needed)
+		case 8:
+			wire.ReadUint(r, &m.Quarters)
 		default:
 			r.Skip()
 		}
@@ -1157,6 +1174,7 @@ func (m *Wear) ClearWire() {
 	wire.Zero(&m.Peak)
 	wire.Zero(&m.PeakAt)
 	wire.Zero(&m.Needed)
+	wire.Zero(&m.Quarters)
 }
 
 // WriteWire is for package wire.

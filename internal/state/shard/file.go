@@ -39,13 +39,29 @@ type FormerLimit struct {
 	Limit protocol.Watts  `wire:"2"`
 }
 
-func (f *File) apply(a *applier) error {
-	for _, page := range f.Pages {
+// FileWear adds to the record the wear that imported histories give. Only an owner makes one.
+//
+//wire:kind 1380 needs5
+type FileWear struct {
+	Pages []record.Page `wire:"1"`
+}
+
+func (f *FileWear) apply(a *applier) error {
+	a.file(f.Pages)
+	return nil
+}
+
+func (a *applier) file(pages []record.Page) {
+	for _, page := range pages {
 		if page.Index = a.index; a.FirstDay == 0 || page.Day() < a.FirstDay {
 			a.FirstDay = page.Day()
 		}
 		a.result.Record.Pages = append(a.result.Record.Pages, page)
 	}
+}
+
+func (f *File) apply(a *applier) error {
+	a.file(f.Pages)
 	if f.Filed.Meters != a.Filed.Meters {
 		for _, t := range a.Transformers {
 			// One that is dated ahead was changed under a wrong clock.

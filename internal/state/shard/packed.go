@@ -11,7 +11,7 @@ const leastPacked = 256
 // Pack returns what to log for a command, given its encoding. The kinds that fill the log are compressed, unless ChangesEnrolment must read them.
 func (c *Command) Pack(encoded []byte) []byte {
 	switch c.Change.(type) {
-	case *Book, *Reports, *File:
+	case *Book, *Reports, *File, *FileWear:
 		if c.Level.Has(wire.Format5) && len(encoded) >= leastPacked {
 			return wire.Append(nil, &Command{Level: c.Level, Packed: patch.Pack(encoded)})
 		}

@@ -29,6 +29,7 @@ func WireMessages() []wire.Message {
 		new(Event),
 		new(Fence),
 		new(File),
+		new(FileWear),
 		new(Filed),
 		new(Final),
 		new(Finding),
@@ -184,6 +185,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *FileWear:
+		w.Needs(5, "FileWear", func() {
+			at := w.Begin(1380)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -284,6 +291,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1020:
 			m := new(Unreserve)
+			*v = m
+			r.Member(m)
+		case 1380:
+			m := new(FileWear)
 			*v = m
 			r.Member(m)
 		default:
@@ -1472,6 +1483,38 @@ func (m *File) ClearWire() {
 	wire.Zero(&m.Pages)
 	wire.Zero(&m.Recent)
 	wire.Zero(&m.RecentFrom)
+}
+
+// WriteWire is for package wire.
+func (m *FileWear) WriteWire(w *wire.Writer) {
+	if len(m.Pages) > 0 {
+		for i := range m.Pages {
+			at := w.Begin(1)
+			m.Pages[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *FileWear) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Pages)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *FileWear) ClearWire() {
+	wire.Zero(&m.Pages)
 }
 
 // WriteWire is for package wire.

@@ -31,7 +31,7 @@ async function prepareChange({ id, revision }, change) {
         'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(event, promise))),
         'In the added minutes': extending && `${write(addedKW)} admitted, against ${write(event.steps?.at(-1)?.admitted_kw ?? event.admitted_kw)} at the call`,
         'Homes replanned': number(result.homes),
-        'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}`,
+        'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}. The last home waits for its thermostat’s cycle, so allow up to two hours more`,
       }),
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds.')],
     verb: uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`,

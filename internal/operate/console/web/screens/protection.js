@@ -2,13 +2,16 @@
 
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
-import { h } from '../dom.js';
-import { count, kw, length, moment, number, parseLocal, startOfDay, words } from '../format.js';
+import { byID, h } from '../dom.js';
+import { clock, count, kw, length, moment, number, parseLocal, startOfDay, words } from '../format.js';
+import { refresh } from '../session.js';
 import { badge, control, exportButtons, facts, field, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { limitsPanel } from './ratings.js';
 import { incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
+const againMs = 1000;
+let lists = 0;
 
 /** @type {Record<API.Overload['remedy'], [string, import('../widgets.js').Tone]>} */
 const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Cannot save it', 'critical'] };
@@ -27,11 +30,14 @@ export async function protection(query) {
   ];
 }
 
-/** @param {string} typed a scope */
+/** @param {string} typed a scope @returns {Promise<HTMLElement>} */
 async function tonight(typed) {
-  const overloads = await api.overloads({ scope: namesIn(typed), limit: most });
-  const list = overloads.list ?? [];
-  return [
+  const overloads = await api.overloads({ scope: namesIn(typed), limit: most, at_once: true });
+  const [list, id] = [overloads.list ?? [], `tonight-${++lists}`];
+  // If the screen has been left or drawn afresh by then, nothing has this id.
+  if (overloads.pending) setTimeout(() => byID(id) && tonight(typed).then(next => byID(id)?.replaceWith(next), refresh), againMs);
+  return h('div.stack', { id },
+    Boolean(overloads.pending) && h('p.problem', {}, `These figures are not complete: ${count(overloads.pending ?? 0, 'transformer')} still being worked out…`),
     incomplete(overloads.missing_shards),
     h('div.tiles', {},
       tile('Likely to pass a limit', number(overloads.likely), `of ${count(overloads.transformers, 'transformer')}, until ${moment(overloads.until)}`, overloads.likely > 0 ? 'warning' : ''),
@@ -39,8 +45,8 @@ async function tonight(typed) {
       tile('Minutes over, in all', number(overloads.over_min), `${number(overloads.protected_over_min)} with protection`),
       tile('Homes that would take turns', number(overloads.held_homes), `of ${number(overloads.homes)}`)),
     limitsPanel(overloads),
-    panel(list.length < most ? 'The next 24 hours' : `The worst ${most} in the next 24 hours`, 'with no protection', overloadTable(list)),
-  ];
+    panel(list.length < most ? 'The next 24 hours' : `The worst ${most} in the next 24 hours`, `with no protection, as of ${clock(overloads.as_of)}`,
+      overloadTable(list, overloads.pending ? 'None so far.' : 'None is likely to pass its limit.')));
 }
 
 /** @param {URLSearchParams} query */
@@ -85,8 +91,8 @@ const orderTable = orders => table(orders, {
   '': order => (order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}` : control('button.small', 'End…', () => end(order))),
 }, 'No transformer is protected.');
 
-/** @param {API.Overload[]} list */
-const overloadTable = list => table(list, {
+/** @param {API.Overload[]} list @param {string} ifNone */
+const overloadTable = (list, ifNone) => table(list, {
   Transformer: t => transformerLink(t.transformer),
   Feeder: t => t.feeder,
   '#Limit': t => kw(t.limit_kw),
@@ -96,7 +102,7 @@ const overloadTable = list => table(list, {
   '#Minutes over': t => number(t.over_min),
   '#If protected': t => number(t.protected_over_min),
   Protection: t => [badge(...remedies[t.remedy]), t.protected && badge('on', 'active')],
-}, 'None is likely to pass its limit.');
+}, ifNone);
 
 /** @param {string} scope */
 function protect(scope) {

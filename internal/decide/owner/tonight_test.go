@@ -1,0 +1,42 @@
+package owner_test
+
+import (
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/schema"
+)
+
+func TestTonightsListIsKeptUntilItAgesOrSomethingChanges(t *testing.T) {
+	r := newRig(t, 2, 6)
+	r.runMetered(5)
+	list := func(kept bool) *schema.Overloads {
+		order := protection.Order{From: r.minute(0), Until: protection.Standing}
+		return r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order, Limit: 10, Kept: kept}}).Overloads
+	}
+	expectFresh := func(after string) {
+		t.Helper()
+		kept, fresh := list(true), list(false)
+		if kept.List[0] != fresh.List[0] || kept.Likely != fresh.Likely || kept.Transformers != 2 || kept.Pending != 0 {
+			t.Errorf("after %s the list is\n%+v, and a preview\n%+v", after, kept, fresh)
+		}
+		r.runMetered(2)
+	}
+	expectFresh("the first look")
+	if age := r.now.Time().Sub(list(true).AsOf); age != 2*time.Minute {
+		t.Errorf("two minutes later it is %v old", age)
+	}
+	r.setLimit(20_000)
+	expectFresh("a derating")
+	order := r.order(1)
+	r.ask(owner.Request{Reserve: &order})
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	expectFresh("a call")
+	r.runMetered(40)
+	if age := r.now.Time().Sub(list(true).AsOf); age > 16*time.Minute {
+		t.Errorf("with nobody looking it grew %v old", age)
+	}
+}
