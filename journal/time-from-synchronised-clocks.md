@@ -30,7 +30,7 @@ Nothing asked the host whether its clock was synchronised, which is the one fact
 | Dating a shard's changes with no new entry, by a far future date and the existing `Redate` | Not built | That date would reach the record, and all would get the same one |
 
 The price is that two cases which mended themselves now need a person: a right clock in a minority, and a cluster founded on a wrong one.
-On trusted hosts the twins still look the same, and [wrong servers now outvote right devices](bugs/trusted_hosts_outvote_right_devices.md) unless those are a majority.
+On trusted hosts the twins still look the same. Beside plans, [two witnesses that agree](bugs/trusted_hosts_outvote_right_devices.md) therefore veto such hosts.
 
 ## What the simulation found
 

@@ -230,9 +230,10 @@ type ChangeResult struct {
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`
 	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no cut is left."`
 
-	FormerEnd      time.Time `json:"former_end,omitzero" doc:"The end of the cut before the change."`
-	FormerRevision int       `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`
-	GivenUp        []Promise `json:"given_up,omitempty" doc:"What was admitted for the minutes that are taken off."`
+	FormerEnd      time.Time        `json:"former_end,omitzero" doc:"The end of the cut before the change."`
+	FormerRevision int              `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`
+	GivenUp        []Promise        `json:"given_up,omitempty" doc:"What was admitted for the minutes that are taken off."`
+	TakenOverBy    protocol.EventID `json:"taken_over_by,omitempty" doc:"In a dry run, a later shed of the same transformer that would begin sooner, as a new event, and keep its homes cut."`
 
 	Outstanding Outstanding `json:"outstanding" doc:"What a cancelling or shortening has yet to reach."`
 }

@@ -8,7 +8,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [Four things seen under protection](seen_under_protection.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
-- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
@@ -27,9 +26,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
-- [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
@@ -78,6 +75,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
+- [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
+- [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
+- [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
+- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
 - [A call was booked beside plans in force, on a time that nothing had borne out](call_booked_on_unproven_time.md)
 - [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)

@@ -18,7 +18,7 @@ var doubts = map[timekeeper.Doubt]string{
 	timekeeper.Unsynchronised: "too few of the servers in reach have synchronised clocks; mend their time service" + orSayIt,
 	timekeeper.Split:          "no majority of the servers' clocks agree; correct them" + orSayIt,
 	timekeeper.BeforeLog:      "the servers' clocks are earlier than the cluster's record; correct them" + orSayIt,
-	timekeeper.Vetoed:         "most devices disagree with the servers' clocks; correct the clocks" + orSayIt,
+	timekeeper.Vetoed:         "devices disagree with the servers' clocks; correct the clocks" + orSayIt,
 	timekeeper.Stalled:        "every clock has jumped ahead, and no devices show whether the servers were suspended; correct the clocks" + orSayIt,
 }
 

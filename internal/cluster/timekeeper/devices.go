@@ -231,6 +231,37 @@ func (p poll) favours() bool { return 2*p.agree > p.heard }
 func (p poll) against() bool { return 2*p.disagree > p.heard }
 func (p poll) vetoes() bool  { return p.against() && p.disagree >= p.fewest }
 
+// vetoed reports whether devices deny a time that none has borne out.
+func (c *check) vetoed(t timeline) bool {
+	p := c.poll(t.epoch)
+	return p.vetoes() || c.unbacked(t) && c.mostForAnother(t.epoch) > 1+p.agree
+}
+
+// unbacked reports whether a time that would move plans rests on unsynchronised clocks alone.
+// Hosts often share the source of those, so together they are one witness.
+func (c *check) unbacked(t timeline) bool {
+	return c.wary(t) && c.shownBy(c.synchronised(), t.estimate) == 0
+}
+
+// mostForAnother returns how many of the witnesses that deny a time agree with each other, as wrong clocks seldom do.
+// The meters together are one, and only beside a device.
+func (c *check) mostForAnother(e epoch) (most int) {
+	shows := func(e epoch) func(Statement) bool {
+		return func(said Statement) bool { return agrees(c.calendar.Scaled(e - epoch(said.At))) }
+	}
+	deniers := slices.DeleteFunc(slices.Clone(c.heard), func(said Statement) bool {
+		return said.At == 0 || shows(e)(said) || c.beforeLog(epoch(said.At))
+	})
+	for _, said := range deniers {
+		witnesses := count(deniers, shows(epoch(said.At)))
+		if c.metersAhead(e) != 0 && c.metersAhead(epoch(said.At)) == 0 {
+			witnesses++
+		}
+		most = max(most, witnesses)
+	}
+	return most
+}
+
 // heardOut reports whether the devices have had their chance to speak.
 func (c *check) heardOut(p poll, waited time.Duration) bool {
 	return p.heard-p.stale >= min(enoughDevices, c.log.Devices) || waited >= hearingOn(c.calendar)
@@ -244,7 +275,9 @@ func (c *check) hear(t timeline) timeline {
 		c.firstSpoke = 0
 		return t
 	}
-	if c.firstSpoke = cmp.Or(c.firstSpoke, c.timer); !c.heardOut(p, c.timer-c.firstSpoke) {
+	c.firstSpoke = cmp.Or(c.firstSpoke, c.timer)
+	// Where two clocks can veto, no number of devices without one cuts the hearing short.
+	if waited := c.timer - c.firstSpoke; !c.heardOut(p, waited) || p.agree == 0 && c.unbacked(t) && p.heard < c.log.Devices && waited < hearingOn(c.calendar) {
 		return t
 	}
 	if t.stage = unopposed; p.favours() && p.agree >= p.fewest {

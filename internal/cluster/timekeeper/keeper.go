@@ -2,7 +2,7 @@
 //
 // The time is known from a server that is running, from a majority of synchronised clocks that agree, or from an
 // administrator's word (sources.go). It then runs on the monotonic timer, so a wall clock that goes wrong moves nothing.
-// Devices have their time from the cluster, so they never supply it. Most of them together can veto the clocks (devices.go).
+// Devices have their time from the cluster, so they never supply it. Enough of them together can veto the clocks (devices.go).
 //
 // Clocks that are a week ahead look like a week without power. So a gap that no timer has counted is unproven,
 // and whatever cannot be undone waits for [Keeper.Passed], which leaves it out.
@@ -44,7 +44,7 @@ const (
 	Split
 	// BeforeLog means that the clocks show a time that has surely passed.
 	BeforeLog
-	// Vetoed means that most devices disagree with the clocks.
+	// Vetoed means that enough devices disagree with the clocks.
 	Vetoed
 	// Stalled means that every clock has run ahead of the timers, as after a suspension.
 	Stalled

@@ -32,6 +32,8 @@ type room struct {
 	log     timekeeper.Log
 	// devices is how far ahead the devices' clocks are, or nil if none speaks.
 	devices *time.Duration
+	// scatter is how much further off each device's clock is than the last, after a power cut.
+	scatter time.Duration
 	meters  bool
 	// metersLate is how much later than usual their readings come.
 	metersLate time.Duration

@@ -147,7 +147,7 @@ func (c *check) find() finding {
 	case doubt != NoDoubt:
 	case c.beforeLog(clocks.epoch):
 		doubt = BeforeLog
-	case c.poll(clocks.epoch).vetoes():
+	case c.vetoed(c.afresh(clocks)):
 		doubt = Vetoed
 	}
 	t, known := c.running()
@@ -206,7 +206,7 @@ func (c *check) beforeLog(e epoch) bool {
 
 // running returns the best of the times that running servers keep, but for any that devices have vetoed.
 func (c *check) running() (timeline, bool) {
-	standing := slices.DeleteFunc(slices.Clone(c.kept), func(t timeline) bool { return t.stage < firm && c.poll(t.epoch).vetoes() })
+	standing := slices.DeleteFunc(slices.Clone(c.kept), func(t timeline) bool { return t.stage < firm && c.vetoed(t) })
 	if len(standing) == 0 {
 		return timeline{}, false
 	}

@@ -36,7 +36,7 @@ func (r *room) powerCut(outage time.Duration, clocks uint32, off time.Duration) 
 		for who := range uint32(r.log.Devices) {
 			var at protocol.Instant
 			if who < clocks {
-				at = protocol.InstantOf(r.now.Add(off))
+				at = protocol.InstantOf(r.now.Add(off + time.Duration(who)*r.scatter))
 			}
 			r.keepers[0].HearDevice(who, at)
 		}
@@ -54,7 +54,10 @@ func (r *room) giveWord(ahead time.Duration) {
 func TestAFewWrongDeviceClocksStopNothingAfterAPowerCut(t *testing.T) {
 	for _, clocks := range []uint32{1, 4, 10} {
 		for _, off := range []time.Duration{time.Hour, -10 * time.Minute} {
-			for _, r := range []*room{newRoom(t, 3, true), newSynchronisedRoom(t)} {
+			// Beside plans, unsynchronised hosts yield to devices that agree with each other: see trusted_test.go.
+			scattered := newRoom(t, 3, true)
+			scattered.scatter = off / 2
+			for _, r := range []*room{scattered, newRoom(t, 3, false), newSynchronisedRoom(t)} {
 				r.powerCut(30*time.Minute, clocks, off)
 				if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0) {
 					t.Errorf("%d clocks that are %v off hold the others up", clocks, off)

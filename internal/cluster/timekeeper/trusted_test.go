@@ -3,20 +3,76 @@ package timekeeper_test
 import (
 	"testing"
 	"time"
+
+	"northmere.example/rebound/internal/cluster/timekeeper"
 )
 
-// This one is expected to fail: it shows a fault that is still open (journal/bugs/trusted_hosts_outvote_right_devices.md).
-func TestTrustedHostsThatRestartWrongStillOutvoteRightDevices(t *testing.T) {
+func TestTwoRightWitnessesVetoTrustedHostsThatRestartWrong(t *testing.T) {
 	for _, ahead := range []time.Duration{time.Hour, -30 * time.Minute} {
 		for _, clocks := range []uint32{1, 2, 10} {
 			r := newRoom(t, 3, true)
 			r.setAll(ahead)
+			r.meters = clocks == 1
 			r.powerCut(30*time.Minute, clocks, 0)
-			k := r.keepers[0]
-			if off := k.Now().Time().Sub(r.now); !k.Trusted() || k.Withholds(0) || off.Abs() < time.Minute {
-				t.Errorf("beside %d right devices, none is told a time that is %v ahead, so the fault is mended: take it out of the README's known issues", clocks, ahead)
-			}
+			r.expectDoubt(timekeeper.Vetoed)
+			r.setAll(0)
+			r.devices = new(time.Duration)
+			r.run(time.Minute)
+			r.expect(0, true)
 		}
+	}
+}
+
+// This is a limit: it is the same input as one wrong device beside right hosts.
+func TestOneWitnessDoesNotVetoTrustedHosts(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.setAll(time.Hour)
+	r.powerCut(30*time.Minute, 1, 0)
+	r.expect(time.Hour, true)
+	r.expectProven(false)
+}
+
+func TestASlowDeviceAndALateFeedDoNotVetoRightHosts(t *testing.T) {
+	for _, late := range []time.Duration{10 * time.Minute, 18 * time.Minute, time.Hour} {
+		r := newRoom(t, 3, true)
+		r.meters, r.metersLate = true, late
+		r.powerCut(30*time.Minute, 1, -10*time.Minute)
+		r.expect(0, true)
+	}
+}
+
+func TestDevicesWithNoClockDoNotEndTheHearingOfTrustedHosts(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.setAll(time.Hour)
+	r.restart()
+	for who := range uint32(18) {
+		r.keepers[0].HearDevice(2+who, 0)
+	}
+	if r.run(20 * time.Second); !r.keepers[0].Withholds(0) {
+		t.Error("a wrong time is told before those with clocks can speak")
+	}
+	r.devices, r.speaking = new(time.Duration), 2
+	r.run(time.Minute)
+	r.expectDoubt(timekeeper.Vetoed)
+}
+
+// To the servers this is the same input as wrong hosts beside right devices, so it costs time.
+func TestRightTrustedHostsWaitBesideDevicesThatAreWrongAlike(t *testing.T) {
+	for name, remedy := range map[string]func(*room){
+		"a time service": func(r *room) { r.synchronise(true, false, false) },
+		"a word":         func(r *room) { r.giveWord(0) },
+		"the plans' end": func(r *room) { r.run(8 * time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRoom(t, 3, true)
+			r.powerCut(30*time.Minute, 4, -10*time.Minute)
+			r.expect(0, false)
+			remedy(r)
+			r.run(time.Minute)
+			if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0) {
+				t.Error("devices are still held up")
+			}
+		})
 	}
 }
 

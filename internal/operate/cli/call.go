@@ -249,6 +249,9 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 		p.row("Booked so far", power(result.BookedKW)+", and "+power(result.MovingKW)+" still moving")
 	}
 	s.writePromises(p, "Given up", result.GivenUp)
+	if result.TakenOverBy != 0 {
+		p.row("Homes stay cut", fmt.Sprintf("emergency cut %d begins sooner", result.TakenOverBy))
+	}
 	p.row("Homes replanned", result.Homes)
 	if !result.RecoveredBy.IsZero() {
 		p.row("Last plan ends", "about "+s.local(result.RecoveredBy)+"; allow up to two hours more")

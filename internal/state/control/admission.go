@@ -69,6 +69,12 @@ func (k *Call) event(s *State, c *Command) (*event, error) {
 			return nil, err
 		}
 	}
+	return call.eventAsDated(s, c)
+}
+
+// eventAsDated is event, for a call that has its start.
+func (k *Call) eventAsDated(s *State, c *Command) (*event, error) {
+	call := *k
 	call.Start = schema.NextMinute(call.Start).UTC()
 	order, reach, err := s.OrderFor(call, c.At, s.MaxNotice())
 	if err != nil {
@@ -278,6 +284,9 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		return row.event == d.Event
 	})
 	s.cancelReplaced(e, c.At)
+	if old := s.event(e.order.Replaces); old != nil && old.successor == 0 && len(old.revisions) != e.replacedRevision {
+		s.closeGap(old, c.At) // which that revision left to this event
+	}
 	s.continueSeries(e, c.At)
 	return Outcome{Event: d.Event, Revision: 1}, nil
 }

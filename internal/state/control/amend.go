@@ -112,7 +112,7 @@ func (s *State) checkReplaced(e *event, now protocol.Minute) {
 		return
 	}
 	switch old := s.event(e.order.Replaces); {
-	case old == nil || len(old.revisions) != e.replacedRevision:
+	case old == nil || old.decision == schema.Refused || len(old.revisions) != e.replacedRevision:
 		e.decision, e.reason = schema.Refused, fmt.Sprintf("Event %d was changed while this was being decided.", e.order.Replaces)
 	case now >= old.order.Start:
 		e.decision, e.reason = schema.Refused, fmt.Sprintf("Event %d began while this was being decided.", e.order.Replaces)

@@ -5,7 +5,6 @@ import (
 	"math"
 	"strings"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -80,20 +79,3 @@ func (e *event) take(d *Decide, frozen bool, now protocol.Minute) {
 
 // NextEvent returns the id that the next call will get.
 func (s *State) NextEvent() protocol.EventID { return s.lastEvent + 1 }
-
-// followSheds has a shed begin where those end that its transformer has already. They take all that it
-// can give, so beside them another would add nothing, and only take part of their credit.
-func (s *State) followSheds(call *Call, start protocol.Minute) error {
-	end := start + protocol.Minute(call.DurationMin)
-	for _, e := range s.events {
-		until := e.latest().end
-		if !s.Level.Has(wire.Format5) || e.order.Shed != call.Shed || e.decision == schema.Refused || e.order.Start > start || until <= start || end <= start {
-			continue
-		}
-		if until >= end {
-			return schema.Errorf(schema.Conflict, "transformer %s is being shed already, by event %d until %v; nothing was changed", call.Shed, e.order.Event, readable(until))
-		}
-		start, call.Start, call.DurationMin = until, until.Start().Time(), int(end-until)
-	}
-	return nil
-}

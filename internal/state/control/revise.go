@@ -81,6 +81,7 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 		row.detail = "no cut is left, so it is cancelled"
 	}
 	s.note(c, row)
+	s.closeGap(e, c.At)
 	return Outcome{Event: r.Event, Revision: order.Revision}, nil
 }
 
@@ -154,10 +155,14 @@ func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema
 	}
 	e := *revised
 	e.revisions = slices.Clone(e.revisions)
+	var follower protocol.EventID
+	if next := s.takeover(revised, c.At); next != nil && !s.freeze.Frozen {
+		follower = next.order.Replaces
+	}
 	return e.currentOrder(), func(offer commitment.Offer) schema.ChangeResult {
 		e.latest().offer = offer
 		result := e.changeResult(int32(len(e.revisions)), c.At)
-		result.DryRun = true
+		result.DryRun, result.TakenOverBy = true, follower
 		return result
 	}, nil
 }

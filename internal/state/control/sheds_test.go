@@ -1,37 +1,82 @@
 package control_test
 
 import (
+	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// This is expected to fail: it shows a fault that is still open. Once that is mended, assert the opposite.
-func TestCancellingAShedStillLeavesAGapBeforeTheNext(t *testing.T) {
+func TestAShedTakesOverTheMinutesThatTheOneBeforeItGivesUp(t *testing.T) {
+	for name, change := range map[string]schema.ChangeRequest{"cancelled": {Cancel: true}, "shortened": {ByMin: -15}} {
+		for revised := protocol.EventID(1); revised <= 2; revised++ {
+			t.Run(fmt.Sprint(revised, name), func(t *testing.T) {
+				c := loaded(t)
+				for _, minutes := range []int{30, 60, 90} {
+					c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
+					c.settle()
+				}
+				end := protocol.InstantOf(c.event(3).End).Minute()
+				c.pass(5)
+				dry := control.ReviseCommand("ann", revised, change)
+				dry.At = c.now
+				if _, result, err := c.state.Consider(dry); err != nil || result(commitment.Offer{}).TakenOverBy != revised+1 {
+					t.Errorf("the dry run does not name the next shed: %v", err)
+				}
+				c.revise(revised, change)
+				c.settle()
+				if old, moved := c.event(revised+1), c.event(4); old.ContinuedAs != 4 || moved.Replaces != old.ID {
+					t.Errorf("the next shed is %+v, and goes on as %+v", old, moved)
+				}
+				c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: "last", DurationMin: 100}))
+				c.settle()
+				for m := c.now.Minute() + shard.Notice; m < end+15; m++ {
+					var cutting []protocol.EventID
+					for id := protocol.EventID(1); id <= 5; id++ {
+						if c.admittedAt(id, m) > 0 {
+							cutting = append(cutting, id)
+						}
+					}
+					if len(cutting) != 1 {
+						t.Fatalf("%d minutes on, the sheds are %v", m-c.now.Minute(), cutting)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestAShedThatIsCancelledAsItTakesOverLeavesThatToTheNext(t *testing.T) {
 	c := loaded(t)
-	shed := func(id string, minutes int) {
-		c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: id, DurationMin: minutes}))
+	for _, minutes := range []int{30, 60, 90} {
+		c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
 		c.settle()
 	}
-	shed("first", 30)
-	shed("longer", 60)
-	inBoth, oldEnd := c.now.Minute()+20, c.event(1).End
-	if c.admittedAt(1, inBoth) == 0 || c.event(2).AdmittedKW == 0 {
-		t.Fatalf("the sheds are %+v and %+v", c.event(1), c.event(2))
-	}
 	c.pass(5)
-	c.revise(1, schema.ChangeRequest{Cancel: true})
-	c.settle()
-	c.pass(5)
-	second := c.event(2)
-	t.Logf("at %v, the second shed is %s from %v, and expects %.1f of %.1f kW", c.now.Time(), second.Phase, second.Call.Start, second.ExpectedKW, second.AdmittedKW)
-	if kW := c.admittedAt(1, inBoth) + c.admittedAt(2, inBoth); kW > 0 || second.Call.Start.Before(oldEnd) || second.Shortfall != nil {
-		t.Errorf("the fault is mended: %.1f kW are shed in a minute that both asked for, and the second is %+v", kW, second)
+	for id := protocol.EventID(1); id <= 2; id++ {
+		c.must(control.ReviseCommand("ann", id, schema.ChangeRequest{RequestID: fmt.Sprint("cancel", id), Cancel: true}))
 	}
-	c.revise(2, schema.ChangeRequest{Cancel: true})
 	c.settle()
-	if shed("again", 50); c.admittedAt(3, inBoth) == 0 {
-		t.Errorf("cancelling both and shedding again does not fill the gap: %+v", c.event(3))
+	if e := c.event(4); e.Decision != schema.Refused {
+		t.Errorf("a cancelled shed goes on as %+v", e)
+	}
+	if e := c.event(5); e.Replaces != 3 || c.admittedAt(5, c.now.Minute()+shard.Notice) == 0 {
+		t.Errorf("the last shed goes on as %+v", e)
+	}
+}
+
+func TestAnAmendmentOnOneTransformerHasWhatTheOldEventHad(t *testing.T) {
+	c, call := loaded(t), smallCall("old")
+	call.Scope, call.AskKWPerHome = schema.Scope{"f0-t0"}, 3
+	old := c.call(call)
+	c.pass(1)
+	id, err := c.amend(old.ID, schema.Amendment{AskKWPerHome: 2})
+	c.settle()
+	if err != nil || old.AdmittedKW == 0 || c.event(id).AdmittedKW < 0.9*old.AdmittedKW {
+		t.Errorf("an event of %.1f kW became %+v: %v", old.AdmittedKW, c.event(id), err)
 	}
 }

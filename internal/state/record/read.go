@@ -1,6 +1,7 @@
 package record
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -31,6 +32,14 @@ type Selection struct {
 	Transformers []uint32
 	// OverridesFrom, if not zero, says that only overrides are wanted, and is the first day that has all of them apart. Other entries may still come.
 	OverridesFrom Day
+	// Corrections date the releases that were made on wrong clocks.
+	Corrections []Correction
+}
+
+// Correction gives the true time of a release whose rows were written with another.
+type Correction struct {
+	Written protocol.Instant `wire:"1"`
+	True    protocol.Instant `wire:"2"`
 }
 
 // Read streams the selected entries to yield, holding one block in memory at a time.
@@ -73,7 +82,7 @@ func (s *Selection) Expand(b *Block, yield func(schema.Entry) error) error {
 	}
 	for i := range b.Entries {
 		if e := &b.Entries[i]; (s.Home == "" || s.Home == e.Home) && s.matches(e.Events) {
-			if err := yield(e.public(base)); err != nil {
+			if err := yield(e.public(base, s.dateOf(e, b))); err != nil {
 				return err
 			}
 		}
@@ -88,11 +97,18 @@ func (s *Selection) matches(events []protocol.EventID) bool {
 	return len(events) == 0 || slices.Max(events) >= s.FirstEvent
 }
 
-func (e *Entry) public(entry schema.Entry) schema.Entry {
-	entry.Home, entry.Device, entry.Events = e.Home, e.Device, e.Events
-	if e.At != 0 {
-		entry.At = e.At.Time()
+func (s *Selection) dateOf(e *Entry, b *Block) protocol.Instant {
+	at := cmp.Or(e.At, b.At)
+	for _, c := range s.Corrections {
+		if e.Kind == Overridden && c.Written == at {
+			return c.True
+		}
 	}
+	return at
+}
+
+func (e *Entry) public(entry schema.Entry, at protocol.Instant) schema.Entry {
+	entry.Home, entry.Device, entry.Events, entry.At = e.Home, e.Device, e.Events, at.Time()
 	switch e.Kind {
 	case Issued:
 		entry.Kind, entry.Plan, entry.Version = schema.EntryPlan, e.Plan, e.Plan.Version

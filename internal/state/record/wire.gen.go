@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(Action),
 		new(Block),
 		new(Chain),
+		new(Correction),
 		new(Entry),
 		new(Headroom),
 		new(Page),
@@ -240,6 +241,36 @@ func (m *Chain) ReadWire(r *wire.Reader) {
 func (m *Chain) ClearWire() {
 	wire.Zero(&m.Number)
 	wire.Zero(&m.Links)
+}
+
+// WriteWire is for package wire.
+func (m *Correction) WriteWire(w *wire.Writer) {
+	if m.Written != 0 {
+		w.Int(1, int64(m.Written))
+	}
+	if m.True != 0 {
+		w.Int(2, int64(m.True))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Correction) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Written)
+		case 2:
+			wire.ReadInt(r, &m.True)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Correction) ClearWire() {
+	wire.Zero(&m.Written)
+	wire.Zero(&m.True)
 }
 
 // WriteWire is for package wire.

@@ -65,6 +65,7 @@ func (f *FreeHome) apply(a *applier) error {
 		}
 	}
 	a.changed(home.Behind())
+	a.awaitCorrection()
 	if len(held) == 0 { // an earlier release is on its way, so this one counts in no event
 		a.record(&a.Devices[first], record.Entry{Kind: record.Overridden, Action: &action, At: a.result.Command.ByClocks})
 	}

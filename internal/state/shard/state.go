@@ -36,6 +36,8 @@ type State struct {
 	DoubtUndated bool   `wire:"161"`
 	// Undated has the timers of the commands that wait for a Date.
 	Undated []Timer `wire:"700,since5"`
+	// Releases are those whose rows of the record have a wrong date, or may have.
+	Releases []Misdated `wire:"1400,since5"`
 	// UnbarredFrom, unless zero, is when all doubt that is left comes from forced gates. See Barred.
 	UnbarredFrom protocol.Minute `wire:"360"`
 	// Reminded means that it has had its Remind.
@@ -327,7 +329,7 @@ func (s *State) NextVersion(a *ledger.Account) protocol.Version {
 // Select returns the part of the record that concerns an event, a home and a
 // transformer. Any of them may be left out. One that is unknown here selects nothing.
 func (s *State) Select(event protocol.EventID, home, transformer string) record.Selection {
-	selection := record.Selection{First: s.FirstDay, Last: s.LastDay, FirstEvent: s.FirstEvent, Event: event, Home: home}
+	selection := record.Selection{First: s.FirstDay, Last: s.LastDay, FirstEvent: s.FirstEvent, Event: event, Home: home, Corrections: s.corrections()}
 	e, h := s.Event(event), s.FindHome(home)
 	only, known := s.transformers[transformer]
 	if event != 0 && e == nil || home != "" && h == nil || transformer != "" && !known {

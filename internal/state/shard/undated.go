@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
 
@@ -42,6 +44,41 @@ func (a *applier) awaitDate(d *Device, note func(*Undated, Timer)) {
 	d.Undated = marks
 }
 
+// Misdated is a release whose rows of the record have the date of clocks that were in doubt. Its true date is zero until a Date gives it.
+type Misdated struct {
+	Made Timer             `wire:"1"`
+	Date record.Correction `wire:"2"`
+}
+
+// awaitCorrection notes the date that a release's rows are given, if the command is undated.
+func (a *applier) awaitCorrection() {
+	if c := a.result.Command; c.Undated != nil {
+		a.Releases = append(a.Releases, Misdated{*c.Undated, record.Correction{Written: cmp.Or(c.ByClocks, c.At)}})
+	}
+}
+
+// correctReleases keeps the true dates that differ from the rows', for as long as the record has those.
+func (s *State) correctReleases(dates map[Timer]protocol.Instant) {
+	var kept []Misdated
+	for _, r := range s.Releases {
+		at := cmp.Or(r.Date.True, dates[r.Made])
+		if r.Date.True = at; at == 0 || record.DayOf(at) >= s.FirstDay && at.Sub(r.Date.Written).Duration().Abs() >= time.Minute {
+			kept = append(kept, r)
+		}
+	}
+	s.Releases = kept
+}
+
+// corrections returns the true dates that are known.
+func (s *State) corrections() (known []record.Correction) {
+	for _, r := range s.Releases {
+		if r.Date.True != 0 {
+			known = append(known, r.Date)
+		}
+	}
+	return known
+}
+
 // Date gives undated commands their dates. Only an owner that is sure of the time makes one.
 //
 //wire:kind 700 needs5
@@ -61,6 +98,7 @@ func (c *Date) apply(a *applier) error {
 		dates[d.Made] = d.At
 	}
 	a.Undated = slices.DeleteFunc(a.Undated, func(made Timer) bool { return dates[made] != 0 })
+	a.correctReleases(dates)
 	for slot := range a.Devices {
 		if d := &a.Devices[slot]; d.Undated != nil {
 			d.date(dates)

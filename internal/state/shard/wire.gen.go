@@ -43,6 +43,7 @@ func WireMessages() []wire.Message {
 		new(Learned),
 		new(Limit),
 		new(MeterMinute),
+		new(Misdated),
 		new(NoteMarks),
 		new(NoteSum),
 		new(Order),
@@ -2220,6 +2221,44 @@ func (m *MeterMinute) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Misdated) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Made.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.Date.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Misdated) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Made.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.Date.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Misdated) ClearWire() {
+	m.Made.ClearWire()
+	m.Date.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *NoteMarks) WriteWire(w *wire.Writer) {
 	if m.Recorded != 0 {
 		w.Uint(1, uint64(m.Recorded))
@@ -3909,6 +3948,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(5) {
+		if len(m.Releases) > 0 {
+			for i := range m.Releases {
+				at := w.Begin(1400)
+				m.Releases[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4043,6 +4092,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1400:
+			next := wire.Next(r, &m.Releases)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4080,6 +4134,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Seasons)
 	wire.Zero(&m.OverridesApart)
 	wire.Zero(&m.Budgets)
+	wire.Zero(&m.Releases)
 }
 
 // FinishWire is for package wire.

@@ -29,6 +29,7 @@ async function prepareChange({ id, revision }, change) {
       facts({
         'Cut ends': uncut ? 'no cut is left, so the event is cancelled' : `${moment(event.end)}, not ${clock(result.former_end)}`,
         'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(event, promise))),
+        'Homes stay cut': Boolean(result.taken_over_by) && `emergency cut ${result.taken_over_by} begins sooner`,
         'In the added minutes': extending && `${write(addedKW)} admitted, against ${write(event.steps?.at(-1)?.admitted_kw ?? event.admitted_kw)} at the call`,
         'Homes replanned': number(result.homes),
         'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}. The last home waits for its thermostat’s cycle, so allow up to two hours more`,

@@ -1,0 +1,74 @@
+package control
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// A shed takes all that its transformer can give, so beside it another would add nothing, and only take part of its credit.
+// A transformer's sheds therefore follow one another, with no gap.
+
+// shedsOf returns a transformer's sheds that have any cut, by their starts. At format 4 they take no notice of each other.
+func (s *State) shedsOf(transformer string) (sheds []*event) {
+	if transformer == "" || !s.Level.Has(wire.Format5) {
+		return nil
+	}
+	for _, e := range s.events {
+		if e.order.Shed == transformer && e.decision != schema.Refused && e.latest().end > e.order.Start {
+			sheds = append(sheds, e)
+		}
+	}
+	slices.SortStableFunc(sheds, sooner)
+	return sheds
+}
+
+// followSheds has a shed begin where those end that its transformer has already.
+func (s *State) followSheds(call *Call, start protocol.Minute) error {
+	end := start + protocol.Minute(call.DurationMin)
+	for _, e := range s.shedsOf(call.Shed) {
+		until := e.latest().end
+		if e.order.Start > start || until <= start || end <= start {
+			continue
+		}
+		if until >= end {
+			return schema.Errorf(schema.Conflict, "transformer %s is being shed already, by event %d until %v; nothing was changed", call.Shed, e.order.Event, readable(until))
+		}
+		start, call.Start, call.DurationMin = until, until.Start().Time(), int(end-until)
+	}
+	return nil
+}
+
+// takeover returns the shed that waits behind one which has just been revised, as it would be called now. It is nil unless that begins sooner.
+// A promise is for its own minutes, so it is a new event, which replaces the old as an amendment does.
+func (s *State) takeover(revised *event, at protocol.Instant) *event {
+	start := at.Minute() + 1
+	for _, next := range s.shedsOf(revised.order.Shed) {
+		if next.order.Event == revised.order.Event {
+			next = revised
+		}
+		if next.order.Start <= start {
+			start = max(start, next.latest().end)
+			continue
+		}
+		call, called := next.call, next.revision(1)
+		call.Start, call.DurationMin = start.Start().Time().UTC(), int(next.latest().end-start)
+		e, err := call.eventAsDated(s, &Command{At: at, By: called.by, RequestID: called.requestID})
+		if err != nil || next == revised { // as when its transformer has no homes left
+			return nil
+		}
+		e.order.Replaces, e.replacedRevision = next.order.Event, len(next.revisions)
+		return e
+	}
+	return nil
+}
+
+// closeGap follows a revision.
+func (s *State) closeGap(revised *event, at protocol.Instant) {
+	if e := s.takeover(revised, at); e != nil {
+		called := e.revision(1)
+		s.enter(&Command{At: at, By: called.by, RequestID: called.requestID}, e)
+	}
+}
