@@ -66,7 +66,7 @@ func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote
 		}
 	}
 	problem := s.problem(errand, s.beside(asked))
-	if sized != nil {
+	if problem.Lately = s.lately(asked); sized != nil {
 		if problem.Sized = sized.offer.Sizing; sized.outlook != nil && sized.from.at.Minute() == q.from.at.Minute() {
 			problem.Section = foreseen{problem.Section, sized.outlook}
 		}
@@ -113,6 +113,7 @@ func (q *quote) offerTo(asked planner.Order) planner.Offer {
 
 // keep makes a quote the section's newest.
 func (s *section) keep(q *quote) {
+	s.remember(q)
 	s.quotes = append(slices.DeleteFunc(s.quotes, func(old *quote) bool { return reflect.DeepEqual(old.asked, q.asked) }), q)
 	s.quotes = slices.Delete(s.quotes, 0, max(0, len(s.quotes)-quotesKept))
 }

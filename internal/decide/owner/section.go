@@ -27,8 +27,9 @@ type section struct {
 	// offering makes first plans for a call. It needs no planner, so a cancel can be planned beside it.
 	offering *Errand
 	// redone is the last event whose offer was made again, because the section had changed under it.
-	redone protocol.EventID
-	quotes []*quote // oldest first
+	redone  protocol.EventID
+	quotes  []*quote // oldest first
+	weighed []weighed
 	// joiners is nil unless its latest first plans left homes out, and no whole round has come since.
 	joiners *joiners
 	// sounded is its answer to the latest sounding, or nil.

@@ -146,7 +146,7 @@ func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool
 	defer func() { x.First = x.offering }()
 	m := x.sample()
 	if m == nil {
-		x.Guide.Ease = 1 - x.deepestShare(bound)
+		x.Guide.Ease = 1 - x.steadied(x.deepestShare(bound), bound)
 		return false
 	}
 	// An offer's first plans are flattened again, but a later round's depth is what homes get.
