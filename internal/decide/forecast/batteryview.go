@@ -7,12 +7,12 @@ import (
 
 // battery describes a battery. What it usually draws to charge is added to its transformer's other load.
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
-	b := Battery{Slot: slot, Heard: d.heard, Mode: d.Mode, Power: d.lastPower(), section: o}
+	b := Battery{Slot: slot, Heard: d.heard, Power: d.lastPower(), section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
 	if d.use.boosted {
 		b.Resting = d.resting
 	}
-	b.Wanted, b.Disobeys = max(b.Resting, b.Reserve), d.disobeys() || d.use.exports
+	b.Disobeys = d.disobeys() || d.use.exports
 	b.household, b.Guessed = d.share()*d.household.or(1)/sectionSize, d.household.count == 0
 	if d.habit == nil {
 		return b
@@ -33,13 +33,10 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 type Battery struct {
 	Slot  grid.Slot
 	Heard protocol.Instant // zero if never, and then its charge is unknown and given as zero
-	Mode  protocol.Mode
 	Power protocol.Watts
 	// Resting is the charge that it would have now with no event. Reserve is its resident's.
 	// For a silent battery, Stored is carried forward to now by the plan that it holds.
 	Stored, Resting, Reserve protocol.WattHours
-	// Wanted is the charge that it will go back to once it is free: Resting, or a reserve above that, as for a storm.
-	Wanted protocol.WattHours
 	// Disobeys means that a plan would not change its power.
 	Disobeys bool
 	// Guessed means that its home's load has yet to be read, and is taken to be its feeder's mean.

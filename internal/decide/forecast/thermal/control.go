@@ -41,15 +41,6 @@ func (c *Control) modulate(share float32) float32 {
 	return max(c.draw(c.Unit, min(max(share, 0), 1)*full), c.Unit.Least)
 }
 
-// Steady returns the mean draw that would hold the setpoint, as far as the main stage can.
-func (c *Control) Steady() float32 {
-	need, level := max(c.Loss*(c.Setpoint-c.Balance), 0), c.Unit.Top
-	if c.Unit.Least > 0 {
-		level = min(max(c.draw(c.Unit, (need-c.Thaw/1000)/(1-c.Frost)), c.Unit.Least), level)
-	}
-	return (level + c.Thaw) * min(need/c.output(level), 1)
-}
-
 // Seen returns the phase of a house that is seen to draw some watts.
 func (c *Control) Seen(air, walls, watts float32, on bool) Phase {
 	full, _, _ := c.heat(c.Unit, c.Unit.Top, 0)
