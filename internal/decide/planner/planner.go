@@ -107,7 +107,7 @@ func bySlot(wishes []compile.Wish) map[grid.Slot]*compile.Wish {
 
 // Touch says that something has changed at a transformer: a plan was
 // acknowledged or declined, a silent device returned, a resident overrode or changed a reserve, or
-// its limit or enrolment changed. The next Replan looks at it.
+// its limit or enrolment changed. The next Solve looks at it.
 func (p *Planner) Touch(transformer int) {
 	if transformer < len(p.notes) {
 		p.notes[transformer].touched = true
@@ -148,7 +148,7 @@ func (p *Planner) due(problem Problem) (due Reading) {
 	return due
 }
 
-// Retry says that the last Replan was broken off, or that its proposals were dropped. The next makes a whole round.
+// Retry says that the last Solve was broken off, or that its proposals were dropped. The next makes a whole round.
 func (p *Planner) Retry() {
 	if p.outlook != nil {
 		p.nextRound, p.outlook = p.lastRound, nil

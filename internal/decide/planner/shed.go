@@ -45,11 +45,6 @@ func (c *Crew) Due(problem Problem) (due Reading) {
 	return due
 }
 
-// Replan is Solve, with no limits.
-func (c *Crew) Replan(now protocol.Instant, section Section, admitted []Order) []Proposal {
-	return Solve(Problem{Now: now, Section: section, Asks: admitted}, c).Proposals
-}
-
 func (c *Crew) replan(problem Problem) (proposals []Proposal) {
 	c.each(problem, func(p *Planner, part part, own Problem) {
 		for _, proposal := range p.replan(own) {

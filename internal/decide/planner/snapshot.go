@@ -21,7 +21,7 @@ type Snapshot struct {
 	order    Order
 }
 
-// NewSnapshot copies all that Planner.Offer would need of a section, given the same arguments.
+// NewSnapshot copies all that Propose would need of a section for an order.
 func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order Order) *Snapshot {
 	s := &Snapshot{Transformers: make([]Transformer, section.Len()), outlook: section.Outlook(), simulating: section.Simulating, now: now, admitted: admitted, order: order}
 	s.later = map[protocol.Instant]*forecast.Outlook{}
@@ -87,10 +87,7 @@ func (s *Snapshot) copy(section Section, position int) {
 // Simulating implements Section, as the section does of which this is a copy.
 func (s *Snapshot) Simulating(devices int) { s.simulating(devices) }
 
-// Offer is Planner.Offer, as of the snapshot.
-func (s *Snapshot) Offer() Offer { return new(Planner).Offer(s.now, s, s.admitted, s.order) }
-
-// LaterOutlook implements Section, for the times that Offer asks about. For any other it gives the forecast of the snapshot's own order.
+// LaterOutlook implements Section, for the times that Propose asks about. For any other it gives the forecast of the snapshot's own order.
 func (s *Snapshot) LaterOutlook(at protocol.Instant) *forecast.Outlook {
 	return cmp.Or(s.later[at], s.later[forecastTime(s.now, s.admitted, s.order)], s.outlook)
 }
