@@ -97,7 +97,7 @@ func (d Dir) Save(config *Config) error {
 	if err := durable.MkdirAll(d.path("devices")); err != nil {
 		return err
 	}
-	return writeJSON(d.configPath(), config)
+	return durable.WriteJSON(d.configPath(), config)
 }
 
 // kept returns what was stored for a device, or nothing if it is new.
@@ -112,7 +112,7 @@ func (d Dir) kept(id string) (kept steward.Kept, err error) {
 func (d Dir) Detach(id string) error {
 	kept, _ := d.kept(id) // a damaged file is replaced
 	kept.Detach()
-	return writeJSON(d.devicePath(id, ".kept"), &kept)
+	return durable.WriteJSON(d.devicePath(id, ".kept"), &kept)
 }
 
 func readJSON(path string, into any) error {
@@ -124,12 +124,4 @@ func readJSON(path string, into any) error {
 		return fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return nil
-}
-
-func writeJSON(path string, value any) error {
-	data, err := json.MarshalIndent(value, "", "\t")
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(path, append(data, '\n'))
 }

@@ -51,7 +51,7 @@ func newUnit(dir Dir, p Pairing, drivers Drivers, machine *Machine, log *slog.Lo
 	}
 	start := steward.Start{
 		Boot: machine.Boot, Timer: machine.timer(), Memory: memory, Store: store, Kept: kept,
-		Keep: func(k *steward.Kept) error { return writeJSON(keptPath, k) },
+		Keep: func(k *steward.Kept) error { return durable.WriteJSON(keptPath, k) },
 	}
 	if bound, ok := machine.Synchronised(); ok {
 		start.Clock, start.ClockError = machine.Clock.Now(), protocol.Millis(bound.Milliseconds())+protocol.Second
