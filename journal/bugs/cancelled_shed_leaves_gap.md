@@ -6,7 +6,7 @@
   Nothing was then promised until its old end, though the second had asked for those minutes too. The second stayed `scheduled`, with its late start and no shortfall.
   This is in the control log's test rig, and has not been run on real servers.
 - **Cause:** `followSheds` rewrites the second's start and length once, when it is called. Nothing looks at it again when the first changes.
-- **Fix:** After any change to a shed, the next one is called again from the first free minute, and replaces itself as an amendment does. The dry run names it.
+- **Fix:** After any change to a shed, the next one is called again from the first free minute, and replaces itself as an amendment does. The dry run names it, and a change to its old id goes to the new event.
   A third event for the gap alone was not built: it would go on cutting after the operator had cancelled both sheds.
   The replacement was at first promised nothing, which showed [a fault of amendments](amendment_of_named_transformers_gets_nothing.md).
 - **Test:** sheds_test.go in internal/state/control

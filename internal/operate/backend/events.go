@@ -99,12 +99,12 @@ func (b *Backend) revise(ctx context.Context, by string, id protocol.EventID, ch
 	if err != nil {
 		return schema.ChangeResult{}, err
 	}
-	b.awaitOrder(ctx, id)
+	b.awaitOrder(ctx, outcome.Event)
 	result, err := read(ctx, b, func(s *control.State) (schema.ChangeResult, error) {
 		return s.ChangeResult(outcome, b.Host.Clock.Now())
 	})
 	if err == nil && change.ByMin <= 0 {
-		result.Outstanding, err = b.Outstanding(ctx, schema.OutstandingQuery{Event: id})
+		result.Outstanding, err = b.Outstanding(ctx, schema.OutstandingQuery{Event: outcome.Event})
 	}
 	return result, err
 }

@@ -53,6 +53,7 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 	if c.Checked != 0 && c.Checked != s.Schedule().Mark {
 		return Outcome{}, schema.Errorf(schema.Unavailable, CheckAgain)
 	}
+	r = r.following(s)
 	revised, err := r.revised(s, c)
 	if err != nil {
 		return Outcome{}, err
@@ -149,7 +150,7 @@ func (e *event) effect(r *revision, before, now protocol.Minute) (end protocol.M
 // Consider tries a command from ReviseCommand without making the change. It returns the
 // order for the shards to preview, and a function that turns their offers into the answer.
 func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema.ChangeResult, error) {
-	revised, err := c.Change.(*Revise).revised(s, c)
+	revised, err := c.Change.(*Revise).following(s).revised(s, c)
 	if err = cmp.Or(s.checkTimely(c), err); err != nil {
 		return shard.Order{}, nil, err
 	}

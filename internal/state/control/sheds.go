@@ -72,3 +72,12 @@ func (s *State) closeGap(revised *event, at protocol.Instant) {
 		s.enter(&Command{At: at, By: called.by, RequestID: called.requestID}, e)
 	}
 }
+
+// following returns the change for the event that its shed goes on as. No operator asked for that event, so none need know its id.
+func (r *Revise) following(s *State) *Revise {
+	change := *r
+	for e := s.event(r.Event); e != nil && e.order.Shed != "" && e.replaced(); e = s.event(e.successor) {
+		change.Event = e.successor
+	}
+	return &change
+}

@@ -50,6 +50,22 @@ func TestAShedTakesOverTheMinutesThatTheOneBeforeItGivesUp(t *testing.T) {
 	}
 }
 
+func TestAShedThatHasTakenOverIsCancelledByItsOldID(t *testing.T) {
+	c := loaded(t)
+	for _, minutes := range []int{30, 60} {
+		c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
+		c.settle()
+	}
+	for id := protocol.EventID(1); id <= 2; id++ {
+		c.pass(5)
+		c.must(control.ReviseCommand("ann", id, schema.ChangeRequest{RequestID: fmt.Sprint("cancel", id), Cancel: true}))
+		c.settle()
+	}
+	if e := c.event(3); !e.Cancelled || e.End.After(c.now.Time()) {
+		t.Errorf("it goes on as %+v", e)
+	}
+}
+
 func TestAShedThatIsCancelledAsItTakesOverLeavesThatToTheNext(t *testing.T) {
 	c := loaded(t)
 	for _, minutes := range []int{30, 60, 90} {

@@ -205,8 +205,20 @@ func (o *office) checkAccount() {
 	}
 	for _, event := range called {
 		o.note("event " + string(event.Decision))
-		if !events[event.ID] || event.Decision == schema.Pending {
+		if !events[event.ID] && !takesOver(event, called) || event.Decision == schema.Pending {
 			fail("event %d is undecided, or was made by the retry of a request", event.ID)
 		}
 	}
+}
+
+// takesOver reports whether an event is a shed that begins sooner than the one which it replaces, because an earlier one was cut short.
+func takesOver(e schema.Event, all []schema.Event) bool {
+	i := slices.IndexFunc(all, func(old schema.Event) bool { return old.ID == e.Replaces })
+	if e.Shed == "" || i < 0 || all[i].Call.RequestID != e.Call.RequestID || !e.Call.Start.Before(all[i].Call.Start) {
+		return false
+	}
+	cutShort := func(c schema.Change) bool { return (c.Cancel || c.ByMin < 0) && !c.At.After(e.CalledAt) }
+	return (e.Decision == schema.Refused || all[i].ContinuedAs == e.ID) && slices.ContainsFunc(all, func(earlier schema.Event) bool {
+		return earlier.Shed == e.Shed && earlier.ContinuedAs == 0 && earlier.Call.Start.Before(all[i].Call.Start) && slices.ContainsFunc(earlier.Changes, cutShort)
+	})
 }

@@ -155,6 +155,9 @@ func (s *shift) change(e *event, request schema.ChangeRequest, confirmed func(sc
 		}
 		return err
 	}, always, func() {
+		if e.shed && told.Replaces != 0 && told.Call.RequestID == e.name { // it has taken over from an earlier shed
+			e.id, e.start = told.ID, minuteOf(told.Call.Start)
+		}
 		s.acknowledged = append(s.acknowledged, acknowledgement{request.RequestID, e.id})
 		confirmed(made, &told)
 	})
