@@ -46,7 +46,7 @@ type street struct {
 	mu sync.Mutex
 }
 
-// home has one device, behind a hub of its own.
+// home has one device, behind a hub.
 type home struct {
 	*appliance
 	id      string
@@ -77,9 +77,10 @@ func shortDir(t *testing.T) string {
 	return dir
 }
 
-func newStreet(t *testing.T, of []model) *street {
+// setUpStreet enrols and pairs some devices, each with a hub of its own or all together, and starts the clock.
+func setUpStreet(t *testing.T, of []model, together bool, speed float64) *street {
 	p, dir := startPeers(t), shortDir(t)
-	s := &street{T: t, clock: clock.Clock{Start: protocol.InstantOf(time.Date(2027, 1, 18, 21, 0, 0, 0, time.UTC)), Speed: 30}}
+	s := &street{T: t, clock: clock.Clock{Start: protocol.InstantOf(time.Date(2027, 1, 18, 21, 0, 0, 0, time.UTC)), Speed: speed}}
 	s.cluster = must(local.Start(t.Context(), local.Options{
 		Dir: filepath.Join(dir, "cluster"), Servers: 3, Shards: 1, Clock: s.clock, Env: []string{apitest.AsProgram + "=1", "GOMAXPROCS=2"},
 	}))
@@ -97,9 +98,13 @@ func newStreet(t *testing.T, of []model) *street {
 	}, schema.ImportOptions{}))
 	must(s.admin.ImportWeather(t.Context(), map[string][]byte{"weather": []byte("time,temp_c\n2027-01-18T18:00:00Z,-12\n2027-01-19T18:00:00Z,-12\n")}, schema.ImportOptions{}))
 	passwords, _ := rebound(t, "", "credential", "export", "--profile", s.cluster.ProfilePath())
+	var config hub.Config
+	var folder int
 	for i, m := range of {
-		var config hub.Config
-		h := &home{appliance: p.install(t, m, &config), id: fmt.Sprint("d", i), dir: hub.Dir(filepath.Join(dir, fmt.Sprint(i)))}
+		if !together {
+			config, folder = hub.Config{}, i
+		}
+		h := &home{appliance: p.install(t, m, &config), id: fmt.Sprint("d", i), dir: hub.Dir(filepath.Join(dir, fmt.Sprint(folder)))}
 		gateways := h.route(s.cluster.Servers()[i%3].MQTT) + "," + h.route(s.cluster.Servers()[(i+1)%3].MQTT)
 		h.run(append(initFlags(&config), "init", "--gateways", gateways, "--ca", filepath.Join(dir, "cluster", identity.AuthorityFile)), "token", "The settings are in")
 		if _, key, ok := strings.Cut(h.run(append(h.pairFlags(), "--id", h.id), passwords, "is paired as "+h.id), "  password  "); ok {
@@ -115,6 +120,11 @@ func newStreet(t *testing.T, of []model) *street {
 	physics.Go(s.live)
 	t.Cleanup(physics.Wait)
 	time.Sleep(time.Until(s.clock.Origin))
+	return s
+}
+
+func newStreet(t *testing.T, of []model) *street {
+	s := setUpStreet(t, of, false, 30)
 	for _, h := range s.homes {
 		s.boot(h)
 	}

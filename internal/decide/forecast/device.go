@@ -173,7 +173,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		d.goByTotal()
 	}
 	restarted := d.restarted(r, during)
-	if restarted {
+	if restarted && !m.onlyHubRestarted(d, r, at) {
 		d.noteRestart(at, r.Uptime)
 	}
 	if restarted || during > SilentAfter || d.At == 0 {
@@ -195,7 +195,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	default:
 		d.readCharge(r)
 	}
-	d.takeNotes(r, slot, now)
+	d.takeNotes(r, slot, now, len(r.Notes) > 0 && m.onlyHubRestarted(d, r, at))
 }
 
 // startedAgain reports whether a report with a sequence that has gone back is newer all the same, as after a lost memory.
@@ -220,7 +220,7 @@ func madeAt(r *protocol.Report, now protocol.Instant) protocol.Instant {
 }
 
 // takeNotes keeps the oldest override and floor run of a report, and its longest power cut. Settlement has the rest from the record.
-func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Instant) {
+func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Instant, powered bool) {
 	var cutAt, backAt protocol.Minute
 	for _, note := range slices.Backward(r.Notes) {
 		if note.At < now.Add(-oldestNote) || note.At > now.Add(oldestReport) {
@@ -243,7 +243,7 @@ func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Inst
 		}
 	}
 	// A note that is repeated after a reboot must not hide the power cut that caused the reboot.
-	if backAt != 0 && backAt >= d.PowerCutAt-1 {
+	if !powered && backAt != 0 && backAt >= d.PowerCutAt-1 {
 		d.PowerCutAt, d.PowerBackAt, d.restartInDoubt = cutAt, backAt, false
 	}
 }
@@ -251,8 +251,8 @@ func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Inst
 // whileQuiet cuts a long power cut down to the time in which the device was not reporting, since its clock may have been wrong.
 func (d *device) whileQuiet(from, until protocol.Minute) (protocol.Minute, protocol.Minute) {
 	const leeway = 5
-	if until > d.quietFrom && from < d.quietFrom-leeway {
-		from = d.quietFrom
+	if until > d.quietFrom && (from < d.quietFrom-leeway || d.abilities.Has(protocol.Tethered)) { // a hub goes by when it last saved the time
+		from = max(from, d.quietFrom)
 	}
 	if until > d.quietUntil+leeway && until-from > leeway {
 		until = d.quietUntil

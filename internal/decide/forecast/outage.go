@@ -14,6 +14,21 @@ func (d *device) restarted(r *protocol.Report, during protocol.Millis) bool {
 	return d.heard != 0 && r.Uptime > 0 && (r.Uptime < d.uptime || r.Uptime+SilentAfter < during)
 }
 
+// onlyHubRestarted reports whether a device ran on while its hub restarted. A hub cannot tell its own reboot
+// from a power cut, but a power cut would have restarted the neighbours too.
+func (m *Models) onlyHubRestarted(d *device, r *protocol.Report, at protocol.Instant) bool {
+	if !r.Abilities.Has(protocol.Tethered) || d.transformer == nil {
+		return false
+	}
+	back, ranOn := at.Add(-r.Uptime), 0
+	for _, slot := range d.transformer.slots {
+		if other := &m.devices[slot]; other != d && back.Sub(other.At) < SilentAfter/2 && back.Sub(other.At)+other.uptime > longestRestart {
+			ranOn++
+		}
+	}
+	return 2*ranOn >= len(d.transformer.slots)
+}
+
 // noteRestart counts the time until a restart as a power cut, since the heater was off, event or no event.
 // But one whose counters have moved was at work in its silence, and was off only for a moment.
 func (d *device) noteRestart(at protocol.Instant, uptime protocol.Millis) {

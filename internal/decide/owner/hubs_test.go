@@ -7,6 +7,8 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -103,5 +105,25 @@ func TestTheWholeDrawsOfDevicesThatStoppedHubsGaveBackAreReserved(t *testing.T) 
 	r.run(12)
 	if more := r.committedReserve() - calm.committedReserve(); more < 3*pump {
 		t.Errorf("the reserve grew by %d W, where %d W are free", more, 4*pump)
+	}
+}
+
+func TestAWithdrawalsTurnCoversTheStripsOfAHeaterThatRunsThem(t *testing.T) {
+	const strips = 5000
+	r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
+		for i := range fleet.Devices {
+			fleet.Devices[i].Strips = strips
+		}
+	})
+	r.run(2)
+	r.call(1)
+	r.run(15)
+	h := r.held()
+	h.misreport = func(report *protocol.Report) { report.Abilities |= protocol.Tethered | protocol.RunsStrips }
+	r.owner.Report(r.now, r.slot(h), &protocol.Report{Sequence: 1 << 40, Held: h.heater.Held(), Abilities: protocol.Tethered | protocol.RunsStrips})
+	r.change(&shard.Unenrol{Home: h.id})
+	r.run(1)
+	if plan := h.heater.Plan(); plan.Caps.At(r.minute(5)) != pump+strips {
+		t.Errorf("it holds %v", plan)
 	}
 }

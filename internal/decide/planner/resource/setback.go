@@ -34,7 +34,6 @@ func (s *Store) holdBySetpoint(rated, strips float32, model *forecast.Heater, re
 	// A setpoint cannot limit its power, so the hub lets it run only under a cap that covers its nameplate.
 	if s.Turn = max(s.Turn, rated); reading.Abilities.Has(protocol.RunsStrips) {
 		s.Turn, s.Passing = max(s.Turn, rated+strips), max(0, rated+strips-s.Turn)
-		s.Full, s.thaw = s.Unbounded, 0 // its turns have the strips' heat in them too
 	}
 	s.Least, s.Grain = s.Turn, s.Turn
 }
