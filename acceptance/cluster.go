@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type cluster struct {
 type server struct {
 	*cluster
 	index     int
+	program   string // the binary that it runs
 	name, dir string
 	port      int // the first of its own
 	process   *exec.Cmd
@@ -50,6 +52,7 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 	if err := execute(ctx, "go", "build", "-o", c.binary, "northmere.example/rebound/cmd/rebound"); err != nil {
 		return nil, err
 	}
+	founder := cmp.Or(r.upgradeFrom, c.binary)
 	var gateways []string
 	first := freePorts(serverCount * portsPerServer)
 	for i := range serverCount {
@@ -61,8 +64,11 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 		gateways = append(gateways, s.listening(mqttPort))
 	}
 	r.gateways = strings.Join(gateways, ",")
-	err := c.create(ctx, filepath.Join(r.out, "cluster"),
-		"init", "--simulate-from", "2027-01-18T17:00:00Z", "--speed", fmt.Sprint(r.speed))
+	start := stormStart
+	if r.winter {
+		start = winterStart
+	}
+	err := c.create(ctx, founder, filepath.Join(r.out, "cluster"), "init", "--simulate-from", start.Format(time.RFC3339), "--speed", fmt.Sprint(r.speed))
 	if err != nil {
 		c.stop()
 		return nil, err
@@ -71,17 +77,22 @@ func found(ctx context.Context, r *run) (*cluster, error) {
 }
 
 // create runs a command that writes the servers' directories, and starts them.
-func (c *cluster) create(ctx context.Context, dir string, command ...string) error {
+func (c *cluster) create(ctx context.Context, program, dir string, command ...string) error {
 	command = append(command, "--dir", dir, "--listen", c.host())
+	var placed []string
 	for _, s := range c.servers {
 		command = append(command, "--server", s.name+"="+s.address(peerPort))
+		placed = append(placed, s.name+"="+s.site())
 	}
-	if err := execute(ctx, c.binary, command...); err != nil {
+	if c.run.upgradeFrom == "" { // an earlier release knows no sites
+		command = append(command, "--site", strings.Join(placed, ","))
+	}
+	if err := execute(ctx, program, command...); err != nil {
 		return err
 	}
 	c.run.profile = filepath.Join(dir, "admin.json")
 	for _, s := range c.servers {
-		s.dir = filepath.Join(dir, s.name)
+		s.program, s.dir = program, filepath.Join(dir, s.name)
 		if err := s.start(); err != nil {
 			return err
 		}
@@ -163,7 +174,7 @@ func (s *server) start() error {
 		return err
 	}
 	defer log.Close()
-	process := exec.Command(s.binary, "server", "--dir", s.dir, "--stop-with-stdin")
+	process := exec.Command(s.program, "server", "--dir", s.dir, "--stop-with-stdin")
 	process.Stdout, process.Stderr = log, log
 	if _, err := process.StdinPipe(); err != nil {
 		return err

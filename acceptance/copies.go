@@ -74,6 +74,11 @@ func (r *run) readCopy(ctx context.Context, holder string) (err error) {
 	if err != nil {
 		return fmt.Errorf("read the record from %s: %w", holder, err)
 	}
+	if r.winter {
+		if held.Books, err = r.readBooks(ctx); err != nil {
+			return fmt.Errorf("read the orders and statements of %s: %w", holder, err)
+		}
+	}
 	r.history.Copies = append(r.history.Copies, held)
 	return nil
 }

@@ -36,7 +36,7 @@ const powerCycle = "power-cycle"
 
 // alone reports whether a fault is dealt with no other, because it involves all the servers or picks its own.
 func alone(kind string) bool {
-	return slices.Contains([]string{powerCycle, audit.ForcedGate, "remove", "rotate-certificates", "split", "bridge"}, kind)
+	return slices.Contains([]string{powerCycle, audit.ForcedGate, "remove", "rotate-certificates", "split", "bridge", lostSite, darkSite, cutOffSite}, kind)
 }
 
 // disabled counts the servers that some faults take out of service.
@@ -45,7 +45,7 @@ func disabled(hand []string) (count int) {
 		switch kind {
 		case "kill", "terminate", "pause", "vanish", "isolate", "mute", "deafen", "full-disk", "empty-disk", "old-disk":
 			count++
-		case "split", audit.ForcedGate:
+		case "split", audit.ForcedGate, lostSite, darkSite, cutOffSite:
 			count += 2
 		}
 	}
@@ -53,7 +53,7 @@ func disabled(hand []string) (count int) {
 }
 
 var faults = map[string]fault{
-	"kill":                func(b blow) (func() error, error) { b.end(syscall.SIGKILL); return b.start, nil },
+	"kill":                blow.kill,
 	"terminate":           func(b blow) (func() error, error) { b.end(syscall.SIGTERM); return b.start, nil },
 	"pause":               blow.pause,
 	"isolate":             func(b blow) (func() error, error) { return b.partition(true, true) },
@@ -78,6 +78,9 @@ var faults = map[string]fault{
 	"remove":         blow.remove,
 	audit.ForcedGate: blow.forceGate,
 	powerCycle:       blow.cutPower,
+	lostSite:         blow.loseSite,
+	darkSite:         blow.darkenSite,
+	cutOffSite:       blow.cutOffSite,
 }
 
 // torment deals faults from a shuffled deck, to two servers at a time, until the time is up.
@@ -108,6 +111,9 @@ func (c *cluster) torment(ctx context.Context, until, cutEnd time.Time) {
 			c.run.incident(audit.Progress, "after %v: %v", hand, err)
 			return
 		}
+		if c.run.winter {
+			c.rest(ctx, cutEnd)
+		}
 	}
 }
 
@@ -116,6 +122,10 @@ func (c *cluster) round(ctx context.Context, random *rand.Rand, hand []string, h
 	order := random.Perm(len(c.servers))
 	if random.IntN(2) == 0 {
 		c.putLeaderFirst(ctx, order)
+	}
+	if strings.HasSuffix(hand[0], "-site") {
+		// The second server of a site of two, so that its neighbour is in another.
+		order[0] = min(order[0]|1, 3)
 	}
 	// What the faults draw depends on timing, so they get a stream of their own.
 	random = rand.New(rand.NewPCG(random.Uint64(), 0))
@@ -193,6 +203,11 @@ func (c *cluster) requireService(ctx context.Context, sound *server, hand []stri
 	}
 }
 
+func (b blow) kill() (func() error, error) {
+	b.end(syscall.SIGKILL)
+	return b.start, nil
+}
+
 func (b blow) pause() (func() error, error) {
 	b.signal(syscall.SIGSTOP)
 	b.paused = true
@@ -245,7 +260,7 @@ func (b blow) fillDisk() (func() error, error) {
 
 // moveShards hands every shard to the server, and later away again. Either may fail beside another fault.
 func (b blow) moveShards() (func() error, error) {
-	scope := schema.Scope{b.run.prefix + steadyRegion, b.run.prefix + busyRegion}
+	scope := slices.DeleteFunc(b.run.regions(), func(region string) bool { return region == b.run.prefix+spareRegion })
 	_ = b.api().MoveShards(b.ctx, schema.ShardMove{Scope: scope, To: b.name})
 	return func() error {
 		_ = b.api().MoveShards(b.ctx, schema.ShardMove{Scope: scope})

@@ -20,38 +20,46 @@ import (
 // On the cluster's clock.
 const (
 	tick            = 10 * time.Second
-	meanToOverride  = 12 * time.Hour // of holding a plan
+	meanToOverride  = 12 * time.Hour  // of holding a plan
+	winterOverride  = 200 * time.Hour // in place of that, since plans are then held all day
 	meanToReboot    = 12 * time.Hour
 	meanToSilence   = 95 * time.Minute // with the next, 5% are unreachable
 	meanSilence     = 5 * time.Minute
 	clockErrorBound = 2 * protocol.Second
 )
 
-// home is a house, its twin and its devices. All that happens to it holds its mutex.
+// home is a house, its twins and its devices. All that happens to it holds its mutex.
 type home struct {
 	run    *run
 	number int64
 	log    *audit.Home
+	street *street
+	habits habits
 	watts  atomic.Int32 // for the meter
 
-	mutex       sync.Mutex
-	stopped     bool
-	random      *rand.Rand
-	now         time.Time
-	house, twin house
-	heater      device.Heater
-	battery     device.Battery
-	units       []*unit // the heater's, then the battery's if it has one
-	silent      bool
+	mutex   sync.Mutex
+	stopped bool
+	random  *rand.Rand
+	now     time.Time
+	moment  moment
+	house   house
+	twins   []house // with no plans. All but the first start elsewhere in their cycles
+	units   []*unit // the heater's comes first
+	silent  bool
+	off     time.Time // since when its devices have had no power, or its hub has been dead
 }
 
-func (r *run) startHomes(ctx context.Context, running *sync.WaitGroup) error {
+func (r *run) passwords(ctx context.Context) (map[string]string, error) {
 	passwords := map[string]string{}
-	scope := schema.Scope{r.prefix + steadyRegion, r.prefix + spareRegion, r.prefix + busyRegion}
-	err := r.admin.Credentials(ctx, schema.CredentialsRequest{Scope: scope}, func(c schema.Credential) error {
+	err := r.admin.Credentials(ctx, schema.CredentialsRequest{Scope: r.regions()}, func(c schema.Credential) error {
 		passwords[c.Device] = c.Password
 		return nil
 	})
+	return passwords, err
+}
+
+func (r *run) startHomes(ctx context.Context, running *sync.WaitGroup) error {
+	passwords, err := r.passwords(ctx)
 	if err != nil {
 		return err
 	}
@@ -62,18 +70,32 @@ func (r *run) startHomes(ctx context.Context, running *sync.WaitGroup) error {
 	context.AfterFunc(ctx, dialer.Close)
 	homes := map[*audit.Transformer][]*home{}
 	for i, t := range r.history.Transformers {
+		behind := &street{Transformer: t}
+		r.streets = append(r.streets, behind)
 		for j, log := range t.Homes {
 			log.DrawnWh, log.TwinWh = map[protocol.Minute]float64{}, map[protocol.Minute]float64{}
 			h := &home{run: r, number: int64(i*homesPerTransformer + j), log: log, random: r.random(log.ID), now: r.clock.now()}
-			h.house = newHouse(h.random)
-			h.twin = h.house
-			for _, deviceLog := range log.Devices {
-				h.units = append(h.units, &unit{home: h, log: deviceLog, dialer: dialer, password: passwords[deviceLog.ID], asked: map[uint64]time.Time{}})
+			h.street, h.habits = behind, r.habitsOf(log)
+			h.house, h.moment = newHouse(h.random, h.habits), h.habits.at(h.now)
+			h.house.plugged = h.moment.car != visit{} // and full
+			h.twins = []house{h.house}
+			for r.winter && len(h.twins) < audit.Twins {
+				twin := newHouse(h.random, h.habits)
+				twin.plugged = h.house.plugged
+				h.twins = append(h.twins, twin)
 			}
-			if err := h.boot(); err != nil {
+			for _, deviceLog := range log.Devices {
+				h.units = append(h.units, &unit{home: h, log: deviceLog, equipment: newEquipment(deviceLog.Kind), dialer: dialer, password: passwords[deviceLog.ID], asked: map[uint64]time.Time{}})
+			}
+			if err := h.boot(time.Time{}); err != nil {
 				return err
 			}
-			h.heater.Thermostat.Running, h.heater.Thermostat.Calling = h.house.heating, h.house.heating
+			switch e := h.units[0].equipment.(type) {
+			case *heater:
+				e.Thermostat.Running, e.Thermostat.Calling = h.house.heating, h.house.heating
+			case *hubHeater:
+				e.wall.Running, e.wall.Calling = h.house.heating, h.house.heating
+			}
 			homes[t] = append(homes[t], h)
 			running.Go(func() { h.live(ctx) })
 		}
@@ -93,21 +115,27 @@ func (h *home) timer() protocol.Millis {
 	return protocol.Millis(h.now.Sub(h.run.clock.start).Milliseconds()) + protocol.Hour
 }
 
-// boot starts the devices from what they last saved. One time in four they have lost their clocks.
-func (h *home) boot() (err error) {
+// boot starts the devices from what they last saved. They have lost their clocks one time in four, and always with their power.
+func (h *home) boot(powerLost time.Time) (err error) {
 	boot := device.Boot{Timer: h.timer(), Tick: protocol.Millis(tick.Milliseconds())}
-	if h.random.IntN(4) > 0 {
+	if !powerLost.IsZero() {
+		boot.PowerLost = protocol.InstantOf(powerLost)
+	} else if h.random.IntN(4) > 0 {
 		boot.Clock, boot.ClockError = protocol.InstantOf(h.now), clockErrorBound
 	}
-	boot.Store, boot.Memory = h.units[0], h.units[0].memory
-	h.units[0].follower = &h.heater.Follower
-	if h.heater, err = device.NewHeater(heatPump, boot); err != nil || len(h.units) == 1 {
-		return err
+	for _, u := range h.units {
+		boot.Store, boot.Memory = u, u.memory
+		if u.follower, err = u.equipment.boot(boot); err != nil {
+			return err
+		}
 	}
-	boot.Store, boot.Memory = h.units[1], h.units[1].memory
-	h.units[1].follower = &h.battery.Follower
-	h.battery, err = device.NewBattery(battery, boot)
-	return err
+	return nil
+}
+
+func (h *home) reboot(powerLost time.Time) {
+	if err := h.boot(powerLost); err != nil {
+		h.run.incident(audit.Interface, "%s cannot restart from its own memory: %v", h.log.ID, err)
+	}
 }
 
 func (h *home) live(ctx context.Context) {
@@ -126,28 +154,89 @@ func (h *home) do(act func()) {
 		return
 	}
 	now := h.run.clock.now()
-	passed, minute := now.Sub(h.now), protocol.InstantOf(h.now).Minute()
-	h.now = now
-	h.house.warm(h.units[0].watts, passed)
-	h.log.DeepestC = max(h.log.DeepestC, setpointC-h.house.indoorC)
-	h.log.TwinWh[minute] += float64(h.twin.followThermostat(passed)) * passed.Hours()
+	from, passed, minute := h.now, now.Sub(h.now), protocol.InstantOf(h.now).Minute()
+	h.now, h.moment = now, h.habits.at(now)
+	h.moment.dark = h.street.Dark.Cover(now)
+	if h.house.plugged && h.moment.car == (visit{}) {
+		h.log.CarLackedWh = append(h.log.CarLackedWh, h.house.carNeedsWh-h.twins[0].carNeedsWh)
+	}
+	h.house.take(h.supply(), h.moment, passed)
+	h.log.DeepestC, h.log.WarmestC = max(h.log.DeepestC, setpointC-h.house.indoorC), max(h.log.WarmestC, h.house.indoorC-setpointC)
+	var twins [audit.Twins]supply
+	for i := range h.twins {
+		twins[i] = h.twins[i].runFree(h.moment, passed)
+	}
+	var drawnWh float64
 	for _, u := range h.units {
 		wh := float64(u.watts) * passed.Hours()
-		h.log.DrawnWh[minute] += wh
+		drawnWh += wh
 		u.drawnWh, u.suppliedWh = u.drawnWh+max(wh, 0), u.suppliedWh+max(-wh, 0)
+	}
+	if h.run.winter {
+		h.measure(from, passed, twins)
+	} else {
+		h.log.DrawnWh[minute] += drawnWh
+		h.log.TwinWh[minute] += float64(twins[0].total()) * passed.Hours()
 	}
 	act()
 }
 
+func (h *home) supply() (s supply) {
+	for _, u := range h.units {
+		switch u.log.Kind {
+		case audit.Heater, audit.HubHeater:
+			s.heat = u.watts
+		case audit.Tank:
+			s.tank = u.watts
+		case audit.Charger:
+			s.car = u.watts
+		}
+	}
+	return s
+}
+
+func (h *home) hubDead() bool { return h.log.HubDead.Cover(h.now) }
+
+// lapse passes a tick with no power, or with a dead hub, whose thermostat goes on by itself.
+func (h *home) lapse() {
+	if h.off.IsZero() {
+		h.off = h.now
+	}
+	for _, u := range h.units {
+		u.connect(false)
+		if u.watts = 0; !h.moment.dark {
+			u.watts = u.equipment.step(u)
+		}
+	}
+}
+
+// revive ends a lapse.
+func (h *home) revive() {
+	if h.street.Dark.Cover(h.off) {
+		h.reboot(h.off)
+		h.silent = true // its router takes a while
+	} else {
+		h.reboot(time.Time{})
+	}
+	h.off = time.Time{}
+}
+
 func (h *home) tick() {
-	h.meddle()
-	heating := heatPump.Draw(h.heater.Step(h.timer(), h.room()))
-	h.units[0].draw(heating)
-	total := heating
-	for _, u := range h.units[1:] {
-		u.draw(h.battery.Step(h.timer(), h.charge()))
+	if h.moment.dark || h.hubDead() {
+		h.lapse()
+		return
+	}
+	if h.off.IsZero() {
+		h.meddle()
+	} else {
+		h.revive()
+	}
+	var total protocol.Watts
+	for _, u := range h.units {
+		u.draw(u.equipment.step(u))
 		total += u.watts
 	}
+	h.checkAppliances()
 	h.watts.Store(int32(total))
 	outage := h.run.outage.Load()
 	for _, u := range h.units {
@@ -167,26 +256,17 @@ func (h *home) meddle() {
 		h.silent = false
 	case h.silent && happens(meanSilence), !h.silent && happens(meanToSilence):
 		h.silent = !h.silent
-	case happens(meanToOverride):
+	case h.run.winter && happens(winterOverride), !h.run.winter && happens(meanToOverride):
 		for _, u := range h.units {
 			if u.follower.Override(h.timer(), 0) {
 				u.report()
 			}
 		}
 	case happens(meanToReboot):
-		if err := h.boot(); err != nil {
-			h.run.incident(audit.Interface, "%s cannot restart from its own memory: %v", h.log.ID, err)
-		}
+		h.reboot(time.Time{})
 	}
 }
 
 func (h *home) room() device.Room {
 	return device.Room{Indoor: protocol.CentiC(h.house.indoorC * 100), Setpoint: setpointC * 100}
-}
-
-func (h *home) charge() device.Charge {
-	const restingWh = batteryWh * 0.9
-	u := h.units[1]
-	stored := protocol.WattHours(restingWh + 0.9*u.drawnWh - u.suppliedWh)
-	return device.Charge{Stored: stored, Resting: restingWh, Reserve: reserveWh, HomeLoad: otherWatts + h.units[0].watts}
 }

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"compress/gzip"
 	"context"
 	"encoding/json"
@@ -37,6 +38,10 @@ type options struct {
 	judge    string
 	restore  bool
 	delay    time.Duration
+	winter   bool
+	hubs     bool
+
+	upgradeFrom string
 }
 
 func main() {
@@ -44,11 +49,14 @@ func main() {
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the fleet, the operators' requests and the faults")
 	flag.DurationVar(&o.length, "length", 4*time.Minute, "how long faults and operators go on, in real time")
 	flag.IntVar(&o.homes, "homes", 2400, "the size of the fleet, rounded up to a multiple of 600")
-	flag.Float64Var(&o.speed, "speed", 20, "how many times as fast the cluster's clock runs")
+	flag.Float64Var(&o.speed, "speed", 0, "how many times as fast the cluster's clock runs (default 20, or 150 with -winter)")
 	flag.StringVar(&o.out, "out", "", "an empty `directory` for logs and the history (default a temporary one)")
 	flag.StringVar(&o.faults, "faults", "", "only these `kinds` of fault, separated by commas (default all)")
 	flag.DurationVar(&o.delay, "delay", 0, "delay what servers send each other by this much, and lose 1% of it")
 	flag.BoolVar(&o.restore, "restore", false, "in place of the faults, lose every disk and restore an old backup")
+	flag.BoolVar(&o.winter, "winter", false, "run a day and a half of protection, limits, power cuts, peaks and pay, with a fleet and a length of its own")
+	flag.BoolVar(&o.hubs, "hubs", false, "run the hub's own program in a few homes, on the real clock")
+	flag.StringVar(&o.upgradeFrom, "upgrade-from", "", "found the cluster with this earlier `binary`, and upgrade it among the faults")
 	flag.StringVar(&o.profile, "profile", "", "an admin's profile `file`: use that running cluster, and inject no faults")
 	flag.StringVar(&o.gateways, "gateways", "", "with -profile, the devices' host:port `addresses`, separated by commas")
 	flag.StringVar(&o.judge, "judge", "", "run nothing, and judge this history `file` again")
@@ -76,6 +84,18 @@ func obtain(o options) (history *audit.History, err error) {
 	if o.profile != "" && (o.faults != "" || o.delay != 0 || o.restore) {
 		return nil, errors.New("-faults, -delay and -restore act on a cluster that this program starts; leave out -profile")
 	}
+	kinds := []bool{o.winter, o.hubs, o.upgradeFrom != "", o.restore, o.profile != ""}
+	if slices.Contains(kinds[slices.Index(kinds, true)+1:], true) {
+		return nil, errors.New("give only one of -winter, -hubs, -upgrade-from, -restore and -profile")
+	}
+	if o.hubs {
+		o.speed, o.faults = 1, cmp.Or(o.faults, winterFaults)
+	}
+	if o.winter {
+		o.speed, o.faults = cmp.Or(o.speed, winterSpeed), cmp.Or(o.faults, winterFaults)
+		o.length = time.Duration(float64(winterCalm.Sub(winterStart)) / o.speed)
+	}
+	o.speed = cmp.Or(o.speed, 20)
 	for kind := range strings.SplitSeq(o.faults, ",") {
 		if kind != "" && faults[kind] == nil {
 			return nil, fmt.Errorf("there is no fault %q; choose from %v", kind, slices.Sorted(maps.Keys(faults)))
@@ -103,7 +123,7 @@ func save(history *audit.History, path string) error {
 	if err != nil {
 		return err
 	}
-	zipped := gzip.NewWriter(file)
+	zipped, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // the level is valid
 	return errors.Join(json.NewEncoder(zipped).Encode(history), zipped.Close(), file.Close())
 }
 
@@ -133,6 +153,9 @@ func report(history *audit.History) bool {
 	}
 	for _, promise := range audit.Promises {
 		details := broken[promise]
+		if verdict.Checked[promise]+len(details) == 0 {
+			continue // another kind of run checks it
+		}
 		fmt.Printf("%-11s %9d checked %6d broken\n", promise, verdict.Checked[promise], len(details))
 		for _, detail := range details[:min(len(details), findingsShown)] {
 			fmt.Println("    " + detail)

@@ -21,11 +21,15 @@ const readersAtOnce = 16
 
 // observe has a viewer at every server, so that one that is stale or cut off is always being asked.
 func (r *run) observe(ctx context.Context) {
+	pause := time.Second
+	if r.winter {
+		pause *= 5 // its records are far longer
+	}
 	var viewers sync.WaitGroup
 	for i, server := range r.each {
 		random := r.random(fmt.Sprint("viewer", i))
 		viewers.Go(func() {
-			for sleep(ctx, time.Second) {
+			for sleep(ctx, pause) {
 				r.look(ctx, server, random)
 			}
 		})
@@ -74,8 +78,16 @@ func (r *run) look(ctx context.Context, server *client.Client, random *rand.Rand
 			r.note(func(h *audit.History) { h.Excerpts = append(h.Excerpts, excerpt) })
 		}
 	case 2:
-		r.readStory(ctx, server, pick(random, r.busy()).Homes[random.IntN(firstOrdinaryHome+1)].ID)
+		r.readStory(ctx, server, pick(random, r.storied()).Homes[random.IntN(firstOrdinaryHome+1)].ID)
 	}
+}
+
+// storied returns the transformers whose homes' records are worth reading during the run.
+func (r *run) storied() []*audit.Transformer {
+	if r.winter {
+		return r.history.Transformers
+	}
+	return r.busy()
 }
 
 func (r *run) readStory(ctx context.Context, server *client.Client, home string) {

@@ -176,12 +176,20 @@ func (o *operator) send(ctx context.Context, x *audit.Exchange, attempt request)
 	return event
 }
 
+// codeOf is empty for a success. No answer counts as Unavailable.
+func codeOf(err error) schema.Code {
+	if err == nil {
+		return ""
+	}
+	return cmp.Or(schema.CodeOf(err), schema.Unavailable)
+}
+
 func (o *operator) try(server *client.Client, attempt request) audit.Attempt {
 	a := audit.Attempt{Server: server.Server(), Sent: o.run.clock.now()}
 	event, err := attempt(server)
 	a.Heard, a.Event = o.run.clock.now(), event
 	if err != nil {
-		a.Code, a.Message = cmp.Or(schema.CodeOf(err), schema.Unavailable), err.Error()
+		a.Code, a.Message = codeOf(err), err.Error()
 	}
 	return a
 }

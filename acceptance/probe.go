@@ -37,7 +37,7 @@ func (r *run) probeInterface(ctx context.Context) {
 		{"an unknown event", r.config.Token, "GET /v1/events/999999", "", http.StatusNotFound},
 		{"a call of over 1 MiB", r.config.Token, "POST /v1/events", call + strings.Repeat(" ", 1<<20) + "}", http.StatusRequestEntityTooLarge},
 	}
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: r.trust(), ForceAttemptHTTP2: true}, Timeout: 30 * time.Second}
+	web := r.web()
 	defer web.CloseIdleConnections()
 	for _, probe := range probes {
 		method, path, _ := strings.Cut(probe.route, " ")
@@ -52,19 +52,27 @@ func (r *run) probeInterface(ctx context.Context) {
 }
 
 func statusOf(ctx context.Context, web *http.Client, method, url, token, body string) (int, error) {
-	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	response, err := sendJSON(ctx, web, method, url, token, body)
 	if err != nil {
 		return 0, err
+	}
+	return response.StatusCode, response.Body.Close()
+}
+
+func (r *run) web() *http.Client {
+	return &http.Client{Transport: &http.Transport{TLSClientConfig: r.trust(), ForceAttemptHTTP2: true}, Timeout: 30 * time.Second}
+}
+
+func sendJSON(ctx context.Context, web *http.Client, method, url, token, body string) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, strings.NewReader(body))
+	if err != nil {
+		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/json")
 	if token != "" {
 		request.Header.Set("Authorization", "Bearer "+token)
 	}
-	response, err := web.Do(request)
-	if err != nil {
-		return 0, err
-	}
-	return response.StatusCode, response.Body.Close()
+	return web.Do(request)
 }
 
 // logInWrongly returns how a login with a wrong password ended.

@@ -72,5 +72,5 @@ func (c *cluster) restore(ctx context.Context, dir string) error {
 			return fmt.Errorf("wipe %s: %w", s.name, err)
 		}
 	}
-	return c.create(ctx, dir, "restore", dir+".backup")
+	return c.create(ctx, c.binary, dir, "restore", dir+".backup")
 }

@@ -19,6 +19,15 @@ import (
 // recoveryLimit is the real time that a cluster gets to become whole, or to answer once it is.
 const recoveryLimit = 2 * time.Minute
 
+// The cluster's clock starts on this day.
+var (
+	firstDay   = time.Date(2027, 1, 18, 0, 0, 0, 0, time.UTC)
+	stormStart = hour(17)
+)
+
+// hour returns a time by the hours since the first day began.
+func hour(hours float64) time.Time { return firstDay.Add(hoursOf(hours)) }
+
 // run is what the parts of one run share.
 type run struct {
 	options
@@ -27,6 +36,9 @@ type run struct {
 	admin  *client.Client
 	each   []*client.Client // one for each server, with no retries
 	clock  clock
+
+	streets        []*street
+	openADRProgram string
 
 	calm   atomic.Bool  // the devices' links are perfect, and residents leave them alone
 	outage atomic.Int64 // homes whose number this divides are disconnected; zero for none
@@ -104,12 +116,18 @@ func (r *run) play(ctx context.Context, local *cluster) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	defer stop()
+	if r.hubs {
+		return local.playHubs(running)
+	}
 	if err := r.startHomes(running, &background); err != nil {
 		return fmt.Errorf("start the homes: %w", err)
 	}
 	operators, err := r.hireOperators(ctx)
 	if err != nil {
 		return fmt.Errorf("add operators: %w", err)
+	}
+	if r.winter {
+		return local.playWinter(running, operators, &background)
 	}
 	sleep(ctx, 20*time.Second)
 	r.probeInterface(ctx)
@@ -148,6 +166,11 @@ func (r *run) storm(ctx context.Context, local *cluster, operators []*operator, 
 			r.incident(audit.Progress, "cannot restore an old backup: %v", err)
 		}
 	} else if local != nil {
+		if r.upgradeFrom != "" {
+			if err := local.upgrade(ctx, until); err != nil {
+				r.incident(audit.Progress, "cannot upgrade: %v", err)
+			}
+		}
 		local.torment(ctx, until, cutEnd)
 	}
 	parts.Wait()

@@ -13,10 +13,11 @@ import (
 
 // unit hosts one device: its flash memory, its unreliable link, and its log.
 type unit struct {
-	home     *home
-	log      *audit.Device
-	follower *device.Follower
-	memory   device.Memory
+	home      *home
+	log       *audit.Device
+	equipment equipment
+	follower  *device.Follower
+	memory    device.Memory
 
 	dialer   *link.Dialer
 	password string
@@ -45,10 +46,13 @@ func (u *unit) Save(m *device.Memory) error {
 func (u *unit) draw(watts protocol.Watts) {
 	u.watts = watts
 	plan := u.follower.Plan()
+	if u.follower.PickingUp() {
+		plan = u.memory.Plan // a pickup outlives its plan
+	}
 	if plan == nil {
 		return
 	}
-	draw := audit.Draw{At: u.home.now, Mode: u.follower.Mode(), Watts: watts, Following: plan.Version, Acknowledged: u.acknowledged}
+	draw := audit.Draw{At: u.home.now, Mode: u.follower.Mode(), Watts: watts, Following: plan.Version, Acknowledged: u.acknowledged, PickingUp: u.follower.PickingUp()}
 	if n := len(u.log.Draws); n > 0 {
 		last := u.log.Draws[n-1]
 		sameMinute := last.At.Unix()/60 == draw.At.Unix()/60
@@ -72,13 +76,8 @@ func (u *unit) connect(wanted bool) {
 func (u *unit) report() {
 	h := u.home
 	r := protocol.Report{}
-	u.follower.FillReport(h.timer(), &r)
+	u.equipment.fill(u, &r)
 	r.Power, r.Drawn, r.Supplied = u.watts, protocol.WattHours(u.drawnWh), protocol.WattHours(u.suppliedWh)
-	if u == h.units[0] {
-		r.Indoor, r.Setpoint = h.room().Indoor, h.room().Setpoint
-	} else {
-		r.Stored, r.Reserve, r.HomeLoad = h.charge().Stored, reserveWh, h.charge().HomeLoad
-	}
 	u.reported, u.acknowledged = h.now, max(u.acknowledged, r.Held)
 	if _, again := u.asked[r.AskTime]; r.AskTime != 0 && !again {
 		u.asked[r.AskTime] = h.now
@@ -112,7 +111,7 @@ func (u *unit) receive(payload []byte) {
 			u.log.Clocks = append(u.log.Clocks, audit.ClockReading{Asked: u.asked[downlink.TimeEcho], Told: downlink.Time.Time(), Heard: h.now})
 		}
 		u.carry(func() {
-			if u.follower.Receive(h.timer(), &downlink) {
+			if h.off.IsZero() && u.follower.Receive(h.timer(), &downlink) {
 				u.report()
 			}
 		})

@@ -264,6 +264,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 			s.Exchanges[len(s.Exchanges)-1].Attempts[0] = Attempt{Sent: at(31), Heard: at(31)}
 		}},
 		{"a released home held again", Residents, "held again", func(s sample) { s.release(turn(4, 130)) }},
+		{"a hot home", Residents, "above its setpoint", func(s sample) { s.transformer.Homes[0].WarmestC = 1.7 }},
 		{"a cold home", Residents, "below its setpoint", func(s sample) { s.transformer.Homes[0].DeepestC = 2.7 }},
 
 		{"two plans with one version", Fencing, "two different plans", func(s sample) { s.first.Sent = append(s.first.Sent, turn(2, 140)) }},

@@ -13,6 +13,7 @@ type Copy struct {
 	Events  []schema.Event
 	Actions []schema.Entry
 	Records map[string][]schema.Entry // by transformer
+	Books   Books                     // in a winter run
 }
 
 // checkCopy requires a copy to hold all of the final account. Its records may have grown since.

@@ -11,6 +11,9 @@ import (
 // floorC is the default comfort floor, and the 0.1 °C that a house may cool past it.
 const floorC = 2.5 + 0.1
 
+// ceilingC is the most that a boost may warm a house, with the same allowance.
+const ceilingC = 1.5 + 0.1
+
 // plan returns the plan of that version that was sent to the device, or an empty one.
 func (d *Device) plan(version protocol.Version) protocol.Plan {
 	for _, plan := range d.Sent {
@@ -26,6 +29,7 @@ func (v *Verdict) checkDevices(h *History, t *Transformer, records map[string][]
 	for _, home := range t.Homes {
 		places := h.places(t, home)
 		v.expect(home.DeepestC <= floorC, Residents, "%s fell %.2f °C below its setpoint", home.ID, home.DeepestC)
+		v.expect(home.WarmestC <= ceilingC, Residents, "%s rose %.2f °C above its setpoint", home.ID, home.WarmestC)
 		for _, device := range home.Devices {
 			restrained := home.Medical && slices.ContainsFunc(device.Sent, func(p protocol.Plan) bool { return !h.onlyFences(p, records[device.ID]) })
 			v.expect(!restrained, Residents, "%s is in a medical home and was sent a plan", device.ID)
@@ -84,7 +88,8 @@ func (v *Verdict) checkConduct(d *Device) {
 		v.expect(draw.Following >= draw.Acknowledged, PlanOrder,
 			"%s followed plan %d after acknowledging plan %d", d.ID, draw.Following, draw.Acknowledged)
 		limit := valueAt(d.plan(draw.Following).Caps, minuteOf(draw.At))
-		if limit != protocol.Free && (draw.Mode == protocol.ModePlan || draw.Mode == protocol.ModeNormal) {
+		// A hub reports a minimum run that it found under way as normal running.
+		if limit != protocol.Free && (draw.Mode == protocol.ModePlan || draw.Mode == protocol.ModeNormal && d.Kind != HubHeater) {
 			v.expect(draw.Watts <= limit, PlanOrder,
 				"%s drew %d W at %s, when plan %d allows %d W", d.ID, draw.Watts, draw.At, draw.Following, limit)
 		}

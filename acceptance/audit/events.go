@@ -37,6 +37,9 @@ func (v *Verdict) checkExchanges(h *History, events map[protocol.EventID]schema.
 		v.checkReads(h, x)
 	}
 	for _, event := range h.Events {
+		if h.Winter != nil && slices.ContainsFunc(h.Winter.Peaks, func(peak schema.Event) bool { return peak.ID == event.ID }) {
+			continue // checkPeaks judges it
+		}
 		v.expect(requests[event.Call.RequestID], Durability, "nobody called event %d", event.ID)
 		for _, change := range event.Changes {
 			v.expect(requests[change.RequestID], Durability, "nobody asked for change %s of event %d", change.RequestID, event.ID)

@@ -133,6 +133,7 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 	// The first device holds a turn at minute 130. It is issued another plan, which it may answer, and in the freeze a third.
 	frozen := func(second, third protocol.Plan, answers func(sample)) func(sample) {
 		return func(s sample) {
+			s.Upgrade = &Upgrade{FinishAsked: at(300)}
 			s.issue(21, second)
 			answers(s)
 			s.add(schema.VerbFreeze, 25)
@@ -187,6 +188,34 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 		{"the same discharge", true, frozen(dischargedBefore, discharging, silent)},
 		{"a new discharge", false, frozen(turn(3, 130), discharging, silent)},
 		{"a new discharge with no caps", false, frozen(turn(3, 130), onlyDischarging, silent)},
+	})
+}
+
+func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
+	frozen := func(m int, second protocol.Plan, change func(third *protocol.Plan)) func(sample) {
+		return func(s sample) {
+			third := turn(4, 200)
+			change(&third)
+			s.issue(21, second)
+			s.add(schema.VerbFreeze, 25)
+			s.issue(m, third)
+			s.add(schema.VerbUnfreeze, 250)
+		}
+	}
+	held, spared, later := turn(3, 100), turn(3, 100), func(*protocol.Plan) {}
+	spared.Caps = slices.Insert(spared.Caps, 1, protocol.Step{From: minute(69), Watts: protocol.Free}, protocol.Step{From: minute(70)})
+	walk(t, "in the freeze", []edge{
+		{"a later recovery", true, frozen(30, held, later)},
+		{"by over a day", false, frozen(30, held, func(p *protocol.Plan) { *p = turn(4, 41+24*60) })},
+		{"once the plan has ended", false, frozen(135, held, later)},
+		{"once it has been lifted", false, frozen(30, protocol.Plan{Version: 3}, later)},
+		{"a hold in a minute of the cut that was free", false, frozen(30, spared, later)},
+		{"held sooner", false, frozen(30, held, func(p *protocol.Plan) { p.Caps[0].From-- })},
+		{"a longer cut", false, frozen(30, held, func(p *protocol.Plan) { p.CutEnd++ })},
+		{"that it is too late to change", true, frozen(68, held, func(p *protocol.Plan) { p.CutEnd, p.AdoptBy = minute(71), minute(71) })},
+		{"that only claims to be", false, frozen(58, held, func(p *protocol.Plan) { p.CutEnd, p.AdoptBy = minute(71), minute(71) })},
+		{"another event", false, frozen(30, held, func(p *protocol.Plan) { p.Events = append(p.Events, 2) })},
+		{"a new discharge", false, frozen(30, held, func(p *protocol.Plan) { p.Discharge = p.Caps[1:] })},
 	})
 }
 

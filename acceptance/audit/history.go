@@ -31,7 +31,11 @@ type History struct {
 	Excerpts     []Excerpt
 	Stories      []Story
 	Faults       []Fault
-	Loss         *Loss // if an old backup was restored
+	Loss         *Loss   // if an old backup was restored
+	Winter       *Winter // in a winter run
+	Sites        []SiteView
+	Upgrade      *Upgrade // if the cluster began on an earlier release
+	Walls        []*Wall  // in a run of real hubs
 	// Incidents are broken promises that were plain as they happened, such as a crash.
 	Incidents []Finding
 
@@ -53,6 +57,10 @@ type Transformer struct {
 	Other              protocol.Watts // the true load of all but the enrolled devices
 	Homes              []*Home
 
+	// In a winter run, these take the place of Other.
+	Dark    Spans    // when it had no power
+	Minutes []Minute // from the start of the run
+
 	FinalLimitKW float64
 	Record       []schema.Entry
 }
@@ -61,6 +69,7 @@ type Transformer struct {
 type Home struct {
 	ID      string
 	Medical bool
+	Account string
 	// MappedTo is the transformer that it was enrolled on, if that was the wrong one.
 	MappedTo string
 	Devices  []*Device
@@ -70,11 +79,37 @@ type Home struct {
 	TwinWh  map[protocol.Minute]float64 // by the same house with no events
 	// DeepestC is the furthest that it fell below its setpoint.
 	DeepestC float64
+	WarmestC float64 // above it
+
+	// In a winter run, Hours takes the place of DrawnWh and TwinWh.
+	Hours       []Hour
+	HubDead     Spans
+	TankDenied  int       // ticks in which its tank was under its floor, and did not heat
+	CarLackedWh []float64 // at each departure, beyond what its twin's lacked
 }
+
+// Has reports whether the home has a device of some kind.
+func (h *Home) Has(kind Kind) bool {
+	return slices.ContainsFunc(h.Devices, func(d *Device) bool { return d.Kind == kind })
+}
+
+// Kind is a kind of device.
+type Kind string
+
+// The kinds.
+const (
+	Heater     Kind = ""
+	HubHeater  Kind = "hub"
+	WallHeater Kind = "wall" // behind a hub that is a process
+	Battery    Kind = "battery"
+	Tank       Kind = "tank"
+	Charger    Kind = "car"
+)
 
 // Device is one device's own log.
 type Device struct {
-	ID string
+	ID   string
+	Kind Kind
 	// Sent has each distinct plan that reached its link, even if the link then lost it.
 	Sent     []protocol.Plan
 	Answers  []Answer
@@ -98,6 +133,7 @@ type Draw struct {
 	Watts        protocol.Watts
 	Following    protocol.Version
 	Acknowledged protocol.Version // the highest that it had reported
+	PickingUp    bool             `json:",omitempty"`
 }
 
 // Note is a note as the device reported it, and when it first did. An undated note may be sent again with its date.
@@ -216,11 +252,23 @@ const (
 	Fencing    Promise = "fencing"
 	Progress   Promise = "progress"
 	Interface  Promise = "interface"
+
+	Sites      Promise = "sites"
+	Upgrading  Promise = "upgrade"
+	Protection Promise = "protection"
+	Pickup     Promise = "pickup"
+	Budgets    Promise = "budgets"
+	Peaks      Promise = "peaks"
+	Appliances Promise = "appliances"
+	Hubs       Promise = "hubs"
+	Programmes Promise = "programmes"
+	Meters     Promise = "meters"
 )
 
 // Promises lists them all.
 var Promises = []Promise{
 	Headroom, Durability, PlanOrder, Admission, Reports, Record, Residents, Fencing, Progress, Interface,
+	Sites, Upgrading, Protection, Pickup, Budgets, Peaks, Appliances, Hubs, Programmes, Meters,
 }
 
 // Finding is one broken promise.
@@ -246,13 +294,28 @@ func Judge(h *History) *Verdict {
 	for _, held := range h.Copies {
 		v.checkCopy(h, held)
 	}
+	if h.Walls != nil {
+		v.checkExchanges(h, events)
+		v.checkWalls(h)
+		return v
+	}
 	if h.Loss != nil {
 		v.checkLoss(h, events)
 		return v
 	}
 	v.checkExchanges(h, events)
 	v.checkViews(h)
-	v.checkReports(h, events)
+	v.checkReportLag(h)
+	v.checkSites(h)
+	if h.Upgrade != nil {
+		v.checkUpgrade(h)
+	}
+	if h.Winter != nil {
+		v.checkWinter(h, events)
+	} else {
+		v.checkDelivery(h, events[h.Steady])
+		v.checkLast(h, events[h.Last])
+	}
 	v.checkFreezes(h)
 	records := h.recordsByDevice()
 	v.checkReleases(h, records)

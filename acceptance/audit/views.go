@@ -65,7 +65,7 @@ func shardEntries(record []schema.Entry) []schema.Entry {
 	return slices.DeleteFunc(slices.Clone(record), func(e schema.Entry) bool { return e.Kind == schema.EntryAction })
 }
 
-func (v *Verdict) checkReports(h *History, events map[protocol.EventID]schema.Event) {
+func (v *Verdict) checkReportLag(h *History) {
 	var oldest time.Duration
 	for _, poll := range h.Polls {
 		lag := poll.Sent.Sub(poll.AsOf)
@@ -79,8 +79,6 @@ func (v *Verdict) checkReports(h *History, events map[protocol.EventID]schema.Ev
 		}
 	}
 	v.figure("oldest report under faults: %s on the cluster's clock", oldest.Round(time.Second))
-	v.checkDelivery(h, events[h.Steady])
-	v.checkLast(h, events[h.Last])
 }
 
 // checkDelivery compares the steady event's promise and its report with what the homes really drew.

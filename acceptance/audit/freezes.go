@@ -1,0 +1,105 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// bookingMinutes may pass from when a plan is made until it is in the record.
+const bookingMinutes = 5
+
+// checkFreezes requires that no plan but a withdrawal is issued between a freeze and the next request to end it.
+// From format 5, recovery is planned in a freeze too.
+func (v *Verdict) checkFreezes(h *History) {
+	var frozen time.Time
+	records, batteries := map[string][]schema.Entry{}, map[string]bool{}
+	for _, t := range h.Transformers {
+		for _, e := range t.Record {
+			records[e.Device] = append(records[e.Device], e)
+			for i := 0; e.Figures != nil && i < len(e.Figures.Devices); i++ {
+				batteries[e.Figures.Devices[i].Device] = e.Figures.Devices[i].Battery
+			}
+		}
+	}
+	for _, x := range h.Exchanges {
+		if answers := x.Acknowledged(); x.Verb == schema.VerbFreeze && len(answers) > 0 {
+			frozen = answers[0].Heard
+		}
+		if x.Verb != schema.VerbUnfreeze || frozen.IsZero() {
+			continue
+		}
+		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
+		for _, t := range h.Transformers {
+			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
+				return e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device], batteries[e.Device]) &&
+					(h.atOldFormat(e.At) || !h.onlyRecovers(e, records[e.Device]))
+			})
+			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
+		}
+		frozen = time.Time{}
+	}
+}
+
+// declinedBefore reports whether a device had declined one plan by the time of another.
+func declinedBefore(record []schema.Entry, old protocol.Version, next schema.Entry) bool {
+	return slices.ContainsFunc(record, func(e schema.Entry) bool {
+		return e.Kind == schema.EntryDecline && old <= e.Version && e.Version < next.Plan.Version && !e.At.After(next.At)
+	}) &&
+		!slices.ContainsFunc(record, func(e schema.Entry) bool { return e.Kind == schema.EntryAck && e.Version == old })
+}
+
+// planBefore returns the last plan before one that the device had not declined, or nil.
+func planBefore(issued schema.Entry, record []schema.Entry) (last *protocol.Plan) {
+	for _, e := range record {
+		if p := e.Plan; e.Kind == schema.EntryPlan && p.Version < issued.Plan.Version && (last == nil || p.Version > last.Version) && !declinedBefore(record, p.Version, issued) {
+			last = p
+		}
+	}
+	return last
+}
+
+// withdraws reports whether a plan cuts and ends no later than the last before it that was not declined, and caps or discharges in no minute that that left free.
+// A battery's refill may be put off too, until a day after its cut, but not once that plan has ended.
+func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
+	plan, last := issued.Plan, planBefore(issued, record)
+	if last == nil || plan.CutEnd > last.CutEnd {
+		return false
+	}
+	for m := plan.Start(); m < plan.End(); m++ {
+		putOff := battery && minuteOf(issued.At) < last.End()+bookingMinutes && m >= last.Start() && m < plan.CutEnd+protocol.Horizon
+		if plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free && !putOff || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// onlyRecovers reports whether a plan replaces one that is still in force, begins no sooner, and adds nothing to any cut.
+// Its first minutes may be those of an earlier plan, which the device may still be following.
+func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool {
+	const longestLead = 12 // the minutes for which a plan under way may be beyond change
+	plan, last, now := issued.Plan, planBefore(issued, record), minuteOf(issued.At)
+	if last == nil || now >= last.End()+bookingMinutes || plan.Start() < last.Start() || plan.Start() >= last.End() {
+		return false
+	}
+	changeable := min(plan.AdoptBy, now+longestLead)
+	if plan.CutEnd > max(last.CutEnd, changeable) || plan.End() > plan.CutEnd+protocol.Horizon ||
+		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(last.Events, id) }) {
+		return false
+	}
+	var cuts Spans
+	for _, event := range h.Events {
+		if slices.Contains(plan.Events, event.ID) {
+			cuts = append(cuts, Span{event.Call.Start, event.End})
+		}
+	}
+	for m := max(plan.Start(), changeable); m < plan.End(); m++ {
+		if cuts.Cover(m.Start().Time()) && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
+			return false
+		}
+	}
+	return true
+}
