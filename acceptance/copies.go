@@ -68,7 +68,11 @@ func (r *run) readCopy(ctx context.Context, holder string) (err error) {
 	}
 	err = r.eachTransformer(func(_ int, t *audit.Transformer) error {
 		record, err := readRecord(ctx, r.admin, schema.RecordQuery{Transformer: t.ID})
-		r.note(func(*audit.History) { held.Records[t.ID] = record })
+		if t.Agrees(record) { // six copies of a winter's record would take gigabytes
+			r.note(func(*audit.History) { held.Agreed = append(held.Agreed, t.ID) })
+		} else {
+			r.note(func(*audit.History) { held.Records[t.ID] = record })
+		}
 		return err
 	})
 	if err != nil {

@@ -13,7 +13,13 @@ type Copy struct {
 	Events  []schema.Event
 	Actions []schema.Entry
 	Records map[string][]schema.Entry // by transformer
+	Agreed  []string                  // the transformers whose records were found sound, and not kept
 	Books   Books                     // in a winter run
+}
+
+// Agrees reports whether another copy of a transformer's record holds all of the final account.
+func (t *Transformer) Agrees(record []schema.Entry) bool {
+	return begins(shardEntries(t.Record), shardEntries(record))
 }
 
 // checkCopy requires a copy to hold all of the final account. Its records may have grown since.
@@ -30,7 +36,7 @@ func (v *Verdict) checkCopy(h *History, held Copy) {
 	}
 	v.expect(begins(h.Actions, held.Actions), Durability, "%s has other actions by operators than the final account", held.Holder)
 	for _, t := range h.Transformers {
-		v.expect(begins(shardEntries(t.Record), shardEntries(held.Records[t.ID])), Durability,
+		v.expect(slices.Contains(held.Agreed, t.ID) || t.Agrees(held.Records[t.ID]), Durability,
 			"%s has another record of %s than the final account", held.Holder, t.ID)
 	}
 }

@@ -12,7 +12,7 @@ import (
 const bookingMinutes = 5
 
 // checkFreezes requires that no plan but a withdrawal is issued between a freeze and the next request to end it.
-// From format 5, recovery is planned in a freeze too.
+// Recovery is still planned, and from format 5 may end later.
 func (v *Verdict) checkFreezes(h *History) {
 	var frozen time.Time
 	records, batteries := map[string][]schema.Entry{}, map[string]bool{}
@@ -33,11 +33,12 @@ func (v *Verdict) checkFreezes(h *History) {
 		}
 		from, until := frozen.Add(h.clockTolerance()), x.Attempts[0].Sent.Add(-h.clockTolerance())
 		for _, t := range h.Transformers {
-			issued := slices.ContainsFunc(t.Record, func(e schema.Entry) bool {
-				return e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) && !withdraws(e, records[e.Device], batteries[e.Device]) &&
-					(h.atOldFormat(e.At) || !h.onlyRecovers(e, records[e.Device]))
-			})
-			v.expect(!issued, Admission, "%s: a plan was issued in the freeze from %s until %s", t.ID, from, until)
+			for _, e := range t.Record {
+				if e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) {
+					allowed := withdraws(e, records[e.Device], batteries[e.Device]) || h.onlyRecovers(e, records[e.Device])
+					v.expect(allowed, Admission, "%s was issued plan %d at %s, in the freeze from %s", e.Device, e.Plan.Version, e.At.Format(time.TimeOnly), from.Format(time.TimeOnly))
+				}
+			}
 		}
 		frozen = time.Time{}
 	}
@@ -85,6 +86,9 @@ func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool 
 	if last == nil || now >= last.End()+bookingMinutes || plan.Start() < last.Start() || plan.Start() >= last.End() {
 		return false
 	}
+	if h.atOldFormat(issued.At) && plan.End() > last.End() {
+		return false
+	}
 	changeable := min(plan.AdoptBy, now+longestLead)
 	if plan.CutEnd > max(last.CutEnd, changeable) || plan.End() > plan.CutEnd+protocol.Horizon ||
 		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(last.Events, id) }) {
@@ -97,7 +101,8 @@ func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool 
 		}
 	}
 	for m := max(plan.Start(), changeable); m < plan.End(); m++ {
-		if cuts.Cover(m.Start().Time()) && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
+		cutting := m < plan.CutEnd && cuts.Cover(m.Start().Time())
+		if cutting && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}
 	}
