@@ -65,7 +65,6 @@ type hubHeater struct {
 
 func (e *hubHeater) boot(boot device.Boot) (_ *device.Follower, err error) {
 	e.hub, err = device.NewSetBack(heatPump, boot)
-	e.hub.Electric = true
 	return &e.hub.Follower, err
 }
 

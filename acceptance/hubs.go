@@ -71,7 +71,14 @@ func (c *cluster) playHubs(ctx context.Context) error {
 	mended := r.clock.now()
 	operators[0].change(ctx, event.ID, schema.VerbCancel, 0)
 	freed := r.clock.now().Add(cancelReaches)
-	r.await(ctx, freed.Add(10*time.Second))
+	r.await(ctx, freed)
+	turns, err := r.firstTurns(ctx, freed, event.End)
+	if err != nil {
+		return err
+	}
+	for _, turn := range turns {
+		r.await(ctx, turn.Add(hubReacts+time.Second))
+	}
 	r.history.Ended = r.clock.now()
 
 	for i, w := range walls {
@@ -88,11 +95,28 @@ func (c *cluster) playHubs(ctx context.Context) error {
 			due(mended, r.history.Ended, turnedToC, turnedToC, "once its resident has turned it")
 			w.log.Overrides = 1
 		default:
-			due(struck, mended, lowestHeldC, wallRoomC, "through crashes, and with no servers")
-			due(freed, r.history.Ended, setpointC, setpointC+1, "after the cancel")
+			due(struck, turns[i], lowestHeldC, wallRoomC, "through crashes and with no servers, until its turn")
+			due(turns[i].Add(hubReacts), turns[i].Add(hubReacts+time.Second), setpointC, setpointC+1, "in its first turn after the cancel")
 		}
 	}
 	return ctx.Err()
+}
+
+// firstTurns returns when each hub that still follows its plan may restart. A cancel must have ended its cut by one time, and brought its turn before another.
+func (r *run) firstTurns(ctx context.Context, cutEnd, formerEnd time.Time) (map[int]time.Time, error) {
+	turns := map[int]time.Time{}
+	for _, i := range []int{hubCrashes, hubCrashesAlone, hubIsLeftAlone} {
+		home := r.history.Transformers[0].Homes[i].ID
+		record, err := readRecord(ctx, r.admin, schema.RecordQuery{Home: home, Kind: string(schema.EntryPlan)})
+		if err != nil || len(record) == 0 {
+			return nil, errors.Join(fmt.Errorf("no plan of %s can be read", home), err)
+		}
+		plan := record[len(record)-1].Plan
+		if turns[i] = plan.Restart.Start().Time(); plan.CutEnd.Start().Time().After(cutEnd) || !turns[i].Before(formerEnd) {
+			r.incident(audit.Hubs, "%s after a cancel, %s has the plan %+v", cancelReaches, home, plan)
+		}
+	}
+	return turns, nil
 }
 
 func (c *cluster) strikeHubs(ctx context.Context, walls [hubCount]*wall) error {

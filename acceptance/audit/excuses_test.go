@@ -207,9 +207,11 @@ func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 	walk(t, "in the freeze", []edge{
 		{"a later recovery", true, frozen(30, held, later)},
 		{"by over a day", false, frozen(30, held, func(p *protocol.Plan) { *p = turn(4, 41+24*60) })},
-		{"once the plan has ended", false, frozen(135, held, later)},
-		{"once it has been lifted", false, frozen(30, protocol.Plan{Version: 3}, later)},
+		{"once the plan has ended", false, frozen(130, held, later)},
 		{"a hold in a minute of the cut that was free", false, frozen(30, spared, later)},
+		{"the same, with its event left out", false, frozen(30, spared, func(p *protocol.Plan) { p.Events = nil })},
+		{"a hold before the cut, where it was free", false, func(s sample) { s.event.Call.Start = at(70); frozen(30, spared, later)(s) }},
+		{"once it has been lifted", false, frozen(30, protocol.Plan{Version: 3}, later)},
 		{"held sooner", false, frozen(30, held, func(p *protocol.Plan) { p.Caps[0].From-- })},
 		{"a longer cut", false, frozen(30, held, func(p *protocol.Plan) { p.CutEnd++ })},
 		{"that it is too late to change", true, frozen(68, held, func(p *protocol.Plan) { p.CutEnd, p.AdoptBy = minute(71), minute(71) })},

@@ -83,7 +83,7 @@ func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
 func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool {
 	const longestLead = 12 // the minutes for which a plan under way may be beyond change
 	plan, last, now := issued.Plan, planBefore(issued, record), minuteOf(issued.At)
-	if last == nil || now >= last.End()+bookingMinutes || plan.Start() < last.Start() || plan.Start() >= last.End() {
+	if last == nil || now >= last.End() || plan.Start() < last.Start() || plan.Start() >= last.End() {
 		return false
 	}
 	if h.atOldFormat(issued.At) && plan.End() > last.End() {
@@ -95,13 +95,14 @@ func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool 
 		return false
 	}
 	var cuts Spans
+	recovering := plan.CutEnd // from the end of its first cut
 	for _, event := range h.Events {
-		if slices.Contains(plan.Events, event.ID) {
-			cuts = append(cuts, Span{event.Call.Start, event.End})
+		if slices.Contains(last.Events, event.ID) {
+			cuts, recovering = append(cuts, Span{event.Call.Start, event.End}), min(recovering, minuteOf(event.End))
 		}
 	}
 	for m := max(plan.Start(), changeable); m < plan.End(); m++ {
-		cutting := m < plan.CutEnd && cuts.Cover(m.Start().Time())
+		cutting := m < recovering || m < plan.CutEnd && cuts.Cover(m.Start().Time())
 		if cutting && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}

@@ -94,7 +94,8 @@ type window struct {
 
 // windows returns the means of some length that lie within a span and the run, one for each stride.
 func (l load) windows(s Span, length, stride time.Duration) (windows []window) {
-	for from := s.From; l.index(s.Until)-l.index(from) >= int(length/time.Minute); from = from.Add(stride) {
+	for i := l.index(s.From); i+int(length/time.Minute) <= l.index(s.Until); i += int(stride / time.Minute) {
+		from := l.start.Add(time.Duration(i) * time.Minute)
 		windows = append(windows, window{from, l.mean(Span{from, from.Add(length)})})
 	}
 	return windows

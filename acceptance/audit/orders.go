@@ -23,18 +23,13 @@ func (v *Verdict) checkOrders(h *History) {
 	for _, order := range h.Winter.Orders {
 		transformers := h.In(order.Region)
 		v.checkOrderKept(h, order)
-		switch cuts := transformers[0].Dark; {
-		case len(cuts) > 0:
-			for _, cut := range cuts {
-				v.checkPickup(h, transformers, cut)
-			}
-			continue
-		case len(order.Limits) > 0:
+		if len(order.Limits) > 0 {
 			v.checkLimits(h, order)
-		default:
-			over, twinOver := h.minutesOver(transformers, Span{order.Given.Add(time.Hour), h.Ended})
-			v.expect(twinOver > 0 && over <= protectedShare*twinOver, Protection, "%s was over its limits for %.0f minutes, against %.0f with no order", order.Region, over, twinOver)
-			v.figure("%s: %.0f minutes over transformers' limits, against %.0f with no order", order.Region, over, twinOver)
+		} else {
+			v.checkProtected(h, order)
+		}
+		if len(transformers[0].Dark) > 0 {
+			continue
 		}
 		powered = append(powered, transformers...)
 		if !order.Ended.IsZero() {
@@ -48,6 +43,19 @@ func (v *Verdict) checkOrders(h *History) {
 	v.checkShares(h)
 }
 
+// checkProtected judges the hours after each outage as a pickup, and the rest of the order's time together.
+func (v *Verdict) checkProtected(h *History, order *Order) {
+	transformers := h.In(order.Region)
+	over, twinOver := h.minutesOver(transformers, Span{order.Given.Add(time.Hour), h.Ended})
+	for _, cut := range transformers[0].Dark {
+		judged, twinJudged := v.checkPickup(h, transformers, cut)
+		over, twinOver = over-judged, twinOver-twinJudged
+	}
+	tried := twinOver > 0 || len(transformers[0].Dark) > 0
+	v.expect(tried && over <= protectedShare*twinOver, Protection, "%s was over its limits for %.0f minutes, against %.0f with no order", order.Region, over, twinOver)
+	v.figure("%s: %.0f minutes over transformers' limits, against %.0f with no order", order.Region, over, twinOver)
+}
+
 // checkOrderKept requires every copy to have the order once, and ended only if an operator ended it.
 func (v *Verdict) checkOrderKept(h *History, order *Order) {
 	for _, held := range h.Copies {
@@ -59,8 +67,11 @@ func (v *Verdict) checkOrderKept(h *History, order *Order) {
 func (v *Verdict) checkLetGo(transformers []*Transformer, order *Order) {
 	for _, d := range devicesOf(transformers) {
 		held := slices.ContainsFunc(d.Draws, func(draw Draw) bool { return draw.Mode == protocol.ModePlan && draw.At.After(order.Ended.Add(letGo)) })
-		plan := d.heldAt(order.Ended.Add(letGo))
-		v.expect(!held && max(plan.End(), plan.Standby()) <= minuteOf(order.Ended.Add(letGo)), Protection,
+		plan, free := d.heldAt(order.Ended.Add(letGo)), minuteOf(order.Ended.Add(letGo))
+		overridden := slices.ContainsFunc(d.Notes, func(n Note) bool {
+			return n.Note.Kind == protocol.NoteOverride && minuteOf(n.Made) < free && n.Note.Until >= plan.End()
+		})
+		v.expect(!held && (plan.End() <= free || overridden) && plan.Standby() <= free, Protection,
 			"%s still had turns or a pickup, in plan %d, %s after its order was ended at %s", d.ID, plan.Version, letGo, dayAndTime(order.Ended))
 	}
 }

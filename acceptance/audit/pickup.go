@@ -9,8 +9,8 @@ import (
 // readyShare is how many protected devices must hold a pickup. The rest may be medical or overridden.
 const readyShare = 0.9
 
-// checkPickup judges the hours after power returned to some protected transformers.
-func (v *Verdict) checkPickup(h *History, transformers []*Transformer, cut Span) {
+// checkPickup judges the hours after power returned to some protected transformers, and returns their minutes over the limit.
+func (v *Verdict) checkPickup(h *History, transformers []*Transformer, cut Span) (over, twinOver float64) {
 	after, when := Span{cut.Until, cut.Until.Add(recovery)}, dayAndTime(cut.Until)
 	devices, ready := devicesOf(transformers), 0
 	for _, d := range devices {
@@ -32,13 +32,14 @@ func (v *Verdict) checkPickup(h *History, transformers []*Transformer, cut Span)
 			v.expect(draws.total() <= t.Limit, Pickup, "%s: at %s pickups drew %d W, over its limit of %d W", t.ID, clockFace(m), draws.total(), t.Limit)
 		}
 	}
-	over, twinOver := h.minutesOver(transformers, after)
+	over, twinOver = h.minutesOver(transformers, after)
 	v.expect(twinOver > 0 && over <= pickupShare*twinOver, Pickup, "after %s transformers were over their limits for %.0f minutes, against %.0f with no order", when, over, twinOver)
 	l := h.loadOf(transformers...)
 	cold := l.mean(Span{after.Until, after.Until.Add(time.Minute)}).Cold
 	v.expect(cold <= coldShare*l.homes, Pickup, "%.0f of %.0f homes were still cold %s after %s", cold, l.homes, recovery, when)
 	v.figure("power back at %s: %d of %d devices had pickups; %.0f minutes over limits, against %.0f with no order; %.0f homes cold after six hours",
 		when, ready, len(devices), over, twinOver, cold)
+	return over, twinOver
 }
 
 // drawAt returns what a device last logged by some moment. Pickups' turns change within minutes, so only draws of one moment may be added up.

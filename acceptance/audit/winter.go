@@ -73,6 +73,8 @@ func (v *Verdict) checkWinter(h *History, events map[protocol.EventID]schema.Eve
 	v.checkMeters(h, events)
 	alarms := map[string]map[string]bool{}
 	for _, alarm := range h.Winter.Alarms {
+		// No device here loses its memory, so only a late or repeated report can have raised this.
+		v.expect(alarm.Code != "device_forgot", Interface, "at %s a sound device raised an alarm: %s", dayAndTime(alarm.Since), alarm.Message)
 		if alarms[alarm.Code] == nil {
 			alarms[alarm.Code] = map[string]bool{}
 		}

@@ -131,6 +131,7 @@ func TestEachBrokenPromiseOfAWinterIsFound(t *testing.T) {
 		doctor  func(w winter)
 	}{
 		{Interface, "was rejected", func(w winter) { w.Exchanges[0].Attempts[0].Code = schema.Conflict }},
+		{Interface, "a sound device", func(w winter) { w.Winter.Alarms[0].Code = "device_forgot" }},
 		{Durability, "orders for protected", func(w winter) { w.Copies[0].Books.Orders = w.Copies[0].Books.Orders[1:] }},
 		{Durability, "orders for dark", func(w winter) { w.Copies[0].Books.Orders[0].Scope[0] = "dark" }},
 		{Durability, "orders for limited", func(w winter) { w.Copies[0].Books.Orders[2].EndedBy = "" }},
@@ -141,6 +142,11 @@ func TestEachBrokenPromiseOfAWinterIsFound(t *testing.T) {
 		{Protection, "against 0 with no order", func(w winter) { w.protected.Limit *= 2 }},
 		{Protection, "a degree colder", func(w winter) { w.limited.Minutes[90].Cold = 3 }},
 		{Protection, "limited-0000 still had turns", func(w winter) { w.limited.device().Draws = []Draw{{At: at(361), Mode: protocol.ModePlan}} }},
+		{Protection, "in plan 2", func(w winter) {
+			w.limited.hold(turn(2, 400))
+			w.limited.device().Notes = []Note{{at(0), protocol.Note{Kind: protocol.NoteOverride, Until: minute(429)}}}
+		}},
+		{Protection, "dark was over its limits", func(w winter) { w.dark.draw(500, 520, 3.1) }},
 		{Protection, "or a pickup, in plan 1", func(w winter) {
 			w.limited.hold(protocol.Plan{Version: 1, Pickup: &protocol.Pickup{Standby: minute(361)}})
 		}},
