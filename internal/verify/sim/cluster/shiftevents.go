@@ -148,12 +148,16 @@ func (s *shift) change(e *event, request schema.ChangeRequest, confirmed func(sc
 	var told schema.Event
 	s.ask(request.RequestID, func(ctx context.Context, b *backend.Backend) error {
 		result, err := b.Change(ctx, operatorName, e.id, request)
-		for _, change := range result.Event.Changes {
-			if err == nil && change.RequestID == request.RequestID {
-				made, told = change, result.Event
+		if err != nil {
+			return err
+		}
+		told = result.Event
+		for _, change := range told.Changes {
+			if change.RequestID == request.RequestID {
+				made = change
 			}
 		}
-		return err
+		return nil
 	}, always, func() {
 		if e.shed && told.Replaces != 0 && told.Call.RequestID == e.name { // it has taken over from an earlier shed
 			e.id, e.start = told.ID, minuteOf(told.Call.Start)
