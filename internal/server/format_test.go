@@ -2,30 +2,31 @@ package server_test
 
 import (
 	"archive/zip"
+	"bytes"
 	"context"
 	"encoding/json"
-	"errors"
-	"flag"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-var writeFixture = flag.String("write-fixture", "", "write this release's data directory to this `file`")
-
-// A fixture is a server's config.json and store/, and what that server answered before it stopped. It holds no keys.
+// A fixture is a server's config.json and store/, and what that server answered before it stopped. From format 5 it has a backup too. It holds no keys.
 const (
 	fixtureAnswers = "answers.json"
+	fixtureBackup  = "backup"
 	fixtureServer  = "server1"
 	fixtureAdvice  = "This build does not answer from a released data directory as its release did. Mend internal/cluster/migrate, and keep the fixture."
 )
@@ -40,6 +41,8 @@ type answers struct {
 	Record    []schema.Entry
 	// Holdings has, for each device, the plan that the ledger knows it to hold.
 	Holdings map[string]protocol.Plan
+	// Bodies has the JSON values that some paths gave. Later releases may add fields to them.
+	Bodies map[string][]any
 }
 
 func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
@@ -53,6 +56,7 @@ func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
 				}
 			})
 			u, want := openFixture(t, path)
+			u.compareBodies(want.Bodies)
 			u.compare(u.answers(), want)
 			if u.alarmed("models_lost") {
 				t.Error("the learned models or the settlement's totals could not be read")
@@ -64,29 +68,87 @@ func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
 	}
 }
 
-// openFixture starts a fixture's server with new keys and ports. Its clock stands at the time of the answers.
-func openFixture(t *testing.T, path string) (*utility, answers) {
+// Backups of formats 1 to 4 are made by the released programs themselves, in upgrade_test.go.
+func TestStoredBackupsAreRestored(t *testing.T) {
+	t.Parallel()
+	for _, path := range must(filepath.Glob("testdata/format[5-9].zip"))(t) {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			u, want := restoreFixture(t, path)
+			u.compareBodies(want.Bodies)
+			got := u.answers()
+			// A restore suspends the events that have not begun, and trusts no device to hold what it did.
+			for i, event := range want.Events[:min(len(got.Events), len(want.Events))] {
+				if restored := got.Events[i]; event.Phase == schema.Scheduled && restored.Unconfirmed && reflect.DeepEqual(restored.Call, event.Call) {
+					got.Events[i] = event
+				}
+			}
+			got.Holdings = want.Holdings
+			if u.compare(got, want); u.alarmed("models_lost") {
+				t.Error("the learned models or the settlement's totals could not be read")
+			}
+		})
+	}
+}
+
+// restoreFixture starts a server from a fixture's backup, with new keys and ports. Its clock stands at the time of the answers.
+func restoreFixture(t *testing.T, path string) (*utility, answers) {
+	unpacked, want := unpackFixture(t, path)
+	path = filepath.Join(unpacked, fixtureBackup)
+	header, data := splitBackup(t, must(os.ReadFile(path))(t))
+	header.Cluster.Clock = clock.Clock{Start: protocol.InstantOf(want.At), Speed: 1}
+	donor := start(t, local.Options{Servers: 1})
+	server := donor.Servers()[0]
+	donor.Close()
+	header.Secrets = must(setup.LoadSecrets(server.Dir))(t)
+	must(0, os.WriteFile(path, joinBackup(t, header, data), 0o600))(t)
+	contents, dir := must(backup.Verify(path))(t), filepath.Join(t.TempDir(), "restored")
+	must(0, contents.Restore(dir, path, []setup.Founder{{Name: fixtureServer, Addresses: server.Addresses}}))(t)
+	return start(t, local.Options{Dir: dir}), want
+}
+
+func splitBackup(t testing.TB, whole []byte) (header setup.BackupHeader, data []byte) {
+	line, data, _ := bytes.Cut(whole, []byte("\n"))
+	must(0, json.Unmarshal(line, &header))(t)
+	return header, data
+}
+
+func joinBackup(t testing.TB, header setup.BackupHeader, data []byte) []byte {
+	var line bytes.Buffer
+	must(0, setup.WriteBackupHeader(&line, header))(t)
+	return append(line.Bytes(), data...)
+}
+
+func unpackFixture(t *testing.T, path string) (dir string, want answers) {
 	archive := must(zip.OpenReader(path))(t)
 	defer archive.Close()
-	var want answers
 	must(0, json.Unmarshal(must(fs.ReadFile(archive, fixtureAnswers))(t), &want))(t)
-	unpacked := t.TempDir()
-	must(0, os.CopyFS(unpacked, archive))(t)
-	cluster := must(setup.LoadConfig(unpacked))(t).Cluster
+	dir = t.TempDir()
+	must(0, os.CopyFS(dir, archive))(t)
+	return dir, want
+}
 
-	standing := clock.Clock{Start: protocol.InstantOf(want.At), Speed: 1}
+// openFixture starts a fixture's server with new keys and ports. Its clock stands at the time of the answers.
+func openFixture(t *testing.T, path string) (*utility, answers) {
+	unpacked, want := unpackFixture(t, path)
+	return startOnStore(t, unpacked, want.At), want
+}
+
+// startOnStore gives a new server the store from another's directory.
+func startOnStore(t testing.TB, dir string, at time.Time) *utility {
+	cluster := must(setup.LoadConfig(dir))(t).Cluster
+	standing := clock.Clock{Start: protocol.InstantOf(at), Speed: 1}
 	u := start(t, local.Options{Servers: 1, Shards: cluster.Shards, Clock: standing})
 	server := u.Servers()[0]
 	u.destroy(server)
 	u.check(setup.Settle(server.Dir, 0)) // like a released directory, it does not name its cluster
-	u.check(os.Rename(setup.StoreDir(unpacked), server.StoreDir()))
+	u.check(os.Rename(setup.StoreDir(dir), server.StoreDir()))
 	u.check(server.Start())
 	u.check(server.WaitReady(u.ctx))
 	profile, _, err := setup.BeginRecovery(server.Dir)
 	u.check(err)
 	u.Profile.Token = profile.Token
 	u.admin = u.via(server)
-	return u, want
+	return u
 }
 
 func (u *utility) answers() (a answers) {
@@ -112,6 +174,45 @@ func (u *utility) answers() (a answers) {
 	return a
 }
 
+// body returns the JSON value at a path, or all its lines.
+func (u *utility) body(path string) (values []any) {
+	status, text := u.raw(u.Profile.Token, "GET "+path, "", nil)
+	if status != http.StatusOK {
+		u.Fatalf("%s got %d %s", path, status, text)
+	}
+	for lines := json.NewDecoder(strings.NewReader(text)); lines.More(); {
+		values = append(values, nil)
+		u.check(lines.Decode(&values[len(values)-1]))
+	}
+	return values
+}
+
+func (u *utility) compareBodies(bodies map[string][]any) {
+	for path, want := range bodies {
+		if got := u.body(path); !includes(got, want) {
+			u.Errorf("%s answers\n%v\nand it used to answer\n%v", path, got, want)
+		}
+	}
+}
+
+// includes reports whether two JSON values are equal, but for fields that only the first has.
+func includes(got, want any) bool {
+	switch want := want.(type) {
+	case []any:
+		list, _ := got.([]any)
+		return slices.EqualFunc(list, want, includes)
+	case map[string]any:
+		object, _ := got.(map[string]any)
+		for name, value := range want {
+			if !includes(object[name], value) {
+				return false
+			}
+		}
+		return true
+	}
+	return got == want
+}
+
 // compare lets the record grow, since the new owner may replan.
 func (u *utility) compare(got, want answers) {
 	for _, entry := range want.Record {
@@ -126,7 +227,7 @@ func (u *utility) compare(got, want answers) {
 		}
 	}
 	got.dropLaterFields(want)
-	if got.At, got.Record, want.Record = want.At, nil, nil; !reflect.DeepEqual(got, want) {
+	if got.At, got.Bodies, got.Record, want.Record = want.At, want.Bodies, nil, nil; !reflect.DeepEqual(got, want) {
 		u.Fatalf("the server answers\n%+v\nand it used to answer\n%+v", got, want)
 	}
 }
@@ -143,34 +244,6 @@ func (a *answers) dropLaterFields(released answers) {
 			a.Events[i].ExpectedKW, a.Events[i].Promises = 0, nil
 		}
 	}
-}
-
-// TestWriteFixture puts one event in every group's checkpoint, by way of a restore, and another in the log after it.
-func TestWriteFixture(t *testing.T) {
-	if *writeFixture == "" {
-		t.Skip("it runs only with -write-fixture")
-	}
-	old := start(t, local.Options{Servers: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}})
-	old.load()
-	must(old.admin.PutOperator(old.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t)
-	devices := old.connect(old.Servers()...)
-	go keepReporting(old.ctx, devices)
-	first := old.runEventWithOverride(devices, smallCall("in the checkpoint", "f0"))
-	old.eventually("models and totals have been committed", func() bool {
-		return must(old.admin.Status(old.ctx))(t).Now.After(first.Call.Start.Add(12 * time.Minute))
-	})
-	backup := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	old.check(errors.Join(old.admin.Backup(old.ctx, backup), backup.Close()))
-	old.Servers()[0].Kill()
-
-	dir := filepath.Join(t.TempDir(), "restored")
-	must(setup.Restore(dir, backup.Name(), 0, []setup.Founder{{Name: fixtureServer, Addresses: old.Servers()[0].Addresses}}))(t)
-	u := start(t, local.Options{Dir: dir})
-	u.eventually("every device has said what it holds", func() bool { return !u.alarmed("restore_pending") })
-	second := smallCall("in the log", "f1")
-	second.Start = first.End.Add(time.Hour)
-	u.runEventWithOverride(devices, second)
-	u.saveFixture()
 }
 
 func (u *utility) alarmed(code string) bool {
@@ -196,25 +269,4 @@ func (u *utility) runEventWithOverride(devices map[string]*thermostat, call sche
 	})
 	u.eventually("the override is recorded", func() bool { return len(u.record(query)[schema.EntryNote]) > 0 })
 	return event
-}
-
-// saveFixture freezes new plans, so that the answers are the server's last word.
-func (u *utility) saveFixture() {
-	u.check(u.admin.SetFreeze(u.ctx, schema.Freeze{Frozen: true}))
-	var last answers
-	u.eventually("the answers settle", func() bool {
-		time.Sleep(time.Second)
-		before := last
-		last = u.answers()
-		return reflect.DeepEqual(before, last)
-	})
-	last.At = must(u.admin.Status(u.ctx))(u).Now
-	server, kept := u.Servers()[0], u.TempDir()
-	server.Stop()
-	u.check(os.Rename(server.StoreDir(), setup.StoreDir(kept)))
-	u.check(os.Rename(filepath.Join(server.Dir, "config.json"), filepath.Join(kept, "config.json")))
-	u.check(os.WriteFile(filepath.Join(kept, fixtureAnswers), must(json.Marshal(last))(u), 0o600))
-	file := must(os.Create(*writeFixture))(u)
-	archive := zip.NewWriter(file)
-	u.check(errors.Join(archive.AddFS(os.DirFS(kept)), archive.Close(), file.Close()))
 }

@@ -211,6 +211,7 @@ type thermostat struct {
 	mu      sync.Mutex
 	link    *link.Link
 	report  protocol.Report
+	plan    *protocol.Plan
 	refused bool
 }
 
@@ -262,6 +263,9 @@ func open(dialer *link.Dialer, c schema.Credential) *thermostat {
 				d.send(func() {
 					if d.report.AskTime == 0 || d.told.Load() { // one that waits for the time adopts nothing
 						d.report.Held = max(d.report.Held, down.Plan.Version)
+					}
+					if d.report.Held == down.Plan.Version {
+						d.plan = down.Plan
 					}
 				})
 			} else if err == nil && down.Time != 0 {
