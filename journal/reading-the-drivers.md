@@ -25,7 +25,7 @@ Other makers may share the fault. Also unchecked: how often the HT402 reports it
 ## OCPP 1.6J
 
 **Opened:** MicroOcpp's `SmartChargingService.cpp`; evcc's `charger/ocpp` (`connector.go`, `connector_core.go`, `cp_setup.go`); section 3.13.2 of the standard as quoted in libocpp's pull request 1051; evcc's issue 15493.
-**The standard itself was not opened.** Framing and sign-in were read only against the reader's knowledge of it. The strict peer checks the schemas.
+A later reading compared framing and sign-in with sections 3 to 7 of the OCPP-J 1.6 specification. **The main standard was not opened.** The strict peer checks its schemas.
 
 **Right:** the profile's purpose, the choice of amperes or watts, the default measurand, kilowatts, and sums over phases.
 
@@ -37,6 +37,8 @@ Other makers may share the fault. Also unchecked: how often the HT402 reports it
 | The first sample of a measurand won, even a repeated `Transaction.Begin`, or one from another meter | Live samples at the outlet come first |
 | A register that shows 0 between transactions, as Huawei's does, had its lifetime total counted again | Zero is no reading |
 | One current for three phases counted once, and the two legs of a split phase twice | The largest current, times the supply. An unphased current that is really a sum counts too much |
+| A charger that offered only another version got an HTTP error. Section 3.2 has the handshake finish with no subprotocol, and the connection then close | It does. An unknown identity still gets 401 where 404 is advised, so that identities cannot be guessed |
+| A key that was given in capital hexadecimal digits was refused from a charger that sends its bytes, as section 6.2.2 has it do | The key is decoded before it is compared |
 | Preparing took up to nine calls, and began again after ten seconds. A charger that takes over a second to answer never came into reach | Answers are kept from one reading to the next |
 
 **Not checked, or left:** chargers that apply a default only to the next transaction, or take only relative profiles. The hub would report those as disobeying. Samples' timestamps are not read, so a queue sent after an outage passes for the present while it drains.
@@ -60,7 +62,7 @@ The hub leaves the timer at 60 s, which would end another program's holds. A hyb
 
 The driver uses the REST API, and not the WebSocket one.
 
-**Opened:** `water_heater/__init__.py`, and from `climate/__init__.py` the attributes and the `set_temperature` service, in several versions. Later also a version of the REST views from about 2021, `display_temp`, and the generic thermostat as far as `set_temperature`. The switch's source was not opened.
+**Opened:** `water_heater/__init__.py`, and from `climate/__init__.py` the attributes and the `set_temperature` service, in several versions. Later also a version of the REST views from about 2021, `display_temp`, and the generic thermostat as far as `set_temperature`. And `switch/__init__.py`, for its services, its states and its 30 s between polls.
 
 **Right:** the feature bits; conversion to and from the installation's unit; sending both ends of a range; a water heater whose state is unknown.
 

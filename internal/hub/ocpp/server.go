@@ -12,7 +12,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -144,15 +143,15 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "sign in", http.StatusUnauthorized)
 		return
 	}
-	if !slices.Contains(websocket.Subprotocols(r), subprotocol) {
-		c.refuse("it must be set to OCPP 1.6J")
-		http.Error(w, "only "+subprotocol+" is spoken", http.StatusBadRequest)
-		return
-	}
 	// Some chargers send an Origin of their own invention. The password is what keeps a web page out.
 	upgrader := websocket.Upgrader{Subprotocols: []string{subprotocol}, CheckOrigin: func(*http.Request) bool { return true }}
 	conn, err := upgrader.Upgrade(w, r, nil)
 	if err != nil {
+		return
+	}
+	if conn.Subprotocol() == "" { // the standard has the handshake finish first
+		c.refuse("it must be set to OCPP 1.6J")
+		_ = conn.Close()
 		return
 	}
 	session := newSession(conn)
@@ -167,6 +166,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // signedIn accepts the password as text, or as the bytes that it spells in hexadecimal. Chargers differ in which they send.
 func signedIn(r *http.Request, target driver.Target) bool {
 	user, password, _ := r.BasicAuth()
-	is := func(given string) bool { return subtle.ConstantTimeCompare([]byte(given), []byte(target.Secret)) == 1 }
-	return user == target.Address && password != "" && (is(password) || is(hex.EncodeToString([]byte(password))))
+	is := func(secret []byte) bool { return subtle.ConstantTimeCompare([]byte(password), secret) == 1 }
+	spelt, notHex := hex.DecodeString(target.Secret)
+	return user == target.Address && password != "" && (is([]byte(target.Secret)) || notHex == nil && is(spelt))
 }

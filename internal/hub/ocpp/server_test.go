@@ -20,7 +20,7 @@ func dial(t *testing.T, path, login, subprotocol string) (*websocket.Conn, int) 
 	if err != nil {
 		t.Fatal(err)
 	}
-	server.Open(driver.Target{Address: "box", Secret: "right"})
+	server.Open(driver.Target{Address: "box", Secret: "C0FFEE"})
 	front := httptest.NewServer(server)
 	t.Cleanup(front.Close)
 	t.Cleanup(server.Close)
@@ -41,12 +41,12 @@ func TestAChargerMustSignIn(t *testing.T) {
 		path, login, subprotocol string
 		status                   int
 	}{
-		{"/ocpp/box", "box:right", "ocpp1.6", http.StatusSwitchingProtocols},
+		{"/ocpp/box", "box:C0FFEE", "ocpp1.6", http.StatusSwitchingProtocols},
 		{"/ocpp/box", "", "ocpp1.6", http.StatusUnauthorized},
 		{"/ocpp/box", "box:", "ocpp1.6", http.StatusUnauthorized},
 		{"/ocpp/box", "box:wrong", "ocpp1.6", http.StatusUnauthorized},
-		{"/ocpp/other", "box:right", "ocpp1.6", http.StatusUnauthorized},
-		{"/ocpp/box", "box:right", "ocpp2.0.1", http.StatusBadRequest},
+		{"/ocpp/other", "box:C0FFEE", "ocpp1.6", http.StatusUnauthorized},
+		{"/ocpp/box", "box:\xc0\xff\xee", "ocpp1.6", http.StatusSwitchingProtocols},
 	} {
 		if _, status := dial(t, c.path, c.login, c.subprotocol); status != c.status {
 			t.Errorf("%+v got %d", c, status)
@@ -54,8 +54,18 @@ func TestAChargerMustSignIn(t *testing.T) {
 	}
 }
 
+func TestAChargerOfAnotherVersionIsAnsweredAndClosed(t *testing.T) {
+	conn, status := dial(t, "/box", "box:C0FFEE", "ocpp2.0.1")
+	if status != http.StatusSwitchingProtocols {
+		t.Fatal(status)
+	}
+	if _, _, err := conn.ReadMessage(); err == nil || conn.Subprotocol() != "" {
+		t.Errorf("it is offered %q, and reads %v", conn.Subprotocol(), err)
+	}
+}
+
 func TestBadMessagesCostOnlyThemselves(t *testing.T) {
-	conn, _ := dial(t, "/box", "box:right", "ocpp1.6")
+	conn, _ := dial(t, "/box", "box:C0FFEE", "ocpp1.6")
 	for _, c := range [][2]string{
 		{`not JSON`, ""},
 		{`[]`, ""},

@@ -27,7 +27,7 @@ func newConformCommand() *cobra.Command {
 	var flags conformFlags
 	command := &cobra.Command{
 		Use: "conform", Short: "Test a device by acting as its dispatcher", Args: cobra.NoArgs,
-		Long: "Test a device by acting as its dispatcher, in about three minutes. It needs no cluster.\n" +
+		Long: "Test a device by acting as its dispatcher, in four to ten minutes. It needs no cluster.\n" +
 			"The device is held off during the test. The exit status is 1 if a check fails.",
 		RunE: func(command *cobra.Command, _ []string) error { return runConform(command, flags) },
 	}

@@ -28,11 +28,15 @@ func (s *Store) holdBySetpoint(rated, strips float32, model *forecast.Heater, re
 	if reading.Held {
 		s.Initial.overshoot = s.crest
 	}
+	runsStrips := reading.Abilities.Has(protocol.RunsStrips)
+	if stripsOnly := s.Surge < strips; runsStrips || stripsOnly {
+		s.Floor -= loss // an unbooked run lasts a whole swing, and with strips in it would overload its transformer
+	}
 	s.Floor = max(0, min(s.Floor, depth+band))
 	s.Deepest = min(s.Deepest, s.Floor-min(floorClearance, (s.Floor+model.Sag)/4))
 	s.Boost = 0 // a hub that died would leave it standing
 	// A setpoint cannot limit its power, so the hub lets it run only under a cap that covers its nameplate.
-	if s.Turn = max(s.Turn, rated); reading.Abilities.Has(protocol.RunsStrips) {
+	if s.Turn = max(s.Turn, rated); runsStrips {
 		s.Turn, s.Passing = max(s.Turn, rated+strips), max(0, rated+strips-s.Turn)
 	}
 	s.Least, s.Grain = s.Turn, s.Turn
