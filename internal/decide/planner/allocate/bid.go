@@ -29,6 +29,9 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	u, step := &s.Units[i], &x.Steps[k]
 	drain := u.Drain[k]
 	wanted := u.UntilFull(drain, step.Hours)
+	if u.BySetpoint {
+		wanted = u.OnceCalling(wanted, drain, step.Hours)
+	}
 	claim, slope, wants := x.claim(s, u, k, wanted)
 	if !wants {
 		return

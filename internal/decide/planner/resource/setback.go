@@ -47,3 +47,11 @@ func (s *Store) runningOn(drain, hours float32) float32 {
 	need, mass := s.felt(drain, hours)
 	return s.Full * min(1, (s.Lack-s.runsTo)*mass/max((s.Full-need)*hours, 1e-6))
 }
+
+// OnceCalling returns how much of a mean draw such a house would take in a turn. Its thermostat may first wait for the bottom of its swing.
+func (s *Store) OnceCalling(draw, drain, hours float32) float32 {
+	if s.Idle() {
+		return min(draw, s.afterResting(drain, hours))
+	}
+	return draw
+}

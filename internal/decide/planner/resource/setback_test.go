@@ -20,7 +20,7 @@ func TestAHeaterBehindAHubTakesWholeTurnsAndWaitsForItsOwnCall(t *testing.T) {
 	}
 	for hour := range 4 {
 		s.RunHeld(0, 1, 1)
-		if turn := s; s.Idle() != (hour < 2) || (turn.RunHeld(3.25, 1, 0.25) == 0) != (hour < 2) {
+		if turn := s; s.OnceCalling(2.9, 1, 0.25) == 0 != (hour < 2) || (turn.RunHeld(3.25, 1, 0.25) == 0) != (hour < 2) {
 			t.Errorf("lacking %v degrees, it is idle: %t", s.Lack, s.Idle())
 		}
 	}
