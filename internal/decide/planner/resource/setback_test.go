@@ -28,7 +28,7 @@ func TestAHeaterBehindAHubTakesWholeTurnsAndWaitsForItsOwnCall(t *testing.T) {
 
 func TestAHeaterBehindAHubWorksAroundItsLoweredSetpoint(t *testing.T) {
 	for own, floor := range map[protocol.CentiC]float32{2100: 2.5, 2125: 2.25} {
-		s := behindHub(Store{Turn: 3, Full: 3, Band: 0.5}, Reading{Setpoint: own})
+		s := behindHub(Store{Turn: 3, Full: 3, Band: 0.5, Surge: 7.5}, Reading{Setpoint: own})
 		for _, c := range []struct {
 			above     float32
 			on, heats bool
@@ -60,5 +60,12 @@ func TestATurnBehindAHubCoversTheStripsOfADefrost(t *testing.T) {
 				t.Errorf("with abilities %d its turns are of %v kW, %v of them in passing", abilities, s.Least, s.Passing)
 			}
 		}
+	}
+}
+
+func TestAHeaterBehindAHubKeepsFurtherFromAFloorRunThatHasStripsInIt(t *testing.T) {
+	stripsOnly, defrosts := behindHub(Store{}, Reading{Setpoint: 2100}), behindHub(Store{Surge: 7.5}, Reading{Setpoint: 2100, Abilities: protocol.RunsStrips})
+	if stripsOnly.Floor != 2 || defrosts.Floor != 2 {
+		t.Errorf("their floors are %v and %v degrees down", stripsOnly.Floor, defrosts.Floor)
 	}
 }
