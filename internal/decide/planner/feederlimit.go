@@ -95,6 +95,8 @@ type FeederProspect struct {
 type sharing struct {
 	pool  *protect.Pool
 	limit []float32 // by step
+	// echoUntil is as the round's.
+	echoUntil protocol.Minute
 	// saved has, by position, what the plans last chosen take off a site's load in each step.
 	saved [][]float32
 	sites int
@@ -112,7 +114,7 @@ func (r *round) shareOut() {
 			}
 		}
 	}
-	if slices.Min(sh.limit) == noLimit {
+	if sh.echoUntil = r.echoUntil(); slices.Min(sh.limit) == noLimit && sh.echoUntil <= r.Origin() {
 		return
 	}
 	for position := range r.section.Len() {
@@ -124,6 +126,20 @@ func (r *round) shareOut() {
 	r.sharing = sh
 }
 
+// echoUntil returns until when homes may be in step because a cut was cancelled. Those that were warmed for it rest together, and then all call.
+func (r *round) echoUntil() (until protocol.Minute) {
+	var t Transformer
+	for position := range r.section.Len() {
+		r.section.Read(position, &t)
+		for _, d := range t.devices {
+			for _, recall := range d.Recalls {
+				until = max(until, recall.Until+constraint.RecoveryTime)
+			}
+		}
+	}
+	return until
+}
+
 // takeShare gives a site its share.
 func (st *protectedSite) takeShare() {
 	if st.sharing == nil {
@@ -133,13 +149,16 @@ func (st *protectedSite) takeShare() {
 		if limit != noLimit {
 			st.sharing.pool.Give(&st.Street, k, limit)
 		}
+		if st.round.Steps[k].From < st.sharing.echoUntil {
+			st.sharing.pool.GivePeak(&st.Street, k)
+		}
 	}
 }
 
 // expect notes the outcome of the plans that a site is to have.
 func (st *protectedSite) expect(o *protect.Outcome) {
 	if st.sharing != nil {
-		saved := st.Series()
+		saved := make([]float32, len(o.Load))
 		for k := range saved {
 			saved[k] = st.Baseline[k] - o.Load[k]
 		}

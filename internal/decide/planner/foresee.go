@@ -27,7 +27,8 @@ type Prospect struct {
 func Foresee(p Problem, limits ...Limit) (prospects []Prospect, feeder FeederProspect) {
 	p.Section = withLaterPlans(p)
 	p.Limits = limits
-	r := newProtectingRound(p, p.Section.Outlook(), Foresight+protect.Leaving)
+	// Turns stop some hours before the timeline does, and none of that must show.
+	r := newProtectingRound(p, p.Section.Outlook(), Foresight+protect.Leaving+2*60)
 	defer r.close()
 	var homes, strained int
 	foresee := func(position int, mostCold float32) (_ Prospect, found bool) {

@@ -20,6 +20,9 @@ import (
 // handover is how long before an event's plan ends a protecting one may be joined on to it.
 const handover protocol.Minute = 45
 
+// Provisional is how far ahead a protecting turn may lack room with no cause for alarm. It is planned again before then.
+const Provisional protocol.Minute = 75
+
 // Protecting returns the limit that keeps each of some transformers under its own rating for some minutes.
 func Protecting(positions []int, span commitment.Span) Limit {
 	return Limit{Only: positions, Watts: protocol.Schedule{{From: span.From, Watts: everything}, {From: span.Until, Watts: protocol.Free}}, Holds: true}
@@ -91,6 +94,11 @@ func newProtectingRound(problem Problem, outlook *forecast.Outlook, length proto
 
 // protectedSite loads the transformer at a position, in place of the last. It returns nil if there is no forecast for it.
 func (r *round) protectedSite(position int) *protectedSite {
+	if r.freeSite == nil {
+		r.overriding = r.Overriding()
+		r.freeSite = r.Mark()
+	}
+	r.freeSite()
 	r.sites, r.Sites = r.sites[:0], r.Sites[:0]
 	if r.add(position); len(r.sites) == 0 {
 		return nil
@@ -193,7 +201,7 @@ func (st *protectedSite) wishes(ideal *protect.Outcome) (wishes []compile.Wish) 
 // credits returns the room that an outcome has each battery make.
 func (st *protectedSite) credits(o *protect.Outcome) (credits []credit) {
 	for i, series := range o.Credit {
-		if series == nil {
+		if series == nil || slices.Max(series) == 0 {
 			continue
 		}
 		c := credit{account: st.site.members[i].account}
@@ -236,11 +244,27 @@ func credited(b ledger.Booking, credits []credit, l *ledger.Ledger, now protocol
 func (st *protectedSite) highest(o *protect.Outcome) protocol.Watts {
 	var most float32
 	for k := range 3 {
-		if most = max(most, o.Load[k]); o.Over[k] > 0.5 {
+		if most = max(most, o.Load[k]+risk.Rare*st.Error[k]); o.Over[k] > 0.5 {
 			most = max(most, o.Load[k]+risk.Rare*st.Spread(k))
 		}
 	}
 	return measure.Watts(most)
+}
+
+// overbooked reports whether turns that are soon to come have lost their room, as when a neighbour never answered the plan that they counted on.
+func (st *protectedSite) overbooked() bool {
+	now := st.now.Minute()
+	l := st.site.view.Ledger.Following(now)
+	if l.End() <= st.Origin() {
+		return false
+	}
+	st.draft.Open(l, l.Headroom, nil, now, now+2*Provisional)
+	for m := st.Origin(); m < st.draft.Until(); m++ {
+		if st.draft.AtRisk(m) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // unkept sums up the ordered steps in which an outcome likely passes the limit.

@@ -43,6 +43,8 @@ type watch struct {
 	expected protocol.Watts
 	alerted  bool
 	unkept   protocol.Minute
+	// overbooked is as the last look found it.
+	overbooked bool
 	// homes is zero unless it is protected. Calm means that it is known to need little of its homes.
 	homes int
 	calm  bool
@@ -214,8 +216,9 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	movable := st.movable()
 	rested := w.alerted || movable > w.movable+len(st.Units)/4 || r.now >= w.restsUntil
-	forced := s.repeating || rested && st.Outgrown()
-	s.repeating = false
+	overbooked := movable > 0 && st.overbooked()
+	forced := s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
+	s.repeating, w.overbooked = false, overbooked
 	w.expected, w.unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -77,10 +78,18 @@ func (r *Reader) describeLedger(l *ledger.Ledger, view *schema.Transformer) {
 		return
 	}
 	d.Open(l, l.Headroom, nil, now, min(end, now+ledger.Reach))
+	settled := now + planner.Provisional
+	for i := range l.Accounts {
+		for _, plan := range l.Accounts[i].Plans {
+			if !planner.Protective(plan) || r.state.Frozen {
+				settled = max(settled, l.Accounts[i].End())
+			}
+		}
+	}
 	for m := d.From; m < d.Until(); m++ {
 		other, _, _ := l.Headroom.Parts(m)
 		notePeak(view, m, other+d.Allowance(m)+d.Granted[m-d.From])
-		if excess := d.AtRisk(m); excess > 0 {
+		if excess := d.AtRisk(m); excess > 0 && m < settled {
 			view.AtRiskKW = max(view.AtRiskKW, excess.KW())
 			view.AtRiskMin++
 		}

@@ -49,6 +49,12 @@ func (f *Frame) Series() []float32 {
 	return result
 }
 
+// Mark returns a function that frees, for other use, the series that have been made since.
+func (f *Frame) Mark() (free func()) {
+	used := len(f.floats)
+	return func() { f.floats = f.floats[:min(used, len(f.floats))] }
+}
+
 // SameTime returns m, or the same time on the forecast's day if that does not cover m.
 func (f *Frame) SameTime(m protocol.Minute) protocol.Minute {
 	for m >= f.Outlook.Start+protocol.Horizon+forecast.BlockMinutes {

@@ -1,5 +1,7 @@
 package protect
 
+import "northmere.example/rebound/internal/decide/planner/constraint"
+
 const (
 	// worthSending is the minutes over the limit that new plans must save, in the next coveredHours.
 	worthSending = 0.03
@@ -11,10 +13,15 @@ const (
 	soonHours     = 2.5
 )
 
+var (
+	zeros   [constraint.MaxSteps]float32
+	perfect = Outcome{Load: zeros[:], Over: zeros[:], Cold: zeros[:]}
+)
+
 // Gain returns what one outcome saves against another, as a multiple of what makes new plans worth sending. The second may be nil, for a perfect one.
 func (s *Street) Gain(following, ideal *Outcome) float32 {
 	if ideal == nil {
-		ideal = s.newOutcome()
+		ideal = &perfect
 	}
 	var minutes, cold, coldAnyway float32
 	for k := 1; k < len(s.Steps) && s.Steps[k].Elapsed < coveredHours; k++ {

@@ -1,7 +1,6 @@
 package protect
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -32,6 +31,10 @@ const (
 	peakSigmas = 1
 	// Steps are given up for the sake of the next reachHours.
 	reachHours = 3
+	// spill is the steps by which a run that is given up outlasts itself, as a mean over a quarter of an hour.
+	spill = 0.7
+	// keptShare is the share of the limit from which a street's mean load no longer fits in whole turns beside the margin.
+	keptShare = 0.9
 	// mostCold is the share of protected homes that may be expected to be a degree colder than with no plan, and coldest that on one street.
 	// The expectation errs high, and streets are not at their coldest together: about half as many are.
 	mostCold = 0.055
@@ -55,6 +58,8 @@ type policy struct {
 	window, short, givenUp allocate.Steps
 	// sigmas is the margin under the limit.
 	sigmas float32
+	// ease is how far the street passes its share of the feeder's limit, where 1 is its share of the feeder's peak.
+	ease float32
 	// liftUntil is the step until which heat is stored. Batteries means that they make room.
 	liftUntil int
 	batteries bool
@@ -83,57 +88,74 @@ func (p *policy) enlists(u *allocate.Unit) bool {
 	return !u.Divisible() || u.Waits || p.anyShort
 }
 
-// Plan writes new turns to the ideal of each movable unit, and returns what to expect of them. It goes no further than the street needs:
-// turns alone, then heat stored beforehand, then batteries, then a narrower margin, and at last the fewest steps given up.
+// Plan writes new turns to the ideal of each movable unit, and returns what to expect of them. It goes no further than the street needs: turns alone,
+// then heat stored beforehand, then batteries, then a narrower margin, then more than its share of the feeder's limit, and at last the fewest steps given up.
 func (s *Street) Plan(following *Outcome) *Outcome {
 	p, risky := s.firstPolicy(following)
-	o := s.try(p)
 	bar := max(s.MostCold, following.Cold[0]+ratchet*s.MostCold)
-	warm := func(o *Outcome) bool { return slices.Max(o.Cold) <= bar }
+	if s.tried = s.newOutcome(); len(risky) == 0 {
+		bar = anyCold
+	}
+	chilled := s.try(&p, bar)
 	for _, further := range []func(){
 		func() { s.storeHeat(&p, risky) },
 		func() { p.batteries = true },
 		func() { p.sigmas = narrow },
 	} {
-		if warm(o) || len(risky) == 0 {
-			return o
+		if chilled > 0 {
+			further()
+			chilled = s.try(&p, bar)
 		}
-		further()
-		o = s.try(p)
 	}
-	if warm(o) {
-		return o
+	if chilled > 0 && s.shares != nil {
+		chilled = s.easeLeast(&p, bar)
 	}
-	return s.giveUpFewest(p, risky, o, bar)
+	s.giveUpFewest(&p, risky, chilled, bar, following.Load[0] > s.Limit)
+	return s.tried
 }
 
-// giveUpFewest gives up the tightest steps before each one in which homes would be too cold, until there is none.
-func (s *Street) giveUpFewest(p policy, risky []int, o *Outcome, bar float32) *Outcome {
-	slices.SortStableFunc(risky, func(a, b int) int { return cmp.Compare(s.Baseline[b], s.Baseline[a]) })
-	for count, from := 0, 1; ; {
-		chilled := from + slices.IndexFunc(o.Cold[from:], func(cold float32) bool { return cold > bar })
-		if chilled < from {
-			return o
-		}
+// giveUpFewest gives up steps before each one in which homes would be too cold, until there is none. Over says that the limit is passed now.
+func (s *Street) giveUpFewest(p *policy, risky []int, chilled int, bar float32, over bool) {
+	for count := 0; chilled > 0; {
 		// Each simulation takes more of them than the last, which bounds the work on a street that is over its limit all night.
 		const growth = 6
-		goal, before := count+1+count/growth, count
-		for _, k := range risky {
-			if count < goal && k <= chilled && s.Steps[k].Elapsed > s.Steps[chilled].Elapsed-reachHours && !p.givenUp.Has(k) {
-				p.givenUp.Add(k)
-				count++
-			}
+		before := count
+		for goal := count + 1 + count/growth; count < goal && s.giveUpBest(p, risky, chilled, over); {
+			count++
 		}
-		if count == before {
-			// Nothing more can be done for them, so it is enough that no more grow cold.
-			from, bar = chilled+1, o.Cold[chilled]
+		if count > before {
+			chilled = s.try(p, bar)
 			continue
 		}
-		o = s.try(p)
+		// Nothing more can be done for them, so it is enough that no more grow cold.
+		bar = s.tried.Cold[chilled]
+		chilled = s.run(p, s.tried, chilled+1, bar)
 	}
 }
 
-func (s *Street) try(p policy) *Outcome { return s.simulate(&p) }
+// giveUpBest gives up the step that spares homes most for the time that it costs, and reports whether there was one.
+func (s *Street) giveUpBest(p *policy, risky []int, chilled int, over bool) bool {
+	best, most := 0, float32(-math.MaxFloat32)
+	for _, k := range risky {
+		if k > chilled || s.Steps[k].Elapsed <= s.Steps[chilled].Elapsed-reachHours || p.givenUp.Has(k) {
+			continue
+		}
+		cost := float32(1 + spill)
+		if p.givenUp.Has(k-1) || k == 1 && over {
+			cost -= spill
+		}
+		if p.givenUp.Has(k + 1) {
+			cost -= spill
+		}
+		if worth := (s.Baseline[k] - keptShare*s.Limit) / cost; worth > most {
+			best, most = k, worth
+		}
+	}
+	if best > 0 {
+		p.givenUp.Add(best)
+	}
+	return best > 0
+}
 
 // firstPolicy returns the lightest policy, and the steps in which the limit is at risk.
 func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
@@ -146,7 +168,7 @@ func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 		if s.Baseline[k]+s.Withheld[k]+narrow*s.Error[k]+s.MeanTurn()/2 > s.Limit || s.tight(k) {
 			short.Add(k)
 		}
-		if s.Ordered.Has(k) && (short.Has(k) || max(following.Over[k], s.chanceOver(k, &usual)) >= worthHolding) {
+		if s.Ordered.Has(k) && (short.Has(k) || s.surges(following, k) || max(following.Over[k], s.chanceOver(k, &usual)) >= worthHolding) {
 			risky = append(risky, k)
 		}
 	}

@@ -1,6 +1,8 @@
 package protect
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/decide/planner/risk"
@@ -19,17 +21,19 @@ type Pool struct {
 	flexible []float32
 	// The variance of its load is that of other load, and that of its devices when free or when taking turns.
 	other, free, inTurns []float32
+	peak                 float32 // of Usual
 }
 
 // NewPool returns one with no street.
 func NewPool(series func() []float32) *Pool {
-	return &Pool{series(), series(), series(), series(), series()}
+	return &Pool{series(), series(), series(), series(), series(), 0}
 }
 
 // Add counts a street in.
 func (p *Pool) Add(s *Street) {
 	for k := range s.Steps {
 		p.Usual[k] += s.Baseline[k]
+		p.peak = max(p.peak, p.Usual[k])
 		p.flexible[k] += s.Flexible(k)
 		p.other[k] += s.Error[k] * s.Error[k]
 		p.free[k] += s.usual(k).variance
@@ -61,8 +65,26 @@ func (p *Pool) Give(s *Street, k int, limit float32) {
 	if s.shares == nil {
 		s.shares = make([]shares, len(s.Steps))
 	}
-	s.shares[k] = shares{given: true, tight: room(risk.Quantile, p.free[k]) < 0, usual: share(risk.Quantile), narrow: share(risk.Likely / 2)}
+	s.shares[k] = shares{given: true, tight: room(risk.Quantile, p.free[k]) < 0, usual: share(risk.Quantile), narrow: share(risk.Likely / 2), top: p.ofPeak(s, k)}
 	s.Ordered.Add(k)
+}
+
+// GivePeak is Give for a feeder that is only to make no new peak. It asks nothing of a street that draws as usual.
+func (p *Pool) GivePeak(s *Street, k int) {
+	if !s.Ordered.Has(k) || s.Flexible(k) == 0 || p.flexible[k] == 0 {
+		return
+	}
+	if s.shares == nil {
+		s.shares = make([]shares, len(s.Steps))
+	}
+	if top := p.ofPeak(s, k); !s.shared(k) || top < s.shares[k].usual {
+		s.shares[k] = shares{given: true, usual: top, narrow: top, top: top}
+	}
+}
+
+// ofPeak returns a street's share, in step k, of the feeder's peak with no plan.
+func (p *Pool) ofPeak(s *Street, k int) float32 {
+	return s.Baseline[k] + (p.peak-p.Usual[k])/p.flexible[k]*s.Flexible(k)
 }
 
 // shares is a street's part of its feeder's limit in one step.
@@ -71,6 +93,8 @@ type shares struct {
 	given, tight bool
 	// narrow keeps less margin, for homes that need the room.
 	usual, narrow float32
+	// top is its share of the feeder's peak.
+	top float32
 }
 
 // Flexible returns the load that turns could take off the street in step k.
@@ -94,7 +118,7 @@ func (s *Street) within(p *policy, room float32, k int, t *tally) float32 {
 	}
 	share := s.shares[k].usual
 	if p.sigmas == narrow {
-		share = s.shares[k].narrow
+		share = s.shares[k].narrow + p.ease*max(s.shares[k].top-s.shares[k].narrow, 0)
 	}
 	spare := share + s.MeanTurn()/2 - s.Other[k] - t.drawn
 	for i := len(s.Units) - 1; i >= 0 && s.Units[i].Supply != nil; i-- {
@@ -106,6 +130,36 @@ func (s *Street) within(p *policy, room float32, k int, t *tally) float32 {
 	}
 	return min(room, spare)
 }
+
+// easeLeast passes a share that would leave homes cold evenly, and by as little as will do. To give up steps for it would
+// take the feeder past its own peak, and transformers past their limits. It returns what try does.
+func (s *Street) easeLeast(p *policy, bar float32) (chilled int) {
+	p.ease = 1
+	if chilled = s.try(p, bar); chilled > 0 {
+		return chilled
+	}
+	const tries, near = 4, 0.25
+	anyway, low, high := slices.Max(s.tried.Cold), float32(0), float32(1)
+	// Under one limit streets are at their coldest together, so none may use another's allowance.
+	bar, p.ease = max(mostCold, anyway), near
+	for range tries {
+		if chilled = s.try(p, bar); chilled > 0 {
+			low = p.ease
+		} else {
+			high = p.ease
+		}
+		if p.ease = (low + high) / 2; p.ease > near {
+			bar = anyway // a limit that the feeder cannot come near is worth nobody's comfort
+		}
+	}
+	if p.ease = high; chilled > 0 {
+		s.try(p, anyCold)
+	}
+	return 0
+}
+
+// surges reports whether homes that are in step would take the street past its share in step k.
+func (s *Street) surges(o *Outcome, k int) bool { return s.shared(k) && o.Load[k] > s.shares[k].usual }
 
 // beyondShare returns how far an outcome passes the street's share in step k, in turns. Where homes take turns, rounding is forgiven.
 // Where they are free in a tight step, their swings count.

@@ -16,6 +16,8 @@ const (
 	stripsMargin = 0.5
 	// sureShare is the part of a home's forecast load that its battery is counted on to cover.
 	sureShare = 0.7
+	// anyCold is a bar that stops no simulation.
+	anyCold = 1
 )
 
 // course is a unit's part of the state of a simulation.
@@ -49,17 +51,30 @@ type tally struct {
 }
 
 // Follow returns what to expect under the plans now held.
-func (s *Street) Follow() *Outcome { return s.simulate(nil) }
-
-// simulate runs the street through the timeline. With a policy, movable units get new turns, which it writes to their ideals.
-func (s *Street) simulate(p *policy) *Outcome {
+func (s *Street) Follow() *Outcome {
 	s.Simulating(len(s.Units))
 	o := s.newOutcome()
 	s.begin()
-	for i := 0; p != nil && i < len(s.Units); i++ {
+	s.run(nil, o, 0, anyCold)
+	return o
+}
+
+// try gives movable units new turns by a policy, and writes them to their ideals. Its outcome is s.tried. It stops as run does.
+func (s *Street) try(p *policy, bar float32) (chilled int) {
+	s.Simulating(len(s.Units))
+	s.begin()
+	s.tried.Held, s.tried.GivenUp, p.windowEnd = allocate.Steps{}, allocate.Steps{}, 0
+	for i := range s.Units {
 		s.Units[i].Ideal.LiftUntil = 0
+		clear(s.tried.Credit[i])
 	}
-	for k := range s.Steps {
+	return s.run(p, s.tried, 0, bar)
+}
+
+// run takes a simulation on from a step. It stops after the first in which more than a share of homes are cold, and returns that.
+// It returns zero once it has reached the end.
+func (s *Street) run(p *policy, o *Outcome, from int, bar float32) (chilled int) {
+	for k := from; k < len(s.Steps); k++ {
 		var t tally
 		if s.Charged != nil {
 			t.booked, t.catchUp = s.Charged[k], s.Owing[k]
@@ -70,9 +85,11 @@ func (s *Street) simulate(p *policy) *Outcome {
 		if p != nil {
 			s.decide(p, k, &t, o)
 		}
-		s.closeStep(p, k, &t, o)
+		if s.closeStep(p, k, &t, o); k > 0 && o.Cold[k] > bar {
+			return k
+		}
 	}
-	return o
+	return 0
 }
 
 func (s *Street) begin() {
@@ -199,7 +216,7 @@ func (s *Street) closeStep(p *policy, k int, t *tally, o *Outcome) {
 		}
 	}
 	o.Load[k], o.Cold[k] = s.Other[k]+t.drawn, cold/max(felt, 1)
-	o.Over[k] = min(s.chanceOver(k, &t.likely), s.chanceOver(k, &t.full))
+	o.Over[k] = chanceBeyond(max(s.sigmasUnder(k, &t.likely, s.Limit), s.sigmasUnder(k, &t.full, s.Limit)))
 }
 
 func (s *Street) closeSupply(p *policy, i, k int, t *tally, o *Outcome) {

@@ -36,6 +36,9 @@ type Street struct {
 	shares  []shares // by step, if its feeder has a limit
 	courses []course
 	order   []int
+	keys    []int64
+	// tried is the outcome of the last policy.
+	tried *Outcome
 }
 
 // Outcome is what a simulation expects, by step.
@@ -96,8 +99,20 @@ func (s *Street) high(k int, l *load, sigmas float32) float32 {
 func (s *Street) chanceOver(k int, l *load) float32 { return s.chanceAbove(k, l, s.Limit) }
 
 func (s *Street) chanceAbove(k int, l *load, level float32) float32 {
+	return chanceBeyond(s.sigmasUnder(k, l, level))
+}
+
+// sigmasUnder returns the standard deviations by which a load keeps the transformer under a level in step k.
+func (s *Street) sigmasUnder(k int, l *load, level float32) float32 {
 	const least = 0.01 // kW; no forecast is exact
 	room, doubt := level-s.Other[k], max(s.Error[k], least)
-	sigmas := max((room-l.mean)/measure.Sqrt(l.variance+doubt*doubt), (room-l.most)/doubt)
+	return max((room-l.mean)/measure.Sqrt(l.variance+doubt*doubt), (room-l.most)/doubt)
+}
+
+func chanceBeyond(sigmas float32) float32 {
+	const never = 6
+	if sigmas > never {
+		return 0
+	}
 	return float32(math.Erfc(float64(sigmas)/math.Sqrt2) / 2)
 }

@@ -1,13 +1,12 @@
 package protect
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
-	"northmere.example/rebound/internal/decide/planner/risk"
 )
 
 const (
@@ -22,8 +21,6 @@ const (
 	// A load that can wait counts as a home that lacks from waiting to desperate.
 	waiting   = -0.2
 	desperate = 2
-	// fillSigmas is the least margin that a battery's charging leaves.
-	fillSigmas = risk.Quantile
 	// Above needy a home gets turns that raise the street's peak, and above pressed batteries make room for it.
 	needy   = 0.2
 	pressed = 0.2
@@ -74,7 +71,16 @@ func (s *Street) rank(p *policy, k int) {
 			c.urgency++
 		}
 	}
-	slices.SortStableFunc(s.order, func(a, b int) int { return cmp.Compare(s.courses[b].urgency, s.courses[a].urgency) })
+	// This is a fifth of a simulation if it is sorted through a function.
+	s.keys = s.keys[:0]
+	for _, i := range s.order {
+		const perLevel = 1 << 20
+		s.keys = append(s.keys, int64(-measure.Clamp(s.courses[i].urgency, -1000, 1000)*perLevel)<<32|int64(i))
+	}
+	slices.Sort(s.keys)
+	for place, key := range s.keys {
+		s.order[place] = int(uint32(key))
+	}
 }
 
 // need returns what a home would lack after step k with no turn. A load that can wait counts as a warm home while
@@ -143,8 +149,8 @@ func (s *Street) takeTurns(p *policy, k int, t *tally) {
 		s.advance(i, k, t)
 		room -= max(c.limit, c.draw) // one at its floor runs with no turn
 	}
+	room -= s.spare(p, k, t, room)
 	// What is too little for a turn can still charge a battery, which makes room for a later one.
-	room -= (fillSigmas - min(fillSigmas, p.sigmas)) * s.Error[k]
 	for _, i := range s.order {
 		if u, c := &s.Units[i], &s.courses[i]; c.open {
 			if c.held && c.limit == allocate.Free && c.supply == allocate.Free && u.Lack > 0 {
@@ -269,4 +275,27 @@ func (s *Street) covered(heater, k int, turn float32) (covered float32) {
 		}
 	}
 	return covered
+}
+
+// spare takes back the supply that has bought no turn, and returns the room that it made. Turns are whole, so some is nearly always left over.
+func (s *Street) spare(p *policy, k int, t *tally, room float32) (spared float32) {
+	left := min(room, s.within(p, math.MaxFloat32, k, t)-s.MeanTurn()/2)
+	for {
+		// The least goes first, since a battery that stops can charge instead.
+		var least *course
+		for i := len(s.Units) - 1; i >= 0 && s.Units[i].Supply != nil; i-- {
+			if c := &s.courses[i]; c.open && c.supply != allocate.Free && (least == nil || c.credit < least.credit) {
+				least = c
+			}
+		}
+		switch {
+		case least == nil || left <= spared:
+			return spared
+		case least.credit > left-spared:
+			least.credit -= left - spared
+			least.supply = least.credit
+			return left
+		}
+		spared, least.credit, least.supply = spared+least.credit, 0, allocate.Free
+	}
 }

@@ -3,6 +3,10 @@ package virtual
 import (
 	"slices"
 	"testing"
+
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // No fixed division keeps this limit: the cold passes from one feeder to the other during the evening.
@@ -54,4 +58,28 @@ timeline:
 			t.Errorf("it made a peak, or left homes cold:\n%s", asJSON(result))
 		}
 	})
+}
+
+// Quarter-hours were once given up for such a limit, which doubled the transformers' time over theirs, and raised the feeder's peak by a tenth.
+func TestALimitThatCannotBeKeptDoesNoHarm(t *testing.T) {
+	for _, limit := range []string{"1.4", "0.3"} {
+		t.Run(limit, func(t *testing.T) {
+			t.Parallel()
+			result := watch(t, `
+run: {start: d1 12:00, end: d2 02:00}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: elm, home_mix: typical, transformers: [{count: 12, kva: 50, homes_each: 22}]}]}
+timeline: [{at: d1 12:03, do: protect, limit_kw_per_home: `+limit+`}]
+`, func(minutes protocol.Minute, b *backend.Backend) {
+				if minutes%240 != 5 {
+					return
+				}
+				if o, err := b.Overloads(t.Context(), schema.OverloadRequest{}); err != nil || o.Limits[0].ProtectedPeakKW > o.Limits[0].PeakKW {
+					t.Errorf("after %d minutes the list has %+v: %v", minutes, o.Limits, err)
+				}
+			})
+			if requirePromises(t, result); *result.WorstFeederReboundPct > 100 || *result.ProtectedColdPct > 5 || badness("over_limit", result) > 20 {
+				t.Errorf("it did harm:\n%s", asJSON(result))
+			}
+		})
+	}
 }

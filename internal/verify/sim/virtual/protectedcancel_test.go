@@ -1,15 +1,14 @@
 package virtual
 
 import (
+	"slices"
 	"testing"
-
-	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// This is expected to fail: see journal/bugs/protected_cancel_raises_feeder_peak.md.
+// Homes that were warmed for the cut rest together, and then all call.
 func TestACancelUnderProtectionKeepsTheFeedersPeak(t *testing.T) {
 	t.Parallel()
-	stillFails(t, `
+	_, result := simulate(t, parse(t, `
 run: {start: d1 13:00, end: d2 02:00}
 grid:
   limit_x_nameplate: 1.3
@@ -19,5 +18,33 @@ timeline:
 - {at: d1 13:01, do: protect}
 - {at: d1 13:20, do: call_event, event: E1, start: d1 18:00, duration_min: 180, ask_kw_per_home: 2.5}
 - {at: d1 17:30, do: cancel_event, event: E1}
-`, scenario.Options{}, "feeder_rebound", 109)
+`), ledger)
+	if requirePromises(t, result); len(result.GuardsFailed) > 0 {
+		t.Errorf("it fails %v, and the feeder reached %.1f%%", result.GuardsFailed, *result.WorstFeederReboundPct)
+	}
+}
+
+// A home that cannot hear a cancel keeps the cut that it holds. Its neighbours must not pay for that, and it must be warmed once it is back.
+func TestACancelWithLinksCutLeavesNobodyColdOnceTheCutWouldHaveBeenRepaid(t *testing.T) {
+	t.Parallel()
+	coldPct := func(cutFor string) []float64 {
+		_, result := simulate(t, parse(t, `
+run: {start: d1 13:00, end: d2 01:00}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: elm, home_mix: new_build, transformers: [{count: 12, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 13:01, do: protect}
+- {at: d1 13:20, do: call_event, event: E1, start: d1 18:00, duration_min: 180, ask_kw_per_home: 2.5}
+- {at: d1 17:20, do: cut_links, scope: all, pct_of_devices: 30, for_min: `+cutFor+`}
+- {at: d1 17:30, do: cancel_event, event: E1}
+`), ledger)
+		requirePromises(t, result)
+		return result.Charts.ColdPct
+	}
+	if worst := slices.Max(coldPct("90")); worst > 5 {
+		t.Errorf("with links back within the cut's first hour, %.1f%% of homes were cold", worst)
+	}
+	const back = 8*60 + 20
+	if worst := slices.Max(coldPct("240")[back+120:]); worst > 5 {
+		t.Errorf("two hours after links returned, %.1f%% of homes were cold", worst)
+	}
 }

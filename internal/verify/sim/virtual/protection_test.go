@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
 
@@ -55,5 +56,51 @@ timeline:
 `), ledger)
 	if requirePromises(t, result); badness("over_limit", result) > 10 || result.AddedOverloadTransformers > 0 {
 		t.Errorf("%.0f%% of the twins' time over the limit, and added overload on %d", badness("over_limit", result), result.AddedOverloadTransformers)
+	}
+}
+
+// Turns count on neighbours' plans. Where one went unanswered, a critical alarm stood for hours, and nothing was planned again.
+func TestTurnsThatHaveLostTheirRoomArePlannedAgain(t *testing.T) {
+	t.Parallel()
+	stood := map[string]int{}
+	watch(t, `
+seed: 1
+run: {start: d1 12:00, end: d1 20:00}
+weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -21}, {at: d1 18:00, c: -24}, {at: d2 06:00, c: -25}]}}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: uplands, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]}
+timeline: [{at: d1 12:01, do: protect}]
+`, func(minutes protocol.Minute, b *backend.Backend) {
+		for _, shown := range listed(t, b) {
+			if stood[shown.ID] += 5; shown.AtRiskKW == 0 {
+				stood[shown.ID] = 0
+			} else if stood[shown.ID] == 90 {
+				t.Errorf("after %d minutes, %s has been at risk for 90", minutes, shown.ID)
+			}
+		}
+	})
+}
+
+// Thermostats come back from a flicker at rest, so the load with no event is low for 45 minutes. There is then less to take off.
+func TestAFlickerBeforeACutLeavesItsLoadAsLowAsPromised(t *testing.T) {
+	t.Parallel()
+	play := func(step string) *judge.Result {
+		_, result := simulate(t, parse(t, `
+run: {start: d1 15:00, end: d1 18:05}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: elm, home_mix: typical, transformers: [{count: 25, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 15:01, do: protect}
+- {at: d1 16:10, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 2.5}
+`+step), ledger)
+		return result
+	}
+	usual, flickered := play(""), play("- {at: d1 16:45, do: grid_outage, scope: all, for_min: 1, links_return_after_s: 120}")
+	for from := 120; from < 180; from += 15 {
+		var cut float64
+		for m := from; m < from+15; m++ {
+			cut += (max(usual.Charts.Twin[m], flickered.Charts.Twin[m]) - flickered.Charts.Load[m]) / 15
+		}
+		if promised := flickered.Events[0].Admitted; cut < promised {
+			t.Errorf("from minute %d homes drew %.2f kW less than with no event, flicker or not, of %.2f promised", from, cut, promised)
+		}
 	}
 }
