@@ -51,18 +51,17 @@ func (d Design) Steady(load, ambient float64) State {
 
 // Step returns the state after some minutes at one load and ambient temperature. It is exact for any length.
 func (d Design) Step(s State, load, ambient, minutes float64) State {
-	return d.toward(s, d.Steady(load, ambient), minutes)
+	return s.toward(d.Steady(load, ambient), d.lag(minutes))
 }
 
-func (d Design) toward(s, goal State, minutes float64) State {
-	approach := func(from, to, timeConstant float64) float64 {
-		return to + (from-to)*math.Exp(-minutes/timeConstant)
-	}
-	return State{
-		Oil:     approach(s.Oil, goal.Oil, d.K11*d.OilMinutes),
-		winding: approach(s.winding, goal.winding, d.K22*d.WindingMinutes),
-		flow:    approach(s.flow, goal.flow, d.OilMinutes/d.K22),
-	}
+// lag returns the share of each temperature's way to its goal that is left after some minutes.
+func (d Design) lag(minutes float64) State {
+	return State{Oil: math.Exp(-minutes / (d.K11 * d.OilMinutes)), winding: math.Exp(-minutes / (d.K22 * d.WindingMinutes)), flow: math.Exp(-minutes / (d.OilMinutes / d.K22))}
+}
+
+func (s State) toward(goal, lag State) State {
+	approach := func(from, to, left float64) float64 { return to + (from-to)*left }
+	return State{Oil: approach(s.Oil, goal.Oil, lag.Oil), winding: approach(s.winding, goal.winding, lag.winding), flow: approach(s.flow, goal.flow, lag.flow)}
 }
 
 // ratedHotSpot is where paper that is not thermally upgraded ages at its rated speed.

@@ -43,7 +43,9 @@ type heated struct{ peakC, lifeMin float64 }
 func heating(nameplate protocol.Watts, day forecast.Day) iter.Seq2[forecast.PastBlock, heated] {
 	return func(yield func(forecast.PastBlock, heated) bool) {
 		var state State
+		const stepMinutes = 5
 		design := Distribution()
+		lag := design.lag(stepMinutes)
 		for i, block := range day.Blocks {
 			var load float64
 			if nameplate > 0 {
@@ -53,10 +55,9 @@ func heating(nameplate protocol.Watts, day forecast.Day) iter.Seq2[forecast.Past
 			if i == 0 {
 				state = goal
 			}
-			const stepMinutes = 5
 			h := heated{peakC: state.HotSpot()}
 			for range forecast.BlockMinutes / stepMinutes {
-				state = design.toward(state, goal, stepMinutes)
+				state = state.toward(goal, lag)
 				h = heated{max(h.peakC, state.HotSpot()), h.lifeMin + stepMinutes*Ageing(state.HotSpot())}
 			}
 			if !yield(block, h) {

@@ -14,8 +14,6 @@ import (
 const (
 	// A part is worked out again once it is tonightLife old, until nobody has asked for tonightWanted.
 	tonightLife, tonightWanted = 15 * protocol.OneMinute, 25 * protocol.Hour
-	// tonightPatience is how long an answer waits for parts that are missing or out of date.
-	tonightPatience = protocol.Second / 5
 )
 
 // tonight is a section's part of the list.
@@ -45,24 +43,19 @@ func (s *section) tonightBasis() tonightBasis {
 	return b
 }
 
-// tonight answers an OverloadQuery from the parts that are kept.
+// tonight answers an OverloadQuery from the parts that are kept, and has those renewed that are missing or out of date.
 func (o *Owner) tonight(r *Request) *job {
-	q, asked := r.Query.Overloads, o.now
+	q := r.Query.Overloads
 	sections := slices.DeleteFunc(slices.Clone(o.sections), func(s *section) bool { return s.limitsOf(&q.Order) == nil })
 	if slices.ContainsFunc(sections, func(s *section) bool { return len(s.limitsOf(&q.Order)[0].Only) < s.Len() }) {
 		return o.foresee(r) // a region can have part of a feeder
 	}
 	return &job{id: r.ID, step: func() (bool, *Reply) {
-		var waits bool
 		for _, s := range sections {
 			t := &s.protection.tonight
-			if t.askedAt = asked; t.basis != s.tonightBasis() {
+			if t.askedAt = o.now; t.basis != s.tonightBasis() {
 				s.renewTonight()
-				waits = waits || t.errand.open()
 			}
-		}
-		if waits && !o.elapsed(asked, tonightPatience) {
-			return false, nil
 		}
 		return false, &Reply{View: sumTonight(sections, q.Limit)}
 	}}

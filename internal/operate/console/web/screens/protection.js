@@ -10,7 +10,7 @@ import { limitsPanel } from './ratings.js';
 import { incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
-const againMs = 1000;
+const againMs = 500;
 let lists = 0;
 
 /** @type {Record<API.Overload['remedy'], [string, import('../widgets.js').Tone]>} */
