@@ -244,7 +244,7 @@ func credited(b ledger.Booking, credits []credit, l *ledger.Ledger, now protocol
 func (st *protectedSite) highest(o *protect.Outcome) protocol.Watts {
 	var most float32
 	for k := range 3 {
-		if most = max(most, o.Load[k]+risk.Rare*st.Error[k]); o.Over[k] > 0.5 {
+		if most = max(most, o.Load[k]); o.Over[k] > 0.5 {
 			most = max(most, o.Load[k]+risk.Rare*st.Spread(k))
 		}
 	}
