@@ -105,6 +105,19 @@ func TestAnEndedOrderLetsHomesGoOneAtATimeEvenInAFreeze(t *testing.T) {
 	}
 }
 
+func TestAnEndedOrderLeavesNoCapsToFollowAnOverride(t *testing.T) {
+	r := newTightStreet(t)
+	r.protect(r.standingOrder())
+	r.keepsLimit(90)
+	r.homes[19].heater.Override(r.timer(), 0)
+	r.metered(5, streetOther)
+	r.protect()
+	r.metered(10, streetOther)
+	if plan := r.homes[19].heater.Plan(); plan != nil && plan.End() > r.minute(0) || len(r.refused) > 0 {
+		t.Errorf("it holds %v, and the ledger refused %v", plan, r.refused)
+	}
+}
+
 func TestATimedOrderHoldsNobodyBeforeItsStartAndEndsByItself(t *testing.T) {
 	r := newTightStreet(t)
 	order := protection.Order{ID: 1, From: r.minute(30), Until: r.minute(210)}

@@ -268,9 +268,9 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered
 	for home, d := range p.view.devices {
 		account := &l.Accounts[d.Account]
 		switch wish, plan := left[account.Slot], account.Newest(); {
-		case wish == nil || wish.Account != d.Account || home.Enrolment.Medical || d.overriding(now.Minute()):
+		case wish == nil || wish.Account != d.Account || home.Enrolment.Medical || d.overriding(now.Minute()) && !ending:
 		case !fresh && plan != nil && !Protective(plan) && plan.End() > max(now.Minute(), wish.From):
-		case account.Pending() == 0 && d.reachable(account, now.Minute()):
+		case account.Pending() == 0 && (d.reachable(account, now.Minute()) || d.overriding(now.Minute()) && !d.Silent && !account.Reserved && !account.Departed):
 			ready = append(ready, *wish)
 		default:
 			waiting = append(waiting, *wish)
@@ -299,12 +299,13 @@ func endings(t *Transformer, now, kept protocol.Minute) (wishes []compile.Wish) 
 	for _, d := range t.devices {
 		account := &t.Ledger.Accounts[d.Account]
 		old := compile.Expected(account, now)
-		if !Protective(old) || old.End() <= max(kept, origin+endingTime) {
+		// One that is overridden is free already, and must not be held again as its override ends.
+		if !Protective(old) || old.End() <= max(kept, origin+endingTime) && !d.overriding(now) || old.End() <= origin {
 			continue
 		}
 		plan, end := *old, origin+endingTime*protocol.Minute(d.Account)/protocol.Minute(len(t.Ledger.Accounts))
 		// A pickup that has run its length has given its home such a time already.
-		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
+		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free || d.overriding(now) || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
 			end = origin
 		}
 		free := func(protocol.Watts) protocol.Watts { return protocol.Free }
