@@ -51,7 +51,7 @@ A server's memory had seemed to grow all week. Its live heap is flat. The rest f
 - Storing heat for longer, and favouring weak heaters more, gained nothing.
 - Looking again at every reading over the limit nearly doubled the work in deep cold, where most of those were expected.
 
-Three nights of deep cold miss their aim of 22%, with 24.6. Only 2% of homes are then cold where the guard allows 5, so a larger allowance is the next thing to try, at full size. What is left is streets whose mean load is over the limit for most of the day, which no order of turns can mend, and about 2 kW a street lost to the margin and to whole turns.
+[Three nights of deep cold](three-nights.md) have an entry of their own.
 
 ## Pickup
 

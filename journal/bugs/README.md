@@ -6,7 +6,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
-- [Four things seen under protection](seen_under_protection.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
@@ -18,7 +17,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
-- [Under protection, a cancel in preheating raises a feeder's peak](protected_cancel_raises_feeder_peak.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
@@ -689,6 +687,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
+- [Four things seen under protection](seen_under_protection.md)
+- [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
+- [A limit that could not be kept did harm](impossible_limit_does_harm.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)

@@ -1,6 +1,6 @@
 # In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave
 
-- **Status:** open
+- **Status:** open. The console and the command line now say to allow two hours more; the time itself still moves
 - **Found by:** a sweep, after [full batteries were let go](last_plan_end_jumps_between_replans.md)
 - **How it shows:** Of 200 shortenings made a minute after their previews (45 homes, 40 seeds), 49 ended over 15 minutes from the time shown, either way.
 - **Cause:** A preview and its change are two rounds. In the same minute they agree exactly. A home leaves only after a turn, and only if it would not then run in step with its neighbours. One that just misses its chance waits most of a cycle, and the figure is the last home's.
