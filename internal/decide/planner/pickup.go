@@ -26,6 +26,7 @@ type standby struct {
 	devices int
 	until   protocol.Minute
 	// forecast, if not nil, is one from the last look, on which schedules are to be changed or ended.
+	// It is a copy: a pointer into the site would keep its whole round in memory.
 	forecast *ledger.Booking
 	// handing means that plans are to take over from schedules that are under way, and repeating that some do so with the same turns.
 	handing, repeating bool
@@ -61,7 +62,7 @@ func (s *standby) renew(st *protectedSite) {
 	}
 	first := s.turns == nil
 	s.turns, s.limit, s.devices, s.until = map[grid.Slot]pickupTerms{}, t.Limit, len(able), now+standbyTime
-	s.forecast = &st.forecast
+	s.forecast = new(st.forecast)
 	members := st.site.members
 	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] }) {
 		if turns.Until > 0 {

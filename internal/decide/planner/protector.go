@@ -204,7 +204,7 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	s.renew(st)
 	if s.handing = cut.picking > 0; s.handing {
-		if s.forecast = &st.forecast; !s.repeating && 2*cut.picking > cut.armed {
+		if s.forecast = new(st.forecast); !s.repeating && 2*cut.picking > cut.armed {
 			return false
 		}
 	}

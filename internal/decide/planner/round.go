@@ -94,7 +94,7 @@ func (r *round) close() {
 	if r.problem.work != nil {
 		r.problem.work.Add(Work{Simulations: r.Simulations, Steps: r.UnitSteps})
 	}
-	r.problem = Problem{}
+	r.problem, r.section, r.Simulating, r.Outlook = Problem{}, nil, nil, nil // or the pool would keep a snapshot
 	rounds.Put(r)
 }
 
