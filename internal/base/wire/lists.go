@@ -66,6 +66,14 @@ func Next[S ~[]T, T any](r *Reader, list *S) *T {
 	return &(*list)[old]
 }
 
+// Snug gives back the room that Next has left over, which can be as much again. It is for large lists that are kept.
+func Snug[S ~[]T, T any](list S) S {
+	if cap(list)-len(list) <= len(list)/16 {
+		return list
+	}
+	return slices.Clone(list)
+}
+
 // run counts this field and those with the same tag that directly follow it.
 func (r *Reader) run() int {
 	ahead, n := *r, 1

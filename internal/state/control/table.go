@@ -1,5 +1,7 @@
 package control
 
+import "northmere.example/rebound/internal/base/wire"
+
 // row is a pointer to a value that has an id.
 type row[T any] interface {
 	*T
@@ -56,6 +58,7 @@ func (t *table[T, P]) remove(id string) {
 }
 
 func (t *table[T, P]) afterDecode() {
+	t.rows = wire.Snug(t.rows)
 	t.index = make(map[string]int32, len(t.rows))
 	for i := range t.rows {
 		t.index[P(&t.rows[i]).key()] = int32(i)

@@ -238,6 +238,7 @@ func New() *State {
 }
 
 func (s *State) afterDecode() {
+	s.Homes, s.Devices = wire.Snug(s.Homes), wire.Snug(s.Devices)
 	s.transformers = make(map[string]int32, len(s.Transformers))
 	for i, t := range s.Transformers {
 		s.transformers[t.ID] = int32(i)
