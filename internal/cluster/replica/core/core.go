@@ -64,6 +64,8 @@ type Core struct {
 	// patience is the least silence after which any leader is given up.
 	patience    patience
 	standstills standstills
+	// leeway is added to each wait that ends in a change of leader. It is zero unless the states are large.
+	leeway ticks
 	// laggards is Beacon.Laggards, and slowWrites how many of the latest writes were slow.
 	laggards   []ServerID
 	slowWrites int

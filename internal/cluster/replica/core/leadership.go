@@ -62,7 +62,7 @@ func (g *group) established() bool { return g.leadership != nil && g.leadership.
 func (g *group) deaf() bool {
 	c, heard := g.core, 0
 	for _, id := range g.configuration.Voters {
-		if id == c.self.ID || c.now-c.peer(id).heard < deafAfter {
+		if id == c.self.ID || c.now-c.peer(id).heard < deafAfter+c.leeway {
 			heard++
 		}
 	}

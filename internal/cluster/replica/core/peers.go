@@ -11,6 +11,8 @@ const (
 	// minPatience is five missed heartbeats, and leaves half a second to elect.
 	minPatience = second / 2
 	maxPatience = 4 * second
+	// takenOverPerSecond is the size of all groups' states at which it takes about a second to replace a server.
+	takenOverPerSecond = 320 << 20
 )
 
 // patience is how long silence must last to be taken for death. It grows when
@@ -125,6 +127,7 @@ func (c *Core) tickPeers() {
 	}
 	if c.now%second == 1 {
 		c.callAround()
+		c.weighStates()
 	}
 }
 
@@ -184,10 +187,21 @@ func (c *Core) Starved(d time.Duration) {
 
 // patienceWith makes no allowance for the silences of a peer that says that they are its own fault.
 func (c *Core) patienceWith(p *peer) ticks {
+	own := max(c.patience.get(c.now), minPatience+c.leeway)
 	if p.beacon.Stalling {
-		return c.patience.get(c.now)
+		return own
 	}
-	return max(c.patience.get(c.now), p.patience.get(c.now))
+	return max(own, p.patience.get(c.now))
+}
+
+// weighStates sets the leeway. Replacing a leader that was only slow costs a takeover, and that load brings
+// the next. So a leader is waited for about as long as its replacement would take, which at worst doubles the delay.
+func (c *Core) weighStates() {
+	bytes := 0
+	for _, g := range c.groups {
+		bytes += g.state.Bytes
+	}
+	c.leeway = max(min(ticks(bytes/(takenOverPerSecond/int(second))), maxPatience), minPatience) - minPatience
 }
 
 // hears reports whether a server has spoken lately, which shows only that it is running.

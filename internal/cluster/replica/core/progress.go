@@ -75,7 +75,7 @@ func (c *Core) writingFor() ticks {
 
 // timeWrite takes note of the write that is ending.
 func (c *Core) timeWrite() {
-	if c.writingFor() > slowWrite {
+	if c.writingFor() > slowWrite+c.leeway {
 		c.slowWrites++
 	} else if c.writing.Sync {
 		c.slowWrites = 0
@@ -84,7 +84,7 @@ func (c *Core) timeWrite() {
 
 func (c *Core) slowDisk(id ServerID) bool {
 	if id == c.self.ID {
-		return c.writingFor() > stallLimit || c.slowWrites >= slowWrites
+		return c.writingFor() > stallLimit+c.leeway || c.slowWrites >= slowWrites
 	}
 	return c.hears(id) && c.peer(id).beacon.SlowDisk
 }
@@ -101,7 +101,7 @@ func (c *Core) hung(id ServerID) bool {
 // There has been time for a hand-over by then. It must neither speak as leader nor stand, so that they elect another.
 func (g *group) outdone() bool {
 	c, able := g.core, 0
-	if c.writingFor() <= stallLimit+handOverLimit {
+	if c.writingFor() <= stallLimit+c.leeway+handOverLimit {
 		return false
 	}
 	for _, id := range g.configuration.Voters {
