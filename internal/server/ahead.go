@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
 )
 
 // After a calm spell the collector starts just short of its goal. A burst then reaches that goal at once, and everything that
@@ -26,6 +27,9 @@ func keepAhead(ctx context.Context) {
 	for collected := readHeap(); clock.Sleep(ctx, aheadLook); {
 		if now := readHeap(); now.cycles != collected.cycles {
 			collected = now
+			if wanted := now.processors(sched.Cores); wanted > runtime.GOMAXPROCS(0) {
+				runtime.GOMAXPROCS(wanted)
+			}
 		} else if now.halfWay(collected) {
 			runtime.GC()
 		}

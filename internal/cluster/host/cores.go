@@ -3,7 +3,6 @@ package host
 import (
 	"math"
 	"net"
-	"runtime"
 	"slices"
 
 	"northmere.example/rebound/internal/base/sched"
@@ -24,7 +23,7 @@ func sideBySide(cores int) owner.Each {
 	}
 }
 
-func (s *Server) countPlanners() int { return planners(runtime.GOMAXPROCS(0), s.Node.Status()) }
+func (s *Server) countPlanners() int { return planners(sched.Cores, s.Node.Status()) }
 
 // planners returns how many sections a server plans at once. A heartbeat, a commit or an exclusion takes a dozen
 // wakings, and each would wait out a time slice if planners had every core, or several if they had it many times over.

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"math/rand/v2"
-	"runtime"
 	"sync"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -58,7 +57,7 @@ func Open(config Config) (*Server, error) {
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
 		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(),
-		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(runtime.GOMAXPROCS(0)), SurvivePanics: true,
+		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(sched.Cores), SurvivePanics: true,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.Hub.SetReady(false)

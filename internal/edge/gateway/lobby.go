@@ -3,10 +3,11 @@ package gateway
 import (
 	"container/list"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"northmere.example/rebound/internal/base/sched"
 )
 
 const (
@@ -37,7 +38,7 @@ type lobby struct {
 }
 
 func newLobby(limit int) *lobby {
-	return &lobby{limit: limit, turns: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)*3/4))}
+	return &lobby{limit: limit, turns: make(chan struct{}, max(1, sched.Cores*3/4))}
 }
 
 // visitor is a connection in the lobby. It holds a turn from one read to the next.

@@ -5,12 +5,12 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"runtime"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 	"github.com/klauspost/compress/gzhttp"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
 )
@@ -29,7 +29,7 @@ const (
 
 func newTurns() map[work]*callers.Turns {
 	return map[work]*callers.Turns{
-		glance: callers.NewTurns(256), view: callers.NewTurns(64), scan: callers.NewTurns(max(4, runtime.GOMAXPROCS(0))), trial: callers.NewTurns(8),
+		glance: callers.NewTurns(256), view: callers.NewTurns(64), scan: callers.NewTurns(max(4, sched.Cores)), trial: callers.NewTurns(8),
 	}
 }
 

@@ -1,0 +1,14 @@
+package server
+
+// While the collector marks, it keeps a quarter of Go's processors, and only an idle processor runs the timers that were left on those.
+// On a busy server heartbeats would stop for a whole collection. So a slow one has spare processors beside it, and
+// the kernel shares out the cores. experiments/timers shows the effect, and journal/six-million-devices.md what it did.
+const markedInASecond = 256 << 20 // for each core
+
+// processors returns the GOMAXPROCS that suits a heap.
+func (h heap) processors(cores int) int {
+	if h.live < uint64(cores)*markedInASecond {
+		return cores
+	}
+	return 2 * cores
+}

@@ -1,0 +1,14 @@
+package server
+
+import "testing"
+
+func TestOnlyASlowCollectionHasSpareProcessors(t *testing.T) {
+	for _, c := range []struct {
+		liveGiB       uint64
+		cores, wanted int
+	}{{1, 8, 8}, {10, 8, 16}, {3, 20, 20}, {1, 2, 4}} {
+		if got := (heap{live: c.liveGiB << 30}).processors(c.cores); got != c.wanted {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
