@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -15,6 +16,8 @@ type Snapshot struct {
 	outlook      *forecast.Outlook
 	later        map[protocol.Instant]*forecast.Outlook
 	simulating   func(devices int)
+	// read is scratch, for copy.
+	read Transformer
 
 	now      protocol.Instant
 	admitted []Order
@@ -68,20 +71,39 @@ func (p Problem) Snapshot(order Ask) Problem {
 }
 
 func (s *Snapshot) copy(section Section, position int) {
-	t := &s.Transformers[position]
-	section.Read(position, t)
+	s.read = Transformer{Homes: s.read.Homes}
+	section.Read(position, &s.read)
+	t, plans, devices := &s.Transformers[position], 0, 0
+	for i := range s.read.Ledger.Accounts {
+		plans += len(s.read.Ledger.Accounts[i].Plans)
+	}
+	for i := range s.read.Homes {
+		devices += len(s.read.Homes[i].Devices)
+	}
+	*t = s.read
 	t.Ledger = new(*t.Ledger)
 	t.Ledger.Accounts = slices.Clone(t.Ledger.Accounts)
+	held := make(block[*protocol.Plan], 0, plans)
 	for i := range t.Ledger.Accounts {
-		t.Ledger.Accounts[i].Plans = slices.Clone(t.Ledger.Accounts[i].Plans) // a plan itself never changes
+		t.Ledger.Accounts[i].Plans = held.clone(t.Ledger.Accounts[i].Plans...) // a plan itself never changes
 	}
+	t.Homes = slices.Clone(t.Homes)
+	enrolments, known, nameplates := make(block[grid.Home], 0, len(t.Homes)), make(block[Device], 0, devices), make(block[grid.Device], 0, devices)
 	for i := range t.Homes {
 		home := &t.Homes[i]
-		home.Enrolment = new(*home.Enrolment)
+		home.Enrolment, home.Devices = &enrolments.clone(*home.Enrolment)[0], known.clone(home.Devices...)
 		for j := range home.Devices {
-			home.Devices[j].Nameplate = new(*home.Devices[j].Nameplate)
+			home.Devices[j].Nameplate = &nameplates.clone(*home.Devices[j].Nameplate)[0]
 		}
 	}
+}
+
+// block holds many small copies in one allocation.
+type block[T any] []T
+
+func (b *block[T]) clone(items ...T) []T {
+	*b = append(*b, items...)
+	return slices.Clip((*b)[len(*b)-len(items):])
 }
 
 // Simulating implements Section, as the section does of which this is a copy.

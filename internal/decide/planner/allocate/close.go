@@ -4,8 +4,20 @@ import (
 	"northmere.example/rebound/internal/decide/planner/measure"
 )
 
-// closeStep advances the units that were bidding, and then those that supply, which follow their homes' load.
+// closeStep ends a site's step, once the auction is decided.
 func (x *Section) closeStep(s *Site, k int, deciding bool) {
+	if !s.coasting {
+		x.closeUnits(s, k)
+	}
+	if deciding {
+		x.releaseUnits(s, k)
+	} else {
+		s.noteOverload(&x.Steps[k], k)
+	}
+}
+
+// closeUnits advances the units that were bidding, and then those that supply, which follow their homes' load.
+func (x *Section) closeUnits(s *Site, k int) {
 	for i := range s.bids {
 		switch b, u := &s.bids[i], &s.Units[s.bids[i].unit]; {
 		case !x.auction.wins(b):
@@ -25,11 +37,6 @@ func (x *Section) closeStep(s *Site, k int, deciding bool) {
 		if x.homes[u.Home].draw += draw; u.Supply != nil {
 			x.closeSupply(s, u, k)
 		}
-	}
-	if deciding {
-		x.releaseUnits(s, k)
-	} else {
-		s.noteOverload(&x.Steps[k], k)
 	}
 }
 

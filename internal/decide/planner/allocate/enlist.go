@@ -335,18 +335,33 @@ func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
 	return (s.rank(u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.Surges(c.Last)
 }
 
+// cutSums are a unit's kWh with no event in the rest of a cut, whose last step tells it from the others.
+type cutSums struct {
+	last                       int32
+	drain, homeLoad, ownSupply float32
+}
+
+// sumOver returns them. Each simulation asks several times.
+func (x *Section) sumOver(u *Unit, c *constraint.Cut) *cutSums {
+	if sums := (cutSums{last: int32(c.Last)}); sums.last != u.inCut.last {
+		for k := c.First; k <= c.Last; k++ {
+			hours := x.Steps[k].Hours
+			if sums.drain += u.Drain[k] * hours; u.Supply != nil {
+				sums.homeLoad, sums.ownSupply = sums.homeLoad+u.Supply.HomeLoad[k]*hours, sums.ownSupply+u.OwnSupply(k)*hours
+			}
+		}
+		u.inCut = sums
+	}
+	return &u.inCut
+}
+
 // addCapacity adds what a unit could give, if it is enlisted, and reports whether its allowance leaves it free to give all.
 // It leaves in its home's draw the kWh that the unit would still take in the cut.
 func (x *Section) addCapacity(sum *capacity, u *Unit, c *constraint.Cut) (whole bool) {
 	home, length := &x.homes[u.Home], x.Remaining(c)
-	var drain float32
-	u.ahead, u.ownAhead = 0, 0
-	for k := c.First; k <= c.Last; k++ {
-		hours := x.Steps[k].Hours
-		if drain += u.Drain[k] * hours; u.Supply != nil {
-			u.ahead, u.ownAhead = u.ahead+u.Supply.HomeLoad[k]*hours, u.ownAhead+u.OwnSupply(k)*hours
-		}
-	}
+	sums := x.sumOver(u, c)
+	drain := sums.drain
+	u.ahead, u.ownAhead = sums.homeLoad, sums.ownSupply
 	if home.draw += drain; !u.enlisted {
 		return true
 	}

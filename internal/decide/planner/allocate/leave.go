@@ -32,7 +32,8 @@ const (
 // releaseUnits ends, with step k, the plans of a few units that have caught up.
 func (x *Section) releaseUnits(s *Site, k int) {
 	step, room := &x.Steps[k], float32(unknown)
-	for u := range s.units {
+	for i := 0; i < len(s.Units) && !s.allFree; i++ {
+		u := &s.Units[i]
 		done := u.deciding && u.done(k, step.Hours, s.InScope.Has(k), step.Ahead())
 		if u.deciding && u.Waits && !u.Excluded && !s.InScope.Has(k) {
 			done = x.waited(s, u, k, done)
@@ -53,7 +54,7 @@ func (x *Section) releaseUnits(s *Site, k int) {
 	// One that has just had a turn is known to fit.
 	end := step.Elapsed + step.Hours
 	s.releases += float32(s.felt) * step.Hours / measure.Hours(commitment.LeavingTime)
-	for before := s.releases + 1; 1 <= s.releases && s.releases < before; {
+	for before := s.releases + 1; 1 <= s.releases && s.releases < before && !s.allFree; {
 		before = s.releases
 		for c := range s.circles() {
 			fullest := c.fullest(true, func(u *Unit) bool {
@@ -219,24 +220,22 @@ func (x *Section) starves(s *Site, k int) bool {
 		return false
 	}
 	var owed, variance float32
+	late := step.From >= step.Cut.Due-lastChance
 	// Where a home is very cold or time is short, turns must be sure to repay them. A cut is sized without counting on that, which leaves room for error.
 	kept, lost := float32(coldestKept), float32(0)
-	if x.mode != Sizing && (step.From >= step.Cut.Due-lastChance || s.holds(true, func(u *Unit) bool { return u.needs(k) > veryCold })) {
+	if x.mode != Sizing && (late || s.holds(true, func(u *Unit) bool { return u.needs(k) > veryCold })) {
 		kept, lost = caughtUp, lostTurns
 	}
 	for u := range s.units {
 		switch {
-		case !u.held:
+		case !u.held && late:
 			variance += u.Variance(u.Drain[k])
-		case u.Felt || step.From >= step.Cut.Due:
+		case u.held && (u.Felt || step.From >= step.Cut.Due):
 			owed += max(0, u.needs(k)-kept) * u.Mass
 		}
 	}
 	// Turns must leave a margin for the homes that are free, so the last to be held may find none.
-	var room, margin float32
-	if step.From >= step.Cut.Due-lastChance {
-		margin = measure.Sqrt(variance)
-	}
+	room, margin := float32(0), measure.Sqrt(variance)
 	for until := max(step.Cut.Due, step.From+60); k < len(x.Steps) && x.Steps[k].From < until; k++ {
 		room += (s.Spare[k] - margin - lost*(s.Baseline[k]-s.Other[k])) * x.Steps[k].HoursBefore(until)
 	}

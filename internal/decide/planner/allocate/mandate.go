@@ -35,6 +35,9 @@ func (m *Mandate) OptsOut(c *constraint.Cut) bool {
 	return (m.MayCut != nil || m.RecoverOnly) && !anyHas(m.MayCut, c.End-1)
 }
 
+// restricted reports whether there is anything to obey.
+func (m *Mandate) restricted() bool { return m.RecoverOnly || m.FreeBy != 0 }
+
 // obey applies a movable unit's mandate as step k begins, and reports whether its cap may then be decided.
 func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	step := &x.Steps[k]

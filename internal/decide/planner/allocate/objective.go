@@ -81,15 +81,22 @@ func (x *Section) AtRisk() bool {
 	return x.Verdict.Strain() > Alarming
 }
 
-// judge notes the guards as step k begins, and reports whether the verdict is complete.
-func (x *Section) judge(k int) bool {
-	step, v := &x.Steps[k], &x.Verdict
-	// The cut to answer for is the last that has ended.
-	i := len(x.Cuts) - 1
-	for i >= 0 && x.Cuts[i].Start >= step.From {
+// answersFor returns the cut whose guards are judged as step k begins, or -1. It is the last that has ended, once its recovery is due.
+func (x *Section) answersFor(k int) int {
+	from, i := x.Steps[k].From, len(x.Cuts)-1
+	for i >= 0 && x.Cuts[i].Start >= from {
 		i--
 	}
-	if i < 0 || k == 0 || step.From < x.Cuts[i].Due+2*constraint.FineStep {
+	if i < 0 || k == 0 || from < x.Cuts[i].Due+2*constraint.FineStep {
+		return -1
+	}
+	return i
+}
+
+// judge notes the guards as step k begins, and reports whether the verdict is complete.
+func (x *Section) judge(k int) bool {
+	step, v, i := &x.Steps[k], &x.Verdict, x.answersFor(k)
+	if i < 0 {
 		return false
 	}
 	var cold, debt, felt, drain, others float32

@@ -12,6 +12,7 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 	var use usage
 	var idle float32
 	s.bids, s.hours, s.result.Load[k] = s.bids[:0], step.Hours, s.Other[k]
+	s.inScope, s.preheating = s.InScope.Has(k), x.preheats(s, k)
 	if s.starved, s.overdue = false, 0; deciding {
 		x.meetDeadline(s, k)
 		s.backlog = x.backlog(s, k)
@@ -31,10 +32,10 @@ func (x *Section) openStep(s *Site, k int, deciding bool) float32 {
 			idle -= (1 - u.Overridden) * x.openSupply(s, i, k)
 		}
 	}
-	if use.held {
+	if s.allFree = !use.held; use.held {
 		s.heldUntil = step.Elapsed + step.Hours
 	}
-	s.result.CatchUp[k] = measure.Clamp(use.beyond, 0, use.owing)
+	s.result.CatchUp[k] = use.catchingUp()
 	x.setRoom(s, k, &use)
 	s.lent = s.Lent[k]
 	if deciding {
@@ -108,15 +109,14 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	step := &x.Steps[k]
 	u.Begin(k)
-	movable = movable && !x.staysProtected(s, u, k) && x.obey(s, u, k)
-	warming := x.warms(s, u, k)
-	filling := x.fills(s, u, k)
-	u.deciding = movable && (u.held || warming || filling || u.enlisted && s.InScope.Has(k))
+	movable = movable && (!u.Protected || !x.staysProtected(s, u, k)) && (!u.restricted() || x.obey(s, u, k))
+	warming, filling := s.preheating && x.warms(s, u, k), s.preheating && x.fills(s, u, k)
+	u.deciding = movable && (u.held || warming || filling || u.enlisted && s.inScope)
 	u.refused, u.leaves, u.won, u.forgone, u.Lift = false, false, 0, 0, 0
 	held := u.deciding || !movable && !u.Overriding && u.Following.Holds(k)
 	u.heldEarly = u.heldEarly || (held || k == 0 && u.Capped) && x.tooSoonToWarm(u, k)
 	var rate float32
-	if use.held = use.held || held; held && s.InScope.Has(k) {
+	if use.held = use.held || held; held && s.inScope {
 		rate = x.rate
 	}
 	if rate > 0 || u.Overridden > 0 {
@@ -221,12 +221,14 @@ func (x *Section) leaveFree(s *Site, u *Unit, k int, use *usage) float32 {
 		x.noteEarlyEnd(s, u, k)
 		u.release()
 	}
-	if !u.echoes && u.Foreseen() && x.mode != AsPlanned {
+	if !u.echoes && u.Foreseen() && x.mode >= Afresh {
 		x.noteRhythm(u, k, step.Elapsed)
 	}
-	variance := u.Variance(drain)
-	if use.free += variance; !u.Foreseen() {
-		use.unforeseen += variance
+	if !s.coasting {
+		variance := u.Variance(drain)
+		if use.free += variance; !u.Foreseen() {
+			use.unforeseen += variance
+		}
 	}
 	if minutes := step.Until - step.From; u.Overriding && u.Following.Holds(k) {
 		u.debt.Hold(measure.Watts(u.Following.cap(k)), 0, minutes) // the ledger goes by its plan

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
 )
 
 const (
@@ -40,10 +41,19 @@ type progress struct {
 	lateRoomOf *constraint.Cut
 	// warmFrom is the step from which its homes are preheated.
 	warmFrom int
+	// planned has the steps in which some plan that its units follow names a limit.
+	planned Steps
+	// allFree means that none of them was under a cap in the last step that was opened, and coasting that the site coasts in the present one.
+	allFree, coasting bool
+	// coasted has its expected load in the steps that it has last coasted through, from coastedFrom on.
+	coasted     []float32
+	coastedFrom int
 
 	// The rest is about the present step.
 	bids  []bid
 	hours float32
+	// inScope and preheating are as InScope and preheats have them.
+	inScope, preheating bool
 	// starved means that its homes are being let go, since turns cannot repay them.
 	starved bool
 	// backlog is as that method gives it.
@@ -85,6 +95,9 @@ type usage struct {
 	held          bool
 }
 
+// catchingUp returns what those that are catching up draw beyond their allowances.
+func (u *usage) catchingUp() float32 { return measure.Clamp(u.beyond, 0, u.owing) }
+
 // Simulate runs the sites through the timeline, with overrides at the given rate an hour.
 //
 // A step has three parts. Each site advances the devices whose turns are not in
@@ -106,19 +119,44 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 	}
 	x.begin(mode, rate)
 	defer x.restoreOverrides()
-	counted := cmp.Or(x.whole, x)
-	counted.Simulations++
-	judged := !x.Local && (mode == Sizing || mode == Afresh && !x.First)
+	cmp.Or(x.whole, x).Simulations++
+	if x.cutsOnly = cutsOnly; mode >= Afresh && !x.Local {
+		x.run()
+		return
+	}
+	// With no auction between them, sites are quicker one by one: each then stays in the cache.
+	sites, prepared := x.Sites, x.prepared
+	for i := range sites {
+		x.Sites, x.prepared = sites[i:i+1], prepared
+		x.run()
+	}
+	x.Sites = sites
+}
+
+// judged reports whether the simulation is to have a verdict.
+func (x *Section) judged() bool {
+	return !x.Local && (x.mode == Sizing || x.mode == Afresh && !x.First)
+}
+
+// sizes reports whether a cut is sized as step k begins.
+func (x *Section) sizes(k int) bool {
+	c := x.Steps[k].Cut
+	return x.mode >= Afresh && k > 0 && c != nil && c.Last > 0 && (k == c.First || k == c.Warming)
+}
+
+// run takes the sites through the steps together.
+func (x *Section) run() {
+	mode, judged, counted := x.mode, x.judged(), cmp.Or(x.whole, x)
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
-		if judged && !x.Verdict.done && x.judge(k) && mode == Sizing || cutsOnly && !step.Ahead() {
+		if judged && !x.Verdict.done && x.judge(k) && mode == Sizing || x.cutsOnly && !step.Ahead() {
 			return
 		}
 		if step.Opens {
 			x.endOverrides(k)
 		}
-		if c := step.Cut; deciding && c != nil && c.Last > 0 && (k == c.First || k == c.Warming) {
-			x.sizeCut(c, k)
+		if x.sizes(k) {
+			x.sizeCut(step.Cut, k)
 		}
 		if x.chilly, x.pressed = false, false; deciding {
 			x.chilly, x.pressed = x.judgePressure(k)
@@ -130,7 +168,11 @@ func (x *Section) simulate(mode Mode, rate float32, cutsOnly bool) {
 				firm += s.Baseline[k]
 			} else {
 				counted.UnitSteps += len(s.Units)
-				firm += x.openStep(s, k, deciding)
+				if s.coasting = x.coasts(s, k, deciding); s.coasting {
+					firm += x.coast(s, k, deciding)
+				} else {
+					firm += x.openStep(s, k, deciding)
+				}
 			}
 		}
 		if mode == Sizing && !step.Ahead() {
@@ -177,7 +219,7 @@ func (x *Section) begin(mode Mode, rate float32) {
 	}
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		s.progress = progress{result: &s.Following, bids: s.bids[:0], releases: s.Offset}
+		s.progress = progress{result: &s.Following, bids: s.bids[:0], coasted: s.coasted[:0], releases: s.Offset}
 		if mode != AsPlanned {
 			s.result = &s.Ideal
 		}
@@ -190,7 +232,7 @@ func (x *Section) begin(mode Mode, rate float32) {
 		for u := range s.units {
 			held := u.Following.Holds(0) && !u.Overriding
 			u.State, u.course = u.Initial, course{debt: u.FirstDebt, held: held, touched: held}
-			if mode >= Afresh {
+			if s.notePlan(u); mode >= Afresh {
 				u.Ideal.LiftUntil, u.mayChill = 0, mode == Sizing
 				copy(u.Ideal.Caps, unlimited)
 				copy(u.Ideal.Supply, unlimited)

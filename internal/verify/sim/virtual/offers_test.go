@@ -34,7 +34,9 @@ func BenchmarkOffers(b *testing.B) {
 			var simulated atomic.Int64
 			options := ledger
 			options.Simulated = func(_ owner.Rank, devices int) { simulated.Add(int64(devices)) }
-			p := playUntil(b, load(b, c.name, scenario.Options{Scale: c.scale, Until: c.until}), options)
+			file := load(b, c.name, scenario.Options{Scale: c.scale, Until: c.until})
+			file.Timeline = nil // a run ends on a whole minute, by when its own call would be under way
+			p := playUntil(b, file, options)
 			var homes, firm float64
 			var checksum uint32
 			simulated.Store(0)
