@@ -73,6 +73,8 @@ func pebbleOptions(fs vfs.FS, log *slog.Logger, failed func(error)) *pebble.Opti
 		// flushes between compactions, and one level below them, few are copied before that.
 		L0CompactionThreshold: 24,
 		LBaseMaxBytes:         1 << 30,
+
+		BlockPropertyCollectors: []func() pebble.BlockPropertyCollector{markBlocks},
 	}
 }
 
@@ -144,7 +146,7 @@ func (b *pebbleBatch) Commit(sync bool) error {
 type pebbleView struct{ snapshot *pebble.Snapshot }
 
 func (v pebbleView) Scan(from, until []byte, visit func(key, value []byte) bool) error {
-	iterator, err := v.snapshot.NewIter(&pebble.IterOptions{LowerBound: from, UpperBound: until})
+	iterator, err := v.snapshot.NewIter(within(from, until))
 	if err != nil {
 		return err
 	}
