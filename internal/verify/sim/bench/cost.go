@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
+	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/protocol"
@@ -39,7 +40,7 @@ func (b *bench) measureRest(ctx context.Context, from, until protocol.Millis, al
 	if err != nil {
 		return err
 	}
-	b.until(ctx, b.world.Start.Add(until))
+	clock.Sleep(ctx, b.Clock.Real(until-from)) // however late the first reading was
 	after, err := b.takeCensus(ctx)
 	if err != nil {
 		return err

@@ -20,26 +20,32 @@ import (
 )
 
 const (
-	moves       = 5
-	processPoll = 2 * time.Millisecond
-	clusterPoll = 100 * time.Millisecond
+	moves           = 5
+	questionsAtOnce = 16
+	processPoll     = 2 * time.Millisecond
+	clusterPoll     = 100 * time.Millisecond
 )
 
+// findWitnesses asks side by side. One question after another can outlast the time that is left for the fleet at rest.
 func (b *bench) findWitnesses(ctx context.Context) error {
 	b.witnesses = map[int]string{}
+	var questions errgroup.Group
+	questions.SetLimit(questionsAtOnce)
 	for _, feeder := range b.world.Feeders {
 		// A large feeder's transformers are dealt in turn to a few shards.
 		for t := feeder.First; t < min(feeder.First+4, feeder.End); t++ {
-			ledger, err := b.admin.Ledger(ctx, world.TransformerID(t), schema.Span{})
-			if err != nil {
+			questions.Go(func() error {
+				ledger, err := b.admin.Ledger(ctx, world.TransformerID(t), schema.Span{})
+				b.mu.Lock()
+				defer b.mu.Unlock()
+				if len(ledger.Devices) > 0 {
+					b.witnesses[ledger.Transformer.Shard] = ledger.Devices[0].Home
+				}
 				return err
-			}
-			if len(ledger.Devices) > 0 {
-				b.witnesses[ledger.Transformer.Shard] = ledger.Devices[0].Home
-			}
+			})
 		}
 	}
-	return nil
+	return questions.Wait()
 }
 
 // askOwner asks about a home. The answer takes an owner that has rebuilt its state and still has a majority.
