@@ -14,8 +14,8 @@ import (
 // they take costs them more memory. So a large heap is collected from half way. See journal/six-million-devices.md.
 const (
 	aheadLook = 250 * time.Millisecond
-	// largeHeap takes about a second to collect, on the cores that go with it.
-	largeHeap = 4 << 30
+	// It also then holds a quarter less. Under largeHeap that is not worth twice the collections.
+	largeHeap = 512 << 20
 )
 
 // halfWay reports whether a large heap has used half of the room that it had after the last collection.

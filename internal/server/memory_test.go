@@ -48,7 +48,8 @@ func TestALargeHeapIsCollectedFromHalfWayToItsGoal(t *testing.T) {
 	for h, want := range map[heap]bool{
 		{allocated: 107 * gb, live: 16 * gb, goal: 28 * gb}: true,
 		{allocated: 105 * gb, live: 16 * gb, goal: 28 * gb}: false,
-		{allocated: 102 * gb, live: 2 * gb, goal: 4 * gb}:   false,
+		{allocated: 102 * gb, live: 2 * gb, goal: 4 * gb}:   true,
+		{allocated: 101 * gb, live: gb / 4, goal: gb / 2}:   false,
 		{allocated: 101 * gb, live: 29 * gb, goal: 28 * gb}: false, // the runtime is collecting all the time
 	} {
 		if h.halfWay(heap{allocated: 100 * gb}) != want {
