@@ -12,7 +12,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// processors shares those of a server among the errands of all its shards: by rank, then evenly among the shards, and then in the order of arrival.
+// processors shares those of a server among the errands of all its shards: by rank, then evenly among the shards, and then the largest first,
+// so that a call does not end with one processor at work on it.
 type processors struct {
 	count func() int
 
@@ -24,13 +25,14 @@ type processors struct {
 type claim struct {
 	shard   grid.Shard
 	rank    func() owner.Rank
+	homes   int
 	granted chan struct{}
 }
 
-func (p *processors) claim(shard grid.Shard, rank func() owner.Rank) *claim {
+func (p *processors) claim(shard grid.Shard, rank func() owner.Rank, homes int) *claim {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	c := &claim{shard, rank, make(chan struct{}, 1)}
+	c := &claim{shard, rank, homes, make(chan struct{}, 1)}
 	p.waiting = append(p.waiting, c)
 	p.grant()
 	return c
@@ -63,7 +65,9 @@ func (p *processors) grant() {
 		for _, c := range p.working {
 			working[c.shard]++
 		}
-		next := slices.MinFunc(p.waiting, func(a, b *claim) int { return cmp.Or(int(a.rank()-b.rank()), working[a.shard]-working[b.shard]) })
+		next := slices.MinFunc(p.waiting, func(a, b *claim) int {
+			return cmp.Or(int(a.rank()-b.rank()), working[a.shard]-working[b.shard], b.homes-a.homes)
+		})
 		p.working, p.waiting = append(p.working, next), without(p.waiting, next)
 		signal(next.granted)
 	}
@@ -83,7 +87,7 @@ func (g *Shard) runErrands() {
 	ctx, cancel := context.WithCancel(context.Background())
 	g.endErrands = cancel
 	of.SetAside(func(e *owner.Errand) {
-		c := h.processors.claim(g.id, e.Rank)
+		c := h.processors.claim(g.id, e.Rank, e.Homes())
 		h.Go(func() {
 			end := g.work(ctx, e, c)
 			h.processors.release(c)

@@ -12,7 +12,7 @@ func TestProcessorsGoByRankAndThenInTurn(t *testing.T) {
 	p, ranks, claims := &processors{count: func() int { return 1 }}, map[string]owner.Rank{}, map[string]*claim{}
 	ask := func(name string, rank owner.Rank) {
 		ranks[name] = rank
-		claims[name] = p.claim(1, func() owner.Rank { return ranks[name] })
+		claims[name] = p.claim(1, func() owner.Rank { return ranks[name] }, 0)
 	}
 	expect := func(want string) {
 		t.Helper()
@@ -45,9 +45,17 @@ func TestProcessorsGoByRankAndThenInTurn(t *testing.T) {
 
 func TestShardsShareTheProcessors(t *testing.T) {
 	p, call := &processors{count: func() int { return 2 }}, func() owner.Rank { return owner.Call }
-	first, _, third, other := p.claim(1, call), p.claim(1, call), p.claim(1, call), p.claim(2, call)
+	first, _, third, other := p.claim(1, call, 9), p.claim(1, call, 9), p.claim(1, call, 9), p.claim(2, call, 1)
 	if p.release(first); closed(third.granted) || !closed(other.granted) {
 		t.Error("one shard kept both processors")
+	}
+}
+
+func TestAShardsLargestSectionGoesFirst(t *testing.T) {
+	p, call := &processors{count: func() int { return 1 }}, func() owner.Rank { return owner.Call }
+	first, small, large := p.claim(1, call, 1), p.claim(1, call, 1), p.claim(1, call, 9)
+	if p.release(first); closed(small.granted) || !closed(large.granted) {
+		t.Error("the largest was left for last")
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 type Errand struct {
 	owner *Owner
 	rank  atomic.Int32
+	// homes is as Homes gives it.
+	homes int
 	// begin takes the snapshot. It returns the work, or nil if there is none, and what to do with its result.
 	begin      func(*Errand) (work, then func())
 	work, then func()
@@ -48,8 +50,12 @@ func (o *Owner) runAtOnce(e *Errand) {
 	e.End(o.now)
 }
 
-// start hands an errand to the host.
-func (o *Owner) start(rank Rank, e *Errand) *Errand {
+// start hands an errand for the section to the host.
+func (s *section) start(rank Rank, e *Errand) *Errand {
+	o := s.owner
+	for _, t := range s.members {
+		e.homes += len(o.transformers[t].homes)
+	}
 	e.owner = o
 	e.rank.Store(int32(rank))
 	o.aside(e)
@@ -58,6 +64,9 @@ func (o *Owner) start(rank Rank, e *Errand) *Errand {
 
 // Rank may fall while the errand waits or works. It is safe to call from anywhere.
 func (e *Errand) Rank() Rank { return Rank(e.rank.Load()) }
+
+// Homes counts those of its section, which says how long it may take.
+func (e *Errand) Homes() int { return e.homes }
 
 // Stopped reports whether the owner has no more use for the errand. It is safe to call from anywhere.
 func (e *Errand) Stopped() bool { return e.stopped.Load() }

@@ -81,7 +81,7 @@ func (o *Owner) expect() {
 				continue
 			}
 			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > o.expectPause(e) {
-				o.expecting = o.start(Routine, &Errand{begin: func(errand *Errand) (work, then func()) { return s.expect(errand, e) }})
+				o.expecting = s.start(Routine, &Errand{begin: func(errand *Errand) (work, then func()) { return s.expect(errand, e) }})
 				return
 			}
 		}

@@ -62,7 +62,7 @@ func (s *section) answered(oneIn int) bool {
 
 // join gives them their first plans. The planner's own turns come when they would have.
 func (s *section) join() {
-	o, left := s.owner, s.joiners.LeftOut
+	left := s.joiners.LeftOut
 	from := s.footing()
 	s.joiners, s.replanning = nil, &Errand{books: s, dropped: s.passOnTouches}
 	s.replanning.wanted = func() bool { return !s.barred() && s.standsOn(from) }
@@ -75,5 +75,5 @@ func (s *section) join() {
 			s.book(from, problem.Asks, proposals, nil, nil)
 		}
 	}
-	o.start(Call, s.replanning)
+	s.start(Call, s.replanning)
 }

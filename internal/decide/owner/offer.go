@@ -150,11 +150,11 @@ func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
 			if s.offered(r) != nil {
 				continue
 			}
-			if s.replanning.open() {
-				s.replanning.hasten(rankOf(order))
-			}
 			if order.Shed != "" {
 				s.makeWay(order)
+			}
+			if s.replanning.open() {
+				s.replanning.hasten(rankOf(order))
 			}
 			switch {
 			case s.offering.open() || !s.ready() || order.Shed == "" && (s.changing(askedAt) || s.shedWaits()):

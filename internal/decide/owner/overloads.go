@@ -45,7 +45,7 @@ func bySection[Part any](o *Owner, r *Request, begin func(*section, *Errand, *Pa
 	j, parts := &job{id: r.ID}, make([]Part, len(sections))
 	j.step = func() (bool, *Reply) {
 		if i := len(j.errands); i < len(sections) {
-			j.errands = append(j.errands, o.start(Preview, &Errand{begin: func(errand *Errand) (work, then func()) {
+			j.errands = append(j.errands, sections[i].start(Preview, &Errand{begin: func(errand *Errand) (work, then func()) {
 				return begin(sections[i], errand, &parts[i])
 			}}))
 			return true, nil

@@ -17,9 +17,12 @@ func (s *section) shedWaits() bool {
 	})
 }
 
-// makeWay takes back the section's offer to an earlier call, if it has made one.
+// makeWay takes back the section's offer to an earlier call, if it has made one. It also ends a routine turn, whose plans would have the shed's made twice.
 func (s *section) makeWay(shed *shard.Order) {
 	o := s.owner
+	if s.replanning.open() && s.replanning.Rank() == Routine {
+		s.replanning.stop()
+	}
 	if s.idle() && o.state.Level.Has(wire.Format5) && o.state.Overtakes(shed.Event, s.index) {
 		s.booking = true
 		o.propose(&shard.Unreserve{Section: s.index, Shed: shed.Event}, func(result *shard.Result) {

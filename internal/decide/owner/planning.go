@@ -51,6 +51,7 @@ func (o *Owner) replan() bool {
 		routine := o.elapsed(s.plannedAt, s.pause) && !s.called() && (!o.arming() || o.elapsed(s.plannedAt, s.pause+armingTime))
 		switch {
 		case !s.live() || s.replanning.open() || !s.idle():
+		case s.offering.open() && s.shedWaits(): // its offer would have to wait for the turn
 		case s.urgent || routine || s.owed() != nil:
 			s.plan()
 			return true
@@ -76,7 +77,7 @@ func (s *section) plan() {
 		return
 	}
 	s.replanning = &Errand{books: s, wanted: func() bool { return !s.owner.timeInDoubt() }, begin: s.beginTurn, dropped: s.passOnTouches}
-	s.owner.start(rank, s.replanning)
+	s.start(rank, s.replanning)
 }
 
 // rank says how pressing the planner's next turn is.

@@ -41,7 +41,7 @@ func (o *Owner) preview(r *Request) *job {
 			if part.Offer != nil || j.errands[i].open() || isCall && (s.calledFirst(askedAt) || s.changing(askedAt)) {
 				continue
 			}
-			j.errands[i] = o.start(rank, &Errand{begin: func(errand *Errand) (work, then func()) {
+			j.errands[i] = s.start(rank, &Errand{begin: func(errand *Errand) (work, then func()) {
 				if isCall && s.calledFirst(askedAt) {
 					return nil, nil // the call has overtaken it in the queue
 				}

@@ -249,7 +249,7 @@ func (s *section) reserve(r *Request) {
 		}
 		return s.promise(errand, &shard.Promise{Order: *order, Reserve: true}, r)
 	}
-	o.start(rankOf(order), s.offering)
+	s.start(rankOf(order), s.offering)
 }
 
 // rankOf says how pressing an offer to an order is.
