@@ -14,16 +14,14 @@ import (
 // catching up. So homes are let go for a while, and held again when their room is needed.
 
 // rotates reports whether a site's homes may be held again in step k. Cuts are sized without that, which leaves room for error.
-func (x *Section) rotates(s *Site, k int) bool { return s.starved && x.mayRotate(s, k) }
-
-// mayRotate reports whether they may, should the site starve.
-func (x *Section) mayRotate(s *Site, k int) bool {
-	if x.mode == Sizing || x.First || s.Relief[k] == 0 {
-		return false
-	}
+func (x *Section) rotates(s *Site, k int) bool {
 	// A site whose turns give its homes their normal draw is better off under its limit, if the section can wait or its other load surges.
-	worth := s.Spare[k] < 0 || x.chilly && s.Surges[k] < resource.LeastShare*s.MeanTurn()
-	return !x.Steps[k].Cutting && worth && x.left(k) >= 1
+	return s.starved && x.mayRotate(s, k) && (s.Spare[k] < 0 || x.chilly && s.Surges[k] < resource.LeastShare*s.MeanTurn())
+}
+
+// mayRotate is the part of that which is known before the step comes.
+func (x *Section) mayRotate(s *Site, k int) bool {
+	return x.mode != Sizing && !x.First && s.Relief[k] != 0 && !x.Steps[k].Cutting && x.left(k) >= 1
 }
 
 // canBeHeldAgain reports whether a unit that is free in step k could be held again, and it is known when that would help.
