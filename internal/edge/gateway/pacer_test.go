@@ -27,3 +27,18 @@ func TestABurstShortensTheRestForAWhile(t *testing.T) {
 	turn(alertFor-usual, 0, true, usual)
 	turn(usual, 0, false, calmRests*usual)
 }
+
+func TestOnePlanEndsALongRest(t *testing.T) {
+	const usual = 50 * time.Millisecond
+	var p pacer
+	now := time.Unix(1_000_000, 0)
+	if !p.notePlan(now) {
+		t.Error("the loop was left to rest")
+	}
+	if _, rest := p.next(now, usual, false); rest != usual {
+		t.Errorf("the answer waits %v", rest)
+	}
+	if _, rest := p.next(now.Add(listenFor), usual, false); rest != calmRests*usual {
+		t.Errorf("it still rests for only %v", rest)
+	}
+}

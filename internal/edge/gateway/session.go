@@ -187,7 +187,7 @@ func (s *session) deliver(payload []byte) {
 		return
 	}
 	if s.device.meter.prompt(); protocol.HasPlan(payload) {
-		s.gateway.expectAnswer()
+		s.gateway.expectAnswerToPlan()
 	}
 	s.gateway.downlinks.Add(1)
 	s.send(packet)
