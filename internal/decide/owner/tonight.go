@@ -80,7 +80,7 @@ func (s *section) renewTonight() {
 	if t.errand.open() {
 		return
 	}
-	t.errand = o.start(Preview, &Errand{begin: func(errand *Errand) (work, then func()) {
+	t.errand = s.start(Preview, &Errand{begin: func(errand *Errand) (work, then func()) {
 		next := tonight{at: o.now, basis: s.tonightBasis(), overloads: schema.Overloads{AsOf: o.now.Time()}}
 		work, sum := s.foresee(errand, &OverloadQuery{Order: protection.Order{From: o.now.Minute(), Until: protection.Standing}}, &next.overloads, &next.loads)
 		return work, func() {
