@@ -112,7 +112,7 @@ func (r *run) firstTurns(ctx context.Context, cutEnd, formerEnd time.Time) (map[
 			return nil, errors.Join(fmt.Errorf("no plan of %s can be read", home), err)
 		}
 		plan := record[len(record)-1].Plan
-		if turns[i] = plan.Restart.Start().Time(); plan.CutEnd.Start().Time().After(cutEnd) || !turns[i].Before(formerEnd) {
+		if turns[i] = plan.Restart.Start().Time(); plan.Restart < max(1, plan.CutEnd) || plan.CutEnd.Start().Time().After(cutEnd) || !turns[i].Before(formerEnd) {
 			r.incident(audit.Hubs, "%s after a cancel, %s has the plan %+v", cancelReaches, home, plan)
 		}
 	}

@@ -56,7 +56,11 @@ func (b blow) rejoin() error {
 	if err := errors.Join(err, os.RemoveAll(b.dir), os.RemoveAll(b.oldStore()), os.WriteFile(file, []byte(invitation.Token), 0o600)); err != nil {
 		return err
 	}
-	return errors.Join(execute(b.ctx, b.binary, "join", file, "--dir", b.dir, "--listen", b.host()), b.start())
+	join := []string{"join", file, "--dir", b.dir, "--listen", b.host()}
+	if b.run.upgradeFrom == "" {
+		join = append(join, "--site", b.site())
+	}
+	return errors.Join(execute(b.ctx, b.binary, join...), b.start())
 }
 
 // forceGate cuts all power, starts a bare majority, and has them go on without the others.
