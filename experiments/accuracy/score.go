@@ -214,7 +214,7 @@ func (t *trial) otherLoads() []otherLoad {
 				other += float64(load) / float64(window)
 			}
 			loads[i].limit = float64(view.Limit)
-			loads[i].excess = append(loads[i].excess, other-float64(view.Other[t.atCall.Block(m)]))
+			loads[i].excess = append(loads[i].excess, other-float64(view.Other[t.atCall.Block(m)]+view.Allowance[t.atCall.Block(m)]))
 			loads[i].sigma = append(loads[i].sigma, float64(view.Error[t.atCall.Block(m)]))
 		}
 	}

@@ -7,29 +7,29 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
-- [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
-- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
-- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
+- [Under protection, a cancel in preheating raises a feeder's peak](protected_cancel_raises_feeder_peak.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [The report in deep cold is off again](deep_cold_report_off_again.md)
+- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
+- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
-- [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 
@@ -356,6 +356,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
+- [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
+- [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)

@@ -1,6 +1,6 @@
 # The report in deep cold is off again
 
-- **Status:** open in part. Seeds 2 and 9 are within 0.07, and seed 1 is 0.071 out, of a deeper cut. What is left is [a bias in the walls](../what-binds-real-homes.md#the-report)
+- **Status:** open in part. Seeds 2 and 9 are within 0.07, and seed 1 is 0.06 to 0.085 out, by how deep its cut is. Ten fresh seeds all pass `reported`, with a mean bias of +0.003 kW a home and every quarter hour inside the band. What is left is [a bias in the walls](../what-binds-real-homes.md#the-report)
 - **Found by:** `TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff` in internal/verify/sim/virtual
 - **How it showed:** In `real-homes-cold`, at a scale of 0.4, the worst quarter hour's report was 0.08 to 0.10 kW a home out on seeds 1, 2 and 9, once [the forecasts changed](../real-homes-foreseen.md). Undoing those changes one at a time showed nothing, since they had only made the cut deeper.
 - **Cause:** Two, found by splitting the error by kind of device. Figures are kW a home on seed 1.

@@ -1,6 +1,6 @@
 # A meter that reads a few percent low can raise headroom by more than the reserve
 
-- **Status:** open (each cure that was tried cost warmth or kW, and left much of the fault in place)
+- **Status:** open where a transformer's meter is the only measure of its load. With house meters too, what they show beyond it is kept under the limit (`TestHouseMetersShowThatATransformersMeterReadsLow`)
 - **Found by:** seeds 300 to 599 of `TestCorruptDataRaisesNoHeadroomAndIsNamed`
 - **How it showed:** On 4 seeds, meters that read 2%, 2%, 9% and 16% low raised headroom by up to 1.2 kW more than the reserve. It is commoner and larger on tight transformers. Of 400 with limits of 54 to 70 kW, whose meters began to read up to 20% low, 110 showed it, by up to 7 kW.
 - **Cause:** A transformer that would pass its limit anyway keeps only 1.5% of it in reserve. What its devices are given is then bounded by what they would draw with no event, which no meter's level moves, and by the limit less the metered load, which it does. Devices misjudge their own watts by more than 2%, so they cannot show such a meter to be wrong.

@@ -16,6 +16,8 @@ type appliance interface {
 	follow(d *device, now protocol.Instant, s stretch) (noEvent, demand float32)
 	// noEvent returns what it would draw in a minute that nothing was heard of, or that is to come.
 	noEvent(d *device, m protocol.Minute) float32
+	// usualDraw returns its mean draw in an hour of any day.
+	usualDraw(d *device, hour int) float32
 	// behind returns the watt-hours that plans had withheld from it, when it was last heard.
 	behind(d *device) float32
 	// teach takes its hourly draw in a history, in place of what earlier ones taught.

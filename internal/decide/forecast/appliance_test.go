@@ -168,7 +168,6 @@ func TestAWeeksHistoryForetellsAnEveningOfTanksAndCars(t *testing.T) {
 	expectNear(t, "the forecast for cars", foretold[1], m.twinDrew[1], 0.12)
 }
 
-// This is expected to fail: see journal/bugs/appliance_with_no_history_forecast_twice.md.
 func TestAnApplianceWithNoHistoryOfItsOwnIsForecastOnce(t *testing.T) {
 	const homes, otherPerHome = 40, 1000
 	// forecastPct is the coming day's load against the meter's mean, if the history has only so many homes' devices.
@@ -190,17 +189,32 @@ func TestAnApplianceWithNoHistoryOfItsOwnIsForecastOnce(t *testing.T) {
 		}
 		return 100 * (forecast / len(day)) / (metered / len(history.Load))
 	}
-	if pct := forecastPct(homes); pct < 90 || pct > 110 {
-		t.Fatalf("with every history, the forecast is %d%% of the meter's mean", pct)
+	for _, recorded := range []int{homes, homes / 2, homes / 4, 0} {
+		if pct := forecastPct(recorded); pct < 90 || pct > 110 {
+			t.Errorf("with %d homes' histories, the forecast is %d%% of the meter's mean", recorded, pct)
+		} else {
+			t.Logf("with %d homes' histories, %d%%", recorded, pct)
+		}
 	}
-	const worst = 135
-	switch pct := forecastPct(homes / 2); {
-	case pct <= 110:
-		t.Errorf("it now passes, at %d%%: close the bug, and take it out of the README", pct)
-	case pct > worst:
-		t.Errorf("the forecast is %d%% of the meter's mean, and no more than %d%% is known", pct, worst)
-	default:
-		t.Logf("the forecast is %d%% of the meter's mean, as is known", pct)
+}
+
+func TestTheMarginCoversAppliancesThatAreNewerThanTheHistory(t *testing.T) {
+	const homes, other = 40, 40_000
+	m, history := unimportedMews(homes)
+	history.Devices = history.Devices[:homes]
+	for hour := range history.Devices[0].Power {
+		load := protocol.Watts(other)
+		for _, d := range history.Devices {
+			load += d.Power[hour]
+		}
+		history.Load = append(history.Load, load)
+	}
+	m.LearnHistory(m.now.Start(), []grid.History{history}, nil)
+	view := &m.Outlook("F", m.now.Start()).Transformers[0]
+	for block, watts := range view.Other {
+		if allowed := watts + 3*view.Error[block]; allowed < other {
+			t.Errorf("block %d allows %d W for %d", block, allowed, other)
+		}
 	}
 }
 

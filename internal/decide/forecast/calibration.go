@@ -101,6 +101,8 @@ type calibration struct {
 	// doubts is how far each error may be out, once it seems to be more than chance. Until then watts are taken as reported.
 	doubts [terms]float32 `wire:"-"`
 
+	past nameplateFit `wire:"-"`
+
 	// together sums the present minute's pairs.
 	together pairSum `wire:"-"`
 }
@@ -177,6 +179,9 @@ func (c *calibration) solve() {
 		keep = calibrationKeep
 	}
 	if c.dropCommon(); c.pairs < fewestPairs {
+		if c.past.precision > 0 {
+			c.errors[byNameplate] = float32(min(max(c.past.weighted/(c.past.precision+1/(termSpread[byNameplate]*termSpread[byNameplate])), 0), 1))
+		}
 		return
 	}
 	for i := range c.products {
@@ -197,6 +202,9 @@ func (c *calibration) solve() {
 				}
 			}
 			precision[i] = c.products[i*terms+i]/noise + 1/(termSpread[i]*termSpread[i])
+			if i == byNameplate {
+				left, precision[i] = left+noise*c.past.weighted, precision[i]+c.past.precision
+			}
 			errors[i] = left / noise / precision[i]
 		}
 	}
@@ -234,7 +242,7 @@ func (d *device) scale() float32 {
 	case u.stripsOnly || d.modulates():
 		off = c.errors[byOthers]
 	default:
-		off = c.errors[byOthers] + c.errors[byNameplate]*min(max(d.nameplate.Rated/u.running.value-1, -0.5), 0.5)
+		off = c.errors[byOthers] + c.errors[byNameplate]*d.nameplateGap()
 	}
 	return 1 + min(max(off, -0.5), 0.5)
 }

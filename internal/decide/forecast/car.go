@@ -254,6 +254,15 @@ func (c *car) stillDraws(d *device, after protocol.Minute) float32 {
 	return power * min(max((r.size+half-power*float32(after)/60)/(2*half), 0), 1)
 }
 
+func (c *car) usualDraw(d *device, hour int) (watts float32) {
+	const perHour = int(60 / BlockMinutes)
+	for back := range hoursPerDay / 2 * perHour { // from the middle of the hour
+		came := (hour + hoursPerDay - (back+perHour/2)/perHour) % hoursPerDay
+		watts += d.appliance.routine.usual[came] / float32(perHour) * c.stillDraws(d, BlockMinutes*protocol.Minute(back)+BlockMinutes/2)
+	}
+	return watts
+}
+
 // teach takes each run of hours with a draw for one visit.
 func (c *car) teach(d *device, p *past, power series) {
 	taught, little := &d.appliance.routine.taught, leastUse*d.plant.Rated

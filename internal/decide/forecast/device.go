@@ -68,6 +68,7 @@ type device struct {
 	satisfied                  bool            // its thermostat would not be calling, had no plan held or boosted it
 	stalled                    bool            // its reading should have moved, and has not
 	blind                      upkeep          // its last hours, while it has no temperatures
+	crossing                   crossing
 	trend                      trend
 	lateness                   lateness
 	rest, run                  float32 // its compressor's shortest, in minutes

@@ -12,6 +12,8 @@ type Doubt struct {
 const (
 	// A heater is on or off, and not at its mean. This much of that is left against the mean over where its cycle might have been.
 	cycleShare = 0.42
+	// Unenrolled neighbours are taken to heat alike. The transformer carries all of their luck, whose variance is this many times what is left of that.
+	neighbourSwing = 4
 	// A unit that modulates only swings with its defrosts.
 	steeredShare = 0.15
 
@@ -27,6 +29,9 @@ const (
 )
 
 func (d *device) doubt() Doubt {
+	if d.appliance != nil && !d.plant.Kind.Visits() { // it has a thermostat
+		return Doubt{Own: cycleShare * sqrt(max(d.normal*(d.plant.Rated-d.normal), 0)), Reduction: timingDoubt}
+	}
 	if !d.plant.Heats() {
 		return Doubt{Own: steeredShare * max(d.shadowed, -d.shadowed), Reduction: timingDoubt}
 	}
@@ -48,7 +53,8 @@ func (d *device) doubt() Doubt {
 	// Until a house is known it has its neighbours' model, and so a part of their error.
 	doubt.Baseline += max(d.normalError-wellKnown, 0) / 4
 	model, scale := d.normal*d.normalError, d.scaleDoubt()
-	doubt.Own = sqrt(share*share*max(d.normal*(d.plant.Rated-d.normal), 0) + model*model)
+	street := 1 + neighbourSwing*float32(d.transformer.otherHomes)/float32(max(d.transformer.homes, 1))
+	doubt.Own = sqrt(street*share*share*max(d.normal*(d.plant.Rated-d.normal), 0) + model*model)
 	doubt.Reduction = sqrt(doubt.Reduction*doubt.Reduction + scale*scale)
 	return doubt
 }

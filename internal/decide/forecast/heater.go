@@ -44,6 +44,7 @@ type Heater struct {
 	plant    thermal.Plant
 	high     float32 // the degrees by which its house and its prospect aim above Setpoint
 	scale    float32 // true watts for each that it reports
+	trails   bool
 	caps     caps
 	climate  *climate
 	prospect *prospect // nil if it has no schedule and has not been upset
@@ -64,7 +65,7 @@ func (h *Heater) normal(m protocol.Minute) float32 {
 	return h.plant.Normal(h.house, h.SetpointAt(m)+h.high, h.climate.at(m))
 }
 
-// Steady reports whether NoEvent is always Normal, and the setpoint is expected to hold.
+// Steady reports whether NoEvent is always Normal times Trailing, and the setpoint is expected to hold.
 func (h *Heater) Steady() bool { return h.prospect == nil }
 
 // SetpointAt returns the resident's setpoint in minute m, in degrees, going by their schedule.
@@ -79,9 +80,18 @@ func (h *Heater) SetpointAt(m protocol.Minute) float32 {
 // from Normal for some hours after a power cut or a change of setpoint.
 func (h *Heater) NoEvent(m protocol.Minute) protocol.Watts {
 	if h.Steady() {
-		return h.Normal(m)
+		return protocol.Watts(h.normal(m) * h.Trailing(m))
 	}
 	return protocol.Watts(h.scale * h.prospect.draw[blockIndex(h.climate.start, m)])
+}
+
+// Trailing returns a steady heater's draw with no event in minute m, as a share of Normal.
+// When a wind rises, houses lose more heat at once, but their thermostats take an hour to follow.
+func (h *Heater) Trailing(m protocol.Minute) float32 {
+	if block := blockIndex(h.climate.start, m); h.trails && block < len(h.climate.trailing) {
+		return 1 + h.climate.trailing[block]
+	}
+	return 1
 }
 
 // NormalEnergy returns the sum of Normal over the minutes from one until another.
@@ -160,7 +170,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
-		house: b.deep(), plant: d.plant.Times(scale), scale: scale, climate: climate,
+		house: b.deep(), plant: d.plant.Times(scale), scale: scale, trails: d.trails(), climate: climate,
 		Walls: b.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
 	}

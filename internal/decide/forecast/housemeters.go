@@ -30,6 +30,10 @@ type billing struct {
 	read     float32         `wire:"5"`
 	homes    float32         `wire:"6"`
 	summedAt protocol.Minute `wire:"7"`
+	// timed is how far each quarter hour of the day usually stands above its hour, as loads are kept. It is empty if none does.
+	timed []int16 `wire:"8"`
+	// unmetered is the share by which they have lately stood above its own meter.
+	unmetered float32 `wire:"9"`
 }
 
 func (b *billing) taughtAt(start protocol.Minute) int16 {
@@ -90,6 +94,7 @@ func (m *Models) streetOf(street *grid.Street, unused *intake.Refusals) *transfo
 func (t *transformer) untaughtHours(now protocol.Minute) grid.History {
 	b := t.billing
 	sum, from := b.sums.Sum(t.homes+t.otherHomes), b.sums.Start()
+	t.checkAgainstHouses(&sum, from)
 	taught := slices.Repeat([]int16{notKept}, len(sum.Known))
 	b.read, b.homes, b.summedAt, b.newest = sum.Read, sum.Homes, now, 0
 	for i := range taught {
@@ -112,6 +117,7 @@ func (t *transformer) untaughtHours(now protocol.Minute) grid.History {
 		}
 	}
 	b.taught, b.taughtFrom = taught, from
+	t.findTimedLoads(&sum, from)
 	return t.asHistory(from, sum.Hours)
 }
 
@@ -148,7 +154,7 @@ func (t *transformer) lag() lag {
 	var days [profileDays]mean
 	for i := range t.kept.hours {
 		h, start := &t.kept.hours[i], t.kept.start(i)
-		if other, _, known := t.otherIn(h); known && start < b.newest && b.newest-start <= profileDays*protocol.Horizon {
+		if other, _, known := t.otherIn(h, t.hourOf(start)); known && start < b.newest && b.newest-start <= profileDays*protocol.Horizon {
 			days[(b.newest-start-1)/protocol.Horizon].add(other-t.usualLoad(start+30, float32(h.outdoor)/10), unlimited)
 		}
 	}
@@ -190,7 +196,7 @@ func (s *section) fitRoughness(n *neighbourhood) {
 		for i := 0; i < len(t.kept.hours) && t.restsOnHouses(); i++ {
 			h := &t.kept.hours[i]
 			other, known := h.other()
-			if run++; !known || h.lacking > 0 {
+			if run++; !known || h.estimated() {
 				run = 0
 			}
 			own := other - day[t.hourOf(t.kept.start(i))]*t.size()

@@ -152,7 +152,6 @@ func TestHouseMetersShowBurstsThatTheirHourlyMeansHide(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/house_meters_hide_quarter_hours.md.
 func TestHouseMetersShowAQuarterHourThatIsHighEveryDay(t *testing.T) {
 	s, h := unmetered()
 	s.learn(h)
@@ -166,13 +165,35 @@ func TestHouseMetersShowAQuarterHourThatIsHighEveryDay(t *testing.T) {
 		}
 	}
 	s.LearnHouses(s.now, streets, nil)
-	var allowed protocol.Watts
-	for block, view := 0, s.view(); block < int(60/BlockMinutes); block++ {
-		allowed = max(allowed, view.Other[block]+3*view.Error[block])
+	view, first := s.view(), int(s.now.Minute()/BlockMinutes)
+	for block, other := range view.Other {
+		least, most := protocol.Watts(20*700), protocol.Watts(20*1000)
+		if (first+block)%4 == 0 {
+			least, most = 20*1400, 20*1600
+		}
+		if kept := other + view.Allowance[block]; kept < least || kept > most {
+			t.Errorf("block %d keeps %d W for other load, want %d to %d", block, kept, least, most)
+		}
 	}
-	if drawn := protocol.Watts(20 * 1500); allowed >= drawn {
-		t.Errorf("it now allows %d W for %d: close the bug, and take it out of the README", allowed, drawn)
-	} else {
-		t.Logf("it allows %d W for %d, as is known", allowed, drawn)
+}
+
+func TestHouseMetersShowThatATransformersMeterReadsLow(t *testing.T) {
+	for _, low := range []float64{0, 0.02, 0.09, 0.16, -0.05} {
+		s := newStreet(20)
+		s.reading = func(load protocol.Watts) (protocol.Watts, bool) {
+			return protocol.Watts((1-low)*float64(load)) + protocol.Watts(s.random.IntN(100)), true
+		}
+		h := s.history()
+		var mean float64
+		for hour, load := range h.Load {
+			h.Load[hour], _ = s.reading(load)
+			mean += float64(load) / float64(len(h.Load))
+		}
+		s.learn(h)
+		s.run(30)
+		s.LearnHouses(s.now, billed(h, 6*24, func(int) float64 { return 900 }), nil)
+		s.handOver(t)
+		s.run(1)
+		near(t, fmt.Sprint("the load hidden by a meter that is low by ", low), float64(s.view().Hidden[BlockCount-1]), max(low, 0)*mean, 0.01*mean)
 	}
 }

@@ -38,7 +38,12 @@ type keptHour struct {
 	refused int16 `wire:"661"`
 	// lacking is the rating of the heaters that were enrolled when its history came, and had none for it.
 	lacking int16 `wire:"760,since5"`
+	// appliances is the same for tanks and chargers.
+	appliances int16 `wire:"1350,since5"`
 }
+
+// estimated reports whether its other load rests on models of devices that it lacks.
+func (h *keptHour) estimated() bool { return h.lacking > 0 || h.appliances > 0 }
 
 var emptyHour = keptHour{load: notKept, draw: notKept}
 
@@ -120,7 +125,7 @@ func (t *transformer) keepOther(start protocol.Minute, other, outdoor float32) {
 		h.setDevices(max(load-other, 0), t.rated, outdoor)
 	}
 	h.setLoad(keep(other + watts(h.draw)))
-	h.leavers, h.lacking = 0, 0 // other was measured, and has not been raised
+	h.leavers, h.lacking, h.appliances = 0, 0, 0 // other was measured, and has not been raised
 }
 
 // relearn learns one hour of the day again, from what is kept.
@@ -131,26 +136,27 @@ func (t *transformer) relearn(hour int) {
 	for i := range t.kept.hours {
 		h := &t.kept.hours[i]
 		if other, known := h.other(); known && t.hourOf(t.kept.start(i)) == hour {
-			if days = append(days, h); h.lacking == 0 {
+			if days = append(days, h); !h.estimated() {
 				whole.add(other, unlimited)
 			}
 		}
 	}
-	var taken, cycling mean
+	var taken, waited, cycling mean
 	var estimated float32
 	for _, h := range days {
-		other, modelled, _ := t.otherIn(h)
+		other, modelled, _ := t.otherIn(h, hour)
 		noise := t.cycling(h, modelled)
 		if noise*whole.count > t.guessVariance(whole.value/max(t.size(), 1)) {
 			continue // the days that are known in full say more without it
 		}
 		t.other.add(hour, float32(h.outdoor)/10, other, 1, profileDays)
 		taken.add(modelled, unlimited)
-		if cycling.add(noise, unlimited); h.lacking > 0 {
+		waited.add(watts(h.appliances)*t.waitingDay[hour], unlimited)
+		if cycling.add(noise, unlimited); h.estimated() {
 			estimated++
 		}
 	}
-	t.unrecorded[hour] = unrecorded{taken.value, cycling.value, estimated}
+	t.unrecorded[hour] = unrecorded{taken.value, waited.value, cycling.value, estimated}
 }
 
 // surveyKept finds whether enough is kept to judge a meter by, and how much of it lacks devices that are enrolled now.

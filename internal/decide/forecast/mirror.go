@@ -29,7 +29,11 @@ type mirror struct {
 	at       protocol.Instant `wire:"10"`
 	last     mirroredReport   `wire:"-"`
 	surprise float32          `wire:"-"`
+	// lately is the mean of watts over latelyMinutes.
+	lately mean `wire:"11"`
 }
+
+const latelyMinutes = 15
 
 // needsMirror reports whether the device should have a mirror. It keeps one until that shows it to be a plain house after all.
 func (d *device) needsMirror() bool {

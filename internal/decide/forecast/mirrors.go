@@ -93,6 +93,7 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 	}
 	for _, d := range houses {
 		d.runMirror(now, hours, a)
+		d.mirror.lately.add(d.mirror.watts, latelyMinutes)
 		all.compare(d, now)
 	}
 	all.catchUp(houses, now, hours)

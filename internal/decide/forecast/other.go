@@ -57,6 +57,8 @@ type transformer struct {
 	enrolledSince float32
 	duties        dutyCurve
 	unrecorded    [hoursPerDay]unrecorded
+	// waitingDay is the share of their ratings that its appliances with no history draw.
+	waitingDay [hoursPerDay]float32
 }
 
 // transformerMemory is the part of a transformer that is saved for the next owner.

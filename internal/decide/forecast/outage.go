@@ -17,10 +17,11 @@ func (d *device) restarted(r *protocol.Report, during protocol.Millis) bool {
 // onlyHubRestarted reports whether a device ran on while its hub restarted. A hub cannot tell its own reboot
 // from a power cut, but a power cut would have restarted the neighbours too.
 func (m *Models) onlyHubRestarted(d *device, r *protocol.Report, at protocol.Instant) bool {
-	if !r.Abilities.Has(protocol.Tethered) || d.transformer == nil {
-		return false
-	}
-	back, ranOn := at.Add(-r.Uptime), 0
+	return r.Abilities.Has(protocol.Tethered) && d.transformer != nil && m.neighboursRanOn(d, at.Add(-r.Uptime))
+}
+
+func (m *Models) neighboursRanOn(d *device, back protocol.Instant) bool {
+	ranOn := 0
 	for _, slot := range d.transformer.slots {
 		if other := &m.devices[slot]; other != d && back.Sub(other.At) < SilentAfter/2 && back.Sub(other.At)+other.uptime > longestRestart {
 			ranOn++
@@ -70,6 +71,10 @@ func (s *section) judgeRestarts() {
 // whether it did. A device with no clock has yet to say when its power failed.
 func (d *device) followOutage(now protocol.Minute) bool {
 	if d.PowerCutAt < d.poweredSince || d.PowerBackAt <= d.poweredSince || d.Clockless {
+		return false
+	}
+	if d.abilities.Has(protocol.Tethered) && d.transformer.section.models.neighboursRanOn(d, d.PowerBackAt.Start()) {
+		d.PowerCutAt, d.PowerBackAt = 0, 0 // a new owner had yet to hear them
 		return false
 	}
 	t := d.twinAt(d.PowerCutAt, celsius(d.setpoint))

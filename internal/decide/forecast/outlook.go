@@ -116,6 +116,8 @@ type climate struct {
 	outdoor [BlockCount]float32
 	// coldest is the block in which houses need most heat.
 	coldest int
+	// trailing is the share by which thermostats draw more than is normal, for the few hours that they take to follow a past change.
+	trailing [16]float32
 }
 
 func (c *climate) at(m protocol.Minute) thermal.Air { return c.air[blockIndex(c.start, m)] }
@@ -163,6 +165,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	for i, z := range s.zones {
 		climates[i] = z.climate(now.Minute(), o.Start)
 		climates[i].suppose(z, m.supposed)
+		s.foreseeTrailing(z, &climates[i], now.Minute())
 		o.Sunny = o.Sunny || z.sun.plain() > 0
 		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))
 	}
@@ -171,7 +174,9 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		t.forecast(view, later, &climates[t.zone.index])
 		t.addOverstated(view, &climates[t.zone.index])
 		t.allowForDoubted(view)
+		t.allowForLowMeter(view, now.Minute())
 		t.holdBackSunshine(view, o.Start)
+		t.allowForTimedLoads(view, o.Start)
 		for block, other := range view.Other {
 			o.Other[block] += other
 		}
@@ -193,6 +198,9 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 			d.assumeRunning(&heaters[len(heaters)-1], running)
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
+	}
+	if later == now && m.supposed == nil {
+		m.startFromMirrors(heaters, now)
 	}
 	return o
 }

@@ -40,6 +40,11 @@ func (d *device) readRoom(r *protocol.Report, during protocol.Millis) {
 		d.lesson = checkpoint{}
 	}
 	d.stalled = d.stalled && moved == 0
+	if during > 2*protocol.OneMinute || blind {
+		d.crossing = crossing{}
+	} else if moved != 0 && sensor.Coarse() {
+		d.cross(moved)
+	}
 	switch half := celsius(sensor.Step) / 2; {
 	case moved != 0 && sensor.Coarse() && during <= SilentAfter:
 		d.drift, d.unseen = min(max(-celsius(moved), -half), half), 0 // it has just crossed into this step
@@ -59,6 +64,7 @@ func (d *device) reckon(now protocol.Instant, watts, hours float32, plan *protoc
 		return
 	}
 	rise := hours * d.deepHouse().Warming * (d.plant.Heat(watts, z.now) - d.house.Loss*(d.temperature()-z.now.Balance))
+	d.crossing.rise, d.crossing.hours = d.crossing.rise+rise, d.crossing.hours+hours
 	if d.unseen += rise; d.undisturbed(now) {
 		d.unseen -= d.unseen * unseenFades * hours
 	}

@@ -127,6 +127,7 @@ func (s *section) prepare(now protocol.Instant) {
 		n, s.prepared = s.fitNeighbourhood(), true
 	}
 	s.fitRoughness(n)
+	s.fitNameplates()
 	if s.fitOtherLoad(n); s.regrouped {
 		s.rebaseHouseholds(now)
 	}

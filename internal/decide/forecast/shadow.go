@@ -128,6 +128,40 @@ type inertia struct {
 	warmth float32 `wire:"2"` // its mean temperature above the setpoint, in deadbands
 }
 
+// trails reports whether its baseline is its normal draw and its inertia. A mirror or a twin has that in its phases.
+func (d *device) trails() bool { return !d.mirrored() && !d.conduct.leftAlone() }
+
+// foreseeTrailing runs a zone's springs on from where they are.
+func (s *section) foreseeTrailing(z *zone, c *climate, now protocol.Minute) {
+	const strides = 3
+	const ordinary = 0.03 // as much comes of noise and of the day's slow changes, whose future is not followed here
+	if c.start > now {
+		return
+	}
+	var normal float32
+	s.eachHeater(z, func(d *device) {
+		if !d.trails() {
+			return
+		}
+		spring, duty, pace := d.inertia, d.normal/d.plant.Rated, d.house.Warming*d.plant.Output(z.now)/z.deadband()
+		normal += d.normal
+		for block := range c.trailing {
+			stride := float32(min(c.start+protocol.Minute(block+1)*BlockMinutes-now, BlockMinutes)) / 60 / strides
+			for range strides {
+				spring.run(stride, duty, 0, pace)
+				c.trailing[block] += spring.on * d.plant.Rated / strides
+			}
+		}
+	})
+	var most float32
+	for block, watts := range c.trailing {
+		c.trailing[block], most = watts/max(normal, 1), max(most, watts, -watts)
+	}
+	if most < ordinary*normal {
+		clear(c.trailing[:])
+	}
+}
+
 // run takes the spring through some hours in which the duty rose by the given amount.
 func (i *inertia) run(hours, duty, rise, deadbandsAnHour float32) {
 	step := hours * deadbandsAnHour

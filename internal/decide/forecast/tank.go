@@ -111,6 +111,8 @@ func (t *tank) noEvent(d *device, m protocol.Minute) float32 {
 	return usual
 }
 
+func (t *tank) usualDraw(d *device, hour int) float32 { return d.appliance.routine.usual[hour] }
+
 func (t *tank) behind(d *device) float32 { return t.top - t.lack - float32(t.stored) }
 
 func (t *tank) teach(d *device, p *past, power series) {

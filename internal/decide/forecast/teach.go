@@ -60,8 +60,8 @@ func (p *past) teach(devices []device, now protocol.Minute, unused *intake.Refus
 type deviceSum struct {
 	draw  series
 	rated []float32 // of the devices that draw includes
-	// unrecorded is the rating of the heaters that it does not.
-	unrecorded []float32
+	// unrecorded is the rating of the heaters that it does not, and waiting that of such appliances.
+	unrecorded, waiting []float32
 	// imported marks the hours that are added up from histories, and not taken from what is kept.
 	imported []bool
 }
@@ -70,7 +70,7 @@ type deviceSum struct {
 // An hour that was measured live gives way only to a history of every device.
 func (p *past) sumDevices(devices []device) deviceSum {
 	t, n := p.transformer, len(p.air)
-	sum := deviceSum{draw: series{make([]float32, n), make([]bool, n)}, rated: make([]float32, n), unrecorded: make([]float32, n), imported: make([]bool, n)}
+	sum := deviceSum{draw: series{make([]float32, n), make([]bool, n)}, rated: make([]float32, n), unrecorded: make([]float32, n), waiting: make([]float32, n), imported: make([]bool, n)}
 	draw, counted := sum.draw, make([]int, n)
 	for i, slot := range t.slots {
 		d, power := &devices[slot], p.power[i]
@@ -80,10 +80,13 @@ func (p *past) sumDevices(devices []device) deviceSum {
 			if hour < len(power.known) && power.known[hour] {
 				watts, known, draw.known[hour] = power.value[hour], true, true
 			}
-			if known {
+			switch {
+			case known:
 				draw.value[hour], sum.rated[hour], counted[hour] = draw.value[hour]+watts, sum.rated[hour]+d.nameplate.Rated, counted[hour]+1
-			} else if d.plant.Heats() {
+			case d.plant.Heats():
 				sum.unrecorded[hour] += d.nameplate.Rated
+			case d.appliance != nil:
+				sum.waiting[hour] += d.nameplate.Rated
 			}
 		}
 	}
@@ -91,7 +94,7 @@ func (p *past) sumDevices(devices []device) deviceSum {
 		h := t.kept.find(p.minute(hour))
 		if h != nil && h.draw != notKept && h.rated > 0 && (!draw.known[hour] || !h.imported && counted[hour] < len(t.slots)) {
 			draw.value[hour], draw.known[hour], sum.rated[hour], p.outdoor[hour] = watts(h.draw), true, watts(h.rated), float32(h.outdoor)/10
-			sum.unrecorded[hour] = watts(h.lacking)
+			sum.unrecorded[hour], sum.waiting[hour] = watts(h.lacking), watts(h.appliances)
 		} else {
 			draw.known[hour], sum.imported[hour] = counted[hour] > 0, true
 		}
@@ -153,7 +156,7 @@ func (p *past) teachOther(load series, sum deviceSum) {
 			h.file(keep(load.value[hour]))
 		}
 		if h.draw != notKept {
-			h.lacking = keep(sum.unrecorded[hour])
+			h.lacking, h.appliances = keep(sum.unrecorded[hour]), keep(sum.waiting[hour])
 		}
 		h.imported = h.imported || sum.imported[hour] && h.draw != notKept
 		if _, usable := h.other(); start < known {

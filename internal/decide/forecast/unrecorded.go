@@ -6,12 +6,12 @@ import (
 	"northmere.example/rebound/internal/decide/forecast/thermal"
 )
 
-// A utility often has its meters' past and not its devices', or only some vendors'. The heaters that an hour lacks
+// A utility often has its meters' past and not its devices', or only some vendors'. The heaters and appliances that an hour lacks
 // were in its load all the same, so their modelled draw is taken off. As their models improve, so does the hour.
 
 // unrecorded is the part of a transformer's usual load in one hour of the day that rests on such estimates.
 type unrecorded struct {
-	watts float32 // that have been taken off
+	watts, waiting float32 // that have been taken off for heaters, and for appliances
 	// variance is about the most that those heaters' cycles have added to the hour's.
 	variance float32
 	days     float32
@@ -41,7 +41,7 @@ func (t *transformer) estimateUnrecorded() {
 		estimated[hour] = u.days > 0
 	}
 	for i := range t.kept.hours {
-		if t.kept.hours[i].lacking > 0 {
+		if t.kept.hours[i].estimated() {
 			estimated[t.hourOf(t.kept.start(i))] = true
 		}
 	}
@@ -68,12 +68,35 @@ func (t *transformer) estimateUnrecorded() {
 		curve.duty[i] /= max(rated.value*rated.count, 1)
 	}
 	curve.rated, curve.doubt, curve.switching = rated.value, doubt.value, curve.switching/max(rated.count, 1)
-	t.duties = curve
+	t.duties, t.waitingDay = curve, t.unrecordedAppliances()
 	for hour := range hoursPerDay {
 		if estimated[hour] {
 			t.relearn(hour)
 		}
 	}
+}
+
+// unrecordedAppliances returns the usual day of the appliances that no history has, or else of all, as a share of their ratings.
+func (t *transformer) unrecordedAppliances() (shares [hoursPerDay]float32) {
+	const recorded = 0.01 // the weight of one that lacks only some hours
+	var rated float32
+	for _, slot := range t.slots {
+		d, weight := &t.section.models.devices[slot], float32(1)
+		if d.appliance == nil {
+			continue
+		}
+		if t.importedOf(d.id) != nil {
+			weight = recorded
+		}
+		rated += weight * d.nameplate.Rated
+		for hour := range shares {
+			shares[hour] += weight * d.appliance.model().usualDraw(d, hour)
+		}
+	}
+	for hour := range shares {
+		shares[hour] /= max(rated, 1)
+	}
+	return shares
 }
 
 // meanSetpoint is the middle of the setpoints that a heater has through the week.
@@ -85,12 +108,13 @@ func (d *device) meanSetpoint() float32 {
 	return celsius(usualSetpoint) + setpointStep*(least+most)/2
 }
 
-// otherIn returns a kept hour's other load, and what was taken off for the heaters that it lacks.
-func (t *transformer) otherIn(h *keptHour) (other, modelled float32, known bool) {
+// otherIn returns the other load of a kept hour, which is the given one of its day, and what was taken off for the heaters that it lacks.
+func (t *transformer) otherIn(h *keptHour, hour int) (other, modelled float32, known bool) {
 	if other, known = h.other(); h.lacking > 0 {
 		modelled = min(watts(h.lacking)*t.duties.at(float32(h.outdoor)/10), max(other, 0))
 	}
-	return other - modelled, modelled, known
+	other -= modelled
+	return other - min(watts(h.appliances)*t.waitingDay[hour], max(other, 0)), modelled, known
 }
 
 // withinHour is the variance of a cycling heater's mean over an hour, as a share of that of a moment.
@@ -119,7 +143,9 @@ func (t *transformer) doubtEstimates(hour int, load, variance float32) (float32,
 		return load, variance
 	}
 	size, miss, now := max(t.size(), 1), t.duties.doubt*u.watts, t.slope*t.zone.outdoorNow
-	inMean := miss*miss + u.variance/u.days
+	// An appliance may be newer than the history. Three standard deviations cover the case that all are.
+	waiting := max(t.unrecorded[(hour+hoursPerDay-1)%hoursPerDay].waiting, u.waiting, t.unrecorded[(hour+1)%hoursPerDay].waiting)
+	inMean := miss*miss + u.variance/u.days + waiting*waiting/9
 	if t.meter.trustedAt != 0 {
 		weight := inMean / (inMean + max(t.varianceWithNoPast()-t.guessVariance(t.level()/size), 1))
 		load, inMean = load+weight*(t.level()-now-load), (1-weight)*inMean

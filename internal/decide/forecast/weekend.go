@@ -41,7 +41,7 @@ func (s *section) relearnWeekdays() {
 		slope := t.other.pooled().slope(0, slopeStrength)
 		for i := range t.kept.hours {
 			h := &t.kept.hours[i]
-			if other, _, known := t.otherIn(h); known {
+			if other, _, known := t.otherIn(h, t.hourOf(t.kept.start(i))); known {
 				s.weekdays.add(t, t.kept.start(i), float32(h.outdoor)/10, slope, other, t.mostCycling(h))
 			}
 		}

@@ -314,6 +314,16 @@ func (m *billing) WriteWire(w *wire.Writer) {
 	if m.summedAt != 0 {
 		w.Int(7, int64(m.summedAt))
 	}
+	if len(m.timed) > 0 {
+		at := w.Begin(8)
+		for i := range m.timed {
+			w.PutInt(int64(m.timed[i]))
+		}
+		w.End(at)
+	}
+	if m.unmetered != 0 {
+		w.Float32(9, float32(m.unmetered))
+	}
 }
 
 // ReadWire is for package wire.
@@ -342,6 +352,13 @@ func (m *billing) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.homes)
 		case 7:
 			wire.ReadInt(r, &m.summedAt)
+		case 8:
+			rows := wire.Extend(&m.timed, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 9:
+			wire.ReadFloat32(r, &m.unmetered)
 		default:
 			r.Skip()
 		}
@@ -357,6 +374,8 @@ func (m *billing) ClearWire() {
 	wire.Zero(&m.read)
 	wire.Zero(&m.homes)
 	wire.Zero(&m.summedAt)
+	wire.Zero(&m.timed)
+	wire.Zero(&m.unmetered)
 }
 
 // WriteWire is for package wire.
@@ -1755,6 +1774,19 @@ func (m *kept) WriteWire(w *wire.Writer) {
 				w.End(at)
 			}
 		}
+		{
+			if w.Has(5) {
+				at := w.Begin(1350)
+				for i := range m.hours {
+					step := m.hours[i].appliances
+					if i > 0 {
+						step -= m.hours[i-1].appliances
+					}
+					w.PutInt(int64(step))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 }
@@ -1840,6 +1872,14 @@ func (m *kept) ReadWire(r *wire.Reader) {
 							rows[i].lacking += rows[i-1].lacking
 						}
 					}
+				case 1350:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].appliances)
+						if i > 0 {
+							rows[i].appliances += rows[i-1].appliances
+						}
+					}
 				default:
 					r.Skip()
 				}
@@ -1891,6 +1931,11 @@ func (m *keptHour) WriteWire(w *wire.Writer) {
 			w.Int(760, int64(m.lacking))
 		}
 	}
+	if w.Has(5) {
+		if m.appliances != 0 {
+			w.Int(1350, int64(m.appliances))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1917,6 +1962,8 @@ func (m *keptHour) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.leavers)
 		case 760:
 			wire.ReadInt(r, &m.lacking)
+		case 1350:
+			wire.ReadInt(r, &m.appliances)
 		default:
 			r.Skip()
 		}
@@ -1935,6 +1982,7 @@ func (m *keptHour) ClearWire() {
 	wire.Zero(&m.refused)
 	wire.Zero(&m.leavers)
 	wire.Zero(&m.lacking)
+	wire.Zero(&m.appliances)
 }
 
 // WriteWire is for package wire.
@@ -2311,6 +2359,11 @@ func (m *mirror) WriteWire(w *wire.Writer) {
 	if m.at != 0 {
 		w.Int(10, int64(m.at))
 	}
+	{
+		at := w.Enter(11)
+		m.lately.WriteWire(w)
+		w.Leave(11, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -2368,6 +2421,10 @@ func (m *mirror) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.top)
 		case 10:
 			wire.ReadInt(r, &m.at)
+		case 11:
+			end := r.Enter()
+			m.lately.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2386,6 +2443,7 @@ func (m *mirror) ClearWire() {
 	m.sag.ClearWire()
 	wire.Zero(&m.top)
 	wire.Zero(&m.at)
+	m.lately.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -38,7 +38,7 @@ type zone struct {
 	// gainsTakenBack means that its gains must be summed again from their parts.
 	gainsTakenBack bool
 
-	// gust is what the draught has risen by since the last sweep. Thermostats trail it as they do any other change.
+	// gust is how much colder houses have come to feel since the last sweep. Thermostats trail it as they do any other change.
 	gust float32
 
 	// As of the last sweep:
@@ -266,6 +266,10 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	if max(z.colder, -z.colder) > grossMiss {
 		z.usualColder.value = z.colder
 		return
+	}
+	// Once the forecast's first error has been found, a correction is a change in the weather.
+	if z.usualColder.count > 2*earlySurveys && s.homes >= fewestHeld {
+		z.gust += trust * s.excess / s.perDraught
 	}
 	// What departs from the day's usual error is put down to the hour.
 	z.usualColder.add(z.colder, hoursPerDay/perLesson)

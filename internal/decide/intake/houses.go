@@ -14,6 +14,9 @@ import (
 // HouseHours is how many hours of billing meters' sums are kept.
 const HouseHours = grid.HouseDays * hoursPerDay
 
+// Quarters is the number of parts in which an hour's sum is kept.
+const Quarters, quarterMinutes = 4, 15
+
 // Billing adds up the billing meters behind one transformer, by the hour. It keeps no reading, but only which minutes of each meter
 // it has counted. So readings may come in any order and any batches, and more than once. The zero value has none.
 type Billing struct {
@@ -26,6 +29,15 @@ type Billing struct {
 type houseHour struct {
 	wattMinutes int64 `wire:"1"`
 	minutes     int32 `wire:"2"` // of all meters
+	// These are the parts of wattMinutes in each quarter.
+	first  int32 `wire:"3"`
+	second int32 `wire:"4"`
+	third  int32 `wire:"5"`
+	fourth int32 `wire:"6"`
+}
+
+func (h *houseHour) quarters() [Quarters]*int32 {
+	return [...]*int32{&h.first, &h.second, &h.third, &h.fourth}
 }
 
 type houseMeter struct {
@@ -120,7 +132,7 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 		repeated = HousesOvertaken
 	}
 	for i, offer := range offers {
-		hour := houseHour{h.hours[i].wattMinutes + offer.fresh.wattMinutes, h.hours[i].minutes + offer.fresh.minutes}
+		hour := h.hours[i].plus(offer.fresh)
 		if hour.minutes == offer.all.minutes && !street.Overtaken {
 			hour = offer.all
 		} else if offer.repeats > 0 {
@@ -177,7 +189,22 @@ func (m *houseMeter) offer(from, until protocol.Minute, load protocol.Watts, cou
 func (h *houseHour) add(load protocol.Watts, minutes uint64) int32 {
 	n := int32(bits.OnesCount64(minutes))
 	h.wattMinutes, h.minutes = h.wattMinutes+int64(load)*int64(n), h.minutes+n
+	for q, sum := range h.quarters() {
+		*sum += int32(load) * inQuarter(minutes, q)
+	}
 	return n
+}
+
+func inQuarter(minutes uint64, q int) int32 {
+	return int32(bits.OnesCount64(minutes >> (quarterMinutes * q) & (1<<quarterMinutes - 1)))
+}
+
+func (h *houseHour) plus(other houseHour) houseHour {
+	other.wattMinutes, other.minutes = h.wattMinutes+other.wattMinutes, h.minutes+other.minutes
+	for q, sum := range other.quarters() {
+		*sum += *h.quarters()[q]
+	}
+	return other
 }
 
 // HouseSum is a transformer's load by its billing meters, from Billing.Start.
@@ -185,6 +212,8 @@ type HouseSum struct {
 	Hours
 	// Homes is how many it serves, and Read the most of them that any hour has.
 	Homes, Read float32
+	// Above is the watts by which each quarter stood above its hour. It is zero where a meter has only part of the hour.
+	Above [HouseHours][Quarters]float32
 }
 
 // Sum returns the load in each hour that has at least half of the homes, and half of their size. The rest are taken to have drawn as those did, for their own size.
@@ -194,6 +223,7 @@ func (h *Billing) Sum(homes int32) HouseSum {
 	drawing := slices.DeleteFunc(slices.Clone(h.meters), func(m houseMeter) bool { return m.exported })
 	slices.SortStableFunc(drawing, func(a, b houseMeter) int { return cmp.Compare(a.home, b.home) })
 	var read, size [HouseHours]float32
+	var ragged [HouseHours]bool
 	var known, knownSize float32
 	var counted, ofHome minuteSet
 	for i, m := range drawing {
@@ -206,6 +236,7 @@ func (h *Billing) Sum(homes int32) HouseSum {
 			read[hour] += float32(bits.OnesCount64(minutes&^ofHome[hour])) / 60
 			size[hour] += m.size * float32(bits.OnesCount64(minutes)) / 60
 			ofHome[hour] |= minutes
+			ragged[hour] = ragged[hour] || bits.OnesCount64(minutes)%60 != 0
 		}
 	}
 	sum.Read = slices.Max(read[:])
@@ -221,6 +252,9 @@ func (h *Billing) Sum(homes int32) HouseSum {
 		// An export is not scaled up, since the others may have no panels.
 		load := float32(hour.wattMinutes) / 60
 		sum.Value[i], sum.Known[i] = load+max(load, 0)*lacking/max(size[i], 1), lacking <= 1.001*size[i]
+		for q := 0; q < Quarters && !ragged[i]; q++ {
+			sum.Above[i][q] = (float32(*hour.quarters()[q])/quarterMinutes - load) * (1 + lacking/max(size[i], 1))
+		}
 	}
 	return sum
 }

@@ -58,6 +58,50 @@ func (m *Billing) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(3)
+			for i := range m.hours {
+				step := m.hours[i].first
+				if i > 0 {
+					step -= m.hours[i-1].first
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.hours {
+				step := m.hours[i].second
+				if i > 0 {
+					step -= m.hours[i-1].second
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.hours {
+				step := m.hours[i].third
+				if i > 0 {
+					step -= m.hours[i-1].third
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(6)
+			for i := range m.hours {
+				step := m.hours[i].fourth
+				if i > 0 {
+					step -= m.hours[i-1].fourth
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
 		w.End(at)
 	}
 	if len(m.meters) > 0 {
@@ -94,6 +138,38 @@ func (m *Billing) ReadWire(r *wire.Reader) {
 						wire.ReadInt(r, &rows[i].minutes)
 						if i > 0 {
 							rows[i].minutes += rows[i-1].minutes
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].first)
+						if i > 0 {
+							rows[i].first += rows[i-1].first
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].second)
+						if i > 0 {
+							rows[i].second += rows[i-1].second
+						}
+					}
+				case 5:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].third)
+						if i > 0 {
+							rows[i].third += rows[i-1].third
+						}
+					}
+				case 6:
+					rows := wire.Column(&m.hours, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].fourth)
+						if i > 0 {
+							rows[i].fourth += rows[i-1].fourth
 						}
 					}
 				default:
@@ -753,6 +829,18 @@ func (m *houseHour) WriteWire(w *wire.Writer) {
 	if m.minutes != 0 {
 		w.Int(2, int64(m.minutes))
 	}
+	if m.first != 0 {
+		w.Int(3, int64(m.first))
+	}
+	if m.second != 0 {
+		w.Int(4, int64(m.second))
+	}
+	if m.third != 0 {
+		w.Int(5, int64(m.third))
+	}
+	if m.fourth != 0 {
+		w.Int(6, int64(m.fourth))
+	}
 }
 
 // ReadWire is for package wire.
@@ -763,6 +851,14 @@ func (m *houseHour) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.wattMinutes)
 		case 2:
 			wire.ReadInt(r, &m.minutes)
+		case 3:
+			wire.ReadInt(r, &m.first)
+		case 4:
+			wire.ReadInt(r, &m.second)
+		case 5:
+			wire.ReadInt(r, &m.third)
+		case 6:
+			wire.ReadInt(r, &m.fourth)
 		default:
 			r.Skip()
 		}
@@ -773,6 +869,10 @@ func (m *houseHour) ReadWire(r *wire.Reader) {
 func (m *houseHour) ClearWire() {
 	wire.Zero(&m.wattMinutes)
 	wire.Zero(&m.minutes)
+	wire.Zero(&m.first)
+	wire.Zero(&m.second)
+	wire.Zero(&m.third)
+	wire.Zero(&m.fourth)
 }
 
 // WriteWire is for package wire.

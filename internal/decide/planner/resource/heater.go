@@ -67,10 +67,13 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		if s.sagging != nil {
 			s.sagging[k] = min(sag, stripsLack) - min(model.Sag, stripsLack)
 		}
-		if model.Steady() {
-			baseline[k] += s.Drain[k]
-		} else {
+		switch {
+		case !model.Steady():
 			baseline[k] += measure.KW(model.NoEvent(m))
+		case k < times.After: // a cut is measured against this swing, but no room for recovery is counted on from it
+			baseline[k] += s.Drain[k] * model.Trailing(m)
+		default:
+			baseline[k] += s.Drain[k]
 		}
 	}
 
