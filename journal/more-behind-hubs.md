@@ -14,6 +14,7 @@ The [brief raise that started a run](trying-the-hub.md#turns-that-go-unused) had
 
 That has a price. On `pickup` (scale 0.1, seeds 1 and 2) the rise in load after an outage went from 49% and 47% of the twin's to 63% on both, and the time over the limit from 10% and 6% to 20% and 18%.
 A planner that did not expect the wait gave 61% and 69%, and failed `over_limit` on one seed of two of `two-peaks`.
+Expecting the wait at first cost that scenario's evening, since homes still won turns that they would not use, and were then held. Bidding only for what they will draw took its promise from 0.67 to 0.77 (scale 0.15, four seeds). With the raise it was 0.80.
 
 ## What bound the promise
 
@@ -32,11 +33,14 @@ These are the worst step of the first plans, before the margin of about 0.08, on
 | With that, air is brought up three times as late before recovery is due | 0.58 | yes |
 
 Our first guess was the floor. It was the feeder's ceiling: with firmware an inverter that is owed a little heat gets a little, and behind a hub it gets a whole turn, which also warms its walls.
-The factor of three was the only one tried.
+We took that last rule out again for a while, since over eight seeds it gains only 0.02, and puts recovery off by an hour. A factor of two was no better.
+But once recoveries were given more room, four of six runs without it passed the feeder's ceiling (103.1 to 103.9%, at scale 0.4), and none with it. Those recovered in 319 to 347 minutes, against a limit of 360.
+
+Leaving a warm inverter on, to spare it another start at full power, gained 0.01 and was not kept.
 
 ## What bound the delivery
 
-The true cut then dipped between its 20th and 40th minutes, and one run in four failed `delivered`. With the servers killed after the call there was no such dip, so replanning made it.
+The true cut then dipped between its 20th and 40th minutes, and one run of four failed `delivered` at 1,500 homes. With the servers killed after the call there was no such dip, so replanning made it.
 
 A replan would end a turn that had just begun. The hub declined, since the thermostat keeps its minimum run, and the neighbour took the turn as well. The planner now knows that such a run is locked.
 Declines fell from 193 to 15 in two hours. We expected that to mend the dip, and it did not.
@@ -50,3 +54,20 @@ The cause was the inverter. When its setpoint jumps back up it runs flat out and
 | A quarter of a deadband, always | 0.49 | 0.57 | 0 |
 | Half a deadband, always. Simulated homes then end the night too warm | 0.49 | 0.59 | 0 |
 | **Half a deadband, once after each hold** | 0.49 | 0.58 | 0 |
+
+## In deep cold
+
+A turn that covers a defrost books 10.7 kW for a unit that draws 3. Until a home has answered it is also charged its normal draw, so first plans leave out about half of the homes. That still binds `real-homes-cold`.
+
+| Change | Result | Kept |
+|---|---|---|
+| The check that the ledger has room for a leaving unit's strips compared them with that large turn, and so always passed | The depth that recovery allows rose from 0.42 to 0.72 | yes |
+| Count the defrosts' heat in a turn | No more was promised. Time over the limit was 111 to 124% of the twins', against 97 to 117% (three seeds) | |
+| Let such units leave in place of a turn | 0.02 more in first plans | |
+| Give units that run strips the deeper floor too | 0.15 and 0.21 promised, against 0.08 and 0.11, but both runs failed `over_limit` (scale 0.4) | |
+
+It still fails `over_limit` or `reported` on some seeds, as it did before.
+
+## What is left
+
+An inverter would give most at a steady, lowered setpoint. A plan cannot say that, and the ledger would have to charge its whole nameplate meanwhile. Both would need to change.

@@ -46,6 +46,8 @@ The larger turn at first reached the ledger as the unit's running draw, so each 
 
 ## Turns that go unused
 
+The raise that this section chose was [later removed](more-behind-hubs.md), since a dead hub could leave it standing.
+
 The protocol has a held thermostat call for heat. A low setpoint does the opposite. On seeds 8101 and 8102:
 
 | | The planner expects it to wait | **The hub raises the setpoint until it starts** |

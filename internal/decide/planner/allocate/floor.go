@@ -20,6 +20,8 @@ const (
 	airError = warmEnough / 2
 	// airPace is the levels an hour by which such air is brought up before recovery is due.
 	airPace = 0.15
+	// wholePace is the same behind hubs. There the least that is owed costs a whole turn past the ceiling, so that is put off: see journal/more-behind-hubs.md.
+	wholePace = 3 * airPace
 	// Any plan may run blind all night. It keeps this share more in hand for each hour of recovery that it looks ahead.
 	drift = 0.025
 )
@@ -73,7 +75,11 @@ func (x *Section) owed(u *Unit, k int) float32 {
 	}
 	// It is brought there by degrees, since all of that air at once would be a peak.
 	left := max(0, measure.Hours(step.Cut.Due+constraint.FineStep-step.From))
-	kept := 1 - max(u.Band-warmEnough, leastAllowed) + airPace*left
+	pace := float32(airPace)
+	if u.BySetpoint {
+		pace = wholePace
+	}
+	kept := 1 - max(u.Band-warmEnough, leastAllowed) + pace*left
 	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], step.Hours)
 }
 
