@@ -221,6 +221,29 @@ func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 	})
 }
 
+func TestAfterARestoreOnlyAWithdrawalMayBeBookedBesideALostPlan(t *testing.T) {
+	// The second device holds a turn at minute 100.
+	rebook := func(change func(*protocol.Plan)) func(sample) {
+		return func(s sample) {
+			s.restore(20)
+			booked := &s.transformer.Record[len(s.transformer.Record)-1]
+			booked.Home, *booked.Plan = "home", turn(nextGeneration+1, 100)
+			change(booked.Plan)
+		}
+	}
+	walk(t, "held the lost plan", []edge{
+		{"a shorter cut", true, rebook(func(p *protocol.Plan) { p.CutEnd = minute(23) })},
+		{"a longer one", false, rebook(func(p *protocol.Plan) { p.CutEnd++ })},
+		{"a minute more of turn", false, rebook(func(p *protocol.Plan) { p.Caps[1].From-- })},
+		{"for a device with no plan", false, func(s sample) {
+			rebook(func(p *protocol.Plan) { p.Events, p.CutEnd = nil, 0 })(s)
+			s.second.Answers = nil
+		}},
+		{"a higher cap", false, rebook(func(p *protocol.Plan) { p.Caps[1].Watts++ })},
+		{"another event", false, rebook(func(p *protocol.Plan) { p.Events[0]++ })},
+	})
+}
+
 func TestACopysExpectedKWMovesOnlyWithTheClock(t *testing.T) {
 	// The event promises 5, 4 and 3 kW, in parts that end in minutes 30, 50 and 70.
 	read := func(ended int, final, copied float64, phase schema.Phase, short *schema.Shortfall) func(sample) {

@@ -48,7 +48,7 @@ func (v *Verdict) checkLoss(h *History, events map[protocol.EventID]schema.Event
 // that it never saw can still restrain a device. It returns 1 if there was a grant to check.
 func (v *Verdict) checkLostPlan(h *History, t *Transformer, d *Device, plan protocol.Plan) int {
 	first := slices.IndexFunc(t.Record, func(e schema.Entry) bool {
-		return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && generation(e.Plan.Version) > generation(plan.Version)
+		return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && generation(e.Plan.Version) > generation(plan.Version) && h.grants(e)
 	})
 	if first < 0 {
 		return 0
@@ -59,6 +59,25 @@ func (v *Verdict) checkLostPlan(h *History, t *Transformer, d *Device, plan prot
 	v.expect(!adopted || replaced || endOf(plan.Caps) <= minuteOf(granted), Headroom,
 		"%s: load was granted at %s, while %s held the lost plan %d until %s", t.ID, t.Record[first].At, d.ID, plan.Version, clockFace(endOf(plan.Caps)))
 	return 1
+}
+
+// grants reports whether a plan does more than withdraw from one in force: it raises a cap, or has another event or a later cut.
+func (h *History) grants(issued schema.Entry) bool {
+	var held protocol.Plan
+	for _, d := range h.home(issued.Home).Devices {
+		for _, answer := range d.Answers {
+			if d.ID == issued.Device && !answer.Declined && answer.Version < issued.Plan.Version {
+				held = d.plan(answer.Version)
+			}
+		}
+	}
+	plan := issued.Plan
+	for m := minuteOf(issued.At); m < plan.End(); m++ {
+		if had := valueAt(held.Caps, m); had != protocol.Free && valueAt(plan.Caps, m) > had {
+			return true
+		}
+	}
+	return held.End() <= minuteOf(issued.At) || plan.CutEnd > max(held.CutEnd, plan.AdoptBy) || slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(held.Events, id) })
 }
 
 // generation rises with each restore.
