@@ -239,6 +239,7 @@ func TestAfterARestoreOnlyAWithdrawalMayBeBookedBesideALostPlan(t *testing.T) {
 			rebook(func(p *protocol.Plan) { p.Events, p.CutEnd = nil, 0 })(s)
 			s.second.Answers = nil
 		}},
+		{"a sooner start", false, rebook(func(p *protocol.Plan) { p.Caps[0].From-- })},
 		{"a higher cap", false, rebook(func(p *protocol.Plan) { p.Caps[1].Watts++ })},
 		{"another event", false, rebook(func(p *protocol.Plan) { p.Events[0]++ })},
 	})

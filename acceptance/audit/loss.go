@@ -61,7 +61,7 @@ func (v *Verdict) checkLostPlan(h *History, t *Transformer, d *Device, plan prot
 	return 1
 }
 
-// grants reports whether a plan does more than withdraw from one in force: it raises a cap, or has another event or a later cut.
+// grants reports whether a plan does more than withdraw from one in force: it raises a cap, begins sooner, or has another event or a later cut.
 func (h *History) grants(issued schema.Entry) bool {
 	var held protocol.Plan
 	for _, d := range h.home(issued.Home).Devices {
@@ -77,7 +77,8 @@ func (h *History) grants(issued schema.Entry) bool {
 			return true
 		}
 	}
-	return held.End() <= minuteOf(issued.At) || plan.CutEnd > max(held.CutEnd, plan.AdoptBy) || slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(held.Events, id) })
+	return held.End() <= minuteOf(issued.At) || plan.Start() < held.Start() || plan.CutEnd > max(held.CutEnd, plan.AdoptBy) ||
+		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(held.Events, id) })
 }
 
 // generation rises with each restore.

@@ -71,10 +71,21 @@ func (v *Verdict) checkWinter(h *History, events map[protocol.EventID]schema.Eve
 	v.checkProgrammeLimits(h, events)
 	v.checkStatement(h, events)
 	v.checkMeters(h, events)
+	v.checkAlarms(h)
+}
+
+// checkAlarms looks for those that tell of something which never happened.
+func (v *Verdict) checkAlarms(h *History) {
 	alarms := map[string]map[string]bool{}
 	for _, alarm := range h.Winter.Alarms {
 		// No device here loses its memory, so only a late or repeated report can have raised this.
 		v.expect(alarm.Code != "device_forgot", Interface, "at %s a sound device raised an alarm: %s", dayAndTime(alarm.Since), alarm.Message)
+		if alarm.Code == "not_in_force" {
+			unchanged := slices.ContainsFunc(h.Winter.Orders, func(o *Order) bool {
+				return len(o.Limits) == 0 && o.Region == h.transformer(alarm.Transformer).Region
+			})
+			v.expect(!unchanged, Interface, "at %s %s, where nobody had changed anything, raised an alarm: %s", dayAndTime(alarm.Since), alarm.Transformer, alarm.Message)
+		}
 		if alarms[alarm.Code] == nil {
 			alarms[alarm.Code] = map[string]bool{}
 		}

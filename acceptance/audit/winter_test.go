@@ -132,6 +132,7 @@ func TestEachBrokenPromiseOfAWinterIsFound(t *testing.T) {
 	}{
 		{Interface, "was rejected", func(w winter) { w.Exchanges[0].Attempts[0].Code = schema.Conflict }},
 		{Interface, "a sound device", func(w winter) { w.Winter.Alarms[0].Code = "device_forgot" }},
+		{Interface, "nobody had changed", func(w winter) { w.Winter.Alarms[0] = schema.Alarm{Code: "not_in_force", Transformer: w.dark.ID} }},
 		{Durability, "orders for protected", func(w winter) { w.Copies[0].Books.Orders = w.Copies[0].Books.Orders[1:] }},
 		{Durability, "orders for dark", func(w winter) { w.Copies[0].Books.Orders[0].Scope[0] = "dark" }},
 		{Durability, "orders for limited", func(w winter) { w.Copies[0].Books.Orders[2].EndedBy = "" }},
