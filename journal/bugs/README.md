@@ -26,7 +26,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
@@ -73,6 +72,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
+- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)

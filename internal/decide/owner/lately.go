@@ -9,8 +9,8 @@ import (
 
 // An operator weighs a few cuts for some minutes, and their figures should move only as the homes do.
 const (
-	weighing    protocol.Minute = 15
-	cutsWeighed                 = 16
+	weighing    = protocol.Minute(15)
+	cutsWeighed = 16
 )
 
 // weighed is how a cut was last sized. It holds no plans.

@@ -57,7 +57,7 @@ func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
 
 // These seeds once left a home held against a confirmed change, or admitted too much.
 func TestOrdersThatOnceFailed(t *testing.T) {
-	for _, seed := range []uint64{76, 380, 727, 731, 963, 1054, 1120, 1234, 1434, 1713, 2017, 2366, 4657, 4796, 5969, 7201, 7690, 8427, 9142, 21000349, 21000840, 22001514, 22003016, 23001122, 26000237, 42002134} {
+	for _, seed := range []uint64{76, 380, 727, 731, 963, 1054, 1120, 1234, 1434, 1713, 2017, 2366, 4657, 4796, 5969, 7201, 7690, 8427, 9142, 21000349, 21000840, 22001514, 22003016, 23001122, 26000237, 42002134, 77110493} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			if _, err := cluster.RunOrders(seed, nil); err != nil {

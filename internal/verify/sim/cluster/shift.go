@@ -78,16 +78,18 @@ func (s *shift) newID(kind string) string {
 // under returns a request that carries conditions.
 func under(conditions schema.Conditions, ask request) request {
 	return func(ctx context.Context, b *backend.Backend) error {
-		return ask(api.WithArrival(ctx, api.Arrival{Conditions: conditions}), b)
+		return ask(api.WithArrival(ctx, api.Arrival{Conditions: conditions, OwnIDs: true}), b)
 	}
 }
 
 // ask makes a request until it is answered or no longer wanted. If it has an id, a copy may turn up long after.
 func (s *shift) ask(id string, ask request, wanted func() bool, confirmed func()) {
 	s.note("ask", id)
+	var conditions schema.Conditions
 	if !s.bare {
-		ask = under(schema.Conditions{RequestID: id}, ask)
+		conditions.RequestID = id
 	}
+	ask = under(conditions, ask)
 	s.submitWhile(id, ask, wanted, func(err error) {
 		if err != nil {
 			return
