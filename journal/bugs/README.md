@@ -72,6 +72,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
+- [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)

@@ -61,6 +61,12 @@ func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook)
 			for _, step := range orders[i].Shape {
 				asks[i].Changes = append(asks[i].Changes, step.From)
 			}
+			// A step counts what is promised in its first minute, so no promise may rise within one.
+			for j, step := range orders[i].Earlier {
+				if j > 0 && step.Watts > orders[i].Earlier[j-1].Watts {
+					asks[i].Changes = append(asks[i].Changes, step.From)
+				}
+			}
 		}
 	}
 	r.Open(now.Minute(), length, asks, forecast)

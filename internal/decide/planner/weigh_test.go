@@ -40,6 +40,18 @@ func TestTomorrowIsPromisedOnceWhileTodaysEventRuns(t *testing.T) {
 	s.wantSafe()
 }
 
+func TestAPromiseThatBeginsInACallsLastMinutesIsNotMadeAgain(t *testing.T) {
+	s := newStreet(t, 2, roomy, 0)
+	most := s.offer(s.order(10, 30, 3000)).Firm
+	// It has been extended twice, and only the first extension got anything.
+	other, call := s.order(10, 50, 3000), s.order(10, 30, 3000)
+	other.Earlier = protocol.Schedule{}.Then(other.Start, 0).Then(call.End-3, most/2).Then(other.End-10, protocol.Free)
+	call.Event = other.Event + 1
+	if firm := s.planner.Offer(s.now.Start(), s, []Order{other}, call).Firm; most == 0 || firm > most*6/10 {
+		t.Errorf("of %d W, half are promised, and %d W more are offered", most, firm)
+	}
+}
+
 func TestEarlierCallLeavesALaterPromiseItsHeat(t *testing.T) {
 	// The night has no peak to recover under, so the ceiling is raised.
 	all := func(s *street, notice protocol.Minute) Order {

@@ -45,13 +45,17 @@ func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.O
 
 // This is expected to fail: see journal/bugs/few_homes_admitted_more_than_they_have.md.
 func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
-	switch _, err := cluster.RunRushedOrders(650, nil); {
-	case err == nil:
-		t.Error("this seed now passes: find another with -run RushedOrders -seeds 2000, or else close the bug")
-	case !strings.Contains(err.Error(), "admitted kW exceeds what can be given"):
-		t.Error(err)
-	default:
-		t.Log(err, ", as is known")
+	shown := false
+	for seed, run := range map[uint64]func(uint64, io.Writer) (cluster.Result, error){383: cluster.RunRushedOrders, 474: cluster.RunRushedOrders, 77120115: cluster.RunOrders} {
+		if _, err := run(seed, nil); err != nil && !strings.Contains(err.Error(), "admitted kW exceeds what can be given") {
+			t.Error(err)
+		} else if err != nil {
+			shown = true
+			t.Log(err, ", as is known")
+		}
+	}
+	if !shown {
+		t.Error("these seeds now pass: find another with -run RushedOrders -seeds 2000, or else close the bug")
 	}
 }
 
