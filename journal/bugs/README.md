@@ -359,6 +359,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
+- [A water heater that was silent for minutes at a time was underpaid](silent_water_heater_underpaid.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)

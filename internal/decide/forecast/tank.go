@@ -9,6 +9,9 @@ import (
 // usualTankBand is the share of its capacity that a tank is taken to lose before it heats, until it has shown otherwise.
 const usualTankBand = 0.08
 
+// longestTankStep is the longest silence that a shadow is run through in one step. A shower takes about as long to make up.
+const longestTankStep = 30 * protocol.OneMinute
+
 // tank is a water heater. Its reports show the hot water that is used: what it drew, less what it gained. A shadow of it
 // loses the same water under the same thermostat, and no plan. What the shadow draws is the baseline.
 type tank struct {
@@ -41,15 +44,18 @@ func (t *tank) follow(d *device, now protocol.Instant, s stretch) (noEvent, dema
 	}
 	if !s.inTouch() {
 		if t.quietUse = 1; s.known && during < 24*protocol.Hour {
-			t.quietUse = max(used, 1) / max(t.usualUse(d, s.from.Minute(), s.until.Minute()), 1)
+			t.quietUse = t.timesUsual(d, s, used)
 		}
 	}
 	switch {
 	case d.undisturbed(now) || first:
 		t.copy(d, s.drawn, d.Mode == protocol.ModeNormal && s.inTouch())
 		noEvent = d.recentPower()
-	case !s.inTouch():
-		// The shadow would have made up whatever was used meanwhile, but for the time without power.
+	case !s.inTouch() && (!s.known || during > longestTankStep || d.PowerBackAt > s.from.Minute()):
+		// The shadow would have made up whatever was used meanwhile, as far as its element could, but for the time without power.
+		if beyond := used - t.power(d)*hours(during); s.known && beyond > 0 {
+			t.lack = min(t.lack+beyond, t.top)
+		}
 		if d.PowerBackAt > s.from.Minute() {
 			dark := t.quietUse*t.usualUse(d, d.PowerCutAt, d.PowerBackAt) - t.power(d)*float32(d.At.Minute()-d.PowerBackAt)/60
 			t.lack = min(t.lack+max(dark, 0), t.top)
@@ -62,8 +68,17 @@ func (t *tank) follow(d *device, now protocol.Instant, s stretch) (noEvent, dema
 			t.lack -= heat
 			noEvent, t.on, t.callsAt = heat/hours(during), t.lack > 0, t.band(d, t.top)
 		}
+		if !s.inTouch() {
+			t.quietUse = t.timesUsual(d, s, noEvent*hours(during))
+		}
 	}
 	return noEvent, noEvent
+}
+
+// timesUsual compares some watt-hours with what it usually needs in a stretch.
+func (t *tank) timesUsual(d *device, s stretch, energy float32) float32 {
+	from, until := s.from.Minute(), s.until.Minute()
+	return max(energy, 1) / hours(s.until.Sub(s.from)) * float32(until-from) / 60 / max(t.usualUse(d, from, until), 1)
 }
 
 // copy makes the shadow the same as a tank that is left alone. If it was heard a minute ago too, that shows where its thermostat switches.
