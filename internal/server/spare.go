@@ -10,5 +10,5 @@ func (h heap) processors(cores int) int {
 	if h.live < uint64(cores)*markedInASecond {
 		return cores
 	}
-	return 2 * cores
+	return 4 * cores // every shard has an applier and an owner, and all can be busy beside the planners
 }

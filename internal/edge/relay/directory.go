@@ -58,11 +58,15 @@ func (d *directory) clear(slot grid.Slot) {
 	}
 }
 
-func (d *directory) forget(gateway *gatewayStream) {
+// sweep drops the streams that have ended.
+func (d *directory) sweep() {
+	ended := func(gateway *gatewayStream) bool { return gateway.ended.Load() }
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for slot, holders := range d.bySlot {
-		d.bySlot[slot] = without(holders, gateway)
+		if slices.ContainsFunc(holders, ended) {
+			d.bySlot[slot] = slices.DeleteFunc(slices.Clone(holders), ended)
+		}
 	}
 }
 

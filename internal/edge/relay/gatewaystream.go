@@ -26,6 +26,7 @@ type gatewayStream struct {
 	build    build.Build            // is set before name
 	post     Post
 	detoured bool
+	ended    atomic.Bool
 
 	hasDownlinks atomic.Bool
 	mu           sync.Mutex

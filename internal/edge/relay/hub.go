@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -36,6 +37,9 @@ type Hub struct {
 	owned    map[grid.Shard]*directory
 	gateways map[*gatewayStream]struct{}
 	warned   time.Time // of a gateway of another release
+	// unswept may still name a stream that has ended. One pass at a time holds sweeping.
+	unswept  []*directory
+	sweeping sync.Mutex
 }
 
 // NewHub returns the hub of the server whose relay is advertised at address.
@@ -95,12 +99,22 @@ func (h *Hub) logDeparture(gateway net.Addr, cause error) {
 	}
 }
 
+// forget reads through every device. A lost site ends hundreds of streams at once, so one pass serves all that have ended by then.
 func (h *Hub) forget(gateway *gatewayStream) {
+	gateway.ended.Store(true)
 	h.mu.Lock()
-	defer h.mu.Unlock()
 	delete(h.gateways, gateway)
-	for _, directory := range h.owned {
-		directory.forget(gateway)
+	h.unswept = slices.Collect(maps.Values(h.owned))
+	h.mu.Unlock()
+
+	h.sweeping.Lock()
+	defer h.sweeping.Unlock()
+	h.mu.Lock()
+	unswept := h.unswept
+	h.unswept = nil
+	h.mu.Unlock()
+	for _, directory := range unswept {
+		directory.sweep()
 	}
 }
 

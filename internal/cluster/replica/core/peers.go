@@ -182,7 +182,7 @@ func (c *Core) Disconnected(from Sender) {
 // may share the machine or the load, so it grows patient with all of them.
 func (c *Core) Starved(d time.Duration) {
 	c.patience.survive(min(ticks(d/TickInterval), maxPatience-1), c.now)
-	c.standstills.note(d, c.now)
+	c.standstills.note(d-time.Duration(c.leeway)*TickInterval, c.now)
 }
 
 // patienceWith makes no allowance for the silences of a peer that says that they are its own fault.
