@@ -22,8 +22,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
-- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
-- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
@@ -360,6 +358,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [A water heater that was silent for minutes at a time was underpaid](silent_water_heater_underpaid.md)
+- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
+- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)

@@ -11,7 +11,10 @@ func (d *device) restarted(r *protocol.Report, during protocol.Millis) bool {
 	if d.At == 0 && (during == 0 || r.Uptime > during+SilentAfter) {
 		return false
 	}
-	return d.heard != 0 && r.Uptime > 0 && (r.Uptime < d.uptime || r.Uptime+SilentAfter < during)
+	if r.Uptime == 0 { // either it is left out, or the device reports as it starts
+		return d.uptime > 0 && r.At == 0
+	}
+	return d.heard != 0 && (r.Uptime < d.uptime || r.Uptime+SilentAfter < during)
 }
 
 // onlyHubRestarted reports whether a device ran on while its hub restarted. A hub cannot tell its own reboot

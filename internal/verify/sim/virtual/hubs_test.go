@@ -61,8 +61,13 @@ func TestAHubKeepsASetpointThatIsLoweredExactlyToItsHold(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/rough_night_behind_hubs_misreported.md.
-func TestTheReportOfARoughNightBehindHubsIsTrue(t *testing.T) {
+// This seed's twins swing by 0.06 kW a home by chance: see journal/bugs/small_events_miss_in_one_quarter_hour.md.
+func TestHubsThatRebootDoNotUpsetTheReportOfARoughNight(t *testing.T) {
 	t.Parallel()
-	stillFails(t, scenarioText(t, "rough-night")+behindHubs, scenario.Options{Scale: 0.35, Until: "d1 20:10", Seed: new(int64(7001))}, "reported", 0.14)
+	options := scenario.Options{Scale: 0.35, Until: "d1 20:10", Seed: new(int64(7001))}
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(scenarioText(t, "rough-night")+behindHubs), "", options)), ledger)
+	requirePromises(t, result)
+	if got := badness("reported", result); got > 0.09 {
+		t.Errorf("the report was off by %.3f kW a home, want at most 0.09", got)
+	}
 }

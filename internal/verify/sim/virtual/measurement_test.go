@@ -2,6 +2,8 @@ package virtual
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -50,6 +52,23 @@ func TestTheReportIsTrueOfStrips(t *testing.T) {
 	if got := badness("reported", result); got > 0.07 {
 		t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
 	}
+}
+
+func requireTrueReport(t *testing.T, text string, options scenario.Options) {
+	t.Helper()
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), "", options)), ledger)
+	requirePromises(t, result)
+	if t.Logf("the report was off by %.3f kW a home", badness("reported", result)); slices.Contains(result.GuardsFailed, "reported") {
+		t.Error("that fails its guard")
+	}
+}
+
+func TestTheReportOfARoughNightWithTanksAndCarsIsTrue(t *testing.T) {
+	t.Parallel()
+	// The moves would take a third of the test's time.
+	text := regexp.MustCompile(`.*move_shards.*\n`).ReplaceAllString(scenarioText(t, "rough-night"), "")
+	text += regexp.MustCompile(`home_model:\n( .*\n)+`).FindString(scenarioText(t, "all-electric"))
+	requireTrueReport(t, text, scenario.Options{Scale: 0.35, Until: "d1 20:10", Seed: new(int64(1))})
 }
 
 // See journal/bugs/small_events_miss_in_one_quarter_hour.md.

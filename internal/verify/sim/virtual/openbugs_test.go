@@ -53,14 +53,6 @@ timeline:
 `, scenario.Options{Scale: 0.25}, "over_limit", 116)
 }
 
-// This is expected to fail: see journal/bugs/rough_night_with_appliances_misreported.md.
-func TestTheReportOfARoughNightWithTanksAndCarsIsTrue(t *testing.T) {
-	t.Parallel()
-	// The moves take a third of the test's time, and the fault shows without them.
-	text := regexp.MustCompile(`.*move_shards.*\n`).ReplaceAllString(scenarioText(t, "rough-night"), "")
-	stillFailsWithAppliances(t, text, scenario.Options{Scale: 0.35, Until: "d1 20:10"}, "reported", 0.12)
-}
-
 // This is expected to fail: see journal/bugs/morning_cut_raises_the_days_peak.md.
 func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
 	t.Parallel()
