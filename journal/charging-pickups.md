@@ -10,7 +10,7 @@ We had put it off because charging a device for both its pickup and its new plan
 | Question | Options | Chosen, and why |
 |---|---|---|
 | What is a device in a pickup charged? | Its pickup; its pickup and its caps | Both. A pickup is not stored, so a restart puts the device back on its caps, and a silent one may never have lost power |
-| How does a full street get out of that? | Trim each first plan to what fits; repeat the pickup's turns by the clock | Repeat them. That adds nothing, so it always fits, and is safe if it is the last. From there the ordinary waves work. A trimmed plan would keep only the turns that the pickup and the old caps share, about half |
+| How does a full street get out of that? | Trim each first plan to what fits; repeat the pickup's turns by the clock | Repeat them. That adds nothing, so it fits [as far as the limit itself allows](bugs/take_over_commits_past_limit.md), and is safe if it is the last. From there the ordinary waves work. A trimmed plan would keep only the turns that the pickup and the old caps share, about half |
 | Do caps from before the cut need room? | No, they are charged already; yes | Yes. With both charged, a plan that only went back to its old caps added nothing, and was never refused: the same bug in a new form. `-DOLD_CAPS_FIT` in the model is that mistake |
 | Who says that a silent device is in a pickup? | The owner; any neighbour's note; most of the street | Most of the street, as each note and absence is applied. One home's breaker must not charge nineteen others |
 | Plan around homes that have not answered? | Always; only while they are under a fifth | Under a fifth. They are charged for about twice what they draw. With 10 of 20 deaf, planning around them starved the rest and ended at 69 kW on a limit of 54. Leaving all on their turns stayed under 49 until they had left |

@@ -693,6 +693,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [Four things seen under protection](seen_under_protection.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
+- [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [A limit that could not be kept did harm](impossible_limit_does_harm.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)

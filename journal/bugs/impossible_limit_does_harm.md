@@ -6,9 +6,9 @@
 
   | Limit | Transformers' time over theirs, before; after | Feeder's peak, before; after |
   |---|---|---|
-  | 330 kW | 218% of that with no order; 3% | 111%; 90% |
-  | 66 kW | 297%; 0% | 110%; 87% |
+  | 330 kW | 218% of that with no order; 0% | 111%; 88% |
+  | 66 kW | 297%; 0% | 110%; 89% |
 
 - **Cause:** A share of the feeder's limit was given up as a transformer's limit is, a quarter-hour at a time. That gave up the transformer's limit with it, on every transformer at once.
-- **Fix:** Every interface refuses a limit under a twentieth of the nameplates. A share that would leave homes cold is raised evenly towards the feeder's usual peak, by as little as will do. If that is over a quarter of the way, no home may be any colder for it. With half of the way, and with transformers lending each other their allowance, 6.1% of homes were cold.
+- **Fix:** Every interface refuses a limit under a twentieth of the nameplates. A share that would leave homes cold is raised evenly towards the feeder's usual peak, by as little as will do. If that is over a quarter of the way, no home may be any colder for it. With half of the way, and with transformers lending each other their allowance, 6.1% of homes were cold in one run. In these two, 3.6% became under 1%.
 - **Tests:** `TestALimitThatCannotBeKeptDoesNoHarm`, `TestALimitInMegawattsIsRefused`

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // newStandingStreet is a protected street whose devices have every ability.
@@ -189,5 +190,46 @@ func TestPlansThatTakeOverPassTheLimitByLessThanOneHome(t *testing.T) {
 		if night := r.metered(315, streetOther); night.peak > streetLimit+pump+meterNoise || len(r.refused) > 0 {
 			t.Errorf("with %d homes missing, the load reached %d W, and the ledger refused %v", missing, night.peak, r.refused)
 		}
+	}
+}
+
+// A device may hold its old caps or the plan that repeats its pickup's turns. On a street with little other load, the two came to more than the limit.
+func TestTakingOverFromPickupsNeverCommitsMoreThanTheLimit(t *testing.T) {
+	const other, limit = 3_000, 42_000
+	r := newRig(t, 1, 20)
+	r.each(r.upgrade)
+	r.setLimit(limit)
+	r.metered(45, other)
+	r.protect(r.standingOrder())
+	r.metered(6*60, other)
+	r.cutPower(90, r.homes...)
+	for range 100 {
+		r.metered(1, other)
+		r.checkHeadroom()
+	}
+	held := map[string][]*protocol.Plan{}
+	for _, e := range r.entries(0, "", "") {
+		switch e.Kind {
+		case schema.EntryAck:
+			held[e.Device] = slices.DeleteFunc(held[e.Device], func(p *protocol.Plan) bool { return p.Version < e.Version })
+		case schema.EntryPlan:
+			held[e.Device] = append(held[e.Device], e.Plan)
+		}
+		for m, now := protocol.Minute(0), protocol.InstantOf(e.At).Minute(); m < 6*60; m++ {
+			var granted protocol.Watts
+			for _, plans := range held {
+				var most protocol.Watts
+				for _, plan := range plans {
+					most = max(most, plan.Caps.At(now+m))
+				}
+				granted += most
+			}
+			if committed := e.Headroom.At(now + m); max(granted, committed) > limit {
+				t.Fatalf("at %v, %d minutes ahead, %d W is committed and %d W granted", e.At, m, committed, granted)
+			}
+		}
+	}
+	if r.pickingUp() > 0 || len(r.refused) > 0 {
+		t.Errorf("%d homes are still picking up, and the ledger refused %v", r.pickingUp(), r.refused)
 	}
 }

@@ -339,7 +339,7 @@ func (r *rig) call(event protocol.EventID) shard.Order {
 func (r *rig) entries(event protocol.EventID, home string, kind schema.EntryKind) (entries []schema.Entry) {
 	selection := r.follower.Select(event, home, "")
 	err := selection.Read(r.record.scan, func(e schema.Entry) error {
-		if e.Kind == kind {
+		if e.Kind == kind || kind == "" {
 			entries = append(entries, e)
 		}
 		return nil

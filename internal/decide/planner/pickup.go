@@ -152,8 +152,12 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 	l := t.Ledger.Drawing(booking.Running, now)
 	room, takesOver := l.Standby(l.ForecastOf(&booking).Limit, now), s.handing && booking.Normal != nil
 	var draft ledger.Draft
+	var spare []protocol.Watts
 	if takesOver {
 		draft.Open(l, booking.Headroom, booking.Normal, now, now+ledger.Reach)
+		for _, granted := range l.Planned(now, draft.Until()) {
+			spare = append(spare, booking.Headroom.Limit-granted)
+		}
 	}
 	for home, d := range t.devices {
 		account := &l.Accounts[d.Account]
@@ -181,7 +185,7 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 			continue
 		}
 		plan := s.carrying(next, account, now)
-		if takesOver && !s.fit(&draft, d.Account, account, plan) {
+		if takesOver && !s.fit(&draft, spare, d.Account, account, plan) {
 			continue
 		}
 		if issuable(plan, account, now) {

@@ -77,15 +77,28 @@ func (c powerCut) waits(now protocol.Minute) bool {
 }
 
 // fit tries a plan on a draft, and reports whether it fits. If it takes over and its own caps have no room, it gets the pickup's turns.
-func (s *standby) fit(draft *ledger.Draft, index int, account *ledger.Account, plan *protocol.Plan) bool {
+// Spare has what the limit leaves beside all the plans that devices may hold, by minute of the draft. Those turns must fit in it, and are taken from it.
+func (s *standby) fit(draft *ledger.Draft, spare []protocol.Watts, index int, account *ledger.Account, plan *protocol.Plan) bool {
 	if _, fits := draft.Try(index, plan); fits || plan.Pickup == nil || plan.Pickup.TakesOver == 0 {
 		return fits
 	}
-	turns := account.Following(account.Newest(), draft.From).Caps
-	plan.Caps = ledger.Rewrite(plan.Caps, plan.Pickup.TakesOver, account.PickupEnd(), func(m protocol.Minute, _ protocol.Watts) protocol.Watts { return turns.At(m) })
+	old, turns := plan.Caps, account.Following(account.Newest(), draft.From).Caps
+	end := min(account.PickupEnd(), draft.Until())
+	added := func(caps protocol.Schedule, m protocol.Minute) protocol.Watts {
+		return max(0, caps.At(m)-max(0, old.At(m)))
+	}
+	plan.Caps = ledger.Rewrite(plan.Caps, plan.Pickup.TakesOver, end, func(m protocol.Minute, _ protocol.Watts) protocol.Watts {
+		if added(turns, m) > max(0, spare[m-draft.From]) {
+			return max(0, old.At(m))
+		}
+		return turns.At(m)
+	})
 	plan.Fallback, s.repeating = cmp.Or(plan.Fallback, account.Pickup.Turns), true
 	compile.DropIdleBoost(plan, account.Nameplate.Rated, draft.From)
 	_, fits := draft.Try(index, plan)
+	for m := draft.From; fits && m < end; m++ {
+		spare[m-draft.From] -= added(plan.Caps, m)
+	}
 	return fits
 }
 

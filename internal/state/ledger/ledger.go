@@ -157,6 +157,9 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	}
 	k.after.Open(&k.trial, forecast, b.Normal, now, until)
 	committed, err := l.commit(&k.before, &k.after)
+	if err == nil {
+		committed, err = withinLimit(committed, drawing, &k.trial, forecast.Limit, now, until)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -180,6 +183,7 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 func (k *Bookkeeper) Standing(l *Ledger, now protocol.Minute) protocol.Schedule {
 	k.after.Open(l, l.Headroom, nil, now, horizon(max(l.End(), l.Headroom.Until()), now))
 	committed, _ := l.commit(&k.after, &k.after) // nothing rises, so nothing is refused
+	committed, _ = withinLimit(committed, l, l, l.Headroom.Limit, now, k.after.Until())
 	return committed
 }
 
@@ -188,6 +192,9 @@ func (k *Bookkeeper) Begin(l *Ledger, now protocol.Minute) {
 	if l.Begun.From != now {
 		k.before.Open(l, Headroom{}, nil, now, now+1)
 		l.Begun = protocol.Step{From: now, Watts: k.before.Granted[0]}
+		if l.pickingUp(now) {
+			l.Begun.Watts = min(l.Begun.Watts, max(l.Headroom.Limit, l.Planned(now, now+1)[0]))
+		}
 	}
 }
 

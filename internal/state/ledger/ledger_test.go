@@ -21,6 +21,7 @@ const (
 // street is a transformer with twenty heat pumps. Unless a test gives them nameplates, they owe nothing and only their turns count.
 type street struct {
 	ledger.Ledger
+	other     protocol.Watts
 	keeper    ledger.Bookkeeper
 	available protocol.Watts
 	normal    protocol.Watts
@@ -44,7 +45,7 @@ func (s *street) plan(account int, slot, turn protocol.Minute) ledger.Grant {
 }
 
 func (s *street) booking(grants ...ledger.Grant) *ledger.Booking {
-	headroom := ledger.Headroom{Limit: s.available, From: now, Other: make([]protocol.Watts, 40), Reserve: make([]protocol.Watts, 40)}
+	headroom := ledger.Headroom{Limit: s.available + s.other, From: now, Other: slices.Repeat([]protocol.Watts{s.other}, 40), Reserve: make([]protocol.Watts, 40)}
 	return &ledger.Booking{Headroom: headroom, Normal: slices.Repeat([]protocol.Watts{s.normal}, len(s.Accounts)), Grants: grants}
 }
 

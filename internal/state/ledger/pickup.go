@@ -156,3 +156,41 @@ func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (
 	defer d.add(1)
 	return d.firstBreach()
 }
+
+func (l *Ledger) pickingUp(now protocol.Minute) bool {
+	for i := range l.Accounts {
+		if a := &l.Accounts[i]; a.Pickup != nil && a.PickupEnd() > now {
+			return true
+		}
+	}
+	return false
+}
+
+// Planned returns what plans alone grant in each minute from now, without the turns of pickups.
+func (l *Ledger) Planned(now, until protocol.Minute) []protocol.Watts {
+	plain := l.clone()
+	for i := range plain.Accounts {
+		plain.Accounts[i].Pickup = nil
+	}
+	var d Draft
+	d.Open(plain, Headroom{}, nil, now, until)
+	return d.Granted
+}
+
+// withinLimit finishes the booking rule where devices are in pickups. Each is charged for its turns and its caps, which can come to
+// more than the limit. That is no room to hand on: none of it is committed, and no plan may add what takes the plans alone past the limit.
+func withinLimit(committed protocol.Schedule, before, after *Ledger, limit protocol.Watts, now, until protocol.Minute) (protocol.Schedule, error) {
+	if !before.pickingUp(now) {
+		return committed, nil
+	}
+	was := before.Planned(now, until)
+	var bounded protocol.Schedule
+	for i, granted := range after.Planned(now, until) {
+		m := now + protocol.Minute(i)
+		if granted > max(limit, was[i]) {
+			return nil, &OverbookedError{m, Turns, granted, limit}
+		}
+		bounded = bounded.Then(m, min(committed.At(m), max(limit, granted)))
+	}
+	return bounded.Then(until, protocol.Free), nil
+}

@@ -69,6 +69,7 @@ func (s *street) fits(t *testing.T, g ledger.Grant) bool {
 
 func TestAPickupIsChargedUntilItsTakeOverIsAcknowledged(t *testing.T) {
 	s := newPair(t)
+	s.other = pump // so that the limit itself is not in the way
 	back := s.cutPower()
 	if s.fits(t, s.alternating(0, now+40, s.now+3)) {
 		t.Fatal("one went back to its old turns, in its neighbour's pickup")
@@ -100,4 +101,14 @@ func TestPickupsMustFitBesideThoseThatNeighboursMayHold(t *testing.T) {
 	s.mustRefuse(t, 20, g)
 	g.Plan.Pickup.Turns.On = 15
 	s.mustBook(t, g)
+}
+
+func TestATakeOverCannotTakePlansPastTheLimit(t *testing.T) {
+	s := newPair(t)
+	back := s.cutPower()
+	// Its pickup's turns are charged already, but they fall in its neighbour's caps.
+	err := s.book(s.alternating(0, back, s.now+3))
+	if full, refused := errors.AsType[*ledger.OverbookedError](err); !refused || full.Load != 2*pump || full.Room != s.available {
+		t.Errorf("the ledger says %v", err)
+	}
 }
