@@ -29,4 +29,7 @@ Those stored cases carry the release's verdicts, so a plain `go test` runs them.
 About a fifth of the changes that are reached. By a reading of 40, about half alter only an answer, an index or the review of an import, which no replica stores. The rest are edges of rules, such as recalls, releases and late requests.
 No change to a string is planted, though stored sentences are compared wherever a case has them.
 
-In the lines that format 5 changed, the cases catch 123 of the 142 changes that an entry of format 4 reaches, with all six checks of the level among them. By a reading, about 15 of the other 19 make no difference at level 4.
+In the lines that format 5 changed or moved, the cases catch 584 of the 797 changes that an entry of format 4 reaches, with all 13 checks of the level among them. Five more checks lie behind a field that only format 5 has.
+By a reading of the list, most of the other 213 make no difference at level 4, or only to an answer. Some are true edges, such as the 64th waiting call. Gathering 61,000 more entries and trying 48,000 variations gained only 18.
+
+Four entries from today's tests, lowered to level 4, did differ from the release. Three carry a reason that no owner gives at that level. By its fields, the fourth decides a call after a later shed, which needs level 5 too.

@@ -46,3 +46,4 @@ On trusted hosts the twins still look the same. Beside plans, [two witnesses tha
 | In 1 of 2,000, a wrong time passed its hearing among devices with no clocks, after the servers' clocks had been corrected | A time on which nothing has been done yields to the clocks, if more devices side with them |
 
 After those changes, each of the three clock simulations passed 2,000 fresh seeds, from 9,000,000.
+With the veto by two witnesses, each passed 2,000 more, from 77,200,000.

@@ -31,7 +31,7 @@ func TestMoves(t *testing.T) { runSeeds(t, cluster.RunMoves, cmp.Or(*seeds, 60))
 
 func TestForks(t *testing.T) { runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60)) }
 
-func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 40)) }
+func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 70)) }
 
 func TestUpgrades(t *testing.T) { runSeeds(t, cluster.RunUpgrades, cmp.Or(*seeds, 12)) }
 
