@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -29,6 +30,9 @@ func (v *Verdict) checkCopy(h *History, held Copy) {
 			if h.expectsLaterPart(other) {
 				other.ExpectedKW = event.ExpectedKW
 			}
+			if h.reassessedSince(held, other.ID) {
+				other.ExpectedKW, other.Shortfall = event.ExpectedKW, event.Shortfall
+			}
 			other.Phase = event.Phase // which follows the clock too
 			return reflect.DeepEqual(event, other)
 		})
@@ -39,6 +43,13 @@ func (v *Verdict) checkCopy(h *History, held Copy) {
 		v.expect(slices.Contains(held.Agreed, t.ID) || t.Agrees(held.Records[t.ID]), Durability,
 			"%s has another record of %s than the final account", held.Holder, t.ID)
 	}
+}
+
+// reassessedSince reports whether a copy has on record that what an event expects has changed since the devices were stopped.
+func (h *History) reassessedSince(held Copy, event protocol.EventID) bool {
+	return slices.ContainsFunc(held.Actions, func(e schema.Entry) bool {
+		return e.Action != nil && e.Action.Verb == schema.VerbReassess && slices.Contains(e.Events, event) && e.At.After(h.Ended)
+	})
 }
 
 // expectsLaterPart reports whether a copy of an event expects what was admitted for a minute that the clock may have reached since the run ended.

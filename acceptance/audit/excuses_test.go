@@ -245,6 +245,22 @@ func TestAfterARestoreOnlyAWithdrawalMayBeBookedBesideALostPlan(t *testing.T) {
 	})
 }
 
+func TestACopysShortfallMovesOnlyWithALaterReassessment(t *testing.T) {
+	reassess := func(m int, event protocol.EventID, admittedKW float64) func(sample) {
+		return func(s sample) {
+			held := &s.Copies[0]
+			held.Events[0].Shortfall, held.Events[0].AdmittedKW = &schema.Shortfall{}, admittedKW
+			held.Actions = append(held.Actions, schema.Entry{At: at(m), Events: []protocol.EventID{event}, Action: &schema.Action{Verb: schema.VerbReassess}})
+		}
+	}
+	walk(t, "has it wrong", []edge{
+		{"after the run", true, reassess(141, 1, 4)},
+		{"in the run", false, reassess(140, 1, 4)},
+		{"of another event", false, reassess(141, 2, 4)},
+		{"that lowers what was admitted", false, reassess(141, 1, 3)},
+	})
+}
+
 func TestACopysExpectedKWMovesOnlyWithTheClock(t *testing.T) {
 	// The event promises 5, 4 and 3 kW, in parts that end in minutes 30, 50 and 70.
 	read := func(ended int, final, copied float64, phase schema.Phase, short *schema.Shortfall) func(sample) {
