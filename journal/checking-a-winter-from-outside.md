@@ -1,0 +1,41 @@
+# Checking a winter from outside
+
+[The first outside check](checking-from-outside.md) knew only events. The manual has since come to promise protection, pickups, shared limits, days of peaks, water heaters, cars, hubs, sites, rolling upgrades and pay.
+`acceptance` was extended to those from the manual and the public packages, by a model that wrote none of the product. [Its README](../acceptance/README.md) lists each promise and its check.
+
+## Choices
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| Where to try the new features | In the storm; in a run of their own | Their own. A statement needs 12 hours after a cut, and the storm covers under two. Its forced releases and emergency cuts would also excuse any overload |
+| The clock | 20 times as fast, which takes 100 minutes; 150, which takes 14 | 150. Each failure then lasts about half an hour for the homes, and a device reports only every 225 s, since a gateway takes one packet a real second. That is harsher than life, and it found the low pay below. It also raises `device_takes_no_plan` for a quarter of the devices, so that alarm is not judged |
+| The truth | The dispatcher's reports; twins | Five twins of each house, with the same weather, hot water and cars. A check of a limit fails if the twins never pass it |
+| Bounds on outcomes | The measured figures; round ones | Round ones, fixed before the first run and not moved since |
+| Hubs | The program; its logic | Both. The program keeps real time, so it gets seven homes and one cut. `device.SetBack` drives 200 plain thermostats through the winter |
+
+Each new check is shown to fail on a doctored history, in `acceptance/audit`. No bug was planted in the product for them.
+
+## What it found
+
+| Finding | Size | Outcome |
+|---|---|---|
+| As plans took over from pickups, the record committed more than the transformer's limit | 72 kW on 63.7; 21 to 29 findings a run. The true load was sound | Mended in the ledger |
+| Reports and pay were low with water heaters | The evening peak was credited 6.7, 10.1 and 9.9% too little. `rebound event check` rightly said `more` in the last two | A silence of over 150 s lost part of a heater's baseline. Mended |
+| Ending an order left an overridden device its caps, and it could be held again | 2 and 7 of about 880 devices | Mended |
+| `init` refused a repeated `--site`, against its help | | Mended |
+| [Late reports raise `device_forgot`](bugs/late_reports_taken_for_lost_memory.md) | 15 to 19 devices a run | See its file |
+| [`not_in_force` with no change](bugs/not_in_force_with_no_change.md) | 5 transformers a run | Open |
+
+The shallow step of a shape was overshot in every run: 1,150 to 1,260 kW for 700. No promise forbids that.
+
+## Checks that were wrong
+
+Each replacement was read by someone else, and has tests on both sides of its line, but for the hub's.
+
+| Check | Why it was wrong | Now |
+|---|---|---|
+| Only withdrawals in a freeze | [Recovery is now planned in one](one-planner.md) | A plan may also replan the recovery of one in force. It may add nothing to a cut or before it, and at format 4 may end no later |
+| No plan with caps beside one that a restore lost | The manual allows withdrawals there, and all 34 findings were those | No raised cap, sooner start, later cut or other event. This is weaker: a home that is freed there is not judged |
+| Every copy of an event is equal | One was reassessed after the devices had stopped | Its shortfall may differ, if that copy records a reassessment after the run |
+| No caps three hours after an order ends (new) | 27 of 29 devices were overridden until their plans' ends | Those are excused. The other two were the bug |
+| A hub heats five minutes after a cancel (new) | The manual promises the plan by then, and a staggered restart | The plan by then, the hold until its turn, and heat within 30 s of that |
