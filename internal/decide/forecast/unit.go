@@ -195,7 +195,9 @@ func (d *device) fullCap(stripsOnly bool) float32 {
 		needs = draws // its nameplate is wrong
 	}
 	// A device runs only under a cap that covers all of its draw, however little that is over its nameplate.
-	if !stripsOnly && !u.stripsOnly && u.most > needs {
+	// But where meters show that it only says so, its nameplate is tried first.
+	onlySays := u.refused == 0 && u.most > (1+sameLevel)*n.Rated && u.most*d.scale() < (1+rerateAt)*n.Rated
+	if !stripsOnly && !u.stripsOnly && u.most > needs && !onlySays {
 		needs = roundCap(u.most)
 	}
 	// It goes by its own figures, which may be any of these.
