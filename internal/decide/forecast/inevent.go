@@ -9,8 +9,8 @@ const (
 	firstHeldLessons = 8
 	// gustDrift is the degrees by which wind or cloud may change what houses feel in a lesson.
 	gustDrift = 0.2
-	// mostGustJitter is the degrees by which rounding may move the draught. A cut is judged by its worst quarter hour, so noise costs more than lag.
-	mostGustJitter = 0.3
+	// mostGustJitter is the degrees by which rounding may move the draught of fewestHeld homes. More homes have less noise, and spend half of that on less lag.
+	mostGustJitter = 1
 	// fewestHeld is the number of homes below which their own errors would pass for weather.
 	fewestHeld = 100
 )
@@ -35,7 +35,7 @@ func (z *zone) correctInEvent(s survey, now protocol.Minute) {
 	}
 	z.colderVariance = min(z.colderVariance+gustDrift*gustDrift, forecastError*forecastError)
 	const repeated, floor = 10, 0.05 // each house's own error comes again in every lesson; squared degrees
-	noise := max(repeated*s.scatter()/(s.perDegree*s.perDegree)+floor, s.leastNoise(z.colderVariance, mostGustJitter))
+	noise := max(repeated*s.scatter()/(s.perDegree*s.perDegree)+floor, s.leastNoise(z.colderVariance, mostGustJitter*sqrt(sqrt(fewestHeld/s.homes))))
 	trust := z.colderVariance / (z.colderVariance + noise)
 	z.blow(trust * s.excess / s.perDraught)
 	z.colderVariance *= 1 - trust

@@ -31,6 +31,9 @@ func TestAHistoryShowsWhetherWattsOrNameplatesAreRight(t *testing.T) {
 		var running float64
 		for _, heater := range s.view().Heaters {
 			running += float64(heater.Running(s.now.Minute())) / 40
+			if limit := heater.Cap(s.now.Minute()); wrong == "watts" && times(int(heater.Slot)) < 1.15 && limit != heaterWatts || limit < heaterWatts && heater.Power > 0 {
+				t.Errorf("with wrong %s, a heater has a cap of %d W", wrong, limit)
+			}
 		}
 		near(t, "with wrong "+wrong+", a heater's draw", running, heaterWatts, 0.02*heaterWatts)
 	}
