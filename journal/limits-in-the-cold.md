@@ -26,7 +26,7 @@ Cold nights gave about two thirds of their targets. The simulated lack of each c
 
 Filling reuses the plan's boost, so cancels and withdrawals needed no new rule. A new owner had known no abilities until each device reported, so a call just after a failover was promised on two hours of preheating.
 The 1.5% became about 1.2%, after a blind night reached 103.5%. It was then kept to margins of over 2%, and gave 0.58; 0.57 and 0.59; 0.62 on seeds 8203 and 8204, and 1.00; 1.04 with notice on 8202.
-**That rule and the replan with no rest are not in the planner.** Each took one test of the report to 0.073 kW a home, where 0.07 is allowed. The first needs the second, for blind nights.
+That rule and the replan with no rest were held back, and [came in later](room-in-a-recovery.md). Each took one test of the report to 0.073 kW a home, where 0.07 is allowed. The first needs the second, for blind nights.
 
 ## Tried and dropped
 

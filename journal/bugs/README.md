@@ -8,10 +8,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
+- [Four things seen under protection](seen_under_protection.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
+- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
+- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
@@ -34,6 +37,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Fixed
 
+- [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
+- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)

@@ -15,3 +15,4 @@
 - **Since then:** With [one margin](../one-margin.md) seed 109 is promised 1.018 and gives 0.419, or 45.3%. The test's bound was moved from 49% to 45% for that.
 - **No effect, on seed 109:** Letting first plans aim deeper than their promise, and not letting neighbours stand in for a heat pump's draw.
 - **What binds:** Every link is down all night, so nothing can be made up. 46% of devices have a plan, and all that can be held is already off in the last quarter hour. 55% would need a promise of about 0.85.
+- **Homes give no less:** At 8bdf1947, seeds 3 and 501 give 0.441 and 0.472 firm kW a home. Only the promise has grown.

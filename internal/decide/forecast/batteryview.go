@@ -17,12 +17,12 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	if d.habit == nil {
 		return b
 	}
-	b.supply = new(Blocks)
+	b.supply, b.sun = new(Blocks), d.transformer.zone.sun
 	charge := float32(d.resting)
 	for block := range b.supply {
 		wish := d.wish(middleOf(o.Start, block), d.usualHomeLoad(float32(o.Other[block])/sectionSize))
 		usual := protocol.Watts(d.runUse(&charge, wish, float32(BlockMinutes)/60))
-		b.supply[block] = max(-usual, 0)
+		b.supply[block] = -usual
 		view.Other[block] += max(usual, 0)
 		o.Load[block] += usual
 	}
@@ -44,7 +44,8 @@ type Battery struct {
 
 	household float32 // as a share of the section's other load
 	section   *Outlook
-	supply    *Blocks // nil if it rests
+	supply    *Blocks // negative while it charges, and nil if it rests
+	sun       sun
 }
 
 // Rests reports whether it has shown no programme of its own.
@@ -55,7 +56,15 @@ func (b *Battery) Supply(m protocol.Minute) protocol.Watts {
 	if b.supply == nil {
 		return 0
 	}
-	return b.supply[b.section.Block(m)]
+	return max(0, b.supply[b.section.Block(m)])
+}
+
+// NightCharge returns what it draws in minute m with no event, unless that may be sunshine. Other load includes it.
+func (b *Battery) NightCharge(m protocol.Minute) protocol.Watts {
+	if b.supply == nil || b.supply[b.section.Block(m)] >= 0 || b.sun.dark(hourOf(m)) < 1 {
+		return 0
+	}
+	return -b.supply[b.section.Block(m)]
 }
 
 // HomeLoad returns its home's expected load in minute m, less the heating devices. Several batteries share it by their ratings.

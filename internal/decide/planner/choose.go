@@ -9,7 +9,7 @@ import (
 
 const (
 	// materialHarm is the level-hours of harm for each home that new plans must save to be worth sending.
-	materialHarm = 0.05
+	materialHarm, greatHarm = 0.05, 0.15
 	// materialOverload is the overload that calls for new plans at once, in hours at the limit.
 	materialOverload = 0.01
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
@@ -20,6 +20,13 @@ const (
 func (r *round) gainsMaterially(s *site) bool {
 	gain := (s.Following.Harm - s.Ideal.Harm) / float32(s.Homes)
 	return gain > materialHarm
+}
+
+// gainsGreatly reports whether a site's plans should not wait for its rest to end. Those that a cut begins with may be the last,
+// and on a tight transformer they still lack the turns that first plans had no room for.
+func (r *round) gainsGreatly(s *site) bool {
+	c := r.Steps[1].Cut
+	return c != nil && !r.Guessing() && c.Start-brink < r.Origin() && r.Origin() < c.Start+brink && s.Following.Harm-s.Ideal.Harm > greatHarm*float32(s.Homes)
 }
 
 func (s *site) overloaded() bool { return s.Following.Overload > materialOverload*s.Limit }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/protocol"
 )
 
@@ -87,4 +88,28 @@ func TestATransformerWithHundredsOfHomesCutsAndRecovers(t *testing.T) {
 	}
 	s.wantSafe()
 	s.wantRecovered()
+}
+
+type littleKnown struct{ *street }
+
+func (s littleKnown) Outlook() *forecast.Outlook {
+	o := s.street.Outlook()
+	o.Unknown = 0.1
+	return o
+}
+
+func TestUnknownHomesLeaveFirstPlansOneByOne(t *testing.T) {
+	s := newStreet(t, 20, 48_000, 0, alike)
+	order := s.order(10, 180, 1500)
+	var plans, early int
+	for _, proposal := range s.planner.Offer(s.now.Start(), littleKnown{s}, nil, order).Proposals {
+		for _, grant := range proposal.Booking.Grants {
+			if plans++; grant.Plan.End() < order.End+8 {
+				early++
+			}
+		}
+	}
+	if plans < 100 || early > len(s.transformers)*3/2 {
+		t.Errorf("of %d plans, %d end with the cut", plans, early)
+	}
 }

@@ -50,3 +50,22 @@ func (h *testHome) ownPower(m protocol.Minute, load, charging protocol.Watts) pr
 	}
 	return 0
 }
+
+func TestABatterysNightChargingWaitsForColdHomes(t *testing.T) {
+	t.Parallel()
+	s := newStreet(t, 10, 52_000, 10, func(h *testHome) { h.ownUse = 5000 })
+	order := s.order(10, 180, 3000)
+	s.call(order)
+	s.runUntil(evening + 8*60)
+	var batteries, held int
+	for home := range s.eachHome {
+		if home.battery.nameplate != nil {
+			if batteries++; home.battery.plan != nil && home.battery.plan.End() > s.now {
+				held++
+			}
+		}
+	}
+	if held < batteries/3 {
+		t.Errorf("%d batteries of %d still have a cap as their own charging begins", held, batteries)
+	}
+}

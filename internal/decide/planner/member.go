@@ -41,6 +41,10 @@ func (r *round) addUnit(s *site, index int, d *Device, burden float32, describe 
 	if r.wary {
 		d.Abilities |= protocol.Episodes // each cut will be planned by its time
 	}
+	if r.returning.expects(d) {
+		d = new(*d)
+		d.Silent = false
+	}
 	m.episodic, m.waitsUntil = d.Abilities.Has(protocol.Episodes) && len(s.standing) > 1, s.waitsUntil(d)
 	s.Units = append(s.Units, allocate.Unit{Home: index, OverriddenUntil: d.OverriddenUntil, Overriding: d.overriding(now), Silent: d.Silent || d.Fixed})
 	u := &s.Units[len(s.Units)-1]

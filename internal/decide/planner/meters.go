@@ -48,3 +48,15 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 		r.Recovery[k] += p.undrawn - measure.Clamp(p.undrawn, 0, doubt)
 	}
 }
+
+// keepInHand lowers the ceiling of a recovery that has time to spare. Both the load and the no-event peak are matters
+// of chance, and among hundreds of feeders that run at their ceilings for hours, some would pass their peaks.
+func (p *Planner) keepInHand(r *round) {
+	const mostKept = 0.1 // of the room
+	if c := r.Steps[1].Cut; r.Feeder.Homes < constraint.SmallFeeder || c == nil || c.Brief() || r.Steps[1].Ahead() {
+		return
+	}
+	for k, ceiling := range r.Recovery {
+		r.Recovery[k] -= measure.Clamp(mostKept*(ceiling-r.Feeder.Baseline[k]), 0, p.leisure*risk.Quantile*r.Feeder.Swing())
+	}
+}

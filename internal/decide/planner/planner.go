@@ -57,6 +57,8 @@ type Planner struct {
 	deferred bool
 	// undrawn is the kW by which the section has lately drawn less than was expected, outside cuts, and scatter the variance of one round's figure.
 	undrawn, scatter float32
+	// leisure is as the last rounds' verdicts had it.
+	leisure float32
 	// behindUntil is until when its recovery counts as running late.
 	behindUntil protocol.Minute
 	// outlook and guide are from the last whole round.
@@ -218,13 +220,16 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	r.addAll()
 	r.guardPromises()
 	p.followMeters(r, sinceLast)
+	p.keepInHand(r)
 	r.simulate(allocate.AsPlanned)
 	p.steer(r, changed)
-	p.homes = r.Feeder.Homes
+	p.homes, p.leisure = r.Feeder.Homes, (p.leisure+r.Verdict.Leisure())/2
 	if c := r.Steps[1].Cut; c != nil && c.End <= r.Origin()+brink && r.Verdict.Cold > allocate.Alarming*allocate.Alarming*allocate.MostCold {
 		p.behindUntil = c.Due + constraint.FineMargin
 	}
-	rested := func(s *site) bool { return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval }
+	rested := func(s *site) bool {
+		return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval || r.gainsGreatly(s)
+	}
 	// Plans that are for recovery alone cannot mend every overload, and one that the last replan left is no reason for another so soon.
 	pressing := func(s *site) bool {
 		left := p.notes[s.position].overload

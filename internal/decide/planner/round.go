@@ -34,7 +34,8 @@ type round struct {
 	overriding []float32
 	draft      ledger.Draft
 	// wary means that the round counts on no plan that has long gone unanswered. One that makes plans cannot be: the ledger charges for those.
-	wary bool
+	wary      bool
+	returning returning
 	// rough means that only its sample has been sized.
 	rough bool
 	// unlimited is what Recovery would be with no limit on the section.

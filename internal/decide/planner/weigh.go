@@ -146,6 +146,9 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 	aimAtPromises(p.Asks[:len(n.others)])
 	r := n.round(p)
 	defer r.close()
+	if r.hasNotice(&order) {
+		r.returning.heardSince = n.problem.Now.Add(-protocol.Hour)
+	}
 	if r.sizeFirst(at); r.hasNotice(&order) {
 		r.simulateLater()
 	} else {
@@ -167,6 +170,25 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 		offer.Load = r.loadAsPlanned()
 	}
 	return offer
+}
+
+// returning counts on the silent devices that will be back long before a cut with notice. The zero value counts on none.
+type returning struct {
+	heardSince            protocol.Instant
+	devices, silent, back float32
+}
+
+// expects reports whether a device is one of them. They are the usual share at most. Far more silence than that is an outage, which can last.
+func (t *returning) expects(d *Device) bool {
+	if t.devices++; t.heardSince == 0 || !d.Silent {
+		return false
+	}
+	usual := allocate.PassingSilence * t.devices
+	if t.silent++; d.Heard < t.heardSince || t.back+1 > usual || t.silent > 3*usual {
+		return false
+	}
+	t.back++
+	return true
 }
 
 func aimAtPromises(orders []Order) {

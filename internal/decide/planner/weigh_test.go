@@ -225,3 +225,26 @@ func TestShedsPromiseOnlyWhatTheirOwnTransformerGives(t *testing.T) {
 		t.Errorf("three sheds of 20 homes were promised %d W", total)
 	}
 }
+
+func TestACutWithNoticeCountsOnlyOnTheSilenceThatUsuallyPasses(t *testing.T) {
+	const heardSince = 1000
+	for name, c := range map[string]struct {
+		every, want int
+		heard       protocol.Instant
+	}{
+		"a few, just now":  {25, 40, heardSince},
+		"twice the usual":  {10, 50, heardSince},
+		"a few, for hours": {25, 0, heardSince - 1},
+		"an outage":        {2, 0, heardSince},
+	} {
+		back, got := returning{heardSince: heardSince}, 0
+		for i := 1; i <= 1000; i++ {
+			if back.expects(&Device{Silent: i%c.every == 0, Heard: c.heard}) {
+				got++
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: %d silent devices are counted on, want %d", name, got, c.want)
+		}
+	}
+}

@@ -131,6 +131,7 @@ func (x *Section) admitBids(s *Site, k int) {
 	}
 	drawn, booked = 0, 0
 	var leaving float32 // what the ledger charges for the catching up of those that leave
+	exits := x.exits(s, k)
 	x.auction.made = append(x.auction.made[:0], s.bids...)
 	made, kept := x.auction.made, s.bids[:0]
 	for _, place := range x.auction.rank(made) {
@@ -144,6 +145,9 @@ func (x *Section) admitBids(s *Site, k int) {
 		}
 		if b.leaves {
 			leeway = max(leeway, s.wayOut)
+		}
+		if exits <= 0 && u.held && u.Felt && !b.rescue && !b.leaves {
+			b.mayLeave = false
 		}
 		if b.claim < recovered {
 			room -= s.doubt
@@ -161,6 +165,7 @@ func (x *Section) admitBids(s *Site, k int) {
 			(!u.held || b.rescue || b.leaves || s.starved && !x.First && u.Debt(k) > veryCold || !x.fallsInStep(s, s.circleOf(int(b.unit)), u, k, elapsed)):
 			if u.held {
 				leaving, u.rhythm = leaving+u.charged(b), u.rhythmFrom(k, elapsed)
+				exits--
 			}
 			b.leaves, b.expected, u.refused = true, max(b.expected, min(u.FreeDraw(), u.UntilFull(u.Drain[k], s.hours))-u.idle), true
 			drawn += u.FreeDraw() - u.idle

@@ -18,6 +18,8 @@ const (
 	outlookHours = 3
 	// steepness is how much faster claims rise once a home would count as cold.
 	steepness = 1.5
+	// lightest is the most by which a lack counts for more, because a kWh makes up more of it.
+	lightest = 2.0
 	// laterShare is the share of its turn that a store with time in hand counts on getting later.
 	laterShare = 0.5
 	// supplyGrain is the least change of supply that is worth a step in a plan, in kW.
@@ -163,6 +165,9 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			later = max(0, x.untilDue(u, step)-1)
 		}
 		claim = u.Lack + u.Lift - laterShare*u.Full*later/u.Mass
+		if claim > 0 && !step.Ahead() {
+			claim *= lightest // a level takes it a fraction of what it takes a house
+		}
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
 		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance {
 			claim = min(claim, recovered)
@@ -187,7 +192,7 @@ func (s *Site) worth(u *Unit, lack float32) float32 {
 	if lack <= 0 {
 		return lack
 	}
-	return lack*measure.Clamp(s.meanMass/u.homeMass(), 0.5, 2) + steepness*max(0, lack-recovered)
+	return lack*measure.Clamp(s.meanMass/u.homeMass(), 1/lightest, lightest) + steepness*max(0, lack-recovered)
 }
 
 // untilDue returns the hours from a step until a unit should be full.

@@ -1,5 +1,13 @@
 package allocate
 
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
+)
+
 // A freed thermostat runs to the top of its swing, rests, and runs again. Neighbours that reach the top together come back
 // together, hours later, when no plan holds them. So a home waits to leave until its next run falls where few others do.
 
@@ -56,4 +64,21 @@ func (x *Section) fallsInStep(s *Site, neighbours circle, u *Unit, k int, elapse
 		k++
 	}
 	return x.echo[k] > max(0, x.Recovery[k]-x.Feeder.Baseline[k])
+}
+
+// exits returns how many of a site's homes may leave in step k for lack of a turn. Those that leave together finish together, and
+// hand their room to the next batch. First plans may have to last the night on a guess at each rhythm, so they go by the clock too.
+func (x *Section) exits(s *Site, k int) int {
+	if !x.wary(s, k) || s.starved {
+		return len(s.Units)
+	}
+	return max(1, int(float32(s.felt)*x.Steps[k].Hours/measure.Hours(commitment.LeavingTime)))
+}
+
+// wary reports whether step k is in the recovery of first plans for houses that are little known, on a site that can take its time.
+// It cannot if a peak is about to take its room, if cars must be full by morning, or if the cut was so short that its homes must soon leave.
+func (x *Section) wary(s *Site, k int) bool {
+	const steps = int(commitment.LeavingTime / constraint.FineStep)
+	c := x.Steps[k].Cut
+	return x.blindness(k) > 0 && x.Guessing() && c != nil && !c.Brief() && s.cars == 0 && slices.Min(s.Spare[k:min(k+steps, len(s.Spare))]) > s.MeanTurn()/2
 }

@@ -77,7 +77,7 @@ func (x *Section) flatShare() float32 {
 		from := min(share, x.Depths[i].Used)
 		if part := x.flatten(&x.Cuts[i], 0.5, func(part float32) { try(from * part) }); part < 1 {
 			// The simulation lacks the silent, who will soon be back.
-			share = min(share, from*part*(1+flatEnough+min(x.awaited(), passingSilence)))
+			share = min(share, from*part*(1+flatEnough+min(x.awaited(), PassingSilence)))
 		}
 	}
 	return share

@@ -38,6 +38,9 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		if u.deciding && u.Waits && !u.Excluded && !s.InScope.Has(k) {
 			done = x.waited(s, u, k, done)
 		}
+		if done && u.Supply != nil && !u.Excluded {
+			done = !x.chargesTooSoon(s, u, k)
+		}
 		if done && u.Surge > 0 && !u.Stopped && !u.Excluded && !u.Blind {
 			done = x.surgeFits(s, u, &room)
 		}
@@ -68,6 +71,17 @@ func (x *Section) releaseUnits(s *Site, k int) {
 		}
 	}
 	s.releases = min(s.releases, 1)
+}
+
+// chargesTooSoon reports whether a battery's own programme would charge it before recovery is due, while its neighbours still lack heat.
+func (x *Section) chargesTooSoon(s *Site, u *Unit, k int) bool {
+	step := &x.Steps[k]
+	for j := k + 1; step.Cut != nil && !step.Ahead() && j < len(x.Steps) && x.Steps[j].From < step.Cut.Due; j++ {
+		if u.OwnCharge(j) > u.Least {
+			return s.holds(true, func(u *Unit) bool { return u.WholeDebt(k) > caughtUp })
+		}
+	}
+	return false
 }
 
 // unknown stands for a room that has yet to be worked out.

@@ -40,7 +40,11 @@ func (x *Section) WeighErrors(pool func(k int) int) {
 		if !step.Cutting {
 			continue
 		}
+		var variance, usual float32
 		for u := range x.units {
+			if u.Supply == nil {
+				variance, usual = variance+u.Variance(u.Drain[k]), usual+u.UsualVariance(u.Drain[k])
+			}
 			if m.Draw += u.Drain[k]; u.Supply != nil && !u.Excluded && !u.Overriding {
 				covered := u.Supply.Within(u.Supply.Most, k)
 				if m.Draw += covered - u.OwnSupply(k); !u.Supply.Exports {
@@ -49,6 +53,9 @@ func (x *Section) WeighErrors(pool func(k int) int) {
 			}
 		}
 		m.Swing, m.Homes, m.Pool, m.Overrides.Rate = x.Feeder.Swing(), x.Feeder.Homes, pool(k), x.Overrides.Rate
+		if usual < variance { // a promise is judged by the quarter-hour
+			m.Swing *= measure.Sqrt(usual / variance)
+		}
 		m.Hours, m.Unknown = measure.Hours(step.Until-x.Steps[min(k, step.Cut.First)].From), x.Outlook.Unknown
 		m.Rebound, m.Exposed = min(m.Hours, constraint.OverrideHours), measure.Hours(step.Cut.End-step.Cut.Start)
 		if x.First {
@@ -76,7 +83,7 @@ func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
 	if !x.First { // only a later round can take their turns away
 		m.Rationed = max(0, reduction-x.heldOff(k))
 	}
-	expected = max(reduction, min(reduction*(1+min(x.awaited(), passingSilence)), x.DepthOf(x.Steps[k].Cut).Later, x.aim(k, math.MaxFloat32))) - m.missed
+	expected = max(reduction, min(reduction*(1+min(x.awaited(), PassingSilence)), x.DepthOf(x.Steps[k].Cut).Later, x.aim(k, math.MaxFloat32))) - m.missed
 	return expected, min(reduction-m.missed, expected-m.Margin(expected))
 }
 

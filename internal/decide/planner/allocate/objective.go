@@ -55,6 +55,14 @@ func (v Verdict) Strain() float32 {
 	return strain
 }
 
+// Leisure returns, from 0 to 1, how well a recovery can do without the last of the feeder's room.
+func (v Verdict) Leisure() float32 {
+	if !v.done || v.Late > Alarming*Alarming*MostCold || v.Drain > mostDrain {
+		return 0
+	}
+	return measure.Clamp(2-4*v.Debt/mostDebt, 0, 1)
+}
+
 // judgeCut notes by how many kW the section passes its ceiling in step k.
 func (x *Section) judgeCut(k int, over float32) {
 	if step, v := &x.Steps[k], &x.Verdict; !step.Ahead() {

@@ -58,6 +58,11 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 		available = s.Calm[k]
 		grantable = max(grantable, available)
 	}
+	// Nothing may correct first plans, so they give away no room that a free thermostat is only expected to leave by resting.
+	wary := x.wary(s, k)
+	if wary {
+		use.drawn = max(use.drawn, use.lasting)
+	}
 	// Where the transformer passes its limit anyway, free thermostats may take it a little way past.
 	free, play := measure.Sqrt(use.free), reliefSigmas*max(0, min(s.Harmless[k], s.Baseline[k])-s.Limit)
 	if x.pressed {
@@ -83,7 +88,7 @@ func (x *Section) setRoom(s *Site, k int, use *usage) {
 	if s.wayOut = s.lifeline; s.Baseline[k]+s.Swing() > s.Limit || x.Steps[k].Ahead() {
 		s.wayOut = s.Ceiling - s.Other[k] - use.drawn
 	}
-	if s.leeway = s.room; s.overdue > 0 {
+	if s.leeway = s.room; s.overdue > 0 && !wary {
 		s.leeway = max(s.room, underLimit-min(free, most))
 	}
 	if s.starved {
@@ -121,6 +126,11 @@ func (x *Section) openUnit(s *Site, u *Unit, k int, movable bool, use *usage) {
 	}
 	if rate > 0 || u.Overridden > 0 {
 		s.result.Load[k] += u.Override(rate, k, step.Hours)
+	}
+	// Other load includes a battery's own charging. Under a cap that needs turns like any other.
+	if charge := u.OwnCharge(k); held && charge > 0 {
+		s.result.Load[k] -= (1 - u.Overridden) * charge
+		u.Lack, use.drawn, use.lasting = u.Lack+charge*step.Hours/u.Mass, use.drawn-charge, use.lasting-charge
 	}
 	switch {
 	case u.deciding:

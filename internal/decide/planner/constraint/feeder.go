@@ -26,7 +26,7 @@ type Feeder struct {
 	Homes int
 	// Baseline is its load with no event, by step.
 	Baseline []float32
-	// Lift is the part of its ceiling, by step, that is a last resort for an overdue recovery. It is no reason for a deeper cut.
+	// Lift is the part of its ceiling, by step, that lets a recovery end before the next peak. It is no reason for a deeper cut.
 	Lift []float32
 
 	// LargestTurn is the step in which its load can be steered.
@@ -70,6 +70,10 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			ceiling[k] += coincidentTurns * d.LargestTurn
 		} else {
 			margin := risk.Quantile*sigma(f.Mean(&f.Outlook.Other, k)) - peakLuck*measure.Sqrt(d.variance) - ceilingPlay*peak
+			// Bursts come with no event too, so a load that stays a little above the no-event load passes its peak by no more than that.
+			if margin > ceilingPlay*peak && step.Cut != nil && !step.Ahead() && step.From < step.Cut.End+peakAfter {
+				margin = min(margin, (1-ceilingPlay)*peak-d.Baseline[k]+risk.Likely*measure.Sqrt(d.variance))
+			}
 			ceiling[k] -= max(0, margin)
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
@@ -82,17 +86,22 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 	return ceiling
 }
 
-// coming returns the highest mean that the no-event load has from step k until any of the next hours, if recovery is overdue.
-// Held under a rising load, it could only end in the next peak, on top of it.
+// coming returns how far a recovery may rise in step k towards the load of the next hours. Held under a rising load, it could only end
+// in the next peak, on top of it. It gets that room well ahead, and close to the peak only if its homes must then leave.
 func (d *Feeder) coming(f *Frame, k int) float32 {
 	step := &f.Steps[k]
-	if step.Cut == nil || step.From < step.Cut.Due {
+	if step.Cut == nil || step.Ahead() {
 		return 0
 	}
-	var sum, hours, highest float32
+	var sum, hours, laterSum, laterHours, highest float32
 	for ; k < len(f.Steps) && f.Steps[k].From < step.From+peakAfter; k++ {
-		sum, hours = sum+d.Baseline[k]*f.Steps[k].Hours, hours+f.Steps[k].Hours
-		highest = max(highest, sum/hours)
+		next := &f.Steps[k]
+		if sum, hours = sum+d.Baseline[k]*next.Hours, hours+next.Hours; step.From >= step.Cut.Settled() {
+			highest = max(highest, sum/hours)
+		}
+		if next.From >= step.From+FineMargin {
+			laterSum, laterHours = laterSum+d.Baseline[k]*next.Hours, laterHours+next.Hours
+		}
 	}
-	return highest
+	return max(highest, laterSum/max(laterHours, 1))
 }

@@ -94,6 +94,12 @@ func (f *Frame) Sure(k int) float32 {
 	return max(1-f.Outlook.Unsure[f.block(f.Steps[k].Middle())], least)
 }
 
+// Guessing reports whether the houses are so little known that their courses will be half an hour out within a night.
+func (f *Frame) Guessing() bool {
+	const known = 0.05
+	return f.Outlook.Unknown > known
+}
+
 // Spread returns one standard deviation of the share by which the weather may move the heaters' draw in step k.
 func (f *Frame) Spread(k int) float32 { return f.Outlook.Spread[f.Outlook.Block(f.Steps[k].Middle())] }
 

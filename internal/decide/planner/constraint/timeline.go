@@ -68,6 +68,9 @@ type Cut struct {
 // Settled returns when a cut's debts should be repaid, and the last homes begin to leave.
 func (c *Cut) Settled() protocol.Minute { return c.Deadline() - commitment.LeavingTime }
 
+// Brief reports whether a cut is so short that its homes begin to leave before their recovery is due.
+func (c *Cut) Brief() bool { return c.Settled() <= c.Due }
+
 // Deadline returns when every device must be free of a cut, caught up or not.
 func (c *Cut) Deadline() protocol.Minute {
 	return commitment.Held(commitment.Span{From: c.Start, Until: c.End}).Until

@@ -58,9 +58,11 @@ func (t *Transformer) swingIn(k int) float32 { return t.SwingAt(t.Baseline[k] - 
 
 // usualPeaks returns, for each step, a load that the transformer would very likely reach with no event,
 // from the first cut until that step or until recovery is due. Neighbours is the number of transformers in its section.
-func (t *Transformer) usualPeaks(f *Frame, neighbours int) []float32 {
+func (t *Transformer) usualPeaks(f *Frame, other *forecast.Blocks, neighbours int) []float32 {
+	// A burst of other load says nothing of a peak that has passed. The forecast's day ends at about this hour, and has none.
+	burst := max(0, t.Other[0]-measure.KW(other[f.Outlook.Block(f.Steps[0].From+protocol.Horizon)]))
 	// A peak that has passed is known only for the section. The smaller that is, the more of the swing it already holds.
-	peaks, peak := f.Series(), t.Baseline[0]*f.Rise+peakSigmas*t.swingIn(0)*(1-1/measure.Sqrt(float32(neighbours)))
+	peaks, peak := f.Series(), (t.Baseline[0]-burst)*f.Rise+peakSigmas*t.swingIn(0)*(1-1/measure.Sqrt(float32(neighbours)))
 	filled := 0
 	for k := range f.Steps {
 		step := &f.Steps[k]
@@ -83,7 +85,7 @@ func (t *Transformer) usualPeaks(f *Frame, neighbours int) []float32 {
 // expected; those that have happened are simulated. Below that, plans keep a margin for
 // a run of bad luck in overrides, which is also the slack in which replans move.
 func (t *Transformer) Close(f *Frame, outlook *forecast.Transformer, overriding []float32, first bool, neighbours int, lower func(protocol.Minute) protocol.Watts) {
-	room, peaks := &t.Headroom, t.usualPeaks(f, neighbours)
+	room, peaks := &t.Headroom, t.usualPeaks(f, &outlook.Other, neighbours)
 	load := func(k, block int) risk.Load {
 		var barred float32
 		if limit := lower(f.Steps[k].Middle()); limit != protocol.Free {

@@ -43,6 +43,12 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 		supply.HomeLoad[k], supply.own[k] = max(0, measure.KW(model.HomeLoad(m))), measure.KW(model.Supply(m))
 		baseline[k] -= supply.own[k]
 	}
+	if !model.Rests() {
+		supply.nightly = times.Series()
+		for k, m := range times.Middles {
+			supply.nightly[k] = measure.KW(model.NightCharge(m))
+		}
+	}
 
 	stored, resting := measure.KWh(model.Stored), measure.KWh(model.Resting)
 	switch {

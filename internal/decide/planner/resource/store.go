@@ -6,6 +6,8 @@
 package resource
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/protocol"
 )
@@ -242,6 +244,18 @@ func (s *Store) Variance(drain float32) float32 {
 	}
 	// Its surge comes in runs of a few minutes, and load is judged by the quarter-hour.
 	return s.cycling(drain) + max(s.thaw*min(1, drain/s.Full), min(drain-s.Full, s.Surge-(drain-s.Full)))*s.Surge/4
+}
+
+// UsualVariance returns that of a quarter-hour's mean with no event. Light air takes a thermostat through much of its cycle in that time.
+// One that is catching up runs for longer, so margins for freed homes go by Variance.
+func (s *Store) UsualVariance(drain float32) float32 {
+	cycling := s.cycling(drain)
+	if !s.LightAir || cycling == 0 {
+		return s.Variance(drain)
+	}
+	const quarterHour = 0.25
+	angle := math.Pi * quarterHour * cycling / (s.Full * 2 * s.Band * s.air)
+	return s.Variance(drain) - cycling + cycling/(1+angle*angle/2)
 }
 
 func (s *Store) cycling(drain float32) float32 {

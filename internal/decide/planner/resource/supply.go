@@ -13,6 +13,8 @@ type Supply struct {
 	efficiency float32
 	// HomeLoad is what its home draws apart from enrolled devices, and own what it supplies with no event, by step.
 	HomeLoad, own []float32
+	// nightly is what its own programme draws from the grid, by step. It is nil if it has none.
+	nightly []float32
 }
 
 // Within returns what it gives under a limit in step k, while it has the charge and its home's heater is off.
@@ -29,6 +31,14 @@ func (s *Store) OwnSupply(k int) float32 {
 		return 0
 	}
 	return s.Supply.own[k]
+}
+
+// OwnCharge returns what it would draw from the grid in step k with no event.
+func (s *Store) OwnCharge(k int) float32 {
+	if s.Supply == nil || s.Supply.nightly == nil {
+		return 0
+	}
+	return s.Supply.nightly[k]
 }
 
 // Spendable returns the kWh that it can supply before it lacks so many levels, if it would have supplied own kWh anyway.

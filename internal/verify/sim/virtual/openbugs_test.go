@@ -52,18 +52,3 @@ timeline:
 - {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
 `, scenario.Options{Scale: 0.25}, "over_limit", 116)
 }
-
-// This is expected to fail: see journal/bugs/morning_cut_raises_the_days_peak.md.
-func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
-	t.Parallel()
-	stillFails(t, `
-seed: 3
-run: {start: d1 16:45, end: d2 18:00}
-grid:
-  limit_x_nameplate: 1.3
-  feeders: [{name: valley, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
-weather: {forecast_too_warm_by_c: 0.5}
-timeline:
-- {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 0.57}
-`, scenario.Options{}, "feeder_rebound", 108)
-}
