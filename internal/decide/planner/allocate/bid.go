@@ -165,7 +165,7 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			later = max(0, x.untilDue(u, step)-1)
 		}
 		claim = u.Lack + u.Lift - laterShare*u.Full*later/u.Mass
-		if claim > 0 && !step.Ahead() {
+		if claim > 0 && !step.Ahead() && !x.Behind {
 			claim *= lightest // a level takes it a fraction of what it takes a house
 		}
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.

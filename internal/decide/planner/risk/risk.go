@@ -118,7 +118,7 @@ func (e *Exposure) Room(l Load, overriding float32) (available, reserve float32)
 	doubt := measure.Sqrt(l.Error*l.Error + variance)
 	rare := float32(Rare)
 	if l.Behind {
-		rare = Quantile + Likely/2
+		rare = Likely
 	}
 	silent := measure.Sqrt(e.adrift.silentSquared) // a margin, and no expected load: nearly all have only lost their links
 	underPeak := min(max(l.Limit, l.UsualPeak)-rare*doubt-silent, l.Limit-Likely*doubt) - l.Other
