@@ -267,6 +267,9 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 	if x.Guide.strained && s.Relief[min(c.Last+1, len(x.Steps)-1)] == 0 {
 		keep = min(keep, own.depth)
 	}
+	if s.cars > 0 && x.fillsUp(s, c) {
+		keep = 0
+	}
 	var spendable float32
 	var holds bool
 	for u := range s.units {
@@ -296,6 +299,20 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 		denied = max(0, denied-s.Spare[k]*x.Steps[k].Hours)
 	}
 	return holds && s.repays || s.Shed.Has(c.First) || own.any && denied <= spendable
+}
+
+// fillsUp reports whether a site has room in a cut, and on the whole none afterwards. What its homes kept would be repaid over its limit,
+// and the cut spares it no such time in return.
+func (x *Section) fillsUp(s *Site, c *constraint.Cut) bool {
+	var during, after float32
+	for k := c.First; k < len(x.Steps) && x.Steps[k].From < c.Settled(); k++ {
+		if k <= c.Last {
+			during += s.Spare[k] * x.Steps[k].Hours
+		} else {
+			after += s.Spare[k] * x.Steps[k].Hours
+		}
+	}
+	return during > 0 && after < 0
 }
 
 // allowance returns the lack that a felt unit may end a cut with, given what its transformer and its feeder can repay.

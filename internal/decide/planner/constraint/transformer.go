@@ -152,9 +152,6 @@ func (t *Transformer) setRoom(f *Frame, k int, l risk.Load) {
 // a few at a time.
 func (t *Transformer) setRelief(step *Step, k int, l risk.Load) {
 	surePeak, swing := max(l.Limit, l.UsualPeak)-l.Error, t.swingIn(k)
-	if l.Behind {
-		surePeak += 2 * l.Error // it goes by the likeliest peak, which bursts of other load raise
-	}
 	// However poor the forecast of other load, they may draw a little more than they usually do.
 	t.Harmless[k] = max(surePeak, t.Baseline[k]+risk.Quantile*swing)
 	if step.Cut == nil || step.Ahead() && !step.Cutting {
