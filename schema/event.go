@@ -183,7 +183,7 @@ var reasonWords = map[string]string{
 	CauseWithdrawn:         "homes have since been excluded, opted out, unenrolled or moved",
 	CauseDerated:           "transformers' limits have since been lowered",
 	CauseFrozen:            "new plans are frozen",
-	CauseShed:              "a transformer has an emergency cut",
+	CauseShed:              "a transformer is being shed",
 	CauseForecast:          "the latest forecast and readings leave less to cut",
 }
 
