@@ -186,7 +186,7 @@ func (s *section) learn(now protocol.Instant) {
 			}
 		})
 		seen, held := ordinary.best(fewestHomes), disturbed.best(fewestHeld)
-		if seen.rounding > 0 && held.rounding > 0 && !walled {
+		if seen.rounding > 0 && held.rounding > 0 && !z.heavy {
 			// The planner holds those that read warm, so the rounding cancels only over them all.
 			held.join(seen)
 			seen = survey{}
@@ -195,7 +195,7 @@ func (s *section) learn(now protocol.Instant) {
 		for kind := range paces {
 			z.paces[kind].correct(paces[kind])
 		}
-		if followed := z.followCrowd(hidden/max(houses, 1), middle); !followed && !walled {
+		if followed := z.followCrowd(hidden/max(houses, 1), middle); !followed && !z.heavy {
 			z.correctInEvent(held, middle)
 		}
 		z.noteNight(middle)
