@@ -4,7 +4,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
-- [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
@@ -75,6 +74,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
+- [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
 - [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)

@@ -41,8 +41,8 @@ func (o *Owner) findStrays() {
 func (o *Owner) strayed(slot grid.Slot) shard.Cause {
 	c := &o.contacts[slot]
 	// The models take no report that has been overtaken.
-	newest := o.models.Latest(slot).Heard.Sub(c.behindSince) >= strayAfter
-	behind := c.behindSince != 0 && (newest || o.forgetful(slot) || o.state.Devices[slot].Astray.Cause == shard.Forgot)
+	newest := c.denial != nil && min(o.models.Latest(slot).Heard, c.denial.until).Sub(c.denial.since) >= strayAfter
+	behind := c.denial != nil && (newest || o.forgetful(slot) || o.state.Devices[slot].Astray.Cause == shard.Forgot)
 	switch {
 	case c.fault == protocol.FaultMemoryLost || behind:
 		return shard.Forgot

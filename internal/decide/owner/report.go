@@ -36,8 +36,8 @@ type contact struct {
 	delivery
 	// highest is the highest version that it claims to have seen, which may be from another enrolment.
 	highest protocol.Version
-	// behindSince is when its reports began to name less than it has acknowledged, or zero.
-	behindSince protocol.Instant
+	// denial is nil unless its last report named less than it has acknowledged.
+	denial *denial
 	// askedAt is when it was last asked for a plan that a restore lost, and firstAskedAt when first.
 	askedAt      protocol.Instant
 	firstAskedAt protocol.Instant
@@ -145,8 +145,8 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 	if v := max(r.Held, r.Declined); v.Generation() == o.state.Generation && uint32(v) <= math.MaxInt32 {
 		c.highest = max(c.highest, v)
 	}
-	behindSince := c.behindSince
-	c.behindSince = 0
+	denial := c.denial
+	c.denial = nil
 	switch {
 	case o.predatesRestore(slot, r):
 	case o.state.Learns(slot, r.Held, r.Declined):
@@ -156,7 +156,7 @@ func (o *Owner) takeVersions(slot grid.Slot, c *contact, r *protocol.Report) {
 		}
 	case o.state.Devices[slot].UnsureUntil != 0: // see pursueLostPlan
 	case r.Held < o.state.Account(slot).Held:
-		c.held, c.behindSince = unseen, cmp.Or(behindSince, o.now)
+		c.held, c.denial = unseen, denial.with(r, o.now, o.silentAfter())
 	default:
 		c.held, c.declined = r.Held, r.Declined
 	}
@@ -236,7 +236,7 @@ func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
 	for _, slot := range slots {
 		// It is silent until it signs in again, so nobody counts on it to make room.
 		c := &o.contacts[slot]
-		c.statement, c.heard, c.behindSince, c.absent = 0, 0, 0, true
+		c.statement, c.heard, c.denial, c.absent = 0, 0, nil, true
 		if reset {
 			o.models.ResetDevice(slot)
 		}
@@ -245,6 +245,5 @@ func (o *Owner) forgetCredential(slots []grid.Slot, reset bool) {
 
 // forgetful reports whether a device has denied its own acknowledgement for longer than any report is delayed.
 func (o *Owner) forgetful(slot grid.Slot) bool {
-	c := &o.contacts[slot]
-	return c.behindSince != 0 && c.heard.Sub(c.behindSince) > 5*protocol.OneMinute && o.state.Account(slot) != nil
+	return o.contacts[slot].denial.proven() && o.state.Account(slot) != nil
 }
