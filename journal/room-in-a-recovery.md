@@ -19,6 +19,8 @@ Figures are from single virtual runs, on seeds from 501 that no test had used. A
 | A morning cut still owed a quarter of its energy at 17:00, when its homes had to leave | Room comes from the cut's end, by the load of two to eight hours ahead | 1,000 homes to 22:00: rebound on three seeds | 101.8, 102.9, 103.0% | 102.1, 100.6, 100.5% |
 | Feeders ran at their ceilings for hours, and then had hours to spare | They keep up to a tenth of their room | One feeder of `northmere`'s hills, three seeds, before that bound of a tenth | 100.4, 101.6, 101.0% | 99.1, 100.2, 100.0%, recovering 10 minutes later |
 | Homes left first plans in batches, and each batch's run lasted one thermostat cycle | Where houses are little known they leave one by one, and no turn counts on a free home resting | 200 identical homes with no history or links: runs in which at most one transformer of ten passed the highest twin | 1 of 6 | 8 of 12 |
+| With truer forecasts and no burst in its peak, `untidy` ran 10 kW under its limits while homes stayed cold. The old errors had hidden a reserve that was too wide | A late recovery keeps 0.7 standard deviations, not 1.75, and batteries keep their old claim | `untidy` at 0.005, three seeds: minutes to recover | 436, 455, 461 | 340, 324, 335, with every guard passed |
+| A night cut's kept debt was repaid at midday, over the limit | With cars and no room after the cut, none is kept | `night-event` with tanks and cars, three seeds: time over the limit | 108, 109, 116% | 102, 106, 109% |
 
 ## Tried and dropped
 
@@ -34,8 +36,10 @@ Figures are from single virtual runs, on seeds from 501 that no test had used. A
 | The quarter-hour's swing in transformers' margins too | Homes that catch up do not cycle. One blind cold night had 112% of its twins' time over the limit |
 | Those cautions after a half-hour cut too | With no servers, recovery took 320 minutes for none |
 | Gaps in a first plan's cut, where no turn fits | `deep-cold` admitted 0.44 for 0.69. Only for homes that must run: from 0.02 less to 0.08 more |
-| A transformer with no room after a night cut keeps no debt | With tanks and cars, time over the limit fell from 108 and 109% to 102 and 106%. Without them it rose on two seeds of three |
-| Such a transformer takes no part | 100 and 105%, and one call got nothing |
+| A late recovery keeps 1.05 standard deviations | `untidy` recovered in 361 to 391 minutes |
+| It also lets homes go up to a peak with bursts in it | 304 to 319 minutes, but 2 or 3 added overloads of 151, and deratings passed their peaks |
+| A transformer with no cars, and no room after a night cut, keeps no debt either | Time over the limit rose on two seeds of three |
+| Such a transformer takes no part | With tanks and cars 100 and 105%, and one call got nothing |
 
 Several of these were narrowed after a test's own seed failed: the swing to the promise alone, the cautions to little-known houses, and the replan with no rest to known ones.
 

@@ -6,5 +6,5 @@
   With 318 homes, seeds 1, 2 and 143 gave 112.6, 105.7 and 104.9%. Only seed 1 failed, and it also took 483 minutes to recover.
 - **Cause:** A street that is still held as its morning peak comes is kept under its limit, where its twins are far over it for a short time. That energy moves into a midday with no room to spare, and is over the limit for longer. It happens [whether tanks are held or not](../loads-that-wait.md#what-is-still-wrong).
 - **Also seen:** One such street's devices were sent 100 to 160 plans each, and some were still held twelve hours after the cut.
-- **Fix:** None. [The best that was tried](../loads-that-wait.md#a-second-attempt) gave 108%.
+- **Fix:** In part. Such a transformer's homes now [keep no debt](../room-in-a-recovery.md), which gives 102 to 109%.
 - **Test:** `TestANightCutWithTanksAndCarsAddsNoTimeOverTheLimit` in internal/verify/sim/virtual, which is expected to fail
