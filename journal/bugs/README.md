@@ -4,6 +4,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
+- [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)

@@ -15,6 +15,7 @@ import (
 var knownFailures = map[string]map[string]float64{
 	"derated":        {"over_limit": 135},
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
+	"rough-night":    {"added_overload": 2}, // journal/bugs/batteries_refill_beside_free_heaters.md
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
