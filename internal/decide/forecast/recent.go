@@ -106,6 +106,7 @@ func (m *Models) Day(id string, now protocol.Instant) (day Day) {
 		return day
 	}
 	present, read := now.Minute()-now.Minute()%BlockMinutes, 0
+	day.Blocks = make([]PastBlock, 0, 2*protocol.Horizon/BlockMinutes+1)
 	day.Warmest, _ = t.zone.weather.At(present)
 	day.WeatherKnown = t.zone.weather.Covers(present-protocol.Horizon, present+protocol.Horizon)
 	for start := present - protocol.Horizon; start <= present+protocol.Horizon; start += BlockMinutes {

@@ -41,13 +41,16 @@ func (s State) HotSpot() float64 { return s.Oil + s.winding - s.flow }
 func (d Design) Steady(load, ambient float64) State {
 	load = math.Abs(load) // export heats it just as well
 	losses := (1 + d.LossRatio*load*load) / (1 + d.LossRatio)
-	gradient := d.Gradient * math.Pow(load, d.WindingExponent)
+	gradient := d.Gradient * power(load, d.WindingExponent)
 	return State{
-		Oil:     ambient + d.OilRise*math.Pow(losses, d.OilExponent),
+		Oil:     ambient + d.OilRise*power(losses, d.OilExponent),
 		winding: d.K21 * gradient,
 		flow:    (d.K21 - 1) * gradient,
 	}
 }
+
+// power is math.Pow for a base of zero or more, in half of the time.
+func power(base, exponent float64) float64 { return math.Exp(exponent * math.Log(base)) }
 
 // Step returns the state after some minutes at one load and ambient temperature. It is exact for any length.
 func (d Design) Step(s State, load, ambient, minutes float64) State {
