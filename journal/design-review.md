@@ -17,7 +17,7 @@ It used tools on the whole tree, and read what they pointed to. It did not read 
 | The import graph | Every tested boundary holds. Four more held with no test, and now have one |
 
 Every package has a doc comment. The only switch that is off by default, `SurvivePanics`, gives its reason.
-No hand-written file passed 420 lines, but eleven had a second job, and were split with no other change.
+No hand-written file passed 450 lines, but twelve had a second job, and were split with no other change.
 
 Fan-outs are bounded by the number of shards, servers or sections, or by a constant. Two things are bounded only by time: a loan's sends (30 s), and TLS handshakes on the relay port before the caller is known.
 

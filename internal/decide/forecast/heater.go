@@ -20,10 +20,9 @@ type Heater struct {
 	Deadband protocol.CentiC
 	// Crest is the degrees above its setpoint that its own thermostat may heat it to.
 	Crest float32
-	// NormalError and CapacityError are one standard deviation of Normal and of
-	// Capacity, as shares of them. Both are about 0.3 for a home that is new.
-	NormalError, CapacityError float32
-	Walls                      Walls
+	// NormalError is one standard deviation of Normal, as a share of it. It is about 0.3 for a home that is new.
+	NormalError float32
+	Walls       Walls
 
 	// Wanted is the setpoint that it will have after the cut. It is above Setpoint if the resident has turned down for it.
 	Wanted protocol.CentiC
@@ -169,7 +168,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Slot: slot, Heard: d.heard, Mode: d.Mode, Power: protocol.Watts(scale * float32(d.lastPower())),
 		Blind: d.thermometer.Blind(), Disobeys: d.disobeys(), Cooling: d.conduct.cooling, Stopped: d.conduct.stopped && !d.energy.Unmeasured(),
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
-		NormalError: d.normalError, CapacityError: d.capacityError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
+		NormalError: d.normalError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
 		house: b.deep(), plant: d.plant.Times(scale), scale: scale, trails: d.trails(), climate: climate,
 		Walls: b.describeWalls(), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},

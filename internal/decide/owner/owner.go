@@ -121,8 +121,8 @@ type Downlink struct {
 // Stats counts what an owner has done since it took over.
 type Stats struct {
 	Reports, PlansSent uint64
-	// PlansWithheld were proposed by the planner but not booked, and BookingsRefused were refused on apply.
-	PlansWithheld, BookingsRefused uint64
+	// BookingsRefused were refused on apply.
+	BookingsRefused uint64
 }
 
 // proposal is a command in flight, and what to do when its fate is known.

@@ -215,7 +215,7 @@ func (s *section) propose(book *shard.Book) {
 // issue gives plans their versions and adopt-by times, and leaves out those that
 // a device must not be given. What remains of a booking that fits still fits.
 func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
-	o, proposed := s.owner, len(grants)
+	o := s.owner
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	grants = slices.DeleteFunc(grants, func(g ledger.Grant) bool {
 		account := o.state.Transformers[transformer].Ledger.Accounts[g.Account]
@@ -229,7 +229,6 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
 		return !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
 	})
-	o.stats.PlansWithheld += uint64(proposed - len(grants))
 	return grants
 }
 

@@ -131,7 +131,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 	d, latest := &o.state.Devices[slot], o.models.Latest(slot)
 	return planner.Device{
 		Nameplate: &d.Device, Account: int(d.Account), Mandate: planner.Mandate{Fixed: barred || o.fixed(slot)}, Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
-		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, HomeLoad: latest.HomeLoad, Abilities: latest.Abilities,
+		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, Abilities: latest.Abilities,
 		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys,
 		Indoor:   latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve, Recalls: d.RecalledSpans(),
 	}

@@ -146,7 +146,7 @@ func (s *street) Read(position int, into *Transformer) {
 			r := &d.report
 			return Device{
 				Nameplate: d.nameplate, Account: d.account, Silent: home.silent, Heard: d.heard, Mode: r.Mode,
-				Power: r.Power, HomeLoad: r.HomeLoad, Indoor: r.Indoor, Setpoint: r.Setpoint, Stored: r.Stored,
+				Power: r.Power, Indoor: r.Indoor, Setpoint: r.Setpoint, Stored: r.Stored,
 				Abilities: home.abilities, CutEnd: cmp.Or(d.plan, new(protocol.Plan)).CutEnd,
 			}
 		}
