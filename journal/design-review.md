@@ -55,4 +55,4 @@ so a reader would have had two words for each. [The glossary](../docs/glossary.m
 | Release, of software | Version | A home is released too. Errors about stored data keep *release*, since their *version* is the format's |
 | Reserve, a battery's; to reserve | Backup charge; to book | The ledger has a reserve |
 
-Text that a log entry produces when it is applied keeps its old words, since replicas of two versions must agree on it. Names in the code are unchanged.
+Text that a log entry produces when it is applied keeps its old words, since replicas of two versions must agree on it. We first missed that `schema.ExplainReason` is such text; `TestAReleasedLogReplaysToItsState` caught the change, and it was undone. Names in the code are unchanged.
