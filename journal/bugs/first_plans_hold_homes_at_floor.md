@@ -8,4 +8,4 @@
   The peaks that remain come hours into a blind recovery, while a few homes still take turns beside many free ones. Later plans can hold a freed home again (../holding-homes-again.md); that has not been tried in first plans.
 - **Test:** `TestFirstPlansAloneTakeNoHomeToItsFloor` in internal/decide/owner; `TestALatecomersOnlyPlanTakesNoHomeToItsFloor` and `TestHomesThatAreLetGoDoNotComeBackInStep` in internal/decide/planner/floor_test.go
 - **Last seen:** In two runs of four. In one, the highest peak came 13 hours after the start, with 15 of 20 heaters in step and nearly all free. The script has no history, so their periods are not known when the plans are made.
-- **Since then:** Homes [leave first plans one by one](../room-in-a-recovery.md), and no longer in batches. The script then held in 8 runs of 12, with starts a few minutes apart, against 1 of 6.
+- **Since then:** Homes [leave first plans one by one](../room-in-a-recovery.md), and no longer in batches. The script then held in 8 runs of 12, with starts a few minutes apart, against 1 of 6. With its own start, at c4dd77ee, it still failed three runs of four.

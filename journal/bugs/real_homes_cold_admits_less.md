@@ -1,6 +1,7 @@
 # Real homes in deep cold admit less than they did, and pass limits more
 
 - **Status:** open in part. [More is now admitted](../what-binds-real-homes.md), and seed 131 of `real-homes` is delivered. Some seeds of `real-homes-cold` still fail `over_limit` or `added_overload`: homes on strips alone are let go on transformers that are near their limits all night.
+- **Since then:** Batteries' own charging [waits for the recovery](../room-in-a-recovery.md). On seeds 501 and 502, at 0.4, no guard failed, and time over the limit was 87 and 88%.
 - **Found by:** `TestGuardsHoldInEveryKindOfScenario/real-homes-cold` and `/real-homes`, with `-kinds`
 - **How it showed:** At a scale of 0.4, with [the mended forecasts](../real-homes-foreseen.md). Figures are admitted and firm kW a home, from single runs.
 

@@ -52,3 +52,17 @@ timeline:
 - {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
 `, scenario.Options{Scale: 0.25}, "over_limit", 116)
 }
+
+// This is expected to fail: see journal/bugs/night_cut_reaches_the_evenings_load_early.md.
+func TestANightCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
+	t.Parallel()
+	stillFails(t, `
+seed: 7704
+run: {start: d1 23:00, end: d2 17:00}
+grid:
+  feeders:
+  - {name: ash, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}, {count: 8, kva: 75, homes_each: 29}]}
+timeline:
+- {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
+`, scenario.Options{}, "feeder_rebound", 105)
+}
