@@ -68,6 +68,11 @@ A turn that covers a defrost books 10.7 kW for a unit that draws 3. Until a home
 
 It still fails `over_limit` or `reported` on some seeds, as it did before.
 
+## The result
+
+On seeds 41 and 42, which no choice was made on, `real-homes` at scale 0.4 went from 0.38 and 0.27 admitted to 0.51 and 0.37, and from 0.39 and 0.31 firm to 0.58 and 0.44.
+Much of that is owed to changes made meanwhile for all homes, which give a recovery more room. Before those, the rules here had taken seeds 8101 and 8102 only from 0.39 and 0.32 to about 0.44 and 0.36.
+
 ## What is left
 
 An inverter would give most at a steady, lowered setpoint. A plan cannot say that, and the ledger would have to charge its whole nameplate meanwhile. Both would need to change.

@@ -13,6 +13,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Four things seen under protection](seen_under_protection.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
+- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)

@@ -71,3 +71,17 @@ func TestHubsThatRebootDoNotUpsetTheReportOfARoughNight(t *testing.T) {
 		t.Errorf("the report was off by %.3f kW a home, want at most 0.09", got)
 	}
 }
+
+// This is expected to fail: see journal/bugs/deep_cold_behind_hubs_adds_overload.md.
+func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
+	t.Parallel()
+	if !*kinds {
+		t.Skip("it takes over a minute on one core; give -kinds")
+	}
+	text, options := scenarioText(t, "real-homes-cold")+behindHubs, scenario.Options{Scale: 0.4, Seed: new(int64(41))}
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), ledger)
+	requirePromises(t, result)
+	if got := result.AddedOverloadTransformers; got < 2 || got > 4 {
+		t.Errorf("it adds overload to %d transformers, and 2 to 4 are known. If to fewer, try other seeds, and close the bug", got)
+	}
+}
