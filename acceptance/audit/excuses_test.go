@@ -221,7 +221,7 @@ func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 	})
 }
 
-func TestAfterARestoreOnlyAWithdrawalMayBeBookedBesideALostPlan(t *testing.T) {
+func TestAfterARestoreOnlyRecoveryThatFitsIsBookedBesideALostPlan(t *testing.T) {
 	// The second device holds a turn at minute 100.
 	rebook := func(change func(*protocol.Plan)) func(sample) {
 		return func(s sample) {
@@ -231,10 +231,17 @@ func TestAfterARestoreOnlyAWithdrawalMayBeBookedBesideALostPlan(t *testing.T) {
 			change(booked.Plan)
 		}
 	}
+	earlierTurn := func(limit protocol.Watts) func(sample) {
+		return func(s sample) {
+			s.transformer.Limit = limit
+			rebook(func(p *protocol.Plan) { p.Caps[1].From-- })(s)
+		}
+	}
 	walk(t, "held the lost plan", []edge{
 		{"a shorter cut", true, rebook(func(p *protocol.Plan) { p.CutEnd = minute(23) })},
 		{"a longer one", false, rebook(func(p *protocol.Plan) { p.CutEnd++ })},
-		{"a minute more of turn", false, rebook(func(p *protocol.Plan) { p.Caps[1].From-- })},
+		{"a minute more of turn", false, earlierTurn(10999)},
+		{"that fits beside the lost plan's full power", true, earlierTurn(11000)},
 		{"for a device with no plan", false, func(s sample) {
 			rebook(func(p *protocol.Plan) { p.Events, p.CutEnd = nil, 0 })(s)
 			s.second.Answers = nil

@@ -22,7 +22,7 @@ func (v *Verdict) checkLoss(h *History, events map[protocol.EventID]schema.Event
 	}
 	records := h.recordsByDevice()
 	planned := h.drawsUnderPlans(records)
-	lost, grantedAgain := 0, 0
+	lost := map[*Transformer][]lostPlan{}
 	for _, t := range h.Transformers {
 		v.checkTrueLoad(t, planned[t.ID])
 		for _, home := range t.Homes {
@@ -32,38 +32,55 @@ func (v *Verdict) checkLoss(h *History, events map[protocol.EventID]schema.Event
 				for _, plan := range device.Sent {
 					v.checkVersion(device, plan)
 					if bookedOn(records[device.ID], plan.Version) == "" {
-						lost++
-						grantedAgain += v.checkLostPlan(h, enrolledOn, device, plan)
+						lost[enrolledOn] = append(lost[enrolledOn], lostPlan{device, plan})
 					}
 				}
 			}
 		}
 	}
-	v.expect(lost > 0, Progress, "the restore lost no plan, so the run shows nothing")
-	v.figure("the restore lost %d plans; %d of them were on transformers that granted again", lost, grantedAgain)
+	plans, beside := 0, 0
+	for _, t := range h.Transformers {
+		plans, beside = plans+len(lost[t]), beside+v.checkBesideLost(h, t, lost[t])
+	}
+	v.expect(plans > 0, Progress, "the restore lost no plan, so the run shows nothing")
+	v.figure("the restore lost %d plans; %d were booked beside one that a device still held", plans, beside)
 	v.checkLast(h, events[h.Last])
 }
 
-// checkLostPlan requires the restored cluster to grant nothing on a transformer while a plan
-// that it never saw can still restrain a device. It returns 1 if there was a grant to check.
-func (v *Verdict) checkLostPlan(h *History, t *Transformer, d *Device, plan protocol.Plan) int {
-	first := slices.IndexFunc(t.Record, func(e schema.Entry) bool {
-		return e.Kind == schema.EntryPlan && len(e.Plan.Caps) > 0 && generation(e.Plan.Version) > generation(plan.Version) && h.grants(e)
-	})
-	if first < 0 {
-		return 0
-	}
-	granted := t.Record[first].At.Add(h.clockTolerance())
-	adopted := slices.ContainsFunc(d.Answers, func(a Answer) bool { return !a.Declined && a.Version == plan.Version })
-	replaced := slices.ContainsFunc(d.Answers, func(a Answer) bool { return !a.Declined && a.Version > plan.Version && a.At.Before(granted) })
-	v.expect(!adopted || replaced || endOf(plan.Caps) <= minuteOf(granted), Headroom,
-		"%s: load was granted at %s, while %s held the lost plan %d until %s", t.ID, t.Record[first].At, d.ID, plan.Version, clockFace(endOf(plan.Caps)))
-	return 1
+// lostPlan is one that a device was sent, and that the restored cluster never learnt of.
+type lostPlan struct {
+	device *Device
+	plan   protocol.Plan
 }
 
-// grants reports whether a plan does more than withdraw from one in force: it raises a cap, begins sooner, or has another event or a later cut.
-func (h *History) grants(issued schema.Entry) bool {
-	var held protocol.Plan
+// restrains reports whether the device still follows the plan at some moment.
+func (l lostPlan) restrains(moment time.Time) bool {
+	return l.device.heldAt(moment).Version == l.plan.Version && endOf(l.plan.Caps) > minuteOf(moment)
+}
+
+// checkBesideLost judges what the restored cluster booked on a transformer while plans that it never saw still restrained devices.
+// It may start no cut, and any turn that it adds must fit with those devices at full power. It returns how many such plans there were.
+func (v *Verdict) checkBesideLost(h *History, t *Transformer, lost []lostPlan) (booked int) {
+	for i, e := range t.Record {
+		if e.Kind != schema.EntryPlan || len(e.Plan.Caps) == 0 {
+			continue
+		}
+		unknown := slices.DeleteFunc(slices.Clone(lost), func(l lostPlan) bool {
+			return generation(e.Plan.Version) <= generation(l.plan.Version) || !l.restrains(e.At.Add(h.clockTolerance()))
+		})
+		if len(unknown) == 0 {
+			continue
+		}
+		booked++
+		held := h.storedBefore(e)
+		v.expect(!startsCut(e, held) && turnsFit(t, i, held, unknown), Headroom,
+			"%s: load was granted to %s at %s, while %s held the lost plan %d", t.ID, e.Device, e.At, unknown[0].device.ID, unknown[0].plan.Version)
+	}
+	return booked
+}
+
+// storedBefore returns the plan that a device had last stored before one was issued.
+func (h *History) storedBefore(issued schema.Entry) (held protocol.Plan) {
 	for _, d := range h.home(issued.Home).Devices {
 		for _, answer := range d.Answers {
 			if d.ID == issued.Device && !answer.Declined && answer.Version < issued.Plan.Version {
@@ -71,14 +88,39 @@ func (h *History) grants(issued schema.Entry) bool {
 			}
 		}
 	}
+	return held
+}
+
+// startsCut reports whether a plan holds a device that was free, begins sooner than the one held, or has another event or a later cut.
+func startsCut(issued schema.Entry, held protocol.Plan) bool {
 	plan := issued.Plan
-	for m := minuteOf(issued.At); m < plan.End(); m++ {
-		if had := valueAt(held.Caps, m); had != protocol.Free && valueAt(plan.Caps, m) > had {
-			return true
-		}
-	}
 	return held.End() <= minuteOf(issued.At) || plan.Start() < held.Start() || plan.CutEnd > max(held.CutEnd, plan.AdoptBy) ||
 		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(held.Events, id) })
+}
+
+// turnsFit reports whether the transformer can bear each minute in which an entry's plan raises a cap.
+// The record gives the ratings only of devices that have had plans, so each unknown one counts as the largest.
+func turnsFit(t *Transformer, entry int, held protocol.Plan, unknown []lostPlan) bool {
+	l, plan, now := newLedger(), t.Record[entry].Plan, minuteOf(t.Record[entry].At)
+	var largest protocol.Watts
+	for _, e := range t.Record[:entry+1] {
+		l.apply(e)
+		for i := 0; e.Figures != nil && i < len(e.Figures.Devices); i++ {
+			largest = max(largest, e.Figures.Devices[i].Rated+e.Figures.Devices[i].Strips)
+		}
+	}
+	room := t.Limit - t.Other
+	for _, u := range unknown {
+		delete(l.mayHold, u.device.ID)
+		room -= max(largest, peakOf(u.plan.Caps))
+	}
+	for offset, granted := range l.granted(now) {
+		m := now + protocol.Minute(offset)
+		if had := valueAt(held.Caps, m); had != protocol.Free && valueAt(plan.Caps, m) > had && granted > room {
+			return false
+		}
+	}
+	return true
 }
 
 // generation rises with each restore.
