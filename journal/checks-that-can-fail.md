@@ -24,3 +24,8 @@ A story now catches it at once: with no further writes, the follower's gate neve
 At 30c8f44, seeds 1 to 10,000 passed in 162 s on 8 cores. They held 39,410 kills, 40,967 power cuts, 11,711 black-outs, 32,107 old disks, 11,264 empty ones and 69,944 snapshots,
 and 2,500 of them ran the dispatcher, with 3,197 events and 74,726 plans.
 Seed 15450 then failed, so 10,000 is not many. At 3959b0e, with that mended, seeds 1 to 30,000 passed.
+
+## Fresh seeds
+
+The seeded simulation also checks confirmed changes and the admitted kW, on small, tight grids under failures. A home may wait only for a lack of room that the check itself counts.
+About one fresh seed in 2,400 found a bug: five in a sweep of 12,000, each since mended. Seeds that once failed run in CI.
