@@ -37,3 +37,9 @@ A seeded test sends wrong files, and then the right figures in random pieces. It
 
 A save of 20 homes with a week of history grows from 15.9 KB to 20.3, and learning that week takes 2.5 ms instead of 1.7.
 Figures stay with the transformer, and a home that moves [carries a copy](bugs/partial_correction_misses_moved_home.md).
+
+## What a correction relearns
+
+Setbacks, batteries' habits and free heat follow every correction.
+A house that has learned from reports for six hours starts again only if 48 hours of history are known, and the correction or revised weather would move its heat loss by 2%. So it does if a file of 48 hours follows a new rating.
+A home that moves to another transformer takes its hourly figures with it, for its house and habits. They count in that transformer's load only once they are imported again.

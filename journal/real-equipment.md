@@ -52,3 +52,22 @@ Wind that rises in a cut is only partly found through coarse sensors. On untidy 
 I took that for lag, since the rounding of 1,600 such sensors is worth about 3 °C in each survey. A faster filter gained only 0.02, so it is a bias, and I have not found its cause.
 On real-homes-cold the first quarter hour is 0.07 to 0.12 too low. With no servers from before two events until after both, the second is up to 0.13 too low.
 Coarse sensors also leave a house's capacity 14% to 27% too large. An event measures that, but the figure is not yet given back to the houses.
+
+## How each fault is found
+
+These are the signs behind the reasons that [the manual](../docs/data-quality.md#devices) only describes.
+
+| Reason | How it is found | What is done |
+|---|---|---|
+| `fahrenheit` | Its setpoint is over 32, or its room over 45 | Converted |
+| `offset_sensor` | With no plan, its room rests 0.9 °C or more from its setpoint, in two runs or in a steady history | Need is measured from where it rests. One that rests low is cut only as far as its reading allows |
+| `wild_power`, `wild_counter` | Half of its last dozen reports were impossible, or its watts leap or disagree with its total | The other of the two is used |
+| `averaged_power` | Its watts become each hour's mean, or disagree with its total across two pauses, or stay above its cap while its room cools and its total stands still | Its draw is worked out from its plan and its room, and held to its total, until a week passes with no such sign. If a fine total shows its starts and stops three minutes or more before its watts do, the total alone is used |
+| `late_figures` | Its room turns up to 35 minutes before its watts and its total do: twice running, or once as a hold begins. This needs a sensor finer than 0.2 °C | Its draw is worked out from its plan and its room, and held to its total |
+| `shared_meter` | Heat pumps of one home have the same history, or the same watts through five changes or while only one is held or only one room warms. Or one reports for another that reports nothing | The meter is counted once, and shared out |
+| `stuck_sensor` | The house must have moved half a degree beyond the sensor's step | The temperature is reckoned from the heat, erring cold, so the home gets its turns. Its normal draw is learned from its totals alone |
+| `foreign_setpoint` (set aside) | Its setpoint is over 32 and is not the room's in Fahrenheit, or its room rests over 5 °C from it, as where it heats water | It is allowed for at what it draws, and not promised |
+| `no_meter` (set aside) | It warms its room with no watts, and has no total or does so in a turn | Not promised or credited. It keeps its turns |
+| `not_heating` (set aside) | With no plan, it leaves a cold house for 20 minutes, or skips three deadbands' heat over two hours or more. Or its house warms at a heater's pace while it draws nothing | Not promised or credited, until it runs. If it is found in a recovery, and has not run since it was seen idle before its plan held it for the cut, it earns nothing for that cut |
+| `ignores_plans` (set aside) | It is over its cap for 8 minutes, or a battery with charge supplies nothing | Not promised or credited, until it keeps a plan for 30 minutes, or for a week. Its neighbours make room as for an override. If its room goes without heat all the same, it keeps its turns. If the room cooled while it drew, it is paid by its total. So is one that stops within 35 minutes of each hold and then goes without, and room is kept for its late draw |
+| `wrong_clock` (set aside) | For 3 minutes its reports are steadily over 5 minutes old, or over 2 ahead, and it does not ask the time | Its reports are dated by their arrival. It is not promised, and its neighbours make room as for an override |

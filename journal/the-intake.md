@@ -92,3 +92,27 @@ Memory for a transformer's other load went from 4.1 to 8.4 KB, a save of it and 
 | slow-meters, with a quarter frozen | 80 | 1.045 | 1.045 |
 | neighbours | 160 | 0.849 | 0.848 |
 | electric-cars | 80 | 0.413 | 0.411 |
+
+## The checks as a whole
+
+**Bad data.** `go test ./internal/decide/planner -run CorruptData -corruptions 600 -v` runs twin streets, and corrupts the meters or the forecast of one: 2,200 sources in all.
+
+| Property | Held for | The exceptions |
+|---|---|---|
+| Committed headroom rises by no more than the reserve | 2,196 | 4 meters that read 2% to 16% low. It rose by up to 1.2 kW more than the reserve |
+| It does not rise at all once the source is suspect | All | |
+| A fault that costs a tenth of a transformer's cut is named within an hour of that | All | |
+
+A meter that reads up to a fifth low does that more often on a transformer that is near its limit: on a quarter of 400, by up to 7 kW.
+
+Those streets are quiet. On simulated nights with real appliances, another transformer's meter is named within an hour for 15% to 31% of streets, and one that reads 40% low for 51% to 69%.
+
+**Sound data.** On a night of `northmere` and one of `real-homes`, none of 586 meters was ever suspect.
+`experiments/meterreplay` counts them.
+
+**The view.** With 600,000 homes on one server and half of their 30,000 meters doubted, `GET /v1/quality` takes 0.03 to 0.11 s, and a batch with a reading from each meter 0.6 s.
+
+**Cost**, for each transformer of 20 homes: 0.5 to 0.7 µs a reading on an AMD EPYC core (`go test ./internal/decide/forecast -bench 'Meter$'`), 8.4 KB of memory with its models of other load, and 8.9 KB in each save with its houses' models.
+
+A meter that has been wrongly scaled from the start is judged on three days' gain, leaving out hours of protecting turns. With under five meters on its feeder, the gain must be over 1.55 or under 0.55, and with under 20 heaters further out. If it is low, all that the meter taught is forgotten.
+A meter that stays at zero is not frozen while batteries cover the load. A leap that is too small to be named a spike still teaches nothing.
