@@ -21,3 +21,15 @@ An operator's release is an override, so it is not booked. In the owner's test r
 From 2 to 12 the transformer showed as at risk. At 16 and 20 nothing did, so there is now an alarm for it. Making a release wait for headroom was not tried:
 it is made for a resident who needs heat, and whose own override would do the same at once.
 Released homes have since been made to [take turns](catching-up.md) where they must.
+
+## Filling a gap
+
+When a silent device returns, its total says how much it drew, but not when.
+
+- The energy is given the shape of its plans, and of any override, floor run or loss of its clock that it reports. If it was sent plans meanwhile, the energy shows which it took. A surprise goes first to the minutes outside the cut.
+- A house is run on from its last known temperature, at the power that its heater was last seen to use. A battery follows its home's load and its heater's plan.
+- If a heater was overridden, or left alone for two hours before a cut, its thermostat is run in houses of several sizes. Those count most that give its total, and the temperature that it returns with.
+- If its total moves in steps, the estimate stands until the total next moves, or for 65 minutes. Totals that have fallen are not believed for five minutes.
+- Totals are committed together with how far each device was counted, so a failover is a gap like any other.
+
+A wave of overrides while most links are down can put the report out by 0.08 kW a home. With a model that is only minutes old, the row of a home that overrode while offline is out by about 0.2 kWh, and at worst 0.8.

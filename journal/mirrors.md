@@ -82,3 +82,10 @@ A mirror costs about 1.2 µs a minute, and 300 bytes in a save of 1,400.
 - The planner still plans with each house's lessons, not its tracker, though the tracker knows an inverter's walls far better.
 - The forecast of heat pumps on their strips is 0.15 to 0.3 kW a home too high in deep cold, and that of light air 0.15 too low at sunset.
 - Unenrolled load was not tried as a witness of the wind. It would help only where sensors are coarse.
+
+## Smaller rules
+
+A mirror is run at five places in its thermostat's cycle. What a house has not shown of the heat that it stores is taken from the others of its feeder and weather zone.
+Under a plan, a loss of more than about 6 °C beyond its neighbours' is not passed on.
+
+A heater with no mirror has its normal draw as its baseline, leaning a fifth of the way to where its thermostat would be in its cycle. After an outage or a change of setpoint, its house is run until up to eight hours after it is back in the deadband.
