@@ -74,3 +74,12 @@ The spread matters more than the start, since each home that leaves runs flat ou
 It is 1.1, so that homes do warm. On a tight street the plans that took over at first gave the limit up at once, to keep pace with homes that would have run flat out. They now have five hours.
 
 At first the ledger did not charge pickups. [It does now](charging-pickups.md).
+
+## Smaller rules
+
+- Room that is left after the neediest homes goes to warm ones, which covers for errors in their models, as long as the load stays under the peak of its mean.
+- Until its plan ends, a thermostat is kept near the top of its deadband, so that neighbours do not come back in step.
+- When plans have gone bad, new ones are tried about once an hour at most. A change that does not fit beside the old plans goes in waves.
+- A new owner carries on from the orders and the ledgers.
+
+An order is in `internal/model/protection`, and one transformer's turns in `internal/decide/planner/protect`. The planner's `protector.go` decides when to look, and books the waves.
