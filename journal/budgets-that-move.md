@@ -5,7 +5,7 @@
 - Where feeders peak at different times, each is held for a limit that the substation is nowhere near, and then gives up.
 - We had believed that a feeder lives whole in one shard. One of over 5,000 homes does not, and each of its sections was given the whole figure.
 
-Shares are now for each section and quarter-hour, and move. [The manual](../docs/limits.md#budgets) has the rule.
+Shares are now for each section and quarter-hour, and move. [The manual](../docs/limits.md#budgets) has the rule. `models/budget.pml` checks it, and `TestBudgets` checks the real code under seeded faults.
 
 ## Measured
 
