@@ -29,6 +29,17 @@ Over seeds 9201 to 9206 the third row took firm kW from 0.895 to 0.948. On 9203 
 | Survey the temperature that is reckoned between a sensor's steps | Firm 0.785. Its mean errs by 0.02 °C, which passes for degrees of wind |
 | Let rounding move the weather less before the cut too | The same firm kW, and the forecast at the call 1% low |
 
+### The whole scenario
+
+One large feeder had hidden three things. In `untidy` at 0.005, whose feeders have 100 to 1,600 homes, the rows above took recovery from about 370 minutes to 450. The errors that they removed had been giving it room.
+
+| Change, each on top of the last. Seeds 9301 to 9304 | Admitted | Firm | Minutes to recover |
+|---|---|---|---|
+| The rows above | 0.89 | 0.97 | 427, 432, 451, 506 |
+| A heater that is shown to overstate its watts is capped at its nameplate. The ledger charges the cap, which had been up to a third too high. If it leaves that turn unused, its cap goes back up | 0.945 | 1.03 | 345, never, 366, 419 |
+| Rounding may move the wind by 1 °C for 100 homes, falling as the fourth root of their number. A fixed 0.3 left small feeders hours behind | 0.945 | 1.00 | 338, 523, 348, 341 |
+| The wind is followed unless most houses have walls. Through coarse sensors, furnaces' homes can seem to have them, and that had stopped it for the whole feeder. Seed 9302 only | 0.97 | 1.04 | 355 |
+
 ## Strips in deep cold
 
 In a cut, inverters that need their strips were forecast 5 to 9% too high for the whole night, while their mirrors were right. Their forecast now starts from the mirrors' last quarter hour, and that correction fades over six hours.
@@ -40,7 +51,7 @@ In a cut, inverters that need their strips were forecast 5 to 9% too high for th
 | Never | 0.560 | 0.593 |
 | At the call too | 0.635 | 0.688 |
 
-The second row was not kept. Before a cut the houses seem to store 30% more than they do, and that error cancels this one: with no setpoints changed, the forecast at the call was only 0.02 too high, and the correction made it 0.07 too low. With every link lost, recovery then took 458 minutes. So only houses under a plan are corrected.
+The second row was not kept. Before a cut the houses seem to store 30% more than they do, and that error cancels this one: with no setpoints changed, the forecast at the call was only 0.02 too high, and the correction made it 0.07 too low. With every link lost, recovery then took 458 minutes. So only houses under a plan are corrected. That alone was not compared with the first row; on seeds 9301 to 9303 it gave 0.52 admitted and 0.68 firm, and passed every guard.
 Correcting heat pumps that are on or off cost `all-strips` 0.05 kW a home, on one seed.
 
 On the mild night of `real-homes` each class was forecast within about 0.03, and nothing was changed for it.
