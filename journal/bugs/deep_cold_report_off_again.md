@@ -11,4 +11,4 @@
   | A battery that covers its home was given its heater's mean draw to cover. Part of that comes in runs of 10 kW, and its inverter gives 5. So its baseline ran out too soon | -0.024, then +0.027 | Within 0.01, on another seed |
 
 - **Fix:** Defrosts under a cap are kept apart. A battery's baseline covers only what its inverter can of each run.
-- **Test:** The same, which is still expected to fail
+- **Test:** The same, whose three seeds now pass
