@@ -53,9 +53,10 @@ type lostPlan struct {
 	plan   protocol.Plan
 }
 
-// restrains reports whether the device still follows the plan at some moment.
+// restrains reports whether the device follows the plan at some moment, or has yet to adopt it.
 func (l lostPlan) restrains(moment time.Time) bool {
-	return l.device.heldAt(moment).Version == l.plan.Version && endOf(l.plan.Caps) > minuteOf(moment)
+	adopted := slices.ContainsFunc(l.device.Answers, func(a Answer) bool { return !a.Declined && a.Version == l.plan.Version })
+	return adopted && l.device.heldAt(moment).Version <= l.plan.Version && endOf(l.plan.Caps) > minuteOf(moment)
 }
 
 // checkBesideLost judges what the restored cluster booked on a transformer while plans that it never saw still restrained devices.
@@ -114,7 +115,7 @@ func turnsFit(t *Transformer, entry int, held protocol.Plan, unknown []lostPlan)
 		delete(l.mayHold, u.device.ID)
 		room -= max(largest, peakOf(u.plan.Caps))
 	}
-	for offset, granted := range l.granted(now) {
+	for offset, granted := range append(l.granted(now), make([]protocol.Watts, max(0, plan.End()-now))...) {
 		m := now + protocol.Minute(offset)
 		if had := valueAt(held.Caps, m); had != protocol.Free && valueAt(plan.Caps, m) > had && granted > room {
 			return false
