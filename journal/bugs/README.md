@@ -30,6 +30,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
+- [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)

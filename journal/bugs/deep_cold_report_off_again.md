@@ -11,4 +11,5 @@
   | A battery that covers its home was given its heater's mean draw to cover. Part of that comes in runs of 10 kW, and its inverter gives 5. So its baseline ran out too soon | -0.024, then +0.027 | Within 0.01, on another seed |
 
 - **Fix:** Defrosts under a cap are kept apart. A battery's baseline covers only what its inverter can of each run.
+  On the mild night of `real-homes`, the bias is +0.022 kW a home on seeds 9101 to 9110 and +0.028 on 9401 to 9410. Seeds 9406 and 9408 fail `reported`. The first's miss is not in its heat pumps, and was not traced.
 - **Test:** The same, whose three seeds now pass
