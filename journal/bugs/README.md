@@ -4,27 +4,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
+- [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
+- [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
+- [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
-- [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
-- [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [Four things seen under protection](seen_under_protection.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
-- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
-- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
-- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
-- [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
-- [Under protection, a cancel in preheating raises a feeder's peak](protected_cancel_raises_feeder_peak.md)
-- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
@@ -34,13 +29,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
-- [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 
 ## Fixed
 
+- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
+- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)

@@ -96,3 +96,29 @@ func TestAnAmendmentOnOneTransformerHasWhatTheOldEventHad(t *testing.T) {
 		t.Errorf("an event of %.1f kW became %+v: %v", old.AdmittedKW, c.event(id), err)
 	}
 }
+
+// This is expected to fail: see journal/bugs/shed_takeover_is_told_badly.md. Once that is mended, assert the opposite.
+func TestATakeOverIsStillLeftOutOfTheAnswerAndTheVersionCheck(t *testing.T) {
+	c := loaded(t)
+	for _, minutes := range []int{30, 60} {
+		c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
+		c.settle()
+	}
+	c.pass(5)
+	outcome := c.must(control.ReviseCommand("ann", 1, schema.ChangeRequest{RequestID: "first", Cancel: true}))
+	c.settle()
+	if answer, err := c.state.ChangeResult(outcome, c.now); err != nil || answer.TakenOverBy != 0 {
+		t.Errorf("the answer now names event %d: %v", answer.TakenOverBy, err)
+	}
+
+	second := control.ReviseCommand("ann", 2, schema.ChangeRequest{RequestID: "second", Cancel: true})
+	second.At = c.now
+	_, dryRun, err := c.state.Consider(second)
+	if err != nil {
+		t.Fatal(err)
+	}
+	second.Expected = schema.Version(dryRun(commitment.Offer{}).FormerRevision)
+	if _, err := c.apply(second); schema.CodeOf(err) != schema.Conflict {
+		t.Errorf("the change that the dry run showed now gets %v", err)
+	}
+}

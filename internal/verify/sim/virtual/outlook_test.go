@@ -86,3 +86,24 @@ grid:
 		t.Error("the shorter cut gets less")
 	}
 }
+
+// This is expected to fail: see journal/bugs/cold_morning_hour_gets_less.md. Once that is mended, assert the opposite.
+func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
+	t.Parallel()
+	var capacity schema.Capacity
+	watch(t, `
+seed: 7
+run: {start: d1 12:00, end: d1 12:30}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 3, kva: 50, homes_each: 20}]}]
+`, func(_ protocol.Minute, b *backend.Backend) {
+		capacity = must[schema.Capacity](t)(b.Capacity(t.Context(), schema.CapacityQuery{OutdoorC: []float64{-18}, Hours: []int{6}, DurationsMin: []int{60, 120}}))
+	})
+	if capacity.Pending > 0 {
+		t.Fatal("the outlook was never complete")
+	}
+	if short, long := *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW; short >= long {
+		t.Errorf("the fault is mended: one hour gets %.0f kW, and two get %.0f", short, long)
+	}
+}

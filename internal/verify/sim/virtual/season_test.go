@@ -249,3 +249,32 @@ func checkStatement(t *testing.T, b *backend.Backend, issued schema.Statement, l
 		t.Errorf("the account that moved out is %+v", account)
 	}
 }
+
+// This is expected to fail: see journal/bugs/joined_cut_passes_limits_unpaid.md. Once that is mended, assert the opposite.
+func TestHomesAtTheirLimitAreStillCutUnpaidBesideACutThatTheyServe(t *testing.T) {
+	t.Parallel()
+	for start, from := range map[string]int{"16:00": 180, "17:30": 270} {
+		var paid []string
+		result := watch(t, `
+run: {start: d1 13:00, end: d1 20:00}
+grid: {limit_x_nameplate: 1.4, feeders: [{name: west, home_mix: typical, transformers: [{count: 4, kva: 50, homes_each: 15}]}]}
+timeline:
+- {at: d1 13:20, do: call_event, event: first, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.5}
+- {at: d1 14:00, do: call_event, event: second, start: d1 `+start+`, duration_min: 60, ask_kw_per_home: 1}
+`, func(minutes protocol.Minute, b *backend.Backend) {
+			switch minutes {
+			case 5:
+				must[int](t)(0, b.SetProgramme(t.Context(), "ana", winter(b, schema.Programme{MaxEventsPerDay: 1})))
+			case 410:
+				paid = settledHomes(t, b, 2)
+			}
+		})
+		var cut float64
+		for m := from; m < from+60; m++ {
+			cut += (result.Charts.Twin[m] - result.Charts.Load[m]) / 60
+		}
+		if cut < 0.9 || len(paid) > 0 {
+			t.Errorf("the fault is mended: from %s homes give %.2f kW each, and %d are paid for the second event", start, cut, len(paid))
+		}
+	}
+}
