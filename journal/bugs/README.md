@@ -31,11 +31,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
+- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
+- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 
 ## Fixed
 
-- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
-- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
