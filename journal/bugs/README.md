@@ -8,6 +8,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
