@@ -4,49 +4,38 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
-- [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
-- [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
-- [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
-- [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
-- [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
-- [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
-- [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
-- [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
-- [Four things seen under protection](seen_under_protection.md)
-- [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
-- [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
-- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
-- [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
-- [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
-- [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
-- [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
+- [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
+- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
+- [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
+- [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
+- [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
+- [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
+- [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
+- [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
+- [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
+- [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
+- [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
+- [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
+- [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
+- [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
+- [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
+- [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
-- [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
-- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
-- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
+- [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
+- [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
 
 ## Fixed
 
-- [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
-- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
-- [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
-- [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
-- [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
-- [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
-- [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
-- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
-- [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
-- [A feeder that gave nothing recovered during the cut](idle_feeder_recovers_in_cut.md)
 - [A home's story did not say why it was not in an event](absence_gives_no_reason.md)
 - [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
 - [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
@@ -55,9 +44,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that was added in a cut left its home's row unconfirmed for good](added_device_leaves_row_unconfirmed.md)
 - [An alarm that had come again could be posted before its earlier self](alarm_passes_its_earlier_self.md)
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
+- [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
+- [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
+- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
@@ -75,15 +67,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
-- [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
-- [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)
-- [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
-- [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
-- [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
-- [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
-- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
 - [A call was booked beside plans in force, on a time that nothing had borne out](call_booked_on_unproven_time.md)
 - [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)
@@ -92,8 +77,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
 - [Cancels and medical exclusions waited for a call's planning](call_holds_up_cancel_and_medical.md)
 - [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
+- [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
+- [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
@@ -104,17 +91,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
 - [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
+- [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
+- [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
 - [A battery that was still charging kept a cancelled cut](charging_battery_keeps_cancelled_cut.md)
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
-- [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
+- [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
@@ -158,10 +147,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
+- [Too little was reserved for a dead or stopped hub](dead_hub_reserved_too_little.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
 - [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
 - [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
+- [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
 - [After a derating, a promise kept a cut that could not be repaid](derating_before_start_keeps_cut_it_cannot_repay.md)
@@ -185,6 +176,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
+- [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
 - [Exact meter histories were set aside as unrelated](exact_histories_set_aside.md)
 - [The example device stopped heating if its certificate file could not be read](example_device_stops_without_authority.md)
@@ -278,15 +270,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
-- [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
-- [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
-- [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
-- [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
-- [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
-- [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
-- [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
-- [Too little was reserved for a dead or stopped hub](dead_hub_reserved_too_little.md)
 - [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
+- [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
+- [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
+- [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
+- [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
+- [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
+- [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
 - [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)
 - [One hung disk held up another server's removal](hung_disk_blocks_removal.md)
 - [A follower with a hung disk made its leader's log grow without end](hung_follower_pins_leaders_log.md)
@@ -294,15 +284,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A leader whose disk hung as it was elected kept its shard](hung_new_leader_keeps_shard.md)
 - [A server with a hung disk grew by 21 MiB a minute](hung_server_memory_grows.md)
 - [One operator's request id swallowed another's change](id_shared_between_operators.md)
+- [A feeder that gave nothing recovered during the cut](idle_feeder_recovers_in_cut.md)
 - [A history with no rows for idle times doubled the forecast](idle_rows_left_out_double_forecast.md)
 - [Repeating an import after a restore revived a revoked password](import_after_restore_revives_password.md)
 - [Imports could take 1 GiB on a host that has no more](import_budget_ignores_host.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
+- [A limit that could not be kept did harm](impossible_limit_does_harm.md)
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
-- [The judge took an old charge for a new one, where strips barely needed their last minute](judge_takes_old_charge_for_new_as_strips_stop.md)
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
+- [The judge took an old charge for a new one, where strips barely needed their last minute](judge_takes_old_charge_for_new_as_strips_stop.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
+- [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
+- [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)
 - [A late answer promised minutes that had gone](late_answer_promises_past_minutes.md)
 - [A late batch undid corrections once a meter had had 32 requests](late_batch_undoes_many_corrections.md)
 - [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
@@ -317,6 +311,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
+- [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [A slow move of shards undid a later one](late_shard_move_undoes_newer.md)
 - [A slow weather feed undid a later one](late_weather_feed_undoes.md)
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
@@ -326,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
+- [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
 - [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
@@ -349,6 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A mild derating turned heaters on in mid-cut](mild_derating_turns_heat_on_in_cut.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
+- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
 - [A home that changed shards just after a restart was measured twice, and stayed unconfirmed](move_after_restart_paid_twice.md)
 - [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
@@ -363,11 +360,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
-- [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
-- [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
-- [A water heater that was silent for minutes at a time was underpaid](silent_water_heater_underpaid.md)
-- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
-- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
@@ -445,7 +437,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
 - [Some of Pebble's errors were taken for worse than they were](pebble_errors_misjudged.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
+- [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
+- [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
 - [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
@@ -454,8 +448,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
 - [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
 - [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
+- [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
+- [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
+- [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
 - [A dropped report was acknowledged](puback_for_dropped_report.md)
+- [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
 - [A stray comma moved a medical flag into the notes](ragged_row_loses_medical_flag.md)
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
@@ -465,6 +463,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
 - [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
+- [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
 - [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
@@ -488,6 +487,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
+- [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [Old releases of homes that were never held blocked a new one](release_refused_for_hours.md)
 - [A release before the start took neighbours to their floors](release_takes_neighbours_to_floor.md)
 - [A released home was cut again through its new thermostat](released_home_cut_again.md)
@@ -511,8 +511,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A repeat did not have the first answer](repeat_gives_another_answer.md)
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
-- [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
 - [A new owner took repeated reports for a power cut](repeated_report_taken_for_power_cut.md)
+- [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
 - [After devices were replaced, a repeat of their neighbours' history dropped them from the sum](replacement_lets_repeat_erase_others.md)
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
@@ -531,6 +531,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, overridden homes were shown as held](restore_forgets_running_overrides.md)
 - [A restore in mid-cut, from a backup before it, held homes for hours longer](restore_in_cut_holds_homes_all_night.md)
 - [A restore in mid-cut, from a backup before it, paid nothing for the cut](restore_in_cut_settles_at_nothing.md)
+- [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
 - [A restore changed things without changing their versions](restore_keeps_versions.md)
 - [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
@@ -551,7 +552,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
 - [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
+- [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
+- [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
 - [The runbook for a restore did not say whose the restored files must be](runbook_restore_omits_chown.md)
 - [The runbook preferred a salvage that was older than the backup](runbook_salvage_older_than_backup.md)
 - [safe-to-stop counted on a server that was over a minute behind](safe_to_stop_counts_lagging_server.md)
@@ -567,6 +570,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
+- [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
 - [Waves on a tight transformer stalled, and left homes cold](second_plans_stall_and_chill.md)
@@ -575,6 +579,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
 - [A second shed was credited with half of the first's cut](second_shed_takes_half.md)
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
+- [Four things seen under protection](seen_under_protection.md)
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
@@ -584,6 +589,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A shed lifted a call's rebound ceiling](shed_lifts_feeder_ceiling.md)
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
+- [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
 - [A shortfall from opt-outs was blamed on the forecast](shortfall_blames_forecast.md)
 - [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
 - [A home that was briefly silent at a cancel sat out most of the cancelled cut](silent_home_keeps_cancelled_cut.md)
@@ -593,6 +599,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that was enrolled again while out of touch was settled for its time out](silent_reenrolled_home_settled_for_time_out.md)
 - [A home that was enrolled again while silent lost its earlier pay](silent_returner_loses_earlier_pay.md)
 - [A silent home that was unenrolled in a cut, and never reported again, was paid for all of it](silent_unenrolled_home_paid_for_whole_cut.md)
+- [A water heater that was silent for minutes at a time was underpaid](silent_water_heater_underpaid.md)
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
 - [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
@@ -624,6 +631,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
 - [Heaters that were off at the unit took turns, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
+- [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
@@ -632,10 +640,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
+- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
+- [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
 - [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
+- [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
 - [Of two extensions at once, the first was told what the second was promised](two_extensions_promise_twice.md)
+- [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
 - [Two servers of three could go 15 s with no leader after a hand-over failed](two_survivors_split_votes.md)
 - [A power cut with no end counted as a reduction](undated_power_cut_counted_as_reduction.md)
@@ -695,16 +707,3 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
 - [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)
-- [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
-- [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
-- [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
-- [The ledger did not charge a pickup](pickups_are_not_charged.md)
-- [Four things seen under protection](seen_under_protection.md)
-- [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
-- [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
-- [A limit that could not be kept did harm](impossible_limit_does_harm.md)
-- [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
-- [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
-- [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
-- [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
-- [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)
