@@ -109,20 +109,18 @@ type deviceMemory struct {
 	// habit is a heater's setpoint or a battery's power through the week. It is nil if that has never varied.
 	habit *week `wire:"10"`
 	// taughtSlots marks the half hours of it that came from histories, and habitRated is the rating that a battery's is in terms of, or zero.
-	taughtSlots *slotSet         `wire:"541"`
-	habitRated  float32          `wire:"542"`
-	walls       walls            `wire:"11"`
-	inertia     inertia          `wire:"12"`
-	watchedAt   protocol.Instant `wire:"13"` // when overrides were last counted
-	watchedMode protocol.Mode    `wire:"14"`
-	evidence    thermal.Evidence `wire:"15"`
-	shadow      shadow           `wire:"16"`
-	// sagged is what sag gave at the last sweep.
-	sagged    float32            `wire:"1381,since5"`
-	twin      *twin              `wire:"17"` // nil unless it has lately been upset
-	resting   protocol.WattHours `wire:"18"` // its charge with no event
-	lately    mean               `wire:"19"` // its power when last left alone
-	household mean               `wire:"20"` // its home's load, against the section's typical home
+	taughtSlots *slotSet           `wire:"541"`
+	habitRated  float32            `wire:"542"`
+	walls       walls              `wire:"11"`
+	inertia     inertia            `wire:"12"`
+	watchedAt   protocol.Instant   `wire:"13"` // when overrides were last counted
+	watchedMode protocol.Mode      `wire:"14"`
+	evidence    thermal.Evidence   `wire:"15"`
+	shadow      shadow             `wire:"16"`
+	twin        *twin              `wire:"17"` // nil unless it has lately been upset
+	resting     protocol.WattHours `wire:"18"` // its charge with no event
+	lately      mean               `wire:"19"` // its power when last left alone
+	household   mean               `wire:"20"` // its home's load, against the section's typical home
 	// typicalWatts is the load of the typical home that household was last measured against, or zero.
 	typicalWatts float32       `wire:"420"`
 	unit         unit          `wire:"22"`

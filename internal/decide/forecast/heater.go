@@ -188,6 +188,16 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 	return h
 }
 
+// sag returns how far below its setpoint a house settles, if its heater cannot keep up.
+func (d *device) sag(a thermal.Air) float32 {
+	sag := celsius(d.setpoint) - a.Balance - d.plant.Output(a)/d.house.Loss
+	if d.plant.Strips > 0 {
+		sag = min(sag, thermal.StripsSag)
+	}
+	// It takes a day or more to get there, so it is no colder than it was when last left alone.
+	return max(min(sag, -d.shadow.offset), 0)
+}
+
 // watchCall follows the call for heat that a thermostat keeps under a cap, where its draw does not show it.
 func (d *device) watchCall(plan *protocol.Plan) {
 	limit, off := d.binding(plan), d.off(float32(d.Power))

@@ -73,7 +73,6 @@ func (d *device) followSetpoint(now protocol.Instant, plan *protocol.Plan) {
 		}
 		d.twin = new(d.twinAt(changed.Minute(), before))
 		d.twin.retarget(setpoint)
-		d.sagged = max(d.sagged+min(setpoint-before, 0), 0)
 		if d.shadow.offset += before - setpoint; d.habit == nil && ordinary {
 			d.habit = new(week)
 		}

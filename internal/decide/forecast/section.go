@@ -275,14 +275,13 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		s.outages++
 	}
 	if d.At == d.sweptAt || !d.undisturbed(now) || d.energy.Unmeasured() {
-		if d.followSag(z.now, elapsed, false); d.mirrored() {
+		if d.mirrored() {
 			return d.mirror.watts
 		}
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}
 	before := d.shadow
 	d.copyIntoShadow()
-	d.followSag(z.now, elapsed, true)
 	d.watchCrest(now, before.on && before.slip == 0)
 	if offset := d.shadow.offset; d.ownSwitch(now) && d.seesFinely() && before.known && before.slip == 0 && before.on != d.shadow.on && d.rests.offset == 0 && d.shadow.atEdge(before) {
 		// It turned between the two readings, and so a little beyond the further of them.

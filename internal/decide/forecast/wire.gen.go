@@ -1100,11 +1100,6 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.Uint(1050, uint64(m.abilities))
 		}
 	}
-	if w.Has(5) {
-		if m.sagged != 0 {
-			w.Float32(1381, float32(m.sagged))
-		}
-	}
 }
 
 // ReadWire is for package wire.
@@ -1261,8 +1256,6 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1050:
 			wire.ReadUint(r, &m.abilities)
-		case 1381:
-			wire.ReadFloat32(r, &m.sagged)
 		default:
 			r.Skip()
 		}
@@ -1317,7 +1310,6 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.mirror)
 	wire.Zero(&m.appliance)
 	wire.Zero(&m.abilities)
-	wire.Zero(&m.sagged)
 }
 
 // WriteWire is for package wire.
