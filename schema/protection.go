@@ -131,7 +131,7 @@ type Overload struct {
 	PeakKW  float64   `json:"peak_kw" doc:"The load that it is as likely to pass as not, in its worst quarter of an hour."`
 	OverMin float64   `json:"over_min" doc:"Expected minutes over its limit."`
 
-	Protected        bool    `json:"protected" doc:"An order covers it already."`
+	Protected        bool    `json:"protected" doc:"An order already covers it at its peak."`
 	ProtectedOverMin float64 `json:"protected_over_min"`
 	Remedy           Remedy  `json:"remedy" enum:"saved,eased,beyond" doc:"saved: protection keeps it under its limit. eased: it takes off at least a quarter of the time over. beyond: it needs more than its homes can give."`
 	HeldHomes        int     `json:"held_homes"`

@@ -15,5 +15,7 @@
   | 16:00 to 16:30, 18:00 to 20:00, 19:00 to 20:00 | refused | | |
 
   The homes' true load fell as reported. So the second promise is kept, but the limit is passed and nobody is paid for it.
-- **Cause:** Read from the code, and not confirmed by a mend. `mergeCuts` joins cuts that touch or overlap, and `Mandate.OptsOut` asks only whether a home may serve the joined cut's last minute. A home is therefore held for all of it, by plans that are for the allowed event alone.
-- **Test:** `TestHomesAtTheirLimitAreStillCutUnpaidBesideACutThatTheyServe` in internal/verify/sim/virtual
+- **Cause:** `mergeCuts` joins cuts that touch or overlap, and `Mandate.OptsOut` asked only whether a home may serve the joined cut's last minute. A home was therefore held for all of it, by plans that were for the allowed event alone.
+- **Mended so far:** A home must be allowed every minute that is left of the joined cut. The first three calls in the table are now refused, and no home is cut for longer than its limit allows.
+- **Still open:** The fourth, which lies wholly inside the allowed event, is admitted. Homes are cut deeper in the same hours: they gave 116 kWh in all, and were paid for 71. A mandate knows minutes, and would have to know events.
+- **Tests:** `TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs`, and `TestHomesAtTheirLimitStillServeAnEventInsideTheirOwn` for what is open, in internal/verify/sim/virtual

@@ -79,12 +79,13 @@ func (s *section) foresee(errand *Errand, q *OverloadQuery, into *schema.Overloa
 		return nil, nil
 	}
 	limits = append(limits, s.budgetLimits(append(slices.Clip(o.state.Budgets), q.Budget), []protection.Order{q.Order})...)
-	rows := make([]schema.Overload, len(s.members))
+	rows, orders := make([]schema.Overload, len(s.members)), make([][]protection.Order, len(s.members))
 	for position, index := range s.members {
 		t := o.state.Transformers[index]
 		rows[position] = schema.Overload{
-			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(), Protected: o.protects(index),
+			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(),
 		}
+		orders[position] = slices.DeleteFunc(slices.Clone(o.state.Protections), func(order protection.Order) bool { return !order.Scope.Covers(&t.Transformer) })
 	}
 	problem := s.problem(errand, s.admitted(0))
 	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
@@ -95,7 +96,9 @@ func (s *section) foresee(errand *Errand, q *OverloadQuery, into *schema.Overloa
 			*loads = append(*loads, SectionLoad{name, feeder.Usual, feeder.Protected})
 		}
 		for _, p := range prospects {
-			addProspect(into, rows[p.Transformer], p)
+			row := rows[p.Transformer]
+			row.Protected = slices.ContainsFunc(orders[p.Transformer], func(order protection.Order) bool { return order.Span().Has(p.PeakAt) })
+			addProspect(into, row, p)
 		}
 	}
 }

@@ -41,8 +41,7 @@ func TestTonightsListIsKeptUntilItAgesOrSomethingChanges(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/tonight_counts_a_later_order.md. Once that is mended, assert the opposite.
-func TestAnOrderForNextWeekStillShowsAsProtectionTonight(t *testing.T) {
+func TestAnOrderForNextWeekIsNoProtectionTonight(t *testing.T) {
 	const week = 7 * 24 * 60
 	r := newTightStreet(t)
 	r.protect(protection.Order{ID: 1, From: r.minute(week), Until: r.minute(week + 120)})
@@ -50,7 +49,12 @@ func TestAnOrderForNextWeekStillShowsAsProtectionTonight(t *testing.T) {
 	if night := r.metered(240, streetOther); len(list) != 1 || night.peak <= streetLimit {
 		t.Fatalf("the list is %+v, and the load reached %d W", list, night.peak)
 	}
-	if !list[0].Protected {
-		t.Error("the fault is mended")
+	if list[0].Protected {
+		t.Error("it is listed as protected")
+	}
+	r.protect(protection.Order{ID: 2, From: r.minute(0), Until: protection.Standing})
+	list = r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: protection.Order{From: r.minute(0), Until: protection.Standing}, Limit: 10}}).Overloads.List
+	if len(list) != 1 || !list[0].Protected {
+		t.Errorf("under a standing order the list is %+v", list)
 	}
 }

@@ -87,7 +87,7 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Verify a backup and found a cluster from it, when a majority of the old one's disks are lost.
 
 Everything after the backup is lost, so never let devices reach both this and the old cluster. Devices keep their
-passwords. Nothing is granted on a transformer until its devices have said which plans they hold.
+passwords. No new cut is planned on a transformer until its devices have said which plans they hold.
 Events that had not begun wait to be confirmed, and both webhooks are turned off, so a drill tells nobody.`,
 	}
 	clockIsRight := command.Flags().Bool("clock-is-right", false, "go ahead though the backup is dated later than now")

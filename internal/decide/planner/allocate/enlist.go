@@ -222,9 +222,9 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 			switch {
 			case u.Unfit == resource.NotHeating:
 				idle++
-			case u.spared && !u.available(c):
+			case u.spared && !x.available(u, c):
 				available, spared = available+1, true
-			case u.available(c):
+			case x.available(u, c):
 				available++
 				worth := u.allowed >= leastAllowed
 				if u.Waits {
@@ -339,8 +339,8 @@ func (u *Unit) allowance(own, feeder *repayable, keep float32) float32 {
 func (u *Unit) beforeLeaking(levels float32) float32 { return (1 + forgivingHours*u.Leak) * levels }
 
 // available reports whether a unit can be counted on in a cut.
-func (u *Unit) available(c *constraint.Cut) bool {
-	return !u.Overriding && !u.Excluded && !u.OptsOut(c) && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
+func (x *Section) available(u *Unit, c *constraint.Cut) bool {
+	return !u.Overriding && !u.Excluded && !u.OptsOut(c, x.Origin()) && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
 }
 
 // calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not,

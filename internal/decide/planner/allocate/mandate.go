@@ -30,9 +30,18 @@ func anyHas(spans []commitment.Span, m protocol.Minute) bool {
 	return slices.ContainsFunc(spans, func(s commitment.Span) bool { return s.Has(m) })
 }
 
-// OptsOut reports whether the mandate keeps its device out of a cut.
-func (m *Mandate) OptsOut(c *constraint.Cut) bool {
-	return (m.MayCut != nil || m.RecoverOnly) && !anyHas(m.MayCut, c.End-1)
+// OptsOut reports whether the mandate keeps its device out of a cut. Events that touch make one cut,
+// so a device that can be held afresh must be allowed all that is left of it.
+func (m *Mandate) OptsOut(c *constraint.Cut, origin protocol.Minute) bool {
+	if m.MayCut == nil && !m.RecoverOnly {
+		return false
+	}
+	for minute := max(c.Start, origin); !m.RecoverOnly && minute < c.End; minute++ {
+		if !anyHas(m.MayCut, minute) {
+			return true
+		}
+	}
+	return !anyHas(m.MayCut, c.End-1)
 }
 
 // restricted reports whether there is anything to obey.

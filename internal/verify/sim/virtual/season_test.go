@@ -250,31 +250,36 @@ func checkStatement(t *testing.T, b *backend.Backend, issued schema.Statement, l
 	}
 }
 
-// This is expected to fail: see journal/bugs/joined_cut_passes_limits_unpaid.md. Once that is mended, assert the opposite.
-func TestHomesAtTheirLimitAreStillCutUnpaidBesideACutThatTheyServe(t *testing.T) {
-	t.Parallel()
-	for start, from := range map[string]int{"16:00": 180, "17:30": 270} {
-		var paid []string
-		result := watch(t, `
+// besideTheDaysOnlyEvent calls a second event on homes that may serve one a day. It returns the kW a home that it was admitted, and that they gave.
+func besideTheDaysOnlyEvent(t *testing.T, start string, from int) (admitted, cut float64) {
+	result := watch(t, `
 run: {start: d1 13:00, end: d1 20:00}
 grid: {limit_x_nameplate: 1.4, feeders: [{name: west, home_mix: typical, transformers: [{count: 4, kva: 50, homes_each: 15}]}]}
 timeline:
 - {at: d1 13:20, do: call_event, event: first, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.5}
 - {at: d1 14:00, do: call_event, event: second, start: d1 `+start+`, duration_min: 60, ask_kw_per_home: 1}
 `, func(minutes protocol.Minute, b *backend.Backend) {
-			switch minutes {
-			case 5:
-				must[int](t)(0, b.SetProgramme(t.Context(), "ana", winter(b, schema.Programme{MaxEventsPerDay: 1})))
-			case 410:
-				paid = settledHomes(t, b, 2)
-			}
-		})
-		var cut float64
-		for m := from; m < from+60; m++ {
-			cut += (result.Charts.Twin[m] - result.Charts.Load[m]) / 60
+		if minutes == 5 {
+			must[int](t)(0, b.SetProgramme(t.Context(), "ana", winter(b, schema.Programme{MaxEventsPerDay: 1})))
 		}
-		if cut < 0.9 || len(paid) > 0 {
-			t.Errorf("the fault is mended: from %s homes give %.2f kW each, and %d are paid for the second event", start, cut, len(paid))
-		}
+	})
+	for m := from; m < from+60; m++ {
+		cut += (result.Charts.Twin[m] - result.Charts.Load[m]) / 60
+	}
+	return result.Events[1].Admitted, cut
+}
+
+func TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs(t *testing.T) {
+	t.Parallel()
+	if admitted, cut := besideTheDaysOnlyEvent(t, "16:00", 180); admitted > 0 || cut > 0.1 {
+		t.Errorf("%.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
+	}
+}
+
+// This is expected to fail: see journal/bugs/joined_cut_passes_limits_unpaid.md. Once that is mended, assert the opposite.
+func TestHomesAtTheirLimitStillServeAnEventInsideTheirOwn(t *testing.T) {
+	t.Parallel()
+	if admitted, cut := besideTheDaysOnlyEvent(t, "17:30", 270); admitted == 0 || cut < 0.9 {
+		t.Errorf("the fault is mended: %.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
 	}
 }
