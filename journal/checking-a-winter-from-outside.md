@@ -34,7 +34,8 @@ Each replacement was read by someone else, and has tests on both sides of its li
 
 | Check | Why it was wrong | Now |
 |---|---|---|
-| Only withdrawals in a freeze | [Recovery is now planned in one](one-planner.md) | A plan may also replan the recovery of one in force. It may add nothing to a cut or before it, and at format 4 may end no later |
+| Only withdrawals in a freeze | [Recovery is now planned in one](one-planner.md) | A plan may also replan the recovery of one in force. It may add nothing to a cut or before it, and at format 4 may end no later. A later run found four homes held for 5 to 8 more minutes of a cut behind a derated transformer, which the manual allows, so that is excused there |
+| The record reads the same from any server | 982751f3 does not give the mark `echo` | That mark is ignored until the upgrade is finished |
 | No plan with caps beside one that a restore lost | The manual allows withdrawals there, and all 34 findings were those. A second run then showed a turn brought forward, which the planner may do there by design | No sooner start, later cut or other event, and a new turn must fit beside the unknown devices at full power. This is weaker, and a home that is freed there is not judged |
 | Every copy of an event is equal | One was reassessed after the devices had stopped | Its shortfall may differ, if that copy records a reassessment after the run |
 | No caps three hours after an order ends (new) | 27 of 29 devices were overridden until their plans' ends | Those are excused. The other two were the bug |

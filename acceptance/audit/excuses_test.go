@@ -194,6 +194,7 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 	frozen := func(m int, second protocol.Plan, change func(third *protocol.Plan)) func(sample) {
 		return func(s sample) {
+			s.Exchanges[2].Attempts[0].Sent = at(200) // the derating
 			third := turn(4, 200)
 			change(&third)
 			s.issue(21, second)
@@ -209,6 +210,7 @@ func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 		{"by over a day", false, frozen(30, held, func(p *protocol.Plan) { *p = turn(4, 41+24*60) })},
 		{"once the plan has ended", false, frozen(130, held, later)},
 		{"a hold in a minute of the cut that was free", false, frozen(30, spared, later)},
+		{"the same on a derated transformer", true, func(s sample) { frozen(30, spared, later)(s); s.Exchanges[2].Attempts[0].Sent = at(29) }},
 		{"the same, with its event left out", false, frozen(30, spared, func(p *protocol.Plan) { p.Events = nil })},
 		{"a hold before the cut, where it was free", false, func(s sample) { s.event.Call.Start = at(70); frozen(30, spared, later)(s) }},
 		{"once it has been lifted", false, frozen(30, protocol.Plan{Version: 3}, later)},
@@ -266,6 +268,15 @@ func TestACopysShortfallMovesOnlyWithALaterReassessment(t *testing.T) {
 		{"of another event", false, reassess(141, 2, 4)},
 		{"that lowers what was admitted", false, reassess(141, 1, 3)},
 	})
+}
+
+func TestOnlyTheEarlierReleaseMayLeaveOutAnEcho(t *testing.T) {
+	read := func(upgraded int) func(sample) {
+		return func(s sample) {
+			s.Upgrade, s.Excerpts[0].At, s.transformer.Record[1].Echo = &Upgrade{FinishAsked: at(upgraded)}, at(5), true
+		}
+	}
+	walk(t, "do not begin its final record", []edge{{"before the upgrade is finished", true, read(6)}, {"after it", false, read(5)}})
 }
 
 func TestACopysExpectedKWMovesOnlyWithTheClock(t *testing.T) {

@@ -35,13 +35,19 @@ func (v *Verdict) checkFreezes(h *History) {
 		for _, t := range h.Transformers {
 			for _, e := range t.Record {
 				if e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) {
-					allowed := withdraws(e, records[e.Device], batteries[e.Device]) || h.onlyRecovers(e, records[e.Device])
+					allowed := withdraws(e, records[e.Device], batteries[e.Device]) || h.onlyRecovers(e, records[e.Device], h.deratedBy(t, e.At))
 					v.expect(allowed, Admission, "%s was issued plan %d at %s, in the freeze from %s", e.Device, e.Plan.Version, e.At.Format(time.TimeOnly), from.Format(time.TimeOnly))
 				}
 			}
 		}
 		frozen = time.Time{}
 	}
+}
+
+func (h *History) deratedBy(t *Transformer, moment time.Time) bool {
+	return slices.ContainsFunc(h.Exchanges, func(x *Exchange) bool {
+		return x.Verb == schema.VerbDerate && x.Transformer == t.ID && !x.Rejected() && x.Attempts[0].Sent.Before(moment)
+	})
 }
 
 // declinedBefore reports whether a device had declined one plan by the time of another.
@@ -80,7 +86,8 @@ func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
 
 // onlyRecovers reports whether a plan replaces one that is still in force, begins no sooner, and adds nothing to any cut.
 // Its first minutes may be those of an earlier plan, which the device may still be following.
-func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool {
+// A derated transformer may no longer bear the minutes that a home was left free in a cut.
+func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry, derated bool) bool {
 	const longestLead = 12 // the minutes for which a plan under way may be beyond change
 	plan, last, now := issued.Plan, planBefore(issued, record), minuteOf(issued.At)
 	if last == nil || now >= last.End() || plan.Start() < last.Start() || plan.Start() >= last.End() {
@@ -103,6 +110,9 @@ func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry) bool 
 	}
 	for m := max(plan.Start(), changeable); m < plan.End(); m++ {
 		cutting := m < recovering || m < plan.CutEnd && cuts.Cover(m.Start().Time())
+		if derated && cuts.Cover(m.Start().Time()) {
+			cutting = false
+		}
 		if cutting && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}
