@@ -4,11 +4,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [Under protection in deep cold, `at_risk` can stand though the turns are planned again](at_risk_outlasts_new_turns.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
-- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
@@ -32,7 +32,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
-- [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
 
 ## Fixed
 
@@ -151,6 +150,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
 - [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
 - [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
+- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
@@ -639,6 +639,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
+- [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)

@@ -72,7 +72,7 @@ func TestHubsThatRebootDoNotUpsetTheReportOfARoughNight(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/deep_cold_behind_hubs_adds_overload.md.
+// This seed once added overload to two transformers: see journal/bugs/deep_cold_behind_hubs_adds_overload.md.
 func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
 	t.Parallel()
 	if !*kinds {
@@ -81,7 +81,7 @@ func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
 	text, options := scenarioText(t, "real-homes-cold")+behindHubs, scenario.Options{Scale: 0.4, Seed: new(int64(41))}
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), ledger)
 	requirePromises(t, result)
-	if got := result.AddedOverloadTransformers; got < 2 || got > 4 {
-		t.Errorf("it adds overload to %d transformers, and 2 to 4 are known. If to fewer, try other seeds, and close the bug", got)
+	if got := result.AddedOverloadTransformers; got > 1 {
+		t.Errorf("it adds overload to %d transformers, and the guard allows one", got)
 	}
 }

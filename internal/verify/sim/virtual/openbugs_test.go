@@ -57,7 +57,7 @@ timeline:
 func TestANightCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
 	t.Parallel()
 	stillFails(t, `
-seed: 7704
+seed: 7701
 run: {start: d1 23:00, end: d2 17:00}
 grid:
   feeders:
