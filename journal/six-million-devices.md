@@ -2,7 +2,8 @@
 
 **Question.** One machine holds about 700,000 simulated devices. Do five servers of 8 cores and 32 GiB, in three sites, hold `six-million.yaml` through its call, its lost site and the return of empty servers? If not, what stops them first?
 
-**Answer.** Half of it holds. The whole does not: it falls over a minute after protection is ordered for every transformer at once, before the call. What stops it is CPU, and then memory.
+**Answer.** Yes, at the sixth attempt, with no violation and little to spare. The first four fell over. The main cause was not size: Go leaves some timers unserved for a whole garbage collection when every processor is busy.
+What would stop it next is CPU with a site lost, and then memory. [The manual](../docs/performance.md#six-million-devices) has the figures.
 
 ## Set-up
 
@@ -57,9 +58,44 @@ All three full-size attempts had that too. A server's takeovers now share half o
 | After the site was lost | 707 in five minutes | 14 in the first 80 s, none of them after the first 20 |
 | The call, s | 36 | 24 |
 
-## What to try next
+## Full size, three more times
 
-1. Full size again, with that bound. Log why each shard moved.
-2. Take over one or two shards at a time, and drop a takeover whose term has passed.
-3. Pace a new order's first plans, and the first saves, by how far the appliers are behind.
-4. Scale the patience with the size of the state, since a needless election costs more than a late one.
+This time servers logged why a leader became unfit, and traced their collections. I kept a copy of the loaded stores, so that an attempt took 6 minutes to prepare instead of 14.
+
+**Attempt 4,** with takeovers bounded, got through protection and fell during the call: 200 takeovers in all, and 29 GB live on one server. The profiles and logs showed four separate things.
+
+| Finding | How it showed | Change | Gain |
+|---|---|---|---|
+| Whole servers stood still for 2 to 7 s | Each standstill was as long as a collection's marking, to a tenth of a second, with almost no assists and no idle time | Spare processors, below | See below |
+| Each feeder kept its last round of planning alive | 1.4 GB of series and 1.8 GB of snapshots were live, with seven planners at work. A saved forecast pointed into its site, and the site to its round | Copy the forecast | About 4 GB, by the profile |
+| A state that is read from disk had two thirds as much room again as it used | Lists grow by doubling as they are decoded: 4.05 GB held 2.45 of devices | Trim them once | 3.0 GB |
+| Half a second of silence moved a server's shards, and that cost 2 to 17 s of takeovers | 74 needless takeovers during the import alone | Wait about as long as a takeover would take, up to 4 s | Not measured alone |
+
+### The standstills
+
+My first guess, in attempt 2, was that allocation had to wait for the collector. That was true once, and hid this.
+
+While it marks, the collector keeps a quarter of Go's processors, and does not return them to the scheduler. A sleeping goroutine's timer belongs to one processor, and others run it only when they have nothing else to do.
+A server with seven planners on eight processors never has an idle one. So in each collection, any heartbeat had one chance in four of stopping until the marking ended. I reasoned this from how the scheduler works, and then tested it apart from the product:
+
+| `experiments/timers`, nine busy goroutines on 8 cores of a busy machine, two runs | Latest timer |
+|---|---|
+| 8 processors | 2.8 and 1.0 s |
+| 16 processors | 0.03 and 0.02 s |
+
+Fewer planners would also leave a processor idle, but not while 32 appliers and 11 owners catch up. Sleeping in the kernel would mend only the timers that I changed. So a server whose heap takes over a second to mark raises `GOMAXPROCS`, and still sizes its work by its real cores.
+
+**Attempt 5** had all four changes and twice as many processors as cores. It is not evidence for the size: my start time reached a third of the simulators too late, and they stopped, which I saw only at the end.
+It still showed two things. With a site lost, 16 processors were all busy again, the standstills came back, and each of the three servers took over about 30 more shards. And forgetting 280 dead gateways read the whole directory 280 times, for 7.6 s, under the lock that plans are sent through.
+
+**Attempt 6** had four times as many processors as cores, one pass for all dead gateways, and the longer patience for a server's own standstills too. It had 14 machines for gateways and simulators, since ten had been starved.
+No shard moved under protection, 15 did after the call because one server fell behind, and after the lost site's shards were taken over none moved until the empty servers came back.
+
+## What is still slow
+
+- The three surviving servers were at full CPU for the whole outage, with 21 GB live under a limit of 28 GiB. Collections took about half of it.
+- The call took 81 s as its caller saw it, though the server that answered logged 11 s. I did not trace the rest.
+- Arming's 99th percentile was 9 minutes. Later rounds of planning wait for the processors.
+- `status` lacked its load figures at the end, because one shard did not answer in time.
+
+Next I would shrink the 408 bytes that every server keeps for each device, and the 1.2 KB of each owner's model, and stop a lagging server from handing over all its shards.

@@ -13,7 +13,7 @@ Figures are for 400 homes, mostly in the hills, over 50 hours, on one seed. Any 
 | Change, by itself | Time over | Homes cold | Kept |
 |---|---|---|---|
 | None | 27.5% | 4.2% | |
-| A house's sag follows its time constant | 25.8 | 7.0 | Yes, less one standard deviation of its model while it is held |
+| A house's sag follows its time constant | 25.8 | 7.0 | At first. [It was undone](#the-sag-was-undone) |
 | Batteries take back supply that bought no whole turn | 26.7 | 3.5 | Yes |
 | Steps are given up beside others | 27.4 | 3.0 | Yes |
 | Batteries charge within the same margin as heaters | 27.2 | 3.2 | Yes |
@@ -24,7 +24,7 @@ Figures are for 400 homes, mostly in the hills, over 50 hours, on one seed. Any 
 | Half the margin, with the longer reach | 28.8 | 2.8 | No |
 | A home owes no more than the ledger says, with batteries spared | 17.6 | 13.2 | No: the ledger forgives an eighth, so chills went unseen |
 
-The four that were kept took 760 homes from 21.0 and 18.5% to about 17.5 and 15, on two seeds.
+Those first four took 760 homes from 21.0 and 18.5% to about 17.5 and 15, on two seeds.
 
 ## How the cause was found
 
@@ -35,3 +35,17 @@ A house takes two days to settle. Each afternoon the planner blamed itself for t
 ## A wrong guess
 
 Looking again only at readings 2.8 standard deviations above the forecast saved a quarter of the plans. With cars that nobody controls, it took the time over the limit from 1.4 and 11.0% to 5.6 and 15.7, so it went.
+
+## The sag was undone
+
+Following the sag took five full runs to 20.9%. But the table's second column had been a warning: whatever is put down to a weak heater is not made up.
+In `cold-week` homes are under plans for days, so nothing corrects the model, and over 5% were still cold ten hours after the first evening's peak.
+
+| `cold-week`, seed 8401 | Recovery after the first two peaks, minutes |
+|---|---|
+| Before | 7, 9 |
+| With the sag followed | 93, 389 |
+| With later changes to the planner too | 77, and not within 600 |
+| Those later changes alone | 7, 10 |
+
+An eighth of that grid did not show it, and nor had the scaled-down run among the tests. Comfort comes before a few points of time over the limit, so the old rule is back. A better one would follow the sag only as far as the home's own room bears it out.

@@ -1,5 +1,8 @@
-# Five servers fall over when 6,000,000 devices are protected at once
+# Five servers fell over when 6,000,000 devices were protected at once
 
-Open. Servers of 8 cores and 32 GiB hold that fleet at rest. A minute after `protect` for the whole grid, shards go from server to server until one runs out of memory. It happened in three runs of three. One cause has been mended since, and the size not tried again.
-
-[The journal](../six-million-devices.md) has the runs, and what to try. It needs 15 machines, so it has no test but `scenarios/six-million.yaml` itself, run in parts.
+- **Status:** fixed
+- **Found by:** `scenarios/six-million.yaml`, run in parts
+- **How it showed:** Soon after `protect` for the whole grid, shards went from server to server until one ran out of memory.
+- **Cause:** Heartbeats stopped for whole garbage collections, each silence began takeovers, and 7 GB of a server's heap was waste. [The journal](../six-million-devices.md) has the runs.
+- **Fix:** Spare processors beside a slow collection, patience that grows with the state, and two savings of memory. The scenario then held, in one run.
+- **Tests:** `TestOnlyASlowCollectionHasSpareProcessors` in internal/server, and `TestOnlyLargeStatesPutUpWithLongerSilence` in internal/cluster/replica/core. The savings have none.
