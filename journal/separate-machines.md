@@ -28,7 +28,7 @@ That showed a hole: `sim check` could not have told if a part had been missing. 
 
 ## Again, at 051ae00
 
-The figures are in [performance.md](../docs/performance.md#separate-machines). Fifty small machines could not be had, so 54 parts ran on nine large ones. The faults were those above, but the
+The figures are in [the earlier measurements](earlier-measurements.md#separate-machines). Fifty small machines could not be had, so 54 parts ran on nine large ones. The faults were those above, but the
 replacement machine took 163 s to come and joined just after the run. This time the delay and loss were also on what gateways send. No violations, by the tallies and by `sim check` on 457 MB.
 
 **Arming took 83 s at p99**, against 6.2 before and 2 on loopback. The call was answered in 1.5 s and nearly all plans were released by then, but acknowledgements trickled in for a minute and a half.

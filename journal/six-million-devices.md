@@ -89,11 +89,11 @@ Fewer planners would also leave a processor idle, but not while 32 appliers and 
 It still showed two things. With a site lost, 16 processors were all busy again, the standstills came back, and each of the three servers took over about 30 more shards. And forgetting 280 dead gateways read the whole directory 280 times, for 7.6 s, under the lock that plans are sent through.
 
 **Attempt 6** had four times as many processors as cores, one pass for all dead gateways, and the longer patience for a server's own standstills too. It had 14 machines for gateways and simulators, since ten had been starved.
-No shard moved under protection, 15 did after the call because one server fell behind, and after the lost site's shards were taken over none moved until the empty servers came back.
+No shard moved under protection, 14 did after the call because one server fell behind, and after the lost site's shards were taken over none moved until the empty servers came back.
 
 ## What is still slow
 
-- The three surviving servers were at full CPU for the whole outage, with 21 GB live under a limit of 28 GiB. Collections took about half of it.
+- The three surviving servers used all the CPU that their machines' network left them, nearly 6 cores, for the whole outage. They had 21 GB live under a limit of 28 GiB.
 - The call took 81 s as its caller saw it, though the server that answered logged 11 s. I did not trace the rest.
 - Arming's 99th percentile was 9 minutes. Later rounds of planning wait for the processors.
 - `status` lacked its load figures at the end, because one shard did not answer in time.

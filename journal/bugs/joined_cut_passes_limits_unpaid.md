@@ -18,4 +18,5 @@
 - **Cause:** `mergeCuts` joins cuts that touch or overlap, and `Mandate.OptsOut` asked only whether a home may serve the joined cut's last minute. A home was therefore held for all of it, by plans that were for the allowed event alone.
 - **Mended so far:** A home must be allowed every minute that is left of the joined cut. The first three calls in the table are now refused, and no home is cut for longer than its limit allows.
 - **Still open:** The fourth, which lies wholly inside the allowed event, is admitted. Homes are cut deeper in the same hours: they gave 116 kWh in all, and were paid for 71. A mandate knows minutes, and would have to know events.
+  The mend is also too blunt. A home at its limit now serves none of a joined cut, so the second call is refused wherever the first event needs that home. With half of the homes at their limit even 18 kW was refused, with a misleading reason.
 - **Tests:** `TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs`, and `TestHomesAtTheirLimitStillServeAnEventInsideTheirOwn` for what is open, in internal/verify/sim/virtual

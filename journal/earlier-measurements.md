@@ -1,0 +1,132 @@
+# Measurements of earlier builds
+
+These runs were not repeated on later code, so they are not among [today's figures](../docs/performance.md). They stand as they were written. Where no commit is named, the first two sections are of 83ba994.
+
+## Days of peaks
+
+Each file is in scenarios/, and was run in virtual time on seeds from 8101, which were not used for tuning. None had a violation. Firm kW is that of a run's worst peak.
+The first row was measured just before commit 11a01e23, and the last four at 3c6d38d2.
+
+| Scenario | Seeds | Admitted kW a home, every peak | Firm kW a home | Guards failed |
+|---|---|---|---|---|
+| `cold-week` | 5 | 1.20 | 1.20 to 1.28 | `added_overload` on two, `reported` on one |
+| Those three seeds again, at cda65e40 | 3 | 1.20 | 1.24 to 1.30 | None |
+| `two-peaks` | 5 | 0.80 | 0.86 to 0.93 | `reported` on one |
+| The same, with half of the devices on protocol version 1 | 2 | 0.80 | 0.85 to 0.94 | None |
+| With all of them | 2 | 0.80 | 0.88 to 0.93 | None |
+| `northmere`, `--scale 0.01`, with half or all on version 1 | 2 each | 1.07 to 1.08 | 1.16 to 1.17 | None |
+
+`cold-week` has run once on three real servers, with `--scale 0.25 --seed 7003 --mode live --speed 150` and the planner of about 8d0dc4b2. All six peaks were admitted 1.20, as in virtual time.
+Their means were 0.3 to 4.6% lower than in virtual time, and their firm kW from 7% lower to 6% higher. The worst peak gave 1.10, against 1.11.
+Both runs failed `recovery`, and the virtual one `added_overload` too. At 3c6d38d2 the virtual one fails neither.
+
+## Other kinds of grid
+
+`REBOUND_TEST_DATA=DIR go test ./internal/verify/sim/virtual -run Kind -kinds -v`, which CI runs, judges every file in scenarios/ on one seed, with the large ones scaled down.
+It leaves out only the timing runs and `month`. No promise may break and no guard may fail but these, and the test bounds how badly each does:
+
+| Known failure | Guards | Why |
+|---|---|---|
+| `derated` | `over_limit` | Homes behind a transformer that is derated below their normal draw catch up above its new limit, though under its no-event peak |
+| `rough-night` | `added_overload` | With a feeder's links cut all night, [two transformers of 141](bugs/batteries_refill_beside_free_heaters.md) pass their limits by 1 and 5% |
+| `half-delivered` | `armed_by_start`, `delivered`, `reported` | Half of the plans never arrive. It should still deliver 55% of its promise, and [delivers 45%](bugs/half_delivered_gives_less.md) |
+
+| Scenario | Admitted | Firm | Scenario | Admitted | Firm |
+|---|---|---|---|---|---|
+| Forecast 3 °C too warm | 1.01 | 1.19 | Unenrolled neighbours | 0.80 | 1.04 |
+| EPRI Ckt24's transformers | 0.79 | 1.10 | Five events in a cold spell | 0.76 to 0.95 | 0.82 to 1.01 |
+| 15-minute meters | 0.79 | 1.11 | No meters | 0.78 | 0.76 |
+| Two-node houses | 0.67 | 1.07 | Electric cars | 0.51 | 0.57 |
+| Morning | 1.00 | 1.05 | Burlington, January 2018 | 0.43 | 0.44 |
+| Links cut halfway through delivery | 0.81 | 0.46 | | | |
+
+On other seeds, `real-homes` and `burlington` fail guards as the tables above say. These harsher files fail one too, though none has broken a promise. All rows but the one on two events were measured with the planner of 1bad0f5:
+
+| Case | Guard |
+|---|---|
+| A quarter of homes override at once, or 15% on five seeds in six; the whole scope loses power, or most devices reboot, during the cut | `delivered` |
+| A call with no notice | `armed_by_start`, `delivered` |
+| 35% of one feeder overrides, on two seeds in six | `added_overload` |
+| Every link is lost for the night just after arming | `recovery` on one seed in six when asked for 0.7 kW, and on most when asked for all; `debt` on tight transformers; at times `feeder_rebound` |
+| The power fails for 90 minutes in recovery; a 2 °C deadband; half of a street is derated by a quarter, where 2 seeds in 16 are still cold after ten hours | `recovery` |
+| The second of two events in one evening | `reported`, 0.12 kW a home low |
+| Burlington with heavy houses, on one seed in six | `recovery`, `debt` |
+| Heavy houses whose power fails after only 20 minutes of reports; a wave of overrides with most links down, on one seed in six | `reported` |
+
+## Overload
+
+**Unless another commit is named, the figures from here on are of release 1bad0f5.**
+
+`scenarios/double-surge.yaml` returns 400,000 devices in 30 s, and kills a server both at the call and in the middle of the surge.
+
+| One run, no violations, nobody intervening | |
+|---|---|
+| Link back to current plan, p99; armed for the missed event, p99 | 9.3 s; 41 s |
+| Call to armed with the kill, p99 | 3.6 s |
+| A shard without an owner | 1.2 s |
+| A killed server voting again | 3.7 s |
+| Shed by the nodes that were up at the end: telemetry; urgent reports; handshakes told to retry | 0; 0; 18,342 |
+
+## Growth
+
+`scenarios/separate-machines.yaml --scale 3.3334 --until 'd1 17:01'` ran on three clusters at once, at 051ae00: **6,000,606 homes**, with 6,966,603 devices on their own TLS connections.
+Each cluster had a call, an extension, and 667,000 devices returning in 30 s. No server was made to fail, and no delay was added. There were no violations; the run was too short for most guards.
+
+| Each cluster: 2,000,202 homes | | | |
+|---|---|---|---|
+| Servers, of 8 cores each | 5 | 5 | 3 |
+| Cores shared by gateways and simulators | 36 | 36 | 44 |
+| Call to answer | 2.1 s | 1.9 s | 2.0 s |
+| Call to armed, p50; p99 | 3.9; 6.8 s | 4.3; 7.5 s | 3.1; 5.7 s |
+| Link back to current plan, p99; armed for the missed event, p99 | 49; 81 s | 71; 101 s | 56; 91 s |
+| The most memory that a server held | 14.4 GiB | 14.9 GiB | 14.5 GiB |
+
+The surge was slowest to clear, probably because each edge core had over 15,000 handshakes to make from both ends.
+
+| For each home | 60,000 | 600,000 | 1,200,000 | 2,000,000 |
+|---|---|---|---|---|
+| Where | One machine, one run | One machine | One machine, two runs, at 4558ad1 or before | Above |
+| Call to armed, p99, over the homes | 5.5 µs | 3.3 to 4.0 µs | 4.5, 8.7 µs | 2.8 to 3.7 µs |
+| CPU a report: gateways; all nodes | 12; 32 µs | 14 to 15; 20 to 21 µs | | |
+| Gateway memory a device | 9.6 KiB | 7.9 to 8.2 KiB | | |
+
+The cost for each home does not rise with the fleet up to 600,000. It falls, since five idle servers take about a tenth of a core whatever they hold. The slower run of 1,200,000 homes, whose simulators shared the 32 cores, shed 4,320 urgent reports.
+
+## Millions of devices in one cluster
+
+`scenarios/six-million.yaml` ran [in parts](../docs/simulator.md#on-many-machines), on five virtual servers of 8 cores and 32 GiB, in three sites 40 ms apart. It has protection, a call in deep cold, a site of two servers lost, and their return with empty disks.
+
+| 1,000,000 homes and 3,009,716 devices, one run each | dd66e2da |
+|---|---|
+| Violations | 0 |
+| Admitted, kW a home | 2.26 |
+| Call to answer | 61 s |
+| Call to armed, p50; p99 | 61 s; 146 s |
+| An empty server voting | 43 and 50 s |
+| The most memory that a server held | 23.5 GiB |
+
+Since then planning is quicker, and the servers answered that call in 24 s, in one run. Seven shards changed owners in it with no fault.
+
+**Twice that did not hold,** before takeovers were kept to half of the cores, and has not been tried since. At rest it took 11 GiB a server. Once protection was ordered, [shards went from server to server until one ran out of memory](six-million-devices.md).
+
+## Separate machines
+
+One run of `scenarios/separate-machines.yaml` [in 50 parts](../docs/simulator.md#on-many-machines), at 0e16318: five 4-core servers, 40 gateways on twenty 2-core machines, and simulators on fifty of one core.
+Gateways and simulators added 8 to 13 ms and lost 0.3% of what they sent. Two servers lost power, two were partitioned off, and one was destroyed during the reconnect surge and replaced by an empty machine.
+The machines are virtual, their processors differ, and their traffic goes through tunnels.
+
+| | |
+|---|---|
+| Violations, also by `rebound sim check` on the merged history | 0 |
+| Call to answer | 1.7 s |
+| Call to armed, p50; p99 | 2.0 s; 3.3 s |
+| Armed by the start; counting devices first sent a plan later | 99.8%; 95.0% |
+| 200,000 return, with a server lost meanwhile: current plan, p99 | 25 s, with their simulators' cores full |
+| The same, armed, p99 | 217 s. This counts homes that were not needed until a later wave of overrides. |
+| Oldest reduction report | 0.9 s |
+| A server voting again after power loss; the empty replacement | 6 and 7 s; 12 s |
+
+**The gateways' network must carry a call**, which is two packets each way for every device. With the same 40 cores on seven machines, whose links needed about 8 s for that, arming took 32 s at p99.
+With 174,000 devices behind one link that needed 3.5 s, it took 4.1 to 6.7 s in seven calls. [The journal](pacing-plans.md) compares that with no pacing.
+
+A run of 20,000 homes in 1,000 processes on one machine merged, passed `rebound sim check`, and gave 0.873 kW a home against 0.869 in virtual time.
