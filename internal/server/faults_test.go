@@ -174,7 +174,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	}
 	u.eventually("every device on f1 has said what it holds", func() bool {
 		for _, d := range devices {
-			d.send(func() {})
+			d.repeat()
 		}
 		return !slices.ContainsFunc(must(u.admin.Alarms(u.ctx))(t), func(a schema.Alarm) bool { return a.Code == "restore_pending" && a.Feeder == "f1" })
 	})

@@ -205,14 +205,15 @@ func (u *utility) record(query schema.RecordQuery) map[schema.EntryKind][]schema
 	return entries
 }
 
-// thermostat is a device that stores and acknowledges whatever it is sent.
+// thermostat is a device that stores and acknowledges whatever it is sent, and sends its plan back when asked.
 type thermostat struct {
-	told    atomic.Bool // the time
-	mu      sync.Mutex
-	link    *link.Link
-	report  protocol.Report
-	plan    *protocol.Plan
-	refused bool
+	told     atomic.Bool // the time
+	mu       sync.Mutex
+	link     *link.Link
+	report   protocol.Report
+	plan     *protocol.Plan
+	refused  bool
+	repeated time.Time // only the test's goroutine uses it
 }
 
 func (d *thermostat) held() protocol.Version {
@@ -227,6 +228,15 @@ func (d *thermostat) send(change func()) {
 	change()
 	d.report.Sequence++
 	_ = d.link.Send(protocol.AppendReport(nil, &d.report)) // it reports again when the link is back
+	d.report.Plan = nil
+}
+
+// repeat reports again, but at most once a second, however often a test polls. A gateway drops all that a faster device sends.
+func (d *thermostat) repeat() {
+	if time.Since(d.repeated) >= time.Second {
+		d.repeated = time.Now()
+		d.send(func() {})
+	}
 }
 
 // connect starts a thermostat for every enrolled device, on the given nodes' gateways, and waits until all are reporting.
@@ -245,7 +255,7 @@ func (u *utility) connect(nodes ...*local.Process) map[string]*thermostat {
 	}))
 	u.eventually("every device reports", func() bool {
 		for _, d := range devices {
-			d.send(func() {})
+			d.repeat()
 		}
 		return must(u.admin.Status(u.ctx))(u).Reporting == len(devices)
 	})
@@ -259,7 +269,11 @@ func open(dialer *link.Dialer, c schema.Credential) *thermostat {
 	d.link = dialer.Open(c.Device, c.Password, link.Handler{
 		Up: func() { d.send(func() {}) },
 		Receive: func(payload []byte) {
-			if down, err := protocol.DecodeDownlink(payload); err == nil && down.Plan != nil {
+			down, err := protocol.DecodeDownlink(payload)
+			if err != nil {
+				return
+			}
+			if down.Plan != nil {
 				d.send(func() {
 					if d.report.AskTime == 0 || d.told.Load() { // one that waits for the time adopts nothing
 						d.report.Held = max(d.report.Held, down.Plan.Version)
@@ -268,8 +282,11 @@ func open(dialer *link.Dialer, c schema.Credential) *thermostat {
 						d.plan = down.Plan
 					}
 				})
-			} else if err == nil && down.Time != 0 {
+			} else if down.Time != 0 {
 				d.told.Store(true)
+			}
+			if down.AskPlan {
+				d.send(func() { d.report.Plan = d.plan })
 			}
 		},
 		Down: func(cause error) { d.send(func() { d.refused = d.refused || errors.Is(cause, link.ErrRefused) }) },

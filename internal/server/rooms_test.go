@@ -102,7 +102,7 @@ func TestAHomeWithRoomsAndTwoBatteries(t *testing.T) {
 	u.eventually("every device reports", func() bool {
 		for _, home := range homes {
 			for _, k := range home {
-				k.send(func() {})
+				k.repeat()
 			}
 		}
 		return must(u.admin.Status(u.ctx))(t).Reporting == len(fleet.Devices)

@@ -42,7 +42,7 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 	must(u.admin.Release(u.ctx, released.Home, schema.Release{RequestID: "release", Force: true}))(t)
 	u.eventually("a released home with no clock can adopt its lift", func() bool {
 		for _, d := range devices {
-			d.send(func() {})
+			d.repeat()
 		}
 		return devices[released.Device].told.Load()
 	})

@@ -252,7 +252,7 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 		u.utility = start(t, local.Options{Dir: dir})
 		u.eventually("the devices have said what they hold", func() bool {
 			for _, d := range u.devices {
-				d.send(func() {})
+				d.repeat()
 			}
 			holdings := u.answers().Holdings
 			for id, was := range before.Holdings {
