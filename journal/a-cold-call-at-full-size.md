@@ -86,7 +86,7 @@ So arming 600,000 homes takes 1.4 s of 20 cores with no planning at all, much of
 
 Five runs of the drills at full size, and one earlier, overbooked no minute. So the [ledger's mend](episodes.md) holds there. None of the nine runs at that size ended without a result, and why two once did is not known.
 
-These were not traced, for want of a profile at full size:
+These were not traced, for want of a profile at full size. [A later entry](what-the-drills-waited-for.md) has one.
 
 - A shed takes 1 to 3 s there, against 0.4 to 1.4 at a sixth of the size. It simulates its whole feeder, and sheds are decided one at a time.
 - The slow cancels, of 7 to 9 s, all came 20 s after a killed server was restarted.
