@@ -129,6 +129,7 @@ func (o *operator) tireHomes(ctx context.Context) {
 	call(3.5, 5, 120)
 	second := call(9, 12, 60)
 	o.change(ctx, second.ID, schema.VerbExtend, 90)
+	call(10, 12, 60) // inside a cut that they do serve
 	call(14, 17, 60)
 	call(22, 27, 60)
 	call(29, 32, 60)

@@ -23,10 +23,10 @@ Each new check is shown to fail on a doctored history, in `acceptance/audit`. No
 | Reports and pay were low with water heaters | The evening peak was credited 6.7, 10.1 and 9.9% too little. `rebound event check` rightly said `more` in the last two | A silence of over 150 s lost part of a heater's baseline. Mended |
 | Ending an order left an overridden device its caps, and it could be held again | 2 and 7 of about 880 devices | Mended |
 | `init` refused a repeated `--site`, against its help | | Mended |
-| [Late reports raise `device_forgot`](bugs/late_reports_taken_for_lost_memory.md) | 15 to 19 devices a run | See its file |
+| [Late reports raise `device_forgot`](bugs/late_reports_taken_for_lost_memory.md) | 15 to 19 devices a run | Mended, but for [one case since](bugs/sound_device_said_to_forget.md) |
 | [`not_in_force` with no change](bugs/not_in_force_with_no_change.md) | 5 transformers a run | Open |
 
-The shallow step of a shape was overshot in every run: 1,150 to 1,260 kW for 700. No promise forbids that.
+The shallow step of a shape was overshot in every run: 1,140 to 1,320 kW for 700. No promise forbids that.
 
 ## Checks that were wrong
 
@@ -40,3 +40,27 @@ Each replacement was read by someone else, and has tests on both sides of its li
 | Every copy of an event is equal | One was reassessed after the devices had stopped | Its shortfall may differ, if that copy records a reassessment after the run |
 | No caps three hours after an order ends (new) | 27 of 29 devices were overridden until their plans' ends | Those are excused. The other two were the bug |
 | A hub heats five minutes after a cancel (new) | The manual promises the plan by then, and a staggered restart | The plan by then, the hold until its turn, and heat within 30 s of that |
+
+## The last check
+
+These ran on ec0fb001, the last change of behaviour, once each and side by side on a busy machine.
+
+| Run | Faults | Outcome |
+|---|---|---|
+| Seeds 1 and 2 | 31, 28 | Passed |
+| `-upgrade-from` 982751f3, `-restore` and `-hubs`, on seed 1 | 38, 5, 34 | Passed |
+| `-winter`, seed 1 | 39 | Failed only for `not_in_force` |
+| `-winter`, seed 2 | 34 | The same, and for [an event inside another](bugs/joined_cut_passes_limits_unpaid.md), which was admitted 43 kW and paid nobody |
+
+The winter had missed that last bug, since none of its events touched. It was found by trying the manual's example, and only seed 2 had the call that now shows it.
+
+| In those winters | Seed 1 | Seed 2 |
+|---|---|---|
+| Minutes over the limit under protection, against the twins' | 0 of 671 | 0 of 606 |
+| The same after two outages | 19 of 2,821 | 14 of 2,862 |
+| Highest quarter-hour under any of three limits | 98.3% | 97.2% |
+| Credit for the morning and the evening, against the true cut | -0.4%, -5.2% | +1.9%, -6.7% |
+| `rebound event check` for those | agree, agree | agree, more |
+| Its metered cut, against the true one | Within 0.8% | Within 1.4% |
+
+So the evening is still credited too little, within its bound of 10%. That was not traced.

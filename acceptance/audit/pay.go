@@ -92,6 +92,7 @@ func (v *Verdict) checkStatement(h *History, events map[protocol.EventID]schema.
 // checkRows compares one event's settlement with what its homes were sent and truly drew.
 func (v *Verdict) checkRows(h *History, event schema.Event, rows []schema.Settlement) {
 	cut, count := Span{event.Call.Start, event.End}, map[string]int{}
+	v.expect(len(rows) > 0, Programmes, "event %d was admitted %.0f kW, and pays nobody", event.ID, event.AdmittedKW)
 	var creditKWh, statedKWh, drawnKWh, baselineKWh float64
 	for _, row := range rows {
 		home := h.home(row.Home)

@@ -76,8 +76,8 @@ func newWinter() winter {
 		return Books{
 			Orders:     []schema.Protection{{Scope: schema.Scope{"protected"}}, {Scope: schema.Scope{"dark"}}, {Scope: schema.Scope{"limited"}, EndedBy: "ana"}},
 			Statements: []schema.Statement{{From: at(0), Until: at(720), Earnings: schema.Earnings{Amount: "550.06"}}},
-			Lines:      []schema.StatementLine{{Account: w.home.Account, Amount: "550.06"}}, // half a cent goes to the resident
-			Rows:       []schema.Settlement{{Event: 1, Home: w.home.ID, Final: true, BaselineKWh: 1500, ActualKWh: 500, ReductionKWh: 1000.1}},
+			Lines:      []schema.StatementLine{{Account: w.home.Account, Amount: "550.06"}, {Account: "hubs-0000", Amount: "0.00"}}, // half a cent goes to the resident
+			Rows:       []schema.Settlement{{Event: 1, Home: w.home.ID, Final: true, BaselineKWh: 1500, ActualKWh: 500, ReductionKWh: 1000.1}, {Event: 2, Home: "hubs-0000", Final: true}},
 		}
 	}
 	w.History = &History{
@@ -189,10 +189,11 @@ func TestEachBrokenPromiseOfAWinterIsFound(t *testing.T) {
 		{Programmes, "other statements", func(w winter) { w.Copies[0].Books.Lines[0].Amount = "800.08" }},
 		{Programmes, "other final rows", func(w winter) { w.Copies[0].Books.Rows[0].ReboundKWh++ }},
 		{Programmes, "is paid 550.05", func(w winter) { w.Winter.Issued.Lines[0].Amount = "550.05" }},
-		{Programmes, "lacks 1 accounts", func(w winter) { w.Winter.Issued.Lines = nil }},
+		{Programmes, "lacks 2 accounts", func(w winter) { w.Winter.Issued.Lines = nil }},
 		{Programmes, "of a later period", func(w winter) { w.Winter.Issued.Statements[0].Until = at(60) }},
 		{Programmes, "provisional", func(w winter) { w.Winter.Issued.Rows[0].Final = false }},
 		{Programmes, "with no plan", func(w winter) { w.peaks.device().Sent = nil }},
+		{Programmes, "pays nobody", func(w winter) { w.Winter.Issued.Rows = w.Winter.Issued.Rows[:1] }},
 		{Programmes, "has no row", func(w winter) { w.Winter.Issued.Rows = nil }},
 		{Programmes, "which was really", func(w winter) { w.home.Hours[1].DevicesKWh += 50 }},
 		{Programmes, "is credited with", func(w winter) { w.peaks.draw(60, 120, 1.85) }},

@@ -25,6 +25,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
+- [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
