@@ -18,6 +18,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
+- [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
 - [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
@@ -25,12 +26,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
-- [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
-- [Five servers fall over when 6,000,000 devices are protected at once](six_million_devices_fall_over.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
+- [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
+- [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
 
@@ -603,6 +604,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A water heater that was silent for minutes at a time was underpaid](silent_water_heater_underpaid.md)
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
+- [Five servers fell over when 6,000,000 devices were protected at once](six_million_devices_fall_over.md)
 - [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
 - [A gate that was slow to open was forced with no row in the record](slow_forced_gate_unrecorded.md)
 - [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
