@@ -65,21 +65,12 @@ func TestARetryKeepsItsPlaceUnderALeaderWithAnotherTime(t *testing.T) {
 			u := simulated(t, 3)
 			u.load()
 			leader, _ := u.leaderAndFollower()
-			step := func(by, to float64) {
-				for _, p := range without(u.Servers(), leader) {
-					u.check(u.via(p).InjectFault(u.ctx, schema.Fault{ClockStepS: by}))
-					u.eventually("its time has followed", func() bool {
-						theirs, mine := must(u.via(p).Status(u.ctx))(t).Now, must(u.via(leader).Status(u.ctx))(t).Now
-						return math.Abs(theirs.Sub(mine).Seconds()-to) < 0.4
-					})
-				}
-			}
-			// Only a time that has followed shows that timers have been compared. Until then, a server says that it cannot tell.
-			if ahead == 0 {
-				step(1, 1)
-				step(-1, 0)
-			} else {
-				step(ahead, ahead)
+			for _, p := range without(u.Servers(), leader) {
+				u.check(u.via(p).InjectFault(u.ctx, schema.Fault{ClockStepS: ahead}))
+				u.eventually("its time has followed", func() bool {
+					theirs, mine := must(u.via(p).Status(u.ctx))(t).Now, must(u.via(leader).Status(u.ctx))(t).Now
+					return math.Abs(theirs.Sub(mine).Seconds()-ahead) < 0.4
+				})
 			}
 			u.check(u.admin.SetMedical(u.ctx, lateHome, true))
 			time.Sleep(300 * time.Millisecond)

@@ -34,6 +34,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
+- [If a leader dies within seconds of the servers' start, a retry can get no clear answer](young_cluster_cannot_place_a_retry.md)
 
 ## Fixed
 
