@@ -34,8 +34,11 @@ import (
 // releasesDir names the setting that gives a directory of released programs, each named after its commit.
 const releasesDir = "REBOUND_TEST_RELEASES"
 
-// lastRelease can run beside this one, and stoppedReleases cannot.
-const lastRelease = "982751f3"
+// These releases can run beside this one, and stoppedReleases cannot.
+const (
+	format4Release = "982751f3"
+	lastRelease    = "046e874a"
+)
 
 var stoppedReleases = []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"}
 
@@ -48,7 +51,7 @@ func releasedProgram(t *testing.T, commit string) string {
 }
 
 func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
-	eachOf(t, append(slices.Clip(stoppedReleases), lastRelease), test)
+	eachOf(t, append(slices.Clip(stoppedReleases), format4Release, lastRelease), test)
 }
 
 func eachOf(t *testing.T, commits []string, test func(t *testing.T, program string)) {
@@ -214,7 +217,7 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		putBack() // so that only the store can stop it
 		u.check(behind.Start())
 		u.awaitExit(behind, 1)
-		u.awaitLogged(behind, "it is version 5 and this release reads version")
+		u.awaitLogged(behind, "it is version 6 and this release reads")
 	})
 }
 
@@ -514,7 +517,7 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 			return kWh
 		}
 		owed := event.AdmittedKW * float64(call.DurationMin) / 60
-		if strings.HasSuffix(released, lastRelease) {
+		if !slices.Contains(stoppedReleases, filepath.Base(released)) {
 			owed = 0.999 * credit() // that release has booked the energy already, by a forecast that varies from run to run
 		}
 		u.Servers()[0].Kill()

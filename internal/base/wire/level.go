@@ -19,8 +19,10 @@ const (
 	Format4 Level = 4
 	// Format5 is the first that a running cluster can be raised to.
 	Format5 Level = 5
+	// Format6 corrects rules of format 5.
+	Format6 Level = 6
 	// CurrentFormat is the latest that this release knows, and that of a new cluster.
-	CurrentFormat = Format5
+	CurrentFormat = Format6
 
 	// oldestFormat is the first whose messages are read as they are. Later formats only add to its layouts.
 	oldestFormat = 3
