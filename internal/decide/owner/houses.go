@@ -11,9 +11,6 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// housesEvery is how long readings that were fed may wait to be committed. A day's come in many batches, and each save costs a whole section.
-const housesEvery = 5 * protocol.OneMinute
-
 // HouseCheck is a section's part in the check of an event against billing meters.
 type HouseCheck struct {
 	Feeder string
@@ -51,10 +48,6 @@ func (o *Owner) learnHouses(r *Request) {
 	sections := o.taught(len(r.Houses), func(i int) string { return r.Houses[i].Transformer })
 	for _, s := range sections {
 		s.checkCuts()
-		s.housesUnsaved = true
-	}
-	if !r.Lasting {
-		sections = nil
 	}
 	o.replyOnceSaved(r.ID, reply, sections)
 }

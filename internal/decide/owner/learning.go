@@ -77,7 +77,6 @@ func (o *Owner) learnMinute() {
 		for _, s := range o.sections {
 			s.routineDue = s.routineDue || o.elapsed(s.savedAt, saveEvery)
 			s.modelsDue = s.modelsDue || first || s.savedAt == 0 || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved()
-			s.modelsDue = s.modelsDue || s.housesUnsaved && o.elapsed(s.stored().KeptAt, housesEvery)
 			s.totalsDue = s.totalsDue || s.totalsAged()
 		}
 	}
@@ -109,7 +108,6 @@ func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].ac
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {
-	s.housesUnsaved = false
 	s.savedAt, s.modelsDue, s.routineDue, s.joined = s.owner.now.Minute().Start(), false, false, false
 	for _, other := range s.owner.sections {
 		if other.joined { // this save may drop the last copy of what that one has taken over
@@ -180,11 +178,34 @@ func (o *Owner) replyOnceSaved(id uint64, reply Reply, sections []*section) {
 	var failure error
 	left := len(sections)
 	for _, s := range sections {
-		s.save(func(result *shard.Result) {
-			failure = errors.Join(failure, result.Err)
+		s.onceSaved(func(err error) {
+			failure = errors.Join(failure, err)
 			if left--; left == 0 {
 				o.reply(id, reply, failure)
 			}
 		})
 	}
+}
+
+// onceSaved calls done when the section's models, as they are now, have been committed. A feed comes in many
+// batches and each save costs a whole section, so all that come while one is on its way share the next.
+func (s *section) onceSaved(done func(error)) {
+	if s.awaitingSave = append(s.awaitingSave, done); len(s.awaitingSave) == 1 {
+		s.saveForThoseWaiting()
+	}
+}
+
+func (s *section) saveForThoseWaiting() {
+	covered := len(s.awaitingSave)
+	s.save(func(result *shard.Result) {
+		if result.Err != nil {
+			covered = len(s.awaitingSave)
+		}
+		for _, done := range s.awaitingSave[:covered] {
+			done(result.Err)
+		}
+		if s.awaitingSave = slices.Delete(s.awaitingSave, 0, covered); len(s.awaitingSave) > 0 {
+			s.saveForThoseWaiting()
+		}
+	})
 }

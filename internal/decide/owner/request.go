@@ -42,7 +42,8 @@ type Request struct {
 	NextEvent protocol.EventID `wire:"802,since5"`
 	// Estimate goes with the Preview of a call.
 	Estimate *Estimate `wire:"1060,since5"`
-	// Houses are billing meters' readings. DryRun may go with them, or else Lasting, which has them committed before the reply. That has Unused.
+	// Houses are billing meters' readings. Unless DryRun goes with them, they are committed before the reply, which has Unused.
+	// An owner of format 5 does that only if Lasting is set.
 	Houses  []grid.Street `wire:"1240,since5"`
 	Lasting bool          `wire:"1241,since5"`
 	// Sounding goes with Reserve or Preview, and asks only what the offer and its Rooms would be. Nothing is booked.

@@ -13,8 +13,8 @@ import (
 
 // section is the soft side of a section, and the planner's window on it.
 type section struct {
-	// housesUnsaved says that billing meters have been read since its models were last committed.
-	housesUnsaved bool
+	// awaitingSave has the requests that are answered once its models are committed, oldest first.
+	awaitingSave []func(error)
 
 	owner   *Owner
 	index   int32

@@ -19,8 +19,8 @@ type Intake int
 
 // The ways.
 const (
-	Fed      Intake = iota // they are committed within minutes
-	Imported               // they are committed before the answer
+	Fed      Intake = iota // they are committed before the answer
+	Imported               // the same, once the shards have the whole fleet
 	Tried                  // they are only checked
 )
 

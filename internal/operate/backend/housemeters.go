@@ -85,7 +85,7 @@ func houseFeeds(sorted map[grid.Shard][]grid.Street, as api.Intake) feeds {
 					values += len(r.Load)
 				}
 			}
-			request := owner.Request{Houses: rest[:count], Lasting: as == api.Imported, DryRun: as == api.Tried}
+			request := owner.Request{Houses: rest[:count], Lasting: as != api.Tried, DryRun: as == api.Tried}
 			f.requests[id] = append(f.requests[id], func() owner.Request { return request })
 			f.largest, rest = max(f.largest, values), rest[count:]
 		}
