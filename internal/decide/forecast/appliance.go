@@ -31,6 +31,8 @@ type stretch struct {
 	from, until protocol.Instant
 	known       bool
 	drawn       float32
+	// limit is the cap that bound it at the end.
+	limit protocol.Watts
 }
 
 func (s stretch) inTouch() bool { return s.known && s.until.Sub(s.from) <= SilentAfter }
@@ -136,7 +138,7 @@ func (d *device) sweepAppliance(now protocol.Instant, plan *protocol.Plan) (noEv
 	}
 	limit, power := d.binding(plan), float32(d.Power)
 	d.conduct.judge(now.Minute(), limit != protocol.Free && power > float32(limit)+d.plant.Rated/10, limit == 0 && power < idleShare*d.plant.Rated && d.behind() > 0, power, float32(limit))
-	s := stretch{from: a.followed, until: d.At}
+	s := stretch{from: a.followed, until: d.At, limit: limit}
 	if s.known = a.followed != 0 && a.followed < d.At && intake.PossibleEnergy(d.Drawn-a.drawn, protocol.Watts(d.most()), d.At.Sub(a.followed)); s.known {
 		s.drawn = float32(d.Drawn - a.drawn)
 	}

@@ -305,3 +305,44 @@ func TestACarThatSleepsOrWaitsForItsTimerIsNotCountedOn(t *testing.T) {
 		}
 	}
 }
+
+// waitingCars are plugged in during a cut, and draw nothing whatever their plans allow.
+func waitingCars(m *mews) {
+	m.flaw = func(r *protocol.Report) {
+		if r.Power, r.Drawn, r.Car = 0, 0, (protocol.Car{}); m.now > dawn+17*60+10 {
+			r.Car = protocol.Car{State: protocol.CarWants, Since: dawn + 17*60 + 10, Needs: 20_000, Most: carWatts}
+		}
+	}
+	m.cut()
+}
+
+func TestACarWhoseHistoryShowsATimerHasNoBaselineBeforeThat(t *testing.T) {
+	for timer, want := range map[int]float64{23: 0, 19: carWatts, 17: 20_000} {
+		m, history := unimportedMews(1)
+		for hour := range history.Devices[1].Power {
+			if history.Devices[1].Power[hour] = 0; (hour+24-timer)%24 < 3 {
+				history.Devices[1].Power[hour] = carWatts
+			}
+		}
+		m.LearnHistory(m.now.Start(), []grid.History{history}, nil)
+		waitingCars(m)
+		m.runUntil(20)
+		expectNear(t, fmt.Sprint("the baseline of a car that always starts at ", timer), m.baseline[1], want, 0.03)
+	}
+}
+
+func TestACarThatLeavesItsTurnUnusedIsFoundToHaveWaitedSinceItCame(t *testing.T) {
+	m, _ := unimportedMews(1)
+	waitingCars(m)
+	for _, step := range []struct {
+		hour float64
+		want protocol.Minute
+	}{{20, 0}, {20.5, dawn + 17*60 + 10}} {
+		m.runUntil(step.hour)
+		m.Sample(1, func(s *Sample) {
+			if s.TimedSince != step.want {
+				t.Errorf("at hour %g it has waited since %d, want %d", step.hour, s.TimedSince, step.want)
+			}
+		})
+	}
+}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A car that wants power and takes none for so long, with no plan, waits for a timer of its own.
+	// A car that wants power and takes none for so long, though it may, waits for a timer of its own.
 	timerMinutes = 15
 	// A car that did not wake from a pause is not paused again for this long.
 	sleptLasts protocol.Minute = 30 * 24 * 60
@@ -98,7 +98,10 @@ func (c *car) wants() bool { return c.state == protocol.CarWants || c.state == p
 
 func (c *car) follow(d *device, now protocol.Instant, s stretch) (noEvent, demand float32) {
 	free, drawing, drawn := d.undisturbed(now), float32(d.Power) > idleShare*d.plant.Rated, s.drawn
-	if count(&c.idleFor, free && c.wants() && !drawing) >= timerMinutes {
+	// One that sleeps may do so only because it was paused, unless nothing shows that it ever starts as it comes.
+	allowed := s.limit == protocol.Free || float32(s.limit) >= cmp.Or(float32(c.least), c.power(d))
+	declines := c.wants() && !drawing && (free || allowed && (c.state == protocol.CarWants || !d.appliance.routine.starts().scattered()))
+	if count(&c.idleFor, declines) >= timerMinutes {
 		c.timed, c.present, c.run.until = true, c.taken > 0 && c.present, min(c.run.until, d.At)
 	} else if free && drawing && d.At.Minute() < c.since+timerMinutes {
 		c.timed = false
@@ -112,7 +115,7 @@ func (c *car) follow(d *device, now protocol.Instant, s stretch) (noEvent, deman
 	switch {
 	case c.present:
 		c.stay(d, drawn, free && s.inTouch())
-	case c.state != protocol.CarAway && (!c.timed || drawing):
+	case c.state != protocol.CarAway && (drawing || !c.timed && !d.appliance.routine.starts().later(d.wall(d.At.Minute()))):
 		from := max(c.since.Start().Add(30*protocol.Second), s.from)
 		if c.timed || !s.known && d.Mode == protocol.ModeNormal {
 			from = d.At // what it has drawn so far is unknown
@@ -127,6 +130,14 @@ func (c *car) follow(d *device, now protocol.Instant, s stretch) (noEvent, deman
 		c.present = false
 	}
 	return c.noEvent(d, now.Minute()-1), demand
+}
+
+// timedSince returns when the car came, if it has taken nothing since though it might have.
+func (c *car) timedSince() protocol.Minute {
+	if c == nil || c.present || c.idleFor < timerMinutes {
+		return 0
+	}
+	return c.since
 }
 
 // arrive begins a visit.

@@ -85,6 +85,7 @@ func (d *device) control(a thermal.Air) thermal.Control {
 // runMirror takes the mirror through the hours since the last sweep.
 func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 	m, c, alone := d.mirror, d.control(a), d.undisturbed(now)
+	m.same = m.same && alone
 	if m.spreadAt == 0 && (alone || m.phases[0].Air == 0) {
 		m.phases[0], m.watts, m.same = d.seenPhase(&c), d.normal, alone && d.steers()
 		if alone {

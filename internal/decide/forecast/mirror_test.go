@@ -80,3 +80,24 @@ func TestABrightDayIsNotCarriedIntoTheNight(t *testing.T) {
 	}
 	near(t, "the night's forecast over the truth", forecast/truth, 1, 0.04)
 }
+
+func TestAHeldInverterIsNotItsOwnBaseline(t *testing.T) {
+	s := newStreet(20)
+	drawn := make([]float64, len(s.homes))
+	s.flaw = func(home int, r *protocol.Report) {
+		if r.Indoor, r.Power = 2000, 0; r.Mode == protocol.ModeNormal {
+			r.Power = protocol.Watts(s.normal(&s.homes[home]) * min(0.5+float64(s.now.Minute()-dawn)/200, 1))
+		}
+		drawn[home] += float64(r.Power) / 60
+		r.Drawn = protocol.WattHours(drawn[home])
+	}
+	s.run(180)
+	s.plan = &protocol.Plan{Caps: protocol.Schedule{}.Then(s.now.Minute(), 0)}
+	s.run(2)
+	s.Samples("F", func(sample *Sample) {
+		if sample.Own {
+			t.Errorf("%s is held off, and what it draws is its baseline", sample.Device)
+		}
+		near(t, "its baseline over what it drew", float64(sample.Normal)/s.normal(&s.homes[sample.Slot]), 1, 0.05)
+	})
+}

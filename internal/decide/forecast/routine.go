@@ -144,3 +144,33 @@ func (d *device) blockTimes(start protocol.Minute) (times [BlockCount]wallTime) 
 	}
 	return times
 }
+
+// starts counts the times that a car has begun to charge, and those in the hour of the day that has most.
+type starts struct {
+	all, most float32
+	hour      int
+}
+
+func (r *routine) starts() (s starts) {
+	for hour := range r.usual {
+		h := both(r.taught.hours[hour], r.seen.hours[hour])
+		if s.all += h.count * h.value; h.count*h.value > s.most {
+			s.most, s.hour = h.count*h.value, hour
+		}
+	}
+	return s
+}
+
+// tooFewStarts may fall in one hour by chance.
+const tooFewStarts = 3.5
+
+// punctual reports whether they keep to one hour, as a timer's do. Weekends may differ.
+func (s starts) punctual() bool { return s.most > tooFewStarts && 3*s.most > 2*s.all }
+
+func (s starts) scattered() bool { return s.all > tooFewStarts && !s.punctual() }
+
+// later reports whether a car that is plugged in would still wait for its hour. One that has just missed it starts at once.
+func (s starts) later(now wallTime) bool {
+	const openHours = 4
+	return s.punctual() && (now.hour()+hoursPerDay-s.hour)%hoursPerDay >= openHours
+}

@@ -47,6 +47,8 @@ type Sample struct {
 	StoppedAt protocol.Minute
 	// UnprovenAt is the same for one that is overdue to start, or heats with no draw. It is zero again once it has drawn.
 	UnprovenAt protocol.Minute
+	// TimedSince is when a car came that has been found to wait for a timer of its own, and else zero.
+	TimedSince protocol.Minute
 	// Cleared means that its room has shown that it obeyed, whatever its watts said.
 	Cleared bool
 	// Dark means that its transformer's meter shows a power cut.
@@ -184,6 +186,9 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	}
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
 	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy)
+	if sample.TimedSince = 0; sample.Waits {
+		sample.TimedSince = d.appliance.car.timedSince()
+	}
 	sample.NormalError, sample.Doubt = d.normal*d.normalError, d.doubt()
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError

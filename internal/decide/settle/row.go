@@ -85,6 +85,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		if s.through <= a.until() {
 			r.unproven = sample.UnprovenAt != 0 && sample.UnprovenAt <= a.Start
 			r.defied, r.distrusted = r.defied && (!sample.Cleared || sample.StoppedAt != 0), r.distrusted && !sample.Cleared
+			r.defied = r.defied || sample.TimedSince != 0 && sample.TimedSince < a.End
 		}
 		r.judge(&a.Event, e.episodes, roll.Role(e.slot, a.ID))
 	}

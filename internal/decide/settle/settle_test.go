@@ -368,9 +368,10 @@ func TestOnlyWhatWasGivenIsCredited(t *testing.T) {
 		arrange func(*homes)
 		want    []float64
 	}{
-		"bad luck is pooled":        {func(h *homes) { h.draw = drawing(1600) }, []float64{0, 0.8, 0.8, 0.8}},
-		"turning up costs no other": {func(h *homes) { h.draw, h.samples[0].Raised = drawing(1600), true }, []float64{0, 1, 1, 1}},
-		"an override is its own":    {func(h *homes) { h.draw, h.samples[0].OverrodeAt = drawing(1600), start+5 }, []float64{-0.6, 1, 1, 1}},
+		"bad luck is pooled":         {func(h *homes) { h.draw = drawing(1600) }, []float64{0, 0.8, 0.8, 0.8}},
+		"a car waited for its timer": {func(h *homes) { h.samples[0].TimedSince = start + 10 }, []float64{0, 1, 1, 1}},
+		"turning up costs no other":  {func(h *homes) { h.draw, h.samples[0].Raised = drawing(1600), true }, []float64{0, 1, 1, 1}},
+		"an override is its own":     {func(h *homes) { h.draw, h.samples[0].OverrodeAt = drawing(1600), start+5 }, []float64{-0.6, 1, 1, 1}},
 		"so is a release": {func(h *homes) {
 			h.draw, h.episodes = drawing(1600), map[grid.Slot][]grid.Episode{0: {{Kind: grid.Released, From: start + 5, By: start + 5, Until: end}}}
 		}, []float64{-0.6, 1, 1, 1}},
