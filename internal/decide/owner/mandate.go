@@ -150,8 +150,9 @@ func (o *Owner) stillFits(account *ledger.Account, plan *protocol.Plan) bool {
 	return t.Limit >= t.BookedLimit && len(o.marksOf(index)) == 0 && !ledger.HasShortTurn(plan.Caps, o.now.Minute(), account.Running)
 }
 
-// fixed reports whether a planner must take a device's plan as given: it is not known, or its home is excluded, and so is on its way out.
+// fixed reports whether a planner must take a device's plan as given: it is not known, or the device is removed or excluded, and so is on its way out.
 func (o *Owner) fixed(slot grid.Slot) bool {
 	plan, now := o.state.Account(slot).Newest(), o.now.Minute()
-	return o.state.Devices[slot].UnsureUntil > now || plan != nil && plan.End() > now && o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
+	d := &o.state.Devices[slot]
+	return d.UnsureUntil > now || d.Standing != shard.Enrolled || plan != nil && plan.End() > now && o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
 }

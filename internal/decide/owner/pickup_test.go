@@ -22,6 +22,13 @@ func newStandingStreet(t *testing.T) *rig {
 
 // cutPower leaves some homes without power for so many minutes. They come back with no clocks.
 func (r *rig) cutPower(minutes int, homes ...*home) {
+	restore := r.losePower(homes...)
+	r.run(minutes)
+	restore()
+}
+
+// losePower begins a power cut, and returns what ends it.
+func (r *rig) losePower(homes ...*home) (restore func()) {
 	lost, start := r.now, func(h *home, spec device.HeaterSpec, boot device.Boot) {
 		var err error
 		boot.Timer, boot.Tick = r.timer(), tick
@@ -34,10 +41,11 @@ func (r *rig) cutPower(minutes int, homes ...*home) {
 		h.deaf, h.mute, h.offAtUnit = true, true, true
 		start(h, device.HeaterSpec{}, device.Boot{Store: new(device.RAMStore)})
 	}
-	r.run(minutes)
-	for _, h := range homes {
-		h.deaf, h.mute, h.offAtUnit = false, false, false
-		start(h, spec, device.Boot{Store: &h.store, Memory: h.store.Memory, PowerLost: lost})
+	return func() {
+		for _, h := range homes {
+			h.deaf, h.mute, h.offAtUnit = false, false, false
+			start(h, spec, device.Boot{Store: &h.store, Memory: h.store.Memory, PowerLost: lost, Without: protocol.AllAbilities &^ h.abilities})
+		}
 	}
 }
 

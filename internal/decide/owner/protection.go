@@ -78,11 +78,8 @@ func (s *section) protectedUntil() protocol.Minute {
 }
 
 func (s *section) noteProtectingPlans(account *ledger.Account) {
-	if slices.ContainsFunc(account.Plans, planner.Protective) {
-		s.protection.plansEnd = max(s.protection.plansEnd, account.End())
-	}
-	for _, plan := range account.Plans {
-		s.protection.plansEnd = max(s.protection.plansEnd, plan.Standby())
+	if slices.ContainsFunc(account.Plans, func(plan *protocol.Plan) bool { return planner.Protective(plan) || plan.Pickup != nil }) {
+		s.protection.plansEnd = max(s.protection.plansEnd, account.LastMinute())
 	}
 }
 

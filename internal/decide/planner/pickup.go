@@ -1,11 +1,14 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -20,11 +23,10 @@ const (
 
 // standby is what a protector remembers of one transformer's schedules.
 type standby struct {
-	// turns were worked out for this limit and so many devices, and stand by until a minute.
-	turns   map[grid.Slot]pickupTerms
-	limit   protocol.Watts
-	devices int
-	until   protocol.Minute
+	// turns has an entry for each device. They were worked out for this limit, and stand by until a minute.
+	turns map[grid.Slot]pickupTerms
+	limit protocol.Watts
+	until protocol.Minute
 	// forecast, if not nil, is one from the last look, on which schedules are to be changed or ended.
 	// It is a copy: a pointer into the site would keep its whole round in memory.
 	forecast *ledger.Booking
@@ -34,11 +36,16 @@ type standby struct {
 	due bool
 }
 
-// pickupTerms are a device's turns, and the bounds that it keeps by itself meanwhile.
+// pickupTerms are a device's turns, if it has any, and the bounds that it keeps by itself meanwhile.
 type pickupTerms struct {
 	protocol.Fallback
 	floorBelow protocol.CentiC
 	reserve    protocol.WattHours
+	nameplate  ledger.Nameplate
+	// least and most bound a heater's minutes in each period, whatever room there is.
+	least, most protocol.Minute
+	// onStrips means that turns, which allow no strips, would give its home too little heat.
+	onStrips bool
 }
 
 // picksUp reports whether a device is known to have the ability. A new owner knows the abilities only of those that it has heard from.
@@ -47,80 +54,105 @@ func (d *Device) picksUp(account *ledger.Account) bool {
 	return d.Abilities.Has(protocol.PicksUp) || plan != nil && plan.Pickup != nil
 }
 
-// renew works out a site's schedules, if those that it has are out of date.
+// renew works out a site's schedules afresh, so that no change can be missed. It keeps the earlier turns while they still serve.
 func (s *standby) renew(st *protectedSite) {
 	t, now := st.site.view, st.now.Minute()
-	able := map[int]bool{}
-	for home, d := range t.devices {
-		// One that has yet to be heard from is kept a place, so that its neighbours need no new plans when it is.
-		if (d.picksUp(&t.Ledger.Accounts[d.Account]) || d.Heard == 0 || d.Silent) && !home.Enrolment.Medical {
-			able[d.Account] = true
-		}
+	fresh := st.pickupTerms()
+	if s.turns == nil {
+		s.limit, s.forecast = t.Limit, new(st.forecast)
+		s.turns, s.until = heldTerms(fresh, t.Ledger, now)
 	}
-	if s.limit == t.Limit && s.devices == len(able) && s.until > now+renewalTime {
+	if s.limit != t.Limit || s.until <= now+renewalTime || !stillServe(s.turns, fresh) {
+		s.turns, s.limit, s.until, s.forecast = fresh, t.Limit, now+standbyTime, new(st.forecast)
 		return
 	}
-	first := s.turns == nil
-	s.turns, s.limit, s.devices, s.until = map[grid.Slot]pickupTerms{}, t.Limit, len(able), now+standbyTime
-	s.forecast = new(st.forecast)
-	members := st.site.members
-	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] }) {
-		if turns.Until > 0 {
-			s.turns[t.Ledger.Accounts[members[i].account].Slot] = pickupTerms{turns, st.Units[i].FloorBelow, st.Units[i].Reserve}
-		}
-	}
-	if first {
-		s.keepHeld(t.Ledger, now)
+	for slot, terms := range fresh {
+		terms.Fallback = s.turns[slot].Fallback
+		s.turns[slot] = terms
 	}
 }
 
-// keepHeld puts the schedules that devices hold in place of fresh ones, if all have one that will last, and their turns come to about the same.
-func (s *standby) keepHeld(l *ledger.Ledger, now protocol.Minute) {
-	const tolerancePct = 10
-	kept, until := maps.Clone(s.turns), s.until
-	var fresh, held protocol.Minute
-	for slot, terms := range s.turns {
-		plan := l.Accounts[l.Find(slot)].Newest()
-		if plan == nil || plan.Standby() <= now+renewalTime {
-			return
+// pickupTerms shares a site's room among the devices that will follow a schedule.
+func (st *protectedSite) pickupTerms() map[grid.Slot]pickupTerms {
+	t, now := &st.site.view, st.now.Minute()
+	able := make([]bool, len(t.Ledger.Accounts))
+	for home, d := range t.devices {
+		// One that has yet to be heard from is kept a place, so that its neighbours need no new plans when it is.
+		able[d.Account] = (d.picksUp(&t.Ledger.Accounts[d.Account]) || d.Heard == 0) && !d.Fixed && home.Enrolment.StandsByUntil(now) > now
+	}
+	members, terms := st.site.members, map[grid.Slot]pickupTerms{}
+	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] && !st.onStrips(i) }) {
+		u, account := &st.Units[i], &t.Ledger.Accounts[members[i].account]
+		own := pickupTerms{Fallback: turns, floorBelow: u.FloorBelow, reserve: u.Reserve, nameplate: account.Nameplate, onStrips: turns.Until == 0 && st.onStrips(i)}
+		if turns.Until > 0 && u.Felt {
+			own.least, own.most = protect.PickupBounds(u)
 		}
-		fresh, held, until = fresh+terms.On, held+plan.Pickup.Turns.On, min(until, plan.Standby())
-		terms.Fallback = plan.Pickup.Turns
-		kept[slot] = terms
+		terms[account.Slot] = own
 	}
-	if 100*max(fresh-held, held-fresh) <= tolerancePct*fresh {
-		s.turns, s.until = kept, until
+	return terms
+}
+
+// onStrips reports whether a unit will at some time get much of its heat from its strips, or all of it.
+func (st *protectedSite) onStrips(i int) bool {
+	account := &st.site.view.Ledger.Accounts[st.site.members[i].account]
+	if account.Nameplate.Strips == 0 {
+		return false
 	}
+	model := find(st.outlookOf(&st.site.view, st.site.position).Heaters, i, func(h *forecast.Heater) bool { return h.Slot == account.Slot })
+	return protect.LeansOnStrips(&st.Units[i]) || model != nil && slices.ContainsFunc(st.times.Middles, model.StripsOnly)
+}
+
+// heldTerms returns fresh terms with the turns that devices hold, and when the first of those stops standing by.
+func heldTerms(fresh map[grid.Slot]pickupTerms, l *ledger.Ledger, now protocol.Minute) (held map[grid.Slot]pickupTerms, until protocol.Minute) {
+	held, until = maps.Clone(fresh), now+standbyTime
+	for slot, terms := range fresh {
+		switch plan := l.Accounts[l.Find(slot)].Newest(); {
+		case terms.Until == 0:
+		case plan == nil || plan.Pickup == nil:
+			return nil, 0
+		default:
+			terms.Fallback, until = plan.Pickup.Turns, min(until, plan.Standby())
+			held[slot] = terms
+		}
+	}
+	return held, until
+}
+
+// stillServe reports whether old turns can stand in for fresh ones: the same devices take them, each heater gets
+// about the least that it must, and where room is short they come to about as little.
+func stillServe(old, fresh map[grid.Slot]pickupTerms) bool {
+	const tolerancePct = 110
+	var was, is, most protocol.Minute
+	same := maps.EqualFunc(old, fresh, func(a, b pickupTerms) bool {
+		was, is, most = was+a.On, is+b.On, most+max(b.On, b.most)
+		return a.nameplate == b.nameplate && (a.Until == 0) == (b.Until == 0) && 100*b.least <= tolerancePct*a.On
+	})
+	return same && (is == most || 100*was <= tolerancePct*is)
 }
 
 // pickupOf returns the schedule that a device should hold under an order that ends in some minute, or nil.
 // Where new turns have no room beside those that its neighbours may still hold, it keeps what it should of its old ones.
 func (s *standby) pickupOf(room *ledger.Standby, t *Transformer, home *Home, d *Device, now, ordered protocol.Minute) *protocol.Pickup {
 	account := &t.Ledger.Accounts[d.Account]
-	terms, has := s.turns[account.Slot]
+	terms := s.turns[account.Slot]
 	next := &protocol.Pickup{Turns: terms.Fallback, Standby: min(s.until, standsBy(home, now, ordered))}
-	if !has || !d.picksUp(account) || next.Standby <= now {
+	if terms.Until == 0 || !d.picksUp(account) || next.Standby <= now {
 		return nil
 	}
 	if room.Try(d.Account, next.Turns) != nil {
 		next.Turns = account.Newest().Pickup.Turns
 		next.Turns.On = min(next.Turns.On, terms.On)
 	}
-	if end := account.PickupEnd(); end > now && !d.pickingUp(account, now) {
-		next.TakesOver, next.Cut = min(end, now+constraint.Lead), account.Pickup.Lost
+	// A device may adopt this plan before it has acted on the one that took over, so every later plan names the cut too.
+	if account.Pickup != nil && !d.pickingUp(account, now) {
+		next.TakesOver, next.Cut = min(cmp.Or(account.PickupEnd(), now), now+constraint.Lead), account.Pickup.Lost
 	}
 	return next
 }
 
 // standsBy returns the minute from which a power cut must not start a schedule in a home.
 func standsBy(home *Home, now, ordered protocol.Minute) protocol.Minute {
-	if next, found := home.Enrolment.OptOuts.Next(now); found {
-		ordered = min(ordered, next.From-protocol.Horizon) // nobody knows when the power would return
-	}
-	if home.Enrolment.Medical || home.Enrolment.OptOuts.Overlaps(now, now+1) {
-		return 0
-	}
-	return ordered
+	return min(ordered, home.Enrolment.StandsByUntil(now))
 }
 
 // orderedUntil returns when the orders end that protect a transformer now, or zero if none does.
@@ -169,6 +201,7 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 		switch {
 		case account.Reserved || account.Departed || account.Pending() >= maxPending:
 			continue
+		case held != nil && s.turns[account.Slot].onStrips:
 		case ordered == 0 && held != nil && (picking || d.Mode == protocol.ModeFallback) && standsBy(home, now, ledger.Never) > now:
 			continue // its order is over, but cold homes must still not be freed together
 		case held != nil && standsBy(home, now, ordered) < held.Standby:

@@ -79,7 +79,7 @@ func (c powerCut) waits(now protocol.Minute) bool {
 // fit tries a plan on a draft, and reports whether it fits. If it takes over and its own caps have no room, it gets the pickup's turns.
 // Spare has what the limit leaves beside all the plans that devices may hold, by minute of the draft. Those turns must fit in it, and are taken from it.
 func (s *standby) fit(draft *ledger.Draft, spare []protocol.Watts, index int, account *ledger.Account, plan *protocol.Plan) bool {
-	if _, fits := draft.Try(index, plan); fits || plan.Pickup == nil || plan.Pickup.TakesOver == 0 {
+	if _, fits := draft.Try(index, plan); fits || plan.Pickup == nil || plan.Pickup.TakesOver <= draft.From {
 		return fits
 	}
 	old, turns := plan.Caps, account.Following(account.Newest(), draft.From).Caps

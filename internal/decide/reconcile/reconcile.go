@@ -75,10 +75,12 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	return marks
 }
 
-// overridden reports whether a device's resident has freed it until every cut that it may hold is over. No withdrawal would change what it draws.
+// overridden reports whether a device's resident has freed it until every cut, protecting turn and standby that it may hold is over. No withdrawal would change what it draws.
 func (r *Reconciler) overridden(a *ledger.Account) bool {
 	d := &r.State.Devices[a.Slot]
-	outlasts := func(plan *protocol.Plan) bool { return min(plan.CutEnd, plan.End()) > d.FreedUntil() }
+	outlasts := func(plan *protocol.Plan) bool {
+		return max(min(plan.CutEnd, plan.End()), plan.Standby()) > d.FreedUntil() || ledger.Slotless(plan) && plan.End() > d.FreedUntil()
+	}
 	return d.FreedUntil() > r.Now && max(d.ReleasedUntil, d.UnsureUntil) <= r.Now && !r.State.Medical(a.Slot) && !slices.ContainsFunc(a.Plans, outlasts)
 }
 
@@ -102,8 +104,8 @@ func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
 	return grants
 }
 
-// repeatPlans gives a device the caps that it has again, which needs no room. That raises a floor which its resident
-// no longer allows. And where its newest plan is not being sent, the answer rules that one out.
+// repeatPlans gives a device the caps that it has again, which needs no room. That raises a floor, or removes a pickup schedule,
+// which its home no longer allows. And where its newest plan is not being sent, the answer rules that one out.
 func (r *Reconciler) repeatPlans() {
 	for i := range r.ledger.Accounts {
 		switch a, old := &r.ledger.Accounts[i], r.changeable(i); {
@@ -111,7 +113,7 @@ func (r *Reconciler) repeatPlans() {
 		case r.State.TakenBack(a, r.Now):
 			held := cmp.Or(a.Acknowledged(), new(protocol.Plan))
 			r.try(i, r.successor(i, held, held.Caps))
-		case r.State.TooDeep(a.Slot, old, r.Now):
+		case r.State.TooDeep(a.Slot, old, r.Now), r.State.AllowedPickup(a, old, r.Now) != old.Pickup:
 			r.try(i, r.successor(i, old, old.Caps))
 		}
 	}
@@ -136,7 +138,7 @@ func (r *Reconciler) originFor(a *ledger.Account) protocol.Minute {
 func (r *Reconciler) changeable(account int) *protocol.Plan {
 	a := &r.ledger.Accounts[account]
 	plan := a.Newest()
-	if a.Departed || plan == nil || plan.End() <= r.Now || r.State.Devices[a.Slot].UnsureUntil > r.Now {
+	if a.Departed || plan == nil || r.State.HoldEnd(a, plan, r.Now) <= r.Now || r.State.Devices[a.Slot].UnsureUntil > r.Now {
 		return nil
 	}
 	if a.AdoptBy(plan, r.Now) <= r.Now {
@@ -153,6 +155,7 @@ func (r *Reconciler) successor(account int, old *protocol.Plan, caps protocol.Sc
 	}
 	next.Version, next.AdoptBy, next.Events = 0, ledger.Never, r.State.EventsToKeep(old)
 	next.Caps, next.Discharge = fill(caps, 0, r.Now, protocol.Free), fill(old.Discharge, 0, r.Now, protocol.Free)
+	next.Pickup = r.State.AllowedPickup(&r.ledger.Accounts[account], old, r.Now)
 	ledger.AlignEpisodes(&next)
 	return &next
 }

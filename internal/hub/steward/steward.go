@@ -181,10 +181,19 @@ func (s *Steward) Receive(timer protocol.Millis, d protocol.Downlink) {
 	if d.Plan != nil {
 		s.offered = d.Plan.RestartLoad()
 	}
-	if d.Plan != nil && d.Plan.End() != 0 && (s.disobeys || !s.InReach(timer)) {
+	if d.Plan != nil && d.Plan.End() != 0 && (s.disobeys || !s.InReach(timer)) && !onlyRaisesFloor(d.Plan, s.follower.Plan()) {
 		d.Plan = nil
 	}
 	s.news = s.follower.Receive(timer, &d) || s.news
+}
+
+// onlyRaisesFloor reports whether a plan has a tighter comfort floor than the one held, and the same caps. To answer it frees no charge.
+func onlyRaisesFloor(plan, held *protocol.Plan) bool {
+	if held == nil || plan.FloorBelow >= held.FloorBelow {
+		return false
+	}
+	_, differs := plan.Caps.FirstDifference(held.Caps, min(plan.Start(), plan.AdoptBy))
+	return !differs
 }
 
 // Report returns what to tell the dispatcher, or nil. Of a device that is out of reach nothing is known, so it falls silent.

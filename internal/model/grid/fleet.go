@@ -3,6 +3,7 @@
 package grid
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -83,4 +84,16 @@ type Slot uint32
 type Route struct {
 	Shard Shard `wire:"1"`
 	Slot  Slot  `wire:"2"`
+}
+
+// StandsByUntil returns the minute from which a power cut must not start a pickup schedule in the home.
+// Nobody knows when the power would return, so that is a day before its next opt-out.
+func (h *Home) StandsByUntil(now protocol.Minute) protocol.Minute {
+	if h.Medical || h.OptOuts.Overlaps(now, now+1) {
+		return 0
+	}
+	if next, found := h.OptOuts.Next(now); found {
+		return next.From - protocol.Horizon
+	}
+	return math.MaxInt32
 }

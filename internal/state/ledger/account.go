@@ -256,5 +256,5 @@ func (a *Account) Expire(m protocol.Minute) {
 
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
-	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby(), a.pickupEnd(a.Plans[0])) <= m && a.owedUnder(a.Plans[0], m) == 0
+	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby(), a.PickupEndUnder(a.Plans[0])) <= m && a.owedUnder(a.Plans[0], m) == 0
 }

@@ -174,7 +174,7 @@ func (a *Account) owedUnder(p *protocol.Plan, m protocol.Minute) WattMinutes {
 	if following := a.Following(p, a.OwedAt); following != p {
 		owed = max(owed, a.owedUnderCaps(following, m))
 	}
-	if a.pickupEnd(p) > m {
+	if a.PickupEndUnder(p) > m {
 		owed = max(owed, a.debtor(a.Normal).swing) // as under a plan that took over then
 	}
 	return owed

@@ -46,8 +46,8 @@ func (a *Account) Redate(back, now protocol.Minute) {
 	}
 }
 
-// pickupEnd returns when the device's pickup ends if it holds p, or zero.
-func (a *Account) pickupEnd(p *protocol.Plan) protocol.Minute {
+// PickupEndUnder returns when the device's pickup ends if it holds p, or zero.
+func (a *Account) PickupEndUnder(p *protocol.Plan) protocol.Minute {
 	switch {
 	case a.Pickup == nil || p.Pickup == nil:
 		return 0
@@ -60,7 +60,15 @@ func (a *Account) pickupEnd(p *protocol.Plan) protocol.Minute {
 // PickupEnd returns the minute from which the device follows no pickup, whichever plan it holds. It may be zero.
 func (a *Account) PickupEnd() (end protocol.Minute) {
 	for _, p := range a.Plans {
-		end = max(end, a.pickupEnd(p))
+		end = max(end, a.PickupEndUnder(p))
+	}
+	return end
+}
+
+// LastMinute returns the minute from which no plan that may be held has any caps, stands by, or has a pickup under way.
+func (a *Account) LastMinute() (end protocol.Minute) {
+	for _, p := range a.Plans {
+		end = max(end, p.End(), p.Standby(), a.PickupEndUnder(p))
 	}
 	return end
 }
@@ -76,7 +84,7 @@ func (a *Account) closePickup(now protocol.Minute) {
 
 // Following returns what the device does from now on if it holds p: that is p, with the turns of any pickup in place of its caps.
 func (a *Account) Following(p *protocol.Plan, now protocol.Minute) *protocol.Plan {
-	if a.pickupEnd(p) <= now {
+	if a.PickupEndUnder(p) <= now {
 		return p
 	}
 	return a.pickingUp(p, a.Pickup.Back)
@@ -85,7 +93,7 @@ func (a *Account) Following(p *protocol.Plan, now protocol.Minute) *protocol.Pla
 // pickingUp returns p with the pickup's turns, counted from a minute.
 func (a *Account) pickingUp(p *protocol.Plan, from protocol.Minute) *protocol.Plan {
 	plan, turns := *p, a.Pickup.Turns
-	plan.Caps = Rewrite(p.Caps, from, max(from, min(a.pickupEnd(p), from+turns.Until)), func(m protocol.Minute, _ protocol.Watts) protocol.Watts {
+	plan.Caps = Rewrite(p.Caps, from, max(from, min(a.PickupEndUnder(p), from+turns.Until)), func(m protocol.Minute, _ protocol.Watts) protocol.Watts {
 		return a.pickupDraw(turns, m-from)
 	})
 	return &plan
@@ -102,7 +110,7 @@ func (a *Account) pickupDraw(turns protocol.Fallback, elapsed protocol.Minute) p
 // appendCourses appends each way in which the device may go under p.
 func (a *Account) appendCourses(courses []course, p *protocol.Plan, owed WattMinutes, now protocol.Minute) []course {
 	own := newCourse(p, owed)
-	if end := a.pickupEnd(p); end > now {
+	if end := a.PickupEndUnder(p); end > now {
 		// The power came back part of the way through a minute, so each turn reaches into one more.
 		late := newCourse(a.pickingUp(p, a.Pickup.Back+1), 0)
 		own.debtless, late.debtless = end < a.Pickup.Until, true
@@ -139,7 +147,7 @@ func (l *Ledger) Following(now protocol.Minute) *Ledger {
 // overTakes checks a plan that ends a device's pickup, in a draft that already counts it. Its caps may have been charged all
 // along, but they were never fitted beside its neighbours' pickups. So whatever it adds to the pickup's own turns must fit.
 func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (e OverbookedError, broken bool) {
-	if a.Pickup == nil || a.PickupEnd() <= max(d.From, a.pickupEnd(p)) {
+	if a.Pickup == nil || a.PickupEnd() <= max(d.From, a.PickupEndUnder(p)) {
 		return e, false
 	}
 	follower := *a

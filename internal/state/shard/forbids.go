@@ -21,6 +21,9 @@ func (s *State) MayEndLater(account *ledger.Account) bool {
 func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal bool, now protocol.Minute) error {
 	d, held := &s.Devices[account.Slot], *account
 	held.Abort()
+	if s.AllowedPickup(account, plan, now) != plan.Pickup {
+		return errors.New("plan has a pickup schedule that could hold an excluded home")
+	}
 	restricted := s.appendRestricted(nil, account.Slot, plan, now)
 	excluded := len(restricted) > 0 && restricted[0].Excluded || d.Standing != Enrolled || s.Medical(account.Slot)
 	if !withdrawal && len(restricted) == 0 && !excluded {

@@ -67,7 +67,7 @@ func (s *State) Floor(slot grid.Slot) protocol.CentiC {
 // TooDeep reports whether a plan would let its home grow colder than the resident now allows.
 func (s *State) TooDeep(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
 	floor := s.Floor(slot)
-	return 0 < floor && floor < plan.FloorBelow && withholds(s.Account(slot), plan, now+Notice, ledger.Never)
+	return 0 < floor && floor < plan.FloorBelow && s.Withholds(s.Account(slot), plan, now)
 }
 
 // Excesses appends the parts of a plan, from Notice ahead, for which its device may not be held. They may overlap.
@@ -188,6 +188,7 @@ func (s *State) Unmet(slot grid.Slot, now protocol.Minute) (unmet Unmet) {
 		for _, excess := range s.Excesses(nil, slot, plan, now) {
 			unmet.add(excess)
 		}
+		unmet.Excluded = unmet.Excluded || s.AllowedPickup(account, plan, now) != plan.Pickup
 		unmet.TooDeep = unmet.TooDeep || s.TooDeep(slot, plan, now)
 	}
 	if d.UnsureUntil <= now {
@@ -243,30 +244,4 @@ func (s *State) Withdrawable(l *ledger.Ledger, t *Transformer, forecast *ledger.
 func (s *State) Squeezed(t *Transformer, now protocol.Minute) bool {
 	released := func(a ledger.Account) bool { return !a.Departed && s.Devices[a.Slot].ReleasedUntil > now }
 	return t.Ledger.End() > now && (t.Limit < t.BookedLimit || t.UnbookedUntil > now || slices.ContainsFunc(t.Ledger.Accounts, released))
-}
-
-// withholds reports whether a plan keeps heat or charge from a device, or spends its charge, between two minutes.
-func withholds(account *ledger.Account, plan *protocol.Plan, from, until protocol.Minute) bool {
-	for m := from; m < until; m = nextStep(plan, m) {
-		if restrains(account, plan.Caps.At(m)) || plan.Discharge.At(m) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// restrains reports whether a cap is less than a turn. A battery charges at any rate.
-func restrains(account *ledger.Account, limit protocol.Watts) bool {
-	return limit == 0 || !account.Nameplate.Kind.Supplies() && limit != protocol.Free && limit < account.Draws()
-}
-
-// nextStep returns the first minute after m in which either of a plan's schedules changes, or ledger.Never.
-func nextStep(plan *protocol.Plan, m protocol.Minute) protocol.Minute {
-	next := ledger.Never
-	for _, s := range [...]protocol.Schedule{plan.Caps, plan.Discharge} {
-		if i := s.Index(m) + 1; i < len(s) {
-			next = min(next, s[i].From)
-		}
-	}
-	return next
 }

@@ -105,7 +105,7 @@ func (a *applier) heldUntil(slot grid.Slot) protocol.Minute {
 	sent.Abort()
 	until := sent.End()
 	for _, plan := range sent.Plans {
-		if plan.Standby() > a.now {
+		if until = max(until, a.HoldEnd(account, plan, a.now)); plan.Standby() > a.now { // format 5 counts only this
 			until = max(until, a.now+plan.Pickup.Turns.Until)
 		}
 	}
@@ -120,7 +120,7 @@ func (s *State) HasPlansAfter(m protocol.Minute) bool {
 	return slices.ContainsFunc(s.Transformers, func(t *Transformer) bool {
 		return slices.ContainsFunc(t.Ledger.Accounts, func(sent ledger.Account) bool {
 			sent.Abort()
-			return sent.End() > m
+			return sent.LastMinute() > m
 		})
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/protocol"
 )
 
@@ -37,6 +38,8 @@ func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 	room, turns := s.Limit-busiest, make([]protocol.Fallback, len(s.Units))
 	for i := range s.Units {
 		switch u := &s.Units[i]; {
+		case LeansOnStrips(u):
+			room -= u.Unbounded + u.Surge
 		case !follows(i):
 			room -= u.Unbounded
 		case u.Felt:
@@ -55,6 +58,11 @@ func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 		turns[i] = protocol.Fallback{Wait: load.place(on, u.Full, s.Offset), On: on, Period: PickupPeriod, Until: s.pickupEnd(u)}
 	}
 	return turns
+}
+
+// LeansOnStrips reports whether a heat pump's compressor, running all the time, would give less than any schedule must.
+func LeansOnStrips(u *allocate.Unit) bool {
+	return u.Surge > 0 && u.Full < leastPickup*(u.Full+(slices.Max(u.Drain)-u.Full)*resource.SurgeEfficiency)
 }
 
 // pickupEnd returns when a unit's schedule ends.
@@ -85,6 +93,11 @@ func (s *Street) pickupShare(heaters []int, room float32) float32 {
 		}
 	}
 	return leastPickup
+}
+
+// PickupBounds returns the shortest and the longest turn that a heater is ever given.
+func PickupBounds(u *allocate.Unit) (least, most protocol.Minute) {
+	return pickupTurn(u, leastPickup), pickupTurn(u, mostPickup)
 }
 
 // pickupTurn returns the minutes of each period that give a heater a share of its need. They allow for its least run and rest.

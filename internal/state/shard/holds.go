@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// A plan holds its device by its caps, by a battery's supply, or by its pickup schedule. Every rule about holds asks here.
+
+// Withholds reports whether a plan can still keep heat or charge from its device, or spend its charge, once a new one could have arrived.
+func (s *State) Withholds(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) bool {
+	return withholds(account, plan, now+Notice, ledger.Never) || s.scheduleEnd(account, plan, now) > now+Notice
+}
+
+// HoldEnd returns the minute from which a plan leaves its device alone, unless the power fails later than now.
+func (s *State) HoldEnd(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) protocol.Minute {
+	return max(plan.End(), s.scheduleEnd(account, plan, now))
+}
+
+// scheduleEnd returns when a plan's pickup ends, if that is under way or the power could return now. Otherwise it returns zero.
+// A silent device may be in a power cut that began while its schedule stood by.
+func (s *State) scheduleEnd(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) protocol.Minute {
+	if plan.Pickup == nil || !s.Level.Has(wire.Format6) {
+		return 0
+	}
+	end := account.PickupEndUnder(plan)
+	if now < plan.Standby() || s.Unavailable.Has(account.Slot) && now < plan.Standby()+oldestPowerCut {
+		end = max(end, now+plan.Pickup.Turns.Until)
+	}
+	return end
+}
+
+// AllowedPickup returns what a plan may keep of its pickup schedule. That is the very same if it may keep all.
+func (s *State) AllowedPickup(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) *protocol.Pickup {
+	end := s.scheduleEnd(account, plan, now)
+	if end <= now+Notice {
+		return plan.Pickup
+	}
+	if s.Excluded(account.Slot, nil, now+Notice, end) {
+		return nil
+	}
+	if last := max(now, s.Homes[s.Devices[account.Slot].home].StandsByUntil(now+Notice)); last < plan.Standby() {
+		shorter := *plan.Pickup
+		shorter.Standby = last
+		return &shorter
+	}
+	return plan.Pickup
+}
+
+// withholds reports whether a plan's caps keep heat or charge from a device, or it spends its charge, between two minutes.
+func withholds(account *ledger.Account, plan *protocol.Plan, from, until protocol.Minute) bool {
+	for m := from; m < until; m = nextStep(plan, m) {
+		if restrains(account, plan.Caps.At(m)) || plan.Discharge.At(m) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// restrains reports whether a cap is less than a turn. A battery charges at any rate.
+func restrains(account *ledger.Account, limit protocol.Watts) bool {
+	return limit == 0 || !account.Nameplate.Kind.Supplies() && limit != protocol.Free && limit < account.Draws()
+}
+
+// nextStep returns the first minute after m in which either of a plan's schedules changes, or ledger.Never.
+func nextStep(plan *protocol.Plan, m protocol.Minute) protocol.Minute {
+	next := ledger.Never
+	for _, s := range [...]protocol.Schedule{plan.Caps, plan.Discharge} {
+		if i := s.Index(m) + 1; i < len(s) {
+			next = min(next, s[i].From)
+		}
+	}
+	return next
+}
