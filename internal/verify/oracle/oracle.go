@@ -25,10 +25,10 @@ import (
 
 const (
 	// Commit is the last release, and Level its format.
-	Commit = "982751f3"
-	Level  = wire.Format4
+	Commit = "046e874a"
+	Level  = wire.Format5
 	// StoredCases is their file, from this package's folder.
-	StoredCases = "testdata/format4-cases.gob.gz"
+	StoredCases = "testdata/format5-cases.gob.gz"
 	// ReleasesDir names the setting that gives the folder which .ci/releases has filled.
 	ReleasesDir = "REBOUND_TEST_RELEASES"
 )
@@ -117,7 +117,7 @@ func Leak(today *replay.Replayer, c *replay.Case) (err error) {
 			return // a random entry has left an invalid plan, as it does in the release
 		}
 		if !bytes.Equal(EncodeAt(wire.CurrentFormat, live), EncodeAt(wire.CurrentFormat, reread)) {
-			err = fmt.Errorf("%s\nleaves more in the state than a snapshot of level %d holds:\n%s", Describe(c), Level, contrastFields(live, reread))
+			err = fmt.Errorf("%s\nleaves more in the state than a snapshot of its level holds:\n%s", Describe(c), contrastFields(live, reread))
 		}
 	}
 	switch {

@@ -25,8 +25,11 @@ var (
 
 const advice = "A released entry must not change its meaning. Keep the old rule, and take the new one only at a later level: see docs/messages.md."
 
-func stored(t *testing.T) []*replay.Case {
-	cases, err := oracle.Load(oracle.StoredCases)
+// format4Cases have the verdicts of 982751f3, whose clusters still work at their own level.
+const format4Cases = "testdata/format4-cases.gob.gz"
+
+func stored(t *testing.T, file string) []*replay.Case {
+	cases, err := oracle.Load(file)
 	if err != nil || len(cases) < 500 {
 		t.Fatalf("there are %d cases: %v", len(cases), err)
 	}
@@ -64,7 +67,7 @@ func TestStoredCasesGiveWhatTheReleaseGave(t *testing.T) {
 	t.Parallel()
 	var today replay.Replayer
 	report := reporter(t)
-	for i, c := range stored(t) {
+	for i, c := range slices.Concat(stored(t, oracle.StoredCases), stored(t, format4Cases)) {
 		if today.Run(c).Digest == c.Digest {
 			report(i, oracle.Leak(&today, c))
 			continue
@@ -80,7 +83,7 @@ func TestStoredCasesGiveWhatTheReleaseGave(t *testing.T) {
 
 func TestRandomEntriesAreAppliedAsTheReleaseAppliesThem(t *testing.T) {
 	var today replay.Replayer
-	r, cases, report, compared := release(t), stored(t), reporter(t), uint64(0)
+	r, cases, report, compared := release(t), stored(t, oracle.StoredCases), reporter(t), uint64(0)
 	for seed := *first; seed < *first+*varied; seed++ {
 		c := oracle.Vary(rand.New(rand.NewPCG(seed, 0)), cases)
 		ruling, err := r.Rule(c)

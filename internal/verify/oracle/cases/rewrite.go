@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"northmere.example/rebound/internal/verify/oracle"
 )
 
 const probePath = module + home + "/probe"
@@ -156,7 +158,7 @@ func isGate(n ast.Node) bool {
 	if call, ok := n.(*ast.CallExpr); ok && len(call.Args) == 1 {
 		method, _ := call.Fun.(*ast.SelectorExpr)
 		format, _ := call.Args[0].(*ast.SelectorExpr)
-		return method != nil && format != nil && method.Sel.Name == "Has" && strings.HasPrefix(format.Sel.Name, "Format")
+		return method != nil && format != nil && method.Sel.Name == "Has" && format.Sel.Name == fmt.Sprint("Format", oracle.Level+1)
 	}
 	return false
 }
