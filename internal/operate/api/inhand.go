@@ -100,11 +100,11 @@ func (s *service) takeInHand(ctx huma.Context, next func(huma.Context)) {
 		s.writeError(w, err)
 		return
 	}
-	next(humago.NewContext(ctx.Operation(), request.WithContext(context.WithValue(ctx.Context(), inHandKey{}, h)), h))
+	next(humago.NewContext(ctx.Operation(), request.WithContext(context.WithValue(h.share.Within(ctx.Context()), inHandKey{}, h)), h))
 }
 
 // Hold applies the same rules to a request of another standard, whose routes are not in the document.
-// Answer through the writer that it returns, and then call done, even after an error.
+// Answer through the writer that it returns, and then call done, even after an error. The request's context then serves callers.Reserve.
 func (s *service) Hold(w http.ResponseWriter, r *http.Request, by string, maxBody int64, lists ...string) (_ http.ResponseWriter, done func(), _ error) {
 	op := &huma.Operation{Method: r.Method, MaxBodyBytes: maxBody}
 	if r.Method == http.MethodPost || r.Method == http.MethodPut {
@@ -114,6 +114,7 @@ func (s *service) Hold(w http.ResponseWriter, r *http.Request, by string, maxBod
 		op.Parameters = append(op.Parameters, &huma.Param{Name: name, Schema: &huma.Schema{Type: huma.TypeArray}, Explode: new(true)})
 	}
 	h, err := s.hold(w, r, by, op)
+	*r = *r.WithContext(h.share.Within(r.Context()))
 	return h, h.close, err
 }
 
@@ -139,7 +140,7 @@ func (h *inHand) Write(p []byte) (int, error) {
 	h.status = 0
 	if h.reads || len(p) > largeResult {
 		// The value and its text are both held. The largest answer must still fit by itself.
-		if err := h.share.Take(min(textCost*callers.Bytes(len(p)), jsonBudget/2)); err != nil {
+		if err := h.share.TakeAnswer(min(textCost*callers.Bytes(len(p)), jsonBudget/2)); err != nil {
 			h.turn.Leave()
 			h.service.writeError(h.ResponseWriter, err)
 			return len(p), nil

@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -40,7 +41,13 @@ func (b *Backend) Protection(ctx context.Context, id int) (schema.Protection, er
 
 // Protections implements api.Protections.
 func (b *Backend) Protections(ctx context.Context) ([]schema.Protection, error) {
-	return read(ctx, b, surely(func(s *control.State) []schema.Protection { return s.Protections(b.Host.Clock.Now()) }))
+	const stepBytes = 160 // its value, and its text in a buffer that doubles
+	return read(ctx, b, func(s *control.State) ([]schema.Protection, error) {
+		if err := callers.Reserve(ctx, stepBytes*callers.Bytes(s.ProtectionSteps())); err != nil {
+			return nil, err
+		}
+		return s.Protections(b.Host.Clock.Now()), nil
+	})
 }
 
 // Overloads implements api.Protections.

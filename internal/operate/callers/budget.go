@@ -2,6 +2,7 @@ package callers
 
 import (
 	"cmp"
+	"context"
 	"io"
 	"maps"
 	"slices"
@@ -42,6 +43,7 @@ type Share struct {
 	caller string
 	// The first free bytes are not counted, so that a small request, such as a cancel, always gets in.
 	free, taken Bytes
+	reserved    Bytes
 	breakOff    func()
 	closed      bool
 }
@@ -70,6 +72,26 @@ func (s *Share) Take(n Bytes) error {
 	b.held[s.caller] += n
 	return nil
 }
+
+type shareKey struct{}
+
+// Within returns the context of the share's request, for Reserve.
+func (s *Share) Within(ctx context.Context) context.Context {
+	return context.WithValue(ctx, shareKey{}, s)
+}
+
+// Reserve takes the memory of a large answer, or of its next part, before that is built. Work that no caller asked for is not counted.
+func Reserve(ctx context.Context, n Bytes) error {
+	s, counted := ctx.Value(shareKey{}).(*Share)
+	if !counted {
+		return nil
+	}
+	s.reserved += n
+	return s.Take(n)
+}
+
+// TakeAnswer is Take for an answer that has been built, less what was reserved for it.
+func (s *Share) TakeAnswer(n Bytes) error { return s.Take(max(n-s.reserved, 0)) }
 
 // makeRoom breaks off slow requests of the callers who have most, and more than so much, if that frees what is needed.
 func (b *Budget) makeRoom(needed, over Bytes) bool {

@@ -81,10 +81,10 @@ func (s *server) createEvent(ctx context.Context, r request) (event, error) {
 	idPrefix := fmt.Sprintf("openadr-%x-", digest[:12])
 	return transact(ctx, s, func(st stored) (event, error) {
 		if sent.isLimit() {
-			return s.createLimit(ctx, r.by, st, sent)
+			return s.createLimit(ctx, r.by, st, sent, idPrefix)
 		}
 		for _, l := range st.events {
-			if l.isOpen(s.backend.Now()) && (strings.HasPrefix(l.called().Call.RequestID, idPrefix) || sameDocument(l.sent, sent)) {
+			if l.isOpen(s.backend.Now()) && (strings.HasPrefix(l.first().Call.RequestID, idPrefix) || sameDocument(l.sent, sent)) {
 				return s.answerRepeat(ctx, l)
 			}
 		}
@@ -118,7 +118,11 @@ func (s *server) call(ctx context.Context, by string, st stored, sent eventReque
 		return event{}, err
 	}
 	now := s.backend.Now()
-	call, err := st.callFor(sent, fleet, now)
+	asked, err := signalOf(sent, soonestFrom(now))
+	if err = cmp.Or(err, sent.checkForm()); err != nil {
+		return event{}, err
+	}
+	call, err := st.callFor(sent, asked, fleet, now)
 	if err != nil {
 		return event{}, err
 	}
@@ -146,18 +150,17 @@ func (st stored) lastCalled(idPrefix string) protocol.EventID {
 	return 0
 }
 
-// callFor translates an event. Targets are its scope, and default to its program's.
-func (st stored) callFor(sent eventRequest, fleet schema.Fleet, now time.Time) (schema.Call, error) {
-	soonest := now.Add(immediateNotice).Truncate(time.Minute)
-	asked, err := signalOf(sent, soonest)
+func soonestFrom(now time.Time) time.Time { return now.Add(immediateNotice).Truncate(time.Minute) }
+
+// callFor translates an event that asks for a signal. Targets are its scope, and default to its program's.
+func (st stored) callFor(sent eventRequest, asked signal, fleet schema.Fleet, now time.Time) (schema.Call, error) {
+	soonest := soonestFrom(now)
 	// Nothing is promised for minutes that plans cannot reach. A level may be scaled down, so it keeps a start that is still ahead.
 	if !asked.start.Before(now) && asked.payload == payloadSimple {
 		soonest = now
 	}
-	if err == nil {
-		asked, err = asked.cut(soonest)
-	}
-	switch err = cmp.Or(err, sent.checkForm()); {
+	asked, err := asked.cut(soonest)
+	switch {
 	case err != nil:
 		return schema.Call{}, err
 	case asked.value == 0:
@@ -203,7 +206,7 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 			return event{}, err
 		}
 		program, _ := st.program(l.sent.ProgramID) // an event that has lost its program has nothing to inherit
-		change, err := l.changeTo(sent, program.Targets, s.backend.Now())
+		change, asked, err := l.changeTo(sent, program.Targets, s.backend.Now())
 		if err != nil {
 			return event{}, err
 		}
@@ -217,7 +220,7 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 			}
 		}
 		if change.Amend != nil {
-			return s.amend(ctx, r.by, st, l, sent)
+			return s.amend(ctx, r.by, st, l, sent, asked)
 		}
 		write := control.DocumentWrite{Value: encode(sent)}
 		if change.ByMin > 0 || !samePriority(sent.Priority, l.sent.Priority) {
@@ -239,19 +242,19 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 }
 
 // amend gives an event that has yet to begin another start, or other values. Its document changes only if that is admitted.
-func (s *server) amend(ctx context.Context, by string, st stored, l linked, sent eventRequest) (event, error) {
+func (s *server) amend(ctx context.Context, by string, st stored, l linked, sent eventRequest, asked signal) (event, error) {
 	fleet, err := s.backend.Fleet(ctx)
 	if err != nil {
 		return event{}, err
 	}
-	asked := sent
-	asked.Targets = l.first().Call.Scope
-	call, err := st.callFor(asked, fleet, s.backend.Now())
+	scoped := sent
+	scoped.Targets = l.first().Call.Scope
+	call, err := st.callFor(scoped, asked, fleet, s.backend.Now())
 	if err != nil {
 		return event{}, err
 	}
 	proposed := foreseen(call, fleet)
-	proposed.ID = l.live().ID
+	proposed.ID, proposed.Feeders = l.live().ID, l.live().Feeders
 	if err := st.checkPriority(sent.Priority, proposed, fleet, s.backend.Now()); err != nil {
 		return event{}, err
 	}

@@ -37,6 +37,15 @@ func (s signal) within(start, end time.Time) signal {
 	return part
 }
 
+// later returns the signal moved in time.
+func (s signal) later(by time.Duration) signal {
+	s.start, s.end, s.levels = s.start.Add(by), s.end.Add(by), slices.Clone(s.levels)
+	for i := range s.levels {
+		s.levels[i].from = s.levels[i].from.Add(by)
+	}
+	return s
+}
+
 // sameLevels reports whether another signal asks what s does for as long as it lasts, so that at most its end differs.
 func (s signal) sameLevels(other signal) bool {
 	a, b := s.within(other.start, other.end), other.within(other.start, other.end)

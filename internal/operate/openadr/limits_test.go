@@ -79,3 +79,58 @@ func TestALimitInMegawattsIsRefused(t *testing.T) {
 		t.Error("a refused limit is listed")
 	}
 }
+
+func limitValues(values string) string {
+	return `"intervals": [{"id": 0, "payloads": [{"type": "IMPORT_CAPACITY_LIMIT", "values": [` + values + `]}]}]`
+}
+
+func TestAnUpdatedLimitKeepsItsStartAndItsTargets(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(http.StatusOK, "PUT /programs/"+d.program, `{"programName": "p", "targets": ["elm"]}`)
+	began := d.now
+	body := strings.Replace(d.limitEvent("PT1H", "900, 600"), d.now.Add(time.Hour).Format(time.RFC3339), atOnce, 1)
+	path := "/events/" + d.expect(http.StatusCreated, "POST /events", body).ID
+	d.expect(http.StatusOK, "PUT /programs/"+d.program, `{"programName": "p", "targets": ["oak"]}`)
+	d.now = d.now.Add(36 * time.Minute)
+	d.expect(http.StatusOK, "PUT "+path, body)
+	d.expect(http.StatusOK, "PUT "+path, d.part(limitValues("900, 500")))
+	d.expectLimits("500@0 0@24")
+	if scope := d.state.Protections(d.instant())[0].Scope; fmt.Sprint(scope) != "[elm]" {
+		t.Errorf("the limit has moved to %v", scope)
+	}
+
+	d.now = d.now.Add(4 * time.Minute)
+	d.do(&control.EndProtection{ID: 1})
+	d.expectLimits("")
+	if shown := d.expect(http.StatusOK, "GET "+path, ""); !sameTime(shown.Period.Start, began.Format(time.RFC3339)) || shown.Duration != "PT40M" {
+		t.Errorf("it is shown from %s for %s", shown.Period.Start, shown.Duration)
+	}
+}
+
+func TestACopyOfALimitsFirstBodyUndoesNothing(t *testing.T) {
+	d := newDispatcher(t)
+	body := d.limitEvent("PT1H", "600")
+	id := d.expect(http.StatusCreated, "POST /events", body).ID
+	d.expect(http.StatusOK, "PUT /events/"+id, d.part(limitValues("900")))
+	d.expect(http.StatusCreated, "POST /events", body)
+	d.expectLimits("900@60 0@120")
+	d.late(http.StatusConflict, "POST /events", body, func() { d.do(&control.EndProtection{ID: 2}) })
+	id = d.expect(http.StatusCreated, "POST /events", body).ID
+	d.late(http.StatusConflict, "POST /events", body, func() { d.expect(http.StatusOK, "DELETE /events/"+id, "") })
+	d.expectLimits("")
+}
+
+func TestALimitIsNeverLoweredInSilence(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(http.StatusBadRequest, "POST /events", d.limitEvent("PT2H", "900, 1400000"))
+}
+
+func TestReplacedOrdersListOnlyTheStepsThatTheyReached(t *testing.T) {
+	d := newDispatcher(t)
+	path := "/events/" + d.expect(http.StatusCreated, "POST /events", d.limitEvent("PT4H", "900, 800, 700, 600")).ID
+	d.now = d.now.Add(150 * time.Minute)
+	d.expect(http.StatusOK, "PUT "+path, d.part(limitValues("500")))
+	if steps := d.state.Protections(d.instant())[1].Steps; len(steps) != 1 || d.state.ProtectionSteps() != 1 {
+		t.Errorf("it lists %v", steps)
+	}
+}

@@ -12,10 +12,10 @@ import (
 // checkPriority refuses an event that would share homes and minutes with an open one of another priority.
 // Its sender expects one to displace the other, and the dispatcher would add them up.
 func (st stored) checkPriority(priority *uint, own control.ScopedEvent, fleet schema.Fleet, now time.Time) error {
-	for _, l := range st.events {
+	for _, l := range slices.Concat(st.events, st.amending) {
 		other := *l.live()
 		switch {
-		case other.ID == own.ID || samePriority(priority, l.sent.Priority) || !l.isOpen(now) || !overlap(own, other, fleet):
+		case other.ID == own.ID || own.ID != 0 && other.Replaces == own.ID || samePriority(priority, l.sent.Priority) || !l.isOpen(now) || !overlap(own, other, fleet):
 		case other.Decision == schema.Pending:
 			return schema.Errorf(schema.Unavailable, "an overlapping event of another priority is being decided at this moment; try again")
 		default:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/schema"
 )
 
@@ -97,7 +98,7 @@ func (s *server) reportOn(ctx context.Context, l linked) (report, error) {
 			continue
 		}
 		reduction, err := s.sumOver(ctx, l, part.targets)
-		if err != nil {
+		if err = cmp.Or(err, reserve(ctx, len(reduction.Points))); err != nil {
 			return report{}, err
 		}
 		resources, asOf = append(resources, resource{part.name, intervalsOf(reduction.Points)}), cmp.Or(asOf, reduction.AsOf)
@@ -108,6 +109,16 @@ func (s *server) reportOn(ctx context.Context, l linked) (report, error) {
 		EventID:  id, ClientID: reporter, ClientName: reporter, Name: "reduction",
 		PayloadDescriptors: reported, Resources: resources,
 	}, nil
+}
+
+// reserve takes the memory of so many intervals of a report.
+func reserve(ctx context.Context, intervals int) error {
+	const intervalBytes = 1 << 10 // its values, and its text in a buffer that doubles
+	err := callers.Reserve(ctx, intervalBytes*callers.Bytes(intervals))
+	if schema.CodeOf(err) == schema.TooLarge {
+		return schema.Errorf(schema.TooLarge, "these reports are too large for one answer; search with a lower limit, or give the event's report descriptors fewer targets")
+	}
+	return err
 }
 
 func intervalsOf(points []schema.ReductionPoint) []interval {

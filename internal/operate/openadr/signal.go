@@ -131,6 +131,9 @@ func appendParts(parts []signal, own period, payloads []valuesMap, next, now tim
 		return nil, invalid("it must have one payload, with a value")
 	}
 	payload, values := payloads[0].Type, payloads[0].Values
+	if length < time.Duration(len(values)) {
+		return nil, invalid("it is too short to divide among its values")
+	}
 	for _, raw := range values {
 		switch value, isNumber := raw.(float64); {
 		case payload != payloadSimple && payload != payloadRelative && payload != payloadLimit:

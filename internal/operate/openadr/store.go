@@ -39,6 +39,8 @@ type stored struct {
 	programs []program
 	events   []linked
 	limits   []limit
+	// amending has each amendment that is being decided, as its event will be if it is admitted.
+	amending []linked
 }
 
 func (s *server) read(ctx context.Context) (st stored, err error) {
@@ -70,8 +72,28 @@ func (s *server) read(ctx context.Context) (st stored, err error) {
 			st.events = append(st.events, l)
 		}
 	}
-	err = st.readLimits()
+	err = cmp.Or(st.readAmending(), st.readLimits())
 	return st, err
+}
+
+func (st *stored) readAmending() error {
+	for _, e := range st.shelf.Events {
+		if e.Decision != schema.Pending {
+			continue
+		}
+		old, err := st.event(fmt.Sprint(e.Replaces))
+		if err != nil {
+			continue
+		}
+		l := linked{line: []control.ScopedEvent{e}}
+		if _, own := st.shelf.Documents[l.key()]; !own {
+			l.sent = old.sent
+		} else if err := st.decode(l.key(), &l.sent); err != nil {
+			return err
+		}
+		st.amending = append(st.amending, l)
+	}
+	return nil
 }
 
 // lineOf returns an event and those that continue it.

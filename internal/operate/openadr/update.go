@@ -11,10 +11,13 @@ import (
 // completed fills in an update. The view may show the event's time in another shape than it was sent in,
 // and a period from one shape with intervals from the other would be a span that nobody asked for.
 func (l linked) completed(update eventRequest) (eventRequest, error) {
-	shown := l.view().eventRequest
+	shown, sent := l.view().eventRequest, l.sent.updatedBy(update)
+	if cmp.Or(update.Period, &period{}).Start == "" && (!update.repeats(l.sent) || sent.Duration != l.sent.Duration) {
+		sent = l.followingMove(sent)
+	}
 	length := cmp.Or(update.Period, &period{}).Duration
 	switch {
-	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(l.sent.updatedBy(update), shown.updatedBy(update)):
+	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(sent, shown.updatedBy(update)):
 		return update, invalid("this duration shortens the event from the start that was sent, and extends it from the start that is shown; send the start too")
 	case update.repeats(l.sent) || sameDocument(shown, l.sent):
 	case update.repeats(shown):
@@ -22,7 +25,31 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 	case update.Intervals == nil && length != "" && !isZero(length) && !l.sent.isOneInterval():
 		return update, invalid("this duration could be of the event as it is shown, or of each interval as it was sent; send the intervals too")
 	}
-	return l.sent.updatedBy(update), nil
+	return sent, nil
+}
+
+// followingMove returns a body whose start was filled in, with that moved as far as the control room has moved the event.
+func (l linked) followingMove(sent eventRequest) eventRequest {
+	was, _ := signalOf(l.sent, l.origin(l.sent))
+	moved := *cmp.Or(sent.Period, &period{})
+	if start, err := time.Parse(time.RFC3339, moved.Start); err == nil && !meansNow(moved.Start) && l.movedFrom(was.start) != 0 {
+		moved.Start = start.Add(l.movedFrom(was.start)).Format(time.RFC3339)
+		sent.Period = &moved
+	}
+	return sent
+}
+
+// movedFrom returns how far the control room has moved the event from a start that it once had.
+func (l linked) movedFrom(start time.Time) time.Duration {
+	if called := l.called(); start.Before(called.Call.Start) && start.Before(soonestFrom(called.CalledAt)) {
+		start = called.Call.Start
+	}
+	for _, e := range slices.Backward(l.sinceAmended()[1:]) {
+		if moved := e.Call.Start.Sub(schema.NextMinute(start)); e.Replaces != 0 || moved == 0 {
+			return moved
+		}
+	}
+	return 0
 }
 
 // shortensOrExtends reports whether two readings of an update move the end in opposite directions. They can if the cut began later than was sent.
@@ -82,37 +109,59 @@ func (e eventRequest) updatedBy(update eventRequest) eventRequest {
 	return update
 }
 
-// changeTo returns the change that turns the event into sent, which may be none. An amendment is left empty. inherited are its program's targets.
-func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (none schema.ChangeRequest, err error) {
+// changeTo returns the change that turns the event into sent, which may be none. An amendment is left empty, and comes with its signal.
+// inherited are its program's targets.
+func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (none schema.ChangeRequest, asked signal, err error) {
 	origin := l.origin(l.sent)
 	if origin.IsZero() {
 		// "Now" can stand for the start of an event that has begun, or is about to, and not for one still ahead.
 		origin = earlier(l.origin(sent), now.Add(immediateNotice))
 	}
 	was, _ := signalOf(l.sent, origin) // checked before it was stored
-	asked, err := signalOf(sent, origin)
+	asked, err = signalOf(sent, origin)
 	sameTargets := len(sent.Targets)+len(l.sent.Targets) == 0 || slices.Equal(scopeOf(sent.Targets, inherited), scopeOf(l.first().Call.Scope, nil))
 	switch {
 	case sent.ProgramID != l.sent.ProgramID:
-		return none, invalid("programID must stay %s", l.sent.ProgramID)
+		return none, asked, invalid("programID must stay %s", l.sent.ProgramID)
 	case l.sent.zeroedBy(sent) || err == nil && asked.value == 0:
-		return schema.ChangeRequest{Cancel: true}, nil
+		return schema.ChangeRequest{Cancel: true}, asked, nil
 	}
 	switch err = cmp.Or(err, sent.checkForm()); {
 	case err != nil:
-		return none, err
+		return none, asked, err
 	case !sameTargets:
-		return none, schema.Errorf(schema.Conflict, "an event's targets cannot change; delete it and create another")
+		return none, asked, schema.Errorf(schema.Conflict, "an event's targets cannot change; delete it and create another")
 	case !l.sameStart(was.start, asked.start) && !l.origin(sent).IsZero():
 		// Many clients write an unset time so, and a cut must not be brought forward by accident.
-		return none, schema.Errorf(schema.Conflict, "an event cannot be moved to a start that means now; give the time")
-	case !was.sameLevels(asked) || !l.sameStart(was.start, asked.start):
-		return schema.ChangeRequest{Amend: new(schema.Amendment)}, nil
-	case schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)):
-		return none, nil // so a client that repeats itself undoes nothing that the control room has done
+		return none, asked, schema.Errorf(schema.Conflict, "an event cannot be moved to a start that means now; give the time")
+	case !l.sameStart(was.start, asked.start):
+		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, nil
 	}
-	asked, err = asked.cut(l.live().Call.Start)
-	return schema.ChangeRequest{ByMin: int(asked.end.Sub(l.live().End).Minutes())}, err
+	return l.changeInPlace(was, asked)
+}
+
+// changeInPlace is changeTo for an update that keeps the start. Its end and its values each count only if they differ from those
+// last sent, so a client that repeats itself undoes nothing that the control room has done. The result is compared with the cut itself.
+func (l linked) changeInPlace(was, asked signal) (none schema.ChangeRequest, _ signal, _ error) {
+	live := signalFrom(l.live().Event, was.payload)
+	was = was.later(l.movedFrom(was.start) - l.movedFrom(asked.start))
+	keepsEnd, keepsValues := schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)), was.sameLevels(asked)
+	switch end := asked.end; {
+	case keepsEnd && keepsValues:
+		return none, asked, nil
+	case l.movedFrom(asked.start) != 0:
+		return none, asked, schema.Errorf(schema.Conflict, "the control room has moved this event to %s; send that start, or leave it out", live.start.Format(time.RFC3339))
+	case keepsEnd && live.end.After(live.start):
+		asked.end = live.end
+	case keepsValues && len(l.sinceAmended()) > 1:
+		asked = live.within(live.start, live.end)
+		asked.end = end
+	}
+	asked, err := asked.cut(live.start)
+	if !live.sameLevels(asked) {
+		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, err
+	}
+	return schema.ChangeRequest{ByMin: int(asked.end.Sub(live.end).Minutes())}, asked, err
 }
 
 func (l linked) sameStart(was, asked time.Time) bool {

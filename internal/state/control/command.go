@@ -152,6 +152,9 @@ func (s *State) carryOutCommand(c *Command) (Outcome, error) {
 	}
 	s.webhookDropped = s.webhookDropped && s.settings.AlarmWebhook == ""
 	s.touchSubjects(c.Change)
+	if k, _ := subjectOf(c.Change); k.kind == eventSubject && outcome.Event != 0 && k != subjectOfEvent(outcome.Event) && s.Level.Has(wire.Format6) {
+		s.touch(subjectOfEvent(outcome.Event)) // it continues that event, so the same requests are late for it
+	}
 	s.writeDocument(c)
 	s.date(c)
 	if outcome.Nonce = c.Nonce; c.Chosen {

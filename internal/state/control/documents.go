@@ -7,7 +7,9 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -56,6 +58,8 @@ type DocumentWrite struct {
 	Beside string `wire:"5"`
 	// Replaces, unless zero, is an event that the command calls again. It is late if that has changed since its stamp.
 	Replaces protocol.EventID `wire:"6"`
+	// ReplacesOrder is the same for a protection order.
+	ReplacesOrder protection.ID `wire:"7,since6"`
 }
 
 // OnlyDocument is the change of a command that does nothing but write its Document.
@@ -73,19 +77,31 @@ func (s *State) checkDocument(c *Command) error {
 	altered := func(key string) bool { d := s.documents.get(key); return d == nil || d.index > w.Read }
 	added := func(d document) bool { return d.index > w.Read && strings.HasPrefix(d.name, w.Beside) }
 	_, alone := c.Change.(*OnlyDocument)
-	switch old := s.documents.get(w.Key); {
+	switch old := s.superseded(w); {
 	case slices.ContainsFunc(w.Needs, altered) || w.Beside != "" && slices.ContainsFunc(s.documents.rows, added):
 		return schema.Errorf(ReadAgain, "other requests were carried out meanwhile")
 	case len(w.Value) > maxDocumentBytes:
 		return schema.Errorf(schema.TooLarge, "the document has %d bytes; the limit is %d", len(w.Value), maxDocumentBytes)
-	case old == nil && len(s.documents.rows) >= maxDocuments:
+	case s.documents.get(w.Key) == nil && len(s.documents.rows) >= maxDocuments:
 		return schema.Errorf(schema.TooLarge, "%d documents are stored, which is the limit; delete some first", maxDocuments)
 	case old != nil && c.Stamp != 0 && old.index > c.Stamp && (!alone || !bytes.Equal(old.value, w.Value)):
 		return c.overtakenAt(old.index, "it was updated while this request was on its way; nothing was changed")
 	case w.Replaces != 0:
 		return s.checkStamp(c, subjectOfEvent(w.Replaces))
+	case w.ReplacesOrder != 0:
+		if row, err := s.findProtection(w.ReplacesOrder); err == nil && c.Stamp != 0 && row.endedAt > c.Stamp {
+			return c.overtakenAt(row.endedAt, "%s ended this limit while the request was on its way; nothing was changed", row.endedBy)
+		}
 	}
 	return nil
+}
+
+// superseded returns the document whose place a write takes, if any. An amendment's has a key of its own, and needs its event's.
+func (s *State) superseded(w *DocumentWrite) *document {
+	if len(w.Needs) == 1 && strings.HasPrefix(w.Needs[0], EventDocuments) && s.Level.Has(wire.Format6) {
+		return s.documents.get(w.Needs[0])
+	}
+	return s.documents.get(w.Key)
 }
 
 func (s *State) writeDocument(c *Command) {
@@ -128,7 +144,7 @@ type Shelf struct {
 	Documents map[string]Document
 	// Events are oldest first.
 	Events []ScopedEvent
-	// Protections are newest first.
+	// Protections are newest first, and have neither steps nor shares.
 	Protections []schema.Protection
 }
 
@@ -158,7 +174,10 @@ func (s *State) Shelf(now protocol.Instant) Shelf {
 		}
 		shelf.Documents[d.name] = view
 	}
-	shelf.Events, shelf.Protections = s.ScopedEvents(now), s.Protections(now)
+	for i := range slices.Backward(s.protections) {
+		shelf.Protections = append(shelf.Protections, s.protections[i].outline(now.Minute()))
+	}
+	shelf.Events = s.ScopedEvents(now)
 	return shelf
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -35,6 +36,9 @@ type protectionRow struct {
 	over bool `wire:"8"`
 	// given is the end that it had until somebody ended it.
 	given protocol.Minute `wire:"9"`
+	// endedAt is the index of the command that ended it, and successor the order that then took its place.
+	endedAt   uint64        `wire:"20,since6"`
+	successor protection.ID `wire:"21,since6"`
 }
 
 // Protect gives an order to keep some transformers under their limits. Make it with ProtectCommand.
@@ -149,6 +153,9 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	}
 	if replaced != nil {
 		_, _ = (&EndProtection{ID: p.Replaces}).apply(s, c) // it has been found
+		if s.Level.Has(wire.Format6) {
+			replaced.successor = s.lastProtection + 1
+		}
 	}
 	s.retireProtections(c.At.Minute())
 	s.lastProtection++
@@ -204,7 +211,7 @@ func (r *protectionRow) scopeInWords() string {
 	return cmp.Or(strings.Join(r.named, ", "), "the whole fleet")
 }
 
-// EndProtection ends an order now. One that has ended already stays as it is.
+// EndProtection ends an order now, or the one that has taken its place. One that has ended already stays as it is.
 //
 //wire:kind 981 needs5
 type EndProtection struct {
@@ -213,8 +220,14 @@ type EndProtection struct {
 
 func (e *EndProtection) apply(s *State, c *Command) (Outcome, error) {
 	row, err := s.findProtection(e.ID)
+	if err == nil && row.successor != 0 {
+		return (&EndProtection{ID: row.successor}).apply(s, c)
+	}
 	if err != nil || row.order.Until <= c.At.Minute() {
 		return Outcome{}, err
+	}
+	if s.Level.Has(wire.Format6) {
+		row.endedAt = s.Index()
 	}
 	row.given = row.order.Until
 	row.order.Until, row.endedBy, row.over = c.At.Minute(), c.By, true
@@ -285,13 +298,32 @@ func (s *State) Protections(now protocol.Instant) []schema.Protection {
 	return orders
 }
 
+// ProtectionSteps counts the steps that Protections lists.
+func (s *State) ProtectionSteps() (steps int) {
+	for i := range s.protections {
+		steps += len(s.protections[i].steps())
+	}
+	return steps
+}
+
+// steps leaves out those that the order did not last until.
+func (r *protectionRow) steps() protection.Steps {
+	reached, _ := slices.BinarySearchFunc(r.order.Later, r.order.Until, func(s protection.Step, end protocol.Minute) int { return cmp.Compare(s.From, end) })
+	return r.order.Later[:reached]
+}
+
 func (r *protectionRow) view(now protocol.Minute) schema.Protection {
+	view := r.outline(now)
+	for _, step := range r.steps() {
+		view.Steps = append(view.Steps, schema.LimitStep{From: step.From.Start().Time(), LimitKW: max(step.Watts, 0).KW()})
+	}
+	return view
+}
+
+func (r *protectionRow) outline(now protocol.Minute) schema.Protection {
 	view := schema.Protection{
 		ID: int(r.order.ID), RequestID: r.requestID, Name: r.name, Scope: r.named, Operator: r.by, GivenAt: r.at.Time(),
 		Start: r.order.From.Start().Time(), End: r.order.Until.Start().Time(), EndedBy: r.endedBy, State: schema.ProtectionInForce, LimitKW: r.order.Limit.KW(),
-	}
-	for _, step := range r.order.Later {
-		view.Steps = append(view.Steps, schema.LimitStep{From: step.From.Start().Time(), LimitKW: max(step.Watts, 0).KW()})
 	}
 	switch {
 	case r.order.Until <= now || r.endedBy != "":

@@ -1761,6 +1761,11 @@ func (m *DocumentWrite) WriteWire(w *wire.Writer) {
 	if m.Replaces != 0 {
 		w.Uint(6, uint64(m.Replaces))
 	}
+	if w.Has(6) {
+		if m.ReplacesOrder != 0 {
+			w.Int(7, int64(m.ReplacesOrder))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1780,6 +1785,8 @@ func (m *DocumentWrite) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Beside)
 		case 6:
 			wire.ReadUint(r, &m.Replaces)
+		case 7:
+			wire.ReadInt(r, &m.ReplacesOrder)
 		default:
 			r.Skip()
 		}
@@ -1794,6 +1801,7 @@ func (m *DocumentWrite) ClearWire() {
 	wire.Zero(&m.Needs)
 	wire.Zero(&m.Beside)
 	wire.Zero(&m.Replaces)
+	wire.Zero(&m.ReplacesOrder)
 }
 
 // WriteWire is for package wire.
@@ -6879,6 +6887,16 @@ func (m *protectionRow) WriteWire(w *wire.Writer) {
 	if m.given != 0 {
 		w.Int(9, int64(m.given))
 	}
+	if w.Has(6) {
+		if m.endedAt != 0 {
+			w.Uint(20, uint64(m.endedAt))
+		}
+	}
+	if w.Has(6) {
+		if m.successor != 0 {
+			w.Int(21, int64(m.successor))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -6906,6 +6924,10 @@ func (m *protectionRow) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.over)
 		case 9:
 			wire.ReadInt(r, &m.given)
+		case 20:
+			wire.ReadUint(r, &m.endedAt)
+		case 21:
+			wire.ReadInt(r, &m.successor)
 		default:
 			r.Skip()
 		}
@@ -6923,6 +6945,8 @@ func (m *protectionRow) ClearWire() {
 	wire.Zero(&m.endedBy)
 	wire.Zero(&m.over)
 	wire.Zero(&m.given)
+	wire.Zero(&m.endedAt)
+	wire.Zero(&m.successor)
 }
 
 // WriteWire is for package wire.
