@@ -233,7 +233,7 @@ type ChangeResult struct {
 	FormerEnd      time.Time        `json:"former_end,omitzero" doc:"The end of the cut before the change."`
 	FormerRevision int              `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`
 	GivenUp        []Promise        `json:"given_up,omitempty" doc:"What was admitted for the minutes that are taken off."`
-	TakenOverBy    protocol.EventID `json:"taken_over_by,omitempty" doc:"In a dry run, a later shed of the same transformer that would begin sooner, as a new event, and keep its homes cut."`
+	TakenOverBy    protocol.EventID `json:"taken_over_by,omitempty" doc:"A later shed of the same transformer that begins sooner, as a new event, and keeps its homes cut."`
 
 	Outstanding Outstanding `json:"outstanding" doc:"What a cancelling or shortening has yet to reach."`
 }

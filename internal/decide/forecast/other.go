@@ -112,7 +112,7 @@ type anchor struct {
 func (t *transformer) leaveSection() {
 	if s := t.section; s != nil {
 		s.transformers = slices.DeleteFunc(s.transformers, func(other *transformer) bool { return other == t })
-		s.prepared = false
+		s.prepared, s.sited = false, false
 	}
 }
 

@@ -28,7 +28,8 @@ func (o *Owner) reserved(r *Request) *Reply {
 		var part commitment.Offer
 		part.Firm, part.From = c.Promised.Least(order.Cut())
 		if len(order.Shape) > 0 {
-			part.Shaped = c.Promised
+			// A step in which this section has nothing is still one that others may serve.
+			part.Shaped, part.From = c.Promised, min(part.From, o.now.Minute()+shard.Notice)
 			part.Firm, _ = c.Promised.Peak()
 		}
 		part.Lacking = commitment.Watts(max(0, askOf(0, order.Asked(), homes)-narrow(part.Firm)))

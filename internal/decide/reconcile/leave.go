@@ -19,6 +19,8 @@ type leaver struct {
 	// untouched means that its plan has left it free until then, and unanswered that it has a plan to answer, so it gets no other unless that is the last.
 	untouched, unanswered    bool
 	battery, medical, silent bool
+	// freedUntil, unless zero, is when an override ends that its plan's cuts outlast. No planner sees to it until then.
+	freedUntil protocol.Minute
 }
 
 // leavers lists the parts that can be withdrawn with no planner: excluded homes' first, heat before charge, and then the neediest.
@@ -32,7 +34,7 @@ func (r *Reconciler) leavers() (reachable, silent []*leaver) {
 			l := r.leaver(i, excess)
 			cutGoesOn := l.Until == ledger.Never && old.CutEnd > l.From
 			switch {
-			case l.Shared || !l.Excluded && !l.untouched && (r.Planning || !cutGoesOn):
+			case l.Shared || !l.Excluded && !l.untouched && l.freedUntil == 0 && (r.Planning || !cutGoesOn):
 			case l.silent:
 				silent = append(silent, l)
 			default:
@@ -55,6 +57,9 @@ func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
 	l := &leaver{
 		Excess: excess, account: account, old: a.Newest(), unanswered: len(a.Unanswered()) > 0,
 		battery: a.Nameplate.Kind.Supplies(), silent: r.Silent(a.Slot), medical: !a.Nameplate.Kind.Supplies() && r.State.Medical(a.Slot),
+	}
+	if until := r.State.Devices[a.Slot].FreedUntil(); r.Now < until && until < min(l.old.CutEnd, l.Until) && !l.Excluded {
+		l.freedUntil = until
 	}
 	// A plan that is declined as late is made again, so one that has not begun tries for the next minute.
 	l.From = max(l.From, r.Now+1)
@@ -107,7 +112,9 @@ func (r *Reconciler) wayOut(l *leaver) *protocol.Plan {
 	switch {
 	case l.untouched || l.medical:
 		return r.relabel(l, fill(l.old.Caps, l.From, l.Until, protocol.Free), false)
-	case !l.Excluded && !l.silent:
+	case l.freedUntil >= l.From: // it catches up while it is overridden
+		return r.relabel(l, fill(l.old.Caps, l.freedUntil, l.Until, protocol.Free), true)
+	case !l.Excluded && !l.silent && l.freedUntil == 0:
 		return r.relabel(l, l.old.Caps, true)
 	}
 	a, start := &r.ledger.Accounts[l.account], l.From

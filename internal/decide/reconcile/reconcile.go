@@ -79,7 +79,11 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 func (r *Reconciler) overridden(a *ledger.Account) bool {
 	d := &r.State.Devices[a.Slot]
 	outlasts := func(plan *protocol.Plan) bool {
-		return max(min(plan.CutEnd, plan.End()), plan.Standby()) > d.FreedUntil() || ledger.Slotless(plan) && plan.End() > d.FreedUntil()
+		cutEnd := plan.CutEnd
+		for _, recall := range d.Recalls { // a withdrawal may have ended the cut, and left its holds
+			cutEnd = max(cutEnd, recall.Until)
+		}
+		return max(min(cutEnd, plan.End()), plan.Standby()) > d.FreedUntil() || ledger.Slotless(plan) && plan.End() > d.FreedUntil()
 	}
 	return d.FreedUntil() > r.Now && max(d.ReleasedUntil, d.UnsureUntil) <= r.Now && !r.State.Medical(a.Slot) && !slices.ContainsFunc(a.Plans, outlasts)
 }

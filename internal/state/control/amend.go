@@ -132,8 +132,12 @@ func (s *State) cancelReplaced(e *event, at protocol.Instant) {
 	old.revisions = append(old.revisions, revision{requestID: called.requestID, by: called.by, at: at, cancel: true, end: old.order.Start})
 	s.orderChanged(old)
 	s.wantYield(old)
+	why := "its start or ask was changed"
+	if old.order.Shed != "" && s.Level.Has(wire.Format6) {
+		why = "the emergency cut before it ended early, so it begins sooner"
+	}
 	s.note(&Command{At: at, By: called.by, RequestID: called.requestID},
-		action{verb: schema.VerbCancel, event: old.order.Event, detail: fmt.Sprintf("its start or ask was changed, and it goes on as event %d", e.order.Event)})
+		action{verb: schema.VerbCancel, event: old.order.Event, detail: fmt.Sprintf("%s, and it goes on as event %d", why, e.order.Event)})
 }
 
 // replaced reports whether an amendment has taken the event's place.

@@ -137,6 +137,7 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 
 func (s *State) carryOutCommand(c *Command) (Outcome, error) {
 	s.hurryImport(c)
+	c = s.resolved(c)
 	if err := cmp.Or(s.checkAuthority(c), s.checkDocument(c), s.checkTimely(c)); err != nil {
 		return Outcome{}, err
 	}

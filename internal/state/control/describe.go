@@ -49,9 +49,9 @@ func (s *State) DescribeTransformer(view *schema.Transformer) {
 func (e *event) asAnswered(revision int32) *event {
 	then := *e
 	if int(revision) < len(e.revisions) || revision == 1 {
-		then.revisions, then.shortfall, then.successor = e.revisions[:revision], nil, 0
+		then.revisions, then.successor = e.revisions[:revision], 0
 	}
-	then.revisions = slices.Clone(then.revisions)
+	then.revisions, then.shortfall = slices.Clone(then.revisions), then.latest().shortfall
 	then.latest().joined = nil
 	return &then
 }

@@ -66,6 +66,10 @@ type revision struct {
 	late bool `wire:"570"`
 	// dating is nil unless it ended the cut sooner on an unwitnessed time, and waits for a Redate.
 	dating *dating `wire:"630"`
+	// takenOverBy is the shed that it had begin sooner.
+	takenOverBy protocol.EventID `wire:"1200,since6"`
+	// shortfall is the event's as it was made, so that a repeat gets the same answer.
+	shortfall *Shortfall `wire:"1201,since6"`
 }
 
 func (s *State) event(id protocol.EventID) *event {

@@ -169,3 +169,20 @@ func TestAnExtensionIsPendingUntilEveryShardHasPlannedIt(t *testing.T) {
 		t.Errorf("it was partial for %d steps, and ends as %+v", partial, c.event(1).Changes)
 	}
 }
+
+func TestARepeatedChangeIsAnsweredWithoutALaterShortfall(t *testing.T) {
+	c := loaded(t)
+	c.pass(10)
+	c.callAt(5, 90, 0.6)
+	shorten := control.ReviseCommand("ann", 1, schema.ChangeRequest{RequestID: "shorter", ByMin: -10})
+	shorten.Chosen = true
+	outcome := c.must(shorten)
+	c.settle()
+	for h := range 9 {
+		c.do(&control.SetMedical{Home: fmt.Sprint("f0-t0-h", h), Medical: true})
+	}
+	c.pass(15)
+	if again, err := c.state.ChangeResult(outcome, c.now); err != nil || again.Event.Shortfall != nil || c.event(1).Shortfall == nil {
+		t.Errorf("the event has the shortfall %+v, and the answer %+v: %v", c.event(1).Shortfall, again.Event.Shortfall, err)
+	}
+}

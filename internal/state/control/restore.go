@@ -127,6 +127,8 @@ func (e *event) unconfirmed(now protocol.Minute) bool {
 // explainSuspension adds to the view of an event that a restore suspended.
 func (e *event) explainSuspension(view *schema.Event, now protocol.Minute) {
 	switch view.ContinuedAs = e.successor; {
+	case e.replaced() && e.order.Shed != "":
+		view.Reason = fmt.Sprintf("The emergency cut before it ended early, so it begins sooner, and goes on as event %d.", e.successor)
 	case e.replaced():
 		view.Reason = fmt.Sprintf("Its start or ask was changed, and it goes on as event %d.", e.successor)
 	case !e.latest().suspends:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -124,6 +125,9 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	if c.Unwitnessed > 0 && made.end < before {
 		made.dating = &dating{proposed: c.Proposed}
 	}
+	if e.shortfall != nil && s.Level.Has(wire.Format6) {
+		made.shortfall = new(*e.shortfall)
+	}
 	revised := *e
 	revised.revisions = append(slices.Clone(e.revisions), made)
 	return &revised, nil
@@ -151,7 +155,7 @@ func (e *event) effect(r *revision, before, now protocol.Minute) (end protocol.M
 // order for the shards to preview, and a function that turns their offers into the answer.
 func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema.ChangeResult, error) {
 	revised, err := c.Change.(*Revise).following(s).revised(s, c)
-	if err = cmp.Or(s.checkTimely(c), err); err != nil {
+	if err = cmp.Or(s.checkTimely(s.resolved(c)), err); err != nil {
 		return shard.Order{}, nil, err
 	}
 	e := *revised
@@ -184,7 +188,7 @@ func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.Chan
 
 func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeResult {
 	r := e.revision(number)
-	result := schema.ChangeResult{Event: e.view(now), Homes: r.offer.PlannedHomes}
+	result := schema.ChangeResult{Event: e.view(now), Homes: r.offer.PlannedHomes, TakenOverBy: r.takenOverBy}
 	former := *e
 	former.revisions = e.revisions[:max(number-1, 1)]
 	result.FormerEnd, result.FormerRevision = former.latest().end.Start().Time(), len(former.revisions)

@@ -70,6 +70,9 @@ func (s *State) closeGap(revised *event, at protocol.Instant) {
 	if e := s.takeover(revised, at); e != nil {
 		called := e.revision(1)
 		s.enter(&Command{At: at, By: called.by, RequestID: called.requestID}, e)
+		if s.Level.Has(wire.Format6) && !s.freeze.Frozen {
+			revised.latest().takenOverBy = e.order.Replaces
+		}
 	}
 }
 
@@ -80,4 +83,13 @@ func (r *Revise) following(s *State) *Revise {
 		change.Event = e.successor
 	}
 	return &change
+}
+
+// resolved returns a command as it applies to the event that its shed goes on as, so that every check is of the event that it changes.
+func (s *State) resolved(c *Command) *Command {
+	if r, revises := c.Change.(*Revise); revises && s.Level.Has(wire.Format6) {
+		c = new(*c)
+		c.Change = r.following(s)
+	}
+	return c
 }

@@ -97,8 +97,7 @@ func TestAnAmendmentOnOneTransformerHasWhatTheOldEventHad(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/shed_takeover_is_told_badly.md. Once that is mended, assert the opposite.
-func TestATakeOverIsStillLeftOutOfTheAnswerAndTheVersionCheck(t *testing.T) {
+func TestAShedThatTakesOverIsNamedAndCheckedByItsOldNumber(t *testing.T) {
 	c := loaded(t)
 	for _, minutes := range []int{30, 60} {
 		c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
@@ -107,18 +106,25 @@ func TestATakeOverIsStillLeftOutOfTheAnswerAndTheVersionCheck(t *testing.T) {
 	c.pass(5)
 	outcome := c.must(control.ReviseCommand("ann", 1, schema.ChangeRequest{RequestID: "first", Cancel: true}))
 	c.settle()
-	if answer, err := c.state.ChangeResult(outcome, c.now); err != nil || answer.TakenOverBy != 0 {
-		t.Errorf("the answer now names event %d: %v", answer.TakenOverBy, err)
+	if answer, err := c.state.ChangeResult(outcome, c.now); err != nil || answer.TakenOverBy != 2 {
+		t.Errorf("the answer names event %d: %v", answer.TakenOverBy, err)
 	}
 
-	second := control.ReviseCommand("ann", 2, schema.ChangeRequest{RequestID: "second", Cancel: true})
-	second.At = c.now
-	_, dryRun, err := c.state.Consider(second)
-	if err != nil {
-		t.Fatal(err)
+	extend := func(request string, expected int) error {
+		command := control.ReviseCommand("ann", 2, schema.ChangeRequest{RequestID: request, ByMin: 10})
+		command.At, command.Expected = c.now, schema.Version(expected)
+		_, dryRun, foreseen := c.state.Consider(command)
+		if foreseen == nil && dryRun(commitment.Offer{}).FormerRevision != expected {
+			t.Errorf("%s: the dry run shows another revision than %d", request, expected)
+		}
+		_, err := c.apply(command)
+		if schema.CodeOf(err) != schema.CodeOf(foreseen) {
+			t.Errorf("%s: the dry run gets %v, and the change %v", request, foreseen, err)
+		}
+		return err
 	}
-	second.Expected = schema.Version(dryRun(commitment.Offer{}).FormerRevision)
-	if _, err := c.apply(second); schema.CodeOf(err) != schema.Conflict {
-		t.Errorf("the change that the dry run showed now gets %v", err)
+	read := c.event(3).Revision
+	if first, second := extend("one", read), extend("two", read); first != nil || second == nil {
+		t.Errorf("by the old number, two changes on one reading get %v and %v", first, second)
 	}
 }

@@ -7194,6 +7194,18 @@ func (m *revision) WriteWire(w *wire.Writer) {
 		m.dating.WriteWire(w)
 		w.End(at)
 	}
+	if w.Has(6) {
+		if m.takenOverBy != 0 {
+			w.Uint(1200, uint64(m.takenOverBy))
+		}
+	}
+	if w.Has(6) {
+		if m.shortfall != nil {
+			at := w.Begin(1201)
+			m.shortfall.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -7232,6 +7244,13 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.dating.ReadWire(r)
 			r.Leave(end)
+		case 1200:
+			wire.ReadUint(r, &m.takenOverBy)
+		case 1201:
+			wire.New(&m.shortfall)
+			end := r.Enter()
+			m.shortfall.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -7252,6 +7271,8 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.joined)
 	wire.Zero(&m.late)
 	wire.Zero(&m.dating)
+	wire.Zero(&m.takenOverBy)
+	wire.Zero(&m.shortfall)
 }
 
 // WriteWire is for package wire.

@@ -19,7 +19,11 @@ func (f *fitter) keepEpisodes(plan *protocol.Plan, account *ledger.Account) {
 // chooseSlots names the restart slot of each of a plan's episodes. One that the old plan lacks has no slot to move.
 func (f *fitter) chooseSlots(a *attempt) {
 	plan := a.next
-	if plan.Restart = ledger.FirstTurn(plan, plan.CutEnd); a.old == nil || ledger.Slotless(a.old) {
+	wanted := ledger.FirstTurn(plan, plan.CutEnd)
+	if plan.Caps.Peak() > 0 {
+		wanted = min(wanted, plan.End()) // its last cut may not need it
+	}
+	if plan.Restart = wanted; a.old == nil || ledger.Slotless(a.old) {
 		return
 	}
 	if slot, rivals := ledger.Rival(a.old, plan, plan.CutEnd); rivals {
@@ -42,8 +46,10 @@ func (f *fitter) chooseSlots(a *attempt) {
 		}
 	}
 	// A slot that is early does no harm, unless an extension has left it inside the cut.
-	wanted := ledger.FirstTurn(plan, plan.CutEnd)
-	if wanted < plan.Restart || plan.Restart < plan.CutEnd && plan.CutEnd > f.origin && a.Near {
-		f.moveSlot(a, &plan.Restart, plan.CutEnd, wanted)
+	if wanted < plan.Restart || plan.Restart < min(plan.CutEnd, wanted) && plan.CutEnd > f.origin && a.Near {
+		f.moveSlot(a, &plan.Restart, min(plan.CutEnd, wanted), wanted)
+	}
+	if plan.Caps.Peak() > 0 && plan.Restart > plan.End() {
+		plan.Caps, a.whole = ledger.KeepingSlot(a.old, plan.Caps, f.now), false
 	}
 }
