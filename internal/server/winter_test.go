@@ -157,6 +157,16 @@ func TestAScheduledBackupIsEncryptedAndBringsBackAStatement(t *testing.T) {
 	u.expect(schema.Conflict, err)
 }
 
+func TestABackupCountsThoughAnOldOneCannotBeRemoved(t *testing.T) {
+	u, key := simulated(t, 1), must(age.GenerateX25519Identity())(t)
+	u.check(os.MkdirAll(filepath.Join(setup.BackupsDir(u.Servers()[0].Dir), "rebound-20200101T000000Z.backup.age", "stuck"), 0o700))
+	u.check(u.admin.SetBackupPolicy(u.ctx, schema.BackupPolicy{Recipients: []string{key.Recipient().String()}, EveryHours: 24, Keep: 1}))
+	u.eventually("the old one is an alarm", func() bool { return u.hasAlarm("backup_failing") })
+	if policy := must(u.admin.BackupPolicy(u.ctx))(t); policy.Last == nil {
+		t.Errorf("the backup is due again: %+v", policy)
+	}
+}
+
 func TestTheUtilitysCertificateServesItsOwnNames(t *testing.T) {
 	u, authority := simulated(t, 1), must(identity.NewAuthority("utility"))(t)
 	server := u.Servers()[0]

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"filippo.io/age"
@@ -36,29 +38,74 @@ func Encrypt(to io.Writer, recipients []age.Recipient, write func(io.Writer) err
 }
 
 // Shelve saves an encrypted backup in dir, reads it back as a restore would, and only then removes all but the newest so many.
-// The server holds none of the recipients' keys, so the file is also encrypted to one that is made for that reading, and then forgotten.
-func Shelve(dir string, keep int, now time.Time, recipients []age.Recipient, write func(io.Writer) error) (path string, size int64, _ error) {
-	reader, err := readingKey(recipients[0])
-	if err = errors.Join(err, durable.MkdirAll(dir)); err != nil {
-		return "", 0, err
+// It gives up if dir stops answering. A path means that the backup is saved, even with an error, which is then of the old ones.
+func Shelve(ctx context.Context, dir string, keep int, now time.Time, recipients []age.Recipient, write func(io.Writer) error) (string, int64, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, abandonedAfter, fmt.Errorf("a backup to %s was not done after %v", dir, abandonedAfter))
+	defer cancel()
+	ctx, stop := whileAnswering(ctx, dir)
+	defer stop()
+
+	path := filepath.Join(dir, now.UTC().Format(shelvedName))
+	var size int64
+	store := func(plain io.Reader) (err error) {
+		size, err = save(path, recipients, plain)
+		return err
 	}
-	path = filepath.Join(dir, now.UTC().Format(shelvedName))
-	unverified := path + ".unverified"
-	defer os.Remove(unverified)
-	if err := durable.Write(unverified, func(w io.Writer) error { return Encrypt(w, append(slices.Clip(recipients), reader.Recipient), write) }); err != nil {
-		return "", 0, err
-	}
-	if _, err := Verify(unverified, reader.Identity); err != nil {
-		return "", 0, err
-	}
-	info, err := os.Stat(unverified)
-	if err == nil {
-		err = durable.Rename(unverified, path)
+	err := relay(ctx, write, store)
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		// Those that the policy would not keep even without this one must not stand in its way.
+		stuck := detached(ctx, func() error { return prune(dir, keep, path, now) })
+		if err = relay(ctx, write, store); err != nil {
+			err = errors.Join(err, stuck)
+		}
 	}
 	if err != nil {
 		return "", 0, err
 	}
-	return path, info.Size(), prune(dir, keep, path, now)
+	if err := detached(ctx, func() error { return prune(dir, keep-1, path, now) }); err != nil {
+		return path, size, fmt.Errorf("the backup was saved, but old ones could not be removed: %w", err)
+	}
+	return path, size, nil
+}
+
+// relay passes what write writes to store. When it returns, write has ended, though store may hang for ever.
+func relay(ctx context.Context, write func(io.Writer) error, store func(io.Reader) error) error {
+	from, to := io.Pipe()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		to.CloseWithError(write(to))
+	}()
+	err := detached(ctx, func() error { return store(from) })
+	from.CloseWithError(err)
+	<-written
+	return err
+}
+
+// save gives the file its name once it has been read back.
+// The server holds none of the recipients' keys, so it is also encrypted to one that is made for that reading, and then forgotten.
+func save(path string, recipients []age.Recipient, plain io.Reader) (size int64, _ error) {
+	reader, err := readingKey(recipients[0])
+	if err = errors.Join(err, durable.MkdirAll(filepath.Dir(path))); err != nil {
+		return 0, err
+	}
+	write := func(w io.Writer) error {
+		_, err := io.Copy(w, plain)
+		return err
+	}
+	unverified := path + ".unverified"
+	defer os.Remove(unverified)
+	if err := durable.Write(unverified, func(w io.Writer) error { return Encrypt(w, append(slices.Clip(recipients), reader.Recipient), write) }); err != nil {
+		return 0, err
+	}
+	if _, err := Verify(unverified, reader.Identity); err != nil {
+		return 0, err
+	}
+	info, err := os.Stat(unverified)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), durable.Rename(unverified, path)
 }
 
 type keyPair struct {
@@ -82,7 +129,8 @@ func readingKey(like age.Recipient) (keyPair, error) {
 	return keyPair{key, key.Recipient()}, nil
 }
 
-// prune touches only files that Shelve has named. The newest stays even if a wrong clock has dated others after it.
+// prune keeps so many beside the newest, which stays even if a wrong clock has dated others after it.
+// It touches only files that Shelve has named.
 func prune(dir string, keep int, newest string, now time.Time) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range slices.Backward(entries) {
@@ -91,16 +139,13 @@ func prune(dir string, keep int, newest string, now time.Time) error {
 		whole := len(name) == len(shelvedName)
 		switch {
 		case foreign != nil || path == newest:
-		case whole && keep > 1:
+		case whole && keep > 0:
 			keep--
 		case whole || unfinished(name[len(shelvedName):]) && now.Sub(taken) > abandonedAfter:
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("the backup was saved, but old ones could not be removed: %w", err)
-	}
-	return nil
+	return err
 }
 
 func unfinished(suffix string) bool {

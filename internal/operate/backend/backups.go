@@ -79,21 +79,44 @@ func (b *Backend) sendBackup(ctx context.Context, to io.Writer) error {
 func (b *Backend) TakeBackups(ctx context.Context) {
 	var failedUnder schema.Version
 	var failedAt time.Time
-	b.whileLeading(ctx, backupCheck, "take a scheduled backup", func(ctx context.Context) error {
+	// An outcome waits here until it is recorded. Taking the backup again instead would push an older one off the shelf.
+	var unrecorded []*control.TookBackup
+	b.whileLeading(ctx, backupCheck, "take a scheduled backup", func(ctx context.Context) (failure error) {
 		policy, _ := peek(b, surely((*control.State).BackupPolicy))
-		waits := policy.Last != nil && b.Now().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour
-		if policy.EveryHours == 0 || waits || failedUnder == policy.Version && time.Since(failedAt) < backupRetry {
-			return nil
+		if len(unrecorded) > 0 && policy.Last != nil && policy.Last.Taken.After(unrecorded[0].Taken.Time()) {
+			unrecorded = nil // another leader has taken one since
 		}
-		took := &control.TookBackup{Taken: b.Host.Clock.Now(), Server: b.Config.Name, Policy: policy.Version}
-		dir, unknown := filepath.Abs(setup.BackupsDir(b.Dir))
-		recipients, err := recipientsOf(policy)
-		if err = cmp.Or(err, unknown); err == nil {
-			took.Path, took.Bytes, err = backup.Shelve(dir, policy.Keep, b.Host.MachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+		waits := policy.Last != nil && b.Now().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour ||
+			failedUnder == policy.Version && time.Since(failedAt) < backupRetry
+		if len(unrecorded) == 0 && policy.EveryHours != 0 && !waits {
+			if unrecorded, failure = b.takeBackup(ctx, policy); failure != nil {
+				failedUnder, failedAt = policy.Version, time.Now()
+			}
 		}
-		if err != nil {
-			took.Failure, failedUnder, failedAt = fmt.Sprintf("on server %s, %v", b.Config.Name, err), policy.Version, time.Now()
+		for ; len(unrecorded) > 0 && ctx.Err() == nil; unrecorded = unrecorded[1:] {
+			if err := b.change(ctx, "", unrecorded[0]); err != nil {
+				return errors.Join(failure, err)
+			}
 		}
-		return errors.Join(err, b.change(ctx, "", took))
+		return failure
 	})
+}
+
+// takeBackup returns what to record: that one was saved, that something failed, or first the one and then the other.
+func (b *Backend) takeBackup(ctx context.Context, policy schema.BackupPolicy) (outcomes []*control.TookBackup, _ error) {
+	saved := control.TookBackup{Taken: b.Host.Clock.Now(), Server: b.Config.Name, Policy: policy.Version}
+	failed := saved
+	dir, unknown := filepath.Abs(setup.BackupsDir(b.Dir))
+	recipients, err := recipientsOf(policy)
+	if err = cmp.Or(err, unknown); err == nil {
+		saved.Path, saved.Bytes, err = backup.Shelve(ctx, dir, policy.Keep, b.Host.MachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+	}
+	if saved.Path != "" {
+		outcomes = append(outcomes, &saved)
+	}
+	if err != nil {
+		failed.Failure = fmt.Sprintf("on server %s, %v", b.Config.Name, err)
+		outcomes = append(outcomes, &failed)
+	}
+	return outcomes, err
 }
