@@ -21,6 +21,8 @@ type books struct {
 	closed     []Close     `wire:"2"`
 	statements []Statement `wire:"3"` // in order of issue
 	papers     []filing    `wire:"4"`
+	// narrowed names the last programme to have let go of some of its season, while retention waits for that.
+	narrowed string `wire:"61,since6"`
 	// dropped waits for WriteRows.
 	dropped []Paper `wire:"-"`
 }
@@ -53,6 +55,7 @@ func (p *Programme) apply(s *State, c *Command) (Outcome, error) {
 				issued.ID(), issued.Rate.Currency, readable(issued.From), readable(issued.Until))
 		}
 	}
+	s.spareSeason(p.Name, p, c.At)
 	b.programmes = slices.Insert(others, 0, *p)
 	slices.SortFunc(b.programmes, func(a, b Programme) int { return cmp.Compare(a.Days[0], b.Days[0]) })
 	s.settingsChanged()
@@ -81,6 +84,7 @@ func (r *RemoveProgramme) apply(s *State, c *Command) (Outcome, error) {
 	if issued := s.Statements(r.Name); len(issued) > 0 {
 		return Outcome{}, schema.Errorf(schema.Conflict, "statement %s has been issued under programme %q, so it cannot be removed", issued[0].ID(), r.Name)
 	}
+	s.spareSeason(r.Name, nil, c.At)
 	s.books.programmes = s.books.without(r.Name)
 	s.settingsChanged()
 	s.note(c, action{verb: schema.VerbAdmin, detail: "removed programme " + r.Name})
@@ -130,11 +134,15 @@ func (b *books) seasons() (all []season.Limits) {
 // spare moves back the time before which retention erases, so that a season is whole while its limits count and for a month in which to pay.
 func (b *books) spare(before, now protocol.Instant) protocol.Instant {
 	for _, p := range b.programmes {
-		if span := p.Season(); now < span.Until.Start().Add(31*day) {
-			before = min(before, span.From.Start())
+		if p.keepsRecord(now) {
+			before = min(before, p.Season().From.Start())
 		}
 	}
 	return before
+}
+
+func (p *Programme) keepsRecord(now protocol.Instant) bool {
+	return now < p.Season().Until.Start().Add(31*day)
 }
 
 // Payees is ListHomes for whom they pay.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -56,15 +57,35 @@ func (s *State) spareRecord(now protocol.Instant) {
 	s.sparedUntil = math.MaxInt64 // the day counts from when the cluster runs, which may be much later
 }
 
-// RetentionAlarms warns of a shortening while it can still be taken back.
-func (s *State) RetentionAlarms() []schema.Alarm {
-	if s.shortening.due == 0 {
-		return nil
+// spareSeason must come before a programme is replaced by next, or with nil removed. If it keeps less of the record
+// from then on, that is a shortening too, so nothing is erased for a day.
+func (s *State) spareSeason(name string, next *Programme, at protocol.Instant) {
+	old, err := s.FindProgramme(name)
+	if err != nil || !s.Level.Has(wire.Format6) || s.settings.RetentionDays <= 0 || !old.keepsRecord(s.Passed()) {
+		return
 	}
-	return []schema.Alarm{{
+	was := old.Season()
+	if at < was.From.Start() || next != nil && next.Has(was.From) && next.Has(was.Until-1) {
+		return
+	}
+	s.sparedUntil, s.books.narrowed = max(s.sparedUntil, max(at, s.swept).Add(day)), name
+}
+
+// RetentionAlarms warns of a shortening while it can still be taken back.
+func (s *State) RetentionAlarms() (alarms []schema.Alarm) {
+	if name := s.books.narrowed; name != "" {
+		alarms = append(alarms, schema.Alarm{
+			ID: "retention_shortened:programme:" + name, Code: "retention_shortened", Severity: schema.Warning,
+			Message: fmt.Sprintf("The season of programme %s was cut short or removed. A day after that change, events that are past the retention and in no season are erased for good. Check its dates.", name),
+		})
+	}
+	if s.shortening.due == 0 {
+		return alarms
+	}
+	return append(alarms, schema.Alarm{
 		ID: fmt.Sprint("retention_shortened:", s.settings.RetentionDays), Code: "retention_shortened", Severity: schema.Warning,
 		Message: fmt.Sprintf("Retention has been cut to %d days. A day after that change, older events, settlements and actions are erased for good. To keep them, lengthen it again.", s.settings.RetentionDays),
-	}}
+	})
 }
 
 // expire is the one rule of retention, which the shards follow. It drops the oldest events, each whole, once the
@@ -72,7 +93,10 @@ func (s *State) RetentionAlarms() []schema.Alarm {
 // but no day on which an event that is kept has an entry.
 func (s *State) expire(now protocol.Instant) {
 	// A wait that is undated, or was dated by a clock that was ahead, starts now.
-	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); s.RetentionInForce() <= 0 || now < s.sparedUntil || s.SuspensionsUndated() {
+	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); now < s.sparedUntil {
+		return
+	}
+	if s.books.narrowed = ""; s.RetentionInForce() <= 0 || s.SuspensionsUndated() {
 		return
 	}
 	s.firstAct = cmp.Or(s.firstUse(), now)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -44,6 +46,29 @@ func TestAShorterRetentionWaitsADayAndCanBeTakenBack(t *testing.T) {
 	c.do(retain(2))
 	if c.keepsEventAfter(day, 0) || len(c.state.RetentionAlarms()) != 0 {
 		t.Error("it did not take effect after a day")
+	}
+}
+
+func TestANarrowedSeasonKeepsItsRecordForADay(t *testing.T) {
+	today := loaded(t).now.Minute()
+	winter := func(from, until protocol.Minute) *control.Programme {
+		return &control.Programme{Name: "winter", Limits: season.Limits{Days: []protocol.Minute{today + from*protocol.Horizon, today + until*protocol.Horizon}}}
+	}
+	for name, slip := range map[string]control.Change{"later": winter(30, 90), "earlier": winter(-90, -60), "removed": &control.RemoveProgramme{Name: "winter"}} {
+		c := loaded(t)
+		c.must(&control.Command{Level: wire.Format6, Change: winter(-1, 60)})
+		c.do(retain(3))
+		c.call(smallCall("unpaid"))
+		c.keepsEventAfter(10*day, 0)
+		if c.do(winter(-2, 90)); len(c.state.RetentionAlarms()) != 0 {
+			t.Error("a wider season raised an alarm")
+		}
+		if c.do(slip); !c.keepsEventAfter(23*protocol.Hour, 0) || len(c.state.RetentionAlarms()) != 1 {
+			t.Errorf("%s: it did not wait, or did not warn", name)
+		}
+		if c.keepsEventAfter(2*protocol.Hour, 0) || len(c.state.RetentionAlarms()) != 0 {
+			t.Errorf("%s: it did not take effect after a day", name)
+		}
 	}
 }
 

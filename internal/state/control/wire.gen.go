@@ -5505,6 +5505,11 @@ func (m *books) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(6) {
+		if m.narrowed != "" {
+			w.String(61, string(m.narrowed))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5531,6 +5536,8 @@ func (m *books) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 61:
+			wire.ReadString(r, &m.narrowed)
 		default:
 			r.Skip()
 		}
@@ -5543,6 +5550,7 @@ func (m *books) ClearWire() {
 	wire.Zero(&m.closed)
 	wire.Zero(&m.statements)
 	wire.Zero(&m.papers)
+	wire.Zero(&m.narrowed)
 }
 
 // WriteWire is for package wire.
