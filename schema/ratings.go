@@ -30,6 +30,7 @@ type FeederRating struct {
 // RatingsResult says what a change of ratings did, or would do.
 type RatingsResult struct {
 	DryRun          bool        `json:"dry_run,omitempty"`
+	Version         Version     `json:"version,omitempty" doc:"In a dry run, the latest version of the feeders and substations named."`
 	Changed         int         `json:"changed"`
 	Changes         []RowChange `json:"changes" doc:"The first 100."`
 	NeedsConfirming []RowError  `json:"needs_confirming,omitempty" doc:"Why it is refused unless it is confirmed."`

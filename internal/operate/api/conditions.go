@@ -26,7 +26,7 @@ const (
 )
 
 // versionedRoutes change one thing that has a version. Others would have to ignore an expected version, so they refuse it.
-var versionedRoutes = []string{"/v1/events/", "/v1/homes/", "/v1/transformers/", "/v1/devices/", "/v1/programmes/", "/v1/freeze", "/v1/settings", "/v1/past-overrides", "/v1/operators"}
+var versionedRoutes = []string{"/v1/events/", "/v1/homes/", "/v1/transformers/", "/v1/devices/", "/v1/programmes/", "/v1/freeze", "/v1/settings", "/v1/past-overrides", "/v1/operators", "/v1/ratings"}
 
 func versioned(path string) bool {
 	return slices.ContainsFunc(versionedRoutes, func(prefix string) bool { return strings.HasPrefix(path, prefix) })

@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"encoding/json"
+	"errors"
 
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
@@ -16,20 +17,27 @@ func (b *Backend) Ratings(ctx context.Context) (schema.Ratings, error) {
 // Rate implements api.Protections.
 func (b *Backend) Rate(ctx context.Context, by string, ratings schema.Ratings, options schema.ImportOptions) (schema.RatingsResult, error) {
 	change := control.RateOf(ratings)
-	result, err := read(ctx, b, func(s *control.State) (schema.RatingsResult, error) { return s.CheckRate(change) })
+	result, err := read(ctx, b, func(s *control.State) (schema.RatingsResult, error) {
+		result, err := s.CheckRate(change)
+		if options.DryRun {
+			result.DryRun, result.Version = true, s.RateVersion(change)
+		}
+		return result, err
+	})
 	result.Changed, result.Changes = len(result.Changes), result.Changes[:min(len(result.Changes), schema.MaxRowErrors)]
-	if result.DryRun = options.DryRun; err != nil || options.DryRun {
+	if options.DryRun || err != nil && !control.Lasting(err) {
 		return result, err
 	}
-	if len(result.NeedsConfirming) > 0 && !options.Confirm {
-		refusal := schema.Errorf(schema.Unconfirmed, "this looks like a mistake, so no rating was changed; if it is meant, confirm it")
-		refusal.Rows = result.NeedsConfirming
-		return result, refusal
+	// Even a refusal goes through the log, where a repeat finds its first answer.
+	command := control.Command{By: by, Change: change}
+	if command.Refusal, _ = errors.AsType[*schema.Error](err); err == nil && len(result.NeedsConfirming) > 0 && !options.Confirm {
+		command.Refusal = schema.Errorf(schema.Unconfirmed, "this looks like a mistake, so no rating was changed; if it is meant, confirm it")
+		command.Refusal.Rows = result.NeedsConfirming
 	}
 	result.NeedsConfirming = nil
-	// A repeat would find nothing left to change, and must be given the first answer.
 	first, _ := json.Marshal(result) // it is plain data
-	outcome, err := b.dispatch(ctx, control.Command{By: by, Change: change, Answer: string(first)})
+	command.Answer = string(first)
+	outcome, err := b.dispatch(ctx, command)
 	if err == nil && outcome.Answer != "" {
 		result = schema.RatingsResult{}
 		err = json.Unmarshal([]byte(outcome.Answer), &result)

@@ -3,6 +3,8 @@ package backend
 import (
 	"cmp"
 	"context"
+	"slices"
+	"strings"
 	"time"
 
 	"northmere.example/rebound/internal/cluster/identity"
@@ -89,6 +91,13 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 	if err := identity.CheckName(name); err != nil || len(name) > longestName {
 		return none, schema.Errorf(schema.Forbidden, "%+.80q cannot be a name in the record; an admin must choose another name claim", name)
 	}
+	actors, err := read(ctx, b, surely((*control.State).Actors))
+	if err == nil {
+		name, err = recordedName(name, actors)
+	}
+	if err != nil {
+		return none, err
+	}
 	token, length := identity.NewToken(), time.Duration(cmp.Or(provider.settings.SessionHours, usualSessionHours))*time.Hour
 	hash, until := identity.HashToken(token), b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(length))
 	operator := schema.Operator{Name: name, Role: member.Role}
@@ -100,6 +109,21 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 		return none, err
 	}
 	return schema.OperatorToken{Operator: operator, Token: token}, nil
+}
+
+// recordedName returns the name under which someone acts. A provider may spell one address in two ways, and
+// ending that person's access must end it all, so they keep the spelling that the record has.
+func recordedName(name string, actors []string) (string, error) {
+	same := func(other string) bool {
+		return other == name || strings.Contains(name, "@") && len(other) == len(name) && strings.EqualFold(other, name)
+	}
+	if i := slices.IndexFunc(actors, same); i >= 0 {
+		return actors[i], nil
+	}
+	if i := slices.IndexFunc(actors, func(other string) bool { return identity.Alike(other, name) }); i >= 0 {
+		return "", schema.Errorf(schema.Forbidden, "%+q could pass for %+q in the record; ask an admin for a token under a clearly different name", name, actors[i])
+	}
+	return name, nil
 }
 
 // SignOut implements api.Sessions.

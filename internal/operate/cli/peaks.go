@@ -133,8 +133,10 @@ type seriesFlags struct {
 	schema.Call
 	askFlags
 	starts []string
-	days   int
-	dryRun bool
+	// exactly, unless empty, takes the place of starts. A repeat needs it, since one more --start is one more peak.
+	exactly string
+	days    int
+	dryRun  bool
 }
 
 func newSeriesCommand() *cobra.Command {
@@ -149,6 +151,7 @@ func newSeriesCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&typed.Name, "name", "", "a name to find them by; each gets its number in the series after it")
 	flags.StringArrayVar(&typed.starts, "start", nil, "`time` of a peak, once for each: "+timeForms)
+	flags.StringVar(&typed.exactly, "exact-starts", "", "with --request-id, the `times` that were printed, which take the place of every --start")
 	flags.IntVar(&typed.days, "days", 1, "call them on so many days running, at the same local times")
 	flags.Float64Var(&typed.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
 	flags.BoolVar(&typed.dryRun, "dry-run", false, "show what each would get and call nothing")
@@ -158,6 +161,9 @@ func newSeriesCommand() *cobra.Command {
 }
 
 func (s *session) resolveSeries(typed *seriesFlags) (series schema.Series, err error) {
+	if typed.exactly != "" {
+		typed.starts = strings.Split(typed.exactly, ",")
+	}
 	if typed.days < 1 || typed.days > schema.MaxPeaks/len(typed.starts) {
 		return series, fmt.Errorf("a series has from 1 to %d peaks; give fewer starts or days", schema.MaxPeaks)
 	}
@@ -166,7 +172,9 @@ func (s *session) resolveSeries(typed *seriesFlags) (series schema.Series, err e
 		if starts[i], err = s.momentOf("start", text); err != nil {
 			return series, err
 		}
+		typed.starts[i] = starts[i].In(s.zone).Format(time.RFC3339Nano)
 	}
+	s.resolved = []string{"--exact-starts", strings.Join(typed.starts, ",")}
 	err = typed.fill(&typed.Call)
 	for day := range typed.days {
 		for _, start := range starts {

@@ -19,13 +19,27 @@ func newProgrammeCommand() *cobra.Command {
 		timed(&cobra.Command{Use: "list", Short: "List programmes"}, listProgrammes),
 		onProgramme(newSetProgrammeCommand()),
 		onProgramme(confirming(changing(&cobra.Command{Use: "remove NAME", Short: "Remove a programme that has no statement"}, func(s *session, args []string) error {
-			if err := s.confirmThat("Its limits will no longer hold, and its events will earn nothing."); err != nil {
+			err := s.confirm(saying(func() error {
+				terms, err := s.programme(args[0])
+				s.shown = terms.Version
+				return err
+			}, "Its limits will no longer hold, and its events will earn nothing."))
+			if err != nil {
 				return err
 			}
 			return s.done(s.change().RemoveProgramme(s.ctx, args[0]), "Programme %s is removed.", args[0])
 		}))),
 		onProgramme(exporting(periodFlags(timed(&cobra.Command{Use: "report NAME", Short: "Set what each event promised beside what it delivered; with --out, as CSV"}, reportSeason)))),
 	)
+}
+
+// programme returns one's terms, which are blank if there is none of that name.
+func (s *session) programme(name string) (schema.Programme, error) {
+	programmes, err := s.Programmes(s.ctx)
+	if i := slices.IndexFunc(programmes, func(p schema.Programme) bool { return p.Name == name }); i >= 0 {
+		return programmes[i], nil
+	}
+	return schema.Programme{Name: name}, err
 }
 
 func onProgramme(command *cobra.Command) *cobra.Command {
@@ -83,14 +97,10 @@ func limitsOf(p schema.Programme) string {
 func newSetProgrammeCommand() *cobra.Command {
 	var given schema.Programme
 	command := changing(&cobra.Command{Use: "set NAME", Short: "Add a programme, or change the terms that you give"}, withClock(func(s *session, args []string) error {
-		programmes, err := s.Programmes(s.ctx)
+		terms, err := s.programme(args[0])
 		span, unread := s.span()
 		if err = errors.Join(err, unread); err != nil {
 			return err
-		}
-		terms := schema.Programme{Name: args[0]}
-		if i := slices.IndexFunc(programmes, func(p schema.Programme) bool { return p.Name == args[0] }); i >= 0 {
-			terms = programmes[i]
 		}
 		overlay(s, "from", &terms.From, span.From)
 		overlay(s, "until", &terms.Until, span.Until)

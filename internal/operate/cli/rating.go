@@ -69,6 +69,7 @@ func (s *session) rate(ratings schema.Ratings) error {
 		if err != nil {
 			return err
 		}
+		s.shown = result.Version
 		return saying(nil, "%s\nEvents' recovery will keep to it. Homes take turns for it only under a protection order.", strings.Join(describeRated(result), "\n"))(w)
 	})
 	if err != nil {

@@ -42,6 +42,7 @@ func TestThePrintedFlagsRebuildTheRequest(t *testing.T) {
 	for _, line := range []string{
 		"home opt-out h1 --until +12h", "home opt-out h1 --end --at +1h", "operator add ann --role viewer --expires +12h",
 		"event call --start now --for 1h --kw-per-home 1 --yes", "event confirm 1 --yes", "transformer shed t0 --yes", "home release h1", "freeze",
+		"event series --start +1h --start +12h --for 1h --kw-per-home 1 --yes",
 	} {
 		var mu sync.Mutex
 		var sent []string
@@ -119,7 +120,15 @@ func (meanwhile slowYes) Read(p []byte) (int, error) {
 func TestAYesIsForWhatWasShown(t *testing.T) {
 	town := apitest.Start(t)
 	admin := terminal{t, town.ProfilePath()}
+	ratings, err := town.Admin.Ratings(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	rate := "rating feeder " + ratings.Feeders[0].Name + " --limit-kw "
+	admin.run("programme set old --from 2020-01-01 --until 2020-04-01 --rate 1 --currency USD")
 	for _, c := range [][2]string{
+		{rate + "1000", rate + "500 --yes"},
+		{"programme remove old", "programme set old --max-events 3"},
 		{"transformer derate t0 --limit-kw 500", "transformer derate t0 --pct 90"},
 		{"transformer shed t1", "transformer derate t1 --pct 90"},
 		{"credential reset h0-heat", "credential revoke h0-heat --yes"},

@@ -23,7 +23,9 @@ import (
 // editing reports whether any flag of the command's own was given, so that it is to change something and not only to show it.
 func (s *session) editing() (given bool) {
 	common := []string{"profile", "server", "json", "yes", "request-id", "first-sent"}
-	s.command.Flags().Visit(func(flag *pflag.Flag) { given = given || !slices.Contains(common, flag.Name) })
+	s.command.Flags().Visit(func(flag *pflag.Flag) {
+		given = given || !slices.Contains(common, flag.Name) && (flag.Name != "off" || flag.Value.String() == "true")
+	})
 	return given
 }
 
@@ -34,6 +36,15 @@ func readText(path, old string) (string, error) {
 	}
 	text, err := os.ReadFile(path)
 	return strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff")), err
+}
+
+// readSecret refuses an empty file, since a server takes an empty secret to mean the old one.
+func readSecret(path string) (string, error) {
+	secret, err := readText(path, "")
+	if path != "" && secret == "" && err == nil {
+		err = fmt.Errorf("%s is empty, so nothing was changed; put the secret in it, or name another file", path)
+	}
+	return secret, err
 }
 
 // offFlag adds --off, which goes with none of some others.
@@ -76,7 +87,7 @@ func newNoticesCommand() *cobra.Command {
 }
 
 func webhookSecret(path string) (string, error) {
-	secret, err := readText(path, "")
+	secret, err := readSecret(path)
 	if !errors.Is(err, fs.ErrNotExist) {
 		return secret, err
 	}
@@ -111,7 +122,7 @@ func newSignOnCommand() *cobra.Command {
 		}
 		overlay(s, "role", &settings.Roles, given.Roles)
 		var unread error
-		settings.ClientSecret, err = readText(secretFile, "")
+		settings.ClientSecret, err = readSecret(secretFile)
 		if settings.CAPEM, unread = readText(caFile, settings.CAPEM); err != nil || unread != nil {
 			return errors.Join(err, unread)
 		}
@@ -159,7 +170,9 @@ func newBackupPolicyCommand() *cobra.Command {
 			overlay(s, "recipient", &policy.Recipients, given.Recipients)
 			overlay(s, "every-hours", &policy.EveryHours, given.EveryHours)
 			overlay(s, "keep", &policy.Keep, given.Keep)
-			overlay(s, "off", &policy, schema.BackupPolicy{})
+			if off {
+				policy = schema.BackupPolicy{}
+			}
 			if err = s.change().SetBackupPolicy(s.ctx, policy); err == nil {
 				policy, err = s.BackupPolicy(s.ctx)
 			}

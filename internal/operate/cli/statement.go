@@ -50,16 +50,16 @@ func issueStatement(s *session, args []string) error {
 		return err
 	}
 	issue := schema.Issue{Programme: args[0], From: span.From, Until: span.Until}
-	if !s.command.Flags().Changed("request-id") { // a repeat would be refused its dry run, if the first attempt took effect
-		err = s.confirm(func(w io.Writer) error {
-			foreseen, err := s.WithRequestID(client.NewRequestID()).IssueStatement(s.ctx, issue, true)
-			if issue.ShownAmount = foreseen.Amount; err == nil {
-				_, err = fmt.Fprintf(w, "It pays %s\nOnce issued, it can never be changed or withdrawn.\n", s.describeStatement(foreseen))
-			}
-			return err
-		})
-	}
-	if err != nil {
+	err = s.confirm(func(w io.Writer) error {
+		foreseen, err := s.WithRequestID(client.NewRequestID()).IssueStatement(s.ctx, issue, true)
+		if issue.ShownAmount = foreseen.Amount; err == nil {
+			_, err = fmt.Fprintf(w, "It pays %s\nOnce issued, it can never be changed or withdrawn.\n", s.describeStatement(foreseen))
+		}
+		return err
+	})
+	// A repeat is refused its dry run if the first attempt took effect. Any other request would get the same refusal again.
+	refused := schema.CodeOf(err) == schema.Conflict || schema.CodeOf(err) == schema.Invalid
+	if err != nil && (!refused || !s.command.Flags().Changed("request-id")) {
 		return err
 	}
 	issued, err := s.change().IssueStatement(s.ctx, issue, false)

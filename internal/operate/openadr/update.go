@@ -111,7 +111,7 @@ func (e eventRequest) updatedBy(update eventRequest) eventRequest {
 
 // changeTo returns the change that turns the event into sent, which may be none. An amendment is left empty, and comes with its signal.
 // inherited are its program's targets.
-func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (none schema.ChangeRequest, asked signal, err error) {
+func (l linked) changeTo(sent eventRequest, givesValues bool, inherited []string, now time.Time) (none schema.ChangeRequest, asked signal, err error) {
 	origin := l.origin(l.sent)
 	if origin.IsZero() {
 		// "Now" can stand for the start of an event that has begun, or is about to, and not for one still ahead.
@@ -137,12 +137,13 @@ func (l linked) changeTo(sent eventRequest, inherited []string, now time.Time) (
 	case !l.sameStart(was.start, asked.start):
 		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, nil
 	}
-	return l.changeInPlace(was, asked)
+	return l.changeInPlace(was, asked, givesValues && !l.live().Call.Start.Before(soonestFrom(now)))
 }
 
 // changeInPlace is changeTo for an update that keeps the start. Its end and its values each count only if they differ from those
 // last sent, so a client that repeats itself undoes nothing that the control room has done. The result is compared with the cut itself.
-func (l linked) changeInPlace(was, asked signal) (none schema.ChangeRequest, _ signal, _ error) {
+// With setsValues, a new end takes the update's values with it, whatever was last sent.
+func (l linked) changeInPlace(was, asked signal, setsValues bool) (none schema.ChangeRequest, _ signal, _ error) {
 	live := signalFrom(l.live().Event, was.payload)
 	was = was.later(l.movedFrom(was.start) - l.movedFrom(asked.start))
 	keepsEnd, keepsValues := schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)), was.sameLevels(asked)
@@ -153,7 +154,7 @@ func (l linked) changeInPlace(was, asked signal) (none schema.ChangeRequest, _ s
 		return none, asked, schema.Errorf(schema.Conflict, "the control room has moved this event to %s; send that start, or leave it out", live.start.Format(time.RFC3339))
 	case keepsEnd && live.end.After(live.start):
 		asked.end = live.end
-	case keepsValues && len(l.sinceAmended()) > 1:
+	case keepsValues && !setsValues && len(l.sinceAmended()) > 1:
 		asked = live.within(live.start, live.end)
 		asked.end = end
 	}

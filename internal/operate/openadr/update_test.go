@@ -92,3 +92,15 @@ func TestValuesThatLastNoTimeAreRefused(t *testing.T) {
 	d := newDispatcher(t)
 	d.expect(400, "POST /events", strings.Replace(d.hourly(evening, "1, 1", `"duration": "PT1H"`), "PT2H", "PT0.000000001S", 1))
 }
+
+func TestAnExtensionHasTheValuesThatItGives(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.event(evening, 60))
+	d.do(&control.Amend{Event: 1, To: schema.Amendment{AskKWPerHome: 1}})
+	for i, body := range []string{d.part(`"intervalPeriod": {"duration": "PT75M"}`), d.event(evening, 90)} {
+		if level := d.expect(200, "PUT /events/1", body).Intervals[0].Payloads[0].Values[0]; level != float64(2-i) {
+			t.Errorf("%s left the level at %v", body, level)
+		}
+	}
+	d.expectCuts("17:30-19:00")
+}

@@ -76,9 +76,25 @@ func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name s
 	return "", schema.GroupRole{}, schema.Errorf(schema.Forbidden, "%v", err)
 }
 
+// endpoint says how to send the client's secret, if the provider takes it in only one way. A wrong guess would spend the code.
+func (p *Provider) endpoint() oauth2.Endpoint {
+	var described struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	_ = p.oidc.Claims(&described) // it need not say
+	endpoint := p.oidc.Endpoint()
+	switch header, form := slices.Contains(described.Methods, "client_secret_basic"), slices.Contains(described.Methods, "client_secret_post"); {
+	case header && !form && p.settings.ClientSecret != "":
+		endpoint.AuthStyle = oauth2.AuthStyleInHeader
+	case form && !header:
+		endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
+	return endpoint
+}
+
 // claims returns those of the ID token, and if it lacks any that are wanted, those of the user's info too.
 func (p *Provider) claims(ctx context.Context, code schema.SignOnCode, wanted ...string) (claims map[string]any, _ error) {
-	config := oauth2.Config{ClientID: p.settings.ClientID, ClientSecret: p.settings.ClientSecret, Endpoint: p.oidc.Endpoint(), RedirectURL: code.RedirectURI}
+	config := oauth2.Config{ClientID: p.settings.ClientID, ClientSecret: p.settings.ClientSecret, Endpoint: p.endpoint(), RedirectURL: code.RedirectURI}
 	tokens, err := config.Exchange(ctx, code.Code, oauth2.VerifierOption(code.Verifier))
 	if err != nil {
 		return nil, err

@@ -149,7 +149,12 @@ func (s *State) changedAt(k subject) uint64 {
 
 // touchSubjects gives the present index to what a change names.
 func (s *State) touchSubjects(change Change) {
+	parts := s.partsOf(change)
 	switch k, changes := subjectOf(change); {
+	case len(parts) > 0:
+		for _, part := range parts {
+			s.touch(part)
+		}
 	case changes:
 		s.touch(k)
 	case k != subject{}:
@@ -196,6 +201,7 @@ func (s *State) checkTimely(c *Command) error {
 	if k == (subject{}) || (k.kind == homeSubject || k.kind == transformerSubject) && s.indexOf(k) == nil {
 		return nil // the change itself says what is missing
 	}
+	k = s.lastChanged(k, c.Change)
 	version := s.version(k)
 	if k.kind == eventSubject {
 		id, _ := strconv.Atoi(k.id) // as subjectOfEvent wrote it
@@ -212,6 +218,11 @@ func (s *State) checkTimely(c *Command) error {
 		return s.checkStamp(c, k)
 	}
 	return nil
+}
+
+// lastChanged returns whichever was named last, of a change's subject and its parts.
+func (s *State) lastChanged(k subject, change Change) subject {
+	return slices.MaxFunc(append(s.partsOf(change), k), func(a, b subject) int { return cmp.Compare(s.changedAt(a), s.changedAt(b)) })
 }
 
 func (s *State) checkStamp(c *Command, k subject) error {

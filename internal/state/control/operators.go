@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -44,6 +45,9 @@ func (p *PutOperator) apply(s *State, c *Command) (Outcome, error) {
 				return Outcome{}, LooksLike(p.Name, other.Name)
 			}
 		}
+	}
+	if s.Level.Has(wire.Format6) {
+		s.endSessions(func(i *SignIn) bool { return i.Name == p.Name })
 	}
 	s.operators.put(*p)
 	detail := fmt.Sprintf("gave %s a new token, with the role %s", p.Name, p.Role)

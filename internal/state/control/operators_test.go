@@ -110,3 +110,13 @@ func TestARefusedAlarmIsAnAlarmAndIsOfferedAgain(t *testing.T) {
 	c.must(&control.Command{Change: &control.Posted{Through: 2}})
 	expect(0, 0)
 }
+
+func TestAddingANameAgainEndsItsSessions(t *testing.T) {
+	c := newCluster(t, 1)
+	c.do(&control.Found{TokenHash: []byte("first")})
+	session := &control.SignIn{PutOperator: *admin("ann", "session", c.now.Add(protocol.Hour)), Settings: c.state.SignOn().Version}
+	session.Likeness = "ann"
+	c.do(session)
+	c.do(&control.PutOperator{Operator: schema.Operator{Name: "ann", Role: schema.RoleViewer}, TokenHash: []byte("lesser")})
+	c.refuses(schema.Unauthenticated, &control.Command{By: "ann", Authority: []byte("session"), Change: admin("friend", "friend", 0)})
+}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -77,7 +78,24 @@ func RateOf(given schema.Ratings) *Rate {
 	return r
 }
 
+// subject is that of all ratings. From format 6 each has its own, and this one stands for their earlier changes.
 func (*Rate) subject() subject { return subject{kind: ratingsSubject} }
+
+// partsOf returns the subjects of a change that has one for each of its rows.
+func (s *State) partsOf(change Change) (parts []subject) {
+	if r, rates := change.(*Rate); rates && s.Level.Has(wire.Format6) {
+		for _, row := range r.substations {
+			parts = append(parts, subject{"the rating of substation", row.name})
+		}
+		for _, row := range r.feeders {
+			parts = append(parts, subject{"the rating of feeder", row.name})
+		}
+	}
+	return parts
+}
+
+// RateVersion returns the version that a change of ratings would find.
+func (s *State) RateVersion(r *Rate) schema.Version { return s.version(s.lastChanged(r.subject(), r)) }
 
 // CheckRate says what a change would do, and what in it looks like a mistake.
 func (s *State) CheckRate(r *Rate) (schema.RatingsResult, error) {

@@ -35,12 +35,12 @@ function rate(kind, { name, substation, limit_kw }) {
     prepare: async (values, requestID) => {
       const row = { name, limit_kw: Number(values.limit) };
       const change = kind === 'feeder' ? { feeders: [{ ...row, substation: values.substation.trim() }] } : { substations: [row] };
-      const { changes, needs_confirming } = await api.tryRatings(change);
+      const { changes, needs_confirming, version } = await api.tryRatings(change);
       const words = changes?.length ? `It will have ${changes[0].change}.` : 'Nothing will change.';
       return {
         consequences: [h('p', {}, words), ...(needs_confirming ?? []).map(doubt => h('p.problem', {}, `Note that ${doubt.message}.`))],
         verb: 'Set rating',
-        act: () => api.rate(change, { requestID, version: undefined }),
+        act: () => api.rate(change, { requestID, version }),
       };
     },
   });
