@@ -104,3 +104,20 @@ func TestAnExtensionHasTheValuesThatItGives(t *testing.T) {
 	}
 	d.expectCuts("17:30-19:00")
 }
+
+func TestAnAmendedEventIsShortenedAsItIsShown(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.hourly(evening, "2, 2, 2"))
+	d.do(&control.Amend{Event: 1, To: schema.Amendment{AskKWPerHome: 0.5}})
+	d.now = halfPastFive.Add(10 * time.Minute)
+	d.expect(200, "PUT /events/1", d.event(evening, 60))
+	d.expectCuts("17:30-18:30")
+}
+
+func TestANewLevelKeepsWhatNowMeant(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.hourly(atOnce, "0, 1"))
+	d.now = d.now.Add(20 * time.Minute)
+	d.expect(200, "PUT /events/1", d.part(`"intervals": [{"id": 0, "payloads": [{"type": "SIMPLE", "values": [0, 2]}]}]`))
+	d.expectCuts("15:33-16:33")
+}
