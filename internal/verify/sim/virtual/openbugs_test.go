@@ -53,10 +53,10 @@ timeline:
 `, scenario.Options{Scale: 0.25}, "over_limit", 116)
 }
 
-// This is expected to fail: see journal/bugs/night_cut_reaches_the_evenings_load_early.md.
+// One seed does not show that journal/bugs/night_cut_reaches_the_evenings_load_early.md is fixed.
 func TestANightCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
 	t.Parallel()
-	stillFails(t, `
+	s, err := scenario.Parse([]byte(`
 seed: 7701
 run: {start: d1 23:00, end: d2 17:00}
 grid:
@@ -64,5 +64,12 @@ grid:
   - {name: ash, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}, {count: 8, kva: 75, homes_each: 29}]}
 timeline:
 - {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
-`, scenario.Options{}, "feeder_rebound", 105)
+`), "", scenario.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, result := simulate(t, s, ledger)
+	if requirePromises(t, result); slices.Contains(result.GuardsFailed, "feeder_rebound") {
+		t.Errorf("it fails feeder_rebound, at %g", badness("feeder_rebound", result))
+	}
 }
