@@ -27,7 +27,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
-- [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
@@ -88,6 +87,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
+- [A cancel misses devices that a later cut does not need](cancel_misses_tanks_and_cars.md)
 - [A cancel on clocks that were behind erased minutes that homes had given](cancel_on_slow_clock_erases_cut.md)
 - [A cancel on an unproven time was confirmed, and the homes were cut all the same](cancel_on_unproven_time_cuts_homes.md)
 - [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
@@ -95,6 +95,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
+- [A car that waited for its own timer was paid in full](car_on_a_timer_is_paid.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
@@ -156,6 +157,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
+- [A person who was made a viewer kept an admin's session](demoted_person_keeps_admin_session.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
 - [After a derating, a promise kept a cut that could not be repaid](derating_before_start_keeps_cut_it_cannot_repay.md)
@@ -166,6 +168,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device's row with another home was counted as unchanged](device_row_with_other_home_ignored.md)
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
 - [Devices that took no plan were promised, and not named](devices_that_take_no_plan_are_promised.md)
+- [A device that disobeyed ignored a tighter floor](disobeying_device_ignores_tighter_floor.md)
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
@@ -173,7 +176,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
+- [An empty secret file kept the old secret](empty_secret_file_keeps_old_secret.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
+- [Ending an order that had just been replaced ended nothing](ended_order_goes_on_under_new_number.md)
 - [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
 - [A silent home that was enrolled again just before an outage was unpaid for the outage](enrolment_before_crash_dated_at_restart.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
@@ -248,6 +253,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
 - [After a cancel, batteries with nothing to refill kept a neighbour's hold in place](full_batteries_keep_uncut_home_held.md)
 - [A cluster of 15 could not replace a disk](full_cluster_cannot_replace_disk.md)
+- [Keeping fewer backups did not free a full volume](full_shelf_ignores_lower_keep.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
@@ -261,6 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A header was matched by its unit, and then read in another](header_unit_matched_then_ignored.md)
 - [Heat pumps with strips give less than they did, and inverters' reports lie at the guard](heat_pump_fleets_miss_and_give_less.md)
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
+- [A held inverter was its own baseline](held_inverter_is_its_own_baseline.md)
 - [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
@@ -274,6 +281,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
 - [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
+- [The house-meter feed answered before it stored](house_meter_feed_answers_before_storing.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
 - [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
 - [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
@@ -281,6 +289,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
 - [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
 - [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)
+- [A hung mount stopped backups with no alarm](hung_backup_mount_goes_unseen.md)
 - [One hung disk held up another server's removal](hung_disk_blocks_removal.md)
 - [A follower with a hung disk made its leader's log grow without end](hung_follower_pins_leaders_log.md)
 - [A leader with a hung disk kept its groups when the others were drained](hung_leader_keeps_groups_if_others_drained.md)
@@ -326,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
+- [Listing the orders took a server past its memory](list_of_orders_kills_server.md)
 - [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
@@ -335,8 +345,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
 - [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
+- [A home that was excluded in an outage waited for the next look](medical_exclusion_in_outage_waits.md)
 - [A medical home stayed held while doubted clocks were far ahead](medical_home_held_on_fast_clocks.md)
 - [A medical home on its strips got a turn too small to run anything](medical_home_on_strips_gets_no_heat.md)
+- [A medical home stayed in a pickup that had outlasted its order](medical_home_stays_in_pickup.md)
 - [A medical home stayed held for as long as the servers were unsure of the time](medical_home_waits_for_doubted_clock.md)
 - [A medical list waited for a large import to be carried out](medical_list_waits_for_large_import.md)
 - [A medical home's last plan kept the cut's fallback](medical_plan_keeps_fallback.md)
@@ -375,6 +387,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An event expected its full kW of devices that took no plan](no_shortfall_when_devices_take_no_plans.md)
 - [A phase of NULL made a bank](null_phase_makes_a_bank.md)
 - [NULL named a zone of weather](null_weather_zone_is_a_name.md)
+- [`backup policy --off=false` turned backups and their encryption off](off_false_turns_backups_off.md)
 - [An override made offline before the cut was paid](offline_override_before_cut_paid.md)
 - [An offline override was paid if its home moved to another shard](offline_override_then_move_paid.md)
 - [The row of a home that overrode while offline could miss what it drew by 1.4 kWh](offline_overriders_draw_misplaced.md)
@@ -382,41 +395,61 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
+- [An emergency cut's old number skips the check of its version](old_number_of_emergency_cut_skips_version.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
 - [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
+- [One search of OpenADR reports took a server past its memory](one_search_of_reports_kills_server.md)
 - [After a power cut, one wrong device clock keeps a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [After one slow failure, the webhook posted a whole batch singly](one_slow_failure_makes_webhook_crawl.md)
+- [One backup that could not be removed cost all the others](one_stuck_backup_erases_the_rest.md)
 - [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
+- [An amendment and an event of another priority added up](openadr_amendment_passes_priority.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
 - [One client's payload descriptor broke the schema of every list of events](openadr_bad_descriptor_served_to_all.md)
+- [An amended event could not be shortened over OpenADR](openadr_cannot_shorten_amended_event.md)
 - [A create after a restore got 201 and cut nobody](openadr_create_after_restore_cuts_nobody.md)
 - [A deeply nested program made every list unreadable](openadr_deep_body_breaks_others.md)
 - [A `PUT` with an earlier start cancelled the event](openadr_earlier_start_cancels.md)
 - [Writing back the shown period tripled a cut](openadr_echoed_period_triples_cut.md)
+- [An OpenADR update back to the first level kept the amended one](openadr_edit_back_to_first_level_is_ignored.md)
 - [An edit kept the old `modificationDateTime`](openadr_edit_keeps_modification_time.md)
+- [An updated OpenADR limit showed the wrong end once it was ended](openadr_ended_limit_shows_wrong_end.md)
+- [An OpenADR extension cancelled an event that the control room had moved](openadr_extension_cancels_moved_event.md)
 - [An extension whose answer was lost could not be taken back](openadr_extension_cannot_be_taken_back.md)
+- [An OpenADR extension brought back a level that had been dropped](openadr_extension_takes_dropped_level.md)
 - [An event was not found by its program's targets](openadr_inherited_targets_ignored.md)
+- [An OpenADR limit over 1,000,000 kW was lowered in silence](openadr_large_limit_is_lowered.md)
+- [A retried OpenADR call brought back a limit that had been ended](openadr_late_post_revives_limit.md)
 - [A slow `PUT` undid later changes](openadr_late_put_undoes.md)
+- [A retried OpenADR update undid a later amendment](openadr_late_put_undoes_amendment.md)
 - [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [A new level moved an OpenADR cut that was counted from now](openadr_new_level_delays_cut.md)
+- [A new OpenADR level undid the control room's shortening](openadr_new_level_undoes_shortening.md)
 - [Two priorities were added up after a feeder was renamed](openadr_priority_missed_after_rename.md)
 - [Requests at once broke the rules of programs](openadr_program_checks_race.md)
+- [An update moved an OpenADR limit to its program's new target](openadr_put_moves_limit_to_other_feeder.md)
+- [An update restarted an OpenADR limit that had begun now](openadr_put_restarts_limit.md)
 - [A `PUT` that got 413 extended the event](openadr_refused_put_is_made.md)
+- [A copy of an OpenADR call made a second cut after an amendment](openadr_repeat_after_amendment_cuts_twice.md)
 - [The body of an open event got 400](openadr_repeat_of_open_event_refused.md)
 - [A copy of a create undid an update](openadr_repeated_create_undoes_update.md)
+- [A copy of an updated OpenADR limit made a second order](openadr_repeated_limit_makes_second.md)
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
 - [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
 - [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
 - [Writing an OpenADR event back undid the control room's shortening, if its start had seconds](openadr_start_with_seconds_undoes_shortening.md)
+- [An interval of a nanosecond kept a core busy for ever](openadr_tiny_interval_spins_for_ever.md)
 - [An extension with its intervals out of order cancelled the event](openadr_unordered_intervals_cancel.md)
 - [An OpenADR event whose descriptor had no objectType refused a shortening, and could be called twice](openadr_untyped_descriptor_refuses_shortening.md)
 - [A date was refused where the clocks change at midnight](opt_out_date_refused_at_midnight_change.md)
 - [An opt-out of tomorrow's event took homes out of tonight's too](opt_out_tomorrow_refuses_call.md)
 - [Rows above a sorted sheet's header were dropped in silence](opt_outs_above_header_dropped.md)
+- [Pickup schedules counted on homes that had opted out](opted_out_homes_overload_pickup.md)
 - [Three of 10,000 seeds of `TestOrders` admitted more than the homes could give](orders_test_over_admits.md)
 - [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
@@ -430,6 +463,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An overridden home was shown as held after a failover](overridden_home_shown_held_after_failover.md)
 - [After a derating, overridden homes raised `not_in_force`](overridden_turns_stay_outstanding.md)
 - [The end of an override cut a compressor's run short](override_end_cuts_minimum_run.md)
+- [A cancelled peak is carried out in homes that overrode the one before](override_hides_next_peak_from_its_cancel.md)
 - [An override spilled into the next event](override_spills_into_next_event.md)
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
 - [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
@@ -440,6 +474,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
 - [Some of Pebble's errors were taken for worse than they were](pebble_errors_misjudged.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
+- [A pickup gave no heat to a home that had only its strips](pickup_gives_no_heat_on_strips.md)
+- [A pickup schedule kept the old comfort floor](pickup_keeps_old_comfort_floor.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
@@ -451,6 +487,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
 - [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
 - [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
+- [A programme was removed though it got new terms during the question](programme_removed_despite_new_terms.md)
+- [A slip in a season's dates erased its unpaid events](programme_slip_erases_season.md)
 - [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
@@ -465,6 +503,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A steady climb in load had a sound meter set aside, which hid the overload](ramp_marks_meter_unrelated.md)
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
 - [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
+- [Confirming a rating undid a colleague's lower one](rating_prompt_undoes_lower_rating.md)
+- [One feeder's rating made requests for others late](ratings_of_other_feeders_refused.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
@@ -490,6 +530,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
+- [A release missed a pickup that was under way](release_misses_running_pickup.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [Old releases of homes that were never held blocked a new one](release_refused_for_hours.md)
 - [A release before the start took neighbours to their floors](release_takes_neighbours_to_floor.md)
@@ -501,9 +542,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
 - [A removed admin could force the gate through a server that missed the removal](removed_admin_forces_gate.md)
+- [A removed device was sent new pickup schedules](removed_device_gets_pickup_schedules.md)
 - [A founder that was removed while off never exited](removed_founder_never_exits.md)
 - [A gateway from a restore on a fast clock could not be removed](removed_gateway_works_after_second_restore.md)
 - [A removed home that overrode offline was paid as if it had obeyed, if its transformer changed feeder](removed_overrider_paid_after_feeder_change.md)
+- [A removed person kept a session under another spelling](removed_person_keeps_admin_session.md)
 - [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
 - [A gate opened without a removed server that had the only copy of a change](removed_server_held_only_copy.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)
@@ -513,9 +556,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
 - [A repeat did not have the first answer](repeat_gives_another_answer.md)
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
+- [A repeated change is answered with a later shortfall](repeated_change_shows_later_shortfall.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
+- [A copy of a refused rating replaced a confirmed one](repeated_rating_is_judged_afresh.md)
 - [A new owner took repeated reports for a power cut](repeated_report_taken_for_power_cut.md)
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
+- [Repeating a series with its printed flags called each peak twice](repeated_series_calls_peaks_twice.md)
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
 - [After devices were replaced, a repeat of their neighbours' history dropped them from the sum](replacement_lets_repeat_erase_others.md)
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
@@ -585,16 +631,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Four things seen under protection](seen_under_protection.md)
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
+- [A shape passes its minimum on its last step alone](shape_passes_minimum_on_its_last_step.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
 - [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
 - [Sheds that kept their promise were shown as short](shed_falls_short_falsely.md)
 - [A shed held homes behind other transformers for two more hours](shed_holds_other_transformers.md)
 - [A shed lifted a call's rebound ceiling](shed_lifts_feeder_ceiling.md)
+- [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
 - [A shortfall from opt-outs was blamed on the forecast](shortfall_blames_forecast.md)
 - [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
+- [Signing in sent the provider's code twice](sign_in_sends_code_twice.md)
+- [Single sign-on took names that pass for others](sign_on_takes_lookalike_names.md)
 - [A home that was briefly silent at a cancel sat out most of the cancelled cut](silent_home_keeps_cancelled_cut.md)
 - [A silent home that changed shards and was unenrolled in one minute was paid nothing](silent_home_moved_and_removed_unpaid.md)
 - [A silent home that was unenrolled and enrolled again was paid nothing until it next reported](silent_home_unenrolled_by_mistake_loses_pay.md)
@@ -622,6 +672,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
+- [A statement with its own request id was issued with no question](statement_issued_without_asking.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
 - [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
 - [On a tight transformer, a heater that never ran was paid](stopped_heater_paid_on_tight_transformer.md)
@@ -634,8 +685,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
 - [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
+- [Homes that took others' places got no pickup schedule](swapped_homes_get_no_pickup.md)
 - [Heaters that were off at the unit took turns, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
 - [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
+- [A take-over was lost with the next plan](take_over_lost_with_next_plan.md)
+- [An owner panics when a water heater leaves a transformer that changed feeder](tank_leaves_and_owner_panics.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
