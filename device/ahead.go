@@ -41,6 +41,8 @@ func (c *Charger) offerUnder(limit protocol.Watts) protocol.Watts {
 	switch {
 	case limit == protocol.Free || limit >= c.spec.Rated:
 		return protocol.Free
+	case limit < c.car.Least && c.car.NeverPause:
+		return c.car.Least
 	case limit < c.car.Least:
 		return 0
 	}
@@ -48,10 +50,10 @@ func (c *Charger) offerUnder(limit protocol.Watts) protocol.Watts {
 }
 
 // mustChargeFrom returns when the car would charge past its cap if it got nothing until then. That moves as it
-// charges, so while it is far off it is rounded down.
+// charges, so while it is far off it is rounded down. With no car, it is for one that comes now.
 func (c *Charger) mustChargeFrom(now protocol.Instant) protocol.Minute {
 	const coarse = 6 * renewEvery
-	if !c.car.Plugged || c.car.Full {
+	if c.car.Full && !c.car.FullGuessed {
 		return now.Minute() + 2*protocol.Horizon
 	}
 	from := now.Add(c.car.DueIn - protocol.TimeToCharge(c.car.Needs, c.car.Most)).Minute()

@@ -25,6 +25,10 @@ type ChargerSpec struct {
 type Car struct {
 	// Full says that the car has the charge that its driver asked for.
 	Plugged, Full bool
+	// FullGuessed says that Full rests only on the car having declined power, as one on a timer does. It is still offered power for its deadline.
+	FullGuessed bool
+	// NeverPause says that a pause might not end by itself. The car then gets its least power in place of none.
+	NeverPause bool
 	// Needs is the energy that it has yet to draw, or zero if that is unknown.
 	Needs protocol.WattHours
 	// DueIn is the time until it must be full, if HasDue. It is not a time of day, so a charger that loses its clock still keeps it.
@@ -46,9 +50,9 @@ type Charger struct {
 	car     Car
 	guessed bool
 	// paused means that the car has drawn nothing since a plan last stopped it, and offeredAt is when its turn began.
-	paused, offering bool
-	offeredAt        protocol.Millis
-	asleep, forced   bool
+	paused, offering          bool
+	offeredAt                 protocol.Millis
+	asleep, forced, trickling bool
 	Follower
 }
 
@@ -63,11 +67,17 @@ func (c *Charger) Step(timer protocol.Millis, car Car) protocol.Watts {
 	c.sense(timer, car)
 	limit := c.govern(timer, c.car.Least)
 	if limit == unlimited || !car.Plugged || car.Full {
-		c.forced = false
-	} else if c.force(timer, &c.forced, c.forced || c.asleep || c.car.DueIn <= protocol.TimeToCharge(c.car.Needs, c.car.Most)) {
+		if c.forced = false; car.Full && car.FullGuessed && c.due() {
+			limit = unlimited
+		}
+	} else if c.force(timer, &c.forced, c.forced || c.asleep || c.due()) {
 		limit = unlimited
 	}
 	offer := min(limit, c.spec.Rated)
+	trickle := car.NeverPause && offer < c.car.Least
+	if c.force(timer, &c.trickling, trickle && car.Plugged && !car.Full); trickle {
+		return c.car.Least
+	}
 	if offer < c.car.Least {
 		c.paused, c.offering = car.Plugged && !car.Full, false
 		return 0
@@ -81,6 +91,9 @@ func (c *Charger) Step(timer protocol.Millis, car Car) protocol.Watts {
 	return offer
 }
 
+// due reports whether the car must charge now to be full in time.
+func (c *Charger) due() bool { return c.car.DueIn <= protocol.TimeToCharge(c.car.Needs, c.car.Most) }
+
 func (c *Charger) sense(timer protocol.Millis, car Car) {
 	switch {
 	case !car.Plugged:
@@ -92,7 +105,7 @@ func (c *Charger) sense(timer protocol.Millis, car Car) {
 	}
 	car.Most = min(cmp.Or(car.Most, c.spec.Rated), c.spec.Rated)
 	car.Least = min(max(car.Least, c.spec.Least, 1), c.spec.Rated)
-	if c.guessed = car.Needs <= 0 && !car.Full; c.guessed {
+	if c.guessed = car.Needs <= 0 && (!car.Full || car.FullGuessed); c.guessed {
 		car.Needs = max(unknownNeed-car.Given, protocol.WattHours(car.Most))
 	}
 	if !car.HasDue {
@@ -111,7 +124,7 @@ func (c *Charger) FillReport(timer protocol.Millis, r *protocol.Report) {
 		r.Car = protocol.Car{State: protocol.CarFull}
 	default:
 		r.Car = protocol.Car{State: protocol.CarWants, Needs: car.Needs, Least: car.Least, Most: car.Most, Guessed: c.guessed}
-		if c.asleep {
+		if c.asleep || car.NeverPause {
 			r.Car.State = protocol.CarAsleep
 		}
 		if r.At != 0 {

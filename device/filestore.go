@@ -1,11 +1,9 @@
 package device
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -34,7 +32,7 @@ func (s FileStore) Load() (Memory, error) {
 		return Memory{Lost: true, Unread: true}, err
 	}
 	var m Memory
-	if err = json.Unmarshal(soundCopy(data), &m); err == nil && m.Plan != nil {
+	if err = json.Unmarshal(durable.SoundCopy(data), &m); err == nil && m.Plan != nil {
 		err = m.Plan.Validate()
 	}
 	if err != nil {
@@ -43,25 +41,5 @@ func (s FileStore) Load() (Memory, error) {
 	return m, nil
 }
 
-// soundCopy returns the JSON of a copy whose checksum holds, or else the whole file, which is JSON only if it predates checksums.
-func soundCopy(file []byte) []byte {
-	first, _, _ := bytes.Cut(file, []byte("\n"))
-	for _, line := range [][]byte{first, file[len(file)/2:]} {
-		line = bytes.TrimSuffix(line, []byte("\n"))
-		if _, text, _ := bytes.Cut(line, []byte(" ")); len(text) > 0 && bytes.Equal(line, seal(text)) {
-			return text
-		}
-	}
-	return file
-}
-
-func seal(text []byte) []byte { return fmt.Appendf(nil, "%08x %s", crc32.ChecksumIEEE(text), text) }
-
 // Save implements Store.
-func (s FileStore) Save(m *Memory) error {
-	text, err := json.Marshal(m)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(string(s), bytes.Repeat(append(seal(text), '\n'), 2))
-}
+func (s FileStore) Save(m *Memory) error { return durable.WriteTwice(string(s), m) }

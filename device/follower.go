@@ -110,6 +110,9 @@ func (f *Follower) Fault() protocol.Fault {
 // overridden reports whether an override had yet to end when the time was last known.
 func (f *Follower) overridden() bool { return f.memory.OverrideUntil > f.memory.Passed }
 
+// Now returns the device's best guess at the time, or zero if it has no clock.
+func (f *Follower) Now(timer protocol.Millis) protocol.Instant { return f.clock.now(timer) }
+
 // Mode returns what governed the last Step.
 func (f *Follower) Mode() protocol.Mode { return f.mode }
 

@@ -29,6 +29,8 @@ type Memory struct {
 	RestartedAfter protocol.Minute `json:"restarted_after"`
 	// EngagedIn is when the episode began in which Engaged was set.
 	EngagedIn protocol.Minute `json:"engaged_in,omitempty"`
+	// Outage is the power cut whose pickup is under way, for a host that starts Again.
+	Outage Outage `json:"outage,omitzero"`
 	// Notes are those not known to be recorded. The newest has the number LastNote.
 	Notes    []protocol.Note `json:"notes"`
 	LastNote uint32          `json:"last_note"`

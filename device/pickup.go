@@ -2,7 +2,7 @@ package device
 
 import "northmere.example/rebound/protocol"
 
-// pickup is the schedule that this boot began with, if it followed a power cut. It is not stored: another cut starts it afresh.
+// pickup is the schedule that this boot began with, if it followed a power cut. Another cut starts it afresh.
 type pickup struct {
 	// lost is when the mains failed. It is zero if there was no pickup, or a plan or a resident has ended it.
 	lost  protocol.Minute
@@ -12,11 +12,24 @@ type pickup struct {
 	began protocol.Millis
 }
 
-// beginPickup must be called as the device starts.
+// Outage is a power cut, and the turns that began after it. A newer plan's are for the next cut.
+type Outage struct {
+	Lost  protocol.Minute   `json:"lost"`
+	Turns protocol.Fallback `json:"turns"`
+}
+
+// beginPickup must be called as the device starts. The caller saves.
 func (f *Follower) beginPickup(boot Boot) {
-	if p, lost := f.memory.Plan, boot.PowerLost; lost != 0 && p != nil && f.abilities.Has(protocol.PicksUp) && lost.Minute() < p.Standby() {
-		f.pickup = pickup{lost: lost.Minute(), turns: p.Pickup.Turns, noted: boot.Again, began: boot.Timer - boot.PowerBackFor}
+	p, lost, outage := f.memory.Plan, boot.PowerLost.Minute(), &f.memory.Outage
+	switch able := boot.PowerLost != 0 && p != nil && f.abilities.Has(protocol.PicksUp); {
+	case able && boot.Again && outage.Lost == lost:
+	case able && lost < p.Standby():
+		*outage = Outage{Lost: lost, Turns: p.Pickup.Turns}
+	default:
+		*outage = Outage{}
+		return
 	}
+	f.pickup = pickup{lost: lost, turns: outage.Turns, noted: boot.Again, began: boot.Timer - boot.PowerBackFor}
 }
 
 func (f *Follower) sincePower(timer protocol.Millis) protocol.Minute {

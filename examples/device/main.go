@@ -102,6 +102,7 @@ func boot(state string) (*thermostat, error) {
 	t := &thermostat{house: house, booted: time.Now(), downlinks: make(chan protocol.Downlink, 16), ups: make(chan struct{}, 1), overrides: make(chan struct{})}
 	t.heater, err = device.NewHeater(spec, device.Boot{
 		Tick: tick, Store: store, Memory: memory, Clock: protocol.InstantOf(t.booted), ClockError: 30 * protocol.Second,
+		Without: protocol.PicksUp, // it cannot tell when its power failed; one that can sets PowerLost
 	})
 	return t, err
 }

@@ -3,6 +3,7 @@
 package hub
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
@@ -13,6 +14,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/base/durable"
@@ -92,7 +95,17 @@ func (d Dir) Load() (config Config, err error) {
 	return config, err
 }
 
-// Save replaces the settings. A running hub takes them up by itself.
+// Edit keeps other commands from changing the settings until done is called, and waits for any that is doing so.
+func (d Dir) Edit() (config Config, done func(), err error) {
+	folder, err := os.Open(string(d))
+	if err == nil {
+		err = unix.Flock(int(folder.Fd()), unix.LOCK_EX)
+	}
+	config, loadErr := d.Load() // which explains a missing folder better
+	return config, func() { _ = folder.Close() }, cmp.Or(loadErr, err)
+}
+
+// Save replaces the settings that Edit returned. A running hub takes them up by itself.
 func (d Dir) Save(config *Config) error {
 	if err := durable.MkdirAll(d.path("devices")); err != nil {
 		return err
@@ -104,23 +117,27 @@ func (d Dir) Save(config *Config) error {
 func (d Dir) kept(id string) (kept steward.Kept, err error) {
 	if err = readJSON(d.devicePath(id, ".kept"), &kept); errors.Is(err, fs.ErrNotExist) {
 		err = nil
+	} else if err != nil {
+		kept = steward.Kept{}
 	}
 	return kept, err
 }
 
-// Detach forgets what was known of the equipment behind an id. Its plans and totals stay, as the dispatcher remembers them.
-func (d Dir) Detach(id string) error {
-	kept, _ := d.kept(id) // a damaged file is replaced
-	kept.Detach()
-	return durable.WriteJSON(d.devicePath(id, ".kept"), &kept)
+// Attach forgets what was learned of any earlier equipment behind an id. Its plans and totals stay, as the dispatcher remembers them.
+func (d Dir) Attach(p *Pairing) error {
+	kept, _ := d.kept(p.ID) // a damaged file is replaced
+	kept.Attach(p.equipment())
+	return durable.WriteTwice(d.devicePath(p.ID, ".kept"), &kept)
 }
+
+func (p *Pairing) equipment() string { return p.Driver + " " + p.Address }
 
 func readJSON(path string, into any) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(data, into); err != nil {
+	if err := json.Unmarshal(durable.SoundCopy(data), into); err != nil {
 		return fmt.Errorf("%s is damaged: %w", path, err)
 	}
 	return nil

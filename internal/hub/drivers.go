@@ -21,6 +21,9 @@ const OCPP = "ocpp"
 // HomeAssistant names the driver whose devices may have their sensors apart.
 const HomeAssistant = "home-assistant"
 
+// SunSpec names the driver whose devices can change their addresses, and are named by their serial numbers.
+const SunSpec = "sunspec"
+
 // Drivers are those that a hub is set up for, by name.
 type Drivers map[string]driver.Driver
 
@@ -38,7 +41,7 @@ func (c *Config) Connect(now func() time.Time) (Drivers, error) {
 	}
 	add("zigbee2mqtt", c.Zigbee.URL != "", func() (driver.Driver, error) { return zigbee.Connect(c.Zigbee) })
 	add(OCPP, c.OCPP.Listen != "", func() (driver.Driver, error) { return ocpp.New(c.OCPP, now) })
-	add("sunspec", c.SunSpec != "", func() (driver.Driver, error) { return sunspec.New(c.SunSpec) })
+	add(SunSpec, c.SunSpec != "", func() (driver.Driver, error) { return sunspec.New(c.SunSpec) })
 	add(HomeAssistant, c.HomeAssistant.URL != "", func() (driver.Driver, error) { return homeassistant.New(c.HomeAssistant) })
 	for _, p := range c.Devices {
 		if drivers[p.Driver] == nil && failed == nil {

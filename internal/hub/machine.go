@@ -32,4 +32,7 @@ func ThisMachine() Machine {
 	return m
 }
 
+// steady returns a time that runs with the timer, whatever is done to the computer's clock.
+func (m *Machine) steady() time.Time { return m.Started.Round(0).Add(m.timer().Duration()) }
+
 func (m *Machine) timer() protocol.Millis { return m.Clock.Scaled(time.Since(m.Started)) }

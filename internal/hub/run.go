@@ -16,6 +16,8 @@ import (
 
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/hub/steward"
+	"northmere.example/rebound/protocol"
 )
 
 // ErrRunning means that another hub has the folder.
@@ -23,7 +25,7 @@ var ErrRunning = errors.New("a hub is already running there")
 
 // lock keeps two hubs from driving the same devices, each taking the other's orders for a resident's.
 func (d Dir) lock() (*os.File, error) {
-	file, err := os.OpenFile(d.path("lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	file, err := os.OpenFile(d.path("lock"), os.O_CREATE|os.O_RDONLY, 0o600) // the card may have gone read-only
 	if err != nil {
 		return nil, err
 	}
@@ -46,20 +48,32 @@ func Run(ctx context.Context, dir Dir, machine Machine, log *slog.Logger) error 
 	}
 	defer lock.Close()
 	var present atomic.Pointer[shift]
-	server, err := serve(dir, &present)
-	if err != nil {
+	switch server, err := serve(dir, &present); {
+	case err == nil:
+		defer server.Close()
+	case errors.Is(err, unix.EINVAL):
 		return err
+	default:
+		log.Error("storage has failed, so no command can reach this hub", "cause", err) // the home still needs heat
 	}
-	defer server.Close()
-	for ctx.Err() == nil {
-		s, err := newShift(dir, config, &machine, log)
-		if err != nil {
-			return err
-		}
+	s, err := newShift(dir, config, nil, &machine, log)
+	for err == nil {
 		present.Store(s)
-		config = s.run(ctx, dir, log)
+		config = s.run(ctx, dir, config, log)
+		staying := s.keep(config.Devices)
+		if ctx.Err() != nil {
+			(&shift{units: staying}).keep(nil)
+			s.close()
+			break
+		}
+		s.close()
+		before := s.config
+		if s, err = newShift(dir, config, staying, &machine, log); err != nil {
+			log.Error("the new settings cannot work, so the old ones stay", "cause", err)
+			s, err = newShift(dir, before, staying, &machine, log)
+		}
 	}
-	return nil
+	return err
 }
 
 // shift is a hub's work under one version of its settings.
@@ -70,22 +84,26 @@ type shift struct {
 	units   []*unit
 }
 
-func newShift(dir Dir, config Config, machine *Machine, log *slog.Logger) (s *shift, err error) {
+// newShift takes over the units that stay. Their stewards live on, so nothing that one knows or is told meanwhile is lost.
+func newShift(dir Dir, config Config, staying []*unit, machine *Machine, log *slog.Logger) (s *shift, err error) {
 	s = &shift{config: config}
 	if s.dialer, err = config.Dialer(); err != nil {
 		return nil, err
 	}
-	if s.drivers, err = config.Connect(func() time.Time { return machine.Clock.Now().Time() }); err != nil {
+	if s.drivers, err = config.Connect(machine.steady); err != nil {
 		s.close()
 		return nil, err
 	}
 	for _, p := range config.Devices {
-		u, err := newUnit(dir, p, s.drivers, machine, log)
-		if err != nil {
+		var u *unit
+		if i := slices.IndexFunc(staying, func(u *unit) bool { return u.is(p) }); i >= 0 {
+			u = staying[i]
+			u.with(func(s *steward.Steward, _ protocol.Millis) { s.SetReadyBy(p.ReadyBy) })
+		} else if u, err = newUnit(dir, p, machine, log); err != nil {
 			s.close()
 			return nil, fmt.Errorf("device %s: %w", p.ID, err)
 		}
-		s.units = append(s.units, u)
+		u.port, s.units = s.drivers[p.Driver].Open(p.Target), append(s.units, u)
 	}
 	return s, nil
 }
@@ -95,9 +113,8 @@ func (s *shift) close() {
 	s.drivers.Close()
 }
 
-// run works until ctx ends or the settings change, and returns the new ones. Devices that they leave out are given back.
-func (s *shift) run(ctx context.Context, dir Dir, log *slog.Logger) (next Config) {
-	defer s.close()
+// run works until ctx ends or the settings change, and returns the new ones.
+func (s *shift) run(ctx context.Context, dir Dir, last Config, log *slog.Logger) (next Config) {
 	log.Info("running", "devices", len(s.units))
 	working, stop := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
@@ -107,25 +124,34 @@ func (s *shift) run(ctx context.Context, dir Dir, log *slog.Logger) (next Config
 	}
 	for clock.Sleep(ctx, time.Second) {
 		// Settings that cannot be read are no reason to stop following plans.
-		if config, err := dir.Load(); err == nil && !reflect.DeepEqual(config, s.config) {
+		if config, err := dir.Load(); err == nil && !reflect.DeepEqual(config, last) {
 			next = config
 			break
 		}
 	}
 	stop()
 	tasks.Wait()
+	return next
+}
+
+// keep returns the units that are among some pairings, and gives the others back.
+func (s *shift) keep(pairings []Pairing) (staying []*unit) {
+	var tasks sync.WaitGroup
 	for _, u := range s.units {
-		if !slices.ContainsFunc(next.Devices, func(p Pairing) bool { return p.ID == u.ID && p.Target == u.Target }) {
+		if slices.ContainsFunc(pairings, u.is) {
+			staying = append(staying, u)
+		} else {
 			tasks.Go(u.leave)
 		}
 	}
 	tasks.Wait()
-	return next
+	return staying
 }
 
 // Unpair takes a device out of the settings, and reports whether it is as its resident had it.
 func Unpair(ctx context.Context, dir Dir, id string) (givenBack bool, err error) {
-	config, err := dir.Load()
+	config, done, err := dir.Edit()
+	defer done()
 	if err != nil {
 		return false, err
 	}
@@ -160,7 +186,7 @@ func leaveAlone(dir Dir, config Config, p Pairing) error {
 		return nil
 	}
 	config.Devices = []Pairing{p}
-	s, err := newShift(dir, config, new(ThisMachine()), slog.New(slog.DiscardHandler))
+	s, err := newShift(dir, config, nil, new(ThisMachine()), slog.New(slog.DiscardHandler))
 	if err == nil {
 		s.units[0].leave()
 		s.close()

@@ -20,7 +20,7 @@ type Status struct {
 	ID   string      `json:"id"`
 	Name string      `json:"name"`
 	Kind driver.Kind `json:"kind"`
-	// Trouble says why the device cannot be reached, and Offline why the dispatcher cannot.
+	// Trouble says why the device cannot be reached or held, and Offline why the dispatcher cannot be reached.
 	Trouble string `json:"trouble,omitempty"`
 	Offline string `json:"offline,omitempty"`
 	// Misrated says which of its ratings seems to be wrong.
@@ -39,6 +39,8 @@ func (u *unit) status() Status {
 		}
 		if u.trouble != nil {
 			status.Trouble = u.trouble.Error()
+		} else if err := s.Unheld(); err != nil {
+			status.Trouble = err.Error()
 		}
 		if u.offline != nil {
 			status.Offline = u.offline.Error()

@@ -39,8 +39,8 @@ type unit struct {
 	trouble, offline error
 }
 
-func newUnit(dir Dir, p Pairing, drivers Drivers, machine *Machine, log *slog.Logger) (*unit, error) {
-	u := &unit{Pairing: p, machine: machine, port: drivers[p.Driver].Open(p.Target), log: log.With("device", p.ID)}
+func newUnit(dir Dir, p Pairing, machine *Machine, log *slog.Logger) (*unit, error) {
+	u := &unit{Pairing: p, machine: machine, log: log.With("device", p.ID)}
 	u.trouble, u.offline = errUntried, errUntried
 	store, keptPath := device.FileStore(dir.devicePath(p.ID, ".memory")), dir.devicePath(p.ID, ".kept")
 	durable.RemoveUnfinished(keptPath)
@@ -49,9 +49,10 @@ func newUnit(dir Dir, p Pairing, drivers Drivers, machine *Machine, log *slog.Lo
 	if err := errors.Join(memoryErr, keptErr); err != nil {
 		u.log.Error("storage has failed", "cause", err) // the home still needs heat
 	}
+	kept.Equipment = p.equipment()
 	start := steward.Start{
-		Boot: machine.Boot, Timer: machine.timer(), Memory: memory, Store: store, Kept: kept,
-		Keep: func(k *steward.Kept) error { return durable.WriteJSON(keptPath, k) },
+		Boot: machine.Boot, Timer: machine.timer(), Memory: memory, Store: store, Kept: kept, KeptLost: keptErr != nil,
+		Keep: func(k *steward.Kept) error { return durable.WriteTwice(keptPath, k) },
 	}
 	if bound, ok := machine.Synchronised(); ok {
 		start.Clock, start.ClockError = machine.Clock.Now(), protocol.Millis(bound.Milliseconds())+protocol.Second
@@ -154,16 +155,31 @@ func (u *unit) report(s *steward.Steward, timer protocol.Millis) {
 	}
 }
 
-// leave gives the device back to its resident. Nothing else may be using the unit.
+// leave gives the device back to its resident. Only commands may be using the unit.
 func (u *unit) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveWithin)
 	defer cancel()
-	u.steward.Leave()
-	for !u.steward.Left() && clock.Sleep(ctx, 100*time.Millisecond) {
+	left := func() (is bool) {
+		u.with(func(s *steward.Steward, _ protocol.Millis) { is = s.Left() })
+		return is
+	}
+	u.with(func(s *steward.Steward, _ protocol.Millis) { s.Leave() })
+	for !left() && clock.Sleep(ctx, 100*time.Millisecond) {
 		u.exchange(ctx)
 	}
-	u.with(u.report) // so that its home is not taken to be left held
-	if u.steward.Stop(); !u.steward.Left() {
+	u.with(func(s *steward.Steward, timer protocol.Millis) {
+		u.report(s, timer) // so that its home is not taken to be left held
+		s.Stop()
+	})
+	if !left() {
 		u.log.Error("it could not be given back its resident's setting", "cause", u.trouble)
 	}
+}
+
+// is reports whether a pairing is this unit's, but for what can change while it runs.
+func (u *unit) is(p Pairing) bool {
+	if p.ReadyBy = u.ReadyBy; p.Driver == SunSpec {
+		p.Address = u.Address
+	}
+	return p == u.Pairing
 }

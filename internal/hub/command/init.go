@@ -3,12 +3,15 @@ package command
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/hub"
 )
 
@@ -46,7 +49,14 @@ func newInit() *cobra.Command {
 
 func runInit(command *cobra.Command) error {
 	dir, flags := dirOf(command), command.Flags()
-	config, err := dir.Load()
+	if _, err := os.Stat(string(dir)); errors.Is(err, fs.ErrNotExist) {
+		if err := durable.MkdirAll(string(dir)); err != nil {
+			return err
+		}
+		defer os.Remove(string(dir)) // which it is only if nothing was saved in it
+	}
+	config, done, err := dir.Edit()
+	defer done()
 	if err != nil && !errors.Is(err, hub.ErrNoHub) {
 		return err
 	}
@@ -68,6 +78,9 @@ func runInit(command *cobra.Command) error {
 	}
 	dialer.Close()
 	seen, err := look(command, &config)
+	if err == nil && flags.Changed(hub.SunSpec) {
+		err = followInverters(&config, seen)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -76,6 +89,22 @@ func runInit(command *cobra.Command) error {
 	}
 	fmt.Fprintf(command.OutOrStdout(), "The settings are in %s.\n", dir)
 	return printSeen(command, &config, seen)
+}
+
+// followInverters gives each paired battery the address at which its serial number is now found.
+func followInverters(config *hub.Config, seen []hub.Seen) error {
+	for i := range config.Devices {
+		p := &config.Devices[i]
+		if p.Driver != hub.SunSpec || slices.ContainsFunc(seen, func(s hub.Seen) bool { return pairedTo(config, &s) == i }) {
+			continue
+		}
+		same := slices.DeleteFunc(slices.Clone(seen), func(s hub.Seen) bool { return s.Driver != p.Driver || s.Name != p.Name || pairedTo(config, &s) >= 0 })
+		if len(same) != 1 {
+			return fmt.Errorf("%s is paired at %s, and no one inverter in --sunspec has its serial number; unpair it first", p.ID, p.Address)
+		}
+		p.Address = same[0].Address
+	}
+	return nil
 }
 
 func look(command *cobra.Command, config *hub.Config) ([]hub.Seen, error) {

@@ -38,7 +38,8 @@ func newPair() *cobra.Command {
 
 func runPair(command *cobra.Command, name string) error {
 	ctx, dir, id := command.Context(), dirOf(command), command.Flag("id").Value.String()
-	config, err := dir.Load()
+	config, done, err := dir.Edit()
+	defer done()
 	switch {
 	case err != nil:
 		return err
@@ -78,7 +79,7 @@ func runPair(command *cobra.Command, name string) error {
 		return fmt.Errorf("the dispatcher refused %s; check --id and --password-file, and that the device is enrolled", id)
 	}
 	config.Devices = append(config.Devices, p)
-	if err := errors.Join(dir.Detach(id), dir.Save(&config)); err != nil {
+	if err := errors.Join(dir.Attach(&p), dir.Save(&config)); err != nil {
 		return err
 	}
 	if command.Printf("%s is paired as %s.\n", p.Name, id); unchecked != nil {

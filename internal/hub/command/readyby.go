@@ -19,7 +19,8 @@ func newReadyBy() *cobra.Command {
 			"With 'none' for the time, a car is due ten hours after it is plugged in.",
 		RunE: func(command *cobra.Command, args []string) error {
 			dir, id, readyBy, due := dirOf(command), args[0], "", "ten hours after it is plugged in"
-			config, err := dir.Load()
+			config, done, err := dir.Edit()
+			defer done()
 			if err != nil {
 				return err
 			}

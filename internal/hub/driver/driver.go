@@ -37,7 +37,7 @@ type Driver interface {
 
 // Found is a device that a driver can see.
 type Found struct {
-	// Address never changes. Name is what people call the device.
+	// Address is how its driver finds it. Name is what people call the device.
 	Address, Name, Model string
 	Kind                 Kind
 	// Unfit says why the hub cannot drive it, if it cannot.
@@ -73,10 +73,12 @@ type Car uint8
 // The states.
 const (
 	NoCar  Car = iota
-	Parked     // it is plugged in, with no session
+	Parked     // it is plugged in, and its session has yet to begin
 	Charging
 	Waiting   // for the charger
 	Declining // what it is offered
+	Finished  // it is plugged in, and its session has ended
+	Untold    // the charger has yet to say
 )
 
 // Port is one device. Calls come one at a time.
@@ -112,6 +114,9 @@ func Number(value any) Maybe[float64] {
 
 // Reading is a device's state.
 type Reading struct {
+	// Early says that the device has been asked for its state, and still has time to answer. The rest means nothing.
+	Early bool
+
 	Power Maybe[protocol.Watts]
 	// Duty is the share of its rating that it draws, from one with no meter.
 	Duty Maybe[float64]
@@ -124,6 +129,8 @@ type Reading struct {
 	Ungoverned bool
 	// Polled says that Setpoint may be only the bridge's echo of an order, until it next asks the device.
 	Polled bool
+	// Preset names the set of settings that it is using, if it has several.
+	Preset string
 
 	// On is a switch's state, and RestartsAt the temperature at which it turns itself on, if it says.
 	On         Maybe[bool]
@@ -136,7 +143,12 @@ type Reading struct {
 	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
 	Charged, Reserved float64
 	HomeLoad          protocol.Watts
+	// Limits are those that a battery has now.
+	Limits Maybe[Limits]
 }
+
+// Limits are the settings of a battery that an order changes, in its driver's own form.
+type Limits [4]uint16
 
 // Order is what a device is to do.
 type Order struct {
@@ -148,7 +160,12 @@ type Order struct {
 	Offers protocol.Schedule
 	Now    protocol.Instant
 	Dated  bool
-	Range  Range
+	// Start has a charger begin a session.
+	Start bool
+
+	Range Range
+	// Own are the limits that a battery had before any order. It keeps within them, and gets them back with an empty Range.
+	Own Maybe[Limits]
 }
 
 // Range bounds what a battery draws. Below zero it supplies.

@@ -15,7 +15,7 @@ type object = map[string]any
 
 // carIn maps a connector's status. In those that it lacks, no car can charge.
 var carIn = map[string]driver.Car{
-	"Preparing": driver.Parked, "Finishing": driver.Parked,
+	"Preparing": driver.Parked, "Finishing": driver.Finished,
 	"Charging": driver.Charging, "SuspendedEVSE": driver.Waiting, "SuspendedEV": driver.Declining,
 }
 
@@ -23,7 +23,7 @@ var carIn = map[string]driver.Car{
 type request struct {
 	ConnectorID int
 	Status      string
-	MeterValue  []struct{ SampledValue []sample }
+	MeterValue  []moment
 }
 
 func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05Z") }
@@ -32,7 +32,7 @@ func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05Z") }
 func (c *charger) answer(action string, payload []byte) (any, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, accepted := c.server.now().Add(c.ahead), object{"status": "Accepted"}
+	now, accepted := c.time(), object{"status": "Accepted"}
 	switch action {
 	case "BootNotification":
 		c.forget()
@@ -60,15 +60,27 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	return nil, errNotImplemented
 }
 
+// time returns the time as the charger should have it.
+func (c *charger) time() time.Time {
+	if !c.ordered {
+		c.ahead = c.server.wall().Sub(c.server.now())
+	}
+	return c.server.now().Add(c.ahead)
+}
+
 // hear takes news of the one connector. Connector 0 is the whole charger, whose meter may count the whole house.
 func (c *charger) hear(r *request) {
 	if r.ConnectorID != 1 {
 		return
 	}
+	c.toldStatus, c.toldMeter = c.toldStatus || r.Status != "", c.toldMeter || len(r.MeterValue) > 0
 	if car := carIn[r.Status]; r.Status != "" && car != c.reading.Car {
 		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
 	}
 	for _, moment := range r.MeterValue {
+		if !c.queue.present(moment.Timestamp, c.time()) {
+			continue
+		}
 		if power := powerOf(moment.SampledValue, c.target.Supply); power.Known {
 			c.reading.Power, c.sampledAt = power, c.server.now()
 		}
@@ -82,12 +94,16 @@ func (c *charger) hear(r *request) {
 // present returns its state now. A recent sample outranks the status, which may be missing, or a fault that it charges through.
 func (c *charger) present() driver.Reading {
 	r := c.reading
+	r.Early = (!c.toldStatus || !c.toldMeter) && c.server.now().Before(c.answerBy)
 	if r.Taken = c.taken; c.server.now().Sub(c.sampledAt) > sampleLasts {
 		r.Power = driver.Maybe[protocol.Watts]{}
 	}
-	if r.Power.Value > c.target.Supply.Volts { // an ampere is more than standby
+	switch {
+	case r.Power.Value > c.target.Supply.Volts: // an ampere is more than standby
 		r.Car = driver.Charging
-	} else if r.Car != driver.Charging {
+	case !c.toldStatus:
+		r.Car = driver.Untold
+	case r.Car != driver.Charging:
 		r.Power = driver.Just[protocol.Watts](0) // it sends samples only during a transaction
 	}
 	return r

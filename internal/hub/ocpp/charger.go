@@ -18,6 +18,8 @@ import (
 const (
 	// profileID tells the hub's profile from any other.
 	profileID = 7403
+	// idTag stands for a card in the sessions that the hub begins.
+	idTag = "rebound-hub"
 	// A schedule starts early, lest a charger whose clock is slow have no limit meanwhile.
 	backdated = time.Minute
 	// clockSlack is how far the hub's time may move before the charger is asked to take it afresh.
@@ -44,13 +46,20 @@ type charger struct {
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
 	taken   uint32
 	renewAt time.Time
-	// ahead is how far the dispatcher's time is ahead of this computer's.
-	ahead time.Duration
+	// ahead is how far its time should be ahead of the server's. Once it has been ordered, only an order moves that.
+	ahead   time.Duration
+	ordered bool
+	// It has until answerBy to tell its status and its meter for the first time.
+	toldStatus, toldMeter bool
+	answerBy              time.Time
+	queue                 queue
 }
 
 type abilities struct {
 	inWatts bool
-	periods int
+	// triggers says that it answers a TriggerMessage.
+	triggers bool
+	periods  int
 	// level is the highest in its stack of profiles.
 	level int
 }
@@ -148,6 +157,9 @@ func (c *charger) prepare(ctx context.Context, s *session) error {
 		if err == nil {
 			err = c.callOnce(ctx, s, action, request, &answer)
 		}
+		if errors.Is(err, errSilent) && ctx.Err() == nil { // which is how some refuse
+			err, c.answered[fmt.Sprint(action, request)] = nil, json.RawMessage("{}")
+		}
 		return answer.Status
 	}
 	for _, measurand := range []string{"Power.Active.Import", "Current.Import"} {
@@ -156,8 +168,13 @@ func (c *charger) prepare(ctx context.Context, s *session) error {
 		}
 	}
 	try("ChangeConfiguration", object{"key": "MeterValueSampleInterval", "value": "10"})
-	try("TriggerMessage", object{"requestedMessage": "StatusNotification", "connectorId": 1})
-	try("TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": 1})
+	status := try("TriggerMessage", object{"requestedMessage": "StatusNotification", "connectorId": 1})
+	if c.abilities.triggers = status != ""; c.abilities.triggers {
+		try("TriggerMessage", object{"requestedMessage": "MeterValues", "connectorId": 1})
+	}
+	if err == nil && status == "Accepted" && c.answerBy.IsZero() {
+		c.answerBy = c.server.now().Add(driver.Patience)
+	}
 	return err
 }
 
@@ -176,9 +193,17 @@ func (c *charger) callOnce(ctx context.Context, s *session, action string, reque
 
 func (c *charger) Write(ctx context.Context, order driver.Order) error {
 	s, life, err := c.connected()
-	if err != nil {
-		return err
+	if err == nil {
+		err = c.store(ctx, s, life, order)
 	}
+	if err == nil && order.Start {
+		_, err = s.ask(ctx, "RemoteStartTransaction", object{"connectorId": 1, "idTag": idTag})
+	}
+	return err
+}
+
+// store gives the charger an order's schedule, or takes the last one away.
+func (c *charger) store(ctx context.Context, s *session, life int, order driver.Order) error {
 	now := c.keepTime(ctx, s, order)
 	action, request, lasts := "ClearChargingProfile", object{"id": profileID}, time.Duration(0)
 	if len(order.Offers) > 0 {
@@ -188,7 +213,7 @@ func (c *charger) Write(ctx context.Context, order driver.Order) error {
 	status, err := s.ask(ctx, action, request)
 	if refused := status == "Rejected" || errors.Is(err, errRefused); refused && len(order.Offers) > 0 && c.abilities.level > 0 {
 		c.abilities.level = 0 // some refuse the level that they declare
-		return c.Write(ctx, order)
+		return c.store(ctx, s, life, order)
 	}
 	if err == nil && status != "Accepted" && status != "Unknown" { // there was none to clear
 		err = fmt.Errorf("%s: the charger answered %q", action, status)
@@ -207,13 +232,17 @@ func (c *charger) Write(ctx context.Context, order driver.Order) error {
 func (c *charger) keepTime(ctx context.Context, s *session, order driver.Order) time.Time {
 	now := c.server.now()
 	c.mu.Lock()
-	before := c.ahead
-	if order.Dated {
+	before, first := c.time().Sub(now), !c.ordered
+	if c.ordered = true; order.Dated {
 		c.ahead = order.Now.Time().Sub(now)
 	}
 	ahead := c.ahead
+	moved := (ahead - before).Abs() > clockSlack
+	if moved {
+		c.queue = queue{}
+	}
 	c.mu.Unlock()
-	if (ahead - before).Abs() > clockSlack {
+	if (moved || first) && c.abilities.triggers {
 		_, _ = s.ask(ctx, "TriggerMessage", object{"requestedMessage": "Heartbeat"}) // or it learns at its next
 	}
 	return now.Add(ahead)

@@ -40,7 +40,7 @@ func TestWhatAChargerDraws(t *testing.T) {
 		{"by both legs of a split phase", "Charging", `{"value":"10","phase":"L1",` + current + `},{"value":"10","phase":"L2",` + current + `}`, 1, 0, 2400, 50},
 	} {
 		now := time.Unix(1e9, 0)
-		box := &charger{server: &Server{now: func() time.Time { return now }}, target: driver.Target{Supply: driver.Supply{Volts: 240, Amps: 32, Phases: c.phases}}}
+		box := &charger{server: &Server{now: func() time.Time { return now }, wall: time.Now}, target: driver.Target{Supply: driver.Supply{Volts: 240, Amps: 32, Phases: c.phases}}}
 		for _, call := range [][2]string{
 			{"MeterValues", `"meterValue":[{"sampledValue":[{"value":"50"}]}]`},
 			{"StatusNotification", `"status":"` + c.status + `"`},
@@ -60,7 +60,7 @@ func TestWhatAChargerDraws(t *testing.T) {
 
 // played connects a charger that answers each call by a function, and returns the hub's side of it.
 func played(t *testing.T, answer func(call frame) object) driver.Port {
-	server := &Server{now: time.Now, listening: true, chargers: map[string]*charger{}}
+	server := &Server{now: time.Now, wall: time.Now, listening: true, chargers: map[string]*charger{}}
 	port := server.Open(driver.Target{Address: "box", Secret: "right", Supply: driver.Supply{Volts: 240, Amps: 32, Phases: 1}})
 	front := httptest.NewServer(server)
 	t.Cleanup(front.Close)

@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"cmp"
+	"encoding/json"
 	"maps"
 	"slices"
 	"strconv"
@@ -19,7 +20,38 @@ const (
 	sampleLasts = 70 * time.Second
 )
 
-type sample struct{ Value, Context, Format, Measurand, Phase, Location, Unit string }
+type sample struct {
+	// Value should be a string, and on some chargers is a number.
+	Value                                             json.RawMessage
+	Context, Format, Measurand, Phase, Location, Unit string
+}
+
+// moment is the samples of one time.
+type moment struct {
+	Timestamp    string
+	SampledValue []sample
+}
+
+// queue tells present samples from those that a charger kept while it was cut off.
+type queue struct {
+	// punctual says that a sample has had the time that the charger was told.
+	punctual bool
+	// last is the stamp of the last, and lag how old that seemed.
+	last time.Time
+	lag  time.Duration
+}
+
+// present reports whether a sample is of now. A charger that keeps another time shows that by a steady lag, where a queue would catch up.
+func (q *queue) present(timestamp string, now time.Time) bool {
+	at, err := time.Parse(time.RFC3339, timestamp)
+	if err != nil {
+		return true
+	}
+	lag := now.Sub(at)
+	steady := !q.punctual && at.Sub(q.last) > clockSlack && (lag-q.lag).Abs() < clockSlack
+	q.punctual, q.last, q.lag = q.punctual || lag.Abs() <= sampleLasts, at, lag
+	return lag <= sampleLasts || steady
+}
 
 // snapshot reports whether it is of a transaction's start or end. Some chargers repeat those beside their live samples.
 func (s sample) snapshot() bool { return strings.HasPrefix(s.Context, "Transaction.") }
@@ -39,7 +71,7 @@ func (s sample) remoteness() (rank int) {
 func byPhase(samples []sample, measurand string) map[string]float64 {
 	values, best := map[string]float64{}, 0
 	for _, s := range samples {
-		value, err := strconv.ParseFloat(strings.TrimSpace(s.Value), 64)
+		value, err := strconv.ParseFloat(strings.Trim(string(s.Value), `" `), 64)
 		if err != nil || s.Format == "SignedData" || s.Phase == "N" || cmp.Or(s.Measurand, energyRegister) != measurand {
 			continue
 		}

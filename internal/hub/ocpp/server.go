@@ -55,8 +55,9 @@ func (s *Settings) URL() string {
 type Server struct {
 	settings Settings
 	tls      *tls.Config
-	now      func() time.Time
-	http     http.Server
+	// now is never stepped, and need not be true. Wall is the computer's time, which serves until an order brings a better.
+	now, wall func() time.Time
+	http      http.Server
 
 	mu        sync.Mutex
 	listening bool
@@ -72,7 +73,7 @@ func New(settings Settings, now func() time.Time) (*Server, error) {
 	if number, _ := net.LookupPort("tcp", port); err != nil || number == 0 || net.ParseIP(host) == nil {
 		return nil, errors.New("--ocpp must be this computer's address in the home and a port, like 192.168.1.20:9000")
 	}
-	s := &Server{settings: settings, now: now, chargers: map[string]*charger{}}
+	s := &Server{settings: settings, now: now, wall: time.Now, chargers: map[string]*charger{}}
 	s.http = http.Server{Handler: s, ReadHeaderTimeout: driver.Patience, IdleTimeout: driver.Patience, MaxHeaderBytes: 8 << 10, ErrorLog: log.New(io.Discard, "", 0)}
 	s.tls, err = settings.tls()
 	return s, err

@@ -28,7 +28,8 @@ const (
 )
 
 var (
-	errLost = errors.New("the connection was lost")
+	errLost   = errors.New("the connection was lost")
+	errSilent = errors.New("the charger did not answer")
 	// errRefused is a CALLERROR.
 	errRefused        = errors.New("the charger answered with an error")
 	errNotImplemented = errors.New("NotImplemented")
@@ -141,7 +142,7 @@ func (s *session) call(ctx context.Context, action string, request, result any) 
 		}
 		select {
 		case <-ctx.Done():
-			err = errors.New("the charger did not answer")
+			err = errSilent
 		case <-s.ended:
 			err = errLost
 		case f := <-s.answers:

@@ -1,6 +1,8 @@
 package steward
 
 import (
+	"slices"
+
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
@@ -8,6 +10,9 @@ import (
 
 // A battery is told to supply in steps of supplyStep, so that it gets no order for every flicker of its home's load.
 const supplyStep protocol.Watts = 50
+
+// A grid meter's figure may be meterLag older than its inverter's.
+const meterLag = 10 * protocol.Second
 
 // battery keeps its own programme, within a range of power that lapses unless it is renewed.
 type battery struct {
@@ -17,6 +22,14 @@ type battery struct {
 
 	wanted, sent driver.Range
 	sentAt       protocol.Millis
+	// homeLoad is all else that its home draws, and recent the readings of the last meterLag.
+	homeLoad protocol.Watts
+	recent   []flow
+}
+
+type flow struct {
+	at    protocol.Millis
+	power protocol.Watts
 }
 
 func newBattery(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
@@ -25,14 +38,23 @@ func newBattery(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Foll
 	return b, &b.battery.Follower, err
 }
 
-func (b *battery) observe(_ protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
+// observe moves the home's load only as far as no recent power of the battery's could explain the grid's. Otherwise each
+// change of supply would pass for one of load, and call for another.
+func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	b.courier.see(r)
-	return r.Power.Value, false
+	power = r.Power.Value
+	b.recent = append(slices.DeleteFunc(b.recent, func(f flow) bool { return timer-f.at > meterLag }), flow{timer, power})
+	grid, least, most := r.HomeLoad+power, power, power
+	for _, f := range b.recent {
+		least, most = min(least, f.power), max(most, f.power)
+	}
+	b.homeLoad = min(max(b.homeLoad, grid-most), grid-least)
+	return power, false
 }
 
 func (b *battery) charge(r *driver.Reading) device.Charge {
 	of := func(share float64) protocol.WattHours { return protocol.WattHours(share * float64(b.spec.Capacity)) }
-	return device.Charge{Stored: of(r.Charged), Reserve: of(r.Reserved), HomeLoad: r.HomeLoad}
+	return device.Charge{Stored: of(r.Charged), Reserve: of(r.Reserved), HomeLoad: b.homeLoad}
 }
 
 // step finds the range by asking what the plan would make of the battery's two most extreme wishes.
@@ -58,14 +80,16 @@ func (b *battery) order(timer protocol.Millis, leaving bool) (driver.Order, bool
 		b.wanted = driver.Range{}
 	}
 	limits := b.wanted != driver.Range{}
-	serial, send := b.courier.send(timer, b.wanted != b.sent || limits && timer-b.sentAt >= driver.Lease/3, limits)
+	serial, send := b.courier.send(timer, b.wanted != b.sent || limits && timer-b.sentAt >= driver.Lease/3, limits, leaving)
 	if send {
 		b.sent, b.sentAt = b.wanted, timer
 	}
-	return driver.Order{Serial: serial, Range: b.wanted}, send
+	return driver.Order{Serial: serial, Range: b.wanted, Own: b.courier.keeper.OwnLimits}, send
 }
 
 func (b *battery) waiting() bool { return b.courier.waiting() }
+
+func (b *battery) doubting() bool { return false }
 
 func (b *battery) fill(timer protocol.Millis, r *driver.Reading, report *protocol.Report) {
 	b.battery.FillReport(timer, report)

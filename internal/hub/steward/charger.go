@@ -1,19 +1,13 @@
 package steward
 
 import (
+	"cmp"
 	"time"
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
 )
-
-// Visit is a car's stay, which is stored so that a restart does not put its deadline off.
-type Visit struct {
-	// Since is when it was plugged in, or zero if that is unknown, and Drawn the charger's total then.
-	Since protocol.Instant `json:"since"`
-	Drawn float64          `json:"drawn_wh"`
-}
 
 // charger is given its plan as a schedule, which it keeps on its own clock.
 type charger struct {
@@ -22,11 +16,14 @@ type charger struct {
 	keeper  *keeper
 	courier courier
 
-	pluggedAt protocol.Millis
-	// paused says that the car has drawn nothing since it was offered nothing.
-	plugged, paused, full bool
-	offer                 protocol.Watts
-	sent                  protocol.Schedule
+	offer protocol.Watts
+	sent  protocol.Schedule
+	stint stint
+	// drewAt is when the car last drew power, or zero.
+	drewAt protocol.Millis
+	// stalled says that a pause has left the car with no session. One was last asked for at startedAt.
+	stalled              bool
+	startedAt, startWait protocol.Millis
 }
 
 func newCharger(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
@@ -41,40 +38,23 @@ func (c *charger) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	if running == 0 || c.courier.waiting() {
 		running = c.spec.Rated
 	}
-	power = drawOf(r, running, r.Car == driver.Charging)
-	switch {
-	case r.Car == driver.NoCar:
-		c.plugged, c.paused, c.full, c.keeper.Visit = false, false, false, Visit{}
-		return power, false
-	case power > c.spec.Rated/standbyShare:
-		c.paused, c.full = false, false
-	case r.Car == driver.Declining && !c.paused, r.Car == driver.Parked:
-		// One that declines after a pause may have fallen asleep, which package device finds out.
-		c.full = true
-	default:
-		c.paused, c.full = c.paused || c.offer == 0, c.full && r.Car != driver.Charging && c.offer == 0
-	}
-	if !c.plugged {
-		c.plugged, c.pluggedAt = true, timer
+	power = drawOf(r, running, r.Car == driver.Charging || r.Car == driver.Untold && c.keeper.Visit.Since != 0 && c.offer > 0)
+	c.watchCar(timer, r, power)
+	if c.stalled = c.keeper.Visit.Paused && (r.Car == driver.Parked || r.Car == driver.Finished); !c.keeper.Visit.Paused {
+		c.startWait = 0
 	}
 	return power, false
 }
 
 func (c *charger) step(timer protocol.Millis, _ *driver.Reading, power protocol.Watts) protocol.Watts {
-	car, k := device.Car{Plugged: c.plugged, Full: c.full, Power: power}, c.keeper
-	if car.Stayed = timer - c.pluggedAt; c.plugged {
-		if k.Visit == (Visit{}) {
-			k.Visit.Drawn = k.Drawn.Total
-		}
-		if now := k.now(timer); now != 0 && k.Visit.Since == 0 {
-			k.Visit.Since = now.Add(-car.Stayed)
-			k.save()
-		} else if now != 0 {
-			car.Stayed = now.Sub(k.Visit.Since)
-		}
-		car.DueIn, car.HasDue = c.dueIn(k.now(timer))
-		car.Given = protocol.WattHours(k.Drawn.Total - k.Visit.Drawn)
+	k := c.keeper
+	v, now := &k.Visit, k.now(timer)
+	since := cmp.Or(v.Since, now) // an empty charger's schedule must suit a car that comes now
+	car := device.Car{
+		Plugged: v.Since != 0, Full: v.Declined, FullGuessed: true, NeverPause: k.EndsSessions,
+		Power: power, Most: cmp.Or(v.Most, k.CarMost), Stayed: now.Sub(since), Given: protocol.WattHours(v.Given),
 	}
+	car.DueIn, car.HasDue = c.dueIn(since, now)
 	c.offer = c.charger.Step(timer, car)
 	return c.offer
 }
@@ -83,12 +63,12 @@ func (c *charger) step(timer protocol.Millis, _ *driver.Reading, power protocol.
 const TimeOfDay = "15:04"
 
 // dueIn returns the time until the first ReadyBy of the car's stay.
-func (c *charger) dueIn(now protocol.Instant) (protocol.Millis, bool) {
+func (c *charger) dueIn(came, now protocol.Instant) (protocol.Millis, bool) {
 	clock, err := time.Parse(TimeOfDay, c.spec.ReadyBy)
-	if err != nil || now == 0 {
+	if err != nil {
 		return 0, false
 	}
-	since := c.keeper.Visit.Since.Time().Local()
+	since := came.Time().Local()
 	due := time.Date(since.Year(), since.Month(), since.Day(), clock.Hour(), clock.Minute(), 0, 0, time.Local)
 	if due.Before(since) {
 		due = due.AddDate(0, 0, 1)
@@ -102,14 +82,20 @@ func (c *charger) order(timer protocol.Millis, leaving bool) (driver.Order, bool
 		offers = nil
 	}
 	_, changed := offers.FirstDifference(c.sent, now.Minute())
-	serial, send := c.courier.send(timer, changed, len(offers) > 0)
+	serial, send := c.courier.send(timer, changed, len(offers) > 0, leaving)
+	start := c.stalled && (c.offer > 0 || leaving) && timer >= c.startedAt+c.startWait
+	if start {
+		serial, send, c.startedAt, c.startWait = c.courier.serial, true, timer, backOff(c.startWait)
+	}
 	if send {
 		c.sent = offers
 	}
-	return driver.Order{Serial: serial, Offers: offers, Now: now, Dated: dated}, send
+	return driver.Order{Serial: serial, Offers: offers, Now: now, Dated: dated, Start: start}, send
 }
 
 func (c *charger) waiting() bool { return c.courier.waiting() }
+
+func (c *charger) doubting() bool { return false }
 
 func (c *charger) fill(timer protocol.Millis, _ *driver.Reading, report *protocol.Report) {
 	c.charger.FillReport(timer, report)

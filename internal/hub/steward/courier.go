@@ -5,8 +5,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// courier sends numbered orders to a device that says which it has. Such a device has no setting of its resident's
-// to keep: it is either under our limits or not.
+// courier sends numbered orders to a device that says which it has. Such a device is either under our limits or not.
 type courier struct {
 	keeper *keeper
 	// serial is that of the last order, which limits the device or frees it. Taken is what the device last said.
@@ -16,6 +15,11 @@ type courier struct {
 }
 
 func (c *courier) see(r *driver.Reading) {
+	if k := c.keeper; k.Dial.Lost {
+		k.Dial.Lost, k.Limited = false, true
+	} else if !k.Limited {
+		k.OwnLimits = r.Limits
+	}
 	if c.taken = r.Taken; c.serial == 0 || c.waiting() {
 		return
 	}
@@ -29,10 +33,13 @@ func (c *courier) see(r *driver.Reading) {
 func (c *courier) waiting() bool { return c.keeper.Limited && c.taken != c.serial }
 
 // send returns the number of the order to send now, if one is due.
-func (c *courier) send(timer protocol.Millis, changed, limits bool) (serial uint32, due bool) {
+func (c *courier) send(timer protocol.Millis, changed, limits, leaving bool) (serial uint32, due bool) {
 	if limits && !c.keeper.Limited {
 		c.keeper.Limited = true
 		c.keeper.save() // if that fails, the device's own timer still frees it
+	}
+	if leaving {
+		c.wait = min(c.wait, hurried)
 	}
 	switch {
 	case !c.keeper.Limited:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/device"
 	"northmere.example/rebound/protocol"
 )
 
@@ -16,6 +17,8 @@ const (
 	repeatAfter, longestWait = 15 * protocol.Second, 4 * protocol.OneMinute
 	// A bridge that polls its device can go on echoing an order for echoing.
 	echoing = 5 * protocol.OneMinute
+	// A hub that is stopping has only seconds, and repeats an order after hurried.
+	hurried = 2 * protocol.Second
 	// truncation is the most that an order loses if it is cut to whole degrees Celsius, and then shown in Fahrenheit.
 	truncation = 130
 )
@@ -31,6 +34,15 @@ type Dial struct {
 	Given []int32 `json:"given,omitempty"`
 	// Lacks lists the setpoints for which the device has taken another.
 	Lacks []protocol.CentiC `json:"lacks,omitempty"`
+	// Reached says that the device showed the last of Given when it was last read, though that had yet to settle.
+	Reached bool `json:"reached,omitempty"`
+	// Lost says that Own may be a setting of the hub's. It is left alone until the resident changes it.
+	Lost bool `json:"lost,omitempty"`
+	// Preset is the device's present one.
+	Preset string `json:"preset,omitempty"`
+	// Shelved is a hold that a preset has put aside, and Ended the last that ended in any other way.
+	Shelved Hold `json:"shelved,omitzero"`
+	Ended   Hold `json:"ended,omitzero"`
 }
 
 // hand turns a Dial. Whatever it may have left on the device is stored before it is sent, so any other value is the resident's.
@@ -84,8 +96,16 @@ func (h *hand) rounded(value, before int32, stood protocol.Millis) bool {
 	}
 	return last != d.Own && before == h.sentOver && value < last && last-value <= truncation ||
 		slices.ContainsFunc(d.Given, func(given int32) bool {
-			return given != d.Own && !slices.Contains(h.copies, given) && max(given-value, value-given) <= 2*h.slack
+			return given != d.Own && !slices.Contains(h.copies, given) && max(given-value, value-given) <= 2*h.slack && h.coarse(given, value)
 		})
+}
+
+// coarse reports whether rounding or truncating an order to whole or half degrees Celsius, or to Fahrenheit, gives about a value.
+func (h *hand) coarse(order, value int32) bool {
+	return slices.ContainsFunc([]device.Scale{{Step: 1}, {Step: 0.5}, {Origin: -32 / 1.8, Step: 1 / 1.8}}, func(s device.Scale) bool {
+		t := protocol.CentiC(order)
+		return h.near(int32(s.Down(t)), value) || h.near(int32(s.Down(t+protocol.CentiC(50*s.Step))), value)
+	})
 }
 
 // answers reports whether what the device shows is all that will come of the last order. One that has not moved may
@@ -114,6 +134,10 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 	h.shown, h.visible = value, true
 	foreignAt := cmp.Or(h.foreignAt, timer)
 	h.foreignAt = 0
+	if d.Reached && h.keeper.unwatched >= settling && !h.near(value, d.Given[len(d.Given)-1]) && value == d.Own {
+		d.Given = d.Given[len(d.Given)-1:] // the order arrived, so somebody has undone it
+	}
+	h.recognise(timer, value)
 	switch n := len(d.Given); {
 	case value != before && h.theirs(value) && h.rounded(value, before, stood):
 		// A thermostat with coarser steps than it claims has rounded our order. Taking that for the resident's would lose their own setting.
@@ -123,23 +147,36 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 		h.foreignAt, h.visible = foreignAt, false // nothing is sent over it meanwhile
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
-		*d, h.wait, h.copies, h.keeper.dirty = Dial{Own: value, Known: true}, 0, nil, true
+		h.end(timer, value, true)
+		*d = Dial{Own: value, Known: true, Lost: d.Lost && !d.Known, Preset: d.Preset, Shelved: d.Shelved, Ended: d.Ended}
+		h.wait, h.copies, h.keeper.dirty = 0, nil, true
 	case n > 1 && h.answers() && timer-max(h.sentAt, h.shownAt) >= settling:
-		h.taken()
+		h.taken(timer)
+	}
+	if n := len(d.Given); d.Reached != (n > 1 && value == d.Given[n-1] && value != d.Own) {
+		d.Reached, h.keeper.dirty = !d.Reached, true
 	}
 	return overrides
 }
 
-func (h *hand) taken() {
+func (h *hand) taken(timer protocol.Millis) {
 	d := &h.keeper.Dial
 	last := d.Given[len(d.Given)-1]
 	if lacked := protocol.CentiC(last); !h.near(h.shown, last) && !slices.Contains(d.Lacks, lacked) {
 		d.Lacks = append(slices.Clip(d.Lacks), lacked)
 	}
-	if d.Given = []int32{h.shown}; last == d.Own || h.shown == d.Own {
+	if last == d.Own || h.shown == d.Own {
+		h.end(timer, h.shown, false)
 		d.Own, d.Given = h.shown, nil
+	} else {
+		d.Given = []int32{h.shown}
 	}
-	h.wait, h.copies, h.keeper.dirty = 0, nil, true
+	h.wait, h.copies, d.Reached, h.keeper.dirty = 0, nil, false, true
+}
+
+// holding reports whether the device has a setting of the hub's, or is about to.
+func (h *hand) holding() bool {
+	return h.visible && (h.wanted != h.own() || h.shown != h.own())
 }
 
 // waiting reports whether the device shows something other than it should.
@@ -157,19 +194,23 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 	n := len(d.Given)
 	repeat := n > 0 && d.Given[n-1] == h.wanted
 	if leaving && repeat && h.visible && h.answers() {
-		h.taken()
+		h.taken(timer)
 	}
 	if h.keeper.dirty {
 		h.keeper.save()
 	}
+	wait := h.wait
+	if leaving {
+		wait = min(wait, hurried)
+	}
 	// An order that is still on its way must be overtaken, even if the device shows what is now wanted.
-	if due := h.waiting() || n > 1 && !repeat; !h.visible || !due || repeat && timer < h.sentAt+h.wait {
+	if due := h.waiting() || n > 1 && !repeat; !h.visible || !due || repeat && timer < h.sentAt+wait {
 		return 0, false
 	}
 	if !repeat || n == 1 {
 		before := d.Given
 		d.Given = append(slices.DeleteFunc(slices.Clone(before), func(v int32) bool { return v == h.wanted || v == h.shown }), h.shown, h.wanted)
-		if h.wait, h.sentOver = 0, h.shown; !h.keeper.save() && h.wanted != d.Own {
+		if h.wait, h.sentOver, d.Reached = 0, h.shown, false; !h.keeper.save() && h.wanted != d.Own {
 			d.Given = before
 			return 0, false // a crash would lose the resident's setting
 		}

@@ -21,36 +21,51 @@ func drawOf(r *driver.Reading, running protocol.Watts, calling bool) protocol.Wa
 // catchingUp is how long after its plan a device that nobody watched is taken to run flat out.
 const catchingUp = protocol.Hour
 
-// gap is a time in which nobody watched a device that has no counter. It ended when the timer read until.
-type gap struct {
-	from    protocol.Instant
-	until   protocol.Millis
-	planEnd protocol.Instant
-}
-
 // meter adds what the device has drawn since it was last read.
 func (s *Steward) meter(timer protocol.Millis, r *driver.Reading, power protocol.Watts) {
-	k, since := &s.keeper, timer-s.readAt
+	k := &s.keeper
+	since := max(timer-k.Seen, 0)
 	var estimate float64
 	if s.InReach(timer) {
 		estimate = energy(float64(max(s.power, 0)), since)
 		k.Supplied.Total += energy(float64(max(-s.power, 0)), since)
 		k.Mean += (float64(max(power, 0)) - k.Mean) * float64(since) / float64(protocol.Hour)
-	} else if k.At != 0 && (!r.Energy.Known || !k.Drawn.Counter.Known) {
-		if s.gap = (gap{from: k.At, until: timer}); s.Holds() != nil {
-			s.gap.planEnd = s.Holds().End().Start().Add(catchingUp)
-		}
+	} else {
+		estimate = s.guess(k.now(timer-since), k.now(timer))
 	}
-	k.Drawn.add(r.Energy, estimate)
+	k.Drawn.add(r.Energy, estimate, since, s.spec.Rated+s.spec.Strips)
+	k.Seen = timer
 }
 
-// fillGap counts a gap, once a report tells the time. Under a plan it counts the whole rating, so that no reduction is claimed on a guess.
-func (s *Steward) fillGap(timer protocol.Millis, r *protocol.Report) {
-	if g := s.gap; g.from != 0 && r.At != 0 {
-		end := max(g.from, r.At.Add(g.until-timer))
-		freed := min(max(g.planEnd, g.from), end)
-		s.keeper.Drawn.Total += energy(float64(s.spec.Rated+s.spec.Strips), freed.Sub(g.from)) + energy(s.keeper.Mean, end.Sub(freed))
-		s.gap = gap{}
+// guess returns what the device drew while nobody watched. Under a plan that is its whole rating, so that no reduction is claimed on a guess.
+func (s *Steward) guess(from, until protocol.Instant) float64 {
+	k := &s.keeper
+	freed, until := from, max(from, until)
+	if k.PlanEnd != 0 {
+		freed = min(max(k.PlanEnd.Start().Add(catchingUp), from), until)
+	}
+	return energy(float64(s.spec.Rated+s.spec.Strips), freed.Sub(from)) + energy(k.Mean, until.Sub(freed))
+}
+
+// keepTime takes the follower's time, if it has one. That tells how long the machine was switched off, which is then counted.
+func (s *Steward) keepTime(timer protocol.Millis) {
+	k := &s.keeper
+	if now := s.follower.Now(timer); now != 0 {
+		if k.Visit.Undated {
+			k.Visit.Since, k.Visit.Undated = k.Visit.Since.Add(now.Sub(k.now(timer))), false
+		}
+		k.Began, k.Dated = now.Add(-timer), true
+	}
+	if k.Unseen != 0 && s.read {
+		k.Drawn.add(s.reading.Energy, s.guess(k.Unseen, k.Began), 0, s.spec.Rated)
+		if k.Unseen = k.Began; k.Dated {
+			k.Unseen = 0
+		}
+	}
+	if k.Alive = timer; s.Holds() != nil {
+		k.PlanEnd = s.Holds().End()
+	} else if k.Dated {
+		k.PlanEnd = min(k.PlanEnd, k.now(timer).Minute())
 	}
 }
 

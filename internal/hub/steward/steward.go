@@ -69,6 +69,8 @@ type equipment interface {
 	order(timer protocol.Millis, leaving bool) (driver.Order, bool)
 	// waiting reports whether the device has yet to take its last order.
 	waiting() bool
+	// doubting reports whether it shows a change that may yet prove to be its resident's.
+	doubting() bool
 	// fill completes a report.
 	fill(timer protocol.Millis, r *driver.Reading, report *protocol.Report)
 }
@@ -85,7 +87,11 @@ type Steward struct {
 	readAt  protocol.Millis
 	read    bool
 	leaving bool
-	gap     gap
+	// limit is the most that it should draw, and held says that it may be other than as its resident had it.
+	limit protocol.Watts
+	held  bool
+	// watched is when its setting was last seen with no change in doubt.
+	watched protocol.Instant
 	// offered is the largest cap of the last plan that it was sent.
 	offered protocol.Watts
 
@@ -99,6 +105,7 @@ type Steward struct {
 func New(spec Spec, start Start) (*Steward, error) {
 	s := &Steward{spec: spec, keeper: keeper{Kept: start.Kept, store: start.Keep}}
 	boot := s.keeper.boot(start)
+	s.watched = s.keeper.now(s.keeper.Seen)
 	var err error
 	switch spec.Kind {
 	case driver.Thermostat:
@@ -117,11 +124,21 @@ func New(spec Spec, start Start) (*Steward, error) {
 
 // Observe takes a reading, and returns the order that should follow it, if any.
 func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order, bool) {
+	if r.Early {
+		return driver.Order{}, false
+	}
+	k := &s.keeper
+	if k.unwatched = 0; !s.InReach(timer) {
+		k.unwatched = max(timer-k.Seen, 1)
+	}
+	s.keepTime(timer)
 	power, turned := s.equipment.observe(timer, &r)
-	r.Scale.Lacks = s.keeper.Dial.Lacks
-	// What happened while nobody watched overrides no episode that has ended since.
-	if plan := s.Holds(); turned && (s.follower.PickingUp() || plan != nil && s.keeper.now(timer) < plan.OverrideEnd(s.keeper.At.Minute()).Start()) {
+	r.Scale.Lacks = k.Dial.Lacks
+	if turned && s.mayHaveBeenHeld(timer) {
 		s.Override(timer)
+	}
+	if !s.equipment.doubting() {
+		s.watched = k.now(timer)
 	}
 	s.news = s.news || !s.InReach(timer)
 	s.meter(timer, &r, power)
@@ -130,22 +147,42 @@ func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order
 	return s.equipment.order(timer, s.leaving)
 }
 
+// mayHaveBeenHeld reports whether a change since the device was last watched can have come in the episode or pickup that it is in now.
+func (s *Steward) mayHaveBeenHeld(timer protocol.Millis) bool {
+	plan, now := s.Holds(), s.keeper.now(timer).Minute()
+	return s.follower.PickingUp() || plan != nil && (!s.keeper.Dated || now < plan.OverrideEnd(s.watched.Minute()) || plan.Caps.At(now) != protocol.Free)
+}
+
+// blind reports whether the device has lost the sensor without which it cannot be held.
+func (s *Steward) blind() bool {
+	r := &s.reading
+	return !r.Temperature.Known && (s.spec.Kind == driver.Tank || s.spec.Kind == driver.Thermostat && r.Setpoint.Known && !r.Ungoverned)
+}
+
 // InReach reports whether the device has been read lately.
 func (s *Steward) InReach(timer protocol.Millis) bool { return s.read && timer-s.readAt < staleAfter }
 
 // Step follows the plan, and reports whether to send a report now.
 func (s *Steward) Step(timer protocol.Millis) (reportNow bool) {
-	if s.InReach(timer) {
-		wasRestrained := restrained(s.follower)
-		s.judge(timer, s.equipment.step(timer, &s.reading, s.power))
+	if s.keepTime(timer); s.InReach(timer) {
+		s.limit = s.equipment.step(timer, &s.reading, s.power)
+		s.judge(timer, s.limit)
 		if k := &s.keeper; k.PowerLost != 0 && !s.follower.PickingUp() {
 			k.PowerLost = 0
 			k.save()
 		}
 		// If the hub dies, its last report is how the operator knows that the device may be held.
-		s.news = s.news || restrained(s.follower) != wasRestrained
+		held := restrained(s.follower) || s.setBack()
+		s.held, s.news = held, s.news || held != s.held
 	}
+	s.keeper.tick(timer)
 	return s.news
+}
+
+// setBack reports whether a thermostat is held though no cap applies: just before one, or until it has taken its resident's setting again.
+func (s *Steward) setBack() bool {
+	t, ok := s.equipment.(*thermostat)
+	return ok && s.limit == unlimited && s.follower.Mode() == protocol.ModeNormal && t.hand.holding()
 }
 
 // judge decides whether the device obeys. Once it has not, only keeping to a cap or the end of its plan clears it.
@@ -157,6 +194,8 @@ func (s *Steward) judge(timer protocol.Millis, limit protocol.Watts) {
 	}
 	disobeys, lasted := s.disobeys, timer-s.changed
 	switch {
+	case (s.blind() || s.keeper.Dial.Lost) && (s.Holds() != nil || s.follower.PickingUp()):
+		disobeys = true
 	case s.wrong:
 		disobeys = disobeys || lasted >= patience+s.spec.MinRun || s.equipment.waiting() && lasted >= patience
 	case s.follower.Plan() == nil && !s.follower.PickingUp(), limit < s.spec.Rated && lasted >= patience:
@@ -199,19 +238,22 @@ func onlyRaisesFloor(plan, held *protocol.Plan) bool {
 // Report returns what to tell the dispatcher, or nil. Of a device that is out of reach nothing is known, so it falls silent.
 // The report is valid until the next call on s.
 func (s *Steward) Report(timer protocol.Millis) *protocol.Report {
-	if s.news = false; !s.InReach(timer) {
+	if s.news = false; !s.InReach(timer) || s.spec.Kind == driver.Tank && !s.keeper.Water.Known {
 		return nil
 	}
+	s.keepTime(timer)
 	r := &protocol.Report{Power: s.power}
 	s.equipment.fill(timer, &s.reading, r)
 	r.Abilities |= protocol.Tethered
+	if s.setBack() {
+		r.Mode = protocol.ModePlan
+	}
 	if s.disobeys && r.Fault == 0 {
 		r.Fault = protocol.FaultDisobeys
 	}
 	if (s.disobeys || s.leaving && s.Left()) && r.Mode != protocol.ModeOverride {
 		r.Mode = protocol.ModeNormal
 	}
-	s.fillGap(timer, r)
 	s.keeper.account(timer, r)
 	return r
 }
@@ -224,8 +266,29 @@ func (s *Steward) Left() bool { return !s.keeper.Altered() }
 
 // Stop records that the hub has stopped on purpose, so that its next start is not taken for the end of a power cut.
 func (s *Steward) Stop() {
-	s.keeper.Stopped = true
-	s.keeper.save()
+	k := &s.keeper
+	k.Stopped, k.Drawn.Ceiling, k.Supplied.Ceiling = true, k.Drawn.shown, k.Supplied.shown
+	k.save()
+}
+
+// SetReadyBy changes Spec.ReadyBy.
+func (s *Steward) SetReadyBy(readyBy string) {
+	if c, ok := s.equipment.(*charger); ok {
+		c.spec.ReadyBy = readyBy
+	}
+}
+
+// Unheld says why the hub leaves the device alone whatever its plan, if it does.
+func (s *Steward) Unheld() error {
+	switch {
+	case s.keeper.Dial.Lost:
+		return errors.New("its resident's setting was lost with a damaged file, so it may be set back; set it again")
+	case s.read && s.blind():
+		return errors.New("it gives no temperature, so it cannot be held; check its sensor")
+	case s.spec.Kind == driver.Tank && s.spec.tooCool(&s.reading, s.keeper.Dial.Own):
+		return fmt.Errorf("it is set no higher than the %.0f °C at which it would be held; pair it with a lower --restarts-at-c", s.spec.heldAt(&s.reading).C())
+	}
+	return nil
 }
 
 // Misrated says how the nameplate that the hub was given differs from what the plan or the meter shows, if it does.

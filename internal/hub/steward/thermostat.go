@@ -38,12 +38,15 @@ func restrained(f *device.Follower) bool {
 
 func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	if t.hand.visible, t.hand.converted, t.hand.polled = false, r.Scale.Converted, r.Polled; r.Setpoint.Known {
+		t.hand.seePreset(r.Preset, int32(r.Setpoint.Value))
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.setBack.Follower))
 	}
 	spec := &t.model.Spec
 	var stages device.Stages
 	if governed(r) {
 		stages = t.model.Step(timer, device.Room{Indoor: r.Temperature.Value, Setpoint: r.Setpoint.Value})
+	} else if r.Setpoint.Known && !r.Ungoverned {
+		stages = device.Stages{Main: true, Strips: true} // nothing tells how cold its room is
 	}
 	k := t.hand.keeper
 	if !k.RunsStrips && spec.Strips > 0 && r.Power.Known && t.showsStrips(r.Power.Value, stages) {
@@ -74,7 +77,7 @@ func (t *thermostat) step(timer protocol.Millis, r *driver.Reading, power protoc
 		power = 0
 	}
 	aim := t.setBack.Aim(timer, room, r.Scale, power)
-	if t.hand.wanted = int32(own); governed(r) {
+	if t.hand.wanted = int32(own); governed(r) && !t.hand.keeper.Dial.Lost {
 		t.hand.wanted = int32(aim)
 	}
 	return t.setBack.Limit()
@@ -86,6 +89,8 @@ func (t *thermostat) order(timer protocol.Millis, leaving bool) (driver.Order, b
 }
 
 func (t *thermostat) waiting() bool { return t.hand.waiting() }
+
+func (t *thermostat) doubting() bool { return t.hand.foreignAt != 0 }
 
 func (t *thermostat) fill(timer protocol.Millis, r *driver.Reading, report *protocol.Report) {
 	t.setBack.FillReport(timer, report)

@@ -21,6 +21,10 @@ const (
 	wChaMax, storCtlMod, minRsvPct, chaState, outWRte, inWRte, winTms, rvrtTms = 0, 3, 5, 6, 10, 11, 12, 13
 	wChaMaxSF, minRsvPctSF, chaStateSF, inOutWRteSF                            = 16, 19, 20, 23
 
+	chaSt = 9
+	// The states of ChaSt run from off to holding. Only in one does the battery supply anything.
+	off, discharging, holding = 1, 3, 6
+
 	// The bits of StorCtl_Mod.
 	limitsCharge, limitsDischarge = 1, 2
 )
@@ -93,6 +97,7 @@ func (b *battery) read() (r driver.Reading, err error) {
 	}
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
+	r.Limits = driver.Just(driver.Limits{b.storage[storCtlMod], b.storage[outWRte], b.storage[inWRte], b.storage[rvrtTms]})
 	if b.given.shownBy(b.storage) {
 		r.Taken = b.serial
 	}
@@ -126,6 +131,9 @@ func (b *battery) power() (driver.Maybe[float64], error) {
 		source = b.find(101, 102, 103, 111, 112, 113)
 	}
 	supplied, err := b.watts(source)
+	if state, _ := b.storage.at(chaSt); source.id != bankModel && off <= state && state <= holding && state != discharging {
+		supplied.Value = min(supplied.Value, 0) // it comes from the panels
+	}
 	supplied.Value = -supplied.Value
 	return supplied, err
 }
@@ -159,11 +167,16 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		return uint16(int16(max(min(percent/unit, math.MaxInt16), -math.MaxInt16))) // towards zero
 	}
 	c.out, c.in = rate(order.Range.Least, -1, limitsDischarge), rate(order.Range.Most, 1, limitsCharge)
-	b.given, b.serial = c, order.Serial
-	m := b.find(storageModel)
-	if c.mode == 0 {
-		return b.explain(errors.Join(m.write(b.client, storCtlMod, 0), m.write(b.client, outWRte, c.out, c.in)))
+	own, m := c, b.find(storageModel)
+	if was := order.Own.Value; order.Own.Known {
+		own = controls{was[0], was[1], was[2], was[3]}
 	}
+	if b.serial = order.Serial; c.mode == 0 {
+		b.given = own
+		return b.explain(b.restore(m, own))
+	}
+	c = c.within(own)
+	b.given = c
 	// No limit goes in before its timer. The rates go together, since an inverter refuses a range whose ends have crossed.
 	err := m.write(b.client, rvrtTms, c.revert)
 	if err == nil {
@@ -179,6 +192,27 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		err = m.write(b.client, storCtlMod, c.mode)
 	}
 	return b.explain(err)
+}
+
+// within narrows the rates to the owner's limits.
+func (c controls) within(own controls) controls {
+	out, in := int16(c.out), int16(c.in)
+	if most := max(int16(own.out), 0); own.mode&limitsDischarge != 0 {
+		out, in = min(out, most), max(in, -most)
+	}
+	if most := max(int16(own.in), 0); own.mode&limitsCharge != 0 {
+		out, in = max(out, -most), min(in, most)
+	}
+	return controls{c.mode | own.mode&(limitsCharge|limitsDischarge), uint16(out), uint16(in), c.revert}
+}
+
+// restore gives the owner's limits back. The timer goes last, lest a limit of the hub's be left without one.
+func (b *battery) restore(m model, own controls) error {
+	err := errors.Join(m.write(b.client, storCtlMod, own.mode), m.write(b.client, outWRte, own.out, own.in))
+	if err == nil {
+		err = m.write(b.client, rvrtTms, own.revert)
+	}
+	return err
 }
 
 // checkTimer reads the timer back, since some inverters accept any write.

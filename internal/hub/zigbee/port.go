@@ -108,6 +108,9 @@ func (p *port) ask(ctx context.Context, name string, about ...feature) error {
 // survey asks for the rest, and waits only for what safety rests on. Some firmware never reports its power, and any device's reports can be left unconfigured.
 func (p *port) survey(ctx context.Context, name string, l *layout, before map[string]any) (map[string]any, error) {
 	about := []feature{l.power}
+	if l.power.Property == "" {
+		about = []feature{l.demand, l.running}
+	}
 	if time.Since(p.surveyedAt) >= surveyEvery {
 		about, p.surveyedAt = append(about, l.temperature, l.energy, l.mode, l.occupancy, l.restartsAt), time.Now()
 	}

@@ -1,0 +1,82 @@
+package steward
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// A bridge that restarts may show the state that it had restoredWithin before.
+	restoredWithin = 15 * protocol.OneMinute
+	// One that polls a cloud may show an old setting for flickering.
+	flickering = protocol.OneMinute
+)
+
+// Hold is a setting of the hub's that has left the device, and the resident's that it stood in for.
+// It can come back without anybody having chosen it, and would then pass for the resident's for good.
+type Hold struct {
+	Given int32 `json:"given"`
+	Own   int32 `json:"own"`
+	// Preset is the one in which it was given.
+	Preset string `json:"preset,omitempty"`
+	// At is when it ended, and Undone says that the hub did not end it.
+	At     protocol.Instant `json:"at,omitempty"`
+	Undone bool             `json:"undone,omitempty"`
+}
+
+// hold returns the setpoint of the hub's that the device may have, if there is one.
+func (h *hand) hold() (Hold, bool) {
+	d := &h.keeper.Dial
+	for _, given := range slices.Backward(d.Given) {
+		if given != d.Own && given != 0 {
+			return Hold{Given: given, Own: d.Own, Preset: d.Preset}, true
+		}
+	}
+	return Hold{}, false
+}
+
+// end remembers a hold that has given way to a value, if that is the resident's old setting.
+func (h *hand) end(timer protocol.Millis, value int32, undone bool) {
+	hold, held := h.hold()
+	if hold.At, hold.Undone = h.keeper.now(timer), undone; !held || value != hold.Own {
+		hold = Hold{}
+	}
+	h.keeper.Dial.Ended = hold
+}
+
+// recognise takes a hold that has just ended for the hub's again, if its bridge has brought it back.
+func (h *hand) recognise(timer protocol.Millis, value int32) {
+	d := &h.keeper.Dial
+	if !h.polled || d.Ended == (Hold{}) || value != d.Ended.Given || len(d.Given) > 0 {
+		return
+	}
+	if ago := h.keeper.now(timer).Sub(d.Ended.At); h.keeper.unwatched > 0 && ago < restoredWithin || d.Ended.Undone && ago < flickering {
+		h.resume(&d.Ended)
+	}
+}
+
+// seePreset must come before see. A thermostat saves its setpoint when a preset is chosen, and puts it back afterwards.
+func (h *hand) seePreset(preset string, value int32) {
+	d := &h.keeper.Dial
+	if preset == d.Preset {
+		return
+	}
+	hold, held := h.hold()
+	if d.Shelved != (Hold{}) && preset == d.Shelved.Preset {
+		if value == d.Shelved.Given {
+			h.resume(&d.Shelved)
+		}
+		d.Shelved = Hold{}
+	}
+	if held && d.Shelved == (Hold{}) {
+		d.Shelved = hold
+	}
+	d.Preset, h.keeper.dirty = preset, true
+}
+
+func (h *hand) resume(hold *Hold) {
+	d := &h.keeper.Dial
+	d.Own, d.Given, d.Reached = hold.Own, []int32{hold.Given}, false
+	*hold, h.wait, h.keeper.dirty = Hold{}, 0, true
+}
