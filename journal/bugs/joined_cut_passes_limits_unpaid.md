@@ -1,8 +1,8 @@
 # Homes at their programme's limit are cut, unpaid, by an event that joins another
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** following [Programmes and pay](../../docs/programmes.md) on the practice fleet
-- **How it shows:** With two events a day allowed and both booked, a third from 05:00 to 05:30 was offered nothing. One that ran until 06:00, when a booked cut began, was admitted 310 kW.
+- **How it showed:** With two events a day allowed and both booked, a third from 05:00 to 05:30 was offered nothing. One that ran until 06:00, when a booked cut began, was admitted 310 kW.
   `home show` said of all 31 homes that were sampled that the limit kept them out.
   In the simulator, 60 homes were allowed one event a day, and had one from 17:00 to 19:00. A second asked for 60 kW:
 
@@ -16,7 +16,5 @@
 
   The homes' true load fell as reported. So the second promise is kept, but the limit is passed and nobody is paid for it.
 - **Cause:** `mergeCuts` joins cuts that touch or overlap, and `Mandate.OptsOut` asked only whether a home may serve the joined cut's last minute. A home was therefore held for all of it, by plans that were for the allowed event alone.
-- **Mended so far:** A home must be allowed every minute that is left of the joined cut. The first three calls in the table are now refused, and no home is cut for longer than its limit allows.
-- **Still open:** The fourth, which lies wholly inside the allowed event, is admitted. Homes are cut deeper in the same hours: they gave 116 kWh in all, and were paid for 71. A mandate knows minutes, and would have to know events.
-  The mend is also too blunt. A home at its limit now serves none of a joined cut, so the second call is refused wherever the first event needs that home. With half of the homes at their limit even 18 kW was refused, with a misleading reason.
-- **Tests:** `TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs`, and `TestHomesAtTheirLimitStillServeAnEventInsideTheirOwn` for what is open, in internal/verify/sim/virtual
+- **Fix:** [A device is held only for the events that it may serve](../each-event-its-own-homes.md), and a promise counts only on those devices. That replaces a rule which kept a home out of all of a joined cut, and so refused calls that other homes could serve.
+- **Tests:** `TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs` and `TestHomesAtTheirLimitServeNoEventInsideTheirOwn` in internal/verify/sim/virtual

@@ -4,9 +4,11 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -52,6 +54,10 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 		lacking := max(0, commitment.Watts(s.askedOf(order, order.Asked(), homes))-promised)
 		planned.Ask = min(planned.Ask, narrow(promised+lacking*commitment.Watts(100-order.SparedPct)/100))
 		planned.Shape = scheduleOf(order.Shaped(s.askedOf(order, order.Asked(), homes)))
+	}
+	if old := o.state.Event(order.Replaces); old != nil && !old.Cut().Empty() && old.Commitment(s.index) != nil {
+		replaced, _ := s.order(&old.Order)
+		planned.Replaced = &replaced
 	}
 	if c := s.commitment(order.Event); c != nil {
 		setPromise(&planned, c.Promised.Within(order.Cut()), o.state.Unanswered(order, s.index))
@@ -143,6 +149,9 @@ func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o := s.owner
 	promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
 	promise.Steps = offer.Steps
+	if limits := season.SeasonOf(o.state.Seasons, promise.Order.Start); limits != nil && limits.Any() && o.state.Level.Has(wire.Format6) {
+		promise.Unneeded = offer.Unneeded
+	}
 	if o.state.Allows(promise, s.index, o.now.Minute()) == nil {
 		return true
 	}

@@ -157,7 +157,7 @@ func (r *round) mostToCut(k int) (most float32) {
 			u := &s.Units[j]
 			given := u.Drain[k]
 			switch {
-			case u.Silent || u.Excluded || u.Overriding || u.OptsOut(r.Steps[k].Cut, r.Origin()) || u.Unfit != resource.Fit:
+			case u.Silent || u.Excluded || u.Overriding || !u.InScope.Has(k) || u.Unfit != resource.Fit:
 				most -= given - u.OwnSupply(k)
 				continue
 			case u.Supply != nil:

@@ -61,9 +61,10 @@ func (r *round) choose(rested, pressing func(*site) bool) []bool {
 		}
 	}
 	var others []int
+	lagging := r.lagging()
 	for i := range r.sites {
 		switch s := &r.sites[i]; {
-		case s.outdated() || pressing(s) || rested(s) && (s.overloaded() || r.gainsMaterially(s)):
+		case s.outdated() || pressing(s) || rested(s) && (s.overloaded() || r.gainsMaterially(s) || s.Orders&lagging != 0):
 			take(i)
 		case rested(s):
 			others = append(others, i)

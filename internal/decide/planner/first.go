@@ -166,6 +166,7 @@ func (f *firstRounds) plans(at pitch) Offer {
 	r.orders = f.problem.pitched(at).Asks
 	r.sumAsks()
 	r.leaveToThoseWhoWait()
+	r.findScopes()
 	r.SpareSmallAsk(r.deepestAsk())
 	return r.firstPlans(at)
 }

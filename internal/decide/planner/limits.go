@@ -16,6 +16,12 @@ func (s served) allowed(d *Device) served {
 	for i := range s.orders {
 		use = s.orders[i].afterPeers(use.Without(s.orders[i].Replaces))
 	}
+	// Promises have the homes that they rest on already, so an order that has yet to be promised anything goes before their spare ones.
+	for _, o := range s.orders {
+		if cut := grid.Span(o.cut()); o.proposed && !o.Shed && o.End > o.Start && o.covers(s.position) && use.Allows(o.Event, cut) && o.Event != 0 {
+			use = use.With(o.Event, cut)
+		}
+	}
 	orders := slices.DeleteFunc(slices.Clone(s.orders), func(o Order) bool {
 		if o.Shed || o.End <= o.Start || !o.covers(s.position) {
 			return false

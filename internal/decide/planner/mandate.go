@@ -139,7 +139,6 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		m.own = new(own)
 	case own.claim != s.claim || len(own.standing) < len(s.standing):
 		m.own = new(own)
-		u.MayCut = slices.Collect(m.own.cuts)
 		// Neighbours that must all be free by then leave at different times.
 		u.FreeBy = own.claim.Until - min(commitment.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 	}

@@ -151,6 +151,7 @@ func (s served) lot(slot grid.Slot) float32 {
 func (s *site) applyOrders(r *round) {
 	s.served, s.InScope, s.Shed = servedBy(r.orders, s.position, r.now.Minute()).on(s.view.Homes), allocate.Steps{}, allocate.Steps{}
 	s.dismissed = r.unclaimed(&s.served)
+	s.Orders = r.marked(func(o *Order) bool { return o.covers(s.position) || slices.Contains(o.aside, s.position) })
 	for i := range r.orders {
 		o := &r.orders[i]
 		if !o.covers(s.position) {

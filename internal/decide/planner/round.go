@@ -27,6 +27,9 @@ type round struct {
 	section Section
 	orders  []Order
 	problem Problem
+	// marks has each order's member of an allocate.Orders. Limited means that some home's programme keeps it out of some of them.
+	marks   []allocate.Orders
+	limited bool
 	// sites has an entry for each of Sites.
 	sites []site
 	times resource.Times
@@ -80,6 +83,7 @@ func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook)
 		}
 	}
 	r.sumAsks()
+	r.markOrders()
 	return r
 }
 
@@ -132,6 +136,7 @@ func (r *round) addAll() {
 	}
 	r.Guide.Homes = r.Feeder.Homes
 	r.leaveToThoseWhoWait()
+	r.findScopes()
 	r.leaveOutOthers()
 	r.SpareSmallAsk(r.deepestAsk())
 	r.WeighErrors(r.pool)

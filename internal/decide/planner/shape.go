@@ -17,7 +17,7 @@ func (o *Order) stretched(asked protocol.Watts) protocol.Watts {
 }
 
 // answerSteps gives each step of a shaped order its own promise, so that one which falls short lowers no other. The capacity is the deepest step's.
-func (r *round) answerSteps(offer *Offer, order *Order, load []float32) {
+func (r *round) answerSteps(offer *Offer, order *Order) {
 	var deepest protocol.Watts
 	for i := 0; i+1 < len(order.Shape); i++ {
 		step, asked := *order, min(order.Shape[i].Watts, order.Ask)
@@ -25,7 +25,7 @@ func (r *round) answerSteps(offer *Offer, order *Order, load []float32) {
 		if max(step.Start, order.Earlier.End(), r.Origin()) >= step.End || asked == protocol.Free {
 			continue
 		}
-		gives, expected := r.promise(&step, load)
+		gives, expected := r.promise(&step)
 		offer.Steps = offer.Steps.Plus(commitment.Flat(step.cut(), commitment.Watts(min(gives, asked))))
 		if gives >= asked {
 			gives = max(gives, order.Ask)

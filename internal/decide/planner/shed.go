@@ -119,7 +119,7 @@ func (p part) of(whole Problem) Problem {
 	orders := slices.DeleteFunc(slices.Clone(whole.Asks), func(o Order) bool { return !p.rest && o.isAftermath() })
 	for i := range orders {
 		if o := &orders[i]; o.Shed && !slices.ContainsFunc(o.Only, p.has) {
-			o.apart, o.Only = true, []int{}
+			o.apart, o.aside, o.Only = true, o.Only, []int{}
 		}
 	}
 	whole.Section = p

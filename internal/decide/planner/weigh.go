@@ -106,11 +106,17 @@ func (n *neighbourhood) weigh(order Order, at pitch) Offer {
 	return offer
 }
 
-// yield lowers an offer until every promise is kept as well as it would be without the order.
+// yield lowers an offer until every promise is kept as well as it would be without the order, or as it is beside the one that it replaces.
 func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 	without := order
 	without.Ask, without.End = 0, max(order.Start, order.Earlier.End())
 	nothing := n.try(without, pitch{ease: whole.pitch.ease, sized: true})
+	if old := order.Replaced; old != nil {
+		standing := n.try(*old, pitch{aim: max(old.Promised, old.Earlier.Peak()), ease: whole.pitch.ease, sized: true})
+		for i := range n.others {
+			nothing.kept[i] = min(nothing.kept[i], standing.kept[i])
+		}
+	}
 	lowers := func(offer Offer) bool {
 		for i := range offer.kept {
 			if offer.kept[i] < min(1, nothing.kept[i]-tolerance) {
@@ -157,6 +163,9 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 	offer := r.offer(at)
 	for i := range r.orders {
 		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.Start)) // homes are never warmed for it during another cut
+		if r.clearOf(&order, &r.orders[i]) {
+			offer.kept[i] = 1
+		}
 	}
 	if !n.reaches(r) && !order.Shed {
 		offer.Firm, offer.Capacity, offer.Expected = 0, 0, 0
@@ -221,6 +230,9 @@ func (r *round) sketch(order *Order) (sketch Sketch) {
 // reduction returns what the last simulation gives in step k where an order is measured, and what is promised there.
 // A shed is measured on its own transformer, since the swings of the rest would swamp it.
 func (r *round) reduction(order *Order, k int) (given, promised float32) {
+	if scope := r.scopeOf(order); scope != nil && !order.Shed {
+		return scope.Given[k], r.Owed(scope, k)
+	}
 	for i := range r.Sites {
 		if !order.Shed || order.covers(r.sites[i].position) {
 			given += r.Sites[i].Baseline[k] - r.Sites[i].Load(k)
@@ -240,7 +252,7 @@ func (r *round) kept(order *Order, from protocol.Minute) float32 {
 			if given, promised := r.reduction(order, k); order.Shed {
 				share = min(share, given/promised)
 			} else {
-				share = min(share, given/r.Needed(k, promised), r.DepthOf(step.Cut).Cover)
+				share = min(share, given/r.Needed(k, step.Promised)*step.Promised/promised, r.DepthOf(step.Cut).Cover)
 			}
 		}
 	}
@@ -261,7 +273,7 @@ func (n *neighbourhood) blamePromises(offer *Offer, order Order) {
 	}
 	for i := range offer.Shares {
 		share := &offer.Shares[i]
-		if slices.ContainsFunc(n.others, func(o Order) bool { return o.covers(share.Transformer) }) && share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundReach {
+		if slices.ContainsFunc(n.others, func(o Order) bool { return o.covers(share.Transformer) }) && share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundProgramme && share.Bound != BoundReach {
 			share.Bound = BoundPromised
 		}
 	}

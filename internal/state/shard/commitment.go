@@ -30,6 +30,8 @@ type Commitment struct {
 	// answered for. The section answers for those again as the homes return.
 	Away     int             `wire:"582"`
 	OpenFrom protocol.Minute `wire:"583"`
+	// Unneeded lists, in rising order, the devices in scope that it does not rest on. Their homes' limits are left to other events.
+	Unneeded []grid.Slot `wire:"1200,since6"`
 }
 
 // Resources is what some transformers have to give a cut with.

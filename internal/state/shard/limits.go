@@ -1,8 +1,10 @@
 package shard
 
 import (
+	"reflect"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/protocol"
@@ -42,7 +44,7 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 		case !s.limited(e) || slices.Contains(replaced, e.Event):
 		case slices.ContainsFunc(home.Devices, e.Planned.Has):
 			use.Add(e.Event, cut(e), now-2*protocol.Horizon)
-		case e.End > now && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
+		case s.books(e, home, now) && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
 			ahead = append(ahead, e)
 		}
 	}
@@ -52,6 +54,30 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 		}
 	}
 	return use
+}
+
+// books reports whether an event's promise may rest on a home that has no plan for it yet.
+func (s *State) books(e *Event, home *Home, now protocol.Minute) bool {
+	if !s.Level.Has(wire.Format6) {
+		return e.End > now
+	}
+	c := e.Commitment(s.Transformers[home.Behind()].Section)
+	return e.Start > now && slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {
+		if c == nil {
+			return true
+		}
+		_, unneeded := slices.BinarySearch(c.Unneeded, slot)
+		return !unneeded
+	})
+}
+
+// setSeasons takes new limits, which void the offers and plans that were made under the old.
+func (a *applier) setSeasons(seasons []season.Limits) {
+	same := slices.EqualFunc(a.Seasons, seasons, func(old, next season.Limits) bool { return reflect.DeepEqual(old, next) })
+	for i := 0; !same && a.Level.Has(wire.Format6) && i < len(a.Sections); i++ {
+		a.Sections[i].Basis++
+	}
+	a.Seasons = seasons
 }
 
 func (s *State) limited(e *Event) bool {

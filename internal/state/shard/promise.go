@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -31,6 +32,8 @@ type Promise struct {
 	Again bool `wire:"585"`
 	// Steps bounds Firm in each minute of a shaped order.
 	Steps commitment.Profile `wire:"950,needs5"`
+	// Unneeded is as in Commitment.
+	Unneeded []grid.Slot `wire:"1200,since6"`
 }
 
 // Span returns the minutes that p is for.
@@ -120,6 +123,9 @@ func (p *Promise) answers(e *Event, section int32) bool {
 func (p *Promise) enter(a *applier, section int32) {
 	span := p.Span(a.State, section, a.now)
 	c := a.event(&p.Order).commitmentOf(section)
+	if c.Revision == 0 {
+		c.Unneeded = p.Unneeded
+	}
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
 	c.Promised = c.Promised.Within(c.Cut).Plus(p.Over(span).Over(c.Promised))
 	switch {

@@ -19,7 +19,7 @@ func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 	events := a.servedBy(d, plan)
 	d.serve(plan.Version, events)
 	a.mention(events, func(e *Event) {
-		if !a.endsBefore(plan, slot, e) && !a.Spared(&a.Homes[d.home], e, a.now) {
+		if a.Level.Has(wire.Format6) || !a.endsBefore(plan, slot, e) && !a.Spared(&a.Homes[d.home], e, a.now) {
 			e.Planned.add(slot)
 		}
 		e.PlansEnd = max(e.PlansEnd, plan.End())
@@ -48,6 +48,9 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 			slices.Sort(events)
 		}
 	}
+	if a.Level.Has(wire.Format6) {
+		return a.partsIn(d, plan, events)
+	}
 	// A device that is taken for a later cut has no part in an event that spared it.
 	from := max(a.now, plan.Start())
 	if slices.ContainsFunc(events, func(id protocol.EventID) bool { e := a.Event(id); return e != nil && e.cuts() && e.End > from }) {
@@ -62,6 +65,23 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 		return reached
 	}
 	return events
+}
+
+// partsIn returns those of some events that a device has a part in, once it has a plan. These hold it, count against its home's limits and pay it.
+// It joins an event only by a plan that applies in the rest of its cut, and at its limit only by one that was made for that event.
+func (a *applier) partsIn(d *Device, plan *protocol.Plan, events []protocol.EventID) []protocol.EventID {
+	parts := without(events, func(id protocol.EventID) bool {
+		e := a.Event(id)
+		if e == nil || e.Planned.Has(a.slots[d.ID]) {
+			return false
+		}
+		applies := max(a.now, e.Start, plan.Start()) < min(e.End, plan.End())
+		return !applies || !slices.Contains(plan.Events, id) && a.Spared(&a.Homes[d.home], e, a.now)
+	})
+	if n := len(d.Served); len(parts) == 0 && len(events) > 0 && n > 0 {
+		return d.Served[n-1].Events // it is still recovering from those
+	}
+	return parts
 }
 
 // endsBefore reports whether a plan ends before the cut of an event that its device has no part in so far.

@@ -112,7 +112,7 @@ func (u *Update) apply(a *applier) error {
 	}
 	if u.Settings != nil && u.Version > a.SettingsVersion {
 		a.SettingsVersion, a.PastOverrides = u.Version, u.Settings.PastOverrides
-		a.Seasons = u.Settings.Seasons
+		a.setSeasons(u.Settings.Seasons)
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
 		a.Protections, a.Budgets = u.Settings.Protections, u.Settings.Budgets
 	}

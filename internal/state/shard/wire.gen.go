@@ -699,6 +699,15 @@ func (m *Commitment) WriteWire(w *wire.Writer) {
 	if m.OpenFrom != 0 {
 		w.Int(583, int64(m.OpenFrom))
 	}
+	if w.Has(6) {
+		if len(m.Unneeded) > 0 {
+			at := w.Begin(1200)
+			for i := range m.Unneeded {
+				w.PutUint(uint64(m.Unneeded[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -735,6 +744,11 @@ func (m *Commitment) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Away)
 		case 583:
 			wire.ReadInt(r, &m.OpenFrom)
+		case 1200:
+			rows := wire.Extend(&m.Unneeded, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -753,6 +767,7 @@ func (m *Commitment) ClearWire() {
 	wire.Zero(&m.Whole)
 	wire.Zero(&m.Away)
 	wire.Zero(&m.OpenFrom)
+	wire.Zero(&m.Unneeded)
 }
 
 // WriteWire is for package wire.
@@ -3009,6 +3024,15 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 			}
 		}
 	})
+	if w.Has(6) {
+		if len(m.Unneeded) > 0 {
+			at := w.Begin(1200)
+			for i := range m.Unneeded {
+				w.PutUint(uint64(m.Unneeded[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3046,6 +3070,11 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1200:
+			rows := wire.Extend(&m.Unneeded, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -3064,6 +3093,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Away)
 	wire.Zero(&m.Again)
 	wire.Zero(&m.Steps)
+	wire.Zero(&m.Unneeded)
 }
 
 // WriteWire is for package wire.

@@ -77,7 +77,7 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 			b.claim = mustRun + u.precedence(k)
 		}
 		if pledged && from > booked-supplyGrain/100 {
-			x.Deferred, s.bids = x.Deferred || b.grade() > x.lastBar(k), s.bids[:len(s.bids)-1]
+			x.Deferred, s.bids = x.Deferred || b.grade() > x.lastBar(k, u.Orders), s.bids[:len(s.bids)-1]
 			return
 		}
 		// What its home's battery has to spare costs the section nothing. For one that waits it would only move the debt to the battery, and lose some on the way.
@@ -109,13 +109,13 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false
 	case !u.On && !u.Excluded && step.Hours < u.MinRun && !s.Shed.Has(k) && s.Shed.Has(k+1):
 		return 0, 0, false // its shortest run would last into the shed
-	case s.InScope.Has(k) && u.Supply != nil && !u.Excluded:
+	case x.inCut(s, u, k) && u.Supply != nil && !u.Excluded:
 		return 0, 0, false
 	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
 	case (!u.LightAir || !u.Divisible() || s.Shed.Has(k)) && x.outranksCeiling(u, k) || x.overspent(u, k) && (!u.Divisible() || step.Cutting):
 		return mustRun, 0, true
-	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(s, k+1):
+	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(u, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it
 	case !u.canUseTurn(wanted, step.Hours) || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:
 		return 0, 0, false
@@ -123,12 +123,12 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		if claim, slope, wants = x.claimWaiting(s, u, k, wanted); claim == mustRun {
 			return claim, slope, wants
 		}
-	case u.enlisted && u.Felt && (s.InScope.Has(k) || x.preheats(s, k)):
+	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k)):
 		claim, slope = u.claimAhead(step, drain)
-		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !s.InScope.Has(k) {
+		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !u.InScope.Has(k) {
 			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -caughtUp)
 		}
-	case s.InScope.Has(k):
+	case x.inCut(s, u, k):
 		return mustRun, 0, true // it is still recovering from an earlier cut, and unfit for this one
 	default:
 		claim, slope, wants = x.claimAfter(s, u, k)
@@ -144,14 +144,19 @@ func (u *Unit) canUseTurn(wanted, hours float32) bool {
 	return wanted+max(0, u.Unsure)/hours >= resource.LeastShare*u.Least
 }
 
-// orderBegins reports whether an order begins with step k, and the site has a part in that step.
-func (x *Section) orderBegins(s *Site, k int) bool {
-	return k < len(x.Steps) && x.Steps[k].Begins && s.InScope.Has(k)
+// orderBegins reports whether an order begins with step k, and the unit has a part in that step.
+func (x *Section) orderBegins(u *Unit, k int) bool {
+	return k < len(x.Steps) && x.Steps[k].Begins && u.InScope.Has(k)
+}
+
+// inCut reports whether a unit's bids in step k would be weighed against a cut. Only an auction among scopes sets bystanders apart.
+func (x *Section) inCut(s *Site, u *Unit, k int) bool {
+	return u.InScope.Has(k) || !x.Guide.scoped && s.InScope.Has(k)
 }
 
 // claimAhead goes by how long the unit could give all it has. Light and leaky homes thus heat early.
 func (u *Unit) claimAhead(step *constraint.Step, drain float32) (claim, slope float32) {
-	left := measure.Hours(step.Cut.End - max(step.From, step.Cut.Start))
+	left := measure.Hours(max(1, u.cutEnd-max(step.From, step.Cut.Start)))
 	fall := max(u.Coasted(drain, left)-u.Lack, 0.01) / left
 	return levelsAnHour * (u.Lack - u.allowed) / fall, levelsAnHour * left / max(drain, 0.01)
 }
@@ -224,7 +229,7 @@ func (x *Section) bidToForgo(s *Site, i, k int, supply float32) {
 	if s.Shed.Has(k) {
 		return
 	}
-	left, spendable := measure.Hours(step.Cut.End-step.From), u.Spendable(u.allowed, u.ownAhead+u.OwnSupply(k)*step.Hours)
+	left, spendable := measure.Hours(u.cutEnd-step.From), u.Spendable(u.allowed, u.ownAhead+u.OwnSupply(k)*step.Hours)
 	grain := max(supplyGrain, supply/resource.Parts)
 	for power := supply; power > supplyGrain/2; power -= grain {
 		slack := left + (spendable-power*left)/supply

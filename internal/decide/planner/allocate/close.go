@@ -9,6 +9,9 @@ func (x *Section) closeStep(s *Site, k int, deciding bool) {
 	if !s.coasting {
 		x.closeUnits(s, k)
 	}
+	if x.scoped(k) && s.Orders&x.InForce[k] != 0 {
+		x.credit(s, k, s.Load(k), func(o *Scope) *float32 { return &o.Given[k] })
+	}
 	if deciding {
 		x.releaseUnits(s, k)
 	} else {
@@ -30,13 +33,14 @@ func (x *Section) closeUnits(s *Site, k int) {
 	clear(x.homes[:s.Homes])
 	for i := range s.Units {
 		u := &s.Units[i]
-		draw := u.idle
+		draw, before := u.idle, s.result.Load[k]
 		if u.deciding {
 			draw = x.award(s, u, k)
 		}
 		if x.homes[u.Home].draw += draw; u.Supply != nil {
 			x.closeSupply(s, u, k)
 		}
+		u.load, u.pending = u.load+s.result.Load[k]-before, 0
 	}
 }
 
@@ -62,7 +66,7 @@ func (x *Section) award(s *Site, u *Unit, k int) float32 {
 func (x *Section) closeSupply(s *Site, u *Unit, k int) {
 	step, home := &x.Steps[k], &x.homes[u.Home]
 	load := u.Supply.HomeLoad[k] + home.draw
-	if u.deciding && u.enlisted && s.InScope.Has(k) {
+	if u.deciding && u.enlisted && u.InScope.Has(k) {
 		if u.forgone > 0 {
 			u.limit = max(0, u.Supplying(u.limit, load, step.Hours)-u.forgone)
 		}

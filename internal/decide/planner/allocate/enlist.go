@@ -206,19 +206,34 @@ type capacity struct {
 	rationed bool
 }
 
+func (c *capacity) add(more capacity) {
+	c.energy, c.last, c.rebound, c.drained = c.energy+more.energy, c.last+more.last, c.rebound+more.rebound, c.drained+more.drained
+	c.felt, c.fall, c.rationed = c.felt+more.felt, c.fall+more.fall, c.rationed || more.rationed
+}
+
 // enlist sets what is allowed of every unit in a cut, and returns their capacity.
 func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 	x.prepare(c)
 	x.rankSites(c)
+	var joined Orders
+	for k := c.First; k <= c.Last; k++ {
+		joined |= x.InForce[k]
+	}
+	for i := range x.Scopes {
+		x.Scopes[i].capacity = capacity{}
+	}
 	for i := range x.Sites {
 		s := &x.Sites[i]
 		s.joins = x.allow(s, c)
-		s.pauses = !s.joins && s.relieved && s.InScope.Has(c.Last) && x.Guide.reach >= 1
+		s.pauses = !s.joins && s.relieved && s.InScope.Meets(c) && x.Guide.reach >= 1
 		clear(x.homes[:s.Homes])
 		var available, idle, limited int
 		var spared bool
 		for u := range s.units {
-			u.enlisted = false
+			own := x.partOf(c, &u.InScope)
+			if u.enlisted, u.cutEnd, u.called = false, own.End, u.called&^joined; s.rank(u) < x.Guide.reachOf(u, c) {
+				u.called |= u.Orders & joined
+			}
 			switch {
 			case u.Unfit == resource.NotHeating:
 				idle++
@@ -231,15 +246,24 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 					u.enlisted = s.joins && (u.held || x.worthWaiting(s, u, c)) && x.calledOn(s, u, c)
 					break
 				}
-				if u.Felt && !u.held && !s.Shed.Has(c.First) {
+				if u.Felt && !u.held && !s.Shed.Meets(c) {
 					worth = u.allowed-x.Guide.unspent >= leastAllowed
 				}
 				if u.enlisted = (s.joins || s.pauses && x.mayPause(u, c)) && worth && x.calledOn(s, u, c); !worth {
 					limited++
 				}
 			}
-			if !x.addCapacity(&whole, u, c) {
+			var given capacity
+			if !x.addCapacity(&given, u, &own) {
 				limited++
+			}
+			if whole.add(given); u.enlisted {
+				u.called |= u.Orders & joined
+			}
+			for j := range x.Scopes {
+				if o := &x.Scopes[j]; u.Orders&o.All != 0 {
+					o.capacity.add(given)
+				}
 			}
 		}
 		switch {
@@ -274,7 +298,7 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 	var holds bool
 	for u := range s.units {
 		switch {
-		case s.Shed.Has(c.First):
+		case s.Shed.Meets(c):
 			u.allowed = u.Deepest
 		case u.Felt:
 			u.repayable = u.allowance(own, feeder, keep)
@@ -291,14 +315,14 @@ func (x *Section) allow(s *Site, c *constraint.Cut) (joins bool) {
 		}
 		holds = holds || u.held
 	}
-	if !s.InScope.Has(c.First) && !s.InScope.Has(c.Last) {
+	if !s.InScope.Meets(c) {
 		return false
 	}
 	var denied float32
-	for k := c.First; k <= c.Last; k++ {
+	for k, last := s.InScope.Within(c); k <= last; k++ {
 		denied = max(0, denied-s.Spare[k]*x.Steps[k].Hours)
 	}
-	return holds && s.repays || s.Shed.Has(c.First) || own.any && denied <= spendable
+	return holds && s.repays || s.Shed.Meets(c) || own.any && denied <= spendable
 }
 
 // fillsUp reports whether a site has room in a cut, and on the whole none afterwards. What its homes kept would be repaid over its limit,
@@ -340,16 +364,21 @@ func (u *Unit) beforeLeaking(levels float32) float32 { return (1 + forgivingHour
 
 // available reports whether a unit can be counted on in a cut.
 func (x *Section) available(u *Unit, c *constraint.Cut) bool {
-	return !u.Overriding && !u.Excluded && !u.OptsOut(c, x.Origin()) && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(c.Last))
+	first, last := u.InScope.Within(c)
+	if last < first || u.RecoverOnly && !anyHas(u.MayCut, x.Steps[last].Until-1) {
+		return false
+	}
+	return !u.Overriding && !u.Excluded && u.Unfit == resource.Fit && (u.Movable || u.Following.Holds(last))
 }
 
 // calledOn reports whether a unit is among those needed for a cut. One that is already deeper than any plan would take it is not,
 // nor one that needs its surge in the cut itself: no turn would keep it full.
 func (x *Section) calledOn(s *Site, u *Unit, c *constraint.Cut) bool {
-	if (u.Following.Holds(c.First) || u.Following.Holds(c.Last) || u.held) && (!u.Uncalled || u.taken) {
+	first, last := u.InScope.Within(c)
+	if (u.Following.Holds(first) || u.Following.Holds(last) || u.held) && (!u.Uncalled || u.taken) {
 		return true
 	}
-	return (s.rank(u) < x.Guide.reach || s.Shed.Has(c.First)) && u.Lack < u.Deepest && !u.Surges(c.Last)
+	return (s.rank(u) < x.Guide.reachOf(u, c) || s.Shed.Meets(c)) && u.Lack < u.Deepest && !u.Surges(last)
 }
 
 // cutSums are a unit's kWh with no event in the rest of a cut, whose last step tells it from the others.

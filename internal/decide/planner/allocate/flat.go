@@ -17,7 +17,6 @@ const flatEnough = 0.015
 
 // lasting goes by the last simulation. It returns the least share of its aim that a cut gave in any step, and the share that it could have kept up.
 func (x *Section) lasting(c *constraint.Cut) (worst, kept float32) {
-	load := x.Load()
 	var aimed, missing, most, deepest float32
 	for k := c.First; k <= c.Last; k++ {
 		aim, hours := x.Feeder.Baseline[k]-x.Ceiling[k], x.Steps[k].Hours
@@ -26,7 +25,7 @@ func (x *Section) lasting(c *constraint.Cut) (worst, kept float32) {
 		}
 		// Nothing can be saved up for the first step.
 		if aimed += aim * hours; k > c.First {
-			short := max(0, load[k]-x.Ceiling[k])
+			short := max(0, aim-x.Given(k))
 			missing, most, deepest = missing+short*hours, max(most, short), max(deepest, aim)
 		}
 	}

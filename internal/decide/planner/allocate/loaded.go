@@ -44,7 +44,7 @@ func (x *Section) mostLoaded(c *constraint.Cut) (loaded []loading) {
 	var homes, through float32
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		if !s.InScope.Has(c.First) && !s.InScope.Has(c.Last) {
+		if !s.InScope.Meets(c) {
 			continue
 		}
 		stress := (slices.Max(s.Baseline[c.First:c.Last+1]) + risk.Quantile*s.Swing()) / s.Limit

@@ -11,7 +11,7 @@ import (
 
 // Mandate says what a device's next plan may do. The zero value allows all that the orders ask.
 type Mandate struct {
-	// MayCut, unless it is nil, lists the only cuts that the device may be held for.
+	// MayCut lists the only cuts that a RecoverOnly device may be held for.
 	MayCut []commitment.Span
 	// RecoverOnly forbids a new cut, and holding a home that is free. The cuts in MayCut stay as they are planned, and a nil one has none.
 	RecoverOnly bool
@@ -28,20 +28,6 @@ type Mandate struct {
 
 func anyHas(spans []commitment.Span, m protocol.Minute) bool {
 	return slices.ContainsFunc(spans, func(s commitment.Span) bool { return s.Has(m) })
-}
-
-// OptsOut reports whether the mandate keeps its device out of a cut. Events that touch make one cut,
-// so a device that can be held afresh must be allowed all that is left of it.
-func (m *Mandate) OptsOut(c *constraint.Cut, origin protocol.Minute) bool {
-	if m.MayCut == nil && !m.RecoverOnly {
-		return false
-	}
-	for minute := max(c.Start, origin); !m.RecoverOnly && minute < c.End; minute++ {
-		if !anyHas(m.MayCut, minute) {
-			return true
-		}
-	}
-	return !anyHas(m.MayCut, c.End-1)
 }
 
 // restricted reports whether there is anything to obey.

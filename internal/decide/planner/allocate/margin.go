@@ -95,11 +95,11 @@ func (x *Section) heldOff(k int) (given float32) {
 		if !plan.Holds(k) {
 			plan = &u.Following
 		}
-		if u.Supply != nil || !plan.Holds(k) {
+		if u.Supply != nil || !plan.Holds(k) || !u.InScope.Has(k) {
 			continue
 		}
 		turns := 0
-		for j := c.First; j <= c.Last && turns <= 1; j++ {
+		for j, last := u.InScope.Within(c); j <= last && turns <= 1; j++ {
 			if plan.Caps[j] != 0 {
 				turns++
 			}

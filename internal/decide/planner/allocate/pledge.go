@@ -17,7 +17,7 @@ func (x *Section) pledged(s *Site, u *Unit, k int) bool {
 // A home that is excluded, doubted, nearing its floor or not to be warmed again comes before the promise.
 func (x *Section) servesPromise(s *Site, u *Unit, k int) bool {
 	step := &x.Steps[k]
-	return step.Promised > 0 && s.repays && s.InScope.Has(k) && u.Following.Holds(k) && x.available(u, step.Cut) && !x.nearsFloor(u, k)
+	return step.Promised > 0 && s.repays && u.InScope.Has(k) && u.Following.Holds(k) && x.available(u, step.Cut) && !x.nearsFloor(u, k)
 }
 
 // repays reports whether a site's room after a cut makes up what its homes' plans will have taken from them, but for warmEnough.

@@ -7,7 +7,7 @@ func (x *Section) staysProtected(s *Site, u *Unit, k int) bool {
 	if !u.Protected || u.taken {
 		return false
 	}
-	if u.taken = u.enlisted && (s.InScope.Has(k) || u.Felt && x.warms(s, u, k)); u.taken {
+	if u.taken = u.enlisted && (u.InScope.Has(k) || u.Felt && x.warms(s, u, k)); u.taken {
 		return false
 	}
 	if u.Ideal.Caps[k] = u.Following.Caps[k]; u.Supply != nil {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math"
 	"slices"
+
+	"northmere.example/rebound/internal/decide/planner/constraint"
 )
 
 // The search for an offer's depth takes several simulations, and only the last, which makes the plans, needs every home.
@@ -19,7 +21,7 @@ const (
 
 // DrawSample has the searches of a whole round use a sample from now on, if the section can have one. Pool is the homes of the event in question.
 func (x *Section) DrawSample(pool int) {
-	if pool >= fewestAlike*x.Feeder.Homes {
+	if pool >= fewestAlike*x.Feeder.Homes && !slices.ContainsFunc(x.Cuts, func(c constraint.Cut) bool { return x.mixed(&c) }) {
 		x.sampled = x.part(x.sampleOfSites())
 	}
 }
@@ -93,7 +95,7 @@ func (x *Section) part(sites []Site) *Section {
 	if sites == nil {
 		return nil
 	}
-	m := &Section{Simulating: x.Simulating, Frame: x.Beside(), Sites: sites, Guide: x.Guide, SizedFrom: x.SizedFrom, whole: x}
+	m := &Section{Simulating: x.Simulating, Frame: x.Beside(), Sites: sites, InForce: x.InForce, Guide: x.Guide, SizedFrom: x.SizedFrom, whole: x}
 	homes := 0
 	for i := range sites {
 		homes += sites[i].Homes

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/protocol"
 )
 
 const (
@@ -52,8 +53,10 @@ type progress struct {
 	// The rest is about the present step.
 	bids  []bid
 	hours float32
-	// inScope and preheating are as InScope and preheats have them.
-	inScope, preheating bool
+	// firm is its expected load if every bid loses.
+	firm float32
+	// preheating is as preheats has it.
+	preheating bool
 	// starved means that its homes are being let go, since turns cannot repay them.
 	starved bool
 	// backlog is as that method gives it.
@@ -164,16 +167,16 @@ func (x *Section) run() {
 		var firm float32
 		for i := range x.Sites {
 			if s := &x.Sites[i]; s.isQuiet(step) {
-				s.result.Load[k] = s.Baseline[k]
-				firm += s.Baseline[k]
+				s.result.Load[k], s.firm, s.bids = s.Baseline[k], s.Baseline[k], s.bids[:0]
 			} else {
 				counted.UnitSteps += len(s.Units)
 				if s.coasting = x.coasts(s, k, deciding); s.coasting {
-					firm += x.coast(s, k, deciding)
+					s.firm = x.coast(s, k, deciding)
 				} else {
-					firm += x.openStep(s, k, deciding)
+					s.firm = x.openStep(s, k, deciding)
 				}
 			}
+			firm += x.Sites[i].firm
 		}
 		if mode == Sizing && !step.Ahead() {
 			firm += x.Feeder.Doubted(k)
@@ -213,7 +216,8 @@ func (x *Section) begin(mode Mode, rate float32) {
 		x.echo = x.Series()
 	}
 	clear(x.echo)
-	if mode >= Afresh && !x.Local {
+	if x.beginScopes(); mode >= Afresh && !x.Local {
+		x.Guide.scoped, x.Guide.reaches = x.Scopes != nil, map[protocol.Minute][]scopeReach{}
 		copy(x.Ceiling, x.Recovery)
 		x.Guide.bars, x.Guide.pressed, x.Guide.chillyUntil, x.Depths = nil, false, 0, make([]Depth, len(x.Cuts))
 	}

@@ -23,7 +23,7 @@ const (
 
 // deferrable returns the levels that a unit would lack as a cut ends if it got nothing until then, as far as it may.
 func (x *Section) deferrable(u *Unit, c *constraint.Cut) float32 {
-	lack := max(0, u.Lack)
+	lack, c := max(0, u.Lack), new(x.partOf(c, &u.InScope))
 	for k := c.First; k <= c.Last; k++ {
 		lack += u.Drain[k] * x.Steps[k].Hours / u.Mass
 	}
@@ -55,11 +55,11 @@ func (x *Section) cannotWait(u *Unit, k int) bool {
 
 // claimWaiting goes by how much of its slack a unit has used: the lack that it may have, or that it could make up in time with its share of the turns.
 func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, slope float32, wants bool) {
-	step, cutting := &x.Steps[k], s.InScope.Has(k)
+	step, cutting := &x.Steps[k], x.inCut(s, u, k)
 	// A turn that it would not half use takes as much of its transformer's room as any other.
 	worthTurn := u.Divisible() || wanted > u.Full/2
 	switch {
-	case cutting && !u.enlisted:
+	case cutting && (!u.enlisted || !u.InScope.Has(k)):
 		return mustRun, 0, true
 	case cutting:
 		claim, slope = u.claimAhead(step, u.Drain[k])

@@ -276,10 +276,9 @@ func TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs(t *testing.T)
 	}
 }
 
-// This is expected to fail: see journal/bugs/joined_cut_passes_limits_unpaid.md. Once that is mended, assert the opposite.
-func TestHomesAtTheirLimitStillServeAnEventInsideTheirOwn(t *testing.T) {
+func TestHomesAtTheirLimitServeNoEventInsideTheirOwn(t *testing.T) {
 	t.Parallel()
-	if admitted, cut := besideTheDaysOnlyEvent(t, "17:30", 270); admitted == 0 || cut < 0.9 {
-		t.Errorf("the fault is mended: %.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
+	if admitted, cut := besideTheDaysOnlyEvent(t, "17:30", 270); admitted > 0 || cut >= 0.9 {
+		t.Errorf("%.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
 	}
 }

@@ -1,0 +1,197 @@
+package owner_test
+
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+func newOneFeeder(t *testing.T, transformers int) *rig {
+	r := newSilentRig(t, transformers, 20, func(fleet *grid.Fleet) {
+		for i := range fleet.Transformers {
+			fleet.Transformers[i].Feeder = "elm"
+		}
+	})
+	r.run(30)
+	return r
+}
+
+func naming(transformers ...string) func(*shard.Order) {
+	return func(order *shard.Order) { order.Transformers = transformers }
+}
+
+func (r *rig) allowEvents(events int32) {
+	limits := season.Limits{Days: []protocol.Minute{evening.Minute(), evening.Minute() + 9*protocol.Horizon}, Events: events}
+	r.change(&shard.Update{Version: r.state.SettingsVersion + 10, Settings: &shard.Settings{Seasons: []season.Limits{limits}}})
+}
+
+func TestAnEventOnNamedTransformersIsGivenByThemBesideTheirNeighboursEvent(t *testing.T) {
+	for _, around := range []protocol.Minute{0, 30} {
+		r, twin := newOneFeeder(t, 8), newOneFeeder(t, 8)
+		order := r.admit(1, 45, 60, 700, naming("t0"))
+		r.admit(2, 45-around, 60+2*around, 50, naming("t1", "t2", "t3", "t4", "t5", "t6", "t7"))
+		drawn := func(r *rig) (sum float64) {
+			r.run(45)
+			for _, h := range r.homes[:20] {
+				sum -= h.drawn
+			}
+			r.run(60)
+			for _, h := range r.homes[:20] {
+				sum += h.drawn
+			}
+			return sum
+		}
+		if promised, given := float64(r.state.Event(1).Promised(0).At(order.Start)), drawn(twin)-drawn(r); given < 0.9*promised {
+			t.Errorf("with %d minutes of the other on each side, it gave %.0f of %.0f W", around, given, promised)
+		}
+	}
+}
+
+func TestAShedTakesHomesThatAreAtTheirLimitForTheEventAroundIt(t *testing.T) {
+	r := newOneFeeder(t, 3)
+	r.allowEvents(1)
+	r.admit(1, 5, 20, 3000, naming("t0"))
+	r.run(180)
+	r.admit(2, 5, 90, 400)
+	r.run(10)
+	shed := r.admit(3, 1, 30, 0, func(order *shard.Order) { order.Shed = "t0" })
+	if r.run(5); r.state.Event(3).Planned.Len() < 15 || meanHeldOff(r.homes[:20], shed) == 0 {
+		t.Errorf("it took %d homes", r.state.Event(3).Planned.Len())
+	}
+	for slot := range grid.Slot(20) {
+		if slices.Contains(r.state.EventsOf(slot, r.state.Account(slot).Issued), 2) {
+			t.Fatalf("device %d is said to serve the event that spares it", slot)
+		}
+	}
+}
+
+func TestAnExtensionThatReachesAnEventOfOtherHomesKeepsItsOwn(t *testing.T) {
+	r := newOneFeeder(t, 3)
+	r.allowEvents(1)
+	order := r.admit(1, 10, 60, 900, naming("t0"))
+	r.admit(2, 100, 60, 200)
+	r.run(15)
+	order.Revision, order.End = 2, order.End+30
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.run(15)
+	var held protocol.Minute
+	for _, h := range r.homes[:20] {
+		held += h.heldOff(r.minute(0), r.minute(30))
+	}
+	if held < 20*20 {
+		t.Errorf("its homes are held for %d of the next 30 minutes each", held/20)
+	}
+}
+
+func TestAnAmendedEventKeepsItsHomesFromALaterCall(t *testing.T) {
+	r := newOneFeeder(t, 2)
+	r.allowEvents(1)
+	old := r.admit(1, 40*60, 60, 800, naming("t0"))
+	r.admit(2, 50*60, 60, 400)
+	r.admit(3, 40*60+30, 60, 800, naming("t0"), replacing(1))
+	r.endCut(old)
+	for _, h := range r.homes[:20] {
+		if r.state.Spared(r.state.FindHome(h.id), r.state.Event(3), r.minute(0)) {
+			t.Fatalf("%s is kept out of it", h.id)
+		}
+	}
+}
+
+func TestASmallEventUsesOnlyTheHomesThatItTakes(t *testing.T) {
+	r := newOneFeeder(t, 2)
+	r.allowEvents(1)
+	r.admit(1, 5, 20, 60)
+	r.run(20)
+	counted := func() (n int) {
+		for i := range r.state.Homes {
+			if r.state.Served(&r.state.Homes[i], r.minute(0)).Has(1) {
+				n++
+			}
+		}
+		return n
+	}
+	taken, during := r.armed(), counted()
+	r.run(7)
+	r.admit(2, 1, 15, 0, func(order *shard.Order) { order.Shed = "t0" })
+	if r.run(90); taken > 20 || during != taken || counted() != taken {
+		t.Errorf("it took %d homes, and counted for %d in its cut and %d after a shed", taken, during, counted())
+	}
+}
+
+func TestAConfirmedCallSeesALimitThatWasSetAfterItsPreview(t *testing.T) {
+	r := newOneFeeder(t, 1)
+	r.admit(1, 5, 20, 3000)
+	r.run(300)
+	order := r.order(0)
+	shown := r.ask(owner.Request{Preview: &order, NextEvent: 2}).Offer.Firm
+	r.allowEvents(1)
+	order.Event = 2
+	if firm := r.ask(owner.Request{Reserve: &order, Quoted: true}).Offer.Firm; shown == 0 || firm > 0 {
+		t.Errorf("it was shown %d W, and is offered %d", shown, firm)
+	}
+}
+
+func replacing(event protocol.EventID) func(*shard.Order) {
+	return func(order *shard.Order) { order.Replaces = event }
+}
+
+func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
+	r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
+	old := r.admit(1, 180, 60, 1200)
+	r.run(10)
+	fresh.run(10)
+	r.admit(2, 170, 60, 50, replacing(1))
+	r.endCut(old)
+	fresh.admit(2, 170, 60, 50)
+	r.run(200)
+	fresh.run(200)
+	if got, want := r.state.Event(2).Planned.Len(), fresh.state.Event(2).Planned.Len(); got > want+4 {
+		t.Errorf("it takes %d homes, and %d if it was as low from the first", got, want)
+	}
+}
+
+func TestACutThatIsPutOffGetsWhatACancelAndACallWould(t *testing.T) {
+	var got [2]float64
+	for i := range got {
+		r := newOneFeeder(t, 2)
+		old := r.admit(1, 60, 180, 3000)
+		if r.run(4); i == 0 {
+			r.endCut(old)
+		}
+		r.run(4)
+		order := r.admit(2, 232, 180, 3000, replacing(protocol.EventID(i)))
+		got[i] = r.state.Event(2).Promised(0).At(order.Start).KW()
+	}
+	if got[1] < 0.95*got[0] {
+		t.Errorf("it gets %.1f kW by a cancel and a call, and %.1f by an amendment", got[0], got[1])
+	}
+}
+
+func TestACallInsideAnotherNamesTheProgrammeThatRefusesIt(t *testing.T) {
+	r := newOneFeeder(t, 1)
+	r.allowEvents(1)
+	r.admit(1, 5, 120, 500)
+	reply := r.ask(owner.Request{Reserve: new(r.order(2))})
+	if reply.Offer.Firm > 0 || len(reply.Limits) != 1 || reply.Limits[0].Reason != planner.BoundProgramme.String() {
+		t.Errorf("it is offered %d W, with the limits %+v", reply.Offer.Firm, reply.Limits)
+	}
+}
+
+func TestAnAmendmentWithTheSameTermsKeepsWhatTheEventHadBeforeALaterPeak(t *testing.T) {
+	for _, gap := range []protocol.Minute{60, 180, 420} {
+		r := newOneFeeder(t, 6)
+		old := r.admit(1, 600, 180, 3000)
+		r.admit(2, 780+gap, 180, 3000)
+		had := r.state.Event(1).Promised(0).At(old.Start).KW()
+		old.Event, old.Replaces = 3, 1
+		if got := r.ask(owner.Request{Reserve: &old}).Offer.Firm.KW(); got < 0.95*had {
+			t.Errorf("%d minutes before the next peak, it had %.1f kW and gets %.1f", gap, had, got)
+		}
+	}
+}
