@@ -29,7 +29,9 @@ type election struct {
 	due ticks
 	// rounds counts the terms that have begun since there was a leader.
 	rounds int
-	votes  []heldVote
+	// excused is how long the timer has stood still in this round, for the sake of disks.
+	excused ticks
+	votes   []heldVote
 	// petition is the latest pre-vote that Raft has ignored because of a leader that has not spoken since.
 	petition *pb.Message
 }
@@ -46,7 +48,7 @@ type heldVote struct {
 func (g *group) restartElection(underWay bool) {
 	e := &g.election
 	e.heard, e.votes, e.incumbent = g.core.now, nil, cmp.Or(g.leader, e.incumbent)
-	e.due, e.petition = g.core.now+turn*g.placeInLine(), nil
+	e.due, e.petition, e.excused = g.core.now+turn*g.placeInLine(), nil, 0
 	if underWay {
 		e.due += minPatience << min(e.rounds, maxBackOff)
 		// The others have left a former leader out of their line, and one of them has its place. After
@@ -97,12 +99,41 @@ func (g *group) tickElection() {
 			g.forgetLeader()
 		}
 	}
+	if g.leader == 0 && e.excused < 2*hangLimit && g.votesAwaitDisk() { // a vote waits for the write that is out, and then for its own
+		e.due, e.excused = e.due+1, e.excused+1
+	}
 	if g.leader != 0 || c.now < e.due || !g.gate.open || g.outdone() || !slices.Contains(g.configuration.Voters, c.self.ID) {
 		return
 	}
 	// This is a pre-vote, which disturbs nobody and can be repeated freely.
 	e.due, e.votes = c.now+turn+ticks(c.random.IntN(2*turn)), nil
 	must(g.node.Campaign())
+}
+
+// votesAwaitDisk reports whether this server's vote has yet to be stored, or it stands and cannot win without a slow disk.
+// Standing again would only throw those votes away.
+func (g *group) votesAwaitDisk() bool {
+	c := g.core
+	vote := func(m Message) bool {
+		return m.Group == g.id && m.Raft.GetType() == pb.MsgVoteResp && m.Raft.GetTerm() == g.term && !m.Raft.GetReject()
+	}
+	if slices.ContainsFunc(c.queued.responses, vote) || c.writing != nil && slices.ContainsFunc(c.writing.responses, vote) {
+		return true
+	}
+	if g.role != raft.StateCandidate {
+		return false
+	}
+	prompt, slow, needed := 0, 0, Majority(len(g.configuration.Voters))
+	for _, id := range g.configuration.Voters {
+		switch {
+		case !c.ready(id):
+		case id != c.self.ID && c.slowDisk(id):
+			slow++
+		default:
+			prompt++
+		}
+	}
+	return prompt < needed && prompt+slow >= needed
 }
 
 // forgetLeader gives up on the leader. Servers do that at different moments, so one that

@@ -223,6 +223,11 @@ func (g *group) queueWrite(m *pb.Message, sync bool) {
 	}
 	write.Sync = write.Sync || sync
 	for _, response := range m.GetResponses() {
+		// A pre-vote promises nothing. Held for a slow disk, it would leave together with this server's own, and both would stand.
+		if response.GetType() == pb.MsgPreVoteResp && !response.GetReject() && response.GetTo() != g.core.self.ID && !g.core.hung(g.core.self.ID) {
+			g.core.send(g.id, response)
+			continue
+		}
 		write.responses = append(write.responses, Message{Group: g.id, Raft: response})
 	}
 }

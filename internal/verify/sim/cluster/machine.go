@@ -22,6 +22,8 @@ type machine struct {
 	retired bool
 	// syncTime and applyTime are the most that a write and a task take.
 	syncTime, applyTime millis
+	// leastSync is the least that a write takes, for a disk that is slow every time.
+	leastSync millis
 }
 
 func (s *simulation) addMachine() *machine {
@@ -34,7 +36,7 @@ func (s *simulation) addMachine() *machine {
 	return m
 }
 
-func (m *machine) runAtFullSpeed() { m.syncTime, m.applyTime = 8, 2 }
+func (m *machine) runAtFullSpeed() { m.leastSync, m.syncTime, m.applyTime = 1, 8, 2 }
 
 func (s *simulation) machineAt(address string) *machine {
 	if at := slices.IndexFunc(s.machines, func(m *machine) bool { return m.address == address && !m.retired }); at >= 0 {
@@ -253,7 +255,7 @@ func (p *process) dispatch() {
 func (p *process) write(w *core.Write) {
 	var delay millis
 	if w.Sync {
-		delay = p.between(1, p.syncTime)
+		delay = p.between(p.leastSync, p.syncTime)
 	}
 	p.writing = w
 	p.later(max(delay, p.writesWaitUntil-p.now), func() {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"io"
 	"slices"
 	"testing"
 
@@ -102,6 +103,25 @@ func TestALeaderWhoseDiskHangsAsItIsElectedIsReplaced(t *testing.T) {
 		}
 		s.mend(elected)
 	})
+}
+
+func TestAMajorityThatNeedsASlowDiskElectsALeader(t *testing.T) {
+	for _, syncTime := range []millis{600, 1500, 3000, 6000, 9000} {
+		for seed := range uint64(6) {
+			tellWith(t, seed, io.Discard, 3, func(s story) {
+				dead := s.leader()
+				slow, began := s.others(dead)[seed%2], s.now
+				slow.leastSync, slow.syncTime = syncTime, syncTime
+				dead.halt(true)
+				s.runUntil(func() bool { return s.anotherLeads(dead) || s.now > began+20*syncTime })
+				if !s.anotherLeads(dead) {
+					t.Errorf("seed %d: no leader after 20 syncs of %d ms", seed, syncTime)
+				}
+				slow.runAtFullSpeed()
+				dead.boot()
+			})
+		}
+	}
 }
 
 func TestAHungServerHoldsUpNoRemovalAndHoardsNoAnswers(t *testing.T) {
