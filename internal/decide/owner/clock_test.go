@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -384,5 +385,20 @@ func TestAnEventThatAForcedGateLostCutsNobodyThoughTheClocksWereAhead(t *testing
 		if end := r.state.Event(1).End; end != order.Start || held > 0 {
 			t.Errorf("%v ahead: %d minutes of the cut stand, and %d homes are held", ahead.Duration(), end-order.Start, held)
 		}
+	}
+}
+
+func TestNoImportIsConfirmedWhileTheTimeIsNotKnown(t *testing.T) {
+	r := newRig(t, 1, 4)
+	r.run(1)
+	history := []grid.History{{Transformer: "t0", Start: r.minute(-120), Interval: 60, Load: []protocol.Watts{20_000}}}
+	for _, request := range []owner.Request{{History: history}, {Houses: []grid.Street{{Transformer: "t0"}}}} {
+		r.owner.TrustClock(false)
+		id := r.send(request)
+		if r.settle(); r.replies[id].Err == nil || r.replies[id].Err.Code != schema.Unavailable {
+			t.Errorf("the answer is %+v", r.replies[id])
+		}
+		r.owner.TrustClock(true)
+		r.ask(request)
 	}
 }

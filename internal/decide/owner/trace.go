@@ -91,13 +91,13 @@ func (o *Owner) noteLostMinutes() {
 // unfiled returns the first minute whose bookings, and whose meters, are still to be filed.
 func (o *Owner) unfiled() shard.Filed {
 	now := o.now.Minute()
-	resume := func(filed protocol.Minute) protocol.Minute {
-		if filed == 0 || filed > now+60 { // or filed under a clock that was ahead
+	resume := func(filed, age protocol.Minute) protocol.Minute {
+		if filed == 0 || filed > now-age+60 { // or filed under a clock that was ahead
 			return (now - protocol.Horizon) / 60 * 60
 		}
 		return max(filed, (now-fileReach)/60*60)
 	}
-	return shard.Filed{Bookings: resume(o.state.Filed.Bookings), Meters: resume(o.state.Filed.Meters)}
+	return shard.Filed{Bookings: resume(o.state.Filed.Bookings, 0), Meters: resume(o.state.Filed.Meters, meterAge)}
 }
 
 // filePast proposes the next pages that are due.

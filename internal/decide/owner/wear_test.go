@@ -68,3 +68,26 @@ func TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts(t *testing.T) {
 	send(0, 48, 27_000)
 	expect(0, 27_000)
 }
+
+func TestWearIsCountedAfterATimeThatWasAhead(t *testing.T) {
+	for _, ahead := range []protocol.Millis{5, 12, 19, 40} {
+		r := newRig(t, 1, 4)
+		r.run(13)
+		r.setLimit(15_000)
+		span := commitment.Span{From: r.minute(0) / record.WearPeriod * record.WearPeriod, Until: r.minute(0) + protocol.Horizon}
+		correct := r.restartAhead(ahead * protocol.Hour)
+		r.owner.SetWary(false)
+		r.run(15)
+		correct()
+		r.runMetered(180)
+		unfiled := r.view(owner.Query{Wear: &span}).Wear
+		var sum record.Wear
+		err := record.ReadWear(r.record.scan, span.From, unfiled.From, sum.Add)
+		for _, wear := range unfiled.Wear {
+			sum.Add(wear)
+		}
+		if err != nil || sum.Over != 180 {
+			t.Errorf("after %d hours ahead it was over its limit for %d minutes of 180: %v", ahead, sum.Over, err)
+		}
+	}
+}

@@ -157,7 +157,7 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 			replaced.successor = s.lastProtection + 1
 		}
 	}
-	s.retireProtections(c.At.Minute())
+	s.retireProtections(c)
 	s.lastProtection++
 	order.ID = s.lastProtection
 	row := protectionRow{order: order, named: distinct(p.Scope), name: p.Name, requestID: c.RequestID, by: c.By, at: c.At}
@@ -189,11 +189,19 @@ func rising(steps protection.Steps, after, before protocol.Minute) bool {
 	return after < before
 }
 
+// protectionOver reports whether an order has been ended, or has run out however wrong the clocks may be.
+func (s *State) protectionOver(row *protectionRow, c *Command) bool {
+	if !s.Level.Has(wire.Format6) {
+		return row.order.Until <= c.At.Minute()
+	}
+	return row.endedBy != "" || row.order.Until <= c.At.Add(-c.Unproven).Minute()
+}
+
 // retireProtections marks the orders that are over, and drops the oldest of those to leave room for one more.
-func (s *State) retireProtections(now protocol.Minute) {
+func (s *State) retireProtections(c *Command) {
 	extra := len(s.protections) + 1 - protectionsKept
 	for i := range s.protections {
-		s.protections[i].over = s.protections[i].order.Until <= now
+		s.protections[i].over = s.protectionOver(&s.protections[i], c)
 	}
 	s.protections = slices.DeleteFunc(s.protections, func(row protectionRow) bool {
 		if row.over {
@@ -223,14 +231,14 @@ func (e *EndProtection) apply(s *State, c *Command) (Outcome, error) {
 	if err == nil && row.successor != 0 {
 		return (&EndProtection{ID: row.successor}).apply(s, c)
 	}
-	if err != nil || row.order.Until <= c.At.Minute() {
+	if err != nil || s.protectionOver(row, c) {
 		return Outcome{}, err
 	}
 	if s.Level.Has(wire.Format6) {
 		row.endedAt = s.Index()
 	}
 	row.given = row.order.Until
-	row.order.Until, row.endedBy, row.over = c.At.Minute(), c.By, true
+	row.order.Until, row.endedBy, row.over = min(row.given, c.At.Minute()), c.By, true
 	s.settingsChanged()
 	s.rebudget(c.At.Minute())
 	s.note(c, action{verb: schema.VerbUnprotect, protection: e.ID, detail: fmt.Sprintf("ended order %d, which protected %s", e.ID, row.scopeInWords())})

@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -49,24 +47,40 @@ func (s *State) Swept() protocol.Instant { return s.swept }
 // or so old. Whatever cannot be undone goes by this, and not by a command's time.
 func (s *State) Passed() protocol.Instant { return s.swept.Add(-s.unproven) }
 
+// busySpans yields when devices may be under the plans of each event and each order of protection.
+func (s *State) busySpans(yield func(from, until protocol.Instant) bool) {
+	span := func(given protocol.Instant, end protocol.Minute) bool {
+		return yield(given.Add(-sweptWithin), end.Start().Add(recoveryLimit))
+	}
+	for _, e := range s.events {
+		if e.decision != schema.Refused && !span(e.revision(1).at, e.lastEnd()) {
+			return
+		}
+	}
+	for i := range s.protections {
+		if !span(s.protections[i].at, s.protections[i].order.Until) {
+			return
+		}
+	}
+}
+
 // Busy reports whether devices may be under a plan at a moment.
 func (s *State) Busy(at protocol.Instant) bool {
-	return slices.ContainsFunc(s.events, func(e *event) bool {
-		return e.decision != schema.Refused && e.revision(1).at.Add(-sweptWithin) <= at && at < e.busyUntil()
-	})
+	for from, until := range s.busySpans {
+		if from <= at && at < until {
+			return true
+		}
+	}
+	return false
 }
 
 // BusyUntil returns when the last moment at which it is Busy is over, or zero if there is none.
-func (s *State) BusyUntil() (until protocol.Instant) {
-	for _, e := range s.events {
-		if e.decision != schema.Refused {
-			until = max(until, e.busyUntil())
-		}
+func (s *State) BusyUntil() (last protocol.Instant) {
+	for _, until := range s.busySpans {
+		last = max(last, until)
 	}
-	return until
+	return last
 }
-
-func (e *event) busyUntil() protocol.Instant { return e.lastEnd().Start().Add(recoveryLimit) }
 
 // HasEvents reports whether any event is on record.
 func (s *State) HasEvents() bool { return len(s.events) > 0 }

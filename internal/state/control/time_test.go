@@ -136,3 +136,38 @@ func TestEachShorteningIsAnAlarmOfItsOwn(t *testing.T) {
 func (c *cluster) actionsOf(verb schema.Verb) []schema.Entry {
 	return slices.DeleteFunc(c.state.Actions(schema.RecordQuery{}, nil), func(e schema.Entry) bool { return e.Action.Verb != verb })
 }
+
+func TestClocksThatAreAheadNeitherEndAnOrderNorLoseItsEnd(t *testing.T) {
+	const ahead = 12 * protocol.Hour
+	c := loaded(t)
+	protect := func(request, transformer string) *control.Command {
+		command := control.ProtectCommand("ana", schema.Protect{RequestID: request, Scope: schema.Scope{transformer}, DurationMin: 8 * 60})
+		command.Level = wire.Format6
+		return command
+	}
+	ended := c.must(protect("a", "f0-t0")).Protection
+	c.must(protect("b", "f1-t0"))
+	c.now = c.now.Add(ahead)
+	c.must(&control.Command{By: "ana", Unproven: ahead, Change: &control.EndProtection{ID: ended}})
+	late := protect("c", "f2-t0")
+	late.Unproven = ahead
+	c.must(late)
+	c.now = c.now.Add(-ahead)
+	for _, next := range []control.Change{retain(9), protect("d", "f1-t0").Change} {
+		if c.do(next); !slices.Equal(c.protected(), []string{"f1-t0"}) {
+			t.Errorf("after %T the shards protect %v", next, c.protected())
+		}
+	}
+}
+
+func TestPlansMayBeInForceUnderAnOrderOfProtection(t *testing.T) {
+	c := loaded(t)
+	id := c.must(control.ProtectCommand("ana", schema.Protect{RequestID: "p"})).Protection
+	later := c.now.Add(9 * day)
+	if !c.state.Busy(c.now) || !c.state.Busy(later) || c.state.BusyUntil() < later {
+		t.Error("a standing order counts for nothing")
+	}
+	if c.do(&control.EndProtection{ID: id}); !c.state.Busy(c.now.Add(protocol.Hour)) || c.state.Busy(later) || c.state.BusyUntil() > later {
+		t.Error("an ended order does not count for just its recovery")
+	}
+}

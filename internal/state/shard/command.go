@@ -98,6 +98,7 @@ type Refusal struct {
 
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
+	raised := command.Level > s.Level
 	if s.Level = max(s.Level, command.Level); s.Level.Has(wire.Format5) && s.OverridesApart == 0 {
 		s.OverridesApart = s.LastDay + 1
 	}
@@ -113,19 +114,23 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 	if a.result.Err == nil {
 		s.Clock = command.At
 	}
+	if (a.rerated || raised) && s.Level.Has(wire.Format6) {
+		s.rateAccounts()
+	}
 	return a.result
 }
 
 // applier is one run of Apply.
 type applier struct {
 	*State
-	result *Result
-	at     protocol.Instant
-	now    protocol.Minute
-	index  uint64
-	blocks map[int32]int  // positions in result.Record.Blocks, by transformer
-	spare  []record.Entry // room for the entries of the next block
-	live   []*Event       // those that a new plan may serve, or nil until it is needed
+	result  *Result
+	at      protocol.Instant
+	now     protocol.Minute
+	index   uint64
+	blocks  map[int32]int  // positions in result.Record.Blocks, by transformer
+	spare   []record.Entry // room for the entries of the next block
+	live    []*Event       // those that a new plan may serve, or nil until it is needed
+	rerated bool           // a known device has another nameplate
 }
 
 // expect makes room for about n entries in the record, which the blocks then share.

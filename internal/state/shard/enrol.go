@@ -137,6 +137,7 @@ func (a *applier) putHome(row grid.Home) {
 func (a *applier) putDevice(row grid.Device) {
 	slot, home := a.slotFor(row.ID), a.FindHome(row.Home)
 	d := &a.Devices[slot]
+	a.rerated = a.rerated || d.Rated != 0 && ledger.NameplateOf(&d.Device) != ledger.NameplateOf(&row)
 	d.Device = row
 	if a.seat(slot); d.Standing == Leaving {
 		d.Rejoined = a.dated()

@@ -53,7 +53,7 @@ func (l *Learn) apply(a *applier) (err error) {
 		}
 	}
 	before := section.chains()
-	section.shelve(l)
+	section.shelve(l, a.Level)
 	l.keepModels(section, &a.result.Record)
 	for _, number := range before {
 		if !slices.Contains(section.chains(), number) {
@@ -90,8 +90,10 @@ func (s *Section) chains() (numbers []uint32) {
 	if s.Kept.Links > 0 {
 		numbers = append(numbers, s.Kept.Number)
 	}
-	if s.Shelved != nil && s.Shelved.Kept.Links > 0 {
-		numbers = append(numbers, s.Shelved.Kept.Number)
+	for _, old := range s.Shelf() {
+		if old.Kept.Links > 0 {
+			numbers = append(numbers, old.Kept.Number)
+		}
 	}
 	return numbers
 }

@@ -373,3 +373,21 @@ func TestADeviceThatReturnsAcknowledgesNothingTwice(t *testing.T) {
 		}
 	}
 }
+
+func TestANewRatingReachesTheAccountThatAMovedHomeLeftBehindAsASnapshotWould(t *testing.T) {
+	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
+		r := newReplica(t)
+		r.must(r.booking("a", turn))
+		r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "u"}}}})
+		rerate := &shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{{ID: "a", Home: "a", Kind: grid.HeatPump, Rated: 2 * pump}}}}
+		r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: level, Change: rerate})
+		r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: wire.Format6, Change: &shard.Fence{}})
+		loaded := shard.New()
+		if err := wire.Decode(wire.Append(nil, r.State), loaded); err != nil {
+			t.Fatal(err)
+		}
+		if live, read := r.Transformers[0].Ledger.Accounts[0].Nameplate, loaded.Transformers[0].Ledger.Accounts[0].Nameplate; live != read {
+			t.Errorf("from level %d the live state has %+v, and its snapshot %+v", level, live, read)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
@@ -10,6 +13,8 @@ const (
 	leap = protocol.Hour
 	// shelvedFor is how long a save from before a leap is kept.
 	shelvedFor = 7 * 24 * protocol.Hour
+	// shelfRoom bounds the saves that are kept so.
+	shelfRoom = 4
 )
 
 // Shelved is a section's models and totals from before the time leapt. If the leap was a
@@ -20,6 +25,16 @@ type Shelved struct {
 	At     protocol.Instant `wire:"3"`
 	Until  protocol.Instant `wire:"4"`
 	Kept   record.Chain     `wire:"1020,since5"`
+	Seen   Experience       `wire:"1200,since6"`
+}
+
+// Experience is how much time the owners that led to a save have measured, leaving out leaps.
+type Experience struct {
+	All protocol.Millis `wire:"1"`
+	// Proven is the part of it in which the time was.
+	Proven protocol.Millis `wire:"2"`
+	// Ran also counts the owners whose saves were left behind. At least so much time has passed.
+	Ran protocol.Millis `wire:"3"`
 }
 
 // Leapt reports whether a save at a moment would not follow on from the last. Such a save must have models.
@@ -27,33 +42,68 @@ func (s *Section) Leapt(at protocol.Instant) bool {
 	return s.SavedAt != 0 && max(at.Sub(s.SavedAt), s.SavedAt.Sub(at)) > leap
 }
 
-// shelve keeps the last save if the next may be on a wrong clock.
-func (s *Section) shelve(next *Learn) {
-	passed := next.At.Add(-next.Unproven)
+// Shelf returns the saves from before leaps, in the order of the log.
+func (s *Section) Shelf() []Shelved {
+	if s.Shelved == nil {
+		return nil
+	}
+	return append(slices.Clip(s.ShelvedEarlier), *s.Shelved)
+}
+
+func (s *Section) setShelf(shelf []Shelved) {
+	s.ShelvedEarlier, s.Shelved = nil, nil
+	if last := len(shelf) - 1; last >= 0 {
+		s.ShelvedEarlier, s.Shelved = append(s.ShelvedEarlier, shelf[:last]...), new(shelf[last])
+	}
+}
+
+func (s *Section) lastSave(until protocol.Instant) Shelved {
+	return Shelved{s.Models, s.Totals, s.SavedAt, until, s.Kept, s.Seen}
+}
+
+// shelve keeps the last save if either it or the next may be on a wrong clock.
+func (s *Section) shelve(next *Learn, level wire.Level) {
+	passed, last := next.At.Add(-next.Unproven), s.lastSave(next.At.Add(shelvedFor))
 	switch {
 	case !s.Leapt(next.At):
-		if s.Shelved != nil && passed > s.Shelved.Until {
-			s.Shelved = nil
+		s.setShelf(slices.DeleteFunc(s.Shelf(), func(old Shelved) bool { return passed > old.Until }))
+		if ran := next.At.Sub(s.SavedAt); s.SavedAt != 0 && ran > 0 && level.Has(wire.Format6) {
+			if s.Seen.All, s.Seen.Ran = s.Seen.All+ran, s.Seen.Ran+ran; next.Unproven <= leap {
+				s.Seen.Proven += ran
+			}
 		}
+	case level.Has(wire.Format6):
+		from := s.Saved(next.At).Seen
+		s.Seen.All, s.Seen.Proven = from.All, from.Proven
+		s.setShelf(append(makeRoom(s.Shelf()), last))
 	case next.At < s.SavedAt, next.Unproven > leap && (s.Shelved == nil || s.SavedAt <= passed.Add(leap)):
-		s.Shelved = &Shelved{s.Models, s.Totals, s.SavedAt, next.At.Add(shelvedFor), s.Kept}
+		s.Shelved = &last
 	}
 }
 
-// Save is a section's totals, and its models or the rows that have them.
-type Save struct {
-	Models, Totals []byte
-	Kept           record.Chain
+// makeRoom drops the oldest save of a full shelf, unless that is the last one made on a proven time.
+func makeRoom(shelf []Shelved) []Shelved {
+	if len(shelf) < shelfRoom {
+		return shelf
+	}
+	if slices.ContainsFunc(shelf, func(later Shelved) bool { return later.Seen.Proven > shelf[0].Seen.Proven }) {
+		return shelf[1:]
+	}
+	return slices.Delete(shelf, 1, 2)
 }
 
-// Saved returns the latest save that is not from the future, or the zero value.
-func (s *Section) Saved(now protocol.Instant) Save {
-	usable := s.SavedAt <= now.Add(leap)
-	if old := s.Shelved; old != nil && (!usable && old.At <= now.Add(leap) || s.SavedAt < old.At && old.At <= now) {
-		return Save{old.Models, old.Totals, old.Kept}
+// Saved returns the save that an owner goes on from, or the zero value. That is the last in the log that is not from
+// the future. But a leap to where the clock of a save that was stepped back from would be by now is a return to that
+// save, unless more has been seen without it.
+func (s *Section) Saved(now protocol.Instant) (best Shelved) {
+	if !s.Leapt(now) {
+		return s.lastSave(0)
 	}
-	if !usable {
-		return Save{}
+	for _, save := range slices.Backward(append(s.Shelf(), s.lastSave(0))) {
+		returned := save.At > best.At && save.At.Add(s.Seen.Ran-save.Seen.Ran) < now.Add(leap/2) && save.Seen.All >= best.Seen.All
+		if save.At <= now.Add(leap) && (best.At == 0 || returned) {
+			best = save
+		}
 	}
-	return Save{s.Models, s.Totals, s.Kept}
+	return best
 }

@@ -98,6 +98,9 @@ type Section struct {
 	// SavedAt is when, or zero if that is not known. Shelved is what was saved before the time last leapt, or nil.
 	SavedAt protocol.Instant `wire:"20"`
 	Shelved *Shelved         `wire:"21"`
+	// ShelvedEarlier has those of the leaps before.
+	ShelvedEarlier []Shelved  `wire:"1200,since6"`
+	Seen           Experience `wire:"1201,since6"`
 }
 
 // Transformer is one transformer and its ledger.
@@ -252,6 +255,11 @@ func (s *State) afterDecode() {
 		s.slots[s.Devices[i].ID] = grid.Slot(i)
 		s.seat(grid.Slot(i))
 	}
+	s.rateAccounts()
+}
+
+// rateAccounts gives every account, departed ones too, its device's nameplate, which is not stored twice.
+func (s *State) rateAccounts() {
 	for _, t := range s.Transformers {
 		for i := range t.Ledger.Accounts {
 			if account := &t.Ledger.Accounts[i]; int(account.Slot) < len(s.Devices) {

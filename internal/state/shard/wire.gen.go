@@ -27,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(Emigrant),
 		new(Enrol),
 		new(Event),
+		new(Experience),
 		new(Fence),
 		new(File),
 		new(FileWear),
@@ -1333,6 +1334,42 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.UndatedEnd)
 	wire.Zero(&m.HomesAtCall)
 	wire.Zero(&m.Copied)
+}
+
+// WriteWire is for package wire.
+func (m *Experience) WriteWire(w *wire.Writer) {
+	if m.All != 0 {
+		w.Int(1, int64(m.All))
+	}
+	if m.Proven != 0 {
+		w.Int(2, int64(m.Proven))
+	}
+	if m.Ran != 0 {
+		w.Int(3, int64(m.Ran))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Experience) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.All)
+		case 2:
+			wire.ReadInt(r, &m.Proven)
+		case 3:
+			wire.ReadInt(r, &m.Ran)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Experience) ClearWire() {
+	wire.Zero(&m.All)
+	wire.Zero(&m.Proven)
+	wire.Zero(&m.Ran)
 }
 
 // WriteWire is for package wire.
@@ -3511,6 +3548,23 @@ func (m *Section) WriteWire(w *wire.Writer) {
 			w.Int(1021, int64(m.KeptAt))
 		}
 	}
+	if w.Has(6) {
+		if len(m.ShelvedEarlier) > 0 {
+			for i := range m.ShelvedEarlier {
+				at := w.Begin(1200)
+				m.ShelvedEarlier[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1201)
+			m.Seen.WriteWire(w)
+			w.Leave(1201, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3543,6 +3597,15 @@ func (m *Section) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1021:
 			wire.ReadInt(r, &m.KeptAt)
+		case 1200:
+			next := wire.Next(r, &m.ShelvedEarlier)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 1201:
+			end := r.Enter()
+			m.Seen.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3560,6 +3623,8 @@ func (m *Section) ClearWire() {
 	wire.Zero(&m.Shelved)
 	m.Kept.ClearWire()
 	wire.Zero(&m.KeptAt)
+	wire.Zero(&m.ShelvedEarlier)
+	m.Seen.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3754,6 +3819,13 @@ func (m *Shelved) WriteWire(w *wire.Writer) {
 			w.Leave(1020, at)
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1200)
+			m.Seen.WriteWire(w)
+			w.Leave(1200, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3772,6 +3844,10 @@ func (m *Shelved) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Kept.ReadWire(r)
 			r.Leave(end)
+		case 1200:
+			end := r.Enter()
+			m.Seen.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3785,6 +3861,7 @@ func (m *Shelved) ClearWire() {
 	wire.Zero(&m.At)
 	wire.Zero(&m.Until)
 	m.Kept.ClearWire()
+	m.Seen.ClearWire()
 }
 
 // WriteWire is for package wire.

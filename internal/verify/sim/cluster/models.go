@@ -27,8 +27,8 @@ func checkModels(h *host.Host, number grid.Shard) {
 	h.PeekShard(number, func(state *shard.State) {
 		for i, section := range state.Sections {
 			chains := []record.Chain{section.Kept}
-			if section.Shelved != nil {
-				chains = append(chains, section.Shelved.Kept)
+			for _, old := range section.Shelf() {
+				chains = append(chains, old.Kept)
 			}
 			for _, chain := range chains {
 				if _, err := chain.Read(h.Record(number), uint32(i)); err != nil {
