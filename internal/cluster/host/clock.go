@@ -255,3 +255,14 @@ func (h *Host) MachineTime() time.Time {
 	}
 	return h.with.Keeper.MachineTime()
 }
+
+// Witnessed is the time less any part that nothing speaks for. Backups are dated by it, since a restore trusts their dates.
+func (h *Host) Witnessed() protocol.Instant { return h.Clock.Now().Add(-h.Unwitnessed()) }
+
+// WitnessedMachineTime is to Witnessed as MachineTime is to Clock's time.
+func (h *Host) WitnessedMachineTime() time.Time {
+	if h.with.Keeper == nil || h.Unwitnessed() == 0 {
+		return h.MachineTime()
+	}
+	return h.with.Keeper.PassedMachineTime()
+}

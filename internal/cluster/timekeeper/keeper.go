@@ -145,6 +145,12 @@ func (k *Keeper) Passed() protocol.Instant {
 	return k.read(f.epoch - f.unproven)
 }
 
+// PassedMachineTime is to Passed as MachineTime is to Now.
+func (k *Keeper) PassedMachineTime() time.Time {
+	f := k.found.Load()
+	return time.Unix(0, int64(f.epoch-f.unproven+k.machine.Timer()))
+}
+
 // Unproven returns how far Passed is behind Now.
 func (k *Keeper) Unproven() protocol.Millis {
 	return k.machine.Calendar().Scaled(k.found.Load().unproven)

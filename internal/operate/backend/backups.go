@@ -54,7 +54,7 @@ func (b *Backend) SetBackupPolicy(ctx context.Context, by string, policy schema.
 // writeBackup writes one that is not encrypted.
 func (b *Backend) writeBackup(ctx context.Context, to io.Writer) error {
 	secrets, _ := b.PresentSecrets()
-	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: secrets, Taken: b.Host.MachineTime().UTC()}); err != nil {
+	if err := setup.WriteBackupHeader(to, setup.BackupHeader{Cluster: b.Config.Cluster, Secrets: secrets, Taken: b.Host.WitnessedMachineTime().UTC()}); err != nil {
 		return err
 	}
 	return b.Server.Node.Backup(ctx, to)
@@ -86,7 +86,7 @@ func (b *Backend) TakeBackups(ctx context.Context) {
 		if len(unrecorded) > 0 && policy.Last != nil && policy.Last.Taken.After(unrecorded[0].Taken.Time()) {
 			unrecorded = nil // another leader has taken one since
 		}
-		waits := policy.Last != nil && b.Now().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour ||
+		waits := policy.Last != nil && b.Host.Witnessed().Time().Sub(policy.Last.Taken).Abs() < time.Duration(policy.EveryHours)*time.Hour ||
 			failedUnder == policy.Version && time.Since(failedAt) < backupRetry
 		if len(unrecorded) == 0 && policy.EveryHours != 0 && !waits {
 			if unrecorded, failure = b.takeBackup(ctx, policy); failure != nil {
@@ -104,12 +104,12 @@ func (b *Backend) TakeBackups(ctx context.Context) {
 
 // takeBackup returns what to record: that one was saved, that something failed, or first the one and then the other.
 func (b *Backend) takeBackup(ctx context.Context, policy schema.BackupPolicy) (outcomes []*control.TookBackup, _ error) {
-	saved := control.TookBackup{Taken: b.Host.Clock.Now(), Server: b.Config.Name, Policy: policy.Version}
+	saved := control.TookBackup{Taken: b.Host.Witnessed(), Server: b.Config.Name, Policy: policy.Version}
 	failed := saved
 	dir, unknown := filepath.Abs(setup.BackupsDir(b.Dir))
 	recipients, err := recipientsOf(policy)
 	if err = cmp.Or(err, unknown); err == nil {
-		saved.Path, saved.Bytes, err = backup.Shelve(ctx, dir, policy.Keep, b.Host.MachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+		saved.Path, saved.Bytes, err = backup.Shelve(ctx, dir, policy.Keep, b.Host.WitnessedMachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
 	}
 	if saved.Path != "" {
 		outcomes = append(outcomes, &saved)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -56,6 +57,9 @@ func (s *State) setTransformer(row grid.Transformer, in Lane) {
 	t := s.Directory.transformers.get(row.ID)
 	if row.Feeder != t.Feeder {
 		s.followTransformer(t.Feeder, row.Feeder)
+	}
+	if s.Level.Has(wire.Format6) {
+		s.followSpellings(&t.Transformer, &row)
 	}
 	in, t.Transformer = in.unless(row.Limit < t.Limit), row
 	s.transformerChanged(row.ID, in)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -20,6 +21,9 @@ import (
 func (s *State) goBack(generation uint32, now protocol.Instant, why string) {
 	s.generation, s.overruled = generation, generation
 	s.lastEvent += eventsSkipped
+	if s.Level.Has(wire.Format6) {
+		s.lastProtection += eventsSkipped // operators may know the lost orders by their numbers
+	}
 	s.desired.version = shard.Version(generation) << 32
 	s.skipInvitations()
 	// The shards free their reserved plans, so no offer that they have made stands.

@@ -39,6 +39,8 @@ type protectionRow struct {
 	// endedAt is the index of the command that ended it, and successor the order that then took its place.
 	endedAt   uint64        `wire:"20,since6"`
 	successor protection.ID `wire:"21,since6"`
+	// restoredAt is when it last came back from a backup.
+	restoredAt protocol.Minute `wire:"22,since6"`
 }
 
 // Protect gives an order to keep some transformers under their limits. Make it with ProtectCommand.

@@ -98,3 +98,35 @@ func TestFormat4TakesNoProtectionAndNoTransformerInACall(t *testing.T) {
 		t.Errorf("a call on a transformer gave %v", err)
 	}
 }
+
+func TestARespeltFeederKeepsItsRatingAndItsOrdersAndARenamedOneAsksFirst(t *testing.T) {
+	c := loaded(t)
+	rate := control.RateOf(schema.Ratings{Feeders: []schema.FeederRating{{Name: "f0", Substation: new("mill"), LimitKW: new(45.0)}}})
+	c.must(&control.Command{Level: wire.Format6, Change: rate})
+	c.must(control.ProtectCommand("ana", schema.Protect{RequestID: "p", Scope: schema.Scope{"f0"}}))
+	c.sync("transformer_id,feeder|f0-t0,F0")
+	if got := c.state.Directory.Ratings().Feeders[0]; got.Name != "F0" || got.LimitKW == nil || got.Substation == nil {
+		t.Errorf("the feeder is %+v", got)
+	}
+	if got := c.protected(); !slices.Equal(got, []string{"f0-t0"}) {
+		t.Errorf("the shards protect %v", got)
+	}
+	if got := c.objection("transformer_id,feeder|f0-t0,elm"); !strings.Contains(got, "1 rating") {
+		t.Errorf("a new name gets %q", got)
+	}
+}
+
+func TestARestoreNamesTheOrdersThatItBringsBackAndReusesNoNumber(t *testing.T) {
+	c := loaded(t)
+	first := control.ProtectCommand("ana", schema.Protect{RequestID: "p"})
+	first.Level = wire.Format6
+	id := c.must(first).Protection
+	c.state.Restore(7, c.now)
+	next := c.must(control.ProtectCommand("ana", schema.Protect{RequestID: "q"})).Protection
+	if alarms := c.state.RestoreAlarms(c.now.Minute()); next < id+1000 || len(alarms) != 1 || !strings.Contains(alarms[0].Message, ": 1.") {
+		t.Errorf("the next order is %d, and the alarms are %v", next, alarms)
+	}
+	if c.must(&control.Command{By: "ana", Change: &control.EndProtection{ID: id}}); len(c.state.RestoreAlarms(c.now.Minute())) > 0 {
+		t.Error("the alarm outlasts the order")
+	}
+}

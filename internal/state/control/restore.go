@@ -3,7 +3,9 @@ package control
 import (
 	"fmt"
 	"slices"
+	"strings"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -23,6 +25,9 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 	s.notices.silence()
 	s.signOn.sessions = table[SignIn, *SignIn]{} // some may have been ended since
 	s.spareRecord(now)
+	for i := 0; i < len(s.protections) && s.Level.Has(wire.Format6); i++ {
+		s.protections[i].restoredAt = now.Minute()
+	}
 	s.touch(subject{kind: settingsSubject})
 	s.note(&Command{At: now, By: restorer}, action{verb: schema.VerbAdmin, detail: "restored the cluster from a backup"})
 }
@@ -206,6 +211,12 @@ func (s *State) RestoreAlarms(now protocol.Minute) (alarms []schema.Alarm) {
 			})
 		}
 	}
+	if orders := s.restoredOrders(now); len(orders) > 0 {
+		alarms = append(alarms, schema.Alarm{
+			ID: "orders_restored", Code: "orders_restored", Severity: schema.Warning,
+			Message: fmt.Sprintf("These protection orders stand as the restored backup had them: %s. End any that had been ended since, and give again any that had been given since.", strings.Join(orders, ", ")),
+		})
+	}
 	if s.webhookDropped {
 		alarms = append(alarms, schema.Alarm{
 			ID: "webhook_dropped", Code: "webhook_dropped", Severity: schema.Warning,
@@ -213,4 +224,15 @@ func (s *State) RestoreAlarms(now protocol.Minute) (alarms []schema.Alarm) {
 		})
 	}
 	return alarms
+}
+
+// restoredOrders numbers the open orders that a restore brought back in the last day. Unlike events they
+// are not suspended, since a transformer may depend on them.
+func (s *State) restoredOrders(now protocol.Minute) (numbers []string) {
+	for i := range s.protections {
+		if row := &s.protections[i]; row.endedBy == "" && row.order.Until > now && row.restoredAt > now-protocol.Horizon {
+			numbers = append(numbers, fmt.Sprint(row.order.ID))
+		}
+	}
+	return numbers
 }

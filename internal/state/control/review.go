@@ -35,6 +35,9 @@ func ReviewImport(rows grid.Rows, look func(step func(*Directory))) (*Review, er
 		if c.checkSpellings(known, items); c.faulty > 0 {
 			return nil, c.refusal()
 		}
+		var ratings []rating
+		look(func(d *Directory) { ratings = slices.Clone(d.feeders.rows) })
+		c.doubtEmptiedFeeders(ratings, known, items)
 		place(shards, known, items)
 	}
 	c.doubtIDs()

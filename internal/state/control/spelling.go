@@ -1,7 +1,10 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
+	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
@@ -38,6 +41,52 @@ func (c *comparison) checkSpellings(known []transformerRow, items []Item) {
 			if name, known := usual[g.folded()]; known && !enrolled[g] {
 				c.fault(schema.TableTransformers, item.Transformer.ID, "%v is enrolled as %q; use that spelling", g, name)
 			}
+		}
+	}
+}
+
+// followSpellings gives a respelt feeder or region the rating and the orders that it had.
+func (s *State) followSpellings(before, after *grid.Transformer) {
+	respelt := func(from, to string) bool { return from != to && grid.FoldName(from) == grid.FoldName(to) }
+	if old := s.Directory.feeders.get(before.Feeder); old != nil && respelt(before.Feeder, after.Feeder) {
+		moved := *old
+		moved.name = after.Feeder
+		s.Directory.feeders.remove(before.Feeder)
+		s.Directory.feeders.put(moved)
+	}
+	follow := func(names *[]string, from, to string) {
+		if respelt(from, to) && slices.Contains(*names, from) && !slices.Contains(*names, to) {
+			*names = slices.Sorted(slices.Values(append(slices.Clip(*names), to)))
+			s.settingsChanged()
+		}
+	}
+	for i := range s.protections {
+		if row := &s.protections[i]; !row.over {
+			follow(&row.order.Scope.Feeders, before.Feeder, after.Feeder)
+			follow(&row.order.Scope.Regions, before.Region, after.Region)
+		}
+	}
+}
+
+// doubtEmptiedFeeders doubts an import that leaves a rating with no transformer, as renaming its feeder does.
+func (c *comparison) doubtEmptiedFeeders(ratings []rating, known []transformerRow, items []Item) {
+	moved := map[string]string{}
+	for _, item := range items {
+		if t := item.Transformer; t != nil {
+			moved[t.ID] = t.Feeder
+		}
+	}
+	had, left := map[string]string{}, map[string]bool{}
+	for i := range known {
+		t := &known[i]
+		had[t.Feeder], left[cmp.Or(moved[t.ID], t.Feeder)] = t.ID, true
+	}
+	for _, name := range slices.Collect(maps.Keys(left)) {
+		left[grid.FoldName(name)] = true
+	}
+	for _, r := range ratings {
+		if id := had[r.name]; id != "" && !left[grid.FoldName(r.name)] {
+			c.doubts.add(losesRating, schema.TableTransformers, id, "it is the last to leave feeder %s, which has %v; rate its new feeder, and protect it if the old one was", r.name, r)
 		}
 	}
 }

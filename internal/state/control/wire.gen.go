@@ -6905,6 +6905,11 @@ func (m *protectionRow) WriteWire(w *wire.Writer) {
 			w.Int(21, int64(m.successor))
 		}
 	}
+	if w.Has(6) {
+		if m.restoredAt != 0 {
+			w.Int(22, int64(m.restoredAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -6936,6 +6941,8 @@ func (m *protectionRow) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.endedAt)
 		case 21:
 			wire.ReadInt(r, &m.successor)
+		case 22:
+			wire.ReadInt(r, &m.restoredAt)
 		default:
 			r.Skip()
 		}
@@ -6955,6 +6962,7 @@ func (m *protectionRow) ClearWire() {
 	wire.Zero(&m.given)
 	wire.Zero(&m.endedAt)
 	wire.Zero(&m.successor)
+	wire.Zero(&m.restoredAt)
 }
 
 // WriteWire is for package wire.
