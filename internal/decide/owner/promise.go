@@ -37,7 +37,7 @@ func (o *Owner) covered(order *shard.Order) []*section {
 func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	o := s.owner
 	planned = planner.Order{Event: order.Event, Start: order.Start, End: order.End, CeilingPct: order.CeilingPct, Shed: order.Shed != ""}
-	planned.Preheat, planned.Pool = o.state.Preheat(), order.Homes
+	planned.Preheat, planned.Pool, planned.Continues = o.state.Preheat(), order.Homes, order.Continues
 	whole := order.Lists(s.stored().Feeder)
 	for position, t := range s.members {
 		if whole || o.state.InScope(order, t) {

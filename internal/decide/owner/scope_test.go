@@ -26,8 +26,8 @@ func naming(transformers ...string) func(*shard.Order) {
 	return func(order *shard.Order) { order.Transformers = transformers }
 }
 
-func (r *rig) allowEvents(events int32) {
-	limits := season.Limits{Days: []protocol.Minute{evening.Minute(), evening.Minute() + 9*protocol.Horizon}, Events: events}
+func (r *rig) allowOneEvent() {
+	limits := season.Limits{Days: []protocol.Minute{evening.Minute(), evening.Minute() + 9*protocol.Horizon}, Events: 1}
 	r.change(&shard.Update{Version: r.state.SettingsVersion + 10, Settings: &shard.Settings{Seasons: []season.Limits{limits}}})
 }
 
@@ -55,7 +55,7 @@ func TestAnEventOnNamedTransformersIsGivenByThemBesideTheirNeighboursEvent(t *te
 
 func TestAShedTakesHomesThatAreAtTheirLimitForTheEventAroundIt(t *testing.T) {
 	r := newOneFeeder(t, 3)
-	r.allowEvents(1)
+	r.allowOneEvent()
 	r.admit(1, 5, 20, 3000, naming("t0"))
 	r.run(180)
 	r.admit(2, 5, 90, 400)
@@ -73,7 +73,7 @@ func TestAShedTakesHomesThatAreAtTheirLimitForTheEventAroundIt(t *testing.T) {
 
 func TestAnExtensionThatReachesAnEventOfOtherHomesKeepsItsOwn(t *testing.T) {
 	r := newOneFeeder(t, 3)
-	r.allowEvents(1)
+	r.allowOneEvent()
 	order := r.admit(1, 10, 60, 900, naming("t0"))
 	r.admit(2, 100, 60, 200)
 	r.run(15)
@@ -91,7 +91,7 @@ func TestAnExtensionThatReachesAnEventOfOtherHomesKeepsItsOwn(t *testing.T) {
 
 func TestAnAmendedEventKeepsItsHomesFromALaterCall(t *testing.T) {
 	r := newOneFeeder(t, 2)
-	r.allowEvents(1)
+	r.allowOneEvent()
 	old := r.admit(1, 40*60, 60, 800, naming("t0"))
 	r.admit(2, 50*60, 60, 400)
 	r.admit(3, 40*60+30, 60, 800, naming("t0"), replacing(1))
@@ -105,7 +105,7 @@ func TestAnAmendedEventKeepsItsHomesFromALaterCall(t *testing.T) {
 
 func TestASmallEventUsesOnlyTheHomesThatItTakes(t *testing.T) {
 	r := newOneFeeder(t, 2)
-	r.allowEvents(1)
+	r.allowOneEvent()
 	r.admit(1, 5, 20, 60)
 	r.run(20)
 	counted := func() (n int) {
@@ -130,7 +130,7 @@ func TestAConfirmedCallSeesALimitThatWasSetAfterItsPreview(t *testing.T) {
 	r.run(300)
 	order := r.order(0)
 	shown := r.ask(owner.Request{Preview: &order, NextEvent: 2}).Offer.Firm
-	r.allowEvents(1)
+	r.allowOneEvent()
 	order.Event = 2
 	if firm := r.ask(owner.Request{Reserve: &order, Quoted: true}).Offer.Firm; shown == 0 || firm > 0 {
 		t.Errorf("it was shown %d W, and is offered %d", shown, firm)
@@ -175,7 +175,7 @@ func TestACutThatIsPutOffGetsWhatACancelAndACallWould(t *testing.T) {
 
 func TestACallInsideAnotherNamesTheProgrammeThatRefusesIt(t *testing.T) {
 	r := newOneFeeder(t, 1)
-	r.allowEvents(1)
+	r.allowOneEvent()
 	r.admit(1, 5, 120, 500)
 	reply := r.ask(owner.Request{Reserve: new(r.order(2))})
 	if reply.Offer.Firm > 0 || len(reply.Limits) != 1 || reply.Limits[0].Reason != planner.BoundProgramme.String() {
@@ -192,6 +192,42 @@ func TestAnAmendmentWithTheSameTermsKeepsWhatTheEventHadBeforeALaterPeak(t *test
 		old.Event, old.Replaces = 3, 1
 		if got := r.ask(owner.Request{Reserve: &old}).Offer.Firm.KW(); got < 0.95*had {
 			t.Errorf("%d minutes before the next peak, it had %.1f kW and gets %.1f", gap, had, got)
+		}
+	}
+}
+
+func TestAnEventThatIsConfirmedInItsCutCountsOnce(t *testing.T) {
+	r := newOneFeeder(t, 1)
+	r.allowOneEvent()
+	old := r.admit(1, 5, 120, 3000)
+	r.run(10)
+	r.endCut(old)
+	r.run(8)
+	r.admit(2, 1, 100, 3000, func(order *shard.Order) { order.Continues = 1 })
+	for _, at := range []protocol.Minute{r.minute(0), r.minute(5 * protocol.Horizon)} {
+		if events, minutes := r.state.Served(&r.state.Homes[0], at).Sum(r.state.Seasons[0].Season(), 0); events != 1 || minutes != 105 {
+			t.Errorf("a home has used %d events and %d minutes", events, minutes)
+		}
+	}
+}
+
+func TestAnOverrideTakesNothingFromACutThatBeginsAfterItsEnd(t *testing.T) {
+	for _, ahead := range []protocol.Minute{18 * 60, 68 * 60} {
+		var got [2]float64
+		for i := range got {
+			r := newOneFeeder(t, 2)
+			r.admit(1, 5, 40, 3000)
+			r.run(8)
+			for _, h := range r.homes[:30*i] {
+				h.heater.Override(r.timer(), 0)
+			}
+			r.run(6)
+			order := r.order(2)
+			order.Start, order.End, order.AskPerHome = r.minute(ahead), r.minute(ahead+60), 3000
+			got[i] = r.ask(owner.Request{Reserve: &order}).Offer.Firm.KW()
+		}
+		if got[1] < 0.7*got[0] { // so many overrides do raise the rate that is expected
+			t.Errorf("%d minutes ahead, it gets %.1f kW after overrides and %.1f with none", ahead, got[1], got[0])
 		}
 	}
 }

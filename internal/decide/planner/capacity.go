@@ -147,8 +147,8 @@ func (o Offer) within(plans Offer) Offer {
 	return plans
 }
 
-// mostToCut returns the kW that the devices which can be counted on surely draw or can supply in step k, on average.
-func (r *round) mostToCut(k int) (most float32) {
+// mostToCut returns the kW that the devices which can be counted on for some orders surely draw or can supply in step k, on average.
+func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
 	var variance float32
 	for i := range r.sites {
 		s := &r.sites[i]
@@ -157,7 +157,7 @@ func (r *round) mostToCut(k int) (most float32) {
 			u := &s.Units[j]
 			given := u.Drain[k]
 			switch {
-			case u.Silent || u.Excluded || u.Overriding || !u.InScope.Has(k) || u.Unfit != resource.Fit:
+			case u.Silent || u.Excluded || u.Overriding || !u.InScope.Has(k) || u.Orders&orders == 0 || u.Unfit != resource.Fit:
 				most -= given - u.OwnSupply(k)
 				continue
 			case u.Supply != nil:

@@ -59,7 +59,8 @@ func (s served) oneAtATime(d *Device) served {
 func (r *round) someWaitFor(order *Order) bool {
 	for i := range r.sites {
 		for j, m := range r.sites[i].members {
-			if m.waitsUntil != 0 && m.waitsUntil <= order.Start && !r.sites[i].Units[j].Silent {
+			u := &r.sites[i].Units[j]
+			if !u.Silent && (m.waitsUntil != 0 && m.waitsUntil <= order.Start || u.Overriding && overBefore(u.OverriddenUntil, order.Start)) {
 				return true
 			}
 		}

@@ -15,6 +15,9 @@ func (s served) allowed(d *Device) served {
 	}
 	for i := range s.orders {
 		use = s.orders[i].afterPeers(use.Without(s.orders[i].Replaces))
+		if use.Has(s.orders[i].Continues) {
+			use = use.Continued(s.orders[i].Event)
+		}
 	}
 	// Promises have the homes that they rest on already, so an order that has yet to be promised anything goes before their spare ones.
 	for _, o := range s.orders {

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -10,6 +11,8 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
+
+const everyOrder = ^allocate.Orders(0)
 
 // markOrders gives each order its member of an allocate.Orders. That goes by its event, so that a local round reads a whole one's sets alike.
 func (r *round) markOrders() {
@@ -169,7 +172,7 @@ func (r *round) unpromisedInScopes(firm []float32, order *Order, k int, sure flo
 	mark := r.markOf(order.Event)
 	for i := range r.Scopes {
 		if o := &r.Scopes[i]; o.All&mark != 0 && r.InForce[k]&^o.All != 0 {
-			firm = append(firm, r.Sure(k)*(sure*o.Given[k]-r.Owed(o, k)))
+			firm = append(firm, r.Sure(k)*(sure*min(o.Given[k], r.mostToCut(k, o.All))-r.Owed(o, k)))
 		}
 	}
 	return firm
@@ -198,15 +201,31 @@ func (r *round) lagging() (orders allocate.Orders) {
 }
 
 // unneeded returns, in rising order, the devices in an order's scope that the last simulation did not ask for its promise.
+// It keeps as many spare as it asked, since a section may have to give twice its promise to make up for others.
 func (r *round) unneeded(order *Order, firm protocol.Watts) (slots []grid.Slot) {
-	mark := r.markOf(order.Event)
+	type spare struct {
+		slot grid.Slot
+		rank float32
+	}
+	var spares []spare
+	mark, called := r.markOf(order.Event), 0
 	for i := range r.sites {
 		s := &r.sites[i]
 		for j, m := range s.members {
-			if order.covers(s.position) && (firm == 0 || !s.Units[j].Called(mark) && m.waitsUntil == 0) {
-				slots = append(slots, s.view.Ledger.Accounts[m.account].Slot)
+			switch u, slot := &s.Units[j], s.view.Ledger.Accounts[m.account].Slot; {
+			case !order.covers(s.position):
+			case firm > 0 && (u.Called(mark) || m.waitsUntil != 0):
+				called++
+			case firm > 0 && u.Orders&mark != 0:
+				spares = append(spares, spare{slot, u.Rank})
+			default:
+				slots = append(slots, slot)
 			}
 		}
+	}
+	slices.SortStableFunc(spares, func(a, b spare) int { return cmp.Compare(a.rank, b.rank) })
+	for _, s := range spares[min(called, len(spares)):] {
+		slots = append(slots, s.slot)
 	}
 	slices.Sort(slots)
 	return slots
@@ -217,10 +236,17 @@ func (o *Order) supersedes(plan *protocol.Plan) bool {
 	return plan != nil && o.Replaces != 0 && slices.Contains(plan.Events, o.Replaces)
 }
 
-// superseded reports whether a plan was made for an event that is replaced, and for none that stands.
-func (r *round) superseded(plan *protocol.Plan) bool {
-	return slices.ContainsFunc(r.orders, func(o Order) bool { return o.supersedes(plan) }) &&
-		!slices.ContainsFunc(r.orders, func(o Order) bool { return slices.Contains(plan.Events, o.Event) })
+// superseded reports whether a plan serves no cut that stands, and was made for an event that is replaced, or lets its device go from one.
+func (r *round) superseded(plan *protocol.Plan) (superseded bool) {
+	for i := 0; plan != nil && i < len(r.orders); i++ {
+		o := &r.orders[i]
+		named := slices.Contains(plan.Events, o.Event)
+		if named && (o.Replaces == 0 || plan.End() > o.Start) {
+			return false
+		}
+		superseded = superseded || named || o.supersedes(plan)
+	}
+	return superseded
 }
 
 // clearOf reports whether a later order has none of an order's homes, and begins after their recovery. Only the chance of their rhythms bears on it then.

@@ -42,6 +42,8 @@ type Use struct {
 	// Seasons do not overlap.
 	Seasons []Limits
 	parts   []part
+	// rests has the events that go on with a counted one. They add their minutes only.
+	rests []protocol.EventID
 }
 
 // part is one event, or several that are long past.
@@ -65,8 +67,11 @@ func SeasonOf(seasons []Limits, start protocol.Minute) *Limits {
 // Add counts an event, whether or not it fits. Those from before longAgo only add to their season's total, which keeps a Use small.
 func (u *Use) Add(event protocol.EventID, cut grid.Span, longAgo protocol.Minute) {
 	added := part{event, cut.From, cut.Until - cut.From, 1}
+	if slices.Contains(u.rests, event) {
+		added.events = 0
+	}
 	if n := len(u.parts) - 1; n >= 0 && max(cut.From, u.parts[n].start) < longAgo && SeasonOf(u.Seasons, cut.From) == SeasonOf(u.Seasons, u.parts[n].start) {
-		added.minutes, added.events, u.parts = added.minutes+u.parts[n].minutes, u.parts[n].events+1, u.parts[:n]
+		added.minutes, added.events, u.parts = added.minutes+u.parts[n].minutes, u.parts[n].events+added.events, u.parts[:n]
 	}
 	u.parts = append(u.parts, added)
 }
@@ -95,7 +100,7 @@ func (u *Use) Room(event protocol.EventID, start protocol.Minute) protocol.Minut
 	}
 	bound := func(span grid.Span, mostEvents int32, mostMinutes protocol.Minute) {
 		events, minutes := u.Sum(span, event)
-		if mostEvents != 0 && events >= mostEvents {
+		if mostEvents != 0 && events >= mostEvents && !slices.Contains(u.rests, event) {
 			room = 0
 		} else if mostMinutes != 0 {
 			room = min(room, max(0, mostMinutes-minutes))
@@ -116,7 +121,7 @@ func (u *Use) With(event protocol.EventID, cut grid.Span) *Use {
 	if u.Has(event) {
 		return u
 	}
-	more := &Use{u.Seasons, slices.Clip(u.parts)}
+	more := &Use{u.Seasons, slices.Clip(u.parts), u.rests}
 	more.Add(event, cut, 0)
 	return more
 }
@@ -126,5 +131,10 @@ func (u *Use) Without(event protocol.EventID) *Use {
 	if !u.Has(event) {
 		return u
 	}
-	return &Use{u.Seasons, slices.DeleteFunc(slices.Clone(u.parts), func(p part) bool { return p.event == event })}
+	return &Use{u.Seasons, slices.DeleteFunc(slices.Clone(u.parts), func(p part) bool { return p.event == event }), u.rests}
+}
+
+// Continued returns a Use in which an event is the rest of one that is counted. The receiver is left as it is.
+func (u *Use) Continued(rest protocol.EventID) *Use {
+	return &Use{u.Seasons, slices.Clip(u.parts), append(slices.Clip(u.rests), rest)}
 }

@@ -171,6 +171,9 @@ func (k *Confirm) apply(s *State, c *Command) (Outcome, error) {
 	outcome, err := call.apply(s, c)
 	if err == nil {
 		e.successor, s.event(outcome.Event).predecessor = outcome.Event, k.Event
+		if s.Level.Has(wire.Format6) {
+			s.event(outcome.Event).order.Continues = k.Event
+		}
 		s.noteUnsettled(c, action{verb: schema.VerbCall, event: k.Event})
 	}
 	return outcome, err

@@ -52,6 +52,8 @@ type Order struct {
 	Peers []Order `wire:"951,needs5"`
 	// Replaces is the event that is cancelled if this one is admitted.
 	Replaces protocol.EventID `wire:"952,needs5"`
+	// Continues is the event that a restore suspended, and of which this is the rest. The two count as one towards a programme's limits.
+	Continues protocol.EventID `wire:"1200,since6"`
 }
 
 // WholeStep is the value of an order's Shape in its deepest step.

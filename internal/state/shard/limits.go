@@ -40,6 +40,9 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 		}
 	}
 	for _, e := range s.Events {
+		if first := s.Event(e.Continues); first != nil && s.limited(first) && slices.ContainsFunc(home.Devices, first.Planned.Has) {
+			use = use.Continued(e.Event)
+		}
 		switch {
 		case !s.limited(e) || slices.Contains(replaced, e.Event):
 		case slices.ContainsFunc(home.Devices, e.Planned.Has):

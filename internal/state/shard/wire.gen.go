@@ -2550,6 +2550,11 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			}
 		}
 	})
+	if w.Has(6) {
+		if m.Continues != 0 {
+			w.Uint(1200, uint64(m.Continues))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2608,6 +2613,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 		case 980:
 			next := wire.Next(r, &m.Transformers)
 			wire.ReadString(r, next)
+		case 1200:
+			wire.ReadUint(r, &m.Continues)
 		default:
 			r.Skip()
 		}
@@ -2638,6 +2645,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Peers)
 	wire.Zero(&m.Replaces)
 	wire.Zero(&m.Transformers)
+	wire.Zero(&m.Continues)
 }
 
 // WriteWire is for package wire.

@@ -123,7 +123,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		if claim, slope, wants = x.claimWaiting(s, u, k, wanted); claim == mustRun {
 			return claim, slope, wants
 		}
-	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k)):
+	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k) || x.staysWarm(u, k)):
 		claim, slope = u.claimAhead(step, drain)
 		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !u.InScope.Has(k) {
 			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -caughtUp)

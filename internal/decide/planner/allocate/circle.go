@@ -39,7 +39,7 @@ func (c circle) fullest(felt bool, test func(*Unit) bool) (fullest *Unit) {
 	return fullest
 }
 
-// holds reports whether any of a site's held units, felt or not, passes a test.
-func (s *Site) holds(felt bool, test func(*Unit) bool) bool {
-	return circle(s.Units).fullest(felt, test) != nil
+// holds reports whether any of a site's held heaters passes a test.
+func (s *Site) holds(test func(*Unit) bool) bool {
+	return circle(s.Units).fullest(true, test) != nil
 }

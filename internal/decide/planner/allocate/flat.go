@@ -25,7 +25,7 @@ func (x *Section) lasting(c *constraint.Cut) (worst, kept float32) {
 		}
 		// Nothing can be saved up for the first step.
 		if aimed += aim * hours; k > c.First {
-			short := max(0, aim-x.Given(k))
+			short := max(0, x.loadInScope(k)-x.Ceiling[k])
 			missing, most, deepest = missing+short*hours, max(most, short), max(deepest, aim)
 		}
 	}

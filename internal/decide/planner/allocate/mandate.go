@@ -63,7 +63,7 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 // A thermostat that has been held runs to the top of its swing, so even it must wait for the feeder's room, unless it resumes its own call.
 func (x *Section) bidToLeave(s *Site, i, k int) bool {
 	u, step := &s.Units[i], &x.Steps[k]
-	if !u.Stopped && (!u.Dismissed.Has(k) || u.Debt(k) > max(u.Band, recovered)+caughtUp) {
+	if !u.Stopped && (!u.dismissed(k) || u.Debt(k) > max(u.Band, recovered)+caughtUp) {
 		return false
 	}
 	b := bid{

@@ -133,15 +133,19 @@ var everyScope = &Scope{All: math.MaxUint64}
 
 // Given returns what the sites in any order's scope gave in step k of the last simulation.
 func (x *Section) Given(k int) float32 {
-	given := x.Feeder.Baseline[k]
+	return x.Feeder.Baseline[k] - x.loadInScope(k)
+}
+
+// loadInScope returns the section's load in step k of the last simulation, with the sites that are in no order's scope at their baselines.
+func (x *Section) loadInScope(k int) (load float32) {
 	for i := range x.Sites {
 		if s := &x.Sites[i]; x.Scopes == nil || s.Orders&x.InForce[k] != 0 {
-			given -= s.Load(k)
+			load += s.Load(k)
 		} else {
-			given -= s.Baseline[k]
+			load += s.Baseline[k]
 		}
 	}
-	return given
+	return load
 }
 
 // beginScopes prepares them for a simulation.
@@ -279,3 +283,12 @@ func (x *Section) passedBy(u *Unit, k int) bool {
 
 // Called reports whether the last simulation asked a unit to serve any of some orders, or would have if it were in touch.
 func (u *Unit) Called(orders Orders) bool { return u.called&orders != 0 }
+
+// staysWarm reports whether a unit that has been warmed is kept so in step k, while others' part of the cut comes first. It would otherwise give its heat to theirs.
+func (x *Section) staysWarm(u *Unit, k int) bool {
+	step := &x.Steps[k]
+	return k < max(u.Ideal.LiftUntil, u.Following.LiftUntil) && step.Cutting && u.enlisted && k < x.partOf(step.Cut, &u.InScope).First
+}
+
+// dismissed reports whether no cut gives any reason to hold a unit in step k.
+func (u *Unit) dismissed(k int) bool { return u.Dismissed.Has(k) || u.Superseded && !u.enlisted }
