@@ -14,7 +14,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// budgetLimits returns the limits on the section's whole load. Homes are held for them only while some order protects all of it.
+// budgetLimits returns the limits on the section's whole load. Homes are held for them only while some order protects all of its feeder.
 func (s *section) budgetLimits(budgets []budget.Budget, orders []protection.Order) (limits []planner.Limit) {
 	for _, b := range budgets {
 		bound := b.On(s.stored().Feeder)
@@ -22,8 +22,16 @@ func (s *section) budgetLimits(budgets []budget.Budget, orders []protection.Orde
 			continue
 		}
 		limits = append(limits, planner.Limit{Watts: bound, Yields: true})
+		partial := slices.ContainsFunc(b.Shares, func(share budget.Share) bool { return share.Partial && share.Feeder == s.stored().Feeder })
 		for i := range orders {
-			if !slices.ContainsFunc(s.members, func(t int32) bool { return !orders[i].Scope.Covers(&s.owner.state.Transformers[t].Transformer) }) {
+			leftOut := func(t int32) bool {
+				row := s.owner.state.Transformers[t].Transformer
+				if partial {
+					row.ID = "" // to name each of these says nothing of the rest
+				}
+				return !orders[i].Scope.Covers(&row)
+			}
+			if !slices.ContainsFunc(s.members, leftOut) {
 				limits = append(limits, planner.HoldingSection(bound, orders[i].Span()))
 			}
 		}

@@ -150,9 +150,13 @@ func (o *Owner) stillFits(account *ledger.Account, plan *protocol.Plan) bool {
 	return t.Limit >= t.BookedLimit && len(o.marksOf(index)) == 0 && !ledger.HasShortTurn(plan.Caps, o.now.Minute(), account.Running)
 }
 
-// fixed reports whether a planner must take a device's plan as given: it is not known, or the device is removed or excluded, and so is on its way out.
+// fixed reports whether a planner must take a device's plan as given: it is not known, or the device is on its way out.
 func (o *Owner) fixed(slot grid.Slot) bool {
+	return o.state.Devices[slot].UnsureUntil > o.now.Minute() || o.leaving(slot)
+}
+
+// leaving reports whether a device has been removed, or has a plan from which its home is excluded.
+func (o *Owner) leaving(slot grid.Slot) bool {
 	plan, now := o.state.Account(slot).Newest(), o.now.Minute()
-	d := &o.state.Devices[slot]
-	return d.UnsureUntil > now || d.Standing != shard.Enrolled || plan != nil && plan.End() > now && o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
+	return o.state.Devices[slot].Standing != shard.Enrolled || plan != nil && plan.End() > now && o.state.Excluded(slot, plan.Events, max(now, plan.Start()), plan.End())
 }

@@ -232,8 +232,11 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 	return grants
 }
 
-// keepAboveLowestFloor raises a plan's floor if the resident has since turned the thermostat far down.
+// keepAboveLowestFloor raises a plan's floor if the resident has since tightened it, or turned the thermostat far down.
 func (o *Owner) keepAboveLowestFloor(slot grid.Slot, plan *protocol.Plan) {
+	if floor := o.state.Floor(slot); floor > 0 {
+		plan.FloorBelow = min(plan.FloorBelow, floor)
+	}
 	if latest := o.models.Latest(slot); latest.Heard != 0 && latest.Setpoint != 0 {
 		plan.FloorBelow = min(plan.FloorBelow, max(0, latest.Setpoint-resource.LowestFloor))
 	}

@@ -26,9 +26,9 @@ type protectionNotes struct {
 	plansEnd protocol.Minute
 	// alerts has, by transformer, the highest reading above its limit that the planner has yet to be told of.
 	alerts map[int32]protocol.Watts
-	// unkept has what the planner last expected of each transformer that it protects.
-	unkept map[int32]protocol.Minute
-	feeder planner.FeederProspect
+	// verdicts has what the planner last expected of each transformer that it protects.
+	verdicts map[int32]planner.Verdict
+	feeder   planner.FeederProspect
 
 	tonight tonight
 }
@@ -111,8 +111,11 @@ func (o *Owner) alert(transformer int32, load protocol.Watts) {
 
 // Unkept implements views.Owner.
 func (v viewed) Unkept(transformer int32) (minutes protocol.Minute, protected bool) {
-	minutes, protected = v.sections[v.state.Transformers[transformer].Section].protection.unkept[transformer]
-	return minutes, protected && v.protects(transformer)
+	verdict, known := v.sections[v.state.Transformers[transformer].Section].protection.verdicts[transformer]
+	if !known || !v.protects(transformer) {
+		return 0, false
+	}
+	return verdict.Unkept, !verdict.Exposed
 }
 
 // protects reports whether an order that is not over covers a transformer.
@@ -124,14 +127,14 @@ func (o *Owner) protects(transformer int32) bool {
 
 // hearProtector must be called only while no errand has the planner.
 func (s *section) hearProtector() {
-	if s.protection.unkept, s.protection.feeder = nil, (planner.FeederProspect{}); !s.protective() {
+	if s.protection.verdicts, s.protection.feeder = nil, (planner.FeederProspect{}); !s.protective() {
 		return
 	}
 	s.protection.feeder = s.planner.Feeder()
-	s.protection.unkept = make(map[int32]protocol.Minute, len(s.members))
+	s.protection.verdicts = make(map[int32]planner.Verdict, len(s.members))
 	for position, t := range s.members {
-		if unkept, known := s.planner.Unkept(position); known {
-			s.protection.unkept[t] = unkept
+		if verdict, known := s.planner.Verdict(position); known {
+			s.protection.verdicts[t] = verdict
 		}
 	}
 }

@@ -182,10 +182,14 @@ func (s *section) withdraw(planning bool) {
 		street := o.street(index)
 		t.due, t.deferred, street.Planning, street.Forecast.Running = false, planning, planning, s.needs(index)
 		work, bare := o.review(index), o.lacksForecast(street.Transformer)
+		if without := o.withoutLostSupply(street.Transformer, street.Now); without.Normal != nil {
+			without.Running = street.Forecast.Running
+			street.Forecast, bare = without, true
+		}
 		if !work && !bare && street.Forecast.Running == nil {
 			continue
 		}
-		if l := &street.Transformer.Ledger; bare || l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
+		if l := &street.Transformer.Ledger; l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
 			street.Forecast = o.plainForecast(street.Transformer)
 		}
 		part := shard.Part{Transformer: index, Booking: street.Forecast}
@@ -203,6 +207,13 @@ func (s *section) withdraw(planning bool) {
 			o.calledAt = o.now
 		}
 	}
+}
+
+// withoutLostSupply returns a forecast, if the one committed counts on a battery that is excluded, overridden or gone.
+func (o *Owner) withoutLostSupply(t *shard.Transformer, now protocol.Minute) ledger.Booking {
+	return t.Ledger.CountingOn(func(a *ledger.Account) bool {
+		return !a.Departed && !o.leaving(a.Slot) && o.state.Devices[a.Slot].OverriddenUntil <= now
+	}, now)
 }
 
 // survey returns a forecast of the section's transformers. It is made again each minute, and after any change to their homes.

@@ -92,10 +92,14 @@ func (r *round) powerLost() []protocol.Minute {
 		var last protocol.Instant
 		silent, outlook := true, r.outlookOf(&t, position)
 		for _, d := range t.devices {
-			last, silent = max(last, d.Heard), silent && (d.Silent || d.Heard == 0)
+			if d.Silent || d.Heard == 0 {
+				last = max(last, d.Heard)
+			} else {
+				silent = false
+			}
 		}
 		switch {
-		case !silent || outlook == nil:
+		case outlook == nil || !silent && outlook.Meter != forecast.MeterDark: // a battery can keep its home's devices in touch
 		case outlook.Meter == forecast.MeterLive && outlook.MeteredAt > last.Add(meterInterval):
 		case last != 0:
 			lost[position], known = last.Minute(), append(known, last.Minute())

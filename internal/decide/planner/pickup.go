@@ -170,7 +170,7 @@ func (p *Problem) orderedUntil(position int) (until protocol.Minute) {
 func (s *standby) attach(wishes []compile.Wish, t *Transformer, b *ledger.Booking, now, ordered protocol.Minute) {
 	room, wished := t.Ledger.Drawing(b.Running, now).Standby(t.Ledger.ForecastOf(b).Limit, now), bySlot(wishes)
 	for home, d := range t.devices {
-		if wish := wished[t.Ledger.Accounts[d.Account].Slot]; wish != nil {
+		if wish := wished[t.Ledger.Accounts[d.Account].Slot]; wish != nil && wish.Until == 0 {
 			wish.Plan.Pickup = s.pickupOf(&room, t, home, d, now, ordered)
 		}
 	}

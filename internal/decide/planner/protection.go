@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
@@ -15,7 +16,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// A limit that Holds is kept by turns of its own. Its plans serve no cut, and go only to devices that no event's plan holds.
+// A limit that Holds is kept by turns of its own. Its plans serve no cut. A device that has an event's plan takes them in that, until the event needs it.
 
 // handover is how long before an event's plan ends a protecting one may be joined on to it.
 const handover protocol.Minute = 45
@@ -67,9 +68,11 @@ func (r *round) deferToProtection(s *site, i int) {
 
 // obeyProtection keeps an event's recovery under a protected site's limit, and not only under the peak that it would have reached.
 // Where even its mean load does not fit, homes are still let go past the limit, since no turns could warm them.
+// But that waits until protection has had time to take the recovery over.
 func (r *round) obeyProtection(s *site) {
 	for k := range r.Steps {
-		if m := r.Steps[k].Middle(); r.problem.protects(s.position, commitment.Span{From: m, Until: m + 1}) && s.Spare[k]+s.Withheld[k] >= 0 {
+		m := r.Steps[k].Middle()
+		if r.problem.protects(s.position, commitment.Span{From: m, Until: m + 1}) && (s.Spare[k]+s.Withheld[k] >= 0 || s.cutEnd <= m && m < s.cutEnd+rescueTime) {
 			s.Harmless[k], s.Relief[k] = min(s.Harmless[k], s.Limit), 0
 		}
 	}
@@ -82,11 +85,14 @@ type protectedSite struct {
 	site *site
 	// forecast is its booking with no plans, and no room made by batteries.
 	forecast ledger.Booking
+	// recovering lists the units that could be moved, but for an event's recovery.
+	recovering []int
 }
 
 // newProtectingRound returns a round with no orders, in which sites are worked on one at a time.
 func newProtectingRound(problem Problem, outlook *forecast.Outlook, length protocol.Minute) *round {
 	r := newRoundOver(length, problem.with(nil), outlook)
+	r.events = problem.Asks
 	r.First = true // any plan may be the last, so thermostats are taken to resume their own calls
 	r.shareOut()
 	return r
@@ -116,6 +122,7 @@ func (r *round) protectedSite(position int) *protectedSite {
 			st.Ordered.Add(k)
 		}
 	}
+	st.Claimed = make([]int, len(s.Units))
 	st.allowForPickups()
 	st.ExcusedUntil = s.view.powerCut(r.now.Minute()).back + warmingTime
 	for home, d := range s.view.devices {
@@ -158,7 +165,17 @@ func (st *protectedSite) allow(i int, home *Home, d *Device) {
 	if next, found := home.Enrolment.OptOuts.Next(now); found {
 		u.FreeBy = next.From - constraint.FineStep // its end is put off by some minutes
 	}
-	if plan != nil && !Protective(plan) {
+	if u.Supply != nil && d.Fixed {
+		for k := range u.Following.Supply {
+			u.Following.Supply[k] = allocate.Free // it is on its way out, so no new turn may rest on it
+		}
+	}
+	if k := st.claimedStep(u, plan); k > 1 {
+		st.Claimed[i] = k
+	} else if plan != nil && !Protective(plan) {
+		if u.Movable && plan.CutEnd <= now {
+			st.recovering = append(st.recovering, i)
+		}
 		u.Movable = u.Movable && plan.CutEnd <= now && plan.End() <= now+handover
 		for u.KeptUntil < len(st.round.Steps) && st.Boundary(u.KeptUntil, st.Phase) < plan.End() {
 			u.KeptUntil++
@@ -193,6 +210,12 @@ func (st *protectedSite) wishes(ideal *protect.Outcome) (wishes []compile.Wish) 
 		if compile.RenderTurns(wish.Plan, &st.Timeline, st.Site, u); u.KeptUntil > 0 {
 			wish.From = st.Boundary(u.KeptUntil, st.Phase)
 		}
+		if st.Claimed[i] > 0 {
+			wish.Until = min(st.Boundary(st.Claimed[i], st.Phase), st.claimedFrom(m.plan))
+		}
+		if m.plan != nil {
+			wish.Plan.Events, wish.Plan.CutEnd = m.plan.Events, m.plan.CutEnd
+		}
 		wishes = append(wishes, wish.Lasting())
 	}
 	return wishes
@@ -222,19 +245,15 @@ type credit struct {
 // credited returns a booking whose other load is less by what batteries will supply, whichever plan they hold.
 func credited(b ledger.Booking, credits []credit, l *ledger.Ledger, now protocol.Minute) ledger.Booking {
 	h := &b.Headroom
-	h.Other = slices.Clone(h.Other)
+	if h.Other = slices.Clone(h.Other); len(credits) > 0 {
+		h.Supplied = make([]protocol.Watts, len(h.Other))
+	}
 	for _, c := range credits {
-		account := &l.Accounts[c.account]
-		for block := 0; block < len(h.Other) && account.Acknowledged() != nil; block++ {
+		for block := range h.Other {
 			from := h.From + protocol.Minute(block)*ledger.Block
-			room := everything
-			for _, m := range [...]protocol.Minute{max(from, now+constraint.Lead), from + ledger.Block - 1} {
-				room = min(room, c.room.At(m))
-				for _, plan := range account.Plans {
-					room = min(room, plan.Discharge.At(m))
-				}
-			}
-			h.Other[block] -= max(0, room)
+			room := max(0, min(l.Accounts[c.account].SureSupplyIn(from, now), c.room.At(max(from, now+constraint.Lead)), c.room.At(from+ledger.Block-1)))
+			h.Other[block] -= room
+			h.Supplied[block] += room
 		}
 	}
 	return b
@@ -275,4 +294,14 @@ func (st *protectedSite) unkept(o *protect.Outcome) (minutes protocol.Minute) {
 		}
 	}
 	return minutes
+}
+
+// exposed reports whether the mean load passes the limit, in the next half day, at a time that no order covers.
+func (st *protectedSite) exposed() bool {
+	for k, step := range st.round.Steps {
+		if k > 0 && step.From < st.now.Minute()+protocol.Horizon/2 && !st.Ordered.Has(k) && st.Baseline[k] > st.Limit {
+			return true
+		}
+	}
+	return false
 }

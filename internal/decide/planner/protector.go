@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
@@ -42,7 +44,11 @@ type watch struct {
 	// expected is the most that its meter should read until the next look.
 	expected protocol.Watts
 	alerted  bool
-	unkept   protocol.Minute
+	Verdict
+	// cutEnd, unless it is zero, is when a cut ends there, and recoversBy when homes whose recovery was taken over should be warm.
+	cutEnd, recoversBy protocol.Minute
+	// relieved means that an order which covered it has been ended, and seen that this protector has looked at it.
+	relieved, seen bool
 	// overbooked is as the last look found it.
 	overbooked bool
 	// homes is zero unless it is protected. Calm means that it is known to need little of its homes.
@@ -56,13 +62,20 @@ type watch struct {
 	movable int
 }
 
-// Unkept returns for how much of the next protect.Ahead the last look expected a protected transformer to pass its limit, and whether there has been one.
-func (c *Crew) Unkept(position int) (minutes protocol.Minute, known bool) {
+// Verdict is what the last look expected of a protected transformer.
+type Verdict struct {
+	// Unkept is for how much of the next protect.Ahead it will pass its limit under an order. Exposed means that it will at a time with none.
+	Unkept  protocol.Minute
+	Exposed bool
+}
+
+// Verdict returns that of the transformer at a position, and whether there has been a look.
+func (c *Crew) Verdict(position int) (v Verdict, known bool) {
 	if position >= len(c.protector.watches) {
-		return 0, false
+		return v, false
 	}
 	w := &c.protector.watches[position]
-	return w.unkept, w.homes > 0
+	return w.Verdict, w.homes > 0
 }
 
 // turnNotes is what a protector remembers of one transformer.
@@ -110,9 +123,19 @@ func (p *protector) due(problem Problem) (due Reading) {
 		p.notes, p.watches, p.next = make([]turnNotes, problem.Section.Len()), make([]watch, problem.Section.Len()), problem.Now.Add(listening)
 		p.standbys = make([]standby, problem.Section.Len())
 	case !slices.EqualFunc(p.limits, problem.Limits, same):
+		before := slices.Clone(p.watches)
 		// A share that has moved is news as a new forecast is, and ends nobody's rest.
 		if p.next = min(p.next, problem.Now); !slices.EqualFunc(p.limits, problem.Limits, func(a, b Limit) bool { return same(a, b) || a.Only == nil && b.Only == nil }) {
 			clear(p.watches)
+		}
+		for position, was := range before {
+			w, now := &p.watches[position], problem.Now.Minute()
+			w.seen, w.recoversBy, w.relieved = was.seen, was.recoversBy, was.relieved || holding(problem.Limits, position, now) < holding(p.limits, position, now)
+		}
+	}
+	for position := range p.watches {
+		if w := &p.watches[position]; w.cutEnd != 0 && w.cutEnd <= problem.Now.Minute() {
+			w.alerted, p.alerted = true, true
 		}
 	}
 	if p.limits = problem.Limits; p.routine(problem.Now) || p.alerted && problem.Now.Sub(p.forecastAt) >= alertInterval {
@@ -124,6 +147,16 @@ func (p *protector) due(problem Problem) (due Reading) {
 		}
 	}
 	return due
+}
+
+// holding counts the limits, not yet over, for which the homes of the transformer at a position may be held.
+func holding(limits []Limit, position int, now protocol.Minute) (count int) {
+	for _, l := range limits {
+		if _, applies := slices.BinarySearch(l.Only, position); (applies || l.Only == nil) && l.Holds && l.Watts.End() > now {
+			count++
+		}
+	}
+	return count
 }
 
 // pending reports whether a transformer has a wave to book, or schedules to see to now that its waves are done.
@@ -184,14 +217,33 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 
 // look compares a transformer's plans with fresh ones, and reports whether it has left new wishes in its notes.
 func (p *protector) look(r *round, position int) bool {
-	n, now := &p.notes[position], r.now.Minute()
+	n, w, now := &p.notes[position], &p.watches[position], r.now.Minute()
 	if !r.problem.protects(position, commitment.Span{From: now, Until: now + protect.Ahead}) {
 		// The plans of an order that has run its time have their own ends, which are better spread.
 		kept := r.problem.protectedUntil(position, now) + protocol.Horizon/2
-		*n, p.watches[position] = turnNotes{left: endings(&p.view, now, kept), forecast: ledger.Booking{SpendsReserve: true}}, watch{}
+		if w.relieved {
+			kept = 0
+		}
+		*n, *w = r.ending(&p.view, kept), watch{relieved: w.relieved}
 		return len(n.left) > 0
 	}
-	if p.view.Closed || len(n.left) > 0 {
+	// A new protector cannot know whether an order was just ended, but plans that were made for one outlast any leaving.
+	calm, relieved, first := endingTime, w.relieved, !w.seen
+	if w.relieved, w.seen = false, true; !relieved {
+		calm = protect.Length
+	}
+	if relieved || first && p.view.Ledger.End() > now+protect.Leaving {
+		if st := r.protectedSite(position); st != nil && !st.NeedsTurns(st.Follow(), measure.Hours(calm)) {
+			if *n = r.ending(&p.view, 0); len(n.left) > 0 {
+				return true
+			}
+		}
+		*n = turnNotes{}
+	}
+	if len(n.left) > 0 {
+		return false
+	}
+	if w.cutEnd = 0; p.view.Closed {
 		return false
 	}
 	s, cut := &p.standbys[position], p.view.powerCut(now)
@@ -208,8 +260,14 @@ func (p *protector) look(r *round, position int) bool {
 			return false
 		}
 	}
-	st.MostCold = p.mostCold
-	following, w := st.Follow(), &p.watches[position]
+	st.MostCold, st.ExcusedUntil = p.mostCold, max(st.ExcusedUntil, w.recoversBy)
+	following := st.Follow()
+	if cutEnd := st.rescue(following); cutEnd != 0 {
+		w.recoversBy = max(w.recoversBy, cutEnd+rescuedRecovery)
+		st.ExcusedUntil = max(st.ExcusedUntil, w.recoversBy)
+		following = st.Follow()
+	}
+	w.cutEnd, w.Exposed = st.nextCutEnd(), st.exposed()
 	st.expect(following)
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true
@@ -217,9 +275,9 @@ func (p *protector) look(r *round, position int) bool {
 	movable := st.movable()
 	rested := w.alerted || movable > w.movable+len(st.Units)/4 || r.now >= w.restsUntil
 	overbooked := movable > 0 && st.overbooked()
-	forced := s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
+	forced := relieved || s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
 	s.repeating, w.overbooked = false, overbooked
-	w.expected, w.unkept, w.alerted = st.highest(following), st.unkept(following), false
+	w.expected, w.Unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false
 	}
@@ -235,7 +293,7 @@ func (p *protector) look(r *round, position int) bool {
 		return false
 	}
 	st.expect(ideal)
-	w.expected, w.unkept = st.highest(ideal), st.unkept(ideal)
+	w.expected, w.Unkept = st.highest(ideal), st.unkept(ideal)
 	*n = turnNotes{left: st.wishes(ideal), forecast: st.forecast, credits: st.credits(ideal)}
 	return true
 }
@@ -269,7 +327,7 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered
 		account := &l.Accounts[d.Account]
 		switch wish, plan := left[account.Slot], account.Newest(); {
 		case wish == nil || wish.Account != d.Account || home.Enrolment.Medical || d.overriding(now.Minute()) && !ending:
-		case !fresh && plan != nil && !Protective(plan) && plan.End() > max(now.Minute(), wish.From):
+		case !fresh && plan != nil && !Protective(plan) && plan.End() > max(now.Minute(), wish.From) && (plan.CutEnd != wish.Plan.CutEnd || !slices.Equal(plan.Events, wish.Plan.Events)):
 		case account.Pending() == 0 && (d.reachable(account, now.Minute()) || d.overriding(now.Minute()) && !d.Silent && !account.Reserved && !account.Departed):
 			ready = append(ready, *wish)
 		default:
@@ -278,7 +336,10 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered
 	}
 	r := rounds.Get().(*round)
 	defer r.close()
-	booking = credited(n.forecast, n.credits, l, now.Minute())
+	if booking = credited(n.forecast, n.credits, l, now.Minute()); ending {
+		booking = l.CountingOn(func(*ledger.Account) bool { return false }, now.Minute())
+		booking.SpendsReserve = true
+	}
 	p.standbys[position].attach(ready, &p.view, &booking, now.Minute(), ordered)
 	booking.Grants, ready = compile.NextTurns(&r.draft, l.Drawing(booking.Running, now.Minute()), &booking, ready, now.Minute())
 	if n.left, n.waved = slices.Concat(waiting, ready), now; len(n.left) == 0 || len(booking.Grants)+len(waiting) == 0 && p.view.answered() {
@@ -292,15 +353,28 @@ func (t *Transformer) suits(forecast *ledger.Booking) bool {
 	return !t.Closed && len(forecast.Normal) == len(t.Ledger.Accounts) && forecast.Headroom.Limit == t.Limit
 }
 
-// endings returns wishes that end the protecting plans of a transformer that has no order any more, each at a time of its own.
+// ending returns wishes that end the protecting turns of a transformer that no order needs them for, each at a time of its own.
 // Plans that end by the minute kept stay. The wishes only take from the others, so a freeze allows them.
-func endings(t *Transformer, now, kept protocol.Minute) (wishes []compile.Wish) {
-	origin := now + constraint.Lead
+func (r *round) ending(t *Transformer, kept protocol.Minute) turnNotes {
+	n, now := turnNotes{forecast: ledger.Booking{SpendsReserve: true}}, r.now.Minute()
+	origin, silentTurns := now+constraint.Lead, false
+	for _, d := range t.devices {
+		silentTurns = silentTurns || d.Silent && !d.Nameplate.Kind.Supplies() && t.Ledger.Accounts[d.Account].End() > origin
+	}
 	for _, d := range t.devices {
 		account := &t.Ledger.Accounts[d.Account]
 		old := compile.Expected(account, now)
+		claimed, _ := r.claim(old)
+		if d.Fixed || !Protective(old) && claimed <= origin { // the ledger has only a stand-in for a plan that a restore lost
+			continue
+		}
+		if silentTurns && old.Discharge.End() > origin {
+			continue // it would refill beside turns that cannot be taken back
+		}
+		until, free := cmp.Or(claimed, ledger.Never), func(protocol.Watts) protocol.Watts { return protocol.Free }
+		last := max(ledger.Map(old.Caps, until, ledger.Never, free).End(), ledger.Map(old.Discharge, until, ledger.Never, free).End())
 		// One that is overridden is free already, and must not be held again as its override ends.
-		if !Protective(old) || old.End() <= max(kept, origin+endingTime) && !d.overriding(now) || old.End() <= origin {
+		if last <= max(kept, origin+endingTime) && !d.overriding(now) || last <= origin {
 			continue
 		}
 		plan, end := *old, origin+endingTime*protocol.Minute(d.Account)/protocol.Minute(len(t.Ledger.Accounts))
@@ -308,10 +382,9 @@ func endings(t *Transformer, now, kept protocol.Minute) (wishes []compile.Wish) 
 		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free || d.overriding(now) || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
 			end = origin
 		}
-		free := func(protocol.Watts) protocol.Watts { return protocol.Free }
-		plan.Caps, plan.Discharge = ledger.Map(old.Caps, end, ledger.Never, free), ledger.Map(old.Discharge, end, ledger.Never, free)
+		plan.Caps, plan.Discharge = ledger.Map(old.Caps, end, until, free), ledger.Map(old.Discharge, end, until, free)
 		plan.Boost, plan.BoostUntil = 0, 0
-		wishes = append(wishes, compile.Wish{Account: d.Account, Slot: account.Slot, Plan: &plan})
+		n.left = append(n.left, compile.Wish{Account: d.Account, Slot: account.Slot, Plan: &plan, Until: claimed})
 	}
-	return wishes
+	return n
 }

@@ -20,6 +20,8 @@ import (
 // round is one pass of planning over some or all of a section's transformers.
 type round struct {
 	sharing *sharing // nil unless it protects a section that has a limit
+	// events has the orders that a protecting round works beside.
+	events []Order
 	// freeSite, in a protecting round, frees the series of the site that was last loaded.
 	freeSite func()
 	allocate.Section

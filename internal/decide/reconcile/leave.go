@@ -94,6 +94,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []ledger.Grant) {
 		way := ledger.Grant{Account: l.account, Plan: r.wayOut(l)}
 		switch {
 		case l.medical, l.unanswered && l.Excluded:
+		case l.battery && !l.unanswered && r.keepOnlySupply(l):
 		case l.unanswered, l.battery && r.stopSupply(l), !l.Excluded && !l.untouched && len(waiting) >= mostWaiting:
 			continue
 		case l.untouched || r.lacksRoomForGood(way):
@@ -182,6 +183,19 @@ func (r *Reconciler) stopSupply(l *leaver) bool {
 		r.try(l.account, r.relabel(l, ledger.Map(l.old.Caps, l.From, l.old.Restart, func(was protocol.Watts) protocol.Watts { return min(was, 0) }), true))
 	}
 	return r.served(l)
+}
+
+// keepOnlySupply reports whether turns rest on a battery's supply. If so, it stops the rest, and those turns are to be taken back.
+func (r *Reconciler) keepOnlySupply(l *leaver) bool {
+	plan := r.successor(l.account, l.old, l.old.Caps)
+	was := plan.Discharge
+	if plan.Discharge = l.Withdrawn(was); !r.draft.KeepSupply(l.account, plan) {
+		return false
+	}
+	if !slices.Equal(was, plan.Discharge) {
+		r.try(l.account, plan)
+	}
+	return true
 }
 
 // freeWhatFits frees a leaver wherever it had a turn, which adds no load, and wherever else there is room.

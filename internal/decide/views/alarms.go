@@ -35,7 +35,7 @@ func (r *Reader) alarms() []schema.Alarm {
 			exceed("overload", max(load-t.LimitKW, 0), "%s", overloadMessage(load, t.LimitKW))
 		}
 		minutes, protected := r.owner.Unkept(int32(i))
-		if minutes > 0 && protected {
+		if minutes > 0 {
 			raise("beyond_protection", schema.Warning, "Protection cannot keep it under its limit of %.1f kW and keep its homes warm. It is expected to pass it for %s in the next nine hours.",
 				t.LimitKW, schema.Count(int(minutes), "minute"))
 		}

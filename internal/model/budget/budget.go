@@ -44,6 +44,8 @@ type Share struct {
 	Version uint64  `wire:"4"`
 	// Kept is what it may still be using, and is never less than Allowed.
 	Kept Profile `wire:"5"`
+	// Partial tells a shard that another has more of the feeder.
+	Partial bool `wire:"1570,since6"`
 }
 
 // NewShare returns the share of a section that is bounded only by the whole limit.
@@ -57,7 +59,8 @@ func (b Budget) For(shard grid.Shard) Budget {
 	own := Budget{Key: b.Key, Limit: b.Limit}
 	for _, s := range b.Shares {
 		if s.Shard == shard {
-			own.Shares = append(own.Shares, Share{Section: s.Section, Allowed: s.Allowed})
+			partial := slices.ContainsFunc(b.Shares, func(other Share) bool { return other.Feeder == s.Feeder && other.Shard != shard })
+			own.Shares = append(own.Shares, Share{Section: s.Section, Allowed: s.Allowed, Partial: partial})
 		}
 	}
 	return own

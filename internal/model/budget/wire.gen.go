@@ -261,6 +261,11 @@ func (m *Share) WriteWire(w *wire.Writer) {
 		m.Kept.WriteWire(w)
 		w.Leave(5, at)
 	}
+	if w.Has(6) {
+		if m.Partial {
+			w.Bool(1570, bool(m.Partial))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -283,6 +288,8 @@ func (m *Share) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Kept.ReadWire(r)
 			r.Leave(end)
+		case 1570:
+			wire.ReadBool(r, &m.Partial)
 		default:
 			r.Skip()
 		}
@@ -296,4 +303,5 @@ func (m *Share) ClearWire() {
 	m.Allowed.ClearWire()
 	wire.Zero(&m.Version)
 	m.Kept.ClearWire()
+	wire.Zero(&m.Partial)
 }

@@ -123,6 +123,9 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 	if over, broken := d.overExports(account, p); broken {
 		return over.Minute, false
 	}
+	if m, found := d.firstUndercut(account, p, d.tried); found {
+		return m, false
+	}
 	previous := d.tried[account]
 	d.Undo(account)
 	d.compare(account, p)

@@ -15,6 +15,7 @@ const maxTrims = 200
 func (d *Draft) Fit(account int, p, follows *protocol.Plan, from protocol.Minute) bool {
 	a := &d.ledger.Accounts[account]
 	d.trimExport(account, p, from)
+	d.KeepSupply(account, p)
 	for range maxTrims {
 		p.Restart = max(p.Restart, a.EarliestSlot(p, d.From))
 		full, fits := d.Try(account, p)

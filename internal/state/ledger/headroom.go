@@ -27,6 +27,8 @@ type Headroom struct {
 	Other []protocol.Watts `wire:"3"`
 	// Reserve covers forecast error, overrides and floor runs. It is as long as Other.
 	Reserve []protocol.Watts `wire:"4"`
+	// Supplied is what has been taken off Other for batteries' supply. It is empty, or as long as Other.
+	Supplied []protocol.Watts `wire:"1570,since6"`
 }
 
 // Until returns the minute after the last block.
@@ -59,6 +61,8 @@ func (h *Headroom) validate() error {
 	switch {
 	case len(h.Other) != len(h.Reserve) || len(h.Other) > int(Reach/Block)+1:
 		return fmt.Errorf("headroom has %d blocks of load and %d of reserve; they must match, and span at most 48 hours", len(h.Other), len(h.Reserve))
+	case len(h.Supplied) > 0 && len(h.Supplied) != len(h.Other) || slices.ContainsFunc(h.Supplied, outOfRange):
+		return fmt.Errorf("headroom needs a supply from 0 to %d W for each block, or for none", maxWatts)
 	case outOfRange(h.Limit) || slices.ContainsFunc(h.Reserve, outOfRange):
 		return fmt.Errorf("headroom's limit and reserve must be from 0 to %d W", maxWatts)
 	case slices.ContainsFunc(h.Other, func(w protocol.Watts) bool { return w < -maxWatts || w > maxWatts }):

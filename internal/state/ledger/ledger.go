@@ -38,6 +38,8 @@ type Ledger struct {
 	Begun protocol.Step `wire:"3"`
 	// PassedPeak is the highest other load in the blocks of earlier forecasts that have passed, since plans were first booked.
 	PassedPeak protocol.Watts `wire:"4"`
+	// SuppliedUntil is the minute from which no forecast has counted on any supply.
+	SuppliedUntil protocol.Minute `wire:"1570,since6"`
 }
 
 // passedPeak brings PassedPeak up to date. The evening's peak still counts while its homes recover at night.
@@ -148,6 +150,9 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	if err := k.before.checkExports(b.Grants); err != nil {
 		return nil, err
 	}
+	if err := k.before.checkSupply(b.Grants); err != nil {
+		return nil, err
+	}
 	if err := drawing.checkStandby(b.Grants, forecast.Limit, now); err != nil {
 		return nil, err
 	}
@@ -171,7 +176,7 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	}
 	l.PassedPeak = l.passedPeak(now)
 	copy(l.Accounts, k.trial.Accounts)
-	l.Headroom = forecast
+	l.Headroom, l.SuppliedUntil = forecast, max(l.SuppliedUntil, forecast.suppliedUntil())
 	for i, normal := range b.Normal {
 		l.Accounts[i].settle(now)
 		l.Accounts[i].Normal = normal

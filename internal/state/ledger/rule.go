@@ -23,6 +23,8 @@ const (
 	Export
 	// Standing: pickups stay within the limit by themselves. Its minutes count from the return of power.
 	Standing
+	// Supply: batteries go on supplying where turns would not fit without that.
+	Supply
 )
 
 // OverbookedError says where a booking did not fit.
@@ -41,6 +43,7 @@ func (e *OverbookedError) Error() string {
 		Turns:  "booking would grant %d W at %s, where the headroom is %d W",
 		Total:  "booking would let devices draw %d W at %s, where there is room for %d W",
 		Driven: "booking would have %d W in turns and catching up at %s, where the limit is %d W",
+		Supply: "booking would take supply from under %d W of turns at %s, where the headroom without any is %d W",
 		Export: "booking would let a battery export %d W at %s, where there is room for %d W",
 	}[e.Bound]
 	return fmt.Sprintf(format, e.Load, e.Minute.Start().Time().Format("2006-01-02 15:04 UTC"), e.Room)

@@ -258,6 +258,15 @@ func (m *Headroom) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(6) {
+		if len(m.Supplied) > 0 {
+			at := w.Begin(1570)
+			for i := range m.Supplied {
+				w.PutInt(int64(m.Supplied[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -278,6 +287,11 @@ func (m *Headroom) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
+		case 1570:
+			rows := wire.Extend(&m.Supplied, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -290,6 +304,7 @@ func (m *Headroom) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Other)
 	wire.Zero(&m.Reserve)
+	wire.Zero(&m.Supplied)
 }
 
 // WriteWire is for package wire.
@@ -315,6 +330,11 @@ func (m *Ledger) WriteWire(w *wire.Writer) {
 	if m.PassedPeak != 0 {
 		w.Int(4, int64(m.PassedPeak))
 	}
+	if w.Has(6) {
+		if m.SuppliedUntil != 0 {
+			w.Int(1570, int64(m.SuppliedUntil))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -336,6 +356,8 @@ func (m *Ledger) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 4:
 			wire.ReadInt(r, &m.PassedPeak)
+		case 1570:
+			wire.ReadInt(r, &m.SuppliedUntil)
 		default:
 			r.Skip()
 		}
@@ -348,6 +370,7 @@ func (m *Ledger) ClearWire() {
 	wire.Zero(&m.Accounts)
 	(*public.Step)(&m.Begun).ClearWire()
 	wire.Zero(&m.PassedPeak)
+	wire.Zero(&m.SuppliedUntil)
 }
 
 // WriteWire is for package wire.

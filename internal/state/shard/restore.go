@@ -128,7 +128,7 @@ func (a *applier) doubtAgain(account *ledger.Account) {
 // A device that may hold a lost plan is charged its rated power throughout.
 func (s *State) Cautious(l *ledger.Ledger, t *Transformer, forecast *ledger.Booking, now protocol.Minute) {
 	l.Headroom, l.Begun, l.Accounts = t.Ledger.Headroom, t.Ledger.Begun, append(l.Accounts[:0], t.Ledger.Accounts...)
-	if forecast.Normal != nil {
+	if l.SuppliedUntil = t.Ledger.SuppliedUntil; forecast.Normal != nil {
 		l.Headroom = forecast.Headroom
 	}
 	copy(l.Accounts, l.Drawing(forecast.Running, now).Accounts)

@@ -30,6 +30,8 @@ type Wish struct {
 	Plan    *protocol.Plan
 	// From is the minute from which it replaces the plan that the device follows, if that is not as soon as it can.
 	From protocol.Minute
+	// Until, unless it is zero, is the minute from which that plan stays as it is, since an event needs the device from then.
+	Until protocol.Minute
 	// Near means that its last cut is near enough for its restart slot to be moved out of it.
 	Near bool
 	// Slack is how much more its home could go without than it does under the plan, and stay off its floor.

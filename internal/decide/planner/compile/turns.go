@@ -33,7 +33,9 @@ func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes 
 	for _, w := range wishes {
 		a := f.begin(w)
 		if a.next != nil {
-			a.next.Events, a.next.Earlier, a.next.CutEnd, a.next.Restart = nil, nil, 0, 0
+			if a.whole = !f.KeepSupply(a.Account, a.next); w.Until == 0 {
+				a.next.Events, a.next.Earlier, a.next.CutEnd, a.next.Restart = nil, nil, 0, 0
+			}
 			if len(a.next.Caps) == 0 {
 				a.next.Restart = a.next.End()
 			}
@@ -45,7 +47,7 @@ func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes 
 				grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
 			}
 		}
-		if a.next == nil || !slices.Equal(a.wished, a.next.Caps) {
+		if a.next == nil || !a.whole || !slices.Equal(a.wished, a.next.Caps) {
 			left = append(left, w)
 		}
 	}
@@ -105,4 +107,20 @@ func (f *fitter) revertUntilFits(a *attempt, blocksFrom protocol.Minute) bool {
 	}
 	a.next = nil
 	return false
+}
+
+// leadIn returns an event's plan, in which the minutes before its event needs the device are as a wish has them.
+func (f *fitter) leadIn(wished, old *protocol.Plan, until protocol.Minute) protocol.Plan {
+	plan := *old
+	if plan.Version, plan.FloorBelow = 0, min(old.FloorBelow, wished.FloorBelow); old.BoostUntil <= until {
+		plan.Boost, plan.BoostUntil = wished.Boost, min(wished.BoostUntil, until)
+	}
+	// Where both do not fit in one plan, the later turns wait for another.
+	for ; ; until -= ledger.Block {
+		from := max(until, f.origin)
+		plan.Caps, plan.Discharge = f.splice(wished.Caps, old.Caps, from), f.splice(wished.Discharge, old.Discharge, from)
+		if from == f.origin || max(len(plan.Caps), len(plan.Discharge)) <= (mostSteps+protocol.MaxSteps)/2 {
+			return plan
+		}
+	}
 }

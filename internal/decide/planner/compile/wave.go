@@ -123,7 +123,14 @@ func (f *fitter) begin(w Wish) attempt {
 			plan.Events = old.Events
 		}
 	}
-	f.keepEpisodes(&plan, account)
+	switch {
+	case w.Until == 0:
+		f.keepEpisodes(&plan, account)
+	case old == nil:
+		return attempt{Wish: w}
+	default:
+		plan = f.leadIn(&plan, old, w.Until)
+	}
 	if account.AdoptBy(&plan, f.now) < f.origin {
 		return attempt{Wish: w} // plans that it may hold already differ, and only a report can settle which it has
 	}

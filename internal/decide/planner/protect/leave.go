@@ -14,6 +14,8 @@ const (
 	overdueHours = 4
 	// A unit that is waiting to leave is held until it has fallen by this share of its swing.
 	pinnedShare = 0.25
+	// makingUp is the share of their need that homes may always draw on top of it, while they leave.
+	makingUp = 0.1
 )
 
 // leaves returns the hours into the timeline from which a unit should be let go, in step k outside a window.
@@ -49,8 +51,10 @@ func (s *Street) letGo(p *policy, k int, t *tally, givenUp bool) {
 		case late >= overdueHours*(1+u.Grace/4) || last:
 		case !u.Felt || !s.mayGoFree(i, k, t) || !givenUp && s.within(p, s.room(p, k, t), k, t) < u.FreeDraw():
 			return false
+		case !givenUp && !u.Idle() && s.toMakeUp(p, k, t) < min(u.FreeDraw()-u.Drain[k], s.MeanTurn()):
+			return false
 		}
-		c.left = true
+		c.left, t.needed = true, t.needed-u.Drain[k]
 		s.advance(i, k, t)
 		return true
 	})

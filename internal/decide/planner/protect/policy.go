@@ -159,7 +159,7 @@ func (s *Street) giveUpBest(p *policy, risky []int, chilled int, over bool) bool
 
 // firstPolicy returns the lightest policy, and the steps in which the limit is at risk.
 func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
-	p.sigmas = wide
+	p.sigmas, p.batteries = wide, s.excused()
 	var short allocate.Steps
 	for k := 1; k < len(s.Steps); k++ {
 		usual := s.usual(k)
@@ -188,6 +188,14 @@ func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 		}
 	}
 	return p, risky
+}
+
+func (s *Street) excused() bool { return s.Steps[0].From < s.ExcusedUntil }
+
+// NeedsTurns reports whether homes must take turns for any limit within some hours.
+func (s *Street) NeedsTurns(following *Outcome, hours float32) bool {
+	_, risky := s.firstPolicy(following)
+	return len(risky) > 0 && s.Steps[risky[0]].Elapsed < hours+leadHours
 }
 
 // horizon returns the step from which later plans must see to the limit. These may be the last, so they cover

@@ -111,8 +111,19 @@ func (s *Street) shared(k int) bool { return s.shares != nil && s.shares[k].give
 
 func (s *Street) tight(k int) bool { return s.shared(k) && s.shares[k].tight }
 
+// toMakeUp returns what homes may draw in step k beyond their needs. Once a window is over, they make up for it with no new peak,
+// unless it was for an outage or a cut. A load that is always at its peak leaves no room for that, so it is passed by a little.
+func (s *Street) toMakeUp(p *policy, k int, t *tally) float32 {
+	if p.window.Has(k) || s.excused() {
+		return s.Limit
+	}
+	return max(p.meanPeak, s.Baseline[k]+makingUp*s.Flexible(k)) + s.MeanTurn() - s.Other[k] - t.drawn - (t.needed - t.granted)
+}
+
 // within returns how much of some room for turns is also in the street's share. Turns are whole, so half of one is allowed over, as often as half is left.
 func (s *Street) within(p *policy, room float32, k int, t *tally) float32 {
+	// Homes that wait to leave get what they need, however much the free ones draw.
+	room = min(room, t.needed+max(s.MeanTurn(), s.toMakeUp(p, k, t))-t.granted)
 	if !s.shared(k) {
 		return room
 	}

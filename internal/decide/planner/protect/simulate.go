@@ -48,6 +48,8 @@ type tally struct {
 	booked, catchUp, granted float32
 	// drawn is what the simulation itself expects, and running the same with each free thermostat that seems to be on counted in full.
 	drawn, running float32
+	// needed is what the units whose caps are to be decided would draw with no plan, plus the turns of the others.
+	needed float32
 }
 
 // Follow returns what to expect under the plans now held.
@@ -106,7 +108,7 @@ func (s *Street) open(p *policy, i, k int, t *tally) {
 	u, c := &s.Units[i], &s.courses[i]
 	u.Begin(k)
 	u.Lift, c.limit, c.supply, c.credit, c.draw = 0, allocate.Free, allocate.Free, 0, 0
-	if p != nil && u.Movable && k >= max(1, u.KeptUntil) {
+	if p != nil && u.Movable && k >= max(1, u.KeptUntil) && !s.claimed(i, k) {
 		c.left = c.left && !p.window.Has(k)
 		if c.open = !c.left && s.mayHold(u, k) && !nearsStrips(u, k) && (c.held || c.touched && p.tail(k) || p.window.Has(k) && p.enlists(u)); c.open {
 			return
@@ -118,6 +120,8 @@ func (s *Street) open(p *policy, i, k int, t *tally) {
 	}
 	s.advance(i, k, t)
 }
+
+func (s *Street) claimed(i, k int) bool { return s.Claimed[i] > 0 && k >= s.Claimed[i] }
 
 // mayHold reports whether a unit's resident allows a cap in step k.
 func (s *Street) mayHold(u *allocate.Unit, k int) bool {
@@ -207,7 +211,7 @@ func (s *Street) closeStep(p *policy, k int, t *tally, o *Outcome) {
 		}
 		if u.Felt {
 			// No turns or lack of them can warm a home that an event holds.
-			if felt++; c.touched && k >= u.KeptUntil && s.Steps[k].From >= s.ExcusedUntil {
+			if felt++; c.touched && k >= u.KeptUntil && !s.claimed(i, k) && s.Steps[k].From >= s.ExcusedUntil {
 				cold += chanceCold(u, u.Debt(k))
 			}
 		}

@@ -24,9 +24,11 @@ type Street struct {
 	Error, Bookable []float32
 	// Charged and Owing, unless they are nil, are the turns and the catching up that the ledger counts beyond those of the plans followed.
 	Charged, Owing []float32
+	// Claimed has, for each unit, the step from which a later event needs it, or zero.
+	Claimed []int
 	// MostCold is the share of its homes that may be expected to be a degree colder than with no plan. See ColdShare.
 	MostCold float32
-	// ExcusedUntil is the minute by which homes should be warm again after a power cut. None counts as cold before.
+	// ExcusedUntil is the minute by which homes should be warm again after a power cut or an event. None counts as cold before.
 	ExcusedUntil protocol.Minute
 	// Covers is the hours within which a peak must begin for its turns to be planned.
 	Covers float32

@@ -29,6 +29,10 @@ const (
 // decide gives each open unit its cap for step k, and advances it.
 func (s *Street) decide(p *policy, k int, t *tally, o *Outcome) {
 	s.rank(p, k)
+	for _, i := range s.order {
+		t.needed += s.Units[i].Drain[k]
+	}
+	t.needed += t.granted
 	// Where the ledger has a turn that cannot be taken back, it lets nobody go past the limit.
 	givenUp := p.givenUp.Has(k) && t.granted == 0
 	if s.letGo(p, k, t, givenUp); givenUp {
@@ -128,6 +132,9 @@ func (s *Street) giveUp(p *policy, k int, t *tally) {
 // takeTurns gives turns to as many as fit under the limit. A turn that its thermostat does not need costs nothing, and covers for an error in its model.
 func (s *Street) takeTurns(p *policy, k int, t *tally) {
 	room := s.room(p, k, t) + s.fixedSupply(k)
+	// Turns that cannot be taken back come first.
+	for t.granted > 0 && room < 0 && s.engage(k, nil, &room) {
+	}
 	for _, i := range s.order {
 		u, c := &s.Units[i], &s.courses[i]
 		if u.Supply != nil {
@@ -142,7 +149,7 @@ func (s *Street) takeTurns(p *policy, k int, t *tally) {
 			s.advance(i, k, t)
 			continue
 		}
-		for p.batteries && lack > pressed && s.within(p, room, k, t)+s.cover(i, k) < want && s.engage(k, i, &room) {
+		for p.batteries && lack > pressed && s.within(p, room, k, t)+s.cover(i, k) < want && s.engage(k, u, &room) {
 		}
 		c.limit = largestCap(u, s.within(p, room, k, t)+s.cover(i, k), want)
 		room += s.covered(i, k, c.limit)
@@ -230,8 +237,8 @@ func (s *Street) power(i, k int) float32 {
 	return most
 }
 
-// engage starts the battery that makes most room, for the sake of a heater, and reports whether there was one.
-func (s *Street) engage(k, heater int, room *float32) bool {
+// engage starts the battery that makes most room, for the sake of a heater unless that is nil, and reports whether there was one.
+func (s *Street) engage(k int, heater *allocate.Unit, room *float32) bool {
 	best, bestGain := -1, float32(0)
 	for _, i := range s.order {
 		u, c := &s.Units[i], &s.courses[i]
@@ -239,14 +246,14 @@ func (s *Street) engage(k, heater int, room *float32) bool {
 			continue
 		}
 		gain := s.sureLoad(u, k)
-		if u.Home == s.Units[heater].Home {
-			gain += s.Units[heater].Turn
+		if heater != nil && u.Home == heater.Home {
+			gain += heater.Turn
 		}
 		if gain = min(gain, s.power(i, k)); gain > bestGain {
 			best, bestGain = i, gain
 		}
 	}
-	if bestGain < resource.LeastShare*s.Units[heater].Turn {
+	if best < 0 || heater != nil && bestGain < resource.LeastShare*heater.Turn {
 		return false
 	}
 	c := &s.courses[best]

@@ -1,0 +1,182 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// A protected limit binds every plan in every minute, whatever that plan is for.
+
+// newKnownStreet is a tight street whose load has been seen for long enough to promise a cut hours ahead.
+func newKnownStreet(t *testing.T, limit protocol.Watts) *rig {
+	r := newTightStreet(t)
+	r.setLimit(limit)
+	r.metered(3*24*60, streetOther)
+	return r
+}
+
+func TestTheHoursBeforeALaterEventAreProtected(t *testing.T) {
+	const limit = 62_000
+	for _, orderFirst := range []bool{true, false} {
+		r := newKnownStreet(t, limit)
+		if orderFirst {
+			r.protect(r.standingOrder())
+			r.metered(20, streetOther)
+		}
+		order := r.admit(1, 640, 120, 1000)
+		if r.metered(3, streetOther); !orderFirst {
+			r.protect(r.standingOrder())
+		}
+		night := r.metered(7*60, streetOther)
+		if held := r.heldHomes(r.minute(0), r.minute(60)); night.peak > limit || night.coldest < 20.1 || held < 10 || len(r.refused) > 0 {
+			t.Errorf("order first %t: the load reached %d W, %d homes take turns, one fell to %.2f °C, and the ledger refused %v", orderFirst, night.peak, held, night.coldest, r.refused)
+		}
+		r.metered(int(order.Start-r.minute(0)), streetOther)
+		if cut := r.metered(120, streetOther); cut.peak > streetOther+20_000 {
+			t.Errorf("order first %t: in the cut the load reached %d W", orderFirst, cut.peak)
+		}
+	}
+}
+
+func TestAnEndedOrderTakesItsTurnsOutOfAnEventsPlans(t *testing.T) {
+	r := newKnownStreet(t, 62_000)
+	r.protect(r.standingOrder())
+	r.metered(20, streetOther)
+	order := r.admit(1, 640, 120, 1000)
+	r.metered(30, streetOther)
+	r.protect()
+	r.metered(150, streetOther)
+	if before, in := r.heldHomes(r.minute(0), order.Start-180), r.heldHomes(order.Start, order.End); before > 0 || in < 10 {
+		t.Errorf("%d homes are held long before the cut, and %d in it", before, in)
+	}
+}
+
+// suppliedLimit is under the mean load of newSuppliedStreet, whose turns so rest on its batteries.
+const suppliedLimit protocol.Watts = 40_000
+
+func newSuppliedStreet(t *testing.T) *rig {
+	r := newRig(t, 1, 20)
+	r.addBatteries(r.homes[:16])
+	r.metered(24*60, streetOther)
+	r.setLimit(suppliedLimit)
+	r.protect(protection.Order{ID: 1, From: r.minute(0), Until: r.minute(7 * 60)})
+	if r.metered(150, streetOther); r.suppliedAhead() == 0 {
+		t.Fatal("no battery is to supply")
+	}
+	return r
+}
+
+// suppliedAhead returns the mean supply that batteries' plans have in the next two hours.
+func (r *rig) suppliedAhead() (sum protocol.Watts) {
+	for _, b := range r.batteries {
+		for m := r.minute(0); b.Plan() != nil && m < r.minute(120); m++ {
+			sum += max(0, b.Plan().Discharge.At(m))
+		}
+	}
+	return sum / 120
+}
+
+func TestSupplyStaysWhileSilentHeatersTurnsRestOnIt(t *testing.T) {
+	for name, change := range map[string]func(*rig){
+		"nothing else":     func(*rig) {},
+		"the order's end":  func(r *rig) { r.protect() },
+		"another owner":    (*rig).failOver,
+		"batteries' leave": (*rig).removeBatteries,
+	} {
+		r := newSuppliedStreet(t)
+		r.each(func(h *home) { h.deaf, h.mute = true, true })
+		r.metered(3, streetOther)
+		change(r)
+		if night := r.metered(150, streetOther); night.peak > suppliedLimit+1000 || len(r.refused) > 0 {
+			t.Errorf("after %s the load reached %d W, and the ledger refused %v", name, night.peak, r.refused)
+		}
+		r.checkReplicas()
+	}
+}
+
+func (r *rig) removeBatteries() {
+	for _, b := range r.batteries {
+		home := r.state.FindHome(b.home.id)
+		r.change(&shard.Update{Version: home.Version + 1, Homes: []shard.HomeUpdate{{Home: home.Home, Devices: []grid.Device{r.state.Devices[r.slot(b.home)].Device}}}})
+	}
+}
+
+func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
+	for _, frozen := range []bool{false, true} {
+		r := newSuppliedStreet(t)
+		r.change(&shard.Freeze{Frozen: frozen})
+		r.removeBatteries()
+		if night := r.metered(20, streetOther); r.suppliedAhead() > 0 || len(r.refused) > 0 {
+			t.Errorf("frozen %t: they are to supply %d W, the load reached %d W, and the ledger refused %v", frozen, r.suppliedAhead(), night.peak, r.refused)
+		}
+	}
+}
+
+func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
+	r := newSuppliedStreet(t)
+	r.admit(1, 3, 30, 3000, func(o *shard.Order) { o.Shed = "t0" })
+	r.metered(33, streetOther)
+	if night := r.metered(120, streetOther); night.peak > suppliedLimit+1000 || len(night.atFloor) > 0 || len(r.refused) > 0 {
+		t.Errorf("the load reached %d W, a home fell to %.2f °C, and the ledger refused %v", night.peak, night.coldest, r.refused)
+	}
+	r.metered(240, streetOther)
+	if night := r.metered(15, streetOther); night.coldest < 20 {
+		t.Errorf("six hours after the cut a home is at %.2f °C", night.coldest)
+	}
+}
+
+func TestAFeedersLimitEndsInNoNewPeak(t *testing.T) {
+	const usual = streetOther + 40*1360
+	for _, standing := range []bool{false, true} {
+		r, order := limitedFeeder(t, 62_000)
+		order.From, order.Until = r.minute(10), r.minute(160)
+		orders := []protection.Order{order}
+		if standing {
+			orders = append(orders, protection.Order{ID: 2, From: r.minute(0), Until: protection.Standing})
+		}
+		r.protect(orders...)
+		r.metered(160, streetOther)
+		if night := r.metered(120, streetOther); night.peak > usual*115/100 {
+			t.Errorf("standing %t: the load reached %d W, where %d is usual", standing, night.peak, usual)
+		}
+		r.metered(240, streetOther)
+		if night := r.metered(15, streetOther); night.coldest < 20.2 {
+			t.Errorf("standing %t: six hours later a home is at %.2f °C", standing, night.coldest)
+		}
+	}
+}
+
+func TestAnEndedOrderFreesHomesThatNoOtherNeeds(t *testing.T) {
+	for _, c := range []struct {
+		ahead    protocol.Minute
+		failOver bool
+	}{{0, false}, {0, true}, {8 * 60, false}} {
+		r, order := limitedFeeder(t, 66_000)
+		order.From, order.Until = r.minute(0), protection.Standing
+		other := protection.Order{ID: 2, From: r.minute(c.ahead), Until: protection.Standing}
+		r.protect(order, other)
+		if r.metered(30, streetOther); len(r.planEnds()) < 30 {
+			t.Fatal("the limit holds few homes")
+		}
+		if c.failOver {
+			r.failOver()
+		}
+		r.protect(other)
+		if r.metered(150, streetOther); len(r.planEnds()) > 0 {
+			t.Errorf("%+v: %d homes are still held", c, len(r.planEnds()))
+		}
+	}
+}
+
+func TestAnOrderForLaterHidesNoOverloadBeforeIt(t *testing.T) {
+	r := newTightStreet(t)
+	r.setLimit(38_000)
+	r.protect(protection.Order{ID: 1, From: r.minute(8 * 60), Until: protection.Standing})
+	if r.metered(40, streetOther); !r.alarmed("over_without_event", "t0") {
+		t.Error("no alarm warns of the hours before the order")
+	}
+}
