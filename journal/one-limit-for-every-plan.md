@@ -9,4 +9,14 @@ Protection and events used to take whole devices from each other, and batteries'
 | Supply under turns | The forecast names it, and a bound forbids lowering it | A negative charge overstates supply once the battery's own heater loses its turn |
 | Stale pickup schedules | Work them out at each look, and keep the old while they serve | Renewing on any change of a tenth was tried: 80 plans in 50 hours for 20 homes, where at most 60 are allowed |
 
-One wrong guess: holding turns strictly under the street's usual peak after a feeder's limit left a home at 19.3 °C six hours later. Homes that are still held now always get their need.
+## After a feeder's limit
+
+The hardest case is a load that is flat, and so always at its peak. These figures are for 40 such homes that usually draw 70 kW, and swing to 82.
+
+| Rule | Peak | Also |
+|---|---|---|
+| Strictly under the usual peak | | A home was at 19.3 °C six hours later |
+| Turns are bounded, but homes leave at their own times | 97 kW | |
+| A share of the feeder's peak for six hours | 96 kW | The same peak, six hours later |
+| Leaving waits too, with 5% of the need to make up in | 80 kW | The last home left after 7¾ hours |
+| The same with 10% (chosen) | 83 kW | The last left after 6½ hours |

@@ -74,6 +74,9 @@ func (st *protectedSite) awaitEvents() {
 		if i := st.site.unitOf[d.Account]; i < len(st.Units) && st.site.members[i].account == d.Account {
 			u, account, now := &st.Units[i], &st.site.view.Ledger.Accounts[d.Account], st.now.Minute()
 			u.Movable = d.reachable(account, now) && !home.Enrolment.Medical && !home.Enrolment.OptOuts.Overlaps(now, st.Origin()+constraint.FineMargin)
+			if claim := &st.Claimed[i]; claim.From > 0 {
+				claim.Until = st.stepAfter(st.site.members[i].plan.End())
+			}
 		}
 	}
 }

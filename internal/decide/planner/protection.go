@@ -122,7 +122,7 @@ func (r *round) protectedSite(position int) *protectedSite {
 			st.Ordered.Add(k)
 		}
 	}
-	st.Claimed = make([]int, len(s.Units))
+	st.Claimed = make([]protect.Claim, len(s.Units))
 	st.allowForPickups()
 	st.ExcusedUntil = s.view.powerCut(r.now.Minute()).back + warmingTime
 	for home, d := range s.view.devices {
@@ -171,16 +171,22 @@ func (st *protectedSite) allow(i int, home *Home, d *Device) {
 		}
 	}
 	if k := st.claimedStep(u, plan); k > 1 {
-		st.Claimed[i] = k
+		st.Claimed[i] = protect.Claim{From: k, Until: len(st.round.Steps)}
 	} else if plan != nil && !Protective(plan) {
 		if u.Movable && plan.CutEnd <= now {
 			st.recovering = append(st.recovering, i)
 		}
 		u.Movable = u.Movable && plan.CutEnd <= now && plan.End() <= now+handover
-		for u.KeptUntil < len(st.round.Steps) && st.Boundary(u.KeptUntil, st.Phase) < plan.End() {
-			u.KeptUntil++
-		}
+		u.KeptUntil = st.stepAfter(plan.End())
 	}
+}
+
+// stepAfter returns the first step that begins no sooner than a minute.
+func (st *protectedSite) stepAfter(m protocol.Minute) (k int) {
+	for k < len(st.round.Steps) && st.Boundary(k, st.Phase) < m {
+		k++
+	}
+	return k
 }
 
 func (st *protectedSite) movable() (units int) {
@@ -210,8 +216,8 @@ func (st *protectedSite) wishes(ideal *protect.Outcome) (wishes []compile.Wish) 
 		if compile.RenderTurns(wish.Plan, &st.Timeline, st.Site, u); u.KeptUntil > 0 {
 			wish.From = st.Boundary(u.KeptUntil, st.Phase)
 		}
-		if st.Claimed[i] > 0 {
-			wish.Until = min(st.Boundary(st.Claimed[i], st.Phase), st.claimedFrom(m.plan))
+		if st.Claimed[i].From > 0 {
+			wish.Until = min(st.Boundary(st.Claimed[i].From, st.Phase), st.claimedFrom(m.plan))
 		}
 		if m.plan != nil {
 			wish.Plan.Events, wish.Plan.CutEnd = m.plan.Events, m.plan.CutEnd

@@ -58,7 +58,7 @@ func (s *Street) underEvents(k int) load {
 	l, t := s.usual(k), tally{}
 	for i := range s.Units {
 		u := &s.Units[i]
-		if u.KeptUntil == 0 {
+		if u.KeptUntil == 0 && (s.Claimed[i].From == 0 || k < s.Claimed[i].From) {
 			continue
 		}
 		if s.open(nil, i, k, &t); u.Supply != nil {

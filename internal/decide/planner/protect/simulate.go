@@ -121,7 +121,7 @@ func (s *Street) open(p *policy, i, k int, t *tally) {
 	s.advance(i, k, t)
 }
 
-func (s *Street) claimed(i, k int) bool { return s.Claimed[i] > 0 && k >= s.Claimed[i] }
+func (s *Street) claimed(i, k int) bool { return s.Claimed[i].From <= k && k < s.Claimed[i].Until }
 
 // mayHold reports whether a unit's resident allows a cap in step k.
 func (s *Street) mayHold(u *allocate.Unit, k int) bool {

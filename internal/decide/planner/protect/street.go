@@ -24,8 +24,8 @@ type Street struct {
 	Error, Bookable []float32
 	// Charged and Owing, unless they are nil, are the turns and the catching up that the ledger counts beyond those of the plans followed.
 	Charged, Owing []float32
-	// Claimed has, for each unit, the step from which a later event needs it, or zero.
-	Claimed []int
+	// Claimed has, for each unit, the steps in which a later event needs it.
+	Claimed []Claim
 	// MostCold is the share of its homes that may be expected to be a degree colder than with no plan. See ColdShare.
 	MostCold float32
 	// ExcusedUntil is the minute by which homes should be warm again after a power cut or an event. None counts as cold before.
@@ -42,6 +42,9 @@ type Street struct {
 	// tried is the outcome of the last policy.
 	tried *Outcome
 }
+
+// Claim is a run of steps. From is zero if there are none.
+type Claim struct{ From, Until int }
 
 // Outcome is what a simulation expects, by step.
 type Outcome struct {

@@ -60,10 +60,9 @@ timeline:
 }
 
 // Turns count on neighbours' plans. Where one went unanswered, a critical alarm stood for hours, and nothing was planned again.
-// On t13 this is expected to fail: see journal/bugs/at_risk_outlasts_new_turns.md. Once that is mended, drop the exception.
 func TestTurnsThatHaveLostTheirRoomArePlannedAgain(t *testing.T) {
 	t.Parallel()
-	stood, longest, mostKW := map[string]int{}, 0, 0.0
+	stood := map[string]int{}
 	watch(t, `
 seed: 1
 run: {start: d1 12:00, end: d1 20:00}
@@ -74,16 +73,11 @@ timeline: [{at: d1 12:01, do: protect}]
 		for _, shown := range listed(t, b) {
 			if stood[shown.ID] += 5; shown.AtRiskKW == 0 {
 				stood[shown.ID] = 0
-			} else if shown.ID == "t13" {
-				longest, mostKW = max(longest, stood[shown.ID]), max(mostKW, shown.AtRiskKW)
 			} else if stood[shown.ID] == 90 {
 				t.Errorf("after %d minutes, %s has been at risk for 90", minutes, shown.ID)
 			}
 		}
 	})
-	if longest < 90 || longest > 100 || mostKW > 1.5 {
-		t.Errorf("t13 was at risk for %d minutes, by up to %.1f kW, and 90 to 100, by up to 1.5, are known. If for fewer, try other seeds, and close the bug", longest, mostKW)
-	}
 }
 
 // Thermostats come back from a flicker at rest, so the load with no event is low for 45 minutes. There is then less to take off.
