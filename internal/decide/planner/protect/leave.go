@@ -18,8 +18,8 @@ const (
 	makingUp = 0.1
 )
 
-// leaves returns the hours into the timeline from which a unit should be let go, in step k outside a window.
-func (s *Street) leaves(p *policy, i, k int) float32 {
+// leaves returns the hours into the timeline from which a unit should be let go, in step k outside a window, and by which it must be.
+func (s *Street) leaves(p *policy, i, k int) (from, by float32) {
 	u, hours := &s.Units[i], float32(leavingHours)
 	if rest, run := u.Cycle(u.Drain[k]); rest > 0 {
 		hours = min(rest+run, longestLeaving)
@@ -28,7 +28,8 @@ func (s *Street) leaves(p *policy, i, k int) float32 {
 	const golden = 0.618034
 	share := float32(i)*golden + s.Offset
 	share -= float32(int(share))
-	return min(p.windowEnd+share*hours, s.Steps[len(s.Steps)-1].Elapsed-(1-share)*leavingHours)
+	by = s.Steps[len(s.Steps)-1].Elapsed - (1-share)*leavingHours
+	return min(p.windowEnd+share*hours, by), by
 }
 
 // letGo ends the plans whose time has come, if there is room for their devices to run flat out.
@@ -40,15 +41,16 @@ func (s *Street) letGo(p *policy, k int, t *tally, givenUp bool) {
 	}
 	s.order = slices.DeleteFunc(s.order, func(i int) bool {
 		u, c := &s.Units[i], &s.courses[i]
-		late := step.Elapsed - s.leaves(p, i, k)
+		from, by := s.leaves(p, i, k)
+		late := step.Elapsed - from
 		if p.windowEnd == 0 && !u.Following.Holds(k) {
 			late = max(late, 0) // it keeps its place in the queue, or each new plan would put it off again
 		}
-		switch last := step.Elapsed >= s.Steps[len(s.Steps)-1].Elapsed-leavingHours; {
+		switch {
 		case !u.Felt && u.Lack <= 0.01 && u.Unsure <= 0 && (u.Supply != nil || late >= 0):
 		case late < 0:
 			return false
-		case late >= overdueHours*(1+u.Grace/4) || last:
+		case late >= overdueHours*(1+u.Grace/4) || step.Elapsed >= by:
 		case !u.Felt || !s.mayGoFree(i, k, t) || !givenUp && s.within(p, s.room(p, k, t), k, t) < u.FreeDraw():
 			return false
 		case !givenUp && !u.Idle() && s.toMakeUp(p, k, t) < min(u.FreeDraw()-u.Drain[k], s.MeanTurn()):
