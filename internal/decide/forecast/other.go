@@ -85,7 +85,8 @@ type transformerMemory struct {
 	// leavers is in the order in which they left.
 	leavers []leaver `wire:"670"`
 	// billing is nil until its homes' meters are read.
-	billing *billing `wire:"1240,since5"`
+	billing   *billing  `wire:"1240,since5"`
+	protected protected `wire:"1360,since6"`
 }
 
 // soundState is what had been learned when the meter's level was last ordinary.

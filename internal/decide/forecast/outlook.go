@@ -43,6 +43,8 @@ type Outlook struct {
 	Spread [BlockCount]float32
 	// Unknown and Unseen are one standard deviation of the share by which all the houses together draw, and store, more or less than is supposed.
 	Unknown, Unseen float32
+	// Unkept is how far protection has lately let the section's load stand above its limit.
+	Unkept protocol.Watts
 	// Sunny means that its homes plainly feel the sun by day.
 	Sunny bool
 	// Colder is how much colder than its weather forecast the homes show it to be.
@@ -154,6 +156,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		return o
 	}
 	s.prepare(now)
+	o.Unkept = protocol.Watts(s.protected.unkept())
 	o.OverrideRate, o.OverrideError = s.overrideRate()
 	const fewestReadings = 3 // of each battery; the first, before panels have been noticed, may be all that there are
 	o.Bursts = s.bursts.value / max(s.covered.value, 1e-3) * min(s.bursts.count/float32(fewestReadings*s.batteries+1), 1)

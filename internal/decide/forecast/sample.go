@@ -51,6 +51,8 @@ type Sample struct {
 	TimedSince protocol.Minute
 	// Cleared means that its room has shown that it obeyed, whatever its watts said.
 	Cleared bool
+	// Protection would have withheld these shares of what plans just did, to keep the limits of its transformer and of its feeder.
+	ForTransformer, ForFeeder float32
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
 }
@@ -167,6 +169,7 @@ func (m *Models) Sample(slot grid.Slot, visit func(*Sample)) bool {
 
 func (m *Models) describeSite(t *transformer, sample *Sample) {
 	sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
+	sample.ForTransformer, sample.ForFeeder = t.protected.share, t.section.protected.share
 }
 
 func (m *Models) describe(slot grid.Slot, sample *Sample) {

@@ -49,7 +49,8 @@ type sectionMemory struct {
 	covered mean `wire:"121"`
 	bursts  mean `wire:"122"`
 	// checks is in order of event, and never changed in place.
-	checks []HouseCheck `wire:"1240,since5"`
+	checks    []HouseCheck `wire:"1240,since5"`
+	protected protected    `wire:"1360,since6"`
 }
 
 func (s *section) zone(name string) *zone {
@@ -172,15 +173,22 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	s.judgeRestarts()
 	s.underPanels = [2]int{s.underPanels[1], 0}
 	s.cuts = slices.DeleteFunc(append(s.cuts[:0], s.models.cuts...), func(cut Span) bool { return cut.Feeder != s.feeder })
+	cutting := slices.ContainsFunc(s.cuts, func(cut Span) bool { return cut.From <= now.Minute() && now.Minute() <= cut.Until })
 	var other, heating float32
+	var whole withholding
 	for _, t := range s.transformers {
-		t.noEvent = s.sweepDevices(t, now, elapsed, held)
+		var load withholding
+		t.noEvent, load = s.sweepDevices(t, now, elapsed, held)
 		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
 		s.calibration.compare(t)
-		other += t.otherNow(now)
+		rest := t.otherNow(now)
+		other, load.usual, load.actual = other+rest, load.usual+rest, t.noEvent-load.withheld+rest
+		t.protected.follow(load, cutting)
+		whole.add(load)
 	}
+	s.protected.follow(whole, cutting)
 	for _, z := range s.zones {
 		s.followMirrors(z, now, elapsed)
 	}
@@ -190,7 +198,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 }
 
 // sweepDevices notes what a transformer's devices drew, and returns what they would have drawn with no event.
-func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed float32, held Held) (noEvent float32) {
+func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed float32, held Held) (noEvent float32, load withholding) {
 	var draw enrolledDraw
 	t.overstated = 0
 	for _, split := range t.splits {
@@ -213,8 +221,9 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		scale := d.scale()
 		overstated := (1 - scale) * d.normal
 		t.overstated += overstated
+		var power float32
 		if noEvent += d.shadowed; d.silent(now) || d.energy.Unmeasured() {
-			power := d.likelyPower(now, plan, d.shadowed)
+			power = d.likelyPower(now, plan, d.shadowed)
 			if metered := scale*power + overstated; d.silent(now) {
 				draw.add(d, d.plant.Least(), metered, d.most())
 			} else { // it will stay unknown, so its error is learned as the street's
@@ -222,7 +231,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			}
 			d.coast(power, elapsed, plan)
 		} else {
-			power := d.recentPower()
+			power = d.recentPower()
 			metered := scale*power + overstated
 			if draw.add(d, metered, metered, metered); d.plant.Heats() {
 				s.watchOverride(d, plan)
@@ -234,15 +243,18 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		if d.At != d.sweptAt {
 			d.judgeDevice(now.Minute())
 		}
-		if d.plant.Heats() {
+		if load.withheld += scale * (d.shadowed - power); d.plant.Heats() {
 			t.switches.note(d, now)
+			load.usual += d.normal
+		} else {
+			load.usual += d.shadowed
 		}
 		t.meter.noteSwitch(d, now)
 		d.sweptAt, d.sweptEnergy = d.At, d.Drawn-d.Supplied
 	}
 	t.switches.endMinute(now.Minute() - 1)
 	t.meter.noteDraw(now.Minute()-1, draw, len(t.slots))
-	return noEvent
+	return noEvent, load
 }
 
 // sweepHeater returns what the heater would have drawn since the last sweep with no event.

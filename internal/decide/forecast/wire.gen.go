@@ -42,6 +42,7 @@ func WireMessages() []wire.Message {
 		new(pastCut),
 		new(phase),
 		new(profileHour),
+		new(protected),
 		new(readHour),
 		new(restingPoint),
 		new(routine),
@@ -2670,6 +2671,34 @@ func (m *profileHour) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *protected) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.over.WriteWire(w)
+		w.Leave(1, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *protected) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.over.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *protected) ClearWire() {
+	m.over.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *readHour) WriteWire(w *wire.Writer) {
 	if m.start != 0 {
 		w.Int(1, int64(m.start))
@@ -3287,6 +3316,13 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1360)
+			m.protected.WriteWire(w)
+			w.Leave(1360, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3411,6 +3447,10 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1360:
+			end := r.Enter()
+			m.protected.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3429,6 +3469,7 @@ func (m *sectionMemory) ClearWire() {
 	m.covered.ClearWire()
 	m.bursts.ClearWire()
 	wire.Zero(&m.checks)
+	m.protected.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -3999,6 +4040,13 @@ func (m *transformerMemory) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1360)
+			m.protected.WriteWire(w)
+			w.Leave(1360, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4123,6 +4171,10 @@ func (m *transformerMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.billing.ReadWire(r)
 			r.Leave(end)
+		case 1360:
+			end := r.Enter()
+			m.protected.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4150,6 +4202,7 @@ func (m *transformerMemory) ClearWire() {
 	wire.Zero(&m.cuts)
 	wire.Zero(&m.leavers)
 	wire.Zero(&m.billing)
+	m.protected.ClearWire()
 }
 
 // WriteWire is for package wire.

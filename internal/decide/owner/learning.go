@@ -64,6 +64,9 @@ func (o *Owner) clockServesToMeasure() bool {
 func (o *Owner) learnMinute() {
 	o.learnedAt = o.now
 	o.followEvents()
+	for _, s := range o.sections {
+		s.measureProtection()
+	}
 	o.models.Tick(o.now, o.held)
 	o.book.Tick(o.now, o.lastPlan)
 	o.archiveEvents()

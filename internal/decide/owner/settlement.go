@@ -54,12 +54,34 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	return measured
 }
 
+// measureProtection tells the models which limits orders now hold homes for.
+func (s *section) measureProtection() {
+	o, whole := s.owner, protocol.Free
+	var transformers []string
+	for _, l := range s.protectingLimits() {
+		watts := l.Watts.At(o.now.Minute() - 1)
+		if !l.Holds || watts == protocol.Free {
+			continue
+		}
+		if l.Only == nil && (whole == protocol.Free || watts < whole) {
+			whole = watts
+		}
+		for _, position := range l.Only {
+			transformers = append(transformers, o.state.Transformers[s.members[position]].ID)
+		}
+	}
+	o.models.Protect(s.stored().Feeder, whole, transformers)
+}
+
 // roll is the book's window on the state. It implements settle.Roll.
 type roll struct{ *Owner }
 
 func (r roll) Facts(slot grid.Slot) settle.Facts {
 	d := &r.state.Devices[slot]
 	facts := settle.Facts{Episodes: d.Episodes, Untold: r.contacts[slot].untold, Arrived: d.Arrived, Unbooked: d.Unbooked, Rejoined: d.Rejoined, Undated: d.Undated != nil}
+	if facts.LostUntil, facts.Unsure = d.LostUntil, d.UnsureUntil != 0; facts.Unsure && r.contacts[slot].firstAskedAt != 0 {
+		facts.LostUntil = r.contacts[slot].firstAskedAt.Minute()
+	}
 	if d.Standing == shard.Leaving && !facts.Undated {
 		facts.Retired = cmp.Or(d.Retired, r.now)
 	}

@@ -165,6 +165,7 @@ func (f *firstRounds) plans(at pitch) Offer {
 	}
 	r.orders = f.problem.pitched(at).Asks
 	r.sumAsks()
+	r.cutBeyondProtection()
 	r.leaveToThoseWhoWait()
 	r.findScopes()
 	r.SpareSmallAsk(r.deepestAsk())

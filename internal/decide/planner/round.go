@@ -137,6 +137,7 @@ func (r *round) addAll() {
 		r.Feeder.Add(&r.Sites[i].Transformer, r.Sites[i].Homes)
 	}
 	r.Guide.Homes = r.Feeder.Homes
+	r.cutBeyondProtection()
 	r.leaveToThoseWhoWait()
 	r.findScopes()
 	r.leaveOutOthers()

@@ -31,6 +31,8 @@ type account struct {
 	// confirmed is how far all of its devices had reported, when it was last booked.
 	confirmed   protocol.Minute `wire:"-"`
 	uncommitted bool            `wire:"-"`
+	// offered is the most that its devices could give, of those that have had plans for it or may have.
+	offered float32 `wire:"-"`
 }
 
 // totals sums devices over an interval, in watt-minutes. Seven digits are saved, which is more than any meter has.
@@ -106,6 +108,7 @@ type poster struct {
 	variance    float32
 	scale       float32
 	own         bool // what it draws is its baseline
+	protection  protection
 }
 
 type target struct {
@@ -123,6 +126,9 @@ type target struct {
 // begin turns to the next device.
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	p.entry, p.variance = e, sample.Doubt.Own*sample.Doubt.Own
+	if p.protection = e.protection; p.protection.minutes == 0 {
+		p.protection.add(sample)
+	}
 	if p.scale = sample.Scale; e.transformer != p.transformer || !slices.Equal(e.guestIn, p.guestIn) {
 		p.aim(e)
 	}
@@ -163,6 +169,7 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
 		baseline = actual
 	}
+	baseline -= (baseline - actual) * p.protection.share(p.targets, m)
 	var weights [ranks]float32
 	var highest rank
 	for i := range p.targets {

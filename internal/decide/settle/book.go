@@ -114,6 +114,9 @@ type Facts struct {
 	Episodes []grid.Episode
 	// Untold means that it has said more, or has more to say, than is in the state so far.
 	Untold bool
+	// LostUntil is when the device last showed that it had plans which a restore lost. Unsure means that it has yet to say.
+	LostUntil protocol.Minute
+	Unsure    bool
 	// Arrived is when it last came from another shard, or zero, and Unbooked what that shard's Hand gave.
 	Arrived  protocol.Instant
 	Unbooked []byte
@@ -235,6 +238,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			a.missed += absence
 		}
 	}
+	var summed bool
 	undated := slices.ContainsFunc(s.accounts, func(a *account) bool { return a.Undated })
 	b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 		facts := b.roll.Facts(sample.Slot)
@@ -242,6 +246,10 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			return
 		}
 		e := b.entry(s, sample, &facts, since, opening)
+		if e.lostUntil = facts.LostUntil; !summed && (facts.Unsure || e.lostPlans()) {
+			summed = true
+			b.sumOffered(s)
+		}
 		if facts.Retired == 0 && !facts.Undated {
 			e.rejoin(min(facts.Rejoined.Minute(), s.through))
 		}
@@ -254,6 +262,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			e.watch(sample, &facts, b.roll, held)
 		}
 		if !undated && !facts.Undated && e.ready(sample, b.now) {
+			s.unsaved = s.unsaved || e.lostPlans()
 			p.begin(e, sample)
 			e.advance(sample, held, &p)
 		} else {

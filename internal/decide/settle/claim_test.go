@@ -123,3 +123,22 @@ func TestAHeaterThatWasOffAnywayIsNoReduction(t *testing.T) {
 		near(t, "cut kWh", h.report(1).CutKWh, 3)
 	}
 }
+
+func TestWhatProtectionWouldHaveWithheldIsNotTheEvents(t *testing.T) {
+	for _, silent := range []bool{false, true} {
+		h := newHomes()
+		h.runUntil(start)
+		for _, step := range []struct {
+			share float32
+			until protocol.Minute
+		}{{0.75, end}, {0, end + 120}} {
+			for i := range h.samples {
+				h.samples[i].ForFeeder = step.share
+			}
+			h.silent = silent && step.share > 0
+			h.runUntil(step.until)
+		}
+		near(t, "cut kWh", h.report(1).CutKWh, 1)
+		near(t, "a home's kWh", h.settlements()[0].ReductionKWh, 0.25)
+	}
+}

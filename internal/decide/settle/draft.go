@@ -25,7 +25,8 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, rows map[*entry]r
 	b.eachUnbooked(s, a, until, func(e *entry, sample *forecast.Sample) {
 		spare, spareRows = *e, append(spareRows[:0], e.rows...)
 		facts := b.roll.Facts(e.slot)
-		spare.rows, spare.episodes, spare.untold = spareRows, facts.Episodes, facts.Untold
+		spare.rows = spareRows
+		spare.hear(&facts)
 		p.begin(&spare, sample)
 		if sample.At <= until && spare.ready(sample, b.now) {
 			spare.advance(sample, held, &p)

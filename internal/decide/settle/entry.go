@@ -59,8 +59,10 @@ type entry struct {
 	earlier, heaterEarlier *protocol.Plan   `wire:"-"` // held then, by it and by a battery's heater
 	sent                   []*protocol.Plan `wire:"-"` // since, and unanswered
 	episodes               []grid.Episode   `wire:"-"`
-	untold                 bool             `wire:"-"`
+	untold, unsure         bool             `wire:"-"`
 	warming                commitment.Span  `wire:"-"`
+	lostUntil              protocol.Minute  `wire:"-"`
+	protection             protection       `wire:"-"`
 	// kept is earlier, saved while the device is silent.
 	kept *protocol.Plan `wire:"203"`
 
@@ -76,9 +78,20 @@ type house struct {
 
 func (e *entry) afterDecode() { e.earlier = e.kept }
 
+// hear takes what the state says of the device.
+func (e *entry) hear(facts *Facts) {
+	e.episodes, e.untold, e.unsure, e.lostUntil = facts.Episodes, facts.Untold || facts.Unsure, facts.Unsure, facts.LostUntil
+}
+
+// lostPlans reports whether it has had plans, since it was booked, that a restore has lost.
+func (e *entry) lostPlans() bool {
+	const behind = 5 // minutes that booking may trail a device which is in touch
+	return e.at.Minute()+behind < e.lostUntil
+}
+
 // noteSilence remembers what a silent device's first report will replace: all but the last of its plans.
 func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswered []*protocol.Plan, now protocol.Instant) {
-	if e.earlier == nil && e.sent == nil {
+	if e.earlier == nil && e.sent == nil && (e.unsure || !e.lostPlans()) {
 		e.earlier = held(e.slot)
 	}
 	if now.Sub(e.at) > forecast.SilentAfter {
@@ -127,7 +140,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	g := gap{entry: e, sample: sample, until: sample.At}
 	// Over a long gap, only its plans can say that it was left alone throughout.
 	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
-	alone := !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil
+	alone := !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()
 	p.own = sample.Own && (during <= shortGap || alone)
 	defer func() { p.own = false }()
 	switch {
@@ -145,6 +158,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		g.estimate(p, 0)
 	}
 	e.moveTo(sample)
+	e.protection = protection{}
 	e.earlier, e.heaterEarlier, e.sent, e.kept = held(e.slot), heaterPlan(sample, held), nil, nil
 }
 

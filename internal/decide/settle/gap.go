@@ -23,6 +23,9 @@ type gap struct {
 func (g *gap) findPlans(held forecast.Held) {
 	g.own = plans{earlier: g.earlier, last: held(g.slot)}
 	g.heater = plans{earlier: g.heaterEarlier, last: heaterPlan(g.sample, held)}
+	if g.lostPlans() {
+		g.standInForLostPlans()
+	}
 }
 
 // first returns the gap's first minute that any event can care about.

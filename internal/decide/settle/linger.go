@@ -24,7 +24,7 @@ func (b *Book) eachLingering(s *sheet, a *account, visit func(*entry, *forecast.
 func (b *Book) tickLingering(s *sheet, a *account, held forecast.Held) {
 	b.eachLingering(s, a, func(e *entry, sample *forecast.Sample) {
 		facts := b.roll.Facts(e.slot)
-		if e.episodes, e.untold = facts.Episodes, facts.Untold; sample.At < a.until().Start() || !e.ready(sample, b.now) {
+		if e.hear(&facts); sample.At < a.until().Start() || !e.ready(sample, b.now) {
 			e.noteSilence(sample, held, b.roll.Unanswered(e.slot), b.now)
 			a.confirmed = min(a.confirmed, e.at.Minute())
 			return

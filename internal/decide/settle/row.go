@@ -64,7 +64,10 @@ func (e *entry) row(event protocol.EventID) *row {
 // watch notes power cuts, and the device's part in each event.
 func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held forecast.Held) {
 	s := e.sheet
-	if e.seen, e.episodes, e.untold = s.through, facts.Episodes, facts.Untold; sample.Dark {
+	if e.hear(facts); slices.ContainsFunc(s.accounts, func(a *account) bool { return a.cuts(s.through - 1) }) {
+		e.protection.add(sample)
+	}
+	if e.seen = s.through; sample.Dark {
 		if e.darkUntil < s.through-1 {
 			e.darkFrom = s.through - 2 // the reading that shows it is a little late
 		}
@@ -93,8 +96,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 
 // watchCut notes what only passing reports and present plans can show, while some of a cut has yet to be booked.
 func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Roll, plan *protocol.Plan) {
-	inCut := func(m protocol.Minute) bool { return m >= event.Start && m < event.End }
-	r.overrode = r.overrode || inCut(sample.OverrodeAt) || inCut(sample.At.Minute()) && e.overriddenUnnoted(sample)
+	r.overrode = r.overrode || event.cuts(sample.OverrodeAt) || event.cuts(sample.At.Minute()) && e.overriddenUnnoted(sample)
 	r.defied, r.distrusted = r.defied || sample.DefiedAt >= event.Start, sample.Defiant
 	if r.raised = r.raised || sample.Raised; r.gave {
 		return

@@ -126,3 +126,18 @@ func TestAStatementAddsUpToItsBooks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAccountHasEveryRowOfAllItsHomes(t *testing.T) {
+	holding, page := Holding{Account: "a"}, Page{Rows: []Row{{Home: 0, Wh: 1}}}
+	for position := range int32(30) {
+		holding.Add(Payee{Account: "a", Former: []Tenancy{{"b", protocol.Minute(position)}}}, position)
+		page.Rows = append(page.Rows, Row{Home: position, Wh: 1})
+	}
+	var wh int32
+	for _, row := range holding.Rows(&page, 24) {
+		wh += row.Wh
+	}
+	if wh != 26 || len(holding.Pages()) != 1 {
+		t.Errorf("25 homes, of which one has two rows, have %d Wh on pages %v", wh, holding.Pages())
+	}
+}

@@ -38,10 +38,18 @@ func Succeed(former []Tenancy, present string, from protocol.Minute) []Tenancy {
 	if i := slices.IndexFunc(former, func(t Tenancy) bool { return t.Until >= from }); i >= 0 {
 		former, present = former[:i], former[i].Account
 	}
-	if present == "" {
-		return former
+	if present == "" && len(former) == 0 {
+		return nil
 	}
 	return append(slices.Clip(former), Tenancy{present, from})
+}
+
+// Redate returns a home's former accounts, once its present one is known to have taken over in another minute.
+func Redate(former []Tenancy, from protocol.Minute) []Tenancy {
+	if len(former) == 0 {
+		return nil
+	}
+	return Succeed(former[:len(former)-1], former[len(former)-1].Account, from)
 }
 
 // Line is one account's part of a statement. A home that has no account has a line to itself.

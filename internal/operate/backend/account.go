@@ -17,13 +17,12 @@ const mostHomesOfAccount = 20
 // Account implements api.Programmes.
 func (b *Backend) Account(ctx context.Context, number string) (schema.Account, error) {
 	account := schema.Account{Account: number, Homes: []string{}, Events: []schema.AccountEvent{}, Payments: []schema.Payment{}}
-	var payees []season.Payee
-	var positions []int32
+	holding := season.Holding{Account: number}
 	var statements []control.Statement
 	entries, err := read(ctx, b, func(s *control.State) ([]control.Entry, error) {
 		for _, home := range s.Directory.HomesOf(number) {
 			payee, position, _ := s.Directory.Payee(home)
-			if payees, positions = append(payees, payee), append(positions, position); payee.Account == number {
+			if holding.Add(payee, position); payee.Account == number || payee.At(b.Host.Clock.Now().Minute()) == number {
 				account.Homes = append(account.Homes, home)
 			} else {
 				account.FormerHomes = append(account.FormerHomes, home)
@@ -33,22 +32,23 @@ func (b *Backend) Account(ctx context.Context, number string) (schema.Account, e
 		return s.Entries(always, b.Host.Clock.Now()), nil
 	})
 	earned := map[string]season.Money{} // by statement
+	kept := map[string]int{}            // events, by statement
 	for _, e := range slices.Backward(entries) {
-		for i := 0; err == nil && e.Closed != nil && i < min(len(payees), mostHomesOfAccount); i++ {
-			if payees[i].At(e.Start) != number {
-				continue
-			}
-			err = eachPage(b, e.Closed.Book, season.PageOf(positions[i]), season.PageOf(positions[i])+1, func(page *season.Page) error {
-				if at, found := slices.BinarySearchFunc(page.Rows, positions[i], func(r season.Row, home int32) int { return cmp.Compare(r.Home, home) }); found {
-					row := page.Rows[at]
-					earned[e.Statement] += e.Rate.Pay(row.Wh)
-					account.Events = append(account.Events, schema.AccountEvent{
-						Event: e.ID, Home: payees[i].Home, Start: e.Start.Start().Time(), End: e.End, SettledKWh: float64(row.Wh) / 1000, Overrode: row.Overrode,
-						Amount: e.Rate.Write(e.Rate.Pay(row.Wh)), Currency: e.Rate.Currency, Statement: e.Statement,
-					})
+		if kept[e.Statement]++; e.Closed == nil {
+			continue
+		}
+		for _, n := range holding.Pages() {
+			err = cmp.Or(err, eachPage(b, e.Closed.Book, n, n+1, func(page *season.Page) error {
+				for home, row := range holding.Rows(page, e.Start) {
+					if earned[e.Statement] += e.Rate.Pay(row.Wh); home < mostHomesOfAccount {
+						account.Events = append(account.Events, schema.AccountEvent{
+							Event: e.ID, Home: holding.Homes[home].Home, Start: e.Start.Start().Time(), End: e.End, SettledKWh: float64(row.Wh) / 1000, Overrode: row.Overrode,
+							Amount: e.Rate.Write(e.Rate.Pay(row.Wh)), Currency: e.Rate.Currency, Statement: e.Statement,
+						})
+					}
 				}
-				return nil
-			})
+				return ctx.Err()
+			}))
 		}
 	}
 	// What was paid is read from the statements themselves, since an account can be corrected backwards and they cannot.
@@ -59,12 +59,13 @@ func (b *Backend) Account(ctx context.Context, number string) (schema.Account, e
 		}
 		issued, rate, sum := statements[i].Describe(), statements[i].Rate, cmp.Or(line, new(season.Line)).Sum
 		paid := schema.Payment{Statement: issued.ID, From: issued.From, Until: issued.Until, Earnings: control.Earnings(sum, rate), Currency: rate.Currency}
-		if len(payees) <= mostHomesOfAccount && earned[issued.ID] != sum.Amount {
+		// Once retention has erased any of its events, nothing shows what it would pay now.
+		if kept[issued.ID] == len(issued.Events) && earned[issued.ID] != sum.Amount {
 			paid.Corrected = rate.Write(earned[issued.ID])
 		}
 		account.Payments = append(account.Payments, paid)
 	}
-	if err == nil && len(payees)+len(account.Payments) == 0 {
+	if err == nil && len(holding.Homes)+len(account.Payments) == 0 {
 		err = schema.Errorf(schema.NotFound, "no home has the account %q", number)
 	}
 	return account, err

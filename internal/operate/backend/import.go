@@ -167,7 +167,7 @@ func (f *fleetImport) refuse(ctx context.Context, why error) error {
 // review checks the rows. Neither a refusal nor a pass means anything if another import changed the directory meanwhile.
 func (f *fleetImport) review(basis uint64) (*control.Review, error) {
 	outdated := false
-	review, err := control.ReviewImport(f.rows, func(step func(*control.Directory)) {
+	review, err := control.ReviewImport(f.rows, f.Host.Level(), func(step func(*control.Directory)) {
 		f.Host.PeekControl(func(s *control.State) {
 			outdated = outdated || s.ImportBasis() != basis
 			step(&s.Directory)

@@ -135,7 +135,7 @@ func (b *Backend) tellOf(ctx context.Context, e control.News, edition string) er
 				due[schema.NoticeBooked] = append(due[schema.NoticeBooked], home)
 			case told:
 				// A home that is between two shards is in neither.
-				if moving, last := s.Moves(s.Directory.Resident(home).Home); !moving && last == lastMove {
+				if moving, last := s.Moves(s.Directory.Resident(home, 0).Home); !moving && last == lastMove {
 					due[schema.NoticeFree] = append(due[schema.NoticeFree], home)
 				}
 			}
@@ -168,7 +168,7 @@ func (b *Backend) post(ctx context.Context, e schema.Event, edition string, kind
 		for part := range slices.Chunk(homes, noticeHomes) {
 			data := schema.NoticeData{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start.In(zone), End: e.End.In(zone), Cancelled: e.Cancelled, ContinuedAs: e.ContinuedAs, Emergency: e.Shed != ""}
 			for _, home := range part {
-				data.Homes = append(data.Homes, s.Directory.Resident(home))
+				data.Homes = append(data.Homes, s.Directory.Resident(home, minuteOf(e.Call.Start)))
 			}
 			ids = append(ids, s.PostID(control.Told{Event: told.Event, End: told.End, Type: kind, Homes: part}))
 			bodies = append(bodies, schema.Notice{Type: kind, Timestamp: now.Time().In(zone), Data: data})

@@ -41,7 +41,7 @@ func importInSlices(b *testing.B, state *control.State, rows grid.Rows) {
 		step()
 		longest, total = max(longest, time.Since(began)), total+time.Since(began)
 	}
-	review, err := control.ReviewImport(rows, func(step func(*control.Directory)) { timed(func() { step(&state.Directory) }) })
+	review, err := control.ReviewImport(rows, state.Level, func(step func(*control.Directory)) { timed(func() { step(&state.Directory) }) })
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -29,7 +29,7 @@ func (c *cluster) importHome(change func(*grid.Home)) schema.ImportResult {
 	c.Helper()
 	fleet := grid.Fleet{Homes: town(1, 1).Homes[:1]}
 	change(&fleet.Homes[0])
-	_, result, _ := c.state.Directory.Diff(fleet.Rows())
+	_, result, _ := c.state.Directory.Diff(fleet.Rows(), c.state.Level)
 	c.do(&control.Import{Rows: fleet.Rows()})
 	return result
 }

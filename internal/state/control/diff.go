@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -24,8 +25,8 @@ var tableNames = [...]string{schema.TableTransformers, schema.TableHomes, schema
 
 // Diff checks an import against the directory. It returns the items that change anything, transformers first, and a summary;
 // or an error that lists the faulty rows. Ids must be unique within each table of the import.
-func (d *Directory) Diff(rows grid.Rows) ([]Item, schema.ImportResult, error) {
-	c := comparison{look: func(step func(*Directory)) { step(d) }}
+func (d *Directory) Diff(rows grid.Rows, level wire.Level) ([]Item, schema.ImportResult, error) {
+	c := comparison{look: func(step func(*Directory)) { step(d) }, level: level}
 	items, err := c.compare(rows)
 	return items, c.result, err
 }
@@ -35,6 +36,7 @@ type comparison struct {
 	// look runs a short step with the directory.
 	look      func(step func(*Directory))
 	directory *Directory
+	level     wire.Level
 	// arriving holds the import's new transformers.
 	arriving map[string]bool
 
@@ -224,8 +226,9 @@ func (c *comparison) knownHome(item *Item, home *homeRow) {
 	if standing := overruling(home, &after, row); len(standing) > 0 {
 		c.overrule(schema.TableHomes, row.ID, strings.Join(standing, "; "))
 	}
+	redating := c.directory.redating(home, after.imported.Account, row, c.level)
 	switch status := home.statusAfter(row); {
-	case status == home.status() && after.imported.Equal(before.imported):
+	case status == home.status() && after.imported.Equal(before.imported) && redating == nil:
 		count.Unchanged++
 		item.Home = nil
 		return
@@ -238,7 +241,7 @@ func (c *comparison) knownHome(item *Item, home *homeRow) {
 	}
 	c.doubtHome(&before.imported, &after.imported)
 	c.describe(schema.TableHomes, row.ID, func() string {
-		changes := homeChanges(before.imported, after.imported)
+		changes := append(homeChanges(before.imported, after.imported), redating...)
 		compare(&changes, "status", home.status(), home.statusAfter(row))
 		return changes.String()
 	})

@@ -17,6 +17,7 @@ const (
 	losesRating
 	implausible
 	damagedID
+	damagedAccount
 	doubtKinds
 )
 
@@ -36,10 +37,11 @@ func (d *doubts) add(kind doubt, table, id, format string, args ...any) {
 func (c *comparison) unconfirmed(enrolled int) *schema.NeedsConfirming {
 	var needs schema.NeedsConfirming
 	for kind, words := range [doubtKinds][2]string{
-		losesMedical: {"it removes %s", "medical flag"},
-		losesRating:  {"it removes %s", "rating"},
-		implausible:  {"it has %s", "implausible value"},
-		damagedID:    {"it adds %s that may be enrolled under another spelling", "id"},
+		losesMedical:   {"it removes %s", "medical flag"},
+		losesRating:    {"it removes %s", "rating"},
+		implausible:    {"it has %s", "implausible value"},
+		damagedID:      {"it adds %s that may be enrolled under another spelling", "id"},
+		damagedAccount: {"it has %s that a spreadsheet may have damaged", "account number"},
 	} {
 		if n := c.doubts.count[kind]; n > 0 {
 			needs.Reasons = append(needs.Reasons, fmt.Sprintf(words[0], schema.Count(n, words[1])))
@@ -109,6 +111,9 @@ func (c *comparison) doubtPhases(row *grid.TransformerRow, old *transformerRow, 
 func (c *comparison) doubtHome(before, after *grid.Home) {
 	if before.Medical && !after.Medical {
 		c.doubts.add(losesMedical, schema.TableHomes, after.ID, "it loses its medical flag")
+	}
+	if before.Account != "" && after.Account != "" && grid.DamagedCopy(after.Account, before.Account) {
+		c.doubts.add(damagedAccount, schema.TableHomes, after.ID, "%q would be paid as a new account, but looks like a damaged copy of its %q", after.Account, before.Account)
 	}
 	if after.FloorBelow > deepestFloor && after.FloorBelow != before.FloorBelow {
 		c.doubts.add(implausible, schema.TableHomes, after.ID, "floor_below_c lets it cool by %g °C; that is a distance below the setpoint, not a temperature", after.FloorBelow.C())

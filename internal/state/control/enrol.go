@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -90,7 +89,8 @@ func (s *State) importHome(c *Command, home *homeRow, row *grid.HomeRow) {
 	before := home.sources()
 	after := before.withImport(row.Over(&before.imported))
 	changes := sourceChanges(before, after)
-	d.changeAccount(home, after.imported.Account, cmp.Or(row.AccountFrom, c.At.Minute()))
+	changes = append(changes, d.redating(home, after.imported.Account, row, s.Level)...)
+	d.setFormerAccounts(home.ID, formerAfter(d.payee(home), after.imported.Account, row, c.At.Minute(), s.Level))
 	compare(&changes, "status", home.status(), home.statusAfter(row))
 	wasEnrolled := !home.unenrolled
 	d.importStatus(home, row.Status)

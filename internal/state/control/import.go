@@ -215,7 +215,7 @@ func (i *Import) apply(s *State, c *Command) (Outcome, error) {
 }
 
 func (i *Import) carryOut(s *State, c *Command) (Tally, error) {
-	items, result, err := s.Directory.Diff(i.Rows)
+	items, result, err := s.Directory.Diff(i.Rows, s.Level)
 	if err == nil {
 		err = s.checkImportTimely(c, items)
 	}

@@ -173,9 +173,9 @@ func (s *State) News(now protocol.Instant) (news []News) {
 }
 
 // Resident returns the home at a position, and whom to tell of it.
-func (d *Directory) Resident(position int32) schema.Resident {
+func (d *Directory) Resident(position int32, start protocol.Minute) schema.Resident {
 	payee := d.payee(&d.homes.rows[position])
-	return schema.Resident{Home: payee.Home, Account: payee.Account}
+	return schema.Resident{Home: payee.Home, Account: payee.At(start)}
 }
 
 // silence follows a restore, since a drill must tell no resident anything.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -195,13 +197,41 @@ type tenancies struct {
 
 func (t *tenancies) key() string { return t.home }
 
-// changeAccount keeps the account that an import replaces from some minute on, for the events before that.
-func (d *Directory) changeAccount(home *homeRow, account string, from protocol.Minute) {
-	if payee := d.payee(home); payee.Account != account {
-		if former := season.Succeed(payee.Former, payee.Account, from); len(former) > 0 {
-			d.tenancies.put(tenancies{home.ID, former})
-		} else {
-			d.tenancies.remove(home.ID)
+// formerAfter returns a home's former accounts once a row has given it an account. Those are kept for the events before that took over.
+// Below format 6, no time without an account is kept, and a date counts only with a new number.
+func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now protocol.Minute, level wire.Level) []season.Tenancy {
+	switch raised := level.Has(wire.Format6); {
+	case payee.Account != account:
+		former := season.Succeed(payee.Former, payee.Account, cmp.Or(row.AccountFrom, now))
+		if last := len(former) - 1; !raised && last >= 0 && former[last].Account == "" {
+			return former[:last]
 		}
+		return former
+	case raised && row.AccountFrom != 0:
+		return season.Redate(payee.Former, row.AccountFrom)
+	}
+	return payee.Former
+}
+
+// redating says how a row changes the date from which a home's account is paid, if it gives one.
+func (d *Directory) redating(home *homeRow, account string, row *grid.HomeRow, level wire.Level) (changes fieldChanges) {
+	since := func(former []season.Tenancy) string {
+		if len(former) == 0 {
+			return ""
+		}
+		return readable(former[len(former)-1].Until)
+	}
+	if row.AccountFrom != 0 && level.Has(wire.Format6) {
+		payee := d.payee(home)
+		compare(&changes, "account_from", since(payee.Former), since(formerAfter(payee, account, row, 0, level)))
+	}
+	return changes
+}
+
+func (d *Directory) setFormerAccounts(home string, former []season.Tenancy) {
+	if len(former) > 0 {
+		d.tenancies.put(tenancies{home, former})
+	} else if d.tenancies.get(home) != nil {
+		d.tenancies.remove(home)
 	}
 }

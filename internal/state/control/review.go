@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/schema"
 )
@@ -19,8 +20,8 @@ type Review struct {
 // ReviewImport checks an import, and finds what needs confirming. It reads the directory only through look, a few milliseconds
 // at a time, so the log goes on meanwhile. Operators' corrections cannot make a sound import unsound, but another import can:
 // the review holds only while ImportBasis is as it was before. It points into the rows.
-func ReviewImport(rows grid.Rows, look func(step func(*Directory))) (*Review, error) {
-	c := comparison{look: look, reviewing: true}
+func ReviewImport(rows grid.Rows, level wire.Level, look func(step func(*Directory))) (*Review, error) {
+	c := comparison{look: look, level: level, reviewing: true}
 	var shards int
 	var known []transformerRow
 	if len(rows.Transformers) > 0 {

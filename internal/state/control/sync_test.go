@@ -30,7 +30,7 @@ func rowsOf(t *testing.T, files ...string) grid.Rows {
 }
 
 func (c *cluster) review(rows grid.Rows) (*control.Review, error) {
-	return control.ReviewImport(rows, func(step func(*control.Directory)) { step(&c.state.Directory) })
+	return control.ReviewImport(rows, c.state.Level, func(step func(*control.Directory)) { step(&c.state.Directory) })
 }
 
 // sync imports files that need no confirming.

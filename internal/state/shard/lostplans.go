@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
@@ -42,7 +43,9 @@ func (f *Fence) apply(a *applier) error {
 		if account == nil || a.Devices[slot].UnsureUntil == 0 && !a.Stranded(slot, a.now) {
 			continue
 		}
-		account.Abort()
+		if account.Abort(); a.Devices[slot].UnsureUntil != 0 {
+			a.noteLost(slot)
+		}
 		adoptBy := max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)
 		if t := a.Transformers[a.Devices[slot].Transformer]; a.Medical(slot) {
 			adoptBy = max(adoptBy, a.heldUntil(slot))
@@ -56,6 +59,13 @@ func (f *Fence) apply(a *applier) error {
 		a.lift(slot, events, adoptBy)
 	}
 	return nil
+}
+
+// noteLost keeps, for settlement, that a device had plans which the restore lost.
+func (a *applier) noteLost(slot grid.Slot) {
+	if a.Level.Has(wire.Format6) {
+		a.Devices[slot].LostUntil = a.now
+	}
 }
 
 // Stranded reports whether a device may be held, and cannot wait for room: its home is medical, or it
@@ -110,6 +120,9 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	sent.Abort()
 	served, ours := d.eventsOf(plan.Version)
 	recorded := plan.End() == 0 && sent.Plan(plan.Version) != nil
+	if !recorded {
+		a.noteLost(s.Slot)
+	}
 	if plan.End() > 0 && plan.Start() <= a.now {
 		owed = max(owed, lostDebt(account))
 	}

@@ -190,6 +190,8 @@ type Papers struct {
 	Known       protocol.Version `wire:"5"`
 	// SureIn is the last generation in which it has said what it holds.
 	SureIn uint32 `wire:"140"`
+	// LostUntil is when it was last found to have had a plan that a restore lost.
+	LostUntil protocol.Minute `wire:"1360,since6"`
 	// Issued is its highest version while it has no account.
 	Issued protocol.Version `wire:"6"`
 	// HeldOnLeaving is the version that it had acknowledged when it last left. The record has that already.

@@ -2791,6 +2791,11 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 		m.Astray.WriteWire(w)
 		w.Leave(201, at)
 	}
+	if w.Has(6) {
+		if m.LostUntil != 0 {
+			w.Int(1360, int64(m.LostUntil))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2837,6 +2842,8 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Astray.ReadWire(r)
 			r.Leave(end)
+		case 1360:
+			wire.ReadInt(r, &m.LostUntil)
 		default:
 			r.Skip()
 		}
@@ -2859,6 +2866,7 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.HeldOnLeaving)
 	m.Diary.ClearWire()
 	m.Astray.ClearWire()
+	wire.Zero(&m.LostUntil)
 }
 
 // WriteWire is for package wire.

@@ -1,0 +1,58 @@
+package owner_test
+
+import (
+	"maps"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// backUp returns what restores the shard to its present state and record.
+func (r *rig) backUp() (restore func()) {
+	backup, rows := roundTrip(r, r.follower), maps.Clone(r.record)
+	return func() {
+		backup.Apply(&shard.Command{At: r.now, Level: backup.Level, Change: &shard.Overrule{Generation: 1, Verdicts: []shard.Verdict{{Stage: shard.Admitted, Order: backup.Event(1).Order}}}}, 0, 0)
+		r.state, r.follower, r.record = backup, backup, rows
+		clear(r.loans)
+		r.failOver()
+		r.run(10)
+	}
+}
+
+func (r *rig) settledKWh(event protocol.EventID) (sum float64) {
+	for _, row := range r.view(owner.Query{Settlement: event}).Settlement {
+		sum += row.ReductionKWh
+	}
+	return sum
+}
+
+func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.run(60)
+	order := r.admit(1, 20, 120, 1000)
+	r.run(3)
+	restore := r.backUp()
+	order.End, order.Revision = order.Start, order.Revision+1
+	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	r.run(150)
+	if restore(); len(r.view(owner.Query{Settlement: 1}).Settlement) == 0 || r.settledKWh(1) > 4 {
+		t.Errorf("no home was held, and %.1f kWh is paid for", r.settledKWh(1))
+	}
+}
+
+func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
+	for _, after := range []int{30, 600} {
+		r := newRig(t, 1, 20)
+		r.run(60)
+		order := r.admit(1, 12*60, 120, 1000)
+		r.run(3)
+		restore := r.backUp()
+		r.run(14*60 + after)
+		gave, promised := r.settledKWh(1), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
+		if restore(); promised < 30 || r.settledKWh(1) < 0.9*promised || r.settledKWh(1) > gave {
+			t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, r.settledKWh(1))
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package settle
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+)
+
+// A restore loses the plans that were made after its backup, and a device sends back only its last. Its total cannot stand
+// in for the rest, since a house takes back what was withheld. So a cut in that time is taken to have been made as it was booked,
+// unless the last plan shows that it was not. Either way the rows stay unconfirmed.
+
+// standInForLostPlans gives the gap a plan for the minutes that the device's last one does not tell of.
+func (g *gap) standInForLostPlans() {
+	if last := g.own.last; last != nil && (last == g.earlier || last.End() == 0 && last.AdoptBy < g.at.Minute()) { // the backup's, or a bare version
+		g.own.last = nil
+	}
+	known := g.until.Minute() + 1
+	if g.own.last != nil {
+		known = min(known, begins(g.own.last))
+	}
+	plan := *cmp.Or(g.earlier, new(protocol.Plan))
+	for _, a := range g.sheet.accounts {
+		from, until := max(a.Start, g.at.Minute()), min(a.End, known)
+		if a.final || from >= min(a.End, g.until.Minute()) || !a.measures(g.entry) {
+			continue
+		}
+		r := g.row(a.ID)
+		if !r.excused && (g.earlier == nil || !slices.Contains(g.earlier.Events, a.ID)) {
+			g.addCut(&plan, a, from, until)
+		}
+		made := g.cutUntil(&plan, a.ID, from, until)
+		if made < until {
+			plan.Caps, plan.Discharge = overwrite(plan.Caps, made, a.until(), protocol.Free), overwrite(plan.Discharge, made, a.until(), protocol.Free)
+		}
+		gave := restrains(&plan, from, made) || restrains(g.own.last, max(from, known), a.End) && slices.Contains(g.own.last.Events, a.ID)
+		r.gave = r.gave && from > a.Start || gave && !r.excused
+		r.served, r.awaited, r.estimated = r.served || r.gave, false, r.estimated || from < until
+	}
+	g.own.earlier = &plan
+}
+
+// addCut gives a plan the device's even share of what an event promised.
+func (g *gap) addCut(plan *protocol.Plan, a *account, from, until protocol.Minute) {
+	s := g.sample
+	for m, baseline := range g.baselines {
+		if m < from || m >= until {
+			continue
+		}
+		depth := min(float32(a.Admitted)*a.promisedIn(m)/max(a.offered, 1), 1)
+		left := protocol.Watts((1 - depth) * max(baseline, 0))
+		if s.Battery {
+			left, plan.Discharge = 0, overwrite(plan.Discharge, m, m+1, s.Rated)
+		}
+		plan.Caps, plan.CutEnd = overwrite(plan.Caps, m, m+1, left), max(plan.CutEnd, until)
+	}
+}
+
+// cutUntil returns how far a cut was made, of the minutes for which a plan has it.
+func (g *gap) cutUntil(plan *protocol.Plan, event protocol.EventID, from, until protocol.Minute) protocol.Minute {
+	if last := g.own.last; last != nil && last.End() > 0 && slices.Contains(last.Events, event) {
+		return max(from, min(until, last.CutEnd))
+	}
+	if g.sample.Mode != protocol.ModeNormal || g.sample.Battery {
+		return until
+	}
+	// Its plans have ended. If it could not yet have made up for the cut, they were withdrawn, and nothing says when.
+	var owed float32
+	for m, baseline := range g.baselines {
+		draw := g.sample.Running
+		if limit := plan.Caps.At(m); m >= from && m < until && limit != protocol.Free {
+			draw = min(draw, float32(limit))
+		}
+		owed = max(owed+baseline-draw, 0)
+	}
+	if owed > 0 && g.until.Minute() < until+repayMinutes {
+		return from
+	}
+	return until
+}
+
+// overwrite returns a copy of a schedule with some minutes changed.
+func overwrite(s protocol.Schedule, from, until protocol.Minute, watts protocol.Watts) (changed protocol.Schedule) {
+	for _, step := range s {
+		if step.From < from {
+			changed = changed.Then(step.From, step.Watts)
+		}
+	}
+	changed = changed.Then(from, watts).Then(until, s.At(until))
+	for _, step := range s {
+		if step.From > until {
+			changed = changed.Then(step.From, step.Watts)
+		}
+	}
+	return changed
+}
+
+// sumOffered finds over how many watts each event's promise was spread, if its plans may have been lost.
+func (b *Book) sumOffered(s *sheet) {
+	for _, a := range s.accounts {
+		if a.offered = 0; a.final || s.through <= a.Start {
+			continue
+		}
+		b.source.Samples(s.feeder, func(sample *forecast.Sample) {
+			if facts := b.roll.Facts(sample.Slot); a.covers(sample.Transformer) && (facts.Unsure || facts.LostUntil > a.Start || b.roll.Role(sample.Slot, a.ID).Planned) {
+				a.offered += sample.Scale * max(sample.Normal+min(float32(sample.HomeLoad), float32(sample.Rated)), 0)
+			}
+		})
+	}
+}

@@ -1,0 +1,31 @@
+package settle
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+)
+
+// protection is the mean, over the minutes of a cut that a device has yet to book, of the shares that protection would have withheld anyway.
+type protection struct{ transformer, feeder, minutes float32 }
+
+func (p *protection) add(sample *forecast.Sample) {
+	p.minutes++
+	p.transformer += (sample.ForTransformer - p.transformer) / p.minutes
+	p.feeder += (sample.ForFeeder - p.feeder) / p.minutes
+}
+
+// share returns protection's part of what was withheld in minute m. A cut of some transformers is measured
+// at those, so it is not set against the turns that it spares the rest of a protected feeder.
+func (p protection) share(targets []target, m protocol.Minute) float32 {
+	if p.feeder > p.transformer && slices.ContainsFunc(targets, func(t target) bool { return t.event.Only == nil && t.event.cuts(m) }) {
+		return p.feeder
+	}
+	if p.transformer > 0 && slices.ContainsFunc(targets, func(t target) bool { return t.event.cuts(m) }) {
+		return p.transformer
+	}
+	return 0
+}
+
+func (e *Event) cuts(m protocol.Minute) bool { return m >= e.Start && m < e.End }
