@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -61,5 +62,24 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 			got := must(u.via(m).Status(u.ctx))(t)
 			return !got.TimeUnsure && got.Now.After(late.Now)
 		})
+	}
+}
+
+func TestABackupIsNotDatedByATimeThatIsNotKnown(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})
+	u.load()
+	status := func() schema.TimeStatus { return must(u.admin.Cluster(u.ctx))(t).Time }
+	u.check(u.admin.InjectFault(u.ctx, schema.Fault{ClockSynchronised: new(true)}))
+	u.eventually("only synchronised clocks count", func() bool { return status().Trust == schema.TrustSynchronised })
+	u.Servers()[0].Kill()
+	u.check(u.Servers()[0].Start())
+	u.eventually("it waits for its time service", func() bool { return strings.Contains(status().Doubt, "synchronised") })
+	u.check(u.admin.InjectFault(u.ctx, schema.Fault{ClockStepS: 5 * 3600}))
+	u.eventually("it guesses by its clock", func() bool { return must(u.admin.Status(u.ctx))(t).Now.After(evening.Add(4 * time.Hour)) })
+	header, data, err := setup.OpenBackup(u.saveBackup())
+	u.check(err)
+	if u.check(data.Close()); header.Taken.After(time.Now().Add(time.Minute)) {
+		t.Errorf("it is dated %v ahead", time.Until(header.Taken))
 	}
 }

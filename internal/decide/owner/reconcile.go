@@ -294,12 +294,17 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 			if !o.unwitnessed || t.Ledger.Headroom.Until() <= o.commandTime().Minute() { // or it might be for other hours than the release
 				release.Forecast = o.plainForecast(t)
 			}
-			for _, a := range t.Ledger.Accounts {
+			var needed, oneTurn protocol.Watts
+			for i, a := range t.Ledger.Accounts {
 				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}
 				if latest := o.models.Latest(a.Slot); o.state.UnsureUntil(&a) > o.now.Minute() && !a.Departed && !o.silent(a.Slot) && latest.Mode == protocol.ModePlan {
 					release.Lost, release.LostTurns = append(release.Lost, o.state.Devices[a.Slot].ID), release.LostTurns+max(0, latest.Power)
+					if i < len(release.Forecast.Normal) {
+						a.Normal = release.Forecast.Normal[i]
+					}
+					needed, oneTurn = needed+a.Normal, max(oneTurn, a.Draws())
 				}
 			}
 			// The turn of a home that was released in it goes on to another all the same.
@@ -307,7 +312,8 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 			if o.elapsed(soft.lostTurnsAt, protocol.Hour) || release.LostTurns > soft.lostTurns {
 				soft.lostTurns, soft.lostTurnsAt = release.LostTurns, o.now
 			}
-			release.LostTurns = soft.lostTurns
+			// Homes that are held off now get their heat later, and in whole turns.
+			release.LostTurns = max(soft.lostTurns, needed+oneTurn)
 		}
 		return &release
 	case *shard.Update:

@@ -135,3 +135,18 @@ func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.
 		}
 	}
 }
+
+func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
+	for limit := protocol.Watts(66_000); limit <= 78_000; limit += 2000 {
+		for _, wait := range []int{0, 10, 25} {
+			r := newRestoredStreet(t, limit, false)
+			r.run(wait)
+			r.releaseAll()
+			released := len(r.homes) - r.armed()
+			peak, room := r.peakQuarterHour(240), limit-66_000+roomForPumps
+			if peak > room || released == 0 {
+				t.Errorf("%d releases on a limit of %d W had the homes draw %d W, with room for %d W", released, limit, peak, room)
+			}
+		}
+	}
+}
