@@ -98,8 +98,8 @@ func (c *conclusion) orders() []order {
 		orders = append(orders, order{scope: p.scope, from: p.from, until: p.from}) // it answers for a transformer as long as its plans there do
 	}
 	for _, e := range c.events {
-		if e.ran() {
-			orders = append(orders, order{scope: e.scope, from: e.called(), until: e.end})
+		if e.admitted() {
+			orders = append(orders, order{scope: e.scope, from: e.called(), until: e.over()})
 		}
 	}
 	return orders
@@ -114,7 +114,7 @@ func (c *conclusion) addsOverload(o order, t loading) bool {
 	if c.run.Strategy == StrategyLedger {
 		until = max(c.tally.LastPlanEnds[t.Transformer], o.until) + overloadWatch
 	}
-	if until >= c.run.End && c.stoppedEarly() {
+	if until >= c.run.End && c.stoppedEarly() || o.until+window > c.run.End {
 		c.skip("added_overload")
 	}
 	twinPeak := math.Inf(-1)
@@ -163,13 +163,14 @@ func (c *conclusion) rebound(name string, feeder *area) (worstPct float64, overC
 	ceilingPcts := make(series, len(load)) // zero where no event answers for the load
 	for _, e := range c.events {
 		touched := e.scope.on(name)
-		if !e.ran() || len(touched) == 0 {
+		if !e.admitted() || len(touched) == 0 {
 			continue
 		}
-		if c.stoppedEarly() || e.end+window > c.run.End {
+		unseen := e.over()+window > c.run.End || twinPeak <= 0
+		if unseen || c.stoppedEarly() {
 			c.skip("feeder_rebound")
 		}
-		if e.end+window > c.run.End || twinPeak <= 0 {
+		if unseen {
 			continue
 		}
 		until := c.run.End
@@ -182,7 +183,11 @@ func (c *conclusion) rebound(name string, feeder *area) (worstPct float64, overC
 		}
 	}
 	for _, p := range c.protections {
-		if len(p.scope.on(name)) > 0 && !c.stoppedEarly() && twinPeak > 0 {
+		switch {
+		case len(p.scope.on(name)) == 0:
+		case c.stoppedEarly() || twinPeak <= 0:
+			c.skip("feeder_rebound")
+		default:
 			watched := c.during(ceilingPcts, p.from, c.run.End)
 			for i := range watched {
 				watched[i] = max(watched[i], 100)
@@ -206,7 +211,7 @@ func (c *conclusion) judgeRecovery(e *event, result *EventResult) {
 		if next := c.nextEvent(e, d); next != nil {
 			until = min(until, next.start)
 		}
-		count.add(c.during(c.districts[d].cold, e.end, until), c.districts[d].homes)
+		count.add(c.during(c.districts[d].cold, e.over(), until), c.districts[d].homes)
 	}
 	result.RecoveryMinutes = c.recovery(count, e.call.Event)
 }
@@ -250,8 +255,8 @@ func (c *conclusion) judgeDebt() {
 	var lastEnd protocol.Minute
 	covered := map[district]bool{}
 	for _, e := range c.events {
-		if e.ran() {
-			lastEnd = max(lastEnd, e.end)
+		if e.admitted() {
+			lastEnd = max(lastEnd, e.over())
 			for _, d := range e.scope {
 				covered[d] = true
 			}
@@ -270,8 +275,7 @@ func (c *conclusion) judgeDebt() {
 	heat, battery = heat/homes, 100*battery/max(capacity, 1)
 	c.result.EndDebtC, c.result.EndBatteryDebtPct = measured(heat), measured(battery)
 	switch {
-	case lastEnd+debtDue > c.run.PlannedEnd:
-	case c.stoppedEarly():
+	case lastEnd+debtDue > c.run.PlannedEnd || c.stoppedEarly():
 		c.skip("debt")
 	case heat > maxDebtC || battery > maxBatteryDebtPct:
 		c.fail("debt", "homes ended %.2f °C and batteries %.1f%% below their twins", heat, battery)

@@ -50,6 +50,8 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 	}
 	if e.ran() {
 		c.judgeDelivery(e, &result)
+	}
+	if e.admitted() {
 		c.judgeRecovery(e, &result)
 	}
 	return result

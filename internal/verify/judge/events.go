@@ -20,7 +20,19 @@ type event struct {
 	promised, reported series
 }
 
-func (e *event) ran() bool { return e.call.Status != "refused" && e.end > e.start }
+// admitted reports whether homes may have had plans for the event. One that is cancelled before its start may have preheated them.
+func (e *event) admitted() bool { return e.call.Status != "refused" }
+
+// ran reports whether any of its cut stands.
+func (e *event) ran() bool { return e.admitted() && e.end > e.start }
+
+// over returns when its aftermath begins: as its cut ends, or as it is cancelled before that begins.
+func (e *event) over() protocol.Minute {
+	if e.ran() {
+		return e.end
+	}
+	return min(e.end, e.exchanges[len(e.exchanges)-1].Answered.Minute())
+}
 
 // steps returns each step of the call with its promise. A flat ask has one.
 func (e *event) steps() (steps []step) {
@@ -174,7 +186,7 @@ func (c *conclusion) overlapping(e *event) []*event {
 // nextEvent returns the first event in a district that starts once e has ended, or nil.
 func (c *conclusion) nextEvent(e *event, in district) (next *event) {
 	for _, other := range c.events {
-		if other.ran() && other.scope.has(in) && other.start >= e.end && (next == nil || other.start < next.start) {
+		if other.ran() && other.scope.has(in) && other.start >= e.over() && (next == nil || other.start < next.start) {
 			next = other
 		}
 	}

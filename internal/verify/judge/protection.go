@@ -105,6 +105,9 @@ func (c *conclusion) judgePickup() {
 	byFeeder := c.blackouts()
 	for _, feeder := range c.grid.feeders() {
 		for _, b := range byFeeder[feeder] {
+			if b.last >= c.run.End && slices.ContainsFunc(b.truths, func(t *Truth) bool { return c.protected(c.districtOf(t), b.from) }) {
+				c.skip("recovery")
+			}
 			if b.first >= c.run.End {
 				continue
 			}

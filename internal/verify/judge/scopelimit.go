@@ -19,8 +19,10 @@ func (c *conclusion) judgeScopeLimits() {
 		}
 		held := c.area(p.scope)
 		load, twin := c.during(held.load, p.from+limitNotice, p.until).rolling(), c.during(held.twin, p.from+limitNotice, p.until).rolling()
-		if len(load) == 0 {
+		if len(load) == 0 || p.until > c.run.End && c.stoppedEarly() {
 			c.skip("scope_limit")
+		}
+		if len(load) == 0 {
 			continue
 		}
 		for i := range load {

@@ -23,7 +23,7 @@ timeline:
 		ending       string
 	}{
 		"whole event":          {transformers: 50}, // the fewest on which the guards of a cut are judged
-		"cancel in preheating": {transformers: 15, ending: "- {at: d1 17:30, do: cancel_event, event: E1}"},
+		"cancel in preheating": {transformers: 50, ending: "- {at: d1 17:30, do: cancel_event, event: E1}"},
 	} {
 		for _, pct := range []int{100, 50} {
 			t.Run(fmt.Sprint(name, " ", pct), func(t *testing.T) {
