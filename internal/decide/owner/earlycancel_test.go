@@ -79,3 +79,31 @@ func TestNoResumingThermostatWaitsInTheColdAfterACancelInPreheating(t *testing.T
 		}
 	}
 }
+
+func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
+	const calling = 20.45 // the bottom of the swing, less a few minutes' notice
+	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
+	order := r.admit(1, 60, 60, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
+	r.run(50)
+	r.endCut(order)
+	r.run(int(shard.Notice))
+	for range 8 {
+		if drawn := r.peakQuarterHour(15); drawn > usual*103/100 {
+			t.Errorf("the homes drew %d W, and at most %d W with no event", drawn, usual)
+		}
+		if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{Event: 1}); held > left.Reachable || r.alarmed("not_in_force", "t0") {
+			t.Fatalf("%d homes are still to be held, which must be counted and raise no alarm; outstanding: %+v", held, left)
+		}
+		r.each(func(h *home) {
+			if h.indoor < calling && h.heldOff(r.minute(0), r.minute(1)) > 0 {
+				t.Fatalf("%s is held at %.2f °C", h.id, h.indoor)
+			}
+		})
+	}
+	if drawn := r.peakQuarterHour(10 * 60); drawn > usual*103/100 {
+		t.Errorf("hours later the homes drew %d W, and at most %d W with no event", drawn, usual)
+	}
+	if left := r.outstanding(schema.OutstandingQuery{}); !left.InForce() {
+		t.Errorf("after twelve hours, outstanding: %+v", left)
+	}
+}

@@ -131,7 +131,11 @@ func (s mandated) mandate(slot grid.Slot, recovering, ordered bool) planner.Mand
 		// A plan whose event is another feeder's, or was lost to a restore, runs its course while it can.
 		m.Fixed = (state.Lost(plan) || !ordered && len(m.MayCut) > 0) && m.GivenUp == nil && s.owner.stillFits(account, plan)
 	}
+	m.Preheated = state.EasingOut(slot, now) != nil
 	if s.revised != nil && slices.Contains(plan.Events, s.revised.Event) {
+		if s.owner.cancelsPreheating(s.revised, account) {
+			m.Borne, m.Preheated = true, true
+		}
 		m.GivenUp, m.Recalled = append(m.GivenUp, commitment.Span{From: s.revised.End, Until: state.Event(s.revised.Event).End}), true
 		if i := slices.IndexFunc(m.MayCut, func(cut commitment.Span) bool { return cut.From == s.revised.Start && cut.Until > s.revised.End }); i >= 0 {
 			m.MayCut[i].Until = s.revised.End

@@ -49,6 +49,7 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 	planned.Ask, planned.Replaces = s.askedOf(order, order.AskPerHome, homes), order.Replaces
 	planned.Shape, planned.Peers = scheduleOf(order.Shaped(planned.Ask)), s.peers(order)
 	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
+		planned.Warmed = e.WarmedFrom != 0
 		// A raised ask was only a way to find promises. From then on each section aims at its own, or at the operator's ask.
 		promised, _ := e.Promised(s.index).Peak()
 		lacking := max(0, commitment.Watts(s.askedOf(order, order.Asked(), homes))-promised)

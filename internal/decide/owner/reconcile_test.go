@@ -361,8 +361,14 @@ func TestSilentDeviceGetsOneWithdrawalAndRaisesNoAlarm(t *testing.T) {
 	}
 	r.run(30) // it misses the start, so that withdrawal is now too late
 	silent.mute, silent.deaf = false, false
-	if r.run(2); silent.heldOff(r.minute(shard.Notice), order.End+protocol.Horizon) > 0 || !r.outstanding(schema.OutstandingQuery{}).InForce() {
+	if r.run(2); silent.heldOff(r.minute(shard.Notice), order.End+protocol.Horizon) > 0 {
 		t.Errorf("on its return it holds %v", silent.heater.Plan())
+	}
+	if r.run(30); !r.outstanding(schema.OutstandingQuery{Home: silent.id}).InForce() { // it has been preheated meanwhile, and leaves with a turn
+		t.Errorf("half an hour later it holds %v", silent.heater.Plan())
+	}
+	if r.run(4 * 60); !r.outstanding(schema.OutstandingQuery{}).InForce() || r.alarmed("not_in_force", "t0") {
+		t.Errorf("the one that was deaf still holds %v", deaf.heater.Plan())
 	}
 }
 

@@ -185,8 +185,10 @@ func (r *round) warmFrom(own *served, home *grid.Home, d *Device) protocol.Minut
 func (r *round) unclaimed(s *served) (steps allocate.Steps) {
 	for k := range r.Steps {
 		claimed := false
-		for cut := range s.cuts {
-			claimed = claimed || commitment.Held(cut).Has(r.Steps[k].From)
+		for i := range s.orders {
+			if o, from := &s.orders[i], r.Steps[k].From; o.Start < o.End && o.covers(s.position) {
+				claimed = claimed || o.Start-commitment.Preheat <= from && from < o.Held().Until
+			}
 		}
 		if !claimed {
 			steps.Add(k)

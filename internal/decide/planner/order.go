@@ -47,12 +47,14 @@ func (o *Order) wantedAt(m protocol.Minute) protocol.Watts {
 
 func (o *Order) cut() commitment.Span { return commitment.Span{From: o.Start, Until: o.End} }
 
+func (o *Order) unsettling() commitment.Span { return commitment.Unsettling(o.cut(), o.Warmed) }
+
 // warmFrom returns the first minute in which homes may be warmed for the order.
 func (o *Order) warmFrom() protocol.Minute { return o.Start - max(o.Preheat, commitment.Preheat) }
 
 // Held returns the time in which the order's plans may apply.
 func (o *Order) Held() commitment.Span {
-	return commitment.Span{From: o.warmFrom(), Until: commitment.Held(o.cut()).Until}
+	return commitment.Span{From: o.warmFrom(), Until: commitment.Held(o.unsettling()).Until}
 }
 
 func (o *Order) touches(other Order) bool { return commitment.Touch(o.cut(), other.cut()) }
@@ -95,7 +97,7 @@ func servedBy(orders []Order, position int, now protocol.Minute) (s served) {
 			if named = append(named, o); o.End > s.cutEnd {
 				s.cutEnd, s.near = o.End, o.Start <= now+constraint.FineMargin
 			}
-			if first = min(first, o.Start); o.End > now {
+			if first = min(first, o.unsettling().From); o.End > now {
 				ahead, s.warmFrom = min(ahead, o.Start), min(s.warmFrom, o.warmFrom())
 			}
 		}

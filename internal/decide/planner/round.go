@@ -63,7 +63,7 @@ func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook)
 	asks := make([]constraint.Ask, len(orders))
 	for i := range orders {
 		if !orders[i].apart {
-			asks[i] = constraint.Ask{Span: orders[i].cut(), WarmFrom: orders[i].warmFrom(), Changes: []protocol.Minute{orders[i].Earlier.End()}}
+			asks[i] = constraint.Ask{Span: orders[i].cut(), WarmFrom: orders[i].warmFrom(), Warmed: orders[i].Warmed, Changes: []protocol.Minute{orders[i].Earlier.End()}}
 			for _, step := range orders[i].Shape {
 				asks[i].Changes = append(asks[i].Changes, step.From)
 			}

@@ -149,6 +149,8 @@ type Event struct {
 	HomesAtCall int `wire:"570"`
 	// Copied is what homes have brought here of promises that their old sections have kept. The sum of all shards' promises has it twice.
 	Copied commitment.Profile `wire:"581"`
+	// WarmedFrom, unless zero, is the earliest start of the plans that have been issued to preheat homes for it.
+	WarmedFrom protocol.Minute `wire:"1590,since6"`
 }
 
 // measuring reports whether a section can still begin to measure the event.

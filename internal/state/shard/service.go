@@ -23,6 +23,9 @@ func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 			e.Planned.add(slot)
 		}
 		e.PlansEnd = max(e.PlansEnd, plan.End())
+		if (e.WarmedFrom == 0 || plan.Start() < e.WarmedFrom) && a.warms(a.Account(slot), plan, e) {
+			e.WarmedFrom = plan.Start()
+		}
 	})
 	a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 	a.result.Devices = append(a.result.Devices, slot)

@@ -1244,6 +1244,11 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(6) {
+		if m.WarmedFrom != 0 {
+			w.Int(1590, int64(m.WarmedFrom))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1310,6 +1315,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1590:
+			wire.ReadInt(r, &m.WarmedFrom)
 		default:
 			r.Skip()
 		}
@@ -1334,6 +1341,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.UndatedEnd)
 	wire.Zero(&m.HomesAtCall)
 	wire.Zero(&m.Copied)
+	wire.Zero(&m.WarmedFrom)
 }
 
 // WriteWire is for package wire.
@@ -3178,6 +3186,11 @@ func (m *Recall) WriteWire(w *wire.Writer) {
 	if m.Needed != 0 {
 		w.Uint(300, uint64(m.Needed))
 	}
+	if w.Has(6) {
+		if m.WarmedFrom != 0 {
+			w.Int(1590, int64(m.WarmedFrom))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3202,6 +3215,8 @@ func (m *Recall) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Borne)
 		case 300:
 			wire.ReadUint(r, &m.Needed)
+		case 1590:
+			wire.ReadInt(r, &m.WarmedFrom)
 		default:
 			r.Skip()
 		}
@@ -3219,6 +3234,7 @@ func (m *Recall) ClearWire() {
 	wire.Zero(&m.Made)
 	wire.Zero(&m.Borne)
 	wire.Zero(&m.Needed)
+	wire.Zero(&m.WarmedFrom)
 }
 
 // WriteWire is for package wire.

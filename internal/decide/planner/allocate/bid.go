@@ -111,7 +111,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		return 0, 0, false // its shortest run would last into the shed
 	case x.inCut(s, u, k) && u.Supply != nil && !u.Excluded:
 		return 0, 0, false
-	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
+	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.callsUncut(k, step.Hours) || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
 	case (!u.LightAir || !u.Divisible() || s.Shed.Has(k)) && x.outranksCeiling(u, k) || x.overspent(u, k) && (!u.Divisible() || step.Cutting):
 		return mustRun, 0, true

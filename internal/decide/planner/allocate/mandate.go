@@ -23,7 +23,8 @@ type Mandate struct {
 	GivenUp  []commitment.Span
 	Recalled bool
 	// Borne means that it was out of reach, and was cut in such minutes all the same. It recovers in turns, as from any cut.
-	Borne bool
+	// So does one that was Preheated for a cut which was then cancelled, since it is in step with its neighbours.
+	Borne, Preheated bool
 }
 
 func anyHas(spans []commitment.Span, m protocol.Minute) bool {

@@ -21,6 +21,13 @@ func (x *Section) warms(s *Site, u *Unit, k int) bool {
 	return u.enlisted && !s.pauses && u.stocksUp() && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
 }
 
+// callsUncut reports whether a unit is held only because it was preheated, and would now call for heat with no event.
+// It has given nothing, and is owed a turn before it grows any cooler.
+func (u *Unit) callsUncut(k int, hours float32) bool {
+	bottom := max(u.Band, caughtUp)
+	return u.Preheated && u.RecoverOnly && len(u.MayCut) == 0 && u.Initial.Lack < bottom+caughtUp && u.Coasted(u.Drain[k], hours) > bottom
+}
+
 // stocksUp reports whether a unit keeps what it is given hours ahead of a cut.
 func (u *Unit) stocksUp() bool { return u.Felt || u.Supply != nil && u.Boost > 0 }
 

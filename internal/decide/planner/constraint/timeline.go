@@ -33,6 +33,8 @@ type Ask struct {
 	commitment.Span
 	// WarmFrom is the first minute in which homes may be warmed for it.
 	WarmFrom protocol.Minute
+	// Warmed means that they are, or have been.
+	Warmed bool
 	// Changes lists the minutes in which what it wants or is promised changes.
 	Changes []protocol.Minute
 }
@@ -63,6 +65,13 @@ type Cut struct {
 	First, Last int
 	// Warming is the first step in which homes may be preheated, or zero if there is none.
 	Warming int
+	// Warmed is as in Ask.
+	Warmed bool
+}
+
+// Unsettling returns the cut by whose length its homes are given time to leave their plans.
+func (c *Cut) Unsettling() commitment.Span {
+	return commitment.Unsettling(commitment.Span{From: c.Start, Until: c.End}, c.Warmed)
 }
 
 // Settled returns when a cut's debts should be repaid, and the last homes begin to leave.
@@ -72,9 +81,7 @@ func (c *Cut) Settled() protocol.Minute { return c.Deadline() - commitment.Leavi
 func (c *Cut) Brief() bool { return c.Settled() <= c.Due }
 
 // Deadline returns when every device must be free of a cut, caught up or not.
-func (c *Cut) Deadline() protocol.Minute {
-	return commitment.Held(commitment.Span{From: c.Start, Until: c.End}).Until
-}
+func (c *Cut) Deadline() protocol.Minute { return commitment.Held(c.Unsettling()).Until }
 
 // Timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
 // Boundaries fall on multiples of the step, so that successive replans line up.
@@ -139,7 +146,7 @@ func mergeCuts(asks []Ask) []Cut {
 	var cuts []Cut
 	for _, a := range asks {
 		if !a.Empty() {
-			cuts = append(cuts, Cut{Start: a.From, End: a.Until, WarmFrom: a.WarmFrom, Due: a.Until + RecoveryTime, Last: -1})
+			cuts = append(cuts, Cut{Start: a.From, End: a.Until, WarmFrom: a.WarmFrom, Warmed: a.Warmed, Due: a.Until + RecoveryTime, Last: -1})
 		}
 	}
 	slices.SortFunc(cuts, func(a, b Cut) int { return int(a.Start - b.Start) })
@@ -147,7 +154,7 @@ func mergeCuts(asks []Ask) []Cut {
 	for _, c := range cuts {
 		if n := len(merged); n > 0 && c.Start <= merged[n-1].End {
 			last := &merged[n-1]
-			last.End, last.Due = max(last.End, c.End), max(last.Due, c.Due)
+			last.End, last.Due, last.Warmed = max(last.End, c.End), max(last.Due, c.Due), last.Warmed || c.Warmed
 		} else {
 			merged = append(merged, c)
 		}

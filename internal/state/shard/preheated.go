@@ -1,0 +1,41 @@
+package shard
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// Preheating puts homes in step, as a cut does. Freed together, they would coast for hours and then all call for heat.
+// So whatever becomes of its cut, a preheated home leaves its plan in its turn.
+
+// warms reports whether a plan preheats its home for an event.
+func (s *State) warms(account *ledger.Account, plan *protocol.Plan, e *Event) bool {
+	return s.Level.Has(wire.Format6) && plan.Boost > 0 && plan.BoostUntil >= e.Start && plan.BoostUntil <= e.Start+Notice &&
+		account.Nameplate.Kind.Warms() && slices.Contains(plan.Events, e.Event)
+}
+
+// WarmedFrom returns the minute from which a device's home counts as preheated for an event, or zero if no plan that it may hold does that.
+func (s *State) WarmedFrom(account *ledger.Account, e *Event) (from protocol.Minute) {
+	// The first minutes move nobody far from their own cycle.
+	const harmless protocol.Minute = 15
+	for _, plan := range account.Plans {
+		if start := max(plan.Start(), e.WarmedFrom+harmless); s.warms(account, plan, e) && (from == 0 || start < from) {
+			from = start
+		}
+	}
+	return from
+}
+
+// EasingOut lists the events that were cancelled once they had preheated a device's home, and whose turns it may still be taking.
+func (s *State) EasingOut(slot grid.Slot, now protocol.Minute) (events []protocol.EventID) {
+	for _, r := range s.Devices[slot].Recalls {
+		if e := s.Event(r.Event); e != nil && r.WarmedFrom != 0 && r.BorneBy(s.Account(slot), now) && s.MayHoldUntil(e, slot, now) > now+Notice {
+			events = append(events, r.Event)
+		}
+	}
+	return events
+}
