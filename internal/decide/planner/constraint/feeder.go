@@ -74,6 +74,10 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			if margin > ceilingPlay*peak && step.Cut != nil && !step.Ahead() && step.From < step.Cut.End+peakAfter {
 				margin = min(margin, (1-ceilingPlay)*peak-d.Baseline[k]+risk.Likely*measure.Sqrt(d.variance))
 			}
+			// Preheating is a choice, and the peak that it stays under is yet to come. So it leaves the play for an error in that forecast.
+			if step.Cut != nil && step.From < f.Cuts[0].Start {
+				margin = max(margin, ceilingPlay*peak)
+			}
 			ceiling[k] -= max(0, margin)
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
