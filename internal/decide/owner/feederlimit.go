@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -23,6 +24,7 @@ func (s *section) budgetLimits(budgets []budget.Budget, orders []protection.Orde
 		}
 		limits = append(limits, planner.Limit{Watts: bound, Yields: true})
 		partial := slices.ContainsFunc(b.Shares, func(share budget.Share) bool { return share.Partial && share.Feeder == s.stored().Feeder })
+		var spans []commitment.Span
 		for i := range orders {
 			leftOut := func(t int32) bool {
 				row := s.owner.state.Transformers[t].Transformer
@@ -32,11 +34,27 @@ func (s *section) budgetLimits(budgets []budget.Budget, orders []protection.Orde
 				return !orders[i].Scope.Covers(&row)
 			}
 			if !slices.ContainsFunc(s.members, leftOut) {
-				limits = append(limits, planner.HoldingSection(bound, orders[i].Span()))
+				spans = append(spans, orders[i].Span())
 			}
+		}
+		for _, span := range joined(spans) { // or each order would have a copy of every other's steps
+			limits = append(limits, planner.HoldingSection(bound, span))
 		}
 	}
 	return limits
+}
+
+// joined sorts some spans, and makes one of any that overlap.
+func joined(spans []commitment.Span) (apart []commitment.Span) {
+	slices.SortFunc(spans, func(a, b commitment.Span) int { return cmp.Compare(a.From, b.From) })
+	for _, span := range spans {
+		if last := len(apart) - 1; last >= 0 && span.From < apart[last].Until {
+			apart[last].Until = max(apart[last].Until, span.Until)
+		} else {
+			apart = append(apart, span)
+		}
+	}
+	return apart
 }
 
 // NeedsQuery asks what some sections need of their budgets.

@@ -106,7 +106,7 @@ func (o *Owner) change(id uint64, change shard.Change) {
 	}
 	update, ok := change.(*shard.Update)
 	if ok {
-		change = o.withModels(update)
+		change = o.withModels(o.state.Abridged(update))
 	}
 	command := o.propose(o.withSilence(change), func(result *shard.Result) { o.reply(id, Reply{Receipt: result.Receipt}, result.Err) })
 	command.OrdersOnly = ok && !update.HasRows()

@@ -63,6 +63,9 @@ func (b *builder) add(key mark) {
 	case SettingsKey:
 		u.Settings = &shard.Settings{Freeze: shard.Freeze{Frozen: s.freeze.Frozen}, Retain: s.retained, Seasons: s.books.seasons(), PastOverrides: s.pastOverrides}
 		u.Settings.Protections = s.protectionsOwed()
+		for i := range u.Settings.Protections {
+			u.Settings.Protections[i].Later = nil // its budget has them
+		}
 		u.Settings.Budgets = s.budgetsOwed(b.to)
 	case OrderKey:
 		if e := s.event(key.event); e != nil {

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -389,5 +391,25 @@ func TestANewRatingReachesTheAccountThatAMovedHomeLeftBehindAsASnapshotWould(t *
 		if live, read := r.Transformers[0].Ledger.Accounts[0].Nameplate, loaded.Transformers[0].Ledger.Accounts[0].Nameplate; live != read {
 			t.Errorf("from level %d the live state has %+v, and its snapshot %+v", level, live, read)
 		}
+	}
+}
+
+func TestALimitsStepsAreLoggedOnce(t *testing.T) {
+	r := newReplica(t)
+	r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: wire.Format6, Change: &shard.Fence{}})
+	week := budget.Budget{Key: budget.Key{Order: 1}}
+	for i := range protocol.Minute(672) {
+		week.Limit = append(week.Limit, protection.Step{From: now + 15*i, Watts: protocol.Watts(1000 + i)})
+	}
+	settings := func(version shard.Version, budgets ...budget.Budget) *shard.Update {
+		return r.Abridged(&shard.Update{Version: version, Settings: &shard.Settings{Budgets: budgets}})
+	}
+	r.must(settings(1, week))
+	again, late := settings(2, week), settings(4, week)
+	if r.must(again); len(r.log[len(r.log)-1]) > 100 || !slices.Equal(r.Budgets[0].Limit, week.Limit) {
+		t.Errorf("the entry has %d bytes, and leaves %d steps", len(r.log[len(r.log)-1]), len(r.Budgets[0].Limit))
+	}
+	if r.must(settings(3)); r.try(late).Err == nil {
+		t.Errorf("an update that counts on steps which have gone leaves %+v", r.Budgets)
 	}
 }

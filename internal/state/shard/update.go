@@ -111,10 +111,14 @@ func (u *Update) apply(a *applier) error {
 		return ErrOverruled
 	}
 	if u.Settings != nil && u.Version > a.SettingsVersion {
+		budgets, err := a.unabridged(u.Settings.Budgets)
+		if err != nil {
+			return err
+		}
 		a.SettingsVersion, a.PastOverrides = u.Version, u.Settings.PastOverrides
 		a.setSeasons(u.Settings.Seasons)
 		_, _ = u.Settings.Freeze.apply(a), u.Settings.Retain.apply(a) // neither can fail
-		a.Protections, a.Budgets = u.Settings.Protections, u.Settings.Budgets
+		a.Protections, a.Budgets = u.Settings.Protections, budgets
 	}
 	for _, zone := range u.Weather {
 		a.putWeather(zone, u.Version)
