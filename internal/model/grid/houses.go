@@ -17,6 +17,8 @@ type HouseReadings struct {
 	Start    protocol.Minute  `wire:"4"`
 	Interval protocol.Minute  `wire:"5"`
 	Load     []protocol.Watts `wire:"6"`
+	// Net marks a channel that is known to have had exports taken off.
+	Net bool `wire:"1360,since6"`
 }
 
 // End returns when the last interval ends.

@@ -543,6 +543,11 @@ func (m *HouseReadings) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(6) {
+		if m.Net {
+			w.Bool(1360, bool(m.Net))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -564,6 +569,8 @@ func (m *HouseReadings) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadInt(r, &rows[i])
 			}
+		case 1360:
+			wire.ReadBool(r, &m.Net)
 		default:
 			r.Skip()
 		}
@@ -578,6 +585,7 @@ func (m *HouseReadings) ClearWire() {
 	wire.Zero(&m.Start)
 	wire.Zero(&m.Interval)
 	wire.Zero(&m.Load)
+	wire.Zero(&m.Net)
 }
 
 // WriteWire is for package wire.

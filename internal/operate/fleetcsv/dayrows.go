@@ -4,7 +4,9 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -15,6 +17,7 @@ var (
 	// clockHeader fits 00:15, 12:15 AM and 00:00-00:15, and numberHeader fits 1, HE01 and kWh_1.
 	clockHeader  = regexp.MustCompile(`(?i)^\D*(\d{1,2}):?(\d\d)(?::00)? *([AP]M)?(\D.*)?$`)
 	numberHeader = regexp.MustCompile(`^\D*(\d{1,3})\D*$`)
+	flagHeader   = regexp.MustCompile(`(?i)stat|flag|qual|code|valid|^\W*q[cf]?[^a-z]`)
 )
 
 // dayInterval returns the length of each of a day's columns, or zero if no day has so many. There may be room for the hour that comes twice.
@@ -49,9 +52,14 @@ func dayColumns(cells []string) []int {
 	for i, label := range []func(string) (int, bool){byClock, byNumber} {
 		var positions, labels []int
 		for position, cell := range cells {
-			// A column of quality flags may follow each, under the same label.
-			if n, ok := label(strings.TrimSpace(cell)); ok && (len(labels) == 0 || n != labels[len(labels)-1]) {
+			// A column of quality flags may stand beside each, under the same label.
+			n, ok := label(strings.TrimSpace(cell))
+			switch last := len(labels) - 1; {
+			case !ok:
+			case last < 0 || n != labels[last]:
 				positions, labels = append(positions, position), append(labels, n)
+			case flagHeader.MatchString(cells[positions[last]]):
+				positions[last] = position
 			}
 		}
 		step := int(dayInterval(len(labels)))
@@ -69,11 +77,33 @@ func dayColumns(cells []string) []int {
 	return nil
 }
 
+// day returns the midnight that begins a row's day. Its start says that best, since its date may be that of the reading.
+func (r *row) day() (day moment, text string, err error) {
+	for _, column := range []string{"interval_start", "date"} {
+		if r.has(column) {
+			text = r.text(column)
+			if day, err = r.inRowsZone(joinDate(text, "00:00")); err == nil {
+				break
+			}
+		}
+	}
+	if r.has("interval_start") || r.has("date") {
+		return day, text, err
+	}
+	text = r.text("interval_end")
+	if day, err = r.inRowsZone(joinDate(text, "00:00")); err != nil || r.starts || !midnightSuffix.MatchString(text) {
+		return day, text, err
+	}
+	year, month, date := (day.at - 12*hour).Start().Time().In(day.zone).Date()
+	before := localtime.StartOfDay(time.Date(year, month, date, 0, 0, 0, 0, time.UTC), day.zone)
+	return moment{at: protocol.InstantOf(before).Minute(), dayEnd: day.at}, text, nil
+}
+
 // addDay takes a row that holds a day. When the clocks change, it must have a value for each interval that the day really had.
 func (h *houseFiles) addDay(id string, row *row, within bounds) {
-	day, err := row.inRowsZone(joinDate(row.text(row.timeColumn), "00:00"))
+	day, text, err := row.day()
 	if err != nil {
-		row.fail("date %.60q %v", row.text(row.timeColumn), err)
+		row.fail("date %.60q %v", text, err)
 		return
 	}
 	interval, source := dayInterval(len(h.day)), row.sources["load_kw"]
@@ -90,7 +120,7 @@ func (h *houseFiles) addDay(id string, row *row, within bounds) {
 			return
 		}
 	}
-	h.starts, h.energy, h.channels[id].interval = true, row.energy, interval
+	h.starts, h.channels[id].energy, h.channels[id].interval = true, row.energy, interval
 	for i, load := range loads[:length/interval] {
 		h.put(id, sample{at: day.at + interval*protocol.Minute(i), power: load, temperature: grid.Missing, line: int32(row.line)})
 	}

@@ -32,24 +32,8 @@ var (
 	}
 )
 
-// houseHeaders are the folded names that meter systems give these columns, the likeliest first.
-var houseHeaders = map[string][]string{
-	"meter_id": {"meter", "meternumber", "meterno", "meterserial", "meterserialnumber", "servicepointid", "servicepoint", "spid",
-		"usagepointid", "usagepoint", "esiid", "mpan", "nmi", "ean"},
-	"transformer_id": {"transformer", "transformernumber", "xfmr", "xfmrid"},
-	"interval_end":   {"end", "endtime", "enddatetime", "intervalendtime", "usageendtime", "periodend", "intervalending", "hourending"},
-	"interval_start": {"start", "starttime", "startdatetime", "intervalstarttime", "usagestarttime", "periodstart"},
-	"interval_min":   {"intervalminutes", "intervallengthmin", "durationmin"},
-	"date":           {"usagedate", "readdate", "readingdate", "intervaldate"},
-	"load_kw":        {"kwhdelivered", "deliveredkwh", "kwhdel", "importkwh", "netkwh", "kwhusage", "usage", "consumption", "value", "quantity"},
-	"export_kw":      {"kwhreceived", "receivedkwh", "kwhrec"},
-	"direction":      {"flowdirection", "flow", "channel", "consumptiongeneration", "consumptionsurplusgeneration"},
-}
-
-var (
-	drawnWords    = regexp.MustCompile(`^(|1|e1|d|in)$|deliver|del$|forward|fwd|consum|import|net|usage|^k?wh?$`)
-	exportedWords = regexp.MustCompile(`^(b1|r|out)$|receiv|rec$|revers|rev$|generat|export|surplus`)
-)
+// otherMeasures fits the folded units, besides unitWords, of what meters record that is no load.
+var otherMeasures = regexp.MustCompile(`^(k?v2?h?|[ai]2?h|a|m?varh?|m?vah|pf|powerfactor|hz|frequency|current)$|^(volt|amp|vrms|irms)`)
 
 // place says where a meter is. Either part may be empty.
 type place struct{ home, transformer string }
@@ -58,7 +42,9 @@ type place struct{ home, transformer string }
 type channel struct {
 	meter string
 	place
-	exported bool
+	flow flow
+	// register says that its samples are running totals, and energy that they are watt-hours.
+	register, energy bool
 	// interval is zero unless the file states it.
 	interval protocol.Minute
 }
@@ -70,8 +56,9 @@ type houseFiles struct {
 	mapped   map[string]place
 	// day has the positions of a day's intervals, if each row holds one.
 	day []int
-	// register says that the samples are running totals.
+	// register says that the main column has running totals, and headed what its header says that it counts.
 	register bool
+	headed   flow
 	// otherUnits counts the rows of volts and the like.
 	otherUnits int
 	// last spares the rows of one channel that come together from being checked again.
@@ -81,48 +68,52 @@ type houseFiles struct {
 	}
 }
 
-// housePositions finds a column that has no header of its own name.
-func (r *Reader) housePositions(key columnKey, cells []string) []int {
-	for _, name := range houseHeaders[key.column] {
-		if i := slices.IndexFunc(cells, func(cell string) bool { return fold(cell) == name }); i >= 0 {
-			return []int{i}
-		}
-	}
-	switch {
-	case key.table == schema.TableMeterMap:
-	case key.column == "meter_id":
-		return r.positions(columnKey{key.table, "home_id"}, cells)
-	case key.column == "interval_start" && dayColumns(cells) != nil:
-		return r.positions(columnKey{key.table, "date"}, cells)
-	}
-	return nil
-}
-
 func (r *Reader) addHouse(row *row) {
 	h := &r.houses
 	if at := row.sources["unit"].position; at >= 0 && at < len(row.cells) {
 		name := row.unitWord(row.cells[at])
-		if _, metered := meteredUnits[name]; !metered && (name != "" || slices.Contains([]string{"v", "a"}, fold(row.cells[at]))) {
+		if _, metered := meteredUnits[name]; !metered && (name != "" || otherMeasures.MatchString(fold(row.cells[at]))) {
 			h.otherUnits++
 			return
 		}
 	}
 	id := h.channelOf(row)
 	load := bounds{-10_000, 10_000}
-	switch h.register = !row.has("load_kw"); {
+	switch {
 	case row.failed:
+		return
 	case h.day != nil:
 		h.addDay(id, row, load)
+		return
 	case h.register:
-		h.add(id, row, sample{power: row.reading("register_kwh", bounds{0, 2e6}, 1000), temperature: grid.Missing})
+		h.addReading(id, row, "register_kwh", bounds{0, 2e6})
 	default:
-		h.add(id, row, sample{power: row.reading("load_kw", load, 1000), temperature: grid.Missing})
-		if row.has("export_kw") {
-			c := *h.channels[id]
-			c.exported = true
-			h.add(h.enter(c), row, sample{power: row.reading("export_kw", load, 1000), temperature: grid.Missing})
-		}
+		h.addReading(id, row, "load_kw", load)
 	}
+	if c := *h.channels[id]; row.has("export_kw") && c.flow != received {
+		c.flow = received
+		h.addReading(h.enter(c), row, "export_kw", load)
+	}
+}
+
+// layOut notes what a header says of all its rows.
+func (h *houseFiles) layOut(row *row, header header) {
+	column := "load_kw"
+	if h.register = !row.has(column); h.register {
+		column = "register_kwh"
+	}
+	if at := row.sources[column].position; at >= 0 && saysNet(header.cells[at]) {
+		h.headed = net
+	}
+	if h.day != nil && row.has("export_kw") && h.headed != net {
+		row.reader.note("In %s, a day's exports cannot be shared among its intervals, and were left out. Give them rows of their own, with the direction received.", row.table)
+	}
+}
+
+func (h *houseFiles) addReading(id string, row *row, column string, within bounds) {
+	h.add(id, row, sample{power: row.reading(column, within, 1000), temperature: grid.Missing})
+	c := h.channels[id]
+	c.register, c.energy = column == "register_kwh", row.measureOf(column).energy
 }
 
 // channelOf returns the id of a row's series.
@@ -133,10 +124,9 @@ func (h *houseFiles) channelOf(row *row) string {
 	}
 	c := channel{place: place{row.optionalName("home_id", ""), row.optionalName("transformer_id", "")}, interval: row.statedInterval()}
 	c.meter, _ = row.id()
-	if direction := fold(cells[3]); direction != "" {
-		if c.exported = exportedWords.MatchString(direction); !c.exported && !drawnWords.MatchString(direction) {
-			row.fail("direction is %.40q; write delivered, received or net, or leave the column out with map %s.direction=", cells[3], row.table)
-		}
+	var known bool
+	if c.flow, known = flowOf(cells[3], h.headed); !known {
+		row.fail("direction is %.40q; write delivered, received or net, or leave the column out with map %s.direction=", cells[3], row.table)
 	}
 	if row.failed {
 		return ""
@@ -147,9 +137,7 @@ func (h *houseFiles) channelOf(row *row) string {
 
 // enter notes a channel. A meter that has moved is where its last row puts it.
 func (h *houseFiles) enter(c channel) (id string) {
-	if id = c.meter; c.exported {
-		id += " (received)"
-	}
+	id = c.meter + string(c.flow)
 	if known := h.channels[id]; known == nil {
 		h.channels[id] = &c
 	} else {
@@ -186,6 +174,9 @@ func (r *Reader) Houses() (all []grid.HouseReadings, _ error) {
 	}
 	r.spoilt = map[string]schema.RowError{}
 	ids := r.dropBlank(h.series, r.order(h.series))
+	if err := h.checkExports(ids); err != nil {
+		return nil, err
+	}
 	intervals := map[protocol.Minute]int{}
 	for _, id := range ids[:min(len(ids), 1000)] {
 		intervals[cmp.Or(h.channels[id].interval, shortestGap(h.samples[id].unpack()))]++
@@ -203,7 +194,7 @@ func (r *Reader) Houses() (all []grid.HouseReadings, _ error) {
 		if _, spoilt := r.spoilt[id]; !spoilt {
 			mapped := h.mapped[c.meter]
 			all = appendRuns(all, samples, grid.HouseReadings{
-				Meter: c.meter, Home: cmp.Or(c.home, mapped.home), Transformer: cmp.Or(c.transformer, mapped.transformer), Exported: c.exported, Interval: interval,
+				Meter: c.meter, Home: cmp.Or(c.home, mapped.home), Transformer: cmp.Or(c.transformer, mapped.transformer), Exported: c.flow == received, Net: c.flow == net, Interval: interval,
 			})
 		}
 	}
@@ -217,7 +208,7 @@ func (r *Reader) Houses() (all []grid.HouseReadings, _ error) {
 		}
 	}
 	if err := r.err(); err != nil || len(all) > 0 {
-		return all, err
+		return preferNet(all), err
 	}
 	return nil, schema.Errorf(schema.Invalid, "no row of %s has a reading; check that it was sent, and that the right column is mapped", h.table)
 }
@@ -245,19 +236,25 @@ func (r *Reader) houseMeans(id string, samples []sample, usual protocol.Minute) 
 		fault(last, "there are too few rows to tell how long an interval is; give the option set %s.interval_min=MINUTES", h.table)
 	case change >= 0:
 		fault(samples[change], "its interval is %d minutes here and %d elsewhere; import the two periods separately", samples[change].at-samples[change-1].at, interval)
-	case h.register:
-		toRises(samples, interval)
+	case h.channels[id].register:
+		toRises(samples, interval, h.channels[id].flow == net)
 	default:
+		h.energy = h.channels[id].energy
 		h.rescale(samples, interval)
 	}
 	return samples, interval
 }
 
-// toRises turns a register's watt-hours into mean watts. One that has gone back was rolled over or exchanged.
-func toRises(samples []sample, interval protocol.Minute) {
+// toRises turns a register's watt-hours into mean watts. One that has gone back was rolled over or exchanged, unless it is net and a home could have given so much.
+func toRises(samples []sample, interval protocol.Minute, net bool) {
+	var given int32
+	if net {
+		const mostExported = 30_000 // watts
+		given = mostExported * int32(interval) / int32(hour)
+	}
 	for i := len(samples) - 1; i >= 0; i-- {
 		s := &samples[i]
-		if i == 0 || samples[i-1].blank() || s.power < samples[i-1].power || s.at-samples[i-1].at != interval {
+		if i == 0 || samples[i-1].blank() || s.power < samples[i-1].power-given || s.at-samples[i-1].at != interval {
 			s.power = grid.Missing
 		} else {
 			s.power = int32(min(int64(s.power-samples[i-1].power)*int64(hour)/int64(interval), math.MaxInt32))

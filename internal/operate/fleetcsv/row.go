@@ -33,9 +33,10 @@ type row struct {
 	times      timeParser
 	// zoned says that the file names the zone of all its times, and zoneNoted that a row's has been seen to differ from the option.
 	zoned, zoneNoted bool
-	// measured says that a power or an energy has been read, and energy which.
-	measured, energy bool
-	lastUnit         struct{ cell, name string }
+	// measure is that of the main column, and exports that of export_kw.
+	measure
+	exports  measure
+	lastUnit struct{ cell, name string }
 	// unitless refuses the whole file, since not even its first reading has a unit.
 	unitless error
 	// width is how many cells each row must have, once the first is read.

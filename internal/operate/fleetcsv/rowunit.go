@@ -50,11 +50,22 @@ func (r *row) unitWord(cell string) string {
 	return r.lastUnit.name
 }
 
+// measure says whether a power or an energy has been read in a column, and which.
+type measure struct{ measured, energy bool }
+
+func (r *row) measureOf(column string) *measure {
+	if column == "export_kw" {
+		return &r.exports
+	}
+	return &r.measure
+}
+
 // keepToOneMeasure refuses energy among powers, or the reverse, since a whole series is converted alike.
 func (r *row) keepToOneMeasure(column string, u unit) error {
-	if r.measured && r.energy != u.energy {
+	m := r.measureOf(column)
+	if m.measured && m.energy != u.energy {
 		return fmt.Errorf("the unit of %s %w: some rows have power and some energy; import one kind", column, errUnitInDoubt)
 	}
-	r.measured, r.energy = true, u.energy
+	m.measured, m.energy = true, u.energy
 	return nil
 }

@@ -185,6 +185,9 @@ func (r *Reader) positions(key columnKey, cells []string) []int {
 	if found := where(func(cell string) bool { return fold(cell) == fold(key.column) }); found != nil {
 		return found
 	}
+	if key == (columnKey{schema.TableHouseMeters, "load_kw"}) {
+		return r.houseLoadPositions(cells)
+	}
 	found := where(func(cell string) bool { return quantities[key.column].headedBy(cell) != "" })
 	if found == nil && slices.Contains(HouseTables, key.table) {
 		return r.housePositions(key, cells)
@@ -253,6 +256,9 @@ func (r *Reader) layOut(tableName string, table table, header header) (*row, err
 		reading := row.sources[table.reading()]
 		reading.unitAt = row.sources["unit"].position
 		row.sources[table.reading()] = reading
+	}
+	if tableName == schema.TableHouseMeters {
+		r.houses.layOut(row, header)
 	}
 	_, leftOut := r.headers[columnKey{tableName, "medical"}]
 	for i, cell := range header.cells {

@@ -1,0 +1,80 @@
+package fleetcsv
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// flow is what a channel counts. It ends the id of its series.
+type flow string
+
+const (
+	delivered flow = ""
+	received  flow = " (received)"
+	net       flow = " (net)"
+)
+
+var (
+	drawnWords    = regexp.MustCompile(`^(|1|e1|d|in)$|deliver|del$|forward|fwd|consum|import|usage|^k?wh?$`)
+	exportedWords = regexp.MustCompile(`^(b1|r|out)$|receiv|rec$|revers|rev$|generat|export|surplus`)
+)
+
+// flowOf reads a row's direction, under a header that says so much.
+func flowOf(direction string, headed flow) (_ flow, known bool) {
+	switch direction = fold(direction); {
+	case exportedWords.MatchString(direction):
+		return received, true
+	case strings.Contains(direction, "net"):
+		return net, true
+	}
+	return headed, drawnWords.MatchString(direction)
+}
+
+// preferNet drops a meter's other readings wherever it has a net one, which has counted both.
+func preferNet(all []grid.HouseReadings) []grid.HouseReadings {
+	nets := map[string][]*grid.HouseReadings{} // in order of time
+	for i := range all {
+		if r := &all[i]; r.Net {
+			nets[r.Meter] = append(nets[r.Meter], r)
+		}
+	}
+	for _, r := range all {
+		runs := nets[r.Meter]
+		for i := 0; i < len(r.Load) && !r.Net && runs != nil; i++ {
+			at := r.Start + r.Interval*protocol.Minute(i)
+			n, _ := slices.BinarySearchFunc(runs, at+1, func(run *grid.HouseReadings, m protocol.Minute) int { return cmp.Compare(run.End(), m) })
+			if n < len(runs) && runs[n].Start <= at && runs[n].Load[(at-runs[n].Start)/runs[n].Interval] != grid.Missing {
+				r.Load[i] = grid.Missing
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(r grid.HouseReadings) bool { return r.Count() == 0 })
+}
+
+// checkExports refuses exported energy beside a register if it hardly ever falls, since it may then be a register too.
+func (h *houseFiles) checkExports(ids []string) error {
+	var steps, falls int
+	for _, id := range ids {
+		if c := h.channels[id]; h.register && c.flow == received && c.energy {
+			samples := slices.DeleteFunc(h.samples[id].unpack(), sample.blank)
+			for i := 1; i < len(samples); i++ {
+				if samples[i-1].power != 0 {
+					steps++
+				}
+				if samples[i].power < samples[i-1].power {
+					falls++
+				}
+			}
+		}
+	}
+	if falls*readingsPerWildValue >= steps {
+		return nil
+	}
+	return schema.Errorf(schema.Invalid, "%s: the exports beside register_kwh do not fall, so they may be a running total too; give them as mean kW, or in rows of their own with the direction received", h.table)
+}
