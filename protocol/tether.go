@@ -8,5 +8,8 @@ const Tethered Abilities = 1 << 8
 // It heats only under a cap that covers both stages.
 const RunsStrips Abilities = 1 << 9
 
+// GivenBack says that a Tethered device's hub is stopping, and has left it as its resident had it. It follows no plan until it next reports.
+const GivenBack Abilities = 1 << 10
+
 // SetBackLoss is half of a usual thermostat's deadband, by which the room falls below the setpoint that holds it.
 const SetBackLoss CentiC = 50

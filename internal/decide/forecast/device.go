@@ -99,6 +99,8 @@ type deviceMemory struct {
 	plant       thermal.Plant      `wire:"8"` // as it now runs
 	// abilities are as it last declared. A new owner must know them before it hears from the device, and even if its hub has died.
 	abilities protocol.Abilities `wire:"1050,since5"`
+	// heldUnheard says that its hub may have set it back since then. That outlasts the plan.
+	heldUnheard bool `wire:"1610,since6"`
 	// joined is when it came to its transformer, or zero if it cannot be the successor of a device that leaves.
 	joined protocol.Minute `wire:"670"`
 	// unseen is the degrees by which its house has probably warmed since its reading last moved.
@@ -181,7 +183,7 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		d.quietFrom, d.quietUntil = cmp.Or(d.At, d.heard).Minute(), at.Minute()
 	}
 	d.sequence, d.heard, d.At, d.uptime = r.Sequence, now, max(at, d.At), r.Uptime
-	d.abilities = r.Abilities
+	d.abilities, d.heldUnheard = r.Abilities, false
 	if d.Supplied, d.Mode, d.Adrift = d.energy.Supplied.Total, r.Mode, d.energy.Adrift(); !d.inferred() {
 		d.Drawn, d.Power = d.energy.Drawn.Total, d.energy.Power
 	}

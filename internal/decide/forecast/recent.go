@@ -17,6 +17,8 @@ type Latest struct {
 	Car protocol.Car
 	// Abilities survive Save and Restore.
 	Abilities protocol.Abilities
+	// HeldUnheard says that its hub may have set it back since.
+	HeldUnheard bool
 }
 
 // Latest returns a device's newest report.
@@ -25,7 +27,7 @@ func (m *Models) Latest(slot grid.Slot) Latest {
 		return Latest{}
 	}
 	d := &m.devices[slot]
-	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad, Abilities: d.abilities}
+	latest := Latest{Heard: d.heard, Reading: d.Reading, Stored: d.stored, Reserve: d.reserve, HomeLoad: d.homeLoad, Abilities: d.abilities, HeldUnheard: d.heldUnheard}
 	if a := d.appliance; a != nil && a.car != nil {
 		latest.Car = protocol.Car{State: a.car.state, Needs: a.car.needs, Due: a.routine.due}
 	}

@@ -55,6 +55,9 @@ type Sample struct {
 	ForTransformer, ForFeeder float32
 	// Dark means that its transformer's meter shows a power cut.
 	Dark bool
+	// Abilities are as it last declared. Started is when it or its hub last did start, or zero if it does not say.
+	Abilities protocol.Abilities
+	Started   protocol.Instant
 }
 
 // House is the state of a heater's house at its last report. The zero value means that it is not known.
@@ -186,6 +189,9 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	}
 	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.unmeasured() || d.conduct.leftAlone() {
 		sample.Scale = 0
+	}
+	if sample.Abilities, sample.Started = d.abilities, 0; d.At != 0 && d.uptime > 0 {
+		sample.Started = d.At.Add(-d.uptime)
 	}
 	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
 	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy)

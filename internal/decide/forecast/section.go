@@ -217,6 +217,7 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		default:
 			d.shadowed = s.sweepBattery(d, now, elapsed, plan)
 		}
+		d.watchHub(now, plan)
 		// What it usually reports and does not draw is left out of other load, until the outlook is made.
 		scale := d.scale()
 		overstated := (1 - scale) * d.normal

@@ -1101,6 +1101,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.Uint(1050, uint64(m.abilities))
 		}
 	}
+	if w.Has(6) {
+		if m.heldUnheard {
+			w.Bool(1610, bool(m.heldUnheard))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1257,6 +1262,8 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1050:
 			wire.ReadUint(r, &m.abilities)
+		case 1610:
+			wire.ReadBool(r, &m.heldUnheard)
 		default:
 			r.Skip()
 		}
@@ -1311,6 +1318,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.mirror)
 	wire.Zero(&m.appliance)
 	wire.Zero(&m.abilities)
+	wire.Zero(&m.heldUnheard)
 }
 
 // WriteWire is for package wire.

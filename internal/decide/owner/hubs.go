@@ -14,9 +14,7 @@ func (v viewed) Stranded(slot grid.Slot) bool {
 		return false
 	}
 	latest := v.models.Latest(slot)
-	// A mode that an earlier owner saved may be from before its plan began. A hub sets back a little ahead of that.
-	planned := c.heard == 0 && c.acknowledged != nil && c.acknowledged.End() > latest.Heard.Minute() && c.acknowledged.Start() <= v.started.Minute()+1
-	return latest.Abilities.Has(protocol.Tethered) && (planned || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
+	return latest.Abilities.Has(protocol.Tethered) && (latest.HeldUnheard || latest.Mode != protocol.ModeNormal && latest.Mode != protocol.ModeOverride)
 }
 
 func (o *Owner) runsStrips(slot grid.Slot) bool {

@@ -127,3 +127,24 @@ func TestAWithdrawalsTurnCoversTheStripsOfAHeaterThatRunsThem(t *testing.T) {
 		t.Errorf("it holds %v", plan)
 	}
 }
+
+func TestADeadHubIsNamedLongAfterItsPlan(t *testing.T) {
+	for last, want := range map[protocol.Abilities]bool{0: true, protocol.GivenBack: false} {
+		r := newSilentRig(t, 1, 20)
+		r.each(func(h *home) { h.misreport = tethered })
+		r.run(2)
+		r.call(1)
+		r.each(func(h *home) {
+			h.misreport = func(report *protocol.Report) { report.Abilities |= protocol.Tethered | last }
+		})
+		r.run(2)
+		r.each(func(h *home) { h.mute, h.deaf = true, true })
+		for _, minutes := range []int{20, 30 * 60} {
+			r.run(minutes)
+			r.failOver()
+		}
+		if r.run(12); r.alarmed("hub_silent", "t0") != want {
+			t.Errorf("after a last word of %d, the alarm should stand: %t", last, want)
+		}
+	}
+}

@@ -34,3 +34,26 @@ func TestLateReportsAreNotTakenForALostMemory(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogOfOldReportsIsNotTakenForALostMemory(t *testing.T) {
+	for name, change := range map[string]func(*protocol.Report){
+		"with no clock":      func(r *protocol.Report) { r.At = 0 },
+		"that asks the time": func(r *protocol.Report) { r.AskTime = 1 },
+	} {
+		r := newRig(t, 1, 20)
+		early := map[*home][]protocol.Report{}
+		r.each(func(h *home) { h.misreport = func(report *protocol.Report) { early[h] = append(early[h], *report) } })
+		r.run(10)
+		r.each(func(h *home) { h.misreport = nil })
+		r.call(1)
+		r.run(12)
+		h := r.held()
+		h.misreport = func(report *protocol.Report) {
+			*report, early[h] = early[h][0], early[h][1:]
+			change(report)
+		}
+		if r.run(8); r.alarmed("device_forgot", "t0") {
+			t.Errorf("a backlog %s is taken for a lost memory", name)
+		}
+	}
+}

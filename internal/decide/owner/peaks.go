@@ -41,7 +41,7 @@ func (s *section) beside(order planner.Order) []planner.Order {
 // withEpisodes completes what the planner knows of a device's episodes.
 func (o *Owner) withEpisodes(slot grid.Slot, d planner.Device) planner.Device {
 	if plan := o.state.Account(slot).Newest(); plan != nil {
-		if d.CutEnd = plan.CutEnd; len(plan.Earlier) > 0 && d.Abilities == 0 && o.contacts[slot].heard == 0 {
+		if d.CutEnd = plan.CutEnd; len(plan.Earlier) > 0 && d.Abilities == 0 && !d.Declared {
 			d.Abilities = protocol.Episodes // it has yet to be heard by this owner
 		}
 	}

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/model/grid"
@@ -18,7 +19,7 @@ func (s *site) allowForHub(u *allocate.Unit, d *Device, account *ledger.Account,
 	case d.Disobeys:
 		s.AddDisobeying(u.Unbounded + u.Surge)
 	case !d.Silent || u.Overriding || !d.Abilities.Has(protocol.Tethered):
-	case d.givenBack(account.Acknowledged()):
+	case forecast.GivenBack(d.Abilities, d.Mode, d.Heard.Minute(), account.Acknowledged()):
 		s.AddDisobeying(u.Unbounded + u.Surge)
 	case d.Mode == protocol.ModePlan && d.Power <= 0 && (u.Felt || d.Nameplate.Kind == grid.CarCharger):
 		s.AddSilentHub(u.Home, u.Drain[0]) // left held, a heater only keeps its floor, and a charger its schedule
@@ -26,11 +27,6 @@ func (s *site) allowForHub(u *allocate.Unit, d *Device, account *ledger.Account,
 		// No setpoint that a heater was left with starts strips. A tank that starts itself fills up, and a battery goes back to its own programme.
 		s.AddSilentHub(u.Home, u.Unbounded+measure.KW(max(-d.Power, 0)))
 	}
-}
-
-// givenBack reports whether a device's last word was that it ran free of its caps, as when its hub is stopped.
-func (d *Device) givenBack(plan *protocol.Plan) bool {
-	return d.Mode == protocol.ModeNormal && plan != nil && plan.Caps.At(d.Heard.Minute()) != protocol.Free
 }
 
 // tolerance returns how far a site's headroom may fall before that is committed. It never hides a device that is adrift.

@@ -69,7 +69,7 @@ func (d *Device) unpowered(t *Transformer, lost protocol.Minute) protect.Unpower
 		u.Lack = measure.Degrees(d.Setpoint - d.Indoor)
 	}
 	if plan := t.Ledger.Accounts[d.Account].Acknowledged(); plan != nil && d.OverriddenUntil <= lost {
-		if u.Caps = plan.Caps; lost < plan.Standby() {
+		if u.Caps = plan.Caps; lost < plan.Standby() && d.picksUp(&t.Ledger.Accounts[d.Account]) {
 			u.Turns = &plan.Pickup.Turns
 		}
 	}

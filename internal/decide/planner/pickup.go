@@ -48,10 +48,10 @@ type pickupTerms struct {
 	onStrips bool
 }
 
-// picksUp reports whether a device is known to have the ability. A new owner knows the abilities only of those that it has heard from.
+// picksUp reports whether a device is known to have the ability. Where its word is lost, its plan shows what that was.
 func (d *Device) picksUp(account *ledger.Account) bool {
 	plan := account.Acknowledged()
-	return d.Abilities.Has(protocol.PicksUp) || plan != nil && plan.Pickup != nil
+	return d.Abilities.Has(protocol.PicksUp) || !d.Declared && plan != nil && plan.Pickup != nil
 }
 
 // renew works out a site's schedules afresh, so that no change can be missed. It keeps the earlier turns while they still serve.

@@ -47,8 +47,9 @@ type entry struct {
 	counted  bool               `wire:"6"`
 	drawn    protocol.WattHours `wire:"7"`
 	supplied protocol.WattHours `wire:"8"`
-	normal   float32            `wire:"9"`   // watts, then
-	house    house              `wire:"380"` // then
+	normal   float32            `wire:"9"`           // watts, then
+	house    house              `wire:"380"`         // then
+	tether   tether             `wire:"1610,since6"` // then
 	// unheard means that it had never reported when its booking began, and has yet to be counted.
 	unheard bool `wire:"550"`
 	// Its transformer's meter last showed a power cut in these minutes.
@@ -105,13 +106,13 @@ func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswe
 	}
 }
 
-func (e *entry) moveTo(sample *forecast.Sample) {
+func (e *entry) moveTo(sample *forecast.Sample, plan *protocol.Plan) {
 	e.at = sample.At
 	e.counted, e.unheard = true, false
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
 	e.normal = sample.Normal
-	e.house = house(sample.House)
+	e.house, e.tether = house(sample.House), tetherOf(sample, plan)
 }
 
 // ready reports whether there is new energy to book. A device that returns is given a few minutes to get
@@ -119,7 +120,7 @@ func (e *entry) moveTo(sample *forecast.Sample) {
 // reset, that is a report that was held up, and counting on from it would book the same energy twice.
 func (e *entry) ready(sample *forecast.Sample, now protocol.Instant) bool {
 	const mostWaits = 5
-	if sample.At <= e.at || sample.Adrift || e.handing(now) {
+	if sample.At <= e.at || sample.Adrift || e.handing(now) || e.uncounted(sample) {
 		return false
 	}
 	unexplained := sample.At.Sub(e.at) > shortGap && (sample.Clockless || e.untold || e.overriddenUnnoted(sample))
@@ -157,7 +158,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 		g.findPlans(held)
 		g.estimate(p, 0)
 	}
-	e.moveTo(sample)
+	e.moveTo(sample, held(e.slot))
 	e.protection = protection{}
 	e.earlier, e.heaterEarlier, e.sent, e.kept = held(e.slot), heaterPlan(sample, held), nil, nil
 }

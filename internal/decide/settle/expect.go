@@ -32,6 +32,12 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	var freeFor protocol.Minute // since its plan last held or boosted it
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
+		if g.untended(m) {
+			if e.draw, e.supply, e.loose = max(baseline, 0), max(-baseline, 0), true; !yield(e) {
+				return
+			}
+			continue
+		}
 		freed, plan := g.freed(m), g.own.at(m)
 		// A heater that is held calls for heat, so as to use its next turn.
 		held := !freed && plan != nil && plan.Caps.At(m) == 0

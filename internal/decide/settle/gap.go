@@ -153,7 +153,7 @@ func (g *gap) estimate(p *poster, overrideRate float32) {
 	for e := range g.expectations {
 		m, watts := e.minute, e.draw-e.supply
 		switch plan := g.own.at(m); {
-		case plan == nil || plan.Caps.At(m) == protocol.Free: // it does as it would with no event
+		case plan == nil || plan.Caps.At(m) == protocol.Free || certainty != confirmed && g.untended(m): // it does as it would with no event
 		case certainty == confirmed && g.sameTerms(plan, m):
 			watts = float32(min(max(g.sample.Power, -g.sample.Most), g.sample.Most))
 		case m < plan.CutEnd && !g.powerCut(m):

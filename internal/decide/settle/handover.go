@@ -27,7 +27,7 @@ func (b *Book) Hand(slot grid.Slot, now protocol.Instant) []byte {
 	if e.handed = nil; e.left != 0 {
 		return nil
 	}
-	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, house: e.house, kept: e.earlier, marks: e.marks, retired: e.retired, out: e.out}
+	open := &entry{at: e.at, counted: e.counted, drawn: e.drawn, supplied: e.supplied, normal: e.normal, house: e.house, tether: e.tether, kept: e.earlier, marks: e.marks, retired: e.retired, out: e.out}
 	for _, a := range e.sheet.accounts {
 		if !a.final && a.measures(e) && now.Minute()+lastHanding < a.until() && b.roll.Role(slot, a.ID).Planned {
 			r := e.row(a.ID)

@@ -67,7 +67,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 	from := e.at
 	if !e.counted && sample.At != 0 && sample.At <= e.at {
 		silent := b.now.Sub(sample.At) > forecast.SilentAfter
-		if e.moveTo(sample); silent {
+		if e.moveTo(sample, nil); silent {
 			e.house = house{} // the models have it as it probably is now
 		}
 		if silent && here && last.closed {

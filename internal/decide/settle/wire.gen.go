@@ -433,6 +433,11 @@ func (m *entry) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(6) {
+		if m.tether != 0 {
+			w.Uint(1610, uint64(m.tether))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -505,6 +510,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1610:
+			wire.ReadUint(r, &m.tether)
 		default:
 			r.Skip()
 		}
@@ -539,6 +546,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.closed)
 	wire.Zero(&m.retired)
 	wire.Zero(&m.out)
+	wire.Zero(&m.tether)
 }
 
 // FinishWire is for package wire.

@@ -54,11 +54,12 @@ func (s *Steward) keepTime(timer protocol.Millis) {
 		if k.Visit.Undated {
 			k.Visit.Since, k.Visit.Undated = k.Visit.Since.Add(now.Sub(k.now(timer))), false
 		}
+		s.news = s.news || !k.Dated && k.Unseen != 0 // its totals are about to change
 		k.Began, k.Dated = now.Add(-timer), true
 	}
 	if k.Unseen != 0 && s.read {
 		k.Drawn.add(s.reading.Energy, s.guess(k.Unseen, k.Began), 0, s.spec.Rated)
-		if k.Unseen = k.Began; k.Dated {
+		if k.Unseen = max(k.Unseen, k.Began); k.At != 0 { // the dispatcher has confirmed the time
 			k.Unseen = 0
 		}
 	}

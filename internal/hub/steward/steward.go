@@ -251,7 +251,10 @@ func (s *Steward) Report(timer protocol.Millis) *protocol.Report {
 	if s.disobeys && r.Fault == 0 {
 		r.Fault = protocol.FaultDisobeys
 	}
-	if (s.disobeys || s.leaving && s.Left()) && r.Mode != protocol.ModeOverride {
+	if s.leaving && s.Left() {
+		r.Abilities |= protocol.GivenBack
+	}
+	if (s.disobeys || r.Abilities.Has(protocol.GivenBack)) && r.Mode != protocol.ModeOverride {
 		r.Mode = protocol.ModeNormal
 	}
 	s.keeper.account(timer, r)
