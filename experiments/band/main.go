@@ -2,6 +2,7 @@
 // how often the truth lies inside the error band, and how many runs pass the guards on reports and on delivery.
 //
 //	go run ./experiments/band -seeds 10 -scale 0.3 scenarios/real-homes.yaml
+//	go run ./experiments/band -random -seeds 60
 //
 // The truth is the whole fleet's, so homes outside an event's scope add noise that its band does not allow for.
 package main
@@ -30,6 +31,8 @@ type tally struct {
 	runs, reported, delivered int
 	quarters, inside          int
 	errors, squares, bands    float64
+	// misses has the error of each quarter hour, in one run.
+	misses []float64
 }
 
 func (t *tally) add(other tally) {
@@ -50,7 +53,14 @@ func main() {
 	flag.StringVar(&options.Until, "until", "", "stop at this simulated time, such as 'd1 21:00'")
 	seeds := flag.Int64("seeds", 1, "run this many seeds")
 	first := flag.Int64("first-seed", 1, "starting from this one")
+	random := flag.Bool("random", false, "draw a scenario of 1,000 homes for each seed, in place of files")
+	keep := flag.String("keep", "", "keep the drawn scenarios in this folder")
 	flag.Parse()
+	if *random {
+		if err := sweep(*first, *seeds, *keep); err != nil {
+			log.Fatal(err)
+		}
+	}
 	var all tally
 	for _, path := range flag.Args() {
 		var sum tally
@@ -66,7 +76,7 @@ func main() {
 					fmt.Printf("; %s admitted %.2f, delivered %.0f%%, worst error %.3f", e.Event, e.Admitted, *e.DeliveredPct, *e.ReportError)
 				}
 			}
-			fmt.Println()
+			fmt.Printf("; %+.2f\n", one.misses)
 			sum.add(one)
 		}
 		fmt.Printf("%s: %v\n", filepath.Base(path), &sum)
@@ -121,7 +131,7 @@ func cover(reported []said, c *judge.Charts, homes int) (t tally) {
 		minutes, miss, band = minutes+1, miss+(kW.reduction/float64(homes)-c.Twin[i]+c.Load[i])/quarter, band+kW.band/float64(homes)/quarter
 		if kW.band > 0 && minutes == quarter {
 			t.add(tally{quarters: 1, errors: miss, squares: miss * miss, bands: band})
-			if math.Abs(miss) <= band {
+			if t.misses = append(t.misses, miss); math.Abs(miss) <= band {
 				t.inside++
 			}
 		}

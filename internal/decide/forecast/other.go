@@ -55,6 +55,7 @@ type transformer struct {
 	// ownPast says that enough is kept to judge the meter by. enrolledSince is the most of usual that can be devices which it lacks.
 	ownPast       bool
 	enrolledSince float32
+	pastShort     float32 // the share by which its load was above its history
 	duties        dutyCurve
 	unrecorded    [hoursPerDay]unrecorded
 	// waitingDay is the share of their ratings that its appliances with no history draw.

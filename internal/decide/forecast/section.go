@@ -106,6 +106,7 @@ func (s *section) prepare(now protocol.Instant) {
 		}
 	}
 	s.gains = intake.SoundGains(gains)
+	s.compareHistories()
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
 		z.sun = sunOf(&z.gains)

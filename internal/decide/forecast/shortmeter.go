@@ -26,10 +26,35 @@ func (t *transformer) checkAgainstHouses(sum *intake.HouseSum, from protocol.Min
 	}
 }
 
+// compareHistories finds the share by which each transformer's history is surely short. Devices that misjudge their watts
+// move all the histories' scales alike, so one that is below its neighbours' reads low.
+func (s *section) compareHistories() {
+	const fewest = 3
+	var scales []float32
+	highest := make([]float32, len(s.transformers))
+	for i, t := range s.transformers {
+		if scale, most, known := intake.PastScale(t.forChecks(t.kept.hours, (*keptHour).judged)); known && !slices.ContainsFunc(t.kept.hours, func(h keptHour) bool { return h.shelved }) {
+			scales, highest[i] = append(scales, scale), most
+		}
+	}
+	slices.Sort(scales)
+	for i, t := range s.transformers {
+		if t.pastShort = 0; len(scales) >= fewest && highest[i] > 0 {
+			t.pastShort = max(min(scales[len(scales)/2], 1)/(highest[i]+scaleFloor)-1, 0)
+		}
+	}
+}
+
 // allowForLowMeter keeps that much under the limit. It is no expected load, since a home on the wrong transformer looks the same.
 func (t *transformer) allowForLowMeter(view *Transformer, now protocol.Minute) {
-	b := t.billing
-	if b == nil || b.unmetered == 0 || now-b.summedAt > profileDays*protocol.Horizon {
+	var short float32
+	if t.meter.state(now.Start()) != MeterLive {
+		short = t.pastShort
+	}
+	if b := t.billing; b != nil && now-b.summedAt <= profileDays*protocol.Horizon {
+		short = max(short, b.unmetered)
+	}
+	if short == 0 {
 		return
 	}
 	var enrolled float32
@@ -37,6 +62,6 @@ func (t *transformer) allowForLowMeter(view *Transformer, now protocol.Minute) {
 		enrolled += t.section.models.devices[slot].normal
 	}
 	for block, other := range view.Other {
-		view.Hidden[block] += protocol.Watts(min(b.unmetered*max(float32(other)+enrolled, 0), mostAllowance*t.site.Rating))
+		view.Hidden[block] += protocol.Watts(min(short*max(float32(other)+enrolled, 0), mostAllowance*t.site.Rating))
 	}
 }

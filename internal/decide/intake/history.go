@@ -6,6 +6,8 @@ const (
 	hoursPerDay = 24
 	// fewestPairs is how many changes from hour to hour it takes to compare a history with its devices.
 	fewestPairs = 48
+	// Below leastPastGain, a history may be of another time or place, or of heaters that only give way.
+	leastPastGain = 0.35
 )
 
 // Hours is a series in whole hours, in watts. Only the hours marked Known have a value.
@@ -137,26 +139,43 @@ func frozenAt(load, devices Hours, hour int, site Site) bool {
 	return slices.Max(draws)-slices.Min(draws) > max(site.Rating/25, 2000)
 }
 
-// checkGain finds a meter that does not move with its devices, or does so at other times or by another amount.
-func checkGain(load, devices Hours, site Site) Finding {
-	fit := func(shift int) (g gain) {
-		for hour := range load.Value {
-			if meter, ok := load.change(hour); ok {
-				if drawn, ok := devices.change(hour + shift); ok {
-					g.add(drawn, meter, 1)
-				}
+// pastGain compares a history with its devices' some hours later.
+func pastGain(load, devices Hours, shift int) (g gain) {
+	for hour := range load.Value {
+		if meter, ok := load.change(hour); ok {
+			if drawn, ok := devices.change(hour + shift); ok {
+				g.add(drawn, meter, 1)
 			}
 		}
-		return g
 	}
-	g := fit(0)
+	return g
+}
+
+// PastScale returns the watts that a meter's history moves for each of its devices', and the most that it could truly be.
+// Heaters give way to appliances, which lowers the first, but by no more than the appliances' own swings allow.
+func PastScale(load, devices Hours) (likeliest, most float32, known bool) {
+	g := pastGain(load, devices, 0)
+	value, doubt := g.fit()
+	if g.steps < fewestPairs || value <= leastPastGain || doubt > 1 {
+		return 0, 0, false
+	}
+	const sigmas = 3
+	return value, value + sigmas*doubt + max(g.yy-value*g.xy, 0)/g.xx + devices.Lacking, true
+}
+
+// checkGain finds a meter that does not move with its devices, or does so at other times or by another amount.
+func checkGain(load, devices Hours, site Site) Finding {
+	if value, most, known := PastScale(load, devices); known && most < leastSoundGain {
+		return Finding{Reason: MeterWrongScale, Seen: value}
+	}
+	g := pastGain(load, devices, 0)
 	value, doubt := g.estimate()
 	// Appliances heat their homes and so does the sun, which bends a gain taken over hours. Only a gross error shows.
-	const least, sure = 0.35, 6
+	const sure = 6
 	most := 2 / max(1-devices.Lacking, 0.01) // those that are left out may move with the rest
 	doubt *= most / 2                        // or against them, for days
 	switch {
-	case g.steps < fewestPairs || abs(value-1) < sure*doubt || value > least && value < most:
+	case g.steps < fewestPairs || abs(value-1) < sure*doubt || value > leastPastGain && value < most:
 		return Finding{}
 	case value >= most && g.xy*g.xy > g.xx*g.yy/2:
 		return Finding{Reason: MeterWrongScale, Seen: value}
@@ -167,7 +186,7 @@ func checkGain(load, devices Hours, site Site) Finding {
 	}
 	shift, closest := 0, float32(0.4)
 	for hours := -14; hours <= 14; hours++ {
-		if moved := fit(hours); moved.xy > 0 && moved.xy*moved.xy > closest*moved.xx*moved.yy {
+		if moved := pastGain(load, devices, hours); moved.xy > 0 && moved.xy*moved.xy > closest*moved.xx*moved.yy {
 			shift, closest = hours, moved.xy*moved.xy/(moved.xx*moved.yy)
 		}
 	}

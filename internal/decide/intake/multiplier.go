@@ -13,6 +13,8 @@ const (
 	mostApart, apartWithOne = 0.25, 1.1
 	// Late reports and homes that are mapped to the wrong transformer only ever lower a gain, so a low one is allowed this share more.
 	usualGain = 0.9
+	// Devices that overstate their watts do not take a sound meter's gain below leastSoundGain.
+	leastSoundGain = 0.75
 	// No step counts while more than this share of the devices take turns.
 	mostProtected = 0.25
 	// repairOdds are the log odds at which a meter is taken to have been put right.
@@ -24,7 +26,7 @@ type Gains struct{ Least, Most float32 }
 
 // SoundGains takes the lasting gains of a feeder's meters, and sorts them. Devices that misjudge their watts move them all alike.
 func SoundGains(gains []float32) Gains {
-	const fewest, least, most, mostAlone = 5, 0.75, 1.5, 1.25
+	const fewest, least, most, mostAlone = 5, leastSoundGain, 1.5, 1.25
 	if slices.Sort(gains); len(gains) >= fewest {
 		if middle := gains[len(gains)/2]; middle >= least && middle <= most {
 			return Gains{min(middle, 1), max(middle, usualGain)}
