@@ -1,7 +1,6 @@
 package forecast
 
 import (
-	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/intake"
@@ -53,13 +52,18 @@ type HouseCheck struct {
 	// Misses has what the same method finds on each of the days around it, when there was nothing to find. They are scaled so that their
 	// squares add up to the variance of the mean reduction. Sections' misses add up day by day, which keeps the errors that they share.
 	Misses []float32 `wire:"7"`
+	// Transformers has those in scope, in order. The section keeps them as its roster of this number, from one.
+	Transformers []string `wire:"-" json:",omitempty"`
+	roster       int32    `wire:"1360,since6"`
 }
 
 // HouseCheck returns what a feeder's billing meters have shown of an event, or false if they have not been read for it.
 func (m *Models) HouseCheck(feeder string, event protocol.EventID, generation uint32) (HouseCheck, bool) {
 	if s := m.section(feeder); s != nil {
 		if i := slices.IndexFunc(s.checks, func(c HouseCheck) bool { return c.Event == event && c.Generation == generation }); i >= 0 {
-			return s.checks[i], true
+			check := s.checks[i]
+			check.Transformers = s.streetsOf(&check)
+			return check, true
 		}
 	}
 	return HouseCheck{}, false
@@ -72,27 +76,37 @@ func (m *Models) CheckCuts(now protocol.Minute, feeder string, cuts []Cut, event
 	if s == nil || len(cuts) == 0 {
 		return
 	}
-	var streets []billedStreet
-	for _, t := range s.transformers {
-		street := billedStreet{transformer: t}
-		if t.billing != nil {
-			sum := t.billing.sums.Sum(t.homes + t.otherHomes)
-			street.from, street.load = t.billing.sums.Start(), series{sum.Value, sum.Known}
-			street.load.dropPowerCuts()
-		}
-		streets = append(streets, street)
-	}
 	events = slices.DeleteFunc(slices.Clone(events), func(e Span) bool { return e.Feeder != feeder })
+	billed := map[string]billedStreet{}
 	for _, cut := range cuts {
 		if old, made := m.HouseCheck(feeder, cut.Event, cut.Generation); made && len(old.Baseline) > 0 && now-cut.From > checkedFor {
 			continue
 		}
+		var streets []billedStreet
+		ids := s.toCheck(cut)
+		for _, id := range ids {
+			if t := m.transformers[id]; t != nil {
+				if billed[id].transformer == nil {
+					billed[id] = t.billed()
+				}
+				streets = append(streets, billed[id])
+			}
+		}
 		if check := checkCut(cut, streets, now-now%60+60-intake.HouseHours*60, events); check.Read > 0 {
-			s.checks = append(slices.DeleteFunc(slices.Clone(s.checks), func(c HouseCheck) bool { return c.Event == cut.Event }), check)
+			check.Transformers = ids
+			s.keepCheck(check)
 		}
 	}
-	slices.SortFunc(s.checks, func(a, b HouseCheck) int { return cmp.Compare(a.Event, b.Event) })
-	s.checks = s.checks[max(len(s.checks)-checksKept, 0):]
+}
+
+func (t *transformer) billed() billedStreet {
+	street := billedStreet{transformer: t}
+	if t.billing != nil {
+		sum := t.billing.sums.Sum(t.homes + t.otherHomes)
+		street.from, street.load = t.billing.sums.Start(), series{sum.Value, sum.Known}
+		street.load.dropPowerCuts()
+	}
+	return street
 }
 
 // billedStreet is a transformer's load by its billing meters, in the hours from a minute on.
@@ -125,11 +139,9 @@ func checkCut(cut Cut, streets []billedStreet, from protocol.Minute, events []Sp
 	}
 	days, metered := billedDays{newSeries(len(quiet)), make([]float32, len(quiet))}, make([]float32, len(during))
 	present, arrived := make([]int32, len(quiet)), int32(0)
+	var zones []*zone
 	outdoors := map[*zone]int32{}
 	for _, street := range streets {
-		if cut.Only != nil && !slices.Contains(cut.Only, street.id) {
-			continue
-		}
 		check.Homes += street.homes
 		if during == nil || slices.ContainsFunc(during, func(i int) bool { _, known := street.at(from + protocol.Minute(60*i)); return !known }) {
 			continue
@@ -143,6 +155,9 @@ func checkCut(cut Cut, streets []billedStreet, from protocol.Minute, events []Sp
 		}
 		if arrived += street.homes; slices.ContainsFunc(during, func(i int) bool { return usual[i%hoursPerDay].count < fewestOtherDays }) {
 			continue
+		}
+		if !slices.Contains(zones, street.zone) {
+			zones = append(zones, street.zone)
 		}
 		check.Read, outdoors[street.zone] = check.Read+street.homes, outdoors[street.zone]+street.homes
 		for i := range quiet {
@@ -161,7 +176,7 @@ func checkCut(cut Cut, streets []billedStreet, from protocol.Minute, events []Sp
 	}
 	for i := range quiet {
 		days.load.known[i] = quiet[i] && 10*present[i] >= 9*check.Read
-		for _, z := range streets[0].section.zones {
+		for _, z := range zones {
 			days.outdoor[i] += z.forecastAt(from+protocol.Minute(60*i+30)) * float32(outdoors[z]) / float32(check.Read)
 		}
 	}

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"iter"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/intake"
@@ -76,6 +77,14 @@ func (m *Models) CheckHouses(now protocol.Instant, streets []grid.Street) (unuse
 	}
 	unused.AddHours(m.CheckHistory(now, histories), histories, streets)
 	return unused
+}
+
+// HouseMeters yields the marks of the billing meters that count on a transformer, and of their homes.
+func (m *Models) HouseMeters(transformer string) iter.Seq2[uint32, uint32] {
+	if t := m.transformers[transformer]; t != nil && t.billing != nil {
+		return t.billing.sums.Meters
+	}
+	return new(intake.Billing).Meters
 }
 
 func (m *Models) streetOf(street *grid.Street, unused *intake.Refusals) *transformer {

@@ -40,7 +40,7 @@ func (s *section) inherit(t *transformer) {
 	from := t.section
 	switch {
 	case len(s.transformers) == 0:
-		s.restore(duplicate(from.memory()))
+		s.takeAfter(from.memory())
 		s.passed = dayOfLoad{}
 	case !slices.ContainsFunc(s.transformers, func(member *transformer) bool { return member.zone.weather == t.zone.weather }):
 		s.zone(t.zone.weather.Zone).zoneMemory = duplicate(from.memory()).Zones[t.zone.index].zoneMemory

@@ -59,12 +59,17 @@ func (m *Models) section(feeder string) *section {
 	return nil
 }
 
+func (m *Models) addSection(feeder string) *section {
+	s := &section{feeder: feeder, models: m, sectionMemory: sectionMemory{overrides: guessedOverrides}}
+	m.sections = append(m.sections, s)
+	return s
+}
+
 // SetTransformer adds a transformer, or changes one and keeps what was learned about it. It reports whether it has changed feeder.
 func (m *Models) SetTransformer(row grid.Transformer) (moved bool) {
 	s := m.section(row.Feeder)
 	if s == nil {
-		s = &section{feeder: row.Feeder, models: m, sectionMemory: sectionMemory{overrides: guessedOverrides}}
-		m.sections = append(m.sections, s)
+		s = m.addSection(row.Feeder)
 	}
 	t := m.transformers[row.ID]
 	if t == nil {

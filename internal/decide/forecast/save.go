@@ -96,6 +96,13 @@ func Decode(encoded []byte) (*Saved, error) {
 	return saved, nil
 }
 
+// takeAfter starts a new section from what another has learned. The checks of past events stay with that one.
+func (s *section) takeAfter(other *savedSection) {
+	checks, rosters := s.checks, s.rosters
+	s.restore(duplicate(other))
+	s.checks, s.rosters = checks, rosters
+}
+
 // RestoreSaved is the other half. It keeps parts of saved.
 func (m *Models) RestoreSaved(saved *Saved) {
 	if saved == nil {
@@ -105,6 +112,9 @@ func (m *Models) RestoreSaved(saved *Saved) {
 	r.section(&saved.sectionMemory)
 	if s := m.section(saved.Feeder); s != nil {
 		s.restore(&saved.savedSection)
+	} else if len(saved.checks) > 0 { // its transformers have all gone to other feeders
+		s = m.addSection(saved.Feeder)
+		s.checks, s.rosters = saved.checks, saved.rosters
 	}
 	for i := range saved.Transformers {
 		from := &saved.Transformers[i]
@@ -118,7 +128,7 @@ func (m *Models) RestoreSaved(saved *Saved) {
 				continue
 			}
 			if t.transformerMemory, t.savedAt = from.transformerMemory, saved.sweptAt; t.section.sweptAt == 0 && t.section.feeder != saved.Feeder {
-				t.section.restore(duplicate(&saved.savedSection))
+				t.section.takeAfter(&saved.savedSection)
 			}
 			r.transformer(t)
 			m.detachLeavers(t, from.Devices)

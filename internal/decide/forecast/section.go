@@ -50,6 +50,7 @@ type sectionMemory struct {
 	bursts  mean `wire:"122"`
 	// checks is in order of event, and never changed in place.
 	checks    []HouseCheck `wire:"1240,since5"`
+	rosters   []roster     `wire:"1361,since6"`
 	protected protected    `wire:"1360,since6"`
 }
 

@@ -45,6 +45,7 @@ func WireMessages() []wire.Message {
 		new(protected),
 		new(readHour),
 		new(restingPoint),
+		new(roster),
 		new(routine),
 		new(savedDevice),
 		new(savedSection),
@@ -108,6 +109,11 @@ func (m *HouseCheck) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(6) {
+		if m.roster != 0 {
+			w.Int(1360, int64(m.roster))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -137,6 +143,8 @@ func (m *HouseCheck) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadFloat32(r, &rows[i])
 			}
+		case 1360:
+			wire.ReadInt(r, &m.roster)
 		default:
 			r.Skip()
 		}
@@ -152,6 +160,7 @@ func (m *HouseCheck) ClearWire() {
 	wire.Zero(&m.Baseline)
 	wire.Zero(&m.Metered)
 	wire.Zero(&m.Misses)
+	wire.Zero(&m.roster)
 }
 
 // WriteWire is for package wire.
@@ -2789,6 +2798,34 @@ func (m *restingPoint) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *roster) WriteWire(w *wire.Writer) {
+	if len(m.ids) > 0 {
+		for i := range m.ids {
+			w.String(1, string(m.ids[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *roster) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.ids)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *roster) ClearWire() {
+	wire.Zero(&m.ids)
+}
+
+// WriteWire is for package wire.
 func (m *routine) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -3331,6 +3368,16 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 			w.Leave(1360, at)
 		}
 	}
+	if w.Has(6) {
+		if len(m.rosters) > 0 {
+			for i := range m.rosters {
+				at := w.Begin(1361)
+				m.rosters[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3459,6 +3506,11 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.protected.ReadWire(r)
 			r.Leave(end)
+		case 1361:
+			next := wire.Next(r, &m.rosters)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3478,6 +3530,7 @@ func (m *sectionMemory) ClearWire() {
 	m.bursts.ClearWire()
 	wire.Zero(&m.checks)
 	m.protected.ClearWire()
+	wire.Zero(&m.rosters)
 }
 
 // WriteWire is for package wire.

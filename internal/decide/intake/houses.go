@@ -50,9 +50,14 @@ type houseMeter struct {
 	minutes int32   `wire:"5"`
 	// counted is in order, with a gap between any two.
 	counted []grid.Span `wire:"6"`
+	// left says that it has turned out to be behind another transformer.
+	left bool `wire:"1360,since6"`
+	// net has those of counted whose readings had exports taken off.
+	net []grid.Span `wire:"1361,since6"`
 }
 
-func hashOf(id string) uint32 {
+// Mark returns what stands for the id of a meter or a home.
+func Mark(id string) uint32 {
 	h := fnv.New32a()
 	h.Write([]byte(id))
 	return h.Sum32()
@@ -87,18 +92,18 @@ func (h *Billing) reach(now protocol.Minute) {
 
 // meterOf returns the place of some readings' meter. One file may name it and the next only its home.
 func (h *Billing) meterOf(r *grid.HouseReadings) int {
-	given := houseMeter{id: hashOf(r.Meter), home: hashOf(cmp.Or(r.Home, r.Meter)), exported: r.Exported}
+	given := houseMeter{id: Mark(r.Meter), home: Mark(cmp.Or(r.Home, r.Meter)), exported: r.Exported}
 	i := slices.IndexFunc(h.meters, func(m houseMeter) bool { return m.id == given.id && m.exported == given.exported })
 	if i < 0 {
 		i = slices.IndexFunc(h.meters, func(m houseMeter) bool {
-			return m.home == given.home && m.exported == given.exported && (m.id == m.home || given.id == given.home)
+			return m.home == given.home && m.exported == given.exported && (m.id == m.home || given.id == given.home || differsInZeros(r.Meter, m.id))
 		})
 	}
 	if i < 0 {
 		h.meters = append(h.meters, given)
 		return len(h.meters) - 1
 	}
-	if given.id != given.home {
+	if h.meters[i].left = false; given.id != given.home {
 		h.meters[i].id, h.meters[i].home = given.id, given.home
 	}
 	return i
@@ -111,9 +116,14 @@ type offered struct {
 	repeats int
 }
 
-// Add takes a request's readings, and reports whether any hour has changed. An hour is corrected if the request has all that was counted in it.
+// Add takes a request's readings, and reports whether any hour has changed. An hour is corrected if the request has all that belongs in it.
 func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unused *Refusals) (changed bool) {
 	h.reach(now)
+	for i, m := range h.meters {
+		if !m.left && (slices.Contains(street.Left, m.id) || slices.Contains(street.Left, m.home)) {
+			h.meters[i].left, changed = true, true
+		}
+	}
 	runs := map[int][]*grid.HouseReadings{}
 	for i := range street.Meters {
 		at := h.meterOf(&street.Meters[i])
@@ -121,34 +131,40 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 	}
 	var offers [HouseHours]offered
 	refuse := func(f Finding) { unused.Add(street.Transformer, f, 1) }
-	for i := range h.meters {
-		if runs[i] != nil {
-			h.meters[i].count(runs[i], grid.Span{From: h.Start(), Until: now}, site, &offers, refuse)
+	for _, exported := range []bool{false, true} { // a net reading overrules an export
+		for i := range h.meters {
+			if m := &h.meters[i]; runs[i] != nil && m.exported == exported {
+				m.count(runs[i], grid.Span{From: h.Start(), Until: now}, h.misplaced(m), site, &offers, refuse)
+			}
 		}
 	}
-	h.meters = slices.DeleteFunc(h.meters, func(m houseMeter) bool { return len(m.counted) == 0 })
+	var corrected [HouseHours]bool
+	surplus := h.surplus()
 	repeated := HousesRepeated
 	if street.Overtaken {
 		repeated = HousesOvertaken
 	}
 	for i, offer := range offers {
 		hour := h.hours[i].plus(offer.fresh)
-		if hour.minutes == offer.all.minutes && !street.Overtaken {
-			hour = offer.all
+		if hour.minutes-surplus[i] == offer.all.minutes && !street.Overtaken {
+			hour, corrected[i] = offer.all, true
 		} else if offer.repeats > 0 {
 			unused.Add(street.Transformer, Finding{Reason: repeated}, offer.repeats)
 		}
 		changed, h.hours[i] = changed || hour != h.hours[i], hour
 	}
+	h.dropSurplus(&corrected)
 	return changed
 }
 
-// count offers the readings that lie within some minutes to their hours, and notes them as counted.
-func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, site Site, offers *[HouseHours]offered, refuse func(Finding)) {
-	var counted, given minuteSet
+// count offers the readings that lie within some minutes to their hours, and notes them as counted. It passes over the minutes that are given already.
+func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, given minuteSet, site Site, offers *[HouseHours]offered, refuse func(Finding)) {
+	var counted, net minuteSet
+	net.fill(m.net, within.From)
 	counted.fill(m.counted, within.From)
 	ceiling := site.Ceiling()
 	for _, run := range slices.Backward(runs) { // of two in one request, the later stands
+		before := given
 		for i, load := range run.Load {
 			from := run.Start + run.Interval*protocol.Minute(i)
 			switch until := from + run.Interval; {
@@ -166,8 +182,15 @@ func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, site Si
 				m.offer(from-within.From, until-within.From, load, &counted, &given, offers)
 			}
 		}
+		for hour := range net {
+			if minutes := given[hour] &^ before[hour]; run.Net {
+				net[hour] |= minutes
+			} else {
+				net[hour] &^= minutes
+			}
+		}
 	}
-	m.counted = counted.spans(within.From)
+	m.counted, m.net = counted.spans(within.From), net.spans(within.From)
 }
 
 func (m *houseMeter) offer(from, until protocol.Minute, load protocol.Watts, counted, given *minuteSet, offers *[HouseHours]offered) {
@@ -220,7 +243,7 @@ type HouseSum struct {
 // The fleet counts so many homes, but there are at least as many as were ever read at once. A meter that was exchanged is thus not missed.
 func (h *Billing) Sum(homes int32) HouseSum {
 	sum := HouseSum{Hours: Hours{Value: make([]float32, len(h.hours)), Known: make([]bool, len(h.hours))}}
-	drawing := slices.DeleteFunc(slices.Clone(h.meters), func(m houseMeter) bool { return m.exported })
+	drawing := slices.DeleteFunc(slices.Clone(h.meters), func(m houseMeter) bool { return m.exported || m.left })
 	slices.SortStableFunc(drawing, func(a, b houseMeter) int { return cmp.Compare(a.home, b.home) })
 	var read, size [HouseHours]float32
 	var ragged [HouseHours]bool
@@ -239,25 +262,61 @@ func (h *Billing) Sum(homes int32) HouseSum {
 			ragged[hour] = ragged[hour] || bits.OnesCount64(minutes)%60 != 0
 		}
 	}
+	strays, seconds := h.straySizes(), h.unreadSeconds(drawing)
 	sum.Read = slices.Max(read[:])
 	sum.Homes = max(float32(homes), float32(math.Round(float64(sum.Read))))
 	for i, hour := range h.hours {
 		if hour.minutes == 0 || 2*read[i] < sum.Homes || known == 0 {
 			continue
 		}
-		lacking := max(sum.Homes-known, 0) * knownSize / known
+		lacking := max(sum.Homes-known, 0)*knownSize/known + seconds[i]
 		if absent := min(sum.Homes, known) - read[i]; absent > 0.01 {
-			lacking += absent * max(knownSize-size[i], 0) / (known - read[i])
+			lacking += absent * max(knownSize-size[i]-seconds[i], 0) / (known - read[i])
 		}
 		// An export is not scaled up, since the others may have no panels.
-		load := float32(hour.wattMinutes) / 60
+		own := 1 - strays[i]/max(strays[i]+size[i], 1)
+		load := own * float32(hour.wattMinutes) / 60
 		sum.Value[i], sum.Known[i] = load+max(load, 0)*lacking/max(size[i], 1), lacking <= 1.001*size[i]
 		for q := 0; q < Quarters && !ragged[i]; q++ {
-			sum.Above[i][q] = (float32(*hour.quarters()[q])/quarterMinutes - load) * (1 + lacking/max(size[i], 1))
+			sum.Above[i][q] = (own*float32(*hour.quarters()[q])/quarterMinutes - load) * (1 + lacking/max(size[i], 1))
 		}
 	}
 	return sum
 }
+
+// unreadSeconds returns the usual watts, in each hour, of the meters that are unread while another of their home's is read.
+// Two that were read together for over a day are both in use: one has not replaced the other. The meters are in order of home.
+func (h *Billing) unreadSeconds(meters []houseMeter) (sizes [HouseHours]float32) {
+	var own, other minuteSet
+	first := 0
+	for i, m := range meters {
+		if m.home != meters[first].home {
+			first = i
+		}
+		var beside minuteSet
+		for j := first; j < len(meters) && j < first+mostMetersOfHome && meters[j].home == m.home; j++ {
+			if j == i {
+				continue
+			}
+			own.fill(m.counted, h.Start())
+			other.fill(meters[j].counted, h.Start())
+			together := 0
+			for hour := range own {
+				together += bits.OnesCount64(own[hour] & other[hour])
+			}
+			for hour := 0; hour < len(own) && together > hoursPerDay*60; hour++ {
+				beside[hour] |= other[hour] &^ own[hour]
+			}
+		}
+		for hour, minutes := range beside {
+			sizes[hour] += m.size * float32(bits.OnesCount64(minutes)) / 60
+		}
+	}
+	return sizes
+}
+
+// mostMetersOfHome bounds the work that a file can make by giving every meter the same home.
+const mostMetersOfHome = 8
 
 // minuteSet has a word for each of the hours, and in that a bit for each minute.
 type minuteSet [HouseHours]uint64

@@ -100,3 +100,54 @@ func TestBillingAllowsForMetersThatAreMissingOrRenamed(t *testing.T) {
 		}
 	}
 }
+
+func TestANetReadingOverrulesExportsInAnyOrder(t *testing.T) {
+	took, gave, net := steady("m", 3000, 2), steady("m", 1000, 2), steady("m", 1500, 2)
+	gave.Exported, net.Net = true, true
+	for i, requests := range [][][]grid.HouseReadings{{{took, gave}, {net}}, {{net}, {gave}}, {{gave}, {net}}, {{gave, net}}, {{took, gave}, {net}, {gave}, {net}}} {
+		var h Billing
+		for _, request := range requests {
+			h.take(request...)
+		}
+		if got := h.loadIn(0, 1); got != 1500 {
+			t.Errorf("order %d gives %v W", i, got)
+		}
+		if h.take(took, gave); h.loadIn(0, 1) != 2000 {
+			t.Errorf("after order %d, both channels give %v W", i, h.loadIn(0, 1))
+		}
+	}
+}
+
+func TestAHomesMetersAreToldApart(t *testing.T) {
+	of := func(meter string, watts protocol.Watts, from, hours int) grid.HouseReadings {
+		r := steady(meter, watts, hours)
+		r.Home, r.Start = "h", r.Start+protocol.Minute(60*from)
+		return r
+	}
+	for name, pair := range map[string][2]grid.HouseReadings{
+		"a number that has lost its zeros": {of("0071", 3000, 0, 48), of("71", 2000, 0, 48)},
+		"a second meter that is unread":    {of("a", 1500, 0, 48), of("b", 500, 0, 30)},
+		"an exchanged meter":               {of("a", 2000, 0, 24), of("b", 2000, 20, 28)},
+	} {
+		var h Billing
+		h.take(pair[0])
+		if h.take(pair[1]); h.loadIn(40, 1) != 2000 {
+			t.Errorf("%s gives %v W", name, h.loadIn(40, 1))
+		}
+	}
+}
+
+func TestAMeterThatIsElsewhereLeavesTheSums(t *testing.T) {
+	var h Billing
+	h.take(steady("a", 1000, 2), steady("b", 2000, 2), steady("c", 1000, 2))
+	h.Add(billedFrom+2*protocol.Horizon, &grid.Street{Left: []uint32{Mark("c")}}, billedSite, new(Refusals))
+	if h.take(steady("a", 1100, 2)); h.loadIn(0, 2) != 3000 {
+		t.Errorf("until the hour is sent again, it has %v W", h.loadIn(0, 2))
+	}
+	if unused := h.take(steady("a", 1100, 2), steady("b", 2000, 2)); unused != "" || h.loadIn(0, 2) != 3100 {
+		t.Errorf("once it is, it has %v W; %s", h.loadIn(0, 2), unused)
+	}
+	if h.take(steady("c", 900, 2)); h.loadIn(0, 3) != 4000 {
+		t.Errorf("with the meter back, it has %v W", h.loadIn(0, 3))
+	}
+}

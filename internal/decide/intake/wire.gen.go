@@ -900,6 +900,21 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(6) {
+		if m.left {
+			w.Bool(1360, bool(m.left))
+		}
+	}
+	if w.Has(6) {
+		if len(m.net) > 0 {
+			for i := range m.net {
+				at := w.Begin(1361)
+				m.net[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -921,6 +936,13 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1360:
+			wire.ReadBool(r, &m.left)
+		case 1361:
+			next := wire.Next(r, &m.net)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -935,6 +957,8 @@ func (m *houseMeter) ClearWire() {
 	wire.Zero(&m.size)
 	wire.Zero(&m.minutes)
 	wire.Zero(&m.counted)
+	wire.Zero(&m.left)
+	wire.Zero(&m.net)
 }
 
 // WriteWire is for package wire.

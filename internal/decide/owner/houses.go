@@ -3,7 +3,9 @@ package owner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -26,6 +28,9 @@ func AddReports(checks []HouseCheck, book *settle.Book, hours grid.Span, held fo
 	for i := range checks {
 		c := &checks[i]
 		report, found := book.Reduction(c.Event, schema.ReductionQuery{Feeder: c.Feeder}, held)
+		if c.Transformers != nil {
+			report, found = book.ReductionAt(c.Event, c.Transformers, held)
+		}
 		if !found {
 			continue
 		}
@@ -40,16 +45,57 @@ func AddReports(checks []HouseCheck, book *settle.Book, hours grid.Span, held fo
 }
 
 func (o *Owner) learnHouses(r *Request) {
+	streets := o.withMovedHomes(r.Houses)
 	if r.DryRun {
-		o.reply(r.ID, Reply{Unused: o.models.CheckHouses(o.now, r.Houses).List}, nil)
+		o.reply(r.ID, Reply{Unused: o.models.CheckHouses(o.now, streets).List}, nil)
 		return
 	}
-	reply := Reply{Unused: o.models.LearnHouses(o.now, r.Houses, o.pastEvents()).List}
-	sections := o.taught(len(r.Houses), func(i int) string { return r.Houses[i].Transformer })
+	reply := Reply{Unused: o.models.LearnHouses(o.now, streets, o.pastEvents()).List}
+	sections := o.taught(len(streets), func(i int) string { return streets[i].Transformer })
+	for _, s := range o.sections {
+		if !slices.Contains(sections, s) && o.models.ChecksOthers(s.stored().Feeder, streets) {
+			sections = append(sections, s)
+		}
+	}
 	for _, s := range sections {
 		s.checkCuts()
 	}
 	o.replyOnceSaved(r.ID, reply, sections)
+}
+
+// withMovedHomes adds to a request the homes that have left a transformer on which their meters still count.
+func (o *Owner) withMovedHomes(streets []grid.Street) []grid.Street {
+	streets = slices.Clone(streets)
+	for i := 0; i < len(o.state.Homes) && o.state.Level.Has(wire.Format6); i++ {
+		home := &o.state.Homes[i]
+		for _, former := range home.Transformers {
+			if home.Standing != shard.Gone && former == home.Transformers[len(home.Transformers)-1] {
+				continue
+			}
+			id := o.state.Transformers[former].ID
+			for _, mark := range o.models.HouseMeters(id) {
+				if mark != intake.Mark(home.ID) {
+					continue
+				}
+				at := slices.IndexFunc(streets, func(s grid.Street) bool { return s.Transformer == id })
+				if at < 0 {
+					at, streets = len(streets), append(streets, grid.Street{Transformer: id})
+				}
+				streets[at].Left = append(slices.Clip(streets[at].Left), mark)
+			}
+		}
+	}
+	return streets
+}
+
+func (o *Owner) houseMeters(transformers []string) map[string][]uint32 {
+	marks := map[string][]uint32{}
+	for _, id := range transformers {
+		for meter := range o.models.HouseMeters(id) {
+			marks[id] = append(marks[id], meter)
+		}
+	}
+	return marks
 }
 
 // checkCuts has the section's events checked against its billing meters.
@@ -60,13 +106,20 @@ func (s *section) checkCuts() {
 	var cuts []forecast.Cut
 	var disturbed []forecast.Span
 	for _, e := range o.state.Events {
-		if e.Stage != shard.Admitted || e.End <= e.Start || e.End < o.now.Minute()-grid.HouseDays*protocol.Horizon || !slices.Contains(e.Measured(), s.index) {
+		if e.Stage != shard.Admitted || e.End <= e.Start || e.End < o.now.Minute()-grid.HouseDays*protocol.Horizon {
+			continue
+		}
+		only, carried := []string{}, false
+		for _, t := range s.stored().Transformers {
+			if o.state.InScope(&e.Order, t) {
+				only, carried = append(only, o.state.Transformers[t].ID), carried || slices.Contains(e.Carried, t)
+			}
+		}
+		if !carried && !slices.Contains(e.Measured(), s.index) {
 			continue
 		}
 		disturbed = append(disturbed, forecast.Span{Feeder: feeder, From: e.Start - preheating, Until: max(e.End+recovery, e.PlansEnd)})
-		if measured := o.measured(e, s.index); !measured.Outside {
-			cuts = append(cuts, forecast.Cut{Event: e.Event, Generation: e.Generation, Span: grid.Span{From: e.Start, Until: e.End}, Only: measured.Only})
-		}
+		cuts = append(cuts, forecast.Cut{Event: e.Event, Generation: e.Generation, Span: grid.Span{From: e.Start, Until: e.End}, Only: only})
 	}
 	o.models.CheckCuts(o.now.Minute(), feeder, cuts, disturbed)
 }

@@ -37,6 +37,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.lastPlan), o.archived(q.Settled)
 	case q.HouseChecks != 0:
 		view.HouseChecks, view.Archived = o.houseChecks(q.HouseChecks), o.archived(q.HouseChecks)
+	case q.HouseMeters != nil:
+		view.HouseMeters = o.houseMeters(q.HouseMeters)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
 	case q.Emigrants:

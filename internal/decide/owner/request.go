@@ -104,6 +104,8 @@ type Query struct {
 	Heating *string
 	// Settled names an event, whose settlement is added up.
 	Settled protocol.EventID `json:",omitempty"`
+	// HouseMeters names transformers, for the marks of the billing meters that count on each.
+	HouseMeters []string `json:",omitempty"`
 	// HouseChecks names an event, to compare with billing meters.
 	HouseChecks protocol.EventID `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
@@ -140,6 +142,7 @@ type View struct {
 	Overloads    *schema.Overloads      `json:",omitempty"`
 	Pickup       *schema.PickupForecast `json:",omitempty"`
 	Wear         *UnfiledWear           `json:",omitempty"`
+	HouseMeters  map[string][]uint32    `json:",omitempty"`
 	HouseChecks  []HouseCheck           `json:",omitempty"`
 	Needs        []budget.Need          `json:",omitempty"`
 	Loads        []SectionLoad          `json:",omitempty"` // goes with Overloads

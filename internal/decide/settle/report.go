@@ -20,13 +20,30 @@ const (
 // Reduction reports this shard's part of an event, as of the last Tick. It
 // reports false if the shard has none of what the query names.
 func (b *Book) Reduction(id protocol.EventID, query schema.ReductionQuery, held forecast.Held) (schema.Reduction, bool) {
+	return b.reduction(id, query, held, b.feeders)
+}
+
+// ReductionAt is Reduction for some transformers, in order of id, whatever their feeders.
+func (b *Book) ReductionAt(id protocol.EventID, transformers []string, held forecast.Held) (schema.Reduction, bool) {
+	const chosen = "\x00" // no feeder has this name
+	return b.reduction(id, schema.ReductionQuery{Feeder: chosen}, held, func(*account) func(string) string {
+		return func(transformer string) string {
+			if _, has := slices.BinarySearch(transformers, transformer); has {
+				return chosen
+			}
+			return ""
+		}
+	})
+}
+
+func (b *Book) reduction(id protocol.EventID, query schema.ReductionQuery, held forecast.Held, feeders func(*account) func(string) string) (schema.Reduction, bool) {
 	var parts []schema.Reduction
 	for _, s := range b.sheets {
 		a := s.account(id)
 		if a == nil {
 			continue
 		}
-		feederOf := b.feeders(a)
+		feederOf := feeders(a)
 		if query.Feeder != "" && query.Feeder != s.feeder && !slices.ContainsFunc(a.transformers, func(t *transformerTotals) bool { return feederOf(t.name) == query.Feeder }) {
 			continue
 		}

@@ -42,6 +42,8 @@ type Street struct {
 	Meters      []HouseReadings `wire:"2"`
 	// Overtaken says that a request which was sent later has been taken already, so that this one may add but not correct.
 	Overtaken bool `wire:"3"`
+	// Left marks the meters, or homes, that have turned out to be behind another transformer.
+	Left []uint32 `wire:"1360,since6"`
 }
 
 // Streets sorts readings by their transformers, in the order in which those first come.

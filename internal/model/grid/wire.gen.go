@@ -766,6 +766,15 @@ func (m *Street) WriteWire(w *wire.Writer) {
 	if m.Overtaken {
 		w.Bool(3, bool(m.Overtaken))
 	}
+	if w.Has(6) {
+		if len(m.Left) > 0 {
+			at := w.Begin(1360)
+			for i := range m.Left {
+				w.PutUint(uint64(m.Left[i]))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -781,6 +790,11 @@ func (m *Street) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 3:
 			wire.ReadBool(r, &m.Overtaken)
+		case 1360:
+			rows := wire.Extend(&m.Left, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		default:
 			r.Skip()
 		}
@@ -792,6 +806,7 @@ func (m *Street) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.Meters)
 	wire.Zero(&m.Overtaken)
+	wire.Zero(&m.Left)
 }
 
 // WriteWire is for package wire.

@@ -3,8 +3,10 @@ package backend
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
@@ -23,8 +25,8 @@ const (
 
 // TakeHouses implements api.Fleet.
 func (b *Backend) TakeHouses(ctx context.Context, readings []grid.HouseReadings, as api.Intake) ([]schema.Unused, error) {
-	_, err := read(ctx, b, func(s *control.State) (none struct{}, _ error) {
-		return none, s.Allows(wire.Format5, "reading house meters")
+	raised, err := read(ctx, b, func(s *control.State) (bool, error) {
+		return s.Level.Has(wire.Format6), s.Allows(wire.Format5, "reading house meters")
 	})
 	if err == nil && as != api.Fed {
 		err = b.awaitDelivery(ctx)
@@ -51,7 +53,38 @@ func (b *Backend) TakeHouses(ctx context.Context, readings []grid.HouseReadings,
 			unused.Add(street.Transformer, intake.Finding{Reason: intake.MeterUnknown}, street.Meters[i].Count())
 		}
 	}
+	if raised && len(streets) > 1 {
+		if err := b.findMovedMeters(ctx, streets, sorted); err != nil {
+			return nil, err
+		}
+	}
 	return b.handIn(ctx, houseFeeds(sorted, as), unused.List)
+}
+
+// findMovedMeters tells each street which of the meters that count on it the request has behind another transformer.
+func (b *Backend) findMovedMeters(ctx context.Context, streets []grid.Street, sorted map[grid.Shard][]grid.Street) error {
+	sent := map[uint32]string{}
+	for _, street := range streets {
+		for _, r := range street.Meters {
+			sent[intake.Mark(r.Meter)] = street.Transformer
+		}
+	}
+	shards := slices.DeleteFunc(slices.Sorted(maps.Keys(sorted)), func(id grid.Shard) bool { return id == 0 })
+	errs := make([]error, len(shards))
+	sched.Each(b.Host, len(shards), func(n int) {
+		var query owner.Query
+		streets := sorted[shards[n]]
+		for _, street := range streets {
+			query.HouseMeters = append(query.HouseMeters, street.Transformer)
+		}
+		var view *owner.View
+		view, errs[n] = b.query(ctx, shards[n], query)
+		for i := 0; errs[n] == nil && i < len(streets); i++ {
+			id := streets[i].Transformer
+			streets[i].Left = slices.DeleteFunc(view.HouseMeters[id], func(mark uint32) bool { return cmp.Or(sent[mark], id) == id })
+		}
+	})
+	return cmp.Or(errs...)
 }
 
 // placeHouses gives the readings of enrolled homes their transformers, and drops those that have none.
