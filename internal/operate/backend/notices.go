@@ -1,16 +1,13 @@
 package backend
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/webhook"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -23,9 +20,6 @@ const (
 	noticeRetry = 5 * time.Second
 	// noticeSurvey is how often an event's homes are gone through while the event itself is unchanged.
 	noticeSurvey = 2 * protocol.OneMinute
-	// noticeHomes keep a post near 30 KB, which common receivers take on their defaults.
-	noticeHomes = 500
-	postsAtOnce = 8
 )
 
 var errNewerEdition = errors.New("an event or the leader has changed")
@@ -70,20 +64,28 @@ func bulletinOf(s *control.State, now protocol.Instant) (n bulletin) {
 func (b *Backend) TellResidents(ctx context.Context) {
 	var finished string // the edition of the last whole round
 	var surveyed protocol.Instant
+	c := courier{Backend: b}
 	b.whileLeading(ctx, noticeCheck, "tell residents of an event", func(ctx context.Context) error {
 		now := b.Host.Clock.Now()
 		n, _ := peek(b, surely(func(s *control.State) bulletin { return bulletinOf(s, now) }))
 		if n.hook.URL == "" || n.hook.Failure == "" && n.edition == finished && max(now.Sub(surveyed), surveyed.Sub(now)) < noticeSurvey {
 			return nil
 		}
+		c.edition, c.failure, c.failing = n.edition, nil, n.hook.Failure != ""
 		for _, e := range n.news {
-			if err := b.tellOf(ctx, e, n.edition); errors.Is(err, errNewerEdition) {
+			if err := b.tellOf(ctx, e, &c); errors.Is(err, errNewerEdition) {
 				return nil
 			} else if err != nil {
-				clock.Sleep(ctx, noticeRetry)
-				return err
+				c.failure = err
+				break
 			}
 		}
+		if c.failure != nil {
+			c.failedRounds++
+			clock.Sleep(ctx, noticeRetry)
+			return c.failure
+		}
+		c = courier{Backend: b}
 		if finished, surveyed = n.edition, now; n.hook.Failure != "" { // what could not be posted may be news no longer
 			return b.change(ctx, "", new(control.Told))
 		}
@@ -92,7 +94,7 @@ func (b *Backend) TellResidents(ctx context.Context) {
 }
 
 // tellOf posts what the receiver lacks of one event.
-func (b *Backend) tellOf(ctx context.Context, e control.News, edition string) error {
+func (b *Backend) tellOf(ctx context.Context, e control.News, c *courier) error {
 	if !e.Delivered {
 		return nil
 	}
@@ -122,76 +124,14 @@ func (b *Backend) tellOf(ctx context.Context, e control.News, edition string) er
 			}
 		})
 	}
-	due := map[schema.NoticeType][]int32{}
+	var due map[schema.NoticeType][]int32
 	b.Host.PeekControl(func(s *control.State) {
-		known := s.Briefing(e.ID, minuteOf(e.End))
-		for home := range int32(8 * max(len(touched), len(known.Told))) {
-			if known.Stale.Has(home) {
-				due[schema.NoticeChanged] = append(due[schema.NoticeChanged], home)
-			}
-			switch told := known.Told.Has(home); {
-			case told == touched.Has(home):
-			case !told && minuteOf(e.End) > max(now, minuteOf(e.Call.Start)):
-				due[schema.NoticeBooked] = append(due[schema.NoticeBooked], home)
-			case told:
-				// A home that is between two shards is in neither.
-				if moving, last := s.Moves(s.Directory.Resident(home, 0).Home); !moving && last == lastMove {
-					due[schema.NoticeFree] = append(due[schema.NoticeFree], home)
-				}
-			}
-		}
+		due = s.Due(e.ID, grid.Span{From: minuteOf(e.Call.Start), Until: minuteOf(e.End)}, touched, lastMove, now)
 	})
 	for _, kind := range []schema.NoticeType{schema.NoticeChanged, schema.NoticeBooked, schema.NoticeFree} {
-		for homes := due[kind]; len(homes) > 0; {
-			taken, err := b.post(ctx, e.Event, edition, kind, homes)
-			if err != nil {
-				return err
-			}
-			homes = homes[taken:]
+		if err := c.deliver(ctx, e.Event, kind, due[kind]); err != nil {
+			return err
 		}
 	}
 	return nil
-}
-
-// post sends notices for the first so many of some homes, and records those that were taken. It catches up first, so a leader that has been replaced sends nothing.
-func (b *Backend) post(ctx context.Context, e schema.Event, edition string, kind schema.NoticeType, homes []int32) (taken int, _ error) {
-	var ids []string
-	var bodies []schema.Notice
-	told, zone := control.Told{Event: e.ID, End: minuteOf(e.End), Type: kind}, b.zone()
-	n, err := read(ctx, b, func(s *control.State) (bulletin, error) {
-		now := b.Host.Clock.Now()
-		n, most := bulletinOf(s, now), postsAtOnce
-		if n.hook.Failure != "" {
-			most = 1
-		}
-		homes = homes[:min(len(homes), most*noticeHomes)]
-		for part := range slices.Chunk(homes, noticeHomes) {
-			data := schema.NoticeData{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start.In(zone), End: e.End.In(zone), Cancelled: e.Cancelled, ContinuedAs: e.ContinuedAs, Emergency: e.Shed != ""}
-			for _, home := range part {
-				data.Homes = append(data.Homes, s.Directory.Resident(home, minuteOf(e.Call.Start)))
-			}
-			ids = append(ids, s.PostID(control.Told{Event: told.Event, End: told.End, Type: kind, Homes: part}))
-			bodies = append(bodies, schema.Notice{Type: kind, Timestamp: now.Time().In(zone), Data: data})
-		}
-		return n, nil
-	})
-	if err != nil || n.edition != edition || !b.leadsControl() {
-		return 0, cmp.Or(err, errNewerEdition)
-	}
-	failures := make([]error, len(ids))
-	sched.Each(b.Host, len(ids), func(i int) {
-		body, _ := json.Marshal(bodies[i]) // it has nothing that cannot be written
-		failures[i] = webhook.PostSigned(ctx, n.hook.URL, ids[i], body, n.secrets)
-	})
-	for i, part := range slices.Collect(slices.Chunk(homes, noticeHomes)) {
-		if failures[i] == nil {
-			told.Homes = append(told.Homes, part...)
-		} else {
-			told.Failure = failures[i].Error()
-		}
-	}
-	if len(told.Homes) > 0 || n.hook.Failure == "" {
-		err = b.change(ctx, "", &told)
-	}
-	return len(homes), errors.Join(cmp.Or(failures...), err)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -25,22 +26,51 @@ func CheckSecret(secret string) error {
 }
 
 // PostSigned posts a body as Standard Webhooks has it, with a signature for each secret. Its error leaves out the URL.
-func PostSigned(ctx context.Context, address, id string, body []byte, secrets []string) error {
+func PostSigned(ctx context.Context, address, id string, body []byte, secrets []string) (Fate, error) {
 	var signatures []string
 	now := time.Now()
 	for _, secret := range secrets {
 		signer, err := standard.NewWebhook(secret)
 		if err != nil {
-			return err
+			return Untaken, err
 		}
 		signature, err := signer.Sign(id, now, body)
 		if err != nil {
-			return err
+			return Untaken, err
 		}
 		signatures = append(signatures, signature)
 	}
-	_, err := postJSON(ctx, address, body, http.Header{
+	status, err := postJSON(ctx, address, body, http.Header{
 		"Webhook-Id": {id}, "Webhook-Timestamp": {fmt.Sprint(now.Unix())}, "Webhook-Signature": {strings.Join(signatures, " ")},
 	})
-	return err
+	return fateOf(status, err), err
+}
+
+// Fate is what became of a post.
+type Fate int
+
+// The fates.
+const (
+	Taken   Fate = iota
+	Refused      // for something in its body
+	Failed       // in the receiver, which may take others
+	Untaken      // by a receiver that is away
+	Unknown      // it may have arrived
+)
+
+func fateOf(status int, err error) Fate {
+	switch status {
+	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
+		return Refused
+	case http.StatusInternalServerError, http.StatusNotFound, http.StatusConflict:
+		return Failed
+	case 0, http.StatusBadGateway, http.StatusGatewayTimeout:
+		if failure, ok := errors.AsType[*net.OpError](err); !ok || failure.Op != "dial" {
+			return Unknown
+		}
+	}
+	if err != nil {
+		return Untaken
+	}
+	return Taken
 }

@@ -109,6 +109,7 @@ func (k *AcknowledgeAlarms) apply(s *State, c *Command) (Outcome, error) {
 		}
 		if a := s.raise(id, c.At); a.acknowledgedAt == 0 || a.outgrown(grade) {
 			a.acknowledgedBy, a.acknowledgedAt, a.seen = c.By, c.At, grade
+			s.withdrawNotices(a.id)
 			seen = append(seen, id)
 		}
 	}

@@ -2,10 +2,9 @@ package control
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -37,30 +36,6 @@ func (s *RowSet) Set(at int32, in bool) {
 	if (*s)[at/8] &^= 1 << (at % 8); in {
 		(*s)[at/8] |= 1 << (at % 8)
 	}
-}
-
-// Briefing is what has been told of one event.
-type Briefing struct {
-	Event protocol.EventID `wire:"1"`
-	// End is the latest that any home has been told.
-	End protocol.Minute `wire:"2"`
-	// Told have been told that they are in it, and not since that they are free. Those that are Stale have an earlier End.
-	Told  RowSet `wire:"3"`
-	Stale RowSet `wire:"4"`
-	// round rises whenever the type of what is told changes, so that a home which is told the same thing afresh gets another id.
-	round    int               `wire:"5"`
-	lastType schema.NoticeType `wire:"6"`
-}
-
-func (b *Briefing) roundOf(kind schema.NoticeType) int {
-	if kind == b.lastType {
-		return b.round
-	}
-	return b.round + 1
-}
-
-func (b *Briefing) open() bool {
-	return slices.ContainsFunc(b.Told, func(bits byte) bool { return bits != 0 })
 }
 
 // SetNoticeWebhook names the receiver, or with no URL turns it off.
@@ -108,6 +83,8 @@ type Told struct {
 	Type    schema.NoticeType `wire:"3"`
 	Homes   []int32           `wire:"4,delta"`
 	Failure string            `wire:"5"`
+	// Untaken has homes of the last Telling whose posts surely did not arrive, and that were in no doubt before it.
+	Untaken []int32 `wire:"1360,delta,since6"`
 }
 
 func (t *Told) apply(s *State, c *Command) (Outcome, error) {
@@ -115,39 +92,54 @@ func (t *Told) apply(s *State, c *Command) (Outcome, error) {
 	if n.hook.URL == "" {
 		return Outcome{}, nil
 	}
-	if n.failure = t.Failure; len(t.Homes) == 0 {
+	if n.failure = t.Failure; len(t.Homes)+len(t.Untaken) == 0 {
 		return Outcome{}, nil
 	}
 	b := s.Briefing(t.Event, t.End)
+	raised := s.Level.Has(wire.Format6)
 	for _, home := range t.Homes {
-		b.Told.Set(home, t.Type != schema.NoticeFree)
-		b.Stale.Set(home, false)
+		if b.Stale.Set(home, false); !raised || t.Type != schema.NoticeChanged {
+			b.Told.Set(home, t.Type != schema.NoticeFree)
+			b.settle(home)
+		}
+		if raised && t.Type == schema.NoticeFree {
+			b.wasFreed.Set(home, true)
+		}
 	}
-	b.round, b.lastType = b.roundOf(t.Type), t.Type
-	n.events = append(slices.DeleteFunc(n.events, func(old *Briefing) bool {
-		return old.Event == t.Event || s.event(old.Event) == nil || old.End <= c.At.Minute() && !old.open()
-	}), b)
+	for _, home := range t.Untaken {
+		b.settle(home)
+	}
+	if !raised {
+		b.round, b.lastType = b.roundOf(t.Type), t.Type
+	}
+	s.keepBriefing(b, c.At.Minute())
 	return Outcome{}, nil
 }
 
-// Briefing returns a copy of what has been told of an event, as it stands against an end.
-func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing {
-	b := &Briefing{Event: event, End: end}
-	for _, old := range s.notices.events {
-		if old.Event != event {
-			continue
-		}
-		b.round, b.lastType = old.round, old.lastType
-		if b.Told, b.Stale = slices.Clone(old.Told), slices.Clone(old.Stale); old.End != end {
-			b.Stale = slices.Clone(old.Told)
-		}
-	}
-	return b
+// Telling records posts that are about to be made, since their answers may never come. Only the leader makes one.
+//
+//wire:kind 1360 needs6
+type Telling struct {
+	Event protocol.EventID  `wire:"1"`
+	End   protocol.Minute   `wire:"2"`
+	Type  schema.NoticeType `wire:"3"`
+	Homes []int32           `wire:"4,delta"`
 }
 
-// PostID returns the same for every attempt to tell the same thing.
-func (s *State) PostID(t Told) string {
-	return fmt.Sprintf("msg_%.12x", sha256.Sum256(fmt.Append(nil, s.generation, s.Briefing(t.Event, t.End).roundOf(t.Type), t)))
+func (t *Telling) apply(s *State, c *Command) (Outcome, error) {
+	if s.notices.hook.URL == "" {
+		return Outcome{}, nil
+	}
+	b := s.Briefing(t.Event, t.End)
+	if b.lastType != "" || t.Type == schema.NoticeBooked && slices.ContainsFunc(t.Homes, b.freed.Has) {
+		b.round, b.lastType = b.round+1, ""
+	}
+	for i := 0; i < len(t.Homes) && t.Type != schema.NoticeChanged; i++ {
+		b.Unsure.Set(t.Homes[i], true)
+		b.freed.Set(t.Homes[i], t.Type == schema.NoticeFree)
+	}
+	s.keepBriefing(b, c.At.Minute())
+	return Outcome{}, nil
 }
 
 // News is an event of which residents may have to be told.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -97,6 +98,15 @@ func (s *State) enqueue(notices []Notice, now protocol.Instant) {
 			s.webhook.last++
 			a.queued, notice.Number = true, s.webhook.last
 			s.webhook.queue = append(s.webhook.queue, notice)
+		}
+	}
+}
+
+// withdrawNotices takes an acknowledged alarm out of a queue that is failing, since it may be the one that the receiver refuses.
+func (s *State) withdrawNotices(alarm string) {
+	if w := &s.webhook; w.failure != "" && s.Level.Has(wire.Format6) {
+		if w.queue = slices.DeleteFunc(w.queue, func(n Notice) bool { return n.Alarm == alarm }); len(w.queue) == 0 {
+			w.queue, w.failure = nil, ""
 		}
 	}
 }

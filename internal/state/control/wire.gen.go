@@ -92,6 +92,7 @@ func WireMessages() []wire.Message {
 		new(Statement),
 		new(Sweep),
 		new(Tally),
+		new(Telling),
 		new(Timer),
 		new(Told),
 		new(TookBackup),
@@ -476,6 +477,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Telling:
+		w.Needs(6, "Telling", func() {
+			at := w.Begin(1360)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -758,6 +765,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(MoveShares)
 			*v = m
 			r.Member(m)
+		case 1360:
+			m := new(Telling)
+			*v = m
+			r.Member(m)
 		default:
 			r.Member(nil)
 		}
@@ -989,6 +1000,26 @@ func (m *Briefing) WriteWire(w *wire.Writer) {
 	if m.lastType != "" {
 		w.String(6, string(m.lastType))
 	}
+	if w.Has(6) {
+		if len(m.Unsure) > 0 {
+			w.Bytes(1360, m.Unsure)
+		}
+	}
+	if w.Has(6) {
+		if len(m.freed) > 0 {
+			w.Bytes(1361, m.freed)
+		}
+	}
+	if w.Has(6) {
+		if m.latest != 0 {
+			w.Int(1362, int64(m.latest))
+		}
+	}
+	if w.Has(6) {
+		if len(m.wasFreed) > 0 {
+			w.Bytes(1363, m.wasFreed)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1007,6 +1038,14 @@ func (m *Briefing) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.round)
 		case 6:
 			wire.ReadString(r, &m.lastType)
+		case 1360:
+			wire.ReadBytes(r, &m.Unsure)
+		case 1361:
+			wire.ReadBytes(r, &m.freed)
+		case 1362:
+			wire.ReadInt(r, &m.latest)
+		case 1363:
+			wire.ReadBytes(r, &m.wasFreed)
 		default:
 			r.Skip()
 		}
@@ -1021,6 +1060,10 @@ func (m *Briefing) ClearWire() {
 	wire.Zero(&m.Stale)
 	wire.Zero(&m.round)
 	wire.Zero(&m.lastType)
+	wire.Zero(&m.Unsure)
+	wire.Zero(&m.freed)
+	wire.Zero(&m.latest)
+	wire.Zero(&m.wasFreed)
 }
 
 // WriteWire is for package wire.
@@ -4759,6 +4802,62 @@ func (m *Tally) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Telling) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.End != 0 {
+		w.Int(2, int64(m.End))
+	}
+	if m.Type != "" {
+		w.String(3, string(m.Type))
+	}
+	if len(m.Homes) > 0 {
+		at := w.Begin(4)
+		for i := range m.Homes {
+			step := m.Homes[i]
+			if i > 0 {
+				step -= m.Homes[i-1]
+			}
+			w.PutInt(int64(step))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Telling) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.End)
+		case 3:
+			wire.ReadString(r, &m.Type)
+		case 4:
+			rows := wire.Extend(&m.Homes, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Telling) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.End)
+	wire.Zero(&m.Type)
+	wire.Zero(&m.Homes)
+}
+
+// WriteWire is for package wire.
 func (m *Timer) WriteWire(w *wire.Writer) {
 	if m.Run != 0 {
 		w.Uint(1, uint64(m.Run))
@@ -4813,6 +4912,19 @@ func (m *Told) WriteWire(w *wire.Writer) {
 	if m.Failure != "" {
 		w.String(5, string(m.Failure))
 	}
+	if w.Has(6) {
+		if len(m.Untaken) > 0 {
+			at := w.Begin(1360)
+			for i := range m.Untaken {
+				step := m.Untaken[i]
+				if i > 0 {
+					step -= m.Untaken[i-1]
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4835,6 +4947,14 @@ func (m *Told) ReadWire(r *wire.Reader) {
 			}
 		case 5:
 			wire.ReadString(r, &m.Failure)
+		case 1360:
+			rows := wire.Extend(&m.Untaken, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+				if i > 0 {
+					rows[i] += rows[i-1]
+				}
+			}
 		default:
 			r.Skip()
 		}
@@ -4848,6 +4968,7 @@ func (m *Told) ClearWire() {
 	wire.Zero(&m.Type)
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Failure)
+	wire.Zero(&m.Untaken)
 }
 
 // WriteWire is for package wire.

@@ -13,8 +13,12 @@ func (s *State) Touches(e *Event, home *Home, now protocol.Minute) bool {
 	if e.Stage != Admitted || home.Standing == Gone {
 		return false
 	}
+	available := func(slot grid.Slot) bool {
+		d := &s.Devices[slot]
+		return d.Standing == Enrolled && max(d.ReleasedUntil, d.FreedUntil()) < e.End
+	}
 	if e.End > max(now, e.Start) && home.Standing == Enrolled && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End) && s.InScope(&e.Order, home.Behind()) &&
-		slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool { return s.Devices[slot].Standing == Enrolled }) && !s.Spared(home, e, now) {
+		slices.ContainsFunc(home.Devices, available) && !s.Spared(home, e, now) {
 		return true
 	}
 	return slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {

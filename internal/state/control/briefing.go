@@ -1,0 +1,127 @@
+package control
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Briefing is what has been told of one event.
+type Briefing struct {
+	Event protocol.EventID `wire:"1"`
+	// End is the last that any home has been told.
+	End protocol.Minute `wire:"2"`
+	// Told have been told that they are in it, and not since that they are free. Those that are Stale may have another End.
+	Told  RowSet `wire:"3"`
+	Stale RowSet `wire:"4"`
+	// round rises whenever a home may be told afresh what it was told before, so that the post gets another id.
+	// Below format 6 that is whenever the type differs from lastType.
+	round    int               `wire:"5"`
+	lastType schema.NoticeType `wire:"6"`
+	// Unsure may or may not have had a post that books or frees them, and the last such post of freed was one that frees.
+	Unsure RowSet `wire:"1360,since6"`
+	freed  RowSet `wire:"1361,since6"`
+	// wasFreed have at some time been told that they are free.
+	wasFreed RowSet `wire:"1363,since6"`
+	// latest is the latest end that any home may have been told.
+	latest protocol.Minute `wire:"1362,since6"`
+}
+
+func (b *Briefing) roundOf(kind schema.NoticeType) int {
+	if kind == b.lastType {
+		return b.round
+	}
+	return b.round + 1
+}
+
+func (b *Briefing) open() bool {
+	some := func(bits byte) bool { return bits != 0 }
+	return slices.ContainsFunc(b.Told, some) || slices.ContainsFunc(b.Unsure, some)
+}
+
+func (b *Briefing) settle(home int32) {
+	if b.Unsure.Has(home) {
+		b.Unsure.Set(home, false)
+	}
+}
+
+func (s *State) briefing(event protocol.EventID) *Briefing {
+	if i := slices.IndexFunc(s.notices.events, func(b *Briefing) bool { return b.Event == event }); i >= 0 {
+		return s.notices.events[i]
+	}
+	return &Briefing{Event: event}
+}
+
+// Briefing returns a copy of what has been told of an event, as it stands against an end.
+func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing {
+	b := *s.briefing(event)
+	b.Told, b.Stale, b.Unsure, b.freed = slices.Clone(b.Told), slices.Clone(b.Stale), slices.Clone(b.Unsure), slices.Clone(b.freed)
+	if b.End != end {
+		b.Stale = slices.Clone(b.Told)
+		for home := range int32(8 * len(b.Unsure)) {
+			b.Stale.Set(home, b.Told.Has(home) || b.Unsure.Has(home))
+		}
+		if s.Level.Has(wire.Format6) {
+			b.round, b.latest = b.round+1, max(b.latest, b.End)
+		}
+	}
+	b.End = end
+	return &b
+}
+
+func (s *State) keepBriefing(b *Briefing, now protocol.Minute) {
+	if s.Level.Has(wire.Format6) {
+		now -= protocol.Horizon // its recovery may yet take a home back
+	}
+	s.notices.events = append(slices.DeleteFunc(s.notices.events, func(old *Briefing) bool {
+		return old.Event == b.Event || s.event(old.Event) == nil || old.End <= now && !old.open()
+	}), b)
+}
+
+// PostID returns the same for every attempt to tell the same thing.
+func (s *State) PostID(t Telling) string {
+	b := s.Briefing(t.Event, t.End)
+	if !s.Level.Has(wire.Format6) {
+		b.round = b.roundOf(t.Type)
+	}
+	return fmt.Sprintf("msg_%.12x", sha256.Sum256(fmt.Appendf(nil, "%v %v {%v %v %v %v }", s.generation, b.round, t.Event, t.End, t.Type, t.Homes)))
+}
+
+// Due returns the homes that lack each type of notice of an event, given those that it touched as of some move.
+func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastMove shard.Version, now protocol.Minute) map[schema.NoticeType][]int32 {
+	due, b := map[schema.NoticeType][]int32{}, s.Briefing(event, cut.Until)
+	// Another end is no news once every end that a home may know of has passed.
+	awaited := max(b.latest, b.End, s.briefing(event).End) > now
+	for home := range int32(8 * max(len(touched), len(b.Told), len(b.Unsure))) {
+		told, unsure := b.Told.Has(home), b.Unsure.Has(home)
+		if touched.Has(home) && (!told || unsure) && (cut.Until > max(now, cut.From) || s.toldFree(home, cut.From)) {
+			due[schema.NoticeBooked] = append(due[schema.NoticeBooked], home)
+			continue
+		}
+		if !told && !unsure {
+			continue
+		}
+		if b.Stale.Has(home) && awaited {
+			due[schema.NoticeChanged] = append(due[schema.NoticeChanged], home)
+		}
+		if touched.Has(home) {
+			continue
+		}
+		// A home that is between two shards is in neither.
+		if moving, last := s.Moves(s.Directory.Resident(home, 0).Home); !moving && last == lastMove {
+			due[schema.NoticeFree] = append(due[schema.NoticeFree], home)
+		}
+	}
+	return due
+}
+
+// toldFree reports whether a home has been told that it is free of an event that ended after some minute. It must then hear of a recovery that takes it.
+func (s *State) toldFree(home int32, after protocol.Minute) bool {
+	return slices.ContainsFunc(s.notices.events, func(b *Briefing) bool { return b.End > after && b.wasFreed.Has(home) })
+}
