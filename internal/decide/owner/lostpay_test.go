@@ -6,7 +6,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
-	"northmere.example/rebound/protocol"
 )
 
 // backUp returns what restores the shard to its present state and record.
@@ -21,8 +20,8 @@ func (r *rig) backUp() (restore func()) {
 	}
 }
 
-func (r *rig) settledKWh(event protocol.EventID) (sum float64) {
-	for _, row := range r.view(owner.Query{Settlement: event}).Settlement {
+func (r *rig) settledKWh() (sum float64) {
+	for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
 		sum += row.ReductionKWh
 	}
 	return sum
@@ -37,8 +36,8 @@ func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
 	order.End, order.Revision = order.Start, order.Revision+1
 	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.run(150)
-	if restore(); len(r.view(owner.Query{Settlement: 1}).Settlement) == 0 || r.settledKWh(1) > 4 {
-		t.Errorf("no home was held, and %.1f kWh is paid for", r.settledKWh(1))
+	if restore(); len(r.view(owner.Query{Settlement: 1}).Settlement) == 0 || r.settledKWh() > 4 {
+		t.Errorf("no home was held, and %.1f kWh is paid for", r.settledKWh())
 	}
 }
 
@@ -50,9 +49,9 @@ func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 		r.run(3)
 		restore := r.backUp()
 		r.run(14*60 + after)
-		gave, promised := r.settledKWh(1), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
-		if restore(); promised < 30 || r.settledKWh(1) < 0.9*promised || r.settledKWh(1) > gave {
-			t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, r.settledKWh(1))
+		gave, promised := r.settledKWh(), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
+		if restore(); promised < 30 || r.settledKWh() < 0.9*promised || r.settledKWh() > gave {
+			t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, r.settledKWh())
 		}
 	}
 }

@@ -176,6 +176,9 @@ func (f *fleetImport) review(basis uint64) (*control.Review, error) {
 	if outdated {
 		return nil, control.ErrOutdated
 	}
+	if err == nil {
+		f.Host.PeekControl(func(s *control.State) { s.DoubtDates(review, f.Host.Clock.Now()) })
+	}
 	return review, err
 }
 

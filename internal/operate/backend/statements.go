@@ -94,13 +94,32 @@ func promisesOf(e *control.Entry) schema.SeasonEvent {
 	return row
 }
 
-// lines adds up the books of some events by account. The directory is read after them, so it has all their homes.
-func (b *Backend) lines(ctx context.Context, entries []control.Entry) ([]season.Line, error) {
-	var payees []season.Payee
+// payees reads every home's accounts as they stand between two imports. It holds the log up for that only if one comes between its slices.
+func (b *Backend) payees(ctx context.Context) (payees []season.Payee, _ error) {
+	basis, _ := peek(b, surely((*control.State).ImportBasis))
 	err := listRows(ctx, b, (*control.Directory).Payees, func(p season.Payee) error {
 		payees = append(payees, p)
 		return nil
 	})
+	for whole, mixed := false, false; err == nil; err = b.awaitImport(ctx) {
+		b.Host.PeekControl(func(s *control.State) {
+			if whole, mixed = !s.Importing(), mixed || s.Importing() || s.ImportBasis() != basis; whole && mixed {
+				payees = nil
+				for rows, next := s.Directory.Payees(0); len(rows) > 0; rows, next = s.Directory.Payees(next) {
+					payees = append(payees, rows...)
+				}
+			}
+		})
+		if whole {
+			break
+		}
+	}
+	return payees, err
+}
+
+// lines adds up the books of some events by account. The directory is read after them, so it has all their homes.
+func (b *Backend) lines(ctx context.Context, entries []control.Entry) ([]season.Line, error) {
+	payees, err := b.payees(ctx)
 	tally := season.NewTally(payees)
 	for _, e := range entries {
 		if err == nil && e.Closed != nil {
@@ -153,7 +172,17 @@ func (b *Backend) IssueStatement(ctx context.Context, by string, issue schema.Is
 			return b.foreseeStatement(draft, entries, why)
 		}
 		if why == nil {
-			why = b.drawUp(ctx, &draft, entries, issue.ShownAmount)
+			// A wrong amount is refused in a step of its own, so that the request may be corrected under its id.
+			shown := api.AsStep(ctx, "shown", issue)
+			if _, _, why = b.answered(shown, command); why == nil {
+				why = b.drawUp(ctx, &draft, entries, issue.ShownAmount)
+			}
+			if why != nil {
+				why = cmp.Or(b.refuse(shown, command, why), why)
+				if _, answered, err = b.answered(ctx, command); !answered {
+					return schema.Statement{}, b.inLocalTime(cmp.Or(err, why))
+				}
+			}
 		}
 		if why != nil {
 			if err = b.refuse(ctx, command, why); err == nil { // a copy of the request has passed meanwhile

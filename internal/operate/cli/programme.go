@@ -154,6 +154,11 @@ func reportSeason(s *session, args []string) error {
 		p.line("Programme %s, from %s until %s.", r.Programme.Name, s.format(r.From, dated), s.format(r.Until, dated))
 		p.line("Final events promised %.1f kWh, and delivered %.1f.", r.PromisedKWh, tenths(r.DeliveredKWh))
 		p.line("Homes earned %s.", earnings(r.Earnings, r.Programme.Currency))
+		for _, issued := range r.Statements {
+			if issued.RatePerKWh != r.Programme.RatePerKWh {
+				p.line("Statement %s paid %s %s a kWh. The rate is now %s.", issued.ID, issued.RatePerKWh, issued.Currency, r.Programme.RatePerKWh)
+			}
+		}
 		if apart := tenths(r.DeliveredKWh - r.SettledKWh); apart != 0 {
 			p.line("Of what was delivered, %.1f kWh is in no row: it is from homes that earn no credit, such as those that held no plan.", apart)
 		}

@@ -37,6 +37,7 @@ type comparison struct {
 	look      func(step func(*Directory))
 	directory *Directory
 	level     wire.Level
+	undated   int
 	// arriving holds the import's new transformers.
 	arriving map[string]bool
 
@@ -238,6 +239,9 @@ func (c *comparison) knownHome(item *Item, home *homeRow) {
 	default:
 		count.Changed++
 		item.restricts = restricts(&before.imported, &after.imported)
+	}
+	if was := before.imported.Account; was != "" && was != after.imported.Account && row.AccountFrom == 0 {
+		c.undated++
 	}
 	c.doubtHome(&before.imported, &after.imported)
 	c.describe(schema.TableHomes, row.ID, func() string {

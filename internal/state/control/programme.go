@@ -25,6 +25,10 @@ type books struct {
 	papers     []filing    `wire:"4"`
 	// narrowed names the last programme to have let go of some of its season, while retention waits for that.
 	narrowed string `wire:"61,since6"`
+	// erasedUntil is just after the start of the last cut that retention has erased.
+	erasedUntil protocol.Minute `wire:"1360,since6"`
+	// restoredFrom is when a backup was taken, for the day after it is restored.
+	restoredFrom protocol.Minute `wire:"1361,since6"`
 	// dropped waits for WriteRows.
 	dropped []Paper `wire:"-"`
 }

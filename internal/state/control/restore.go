@@ -37,6 +37,9 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 // It takes the whole cut, since no time is known yet. DateSuspensions gives back the minutes that have passed.
 func (s *State) Suspend(taken, now protocol.Instant) {
 	s.lastBackup = max(s.lastBackup, taken)
+	if s.Level.Has(wire.Format6) {
+		s.books.restoredFrom = taken.Minute()
+	}
 	for _, e := range s.events {
 		if start := e.order.Start; e.phase(taken.Minute()) == schema.Scheduled {
 			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: start - e.latest().end, end: start, suspends: true})

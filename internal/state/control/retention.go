@@ -96,12 +96,15 @@ func (s *State) expire(now protocol.Instant) {
 	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); now < s.sparedUntil {
 		return
 	}
-	if s.books.narrowed = ""; s.RetentionInForce() <= 0 || s.SuspensionsUndated() {
+	if s.books.narrowed, s.books.restoredFrom = "", 0; s.RetentionInForce() <= 0 || s.SuspensionsUndated() {
 		return
 	}
 	s.firstAct = cmp.Or(s.firstUse(), now)
 	before := s.books.spare(now.Add(-day*protocol.Millis(s.RetentionInForce())), now)
 	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
+		if e := s.events[0]; s.Level.Has(wire.Format6) && e.verdict().Stage != shard.Refused && e.latest().end > e.currentOrder().Start {
+			s.books.erasedUntil = max(s.books.erasedUntil, e.currentOrder().Start+1)
+		}
 		s.subjects.remove(subjectOfEvent(s.events[0].order.Event).String())
 		s.events = s.events[1:]
 	}

@@ -1,10 +1,13 @@
 package control
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -15,6 +18,8 @@ type Review struct {
 	// Rows are those that change anything, if they fit one entry. Otherwise there are Slices, with the restrictions first.
 	Rows   grid.Rows
 	Slices []Slice
+	// undated counts the homes whose account it replaces as of now.
+	undated int
 }
 
 // ReviewImport checks an import, and finds what needs confirming. It reads the directory only through look, a few milliseconds
@@ -44,7 +49,7 @@ func ReviewImport(rows grid.Rows, level wire.Level, look func(step func(*Directo
 	c.doubtIDs()
 	look(func(d *Directory) { c.result.NeedsConfirming = c.unconfirmed(d.enrolledHomes(c.changedHomes)) })
 
-	review := &Review{Result: c.result, Listed: ListingOf(rows, look)}
+	review := &Review{Result: c.result, Listed: ListingOf(rows, look), undated: c.undated}
 	review.Listed.Skipped, review.Listed.TooMany = c.skippedIDs()
 	if review.Slices = sliceUp(items); len(review.Slices) > 1 {
 		restrictionsFirst(items)
@@ -101,4 +106,16 @@ func rowsOf(items []Item) (rows grid.Rows) {
 		}
 	}
 	return rows
+}
+
+// DoubtDates has an import confirmed that may repeat a change of account which a restore lost. With no date, it would pay the former account for the events since.
+func (s *State) DoubtDates(review *Review, now protocol.Instant) {
+	from := s.books.restoredFrom
+	if from == 0 || review.undated == 0 || !slices.ContainsFunc(s.Entries(grid.Span{From: from, Until: now.Minute()}, now), func(e Entry) bool { return e.Cuts }) {
+		return
+	}
+	needs := cmp.Or(review.Result.NeedsConfirming, new(schema.NeedsConfirming))
+	needs.Reasons = append(needs.Reasons, fmt.Sprintf("it changes %s with no account_from, so the former ones would be paid for the events since the restored backup was taken",
+		schema.Count(review.undated, "account")))
+	review.Result.NeedsConfirming = needs
 }

@@ -124,13 +124,13 @@ func Earnings(sum season.Sum, rate season.Rate) schema.Earnings {
 // Periods are over and do not overlap, so each event is paid for once.
 func (s *State) Payable(programme string, span grid.Span, now protocol.Instant) (Statement, []Entry, error) {
 	p, err := s.FindProgramme(programme)
-	switch kept := protocol.Minute(s.retained.FirstDay) * protocol.Horizon; {
+	switch kept := max(protocol.Minute(s.retained.FirstDay)*protocol.Horizon, s.books.erasedUntil); {
 	case err != nil:
 	case span.From >= span.Until || !p.Has(span.From) || !p.Has(span.Until-1):
 		err = schema.Errorf(schema.Invalid, "give a period within the season, which is from %s until %s", readable(p.Season().From), readable(p.Season().Until))
 	case span.Until > now.Minute():
 		err = schema.Errorf(schema.Conflict, "the period is not over until %s, so more events could start in it", readable(span.Until))
-	case record.DayOf(span.From.Start()) < s.retained.FirstDay:
+	case record.DayOf(span.From.Start()) < s.retained.FirstDay, span.From < s.books.erasedUntil:
 		err = schema.Errorf(schema.Conflict, "retention has erased what came before %s, so start the period there or later", readable(kept))
 	}
 	if err != nil {

@@ -5631,6 +5631,16 @@ func (m *books) WriteWire(w *wire.Writer) {
 			w.String(61, string(m.narrowed))
 		}
 	}
+	if w.Has(6) {
+		if m.erasedUntil != 0 {
+			w.Int(1360, int64(m.erasedUntil))
+		}
+	}
+	if w.Has(6) {
+		if m.restoredFrom != 0 {
+			w.Int(1361, int64(m.restoredFrom))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5659,6 +5669,10 @@ func (m *books) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 61:
 			wire.ReadString(r, &m.narrowed)
+		case 1360:
+			wire.ReadInt(r, &m.erasedUntil)
+		case 1361:
+			wire.ReadInt(r, &m.restoredFrom)
 		default:
 			r.Skip()
 		}
@@ -5672,6 +5686,8 @@ func (m *books) ClearWire() {
 	wire.Zero(&m.statements)
 	wire.Zero(&m.papers)
 	wire.Zero(&m.narrowed)
+	wire.Zero(&m.erasedUntil)
+	wire.Zero(&m.restoredFrom)
 }
 
 // WriteWire is for package wire.

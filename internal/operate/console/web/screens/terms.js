@@ -70,14 +70,16 @@ export function removeProgramme({ name = '', version }) {
   });
 }
 
-/** @param {API.Programme} programme */
-export function issueStatement({ name = '', until: seasonEnds }) {
+/** @param {API.Programme} programme @param {string} firstShown @param {string} lastShown Either day may be empty. */
+export function issueStatement({ name = '', from: seasonBegins, until: seasonEnds }, firstShown, lastShown) {
+  const latest = Math.min(startOfDay(dateOf(now())), Date.parse(seasonEnds), lastShown ? startOfDay(lastShown, 1) : Infinity);
+  const from = firstShown ? { from: new Date(Math.max(startOfDay(firstShown), Date.parse(seasonBegins))).toISOString() } : {};
   confirmAction({
     title: 'Issue a statement',
-    fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(Math.min(startOfDay(dateOf(now())), Date.parse(seasonEnds)) - 1) })),
+    fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(latest - 1) })),
     prepare: async ({ last }, requestID) => {
       const until = new Date(Math.min(startOfDay(last, 1), Date.parse(seasonEnds))).toISOString();
-      const foreseen = await api.foreseeStatement({ programme: name, until });
+      const foreseen = await api.foreseeStatement({ programme: name, ...from, until });
       return {
         consequences: [facts({
           Period: `from ${moment(foreseen.from)} until ${moment(foreseen.until)}`,
