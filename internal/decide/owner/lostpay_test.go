@@ -55,3 +55,24 @@ func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 		}
 	}
 }
+
+func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
+	for _, doubt := range []int{10, 90} {
+		r := newRig(t, 1, 20)
+		r.run(60)
+		r.admit(1, 12*60, 120, 1000)
+		r.run(3)
+		restore := r.backUp()
+		r.run(14*60 + 30)
+		gave := r.settledKWh()
+		r.each(func(h *home) { h.mute = true })
+		restore()
+		r.each(func(h *home) { h.mute = false })
+		r.owner.TrustClock(false)
+		r.run(doubt)
+		r.owner.TrustClock(true)
+		if r.run(10); r.settledKWh() < gave/2 {
+			t.Errorf("the homes gave %.1f kWh, and after %d minutes with no sure time %.1f is paid for", gave, doubt, r.settledKWh())
+		}
+	}
+}

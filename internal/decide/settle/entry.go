@@ -119,13 +119,14 @@ func (e *entry) moveTo(sample *forecast.Sample, plan *protocol.Plan) {
 // the time, and to have what it did meanwhile committed. So is one whose totals have fallen: unless it has been
 // reset, that is a report that was held up, and counting on from it would book the same energy twice.
 func (e *entry) ready(sample *forecast.Sample, now protocol.Instant) bool {
-	const mostWaits = 5
+	// A restored cluster asks for lost plans only once it is sure of the time.
+	const mostWaits, mostWaitsForPlan = 5, 60
 	if sample.At <= e.at || sample.Adrift || e.handing(now) || e.uncounted(sample) {
 		return false
 	}
 	unexplained := sample.At.Sub(e.at) > shortGap && (sample.Clockless || e.untold || e.overriddenUnnoted(sample))
 	fallen := e.counted && (sample.Drawn < e.drawn || sample.Supplied < e.supplied)
-	if (unexplained || fallen) && e.waits < mostWaits {
+	if (unexplained || fallen) && e.waits < mostWaits || unexplained && e.unsure && e.waits < mostWaitsForPlan {
 		e.waits++
 		return false
 	}
@@ -138,6 +139,9 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	during := sample.At.Sub(e.at)
 	drawn, supplied := sample.Drawn-e.drawn, sample.Supplied-e.supplied
 	measured := e.counted && intake.PossibleEnergy(drawn, sample.Most, during) && intake.PossibleEnergy(supplied, sample.Most, during)
+	if e.unsure {
+		e.lostUntil = max(e.lostUntil, sample.At.Minute())
+	}
 	g := gap{entry: e, sample: sample, until: sample.At}
 	// Over a long gap, only its plans can say that it was left alone throughout.
 	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
