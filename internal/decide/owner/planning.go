@@ -227,6 +227,7 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 		o.keepAboveLowestFloor(account.Slot, g.Plan)
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
+		o.state.SparePickup(&account, g.Plan, o.now.Minute())
 		return !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
 	})
 	return grants

@@ -198,16 +198,21 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 		if old != nil && (old.Standby() > now || picking) {
 			held = old.Pickup
 		}
+		last := max(now, standsBy(home, now, ordered))
+		if s.turns[account.Slot].onStrips {
+			last = now
+		}
+		if held != nil && (next == nil || t.Closed) {
+			if next = nil; d.mayPickUp(home, account, held, now) || now < last && last < held.Standby && d.picksUp(account) {
+				next = new(*ledger.StandingBy(held, last))
+			}
+		}
 		switch {
 		case account.Reserved || account.Departed || account.Pending() >= maxPending:
 			continue
-		case held != nil && s.turns[account.Slot].onStrips:
 		case ordered == 0 && held != nil && (picking || d.Mode == protocol.ModeFallback) && standsBy(home, now, ledger.Never) > now:
 			continue // its order is over, but cold homes must still not be freed together
-		case held != nil && standsBy(home, now, ordered) < held.Standby:
-			if t.Closed {
-				next = nil
-			}
+		case held != nil && (last < held.Standby || last == now && next == nil):
 		case next == nil || t.Closed || d.Fixed || d.Silent || d.overriding(now) || account.Pending() > 0:
 			continue
 		case old != nil && old.End() > now && !Protective(old):
@@ -231,11 +236,25 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 	return booking
 }
 
+// mayPickUp reports whether a device follows a schedule, or may when it is next heard, and its home is not excluded from that.
+func (d *Device) mayPickUp(home *Home, account *ledger.Account, held *protocol.Pickup, now protocol.Minute) bool {
+	end := now + held.Turns.Until
+	if d.pickingUp(account, now) && !d.Silent {
+		end = account.PickupEnd()
+	} else if !d.Silent && d.Mode != protocol.ModeFallback {
+		return false
+	}
+	return !home.Enrolment.Medical && !home.Enrolment.OptOuts.Overlaps(now, end)
+}
+
 // carrying returns a device's newest plan with another pickup.
 func (s *standby) carrying(pickup *protocol.Pickup, account *ledger.Account, now protocol.Minute) *protocol.Plan {
-	plan := protocol.Plan{FloorBelow: s.turns[account.Slot].floorBelow, Reserve: s.turns[account.Slot].reserve}
+	terms, known := s.turns[account.Slot]
+	plan := protocol.Plan{FloorBelow: terms.floorBelow, Reserve: terms.reserve}
 	if old := account.Newest(); old != nil && old.End() > now {
 		plan = *old
+	} else if old != nil && !known {
+		plan.FloorBelow, plan.Reserve = old.FloorBelow, old.Reserve
 	}
 	plan.Pickup, plan.Version = pickup, 0
 	return &plan

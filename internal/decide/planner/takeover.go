@@ -19,8 +19,6 @@ const (
 	pickupTime protocol.Minute = 60
 	// warmingTime is how long they have to be warm again, before the limit is given up for them.
 	warmingTime protocol.Minute = 5 * 60
-	// A cut of under briefCut leaves nobody cold.
-	briefCut protocol.Minute = 15
 	// Plans take over once quorumPct of a transformer's devices are back in touch, since the rest are charged for more than they draw.
 	quorumPct = 80
 )
@@ -61,7 +59,7 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 		}
 		if p := account.Pickup; p != nil {
 			if cut++; p.Back > c.back {
-				c.back, c.brief = p.Back, p.Back-p.Lost < briefCut
+				c.back, c.brief = p.Back, p.Back-p.Lost < ledger.BriefCut
 			}
 		}
 	}

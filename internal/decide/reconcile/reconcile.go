@@ -178,12 +178,13 @@ func (r *Reconciler) try(account int, plan *protocol.Plan) (full protocol.Minute
 }
 
 func (r *Reconciler) admits(account int, plan *protocol.Plan) bool {
-	a, issued := r.ledger.Accounts[account], *plan
+	a := r.ledger.Accounts[account]
 	a.Abort()
-	issued.Version, issued.AdoptBy = a.Issued+1, a.AdoptBy(plan, r.Now)
-	if issued.AdoptBy == ledger.Never {
-		issued.AdoptBy = r.origin()
+	if plan.AdoptBy = a.AdoptBy(plan, r.Now); plan.AdoptBy == ledger.Never {
+		plan.AdoptBy = r.origin()
 	}
-	plan.AdoptBy = issued.AdoptBy
+	r.State.SparePickup(&a, plan, r.Now)
+	issued := *plan
+	issued.Version = a.Issued + 1
 	return a.Admits(&issued, r.Now) == nil && r.State.Forbids(&a, &issued, true, r.Now) == nil
 }

@@ -21,6 +21,19 @@ type Pickup struct {
 	Told protocol.Minute `wire:"5"`
 }
 
+// BriefCut is the length under which a power cut leaves nobody cold.
+const BriefCut protocol.Minute = 15
+
+// StandingBy returns a schedule that no power cut starts from some minute on. That is p itself if none does.
+func StandingBy(p *protocol.Pickup, until protocol.Minute) *protocol.Pickup {
+	if p.Standby <= until {
+		return p
+	}
+	shorter := *p
+	shorter.Standby = until
+	return &shorter
+}
+
 // Presumed reports whether only the device's neighbours have told of the cut.
 func (p *Pickup) Presumed() bool { return p.Told == 0 }
 

@@ -24,6 +24,9 @@ func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal
 	if s.AllowedPickup(account, plan, now) != plan.Pickup {
 		return errors.New("plan has a pickup schedule that could hold an excluded home")
 	}
+	if account.PickupEnd() > now+Notice && !account.Pickup.Presumed() && s.endedBy(account, plan, now) != nil {
+		return errors.New("plan would end the pickup of a home that is not excluded, without taking over from it")
+	}
 	restricted := s.appendRestricted(nil, account.Slot, plan, now)
 	excluded := len(restricted) > 0 && restricted[0].Excluded || d.Standing != Enrolled || s.Medical(account.Slot)
 	if !withdrawal && len(restricted) == 0 && !excluded {

@@ -33,20 +33,23 @@ func (s *State) scheduleEnd(account *ledger.Account, plan *protocol.Plan, now pr
 
 // AllowedPickup returns what a plan may keep of its pickup schedule. That is the very same if it may keep all.
 func (s *State) AllowedPickup(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) *protocol.Pickup {
-	end := s.scheduleEnd(account, plan, now)
-	if end <= now+Notice {
+	if s.scheduleEnd(account, plan, now) <= now+Notice {
 		return plan.Pickup
 	}
-	if s.Excluded(account.Slot, nil, now+Notice, end) {
+	d, allowed := &s.Devices[account.Slot], *plan
+	allowed.Pickup = ledger.StandingBy(plan.Pickup, max(now, s.Homes[d.home].StandsByUntil(now+Notice)))
+	end := s.scheduleEnd(account, &allowed, now)
+	if account.PickupEndUnder(plan) <= now { // its power may have failed just now
+		end = s.scheduleEnd(account, plan, now)
+	}
+	if d.releasedFrom(plan) || s.Excluded(account.Slot, nil, now+Notice, end) {
 		return nil
 	}
-	if last := max(now, s.Homes[s.Devices[account.Slot].home].StandsByUntil(now+Notice)); last < plan.Standby() {
-		shorter := *plan.Pickup
-		shorter.Standby = last
-		return &shorter
-	}
-	return plan.Pickup
+	return allowed.Pickup
 }
+
+// releasedFrom reports whether a plan is from before the device's last release. Its schedule can outlast that, since nobody knows when power will return.
+func (d *Device) releasedFrom(plan *protocol.Plan) bool { return plan.AdoptBy < d.ReleasedUntil }
 
 // withholds reports whether a plan's caps keep heat or charge from a device, or it spends its charge, between two minutes.
 func withholds(account *ledger.Account, plan *protocol.Plan, from, until protocol.Minute) bool {

@@ -21,6 +21,9 @@ func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool
 		if note.Until == 0 || lost <= s.Booted && s.Booted < back {
 			back = min(s.Booted, a.now)
 		}
+		if d := &a.Devices[s.Slot]; note.Kind == protocol.NotePowerCut && plan != nil && lost < plan.Standby() && d.releasedFrom(plan) && a.Level.Has(wire.Format6) {
+			d.release(back + plan.Pickup.Turns.Until) // only now is it known when its hold would have ended
+		}
 		stoodBy := plan != nil && 0 < lost && lost < plan.Standby() && a.Devices[s.Slot].OverriddenUntil <= back
 		// Below format 5 no plan is booked with a pickup, but a device may send one back after a restore.
 		if note.Kind == protocol.NotePowerCut && stoodBy && back+protocol.LongestPickup > a.now && a.Level.Has(wire.Format5) {
@@ -81,7 +84,22 @@ func (a *applier) commonCut(accounts []ledger.Account) (last ledger.Pickup, comm
 
 // awaitsPower reports whether a device may be in a power cut that has outlasted its standby. Its plan is then still needed.
 func (a *applier) awaitsPower(account *ledger.Account) bool {
-	plan := account.Acknowledged()
-	return plan != nil && plan.Pickup != nil && len(account.Plans) == 1 && !account.Departed && a.Devices[account.Slot].Standing == Enrolled &&
-		a.Unavailable.Has(account.Slot) && a.now < plan.Standby()+oldestPowerCut
+	plan, d := account.Acknowledged(), &a.Devices[account.Slot]
+	if plan == nil || plan.Pickup == nil || account.Departed || !a.Unavailable.Has(account.Slot) || a.now >= plan.Standby()+oldestPowerCut {
+		return false
+	}
+	if !a.Level.Has(wire.Format6) {
+		return len(account.Plans) == 1 && d.Standing == Enrolled
+	}
+	return d.Standing == Enrolled || a.mostlySilent(a.Transformers[d.Transformer]) // one that has been removed is most likely just unplugged
+}
+
+func (s *State) mostlySilent(t *Transformer) bool {
+	silent := 0
+	for i := range t.Ledger.Accounts {
+		if slot := t.Ledger.Accounts[i].Slot; s.Unavailable.Has(slot) && s.Devices[slot].Standing == Enrolled {
+			silent++
+		}
+	}
+	return 2*silent > len(t.Ledger.Accounts)
 }

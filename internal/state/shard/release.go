@@ -61,7 +61,7 @@ func (f *FreeHome) apply(a *applier) error {
 			d := &a.Devices[slot]
 			d.enter(grid.Episode{Kind: grid.Released, From: made, By: made, Until: until})
 			a.awaitDate(d, func(u *Undated, timer Timer) { u.Released, u.Guess = cmp.Or(u.Released, timer), cmp.Or(u.Guess, made) })
-			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
+			d.release(until)
 		}
 	}
 	a.changed(home.Behind())
@@ -82,12 +82,16 @@ func (f *FreeHome) apply(a *applier) error {
 	return nil
 }
 
+func (d *Device) release(until protocol.Minute) {
+	d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
+}
+
 // joinRelease leaves a device that is new to a home out of every plan, for as long as the home has been released,
 // or its resident has overridden a device that this one may replace.
 func (a *applier) joinRelease(home *Home, d *Device) {
 	for _, slot := range home.Devices {
 		if until := a.Devices[slot].ReleasedUntil; until > a.now {
-			d.ReleasedUntil, d.OverriddenUntil = max(d.ReleasedUntil, until), max(d.OverriddenUntil, until)
+			d.release(until)
 		}
 		if other := &a.Devices[slot]; other.FreedUntil() > a.now && other.Kind.Role() == d.Kind.Role() {
 			d.OverriddenUntil = max(d.OverriddenUntil, other.FreedUntil())
