@@ -53,7 +53,7 @@ func Shelve(ctx context.Context, dir string, keep int, now time.Time, recipients
 	}
 	err := relay(ctx, write, store)
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
-		// Those that the policy would not keep even without this one must not stand in its way.
+		// Those that the policy would not keep even without this one must not stand in its way, nor any that a stop left unfinished.
 		stuck := detached(ctx, func() error { return prune(dir, keep, path, now) })
 		if err = relay(ctx, write, store); err != nil {
 			err = errors.Join(err, stuck)
@@ -62,7 +62,7 @@ func Shelve(ctx context.Context, dir string, keep int, now time.Time, recipients
 	if err != nil {
 		return "", 0, err
 	}
-	if err := detached(ctx, func() error { return prune(dir, keep-1, path, now) }); err != nil {
+	if err := detached(ctx, func() error { return prune(dir, keep-1, path, now.Add(-abandonedAfter)) }); err != nil {
 		return path, size, fmt.Errorf("the backup was saved, but old ones could not be removed: %w", err)
 	}
 	return path, size, nil
@@ -131,7 +131,7 @@ func readingKey(like age.Recipient) (keyPair, error) {
 
 // prune keeps so many beside the newest, which stays even if a wrong clock has dated others after it.
 // It touches only files that Shelve has named.
-func prune(dir string, keep int, newest string, now time.Time) error {
+func prune(dir string, keep int, newest string, abandonedBefore time.Time) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range slices.Backward(entries) {
 		name, path := entry.Name(), filepath.Join(dir, entry.Name())
@@ -141,7 +141,7 @@ func prune(dir string, keep int, newest string, now time.Time) error {
 		case foreign != nil || path == newest:
 		case whole && keep > 0:
 			keep--
-		case whole || unfinished(name[len(shelvedName):]) && now.Sub(taken) > abandonedAfter:
+		case whole || unfinished(name[len(shelvedName):]) && taken.Before(abandonedBefore):
 			err = errors.Join(err, os.Remove(path))
 		}
 	}

@@ -26,6 +26,10 @@ func TestOnlyAFullShelfIsPrunedFirstAndOnlyToItsPolicy(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
+		left := filepath.Join(dir, now.Add(-time.Minute).Format(shelvedName)+".unverified")
+		if err := os.WriteFile(left, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
 		var found []int
 		path, _, err := Shelve(t.Context(), dir, 2, now, []age.Recipient{key.Recipient()}, func(io.Writer) error {
 			whole, _ := filepath.Glob(dir + "/*.age")
@@ -34,6 +38,9 @@ func TestOnlyAFullShelfIsPrunedFirstAndOnlyToItsPolicy(t *testing.T) {
 		})
 		if path != "" || !errors.Is(err, failure) || !slices.Equal(found, want) {
 			t.Errorf("%v: got %q and %v; the tries found %v backups, want %v", failure, path, err, found, want)
+		}
+		if _, err := os.Stat(left); (err == nil) != (len(want) == 1) {
+			t.Errorf("%v: looking for an unfinished one gives %v", failure, err)
 		}
 	}
 }

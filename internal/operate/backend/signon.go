@@ -111,14 +111,19 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 	return schema.OperatorToken{Operator: operator, Token: token}, nil
 }
 
-// recordedName returns the name under which someone acts. A provider may spell one address in two ways, and
-// ending that person's access must end it all, so they keep the spelling that the record has.
-func recordedName(name string, actors []string) (string, error) {
-	same := func(other string) bool {
-		return other == name || strings.Contains(name, "@") && len(other) == len(name) && strings.EqualFold(other, name)
+// spelling returns a name as the record has it. A provider may spell one address in two ways, and ending that person's access must end it all.
+func spelling(name string, actors []string) string {
+	same := func(other string) bool { return len(other) == len(name) && strings.EqualFold(other, name) }
+	if i := slices.IndexFunc(actors, same); i >= 0 && strings.Contains(name, "@") && !slices.Contains(actors, name) {
+		return actors[i]
 	}
-	if i := slices.IndexFunc(actors, same); i >= 0 {
-		return actors[i], nil
+	return name
+}
+
+// recordedName returns the name under which someone acts.
+func recordedName(name string, actors []string) (string, error) {
+	if name = spelling(name, actors); slices.Contains(actors, name) {
+		return name, nil
 	}
 	if i := slices.IndexFunc(actors, func(other string) bool { return identity.Alike(other, name) }); i >= 0 {
 		return "", schema.Errorf(schema.Forbidden, "%+q could pass for %+q in the record; ask an admin for a token under a clearly different name", name, actors[i])

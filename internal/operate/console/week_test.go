@@ -220,7 +220,7 @@ func TestSingleSignOnAdmitsOnlyThoseInItsGroups(t *testing.T) {
 	}
 	for how, end := range map[string]func(*client.Client) error{
 		"signing out": func(own *client.Client) error { return own.SignOut(ctx) },
-		"a removal":   func(*client.Client) error { return town.Admin.RemoveOperator(ctx, "pia@utility.example") },
+		"a removal":   func(*client.Client) error { return town.Admin.RemoveOperator(ctx, "Pia@utility.example") },
 		"new settings": func(*client.Client) error { // which keep the secret
 			return town.Admin.SetSignOn(ctx, good(town.Admin.SignOn(ctx))(t))
 		},

@@ -206,7 +206,7 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 			return event{}, err
 		}
 		program, _ := st.program(l.sent.ProgramID) // an event that has lost its program has nothing to inherit
-		change, asked, err := l.changeTo(sent, update.Intervals != nil, program.Targets, s.backend.Now())
+		change, asked, err := l.changeTo(sent, update, program.Targets, s.backend.Now())
 		if err != nil {
 			return event{}, err
 		}

@@ -51,11 +51,12 @@ func (l limit) order(inherited []string, now time.Time) (schema.Protect, error) 
 // limitParts lists the intervals that are not over, repeated until the event's duration is up, and says whether the last has no end.
 func limitParts(sent eventRequest, now time.Time) (all []signal, standing bool, _ error) {
 	parts, err := partsOf(sent, now)
-	whole, wrong := parseDuration(cmp.Or(sent.Duration, "PT0S"))
+	_, wrong := parseDuration(cmp.Or(sent.Duration, "PT0S"))
 	if err = cmp.Or(err, wrong); err != nil || len(parts) == 0 {
 		return nil, false, err
 	}
 	first, round := parts[0].start, parts[len(parts)-1].end.Sub(parts[0].start)
+	whole, _ := durationFrom(first, sent.Duration)
 	end := first.Add(cmp.Or(whole, round))
 	if len(parts) == 1 {
 		parts[0].end, round = end, end.Sub(first)

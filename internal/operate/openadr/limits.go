@@ -55,13 +55,15 @@ func (l limit) view() event {
 	return view
 }
 
-// startsNow reports whether the start that counts is one that means now.
-func (e eventRequest) startsNow() bool {
+func (e eventRequest) startsNow() bool { return meansNow(e.start()) }
+
+// start returns the one that counts, or nothing.
+func (e eventRequest) start() string {
 	start := cmp.Or(e.Period, &period{}).Start
 	if start == "" && len(e.Intervals) > 0 {
 		start = cmp.Or(e.Intervals[0].Period, &period{}).Start
 	}
-	return meansNow(start)
+	return start
 }
 
 // startingAt returns the event with a time in place of such a start.
@@ -87,12 +89,17 @@ func (st *stored) readLimits() error {
 		if i := slices.IndexFunc(st.limits, func(known limit) bool { return known.name() == l.name() }); i >= 0 {
 			st.limits[i].live = order
 		} else if l.modified = document.Modified; stored {
-			kept := limitDocument{Now: order.GivenAt.Truncate(time.Minute)} // format 5 stored none
+			var kept limitDocument
 			if err := st.decode(l.key(), &kept); err != nil {
 				return err
 			}
 			l.sent, l.now = kept.eventRequest, kept.Now
 			st.limits = append(st.limits, l)
+		}
+	}
+	for i, l := range st.limits {
+		if l.now.IsZero() { // format 5 stored none, and read it afresh for each order
+			st.limits[i].now = l.live.GivenAt.Truncate(time.Minute)
 		}
 	}
 	return nil
@@ -153,13 +160,14 @@ func (s *server) updateLimit(ctx context.Context, by string, st stored, l limit,
 	l.sent = was.updatedBy(update)
 	alike := (l.sent.repeats(was) || l.sent.repeats(was.startingAt(l.now))) && l.sent.Duration == was.Duration && slices.Equal(l.sent.Targets, was.Targets) &&
 		sameDocument(l.sent.PayloadDescriptors, was.PayloadDescriptors) && len(l.sent.ReportDescriptors) == 0
+	renews := update.startsNow() && !l.isOpen() && l.live.EndedBy == ""
 	switch {
 	case l.sent.ProgramID != was.ProgramID:
 		return event{}, invalid("programID must stay %s", was.ProgramID)
 	case was.zeroedBy(l.sent) || len(l.sent.Intervals) == 0:
 		l.sent = was
 		return s.writeLimit(ctx, st, l, l.ending(by), write)
-	case alike && l.sent.checkForm() == nil: // so a client that repeats itself undoes nothing that the control room has done
+	case alike && !renews && l.sent.checkForm() == nil: // so a client that repeats itself undoes nothing that the control room has done
 		return s.writeLimit(ctx, st, l, &control.Command{By: by, Change: new(control.OnlyDocument)}, write)
 	case l.live.EndedBy != "":
 		return event{}, schema.Errorf(schema.Conflict, "%s has ended this limit; create another", l.live.EndedBy)

@@ -134,3 +134,30 @@ func TestReplacedOrdersListOnlyTheStepsThatTheyReached(t *testing.T) {
 		t.Errorf("it lists %v", steps)
 	}
 }
+
+func TestALimitFromNowThatHasRunOutIsRenewedByTheSameBody(t *testing.T) {
+	d := newDispatcher(t)
+	body := strings.Replace(d.limitEvent("PT10M", "900"), d.now.Add(time.Hour).Format(time.RFC3339), atOnce, 1)
+	path := "/events/" + d.expect(http.StatusCreated, "POST /events", body).ID
+	d.now = d.now.Add(12 * time.Minute)
+	d.expect(http.StatusOK, "PUT "+path, body)
+	d.expectLimits("900@0 0@10")
+
+	for key := range d.state.Shelf(d.instant()).Documents {
+		if strings.HasPrefix(key, control.LimitDocuments) {
+			asFormat5 := stored{shelf: d.state.Shelf(d.instant())}
+			asFormat5.shelf.Documents[key] = control.Document{Value: []byte(body)}
+			if err := asFormat5.readLimits(); err != nil || !asFormat5.limits[0].now.Equal(d.now) {
+				t.Errorf("as format 5 stored it, it is %+v: %v", asFormat5.limits, err)
+			}
+		}
+	}
+}
+
+func TestALimitMayLastWeeksMonthsOrAYear(t *testing.T) {
+	for length, days := range map[string]int{"P1W": 7, "P2M": 59, "P1Y": 365} {
+		d := newDispatcher(t)
+		d.expect(http.StatusCreated, "POST /events", d.limitEvent(length, "900"))
+		d.expectLimits(fmt.Sprint("900@60 0@", 60+days*24*60))
+	}
+}

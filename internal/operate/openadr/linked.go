@@ -76,7 +76,7 @@ func (l linked) view() event {
 			view.Duration = ""
 		}
 		view.Period = periodOf(start, max(end.Sub(start), 0))
-		if amended || len(asked.levels) > 0 {
+		if amended || len(asked.levels)+len(l.live().Call.Shape) > 0 {
 			asked = signalFrom(l.live().Event, asked.payload)
 		}
 		view.Intervals = asked.within(start, end).intervals()

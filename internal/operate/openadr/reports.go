@@ -65,7 +65,8 @@ func (s *server) reduction(ctx context.Context, l linked, feeder string) (whole 
 
 // sumOver adds up, minute by minute, what an event has given on the feeders that some targets name.
 func (s *server) sumOver(ctx context.Context, l linked, targets schema.Scope) (sum schema.Reduction, _ error) {
-	if len(targets) == 0 {
+	// A substation or a region may have other feeders by now than it had in the event.
+	if scope := l.first().Call.Scope; len(targets) == 0 || len(scope) > 0 && !slices.ContainsFunc(scope, func(name string) bool { return !slices.Contains(targets, name) }) {
 		return s.reduction(ctx, l, "")
 	}
 	fleet, err := s.backend.Fleet(ctx)

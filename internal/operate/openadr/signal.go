@@ -130,6 +130,7 @@ func appendParts(parts []signal, own period, payloads []valuesMap, next, now tim
 	if len(payloads) != 1 || len(payloads[0].Values) == 0 {
 		return nil, invalid("it must have one payload, with a value")
 	}
+	length, _ = durationFrom(next, own.Duration)
 	payload, values := payloads[0].Type, payloads[0].Values
 	if length < time.Duration(len(values)) {
 		return nil, invalid("it is too short to divide among its values")
@@ -190,10 +191,12 @@ func check(e eventRequest, asked signal) error {
 	return nil
 }
 
-// Years, months and weeks are longer than any event, so only zeros of them are read.
-var durationPattern = regexp.MustCompile(`^P(?:0+Y)?(?:0+M)?(?:0+W|(\d{1,3})D)?(?:T(?:(\d{1,4})H)?(?:(\d{1,6})M)?(?:(\d{1,8}(?:\.\d+)?)S)?)?$`)
+var durationPattern = regexp.MustCompile(`^P(?:0*(\d{1,2})Y)?(?:0*(\d{1,2})M)?(?:0*(\d{1,2})W|(\d{1,3})D)?(?:T(?:(\d{1,4})H)?(?:(\d{1,6})M)?(?:(\d{1,8}(?:\.\d+)?)S)?)?$`)
 
-func parseDuration(text string) (time.Duration, error) {
+func parseDuration(text string) (time.Duration, error) { return durationFrom(time.Unix(0, 0), text) }
+
+// durationFrom needs a start, since months and years differ in length.
+func durationFrom(start time.Time, text string) (time.Duration, error) {
 	if text == forever {
 		return endless, nil
 	}
@@ -201,9 +204,11 @@ func parseDuration(text string) (time.Duration, error) {
 	if parts == nil || !strings.ContainsAny(text, "0123456789") {
 		return 0, invalid("duration %.40q must be a length such as PT3H, of %.0f hours at most", text, maxLength.Hours())
 	}
-	var length time.Duration
-	for i, unit := range []time.Duration{24 * time.Hour, time.Hour, time.Minute, time.Second} {
-		count, _ := strconv.ParseFloat(parts[i+1], 64) // an absent part is zero
+	years, _ := strconv.Atoi(parts[1]) // an absent part is zero
+	months, _ := strconv.Atoi(parts[2])
+	length := start.AddDate(years, months, 0).Sub(start)
+	for i, unit := range []time.Duration{7 * 24 * time.Hour, 24 * time.Hour, time.Hour, time.Minute, time.Second} {
+		count, _ := strconv.ParseFloat(parts[i+3], 64)
 		length += time.Duration(count * float64(unit))
 	}
 	return length, nil

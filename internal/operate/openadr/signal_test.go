@@ -83,7 +83,7 @@ func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
 	const start = "2027-01-18T17:30:00Z"
 	// The control room has extended it from two hours to two and a half.
 	current := link(body(t, start, "PT2H", []float64{2}, ""), schema.Event{Call: schema.Call{Start: halfPastFive, AskKWPerHome: 1}, End: halfPastFive.Add(150 * time.Minute)})
-	if change, _, err := current.changeTo(current.view().eventRequest, true, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
+	if change, _, err := current.changeTo(current.view().eventRequest, eventRequest{Intervals: []interval{}}, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
 		t.Errorf("writing back what was read gave %+v, %v", change, err)
 	}
 	amend := schema.ChangeRequest{Amend: new(schema.Amendment)}
@@ -105,7 +105,7 @@ func TestAnUpdateIsMeasuredFromTheEventAsItStands(t *testing.T) {
 		"other level":     {sent: body(t, start, "PT2H", []float64{3}, ""), want: amend},
 		"other targets":   {sent: body(t, start, "PT2H", []float64{2}, `"targets": ["east"]`), code: schema.Conflict},
 	} {
-		if change, _, err := current.changeTo(current.sent.updatedBy(c.sent), true, nil, halfPastFive); !reflect.DeepEqual(change, c.want) || schema.CodeOf(err) != c.code {
+		if change, _, err := current.changeTo(current.sent.updatedBy(c.sent), eventRequest{Intervals: []interval{}}, nil, halfPastFive); !reflect.DeepEqual(change, c.want) || schema.CodeOf(err) != c.code {
 			t.Errorf("%s: got %+v, %v", name, change, err)
 		}
 	}
@@ -116,11 +116,11 @@ func TestAnUpdateKeepsWhatNowMeantAndAStartThatHadPassed(t *testing.T) {
 	for start, levels := range map[string][]float64{"0001-01-01T00:00:00Z": {0, 1, 1}, "2027-01-18T17:00:00Z": {1, 1, 1}} {
 		current := link(body(t, start, "PT30M", levels, ""), actual)
 		for byMin, sent := range map[int]eventRequest{0: current.sent, -30: body(t, start, "PT30M", levels[:2], ""), 30: body(t, start, "PT30M", append(levels, 1), "")} {
-			if change, _, err := current.changeTo(sent, true, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{ByMin: byMin}) {
+			if change, _, err := current.changeTo(sent, eventRequest{Intervals: []interval{}}, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{ByMin: byMin}) {
 				t.Errorf("from %s: got %+v, %v; want %d minutes", start, change, err, byMin)
 			}
 		}
-		if change, _, err := current.changeTo(current.view().eventRequest, true, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
+		if change, _, err := current.changeTo(current.view().eventRequest, eventRequest{Intervals: []interval{}}, nil, halfPastFive); err != nil || change != (schema.ChangeRequest{}) {
 			t.Errorf("from %s: writing back what was read gave %+v, %v", start, change, err)
 		}
 	}

@@ -109,9 +109,9 @@ func (e eventRequest) updatedBy(update eventRequest) eventRequest {
 	return update
 }
 
-// changeTo returns the change that turns the event into sent, which may be none. An amendment is left empty, and comes with its signal.
+// changeTo returns the change that turns the event into sent, which is update completed. It may be none. An amendment is left empty, and comes with its signal.
 // inherited are its program's targets.
-func (l linked) changeTo(sent eventRequest, givesValues bool, inherited []string, now time.Time) (none schema.ChangeRequest, asked signal, err error) {
+func (l linked) changeTo(sent, update eventRequest, inherited []string, now time.Time) (none schema.ChangeRequest, asked signal, err error) {
 	origin := l.origin(l.sent)
 	if origin.IsZero() {
 		// "Now" can stand for the start of an event that has begun, or is about to, and not for one still ahead.
@@ -137,7 +137,13 @@ func (l linked) changeTo(sent eventRequest, givesValues bool, inherited []string
 	case !l.sameStart(was.start, asked.start):
 		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, nil
 	}
-	return l.changeInPlace(was, asked, givesValues && !l.live().Call.Start.Before(soonestFrom(now)))
+	if moved := l.movedFrom(was.start) - l.movedFrom(asked.start); moved != 0 {
+		// A client that gives the control room's start has seen its end too.
+		if was = was.later(moved); update.start() != "" {
+			was.end = l.live().End
+		}
+	}
+	return l.changeInPlace(was, asked, update.Intervals != nil && !l.live().Call.Start.Before(soonestFrom(now)))
 }
 
 // changeInPlace is changeTo for an update that keeps the start. Its end and its values each count only if they differ from those
@@ -145,7 +151,6 @@ func (l linked) changeTo(sent eventRequest, givesValues bool, inherited []string
 // With setsValues, a new end takes the update's values with it, whatever was last sent.
 func (l linked) changeInPlace(was, asked signal, setsValues bool) (none schema.ChangeRequest, _ signal, _ error) {
 	live := signalFrom(l.live().Event, was.payload)
-	was = was.later(l.movedFrom(was.start) - l.movedFrom(asked.start))
 	keepsEnd, keepsValues := schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)), was.sameLevels(asked)
 	switch end := asked.end; {
 	case keepsEnd && keepsValues:
@@ -166,9 +171,12 @@ func (l linked) changeInPlace(was, asked signal, setsValues bool) (none schema.C
 }
 
 func (l linked) sameStart(was, asked time.Time) bool {
-	for _, e := range l.sinceAmended() {
+	for _, e := range slices.Backward(l.sinceAmended()) {
 		if schema.NextMinute(asked).Equal(e.Call.Start) {
 			return true
+		}
+		if schema.NextMinute(was).Equal(e.Call.Start) { // the client has left any earlier start behind
+			break
 		}
 	}
 	// An event that had begun when it was posted may be said to start at any time before its cut did.

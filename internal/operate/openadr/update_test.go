@@ -121,3 +121,25 @@ func TestANewLevelKeepsWhatNowMeant(t *testing.T) {
 	d.expect(200, "PUT /events/1", d.part(`"intervals": [{"id": 0, "payloads": [{"type": "SIMPLE", "values": [0, 2]}]}]`))
 	d.expectCuts("15:33-16:33")
 }
+
+func TestAClientThatHasFollowedAMoveIsTakenAtItsWord(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.event(nine, 120))
+	d.moveTo(1, eight)
+	d.do(&control.Revise{Event: 2, ByMin: 60})
+	d.expect(200, "PUT /events/1", d.event(eight, 120))
+	d.expectCuts("20:00-22:00")
+	d.expect(200, "PUT /events/1", d.event(nine, 120))
+	d.expectCuts("21:00-23:00")
+}
+
+func TestALevelThatTheControlRoomBringsBackIsShown(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.event(eight, 60))
+	d.expect(200, "PUT /events/1", d.part(`"intervals": [{"id": 0, "payloads": [{"type": "SIMPLE", "values": [2, 1]}]}]`))
+	d.expect(200, "PUT /events/1", d.part(`"intervalPeriod": {"duration": "PT30M"}`, `"intervals": [{"id": 0, "payloads": [{"type": "SIMPLE", "values": [2]}]}]`))
+	d.do(&control.Revise{Event: 2, ByMin: 30})
+	if shown := d.expect(200, "GET /events/1", ""); len(shown.Intervals) != 2 {
+		t.Errorf("it shows %+v", shown.Intervals)
+	}
+}

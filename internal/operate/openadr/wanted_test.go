@@ -5,6 +5,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
 )
 
 func TestAReportIsAsItsDescriptorsAskOrTheEventIsRefused(t *testing.T) {
@@ -61,4 +64,19 @@ func TestWhatTheStandardAllowsIsKeptAndTheRestRefused(t *testing.T) {
 	d.expect(400, "POST /programs", `{"programName": "a", "programDescriptions": [{"URL": "not a link"}]}`)
 	d.expect(400, "POST /programs", `{"programName": "a", "payloadDescriptors": [{"payloadType": "SIMPLE", "units": ""}]}`)
 	d.expect(201, "POST /programs", `{"programName": "a", "programDescriptions": [{"URL": "https://utility.example/winter"}]}`)
+}
+
+func TestAReportOnTheEventsOwnSubstationOutlastsASwitching(t *testing.T) {
+	d := newDispatcher(t)
+	put := func(feeder, substation string) {
+		d.do(control.RateOf(schema.Ratings{Feeders: []schema.FeederRating{{Name: feeder, Substation: &substation}}}))
+	}
+	put("elm", "mill")
+	put("oak", "mill")
+	d.expect(201, "POST /events", d.event(evening, 60, `"targets": ["mill"], "reportDescriptors": [{"payloadType": "BASELINE", "targets": ["mill"]}]`))
+	put("oak", "dock")
+	var r report
+	if err := json.Unmarshal(d.send("GET /reports/1", "").Body.Bytes(), &r); err != nil || r.Resources[0].Intervals[0].Payloads[0].Values[0] != 5.0 {
+		t.Errorf("the report is %+v: %v", r, err)
+	}
 }

@@ -23,8 +23,8 @@ type books struct {
 	closed     []Close     `wire:"2"`
 	statements []Statement `wire:"3"` // in order of issue
 	papers     []filing    `wire:"4"`
-	// narrowed names the last programme to have let go of some of its season, while retention waits for that.
-	narrowed string `wire:"61,since6"`
+	// narrowed has the seasons that programmes have let go of some of, while retention waits for that.
+	narrowed []narrowing `wire:"61,since6"`
 	// erasedUntil is just after the start of the last cut that retention has erased.
 	erasedUntil protocol.Minute `wire:"1360,since6"`
 	// restoredFrom is when a backup was taken, for the day after it is restored.

@@ -57,26 +57,41 @@ func (s *State) spareRecord(now protocol.Instant) {
 	s.sparedUntil = math.MaxInt64 // the day counts from when the cluster runs, which may be much later
 }
 
+// narrowing is a programme's season as it was.
+type narrowing struct {
+	programme string          `wire:"1"`
+	from      protocol.Minute `wire:"2"`
+	until     protocol.Minute `wire:"3"`
+}
+
+func (n narrowing) keptBy(p *Programme) bool {
+	return p != nil && p.Name == n.programme && p.Has(n.from) && p.Has(n.until-1)
+}
+
 // spareSeason must come before a programme is replaced by next, or with nil removed. If it keeps less of the record
 // from then on, that is a shortening too, so nothing is erased for a day.
 func (s *State) spareSeason(name string, next *Programme, at protocol.Instant) {
+	s.books.narrowed = slices.DeleteFunc(s.books.narrowed, func(n narrowing) bool { return n.keptBy(next) })
 	old, err := s.FindProgramme(name)
 	if err != nil || !s.Level.Has(wire.Format6) || s.settings.RetentionDays <= 0 || !old.keepsRecord(s.Passed()) {
 		return
 	}
-	was := old.Season()
-	if at < was.From.Start() || next != nil && next.Has(was.From) && next.Has(was.Until-1) {
+	was := narrowing{name, old.Season().From, old.Season().Until}
+	if at < was.from.Start() || was.keptBy(next) {
 		return
 	}
-	s.sparedUntil, s.books.narrowed = max(s.sparedUntil, max(at, s.swept).Add(day)), name
+	s.sparedUntil = max(s.sparedUntil, max(at, s.swept).Add(day))
+	if !slices.ContainsFunc(s.books.narrowed, func(n narrowing) bool { return n.programme == name }) {
+		s.books.narrowed = append(s.books.narrowed, was)
+	}
 }
 
 // RetentionAlarms warns of a shortening while it can still be taken back.
 func (s *State) RetentionAlarms() (alarms []schema.Alarm) {
-	if name := s.books.narrowed; name != "" {
+	for _, n := range s.books.narrowed {
 		alarms = append(alarms, schema.Alarm{
-			ID: "retention_shortened:programme:" + name, Code: "retention_shortened", Severity: schema.Warning,
-			Message: fmt.Sprintf("The season of programme %s was cut short or removed. A day after that change, events that are past the retention and in no season are erased for good. Check its dates.", name),
+			ID: "retention_shortened:programme:" + n.programme, Code: "retention_shortened", Severity: schema.Warning,
+			Message: fmt.Sprintf("The season of programme %s was cut short or removed. A day after that change, events that are past the retention and in no season are erased for good. Check its dates.", n.programme),
 		})
 	}
 	if s.shortening.due == 0 {
@@ -96,7 +111,7 @@ func (s *State) expire(now protocol.Instant) {
 	if s.sparedUntil = min(s.sparedUntil, s.swept.Add(day)); now < s.sparedUntil {
 		return
 	}
-	if s.books.narrowed, s.books.restoredFrom = "", 0; s.RetentionInForce() <= 0 || s.SuspensionsUndated() {
+	if s.books.narrowed, s.books.restoredFrom = nil, 0; s.RetentionInForce() <= 0 || s.SuspensionsUndated() {
 		return
 	}
 	s.firstAct = cmp.Or(s.firstUse(), now)

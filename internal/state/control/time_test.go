@@ -63,6 +63,10 @@ func TestANarrowedSeasonKeepsItsRecordForADay(t *testing.T) {
 		if c.do(winter(-2, 90)); len(c.state.RetentionAlarms()) != 0 {
 			t.Error("a wider season raised an alarm")
 		}
+		c.do(slip)
+		if c.do(winter(-2, 90)); len(c.state.RetentionAlarms()) != 0 {
+			t.Errorf("%s: the alarm outlasts the slip", name)
+		}
 		if c.do(slip); !c.keepsEventAfter(23*protocol.Hour, 0) || len(c.state.RetentionAlarms()) != 1 {
 			t.Errorf("%s: it did not wait, or did not warn", name)
 		}

@@ -130,6 +130,7 @@ func WireMessages() []wire.Message {
 		new(keys),
 		new(lane),
 		new(mark),
+		new(narrowing),
 		new(node),
 		new(notices),
 		new(password),
@@ -5627,8 +5628,13 @@ func (m *books) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(6) {
-		if m.narrowed != "" {
-			w.String(61, string(m.narrowed))
+		if len(m.narrowed) > 0 {
+			for i := range m.narrowed {
+				at := w.Begin(61)
+				m.narrowed[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
 		}
 	}
 	if w.Has(6) {
@@ -5668,7 +5674,10 @@ func (m *books) ReadWire(r *wire.Reader) {
 			next.ReadWire(r)
 			r.Leave(end)
 		case 61:
-			wire.ReadString(r, &m.narrowed)
+			next := wire.Next(r, &m.narrowed)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 1360:
 			wire.ReadInt(r, &m.erasedUntil)
 		case 1361:
@@ -6857,6 +6866,42 @@ func (m *mark) ClearWire() {
 	wire.Zero(&m.id)
 	wire.Zero(&m.event)
 	wire.Zero(&m.kind)
+}
+
+// WriteWire is for package wire.
+func (m *narrowing) WriteWire(w *wire.Writer) {
+	if m.programme != "" {
+		w.String(1, string(m.programme))
+	}
+	if m.from != 0 {
+		w.Int(2, int64(m.from))
+	}
+	if m.until != 0 {
+		w.Int(3, int64(m.until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *narrowing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.programme)
+		case 2:
+			wire.ReadInt(r, &m.from)
+		case 3:
+			wire.ReadInt(r, &m.until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *narrowing) ClearWire() {
+	wire.Zero(&m.programme)
+	wire.Zero(&m.from)
+	wire.Zero(&m.until)
 }
 
 // WriteWire is for package wire.
