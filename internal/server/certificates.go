@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -106,11 +107,12 @@ func (c *certificates) renew() error {
 // extend is a relay.Renewer. A server that is not ready may not know that the gateway has been revoked.
 func (c *certificates) extend(presented *x509.Certificate, held identity.Term) []byte {
 	name, now := presented.Subject.CommonName, c.now()
+	mayMove := c.isBehind(held) && c.inTouch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.stamps[name] = held.Keys
-	behind := c.rotated && held.Keys != "" && held.Keys != c.authorities.Stamp()
-	if !held.Due(now) && !behind || !c.host.Load().Ready() || c.outdated() {
+	behind := c.behind(held)
+	if !held.Due(now) && !behind || behind && !mayMove || !c.host.Load().Ready() || c.outdated() {
 		delete(c.gateways, name)
 		return nil
 	}
@@ -124,6 +126,31 @@ func (c *certificates) extend(presented *x509.Certificate, held identity.Term) [
 		der = append(der, c.authorities.CertificatesDER()...)
 	}
 	return der
+}
+
+// behind reports whether a gateway has other authorities than this server. The caller holds mu.
+func (c *certificates) behind(held identity.Term) bool {
+	return c.rotated && held.Keys != "" && held.Keys != c.authorities.Stamp()
+}
+
+func (c *certificates) isBehind(held identity.Term) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.behind(held)
+}
+
+// inTouch reports whether this server has every step that was taken. One that is cut off would take a gateway back.
+func (c *certificates) inTouch() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), keysCheck)
+	defer cancel()
+	return c.host.Load().Sync(ctx, host.ControlGroup) == nil
+}
+
+// heard lists the gateways that have spoken to this server.
+func (c *certificates) heard() []string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Collect(maps.Keys(c.stamps))
 }
 
 // outdated reports whether the server's files have yet to follow a step of a rotation. It would take back a gateway that has.
@@ -143,6 +170,7 @@ func (c *certificates) follow(authorities identity.Authorities) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.authorities, c.rotated = authorities, true
+	clear(c.stamps) // one that has stopped since it spoke may have followed another step
 }
 
 func (c *certificates) stampOf(gateway string) string {

@@ -20,10 +20,14 @@ const keysCheck = time.Second
 func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
 	var followed [][]byte
 	for clock.Sleep(ctx, keysCheck) {
+		if err := b.ListGateways(ctx, n.certificates.heard()); err != nil && ctx.Err() == nil {
+			n.log.Warn("could not list a gateway; will try again", "error", err)
+		}
 		var rotated bool
+		var settled []byte
 		b.Host.PeekControl(func(s *control.State) {
 			authority, devices := s.Rings()
-			rotated = authority.Old != nil || devices.Old != nil
+			rotated, settled = authority.Old != nil || devices.Old != nil, devices.Old
 		})
 		// A replica that is still replaying its log would take the files back.
 		if !rotated || !b.Host.Ready() || followed == nil && b.Host.Sync(ctx, host.ControlGroup) != nil {
@@ -31,6 +35,9 @@ func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
 		}
 		err := b.RecordSightings(ctx)
 		secrets, accepted := b.PresentSecrets()
+		if settled != nil { // the file stands in for a state with no ring, which going back in history may leave
+			secrets.Devices = settled
+		}
 		if wanted := append(slices.Clip(accepted), secrets.Devices); !slices.EqualFunc(wanted, followed, bytes.Equal) {
 			if err = n.takeKeys(secrets, accepted); err == nil {
 				followed = wanted

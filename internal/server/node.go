@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"sync"
 
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/durable"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/edge/gateway"
@@ -67,9 +71,19 @@ func (n *node) relays() []string { return relaysIn(n.config) }
 func (n *node) invitedRelays() []string {
 	config, err := setup.LoadConfig(n.dir)
 	if err != nil {
-		return n.relays()
+		config = n.config
 	}
-	return relaysIn(config)
+	remembered, _ := os.ReadFile(filepath.Join(n.dir, relaysFile)) // there is none at first
+	return append(relaysIn(config), strings.Fields(string(remembered))...)
+}
+
+// relaysFile has the servers that a gateway last knew, since all those in its invitation may have been replaced.
+const relaysFile = "servers.txt"
+
+func (n *node) rememberRelays(addresses []string) {
+	if err := durable.WriteFile(filepath.Join(n.dir, relaysFile), []byte(strings.Join(addresses, "\n")+"\n")); err != nil {
+		n.log.Warn("could not save the servers' addresses", "error", err)
+	}
 }
 
 func relaysIn(config setup.Config) (addresses []string) {
@@ -85,6 +99,7 @@ func relaysIn(config setup.Config) (addresses []string) {
 func (n *node) startGateway(local *relay.Hub, kept int) (*gateway.Gateway, error) {
 	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: n.closeRevoked, Dial: n.dialRelay, Post: relay.Post{Site: n.config.Site}}
 	if local == nil {
+		upstream.Servers, upstream.Learned = n.invitedRelays(), n.rememberRelays
 		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
 	}
 	return gateway.Start(gateway.Config{

@@ -9,13 +9,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/device/link"
+	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -129,4 +132,112 @@ func TestOldPasswordsWorkUntilTheSecretsRotationIsFinished(t *testing.T) {
 	if u.admits(node, old[0]) || u.admits(u.Servers()[0], old[1]) || !u.admits(node, fresh[0]) || !slices.Equal(passwords(), fresh) {
 		t.Error("afterwards, it is not the new passwords alone that are good")
 	}
+}
+
+func (u *utility) stepAuthority(step string) error {
+	return u.admin.RotateKey(u.ctx, schema.KeyStep{Key: schema.KeyAuthority, Step: step})
+}
+
+// awaitKeys waits for every node to follow, and has the profile trust what they do.
+func (u *utility) awaitKeys() {
+	u.eventually("every node follows", func() bool { return len(must(u.admin.Keys(u.ctx))(u).NodesBehind) == 0 })
+	u.Profile.CAPEM = must(u.admin.Keys(u.ctx))(u).CAPEM
+	u.admin = u.via(u.Servers()...)
+}
+
+func TestAServerThatIsDownIsNeverTakenToHaveFollowedAStep(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3})
+	u.check(u.stepAuthority(schema.StepBegin))
+	u.awaitKeys()
+	u.admin = u.via(u.Servers()[0])
+	must(u.admin.Keys(u.ctx))(t) // so that this one has heard them all
+	u.Servers()[2].Kill()
+	u.check(u.stepAuthority(schema.StepSwitch))
+	u.check(u.stepAuthority(schema.StepBack))
+	u.eventually("the others follow", func() bool {
+		return len(slices.DeleteFunc(must(u.admin.Keys(u.ctx))(t).NodesBehind, func(name string) bool { return name == u.Servers()[2].Name })) == 0
+	})
+	if err := u.stepAuthority(schema.StepBack); schema.CodeOf(err) != schema.Conflict {
+		t.Errorf("going back got %v", err)
+	}
+}
+
+func TestEveryRoleCanFollowARotationAndTheFilesKeepTheSettledSecret(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1})
+	u.load()
+	before := must(setup.LoadSecrets(u.Servers()[0].Dir))(t).Devices
+	u.check(u.admin.RotateKey(u.ctx, schema.KeyStep{Key: schema.KeyDevices, Step: schema.StepBegin}))
+	u.check(u.stepAuthority(schema.StepBegin))
+	if u.awaitKeys(); !bytes.Equal(must(setup.LoadSecrets(u.Servers()[0].Dir))(t).Devices, before) {
+		t.Error("a server that lost the first step would go by the new secret")
+	}
+	for _, role := range append([]schema.Role{schema.RoleMetrics}, schema.NarrowRoles...) {
+		token := must(u.admin.PutOperator(u.ctx, schema.Operator{Name: string(role), Role: role}))(t).Token
+		if keys, err := u.once(u.Servers()[0], token).Keys(u.ctx); err != nil || keys.CAPEM != u.Profile.CAPEM || len(keys.SomeBehind) > 0 && !role.Allows(schema.RoleViewer) {
+			t.Errorf("%s got %+v, %v", role, keys, err)
+		}
+	}
+}
+
+func TestAServerThatIsCutOffTakesNoGatewayBack(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3, Gateways: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 1}})
+	rest, apart, gateway, old := u.Servers()[:2], u.Servers()[2], u.Nodes()[3], u.Profile.CAPEM
+	u.check(u.stepAuthority(schema.StepBegin))
+	u.awaitKeys()
+	u.admin = u.via(rest[0])
+	u.eventually("this one has heard them all", func() bool { return len(must(u.admin.Keys(u.ctx))(t).NodesBehind) == 0 })
+	u.check(u.via(apart).InjectFault(u.ctx, schema.Fault{Block: &[]string{rest[0].Name, rest[1].Name}}))
+	for _, server := range rest {
+		u.check(u.via(server).InjectFault(u.ctx, schema.Fault{Block: &[]string{apart.Name}}))
+	}
+	u.check(u.stepAuthority(schema.StepSwitch))
+	u.eventually("the gateway follows", func() bool { return !u.trustedBy(gateway, old) })
+	for range 100 { // it speaks to each server every three seconds
+		if time.Sleep(100 * time.Millisecond); u.trustedBy(gateway, old) {
+			t.Fatal("the gateway has gone back to the old authority")
+		}
+	}
+}
+
+func TestAGatewayWithANewKeyFollowsARotation(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1, Gateways: 1})
+	gateway := u.Nodes()[1]
+	u.check(gateway.WaitReady(u.ctx))
+	authority := must(identity.ParseAuthority(must(setup.LoadSecrets(u.Servers()[0].Dir))(t).Authority))(t)
+	u.check(must(authority.IssueUntil(must(setup.LoadConfig(gateway.Dir))(t).Subject(), time.Now().AddDate(1, 0, 0)))(t).Save(gateway.Dir))
+	u.check(u.stepAuthority(schema.StepBegin))
+	u.awaitKeys()
+}
+
+func TestAGatewayThatTheBackupLacksIsListedOnceItServes(t *testing.T) {
+	t.Parallel()
+	old := simulated(t, 1)
+	path := old.saveBackup()
+	must(old.Add(old.ctx, "late", identity.Gateway))(t)
+	old.Servers()[0].Kill()
+	u, _ := old.restoreAt(path, old.Servers()[0].Peer)
+	u.eventually("it is listed", func() bool { return len(must(u.admin.Cluster(u.ctx))(t).Gateways) == 1 })
+}
+
+func TestAGatewayStartsAgainAfterTheServersOfItsInvitationHaveGone(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1, Gateways: 1})
+	first, gateway := u.Nodes()[0], u.Nodes()[1]
+	var last *local.Process
+	for _, name := range []string{"b", "c"} {
+		last = must(u.Add(u.ctx, name, identity.Server))(t)
+	}
+	u.awaitHealthy(3)
+	u.eventually("the gateway has learned of them", func() bool {
+		known, _ := os.ReadFile(filepath.Join(gateway.Dir, "servers.txt"))
+		return bytes.Contains(known, []byte(last.Relay))
+	})
+	first.Kill()
+	gateway.Kill()
+	u.check(gateway.Start())
+	u.check(gateway.WaitReady(u.ctx))
 }

@@ -12,7 +12,9 @@ import (
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -51,6 +53,8 @@ type Description struct {
 	// Strayed and Disputed are its replica.Status's.
 	Strayed  []replica.GroupID `wire:"902,since5"`
 	Disputed []replica.GroupID `wire:"903,since5"`
+	// keysAt is the version that the authority had when this was asked for.
+	keysAt schema.Version `wire:"-"`
 }
 
 // peers holds the latest description of each member.
@@ -110,10 +114,16 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 	defer cancel()
 	members := h.Node.Status().Members
 	descriptions := make([]Description, len(members))
+	var step schema.Version
+	h.PeekControl(func(s *control.State) { step = s.AuthorityVersion() })
 	sched.Each(h, len(members), func(i int) {
-		if descriptions[i] = h.Description(members[i].ID); members[i].Reachable {
+		if descriptions[i] = h.Description(members[i].ID); descriptions[i].keysAt != step {
+			descriptions[i].Keys = "" // it may have followed another step before it fell silent
+		}
+		if members[i].Reachable {
 			if a, err := h.call(ctx, members[i].ID, &call{}); err == nil {
 				descriptions[i] = *a.Description
+				descriptions[i].keysAt = step
 			}
 		}
 	})

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -38,12 +39,18 @@ func (c *Credentials) Term() Term {
 	return Term{leaf.NotBefore, leaf.NotAfter, stamp(leaf.AuthorityKeyId, c.trust.Load().roots)}
 }
 
+// ErrOtherKey means that a renewed certificate is for a key that the node no longer has.
+var ErrOtherKey = errors.New("the node has been given a new key since it connected")
+
 // Accept saves what Authority.Extend made of this node's certificate. It ignores one that is no improvement.
 // If the certificates of authorities follow it, the node trusts those from now on.
 func (c *Credentials) Accept(der []byte) error {
 	given, err := x509.ParseCertificates(der)
 	if err != nil || len(given) == 0 {
 		return errors.Join(errors.New("the renewed certificate cannot be read"), err)
+	}
+	if !bytes.Equal(given[0].RawSubjectPublicKeyInfo, c.current().Leaf.RawSubjectPublicKeyInfo) {
+		return ErrOtherKey
 	}
 	authorities := certificatesPEM(given[1:])
 	if authorities != nil {

@@ -26,6 +26,8 @@ type Upstream struct {
 	Servers []string
 	// Reread, if set, returns Servers as it should be now. It is called whenever a server cannot be reached.
 	Reread func() []string
+	// Learned, if set, is told the servers whenever a ready one names others than before.
+	Learned func(servers []string)
 	// TLS is the node's DialTLS.
 	TLS *tls.Config
 	// Dial, if set, takes the place of the network's own.
@@ -61,7 +63,9 @@ type Client struct {
 	// renewing is held while a certificate is saved, since every server offers one.
 	renewing sync.Mutex
 
-	mu          sync.Mutex
+	mu sync.Mutex
+	// roster is the servers as a ready one last named them.
+	roster      []string
 	dialling    map[string]bool
 	servers     []*serverStream // those that have sent a status
 	shards      map[grid.Shard]*shardQueue
@@ -194,7 +198,8 @@ func (c *Client) runStream(address string) (reached bool, err error) {
 	return reached, err
 }
 
-func (c *Client) setStatus(server *serverStream, s *status) {
+// setStatus reports whether the roster has changed.
+func (c *Client) setStatus(server *serverStream, s *status) (news bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !slices.Contains(c.servers, server) {
@@ -204,10 +209,14 @@ func (c *Client) setStatus(server *serverStream, s *status) {
 	if s.Speed > 0 {
 		c.speed = s.Speed
 	}
+	if news = !s.Unready && len(s.Servers) > 0 && !slices.Equal(s.Servers, c.roster); news {
+		c.roster = s.Servers
+	}
 	c.discover(s.Servers)
 	delete(c.silent, server.address)
 	c.reckonCutOff()
 	c.chooseOwners()
+	return news
 }
 
 // chooseOwners gives each shard to the highest claim, since a deposed owner may not know it yet.

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 	"time"
@@ -24,13 +25,16 @@ func (c *Client) noteFailure(address string, err error) {
 }
 
 func (c *Client) reckonCutOff() {
-	silent := 0
-	for address := range c.dialling {
+	silent, servers := 0, c.roster // an invitation may name some that have gone
+	if servers == nil {
+		servers = slices.Collect(maps.Keys(c.dialling))
+	}
+	for _, address := range servers {
 		if c.silent[address] {
 			silent++
 		}
 	}
-	if c.served() || 2*silent <= len(c.dialling) {
+	if c.served() || 2*silent <= len(servers) {
 		c.cutOffSince.Store(nil)
 	} else {
 		c.cutOffSince.CompareAndSwap(nil, new(time.Now()))

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"os"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -138,4 +140,16 @@ func TestASlowFrameIsNotSilence(t *testing.T) {
 			t.Errorf("got %d frames, and %v", frames, err)
 		}
 	})
+}
+
+func TestAServerThatHasGoneCountsInNoMajority(t *testing.T) {
+	c := &Client{dialling: map[string]bool{"a": true, "b": true, "c": true, "gone": true}, silent: map[string]bool{}}
+	own := &serverStream{client: c, address: "a"}
+	c.setStatus(own, &status{Servers: []string{"a", "b", "c"}})
+	c.setStatus(own, &status{Servers: []string{"a", "b", "c"}, Unready: true})
+	c.noteFailure("gone", syscall.ECONNREFUSED)
+	c.noteFailure("b", os.ErrDeadlineExceeded)
+	if c.noteFailure("c", os.ErrDeadlineExceeded); c.cutOffSince.Load() == nil {
+		t.Error("with two servers of three silent, it does not take itself to be cut off")
+	}
 }

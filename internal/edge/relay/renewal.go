@@ -3,7 +3,6 @@ package relay
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"log/slog"
 	"time"
 
 	"northmere.example/rebound/internal/cluster/identity"
@@ -47,13 +46,11 @@ func (g *gatewayStream) renew(held *term) {
 	}
 }
 
-func (c *Client) acceptCertificate(der []byte) {
+func (c *Client) acceptCertificate(der []byte) error {
 	if len(der) == 0 || c.upstream.Renewed == nil {
-		return
+		return nil
 	}
 	c.renewing.Lock()
 	defer c.renewing.Unlock()
-	if err := c.upstream.Renewed.Accept(der); err != nil {
-		slog.Error("could not save the renewed certificate", "error", err)
-	}
+	return c.upstream.Renewed.Accept(der)
 }

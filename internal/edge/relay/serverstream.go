@@ -1,11 +1,14 @@
 package relay
 
 import (
+	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
 	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/identity"
 )
 
 const (
@@ -117,10 +120,14 @@ func (s *serverStream) receive(frame []byte) error {
 	if err := wire.Decode(frame, &message); err != nil {
 		return err
 	}
-	if message.Status != nil {
-		s.client.setStatus(s, message.Status)
+	if learned := s.client.upstream.Learned; message.Status != nil && s.client.setStatus(s, message.Status) && learned != nil {
+		learned(message.Status.Servers)
 	}
-	s.client.acceptCertificate(message.Certificate)
+	if err := s.client.acceptCertificate(message.Certificate); errors.Is(err, identity.ErrOtherKey) {
+		return err // servers sign the key that a connection was made with
+	} else if err != nil {
+		slog.Error("could not save the renewed certificate", "error", err)
+	}
 	s.answer(message.Verdicts)
 	for _, route := range message.Kicks {
 		s.client.devices.Kick(route)

@@ -8,11 +8,11 @@ import (
 
 // narrowRoles lists the operations that each may use, besides any that its rank allows. A new route is closed to them until it is listed.
 var narrowRoles = map[schema.Role][]string{
-	schema.RoleFeeds:   {"me", "status", "feed-meters", "feed-weather", "import-weather", "feed-house-meters", "import-house-meters"},
-	schema.RoleBackup:  {"me", "status", "backup", "backup-saved"},
+	schema.RoleFeeds:   {"me", "status", "keys", "feed-meters", "feed-weather", "import-weather", "feed-house-meters", "import-house-meters"},
+	schema.RoleBackup:  {"me", "status", "keys", "backup", "backup-saved"},
 	schema.RoleBilling: {"set-programme", "remove-programme", "issue-statement"},
 	schema.RoleAgent: {
-		"me", "status", "console-ticket", "sign-out", "search", "account", "home", "story", "outstanding",
+		"me", "status", "keys", "console-ticket", "sign-out", "search", "account", "home", "story", "outstanding",
 		"release-home", "opt-out", "end-opt-out", "exclude-home", "unenrol-home", "enrol-home",
 	},
 }

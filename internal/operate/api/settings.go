@@ -32,7 +32,7 @@ func setting[T any](s *service, name, what string, get func(context.Context) (T,
 }
 
 func (s *service) routeSettings() {
-	answer(s, operation("GET /v1/cluster/keys", schema.RoleViewer, "keys", "Read how far the rotation of keys has come, and the authorities to trust"), plain(s.backend.Keys))
+	answer(s, operation("GET /v1/cluster/keys", schema.RoleMetrics, "keys", "Read how far the rotation of keys has come, and the authorities to trust"), plain(s.backend.Keys))
 	act(s, operation("POST /v1/cluster/keys", schema.RoleAdmin, "rotate-key", "Take a step in replacing the authority or the devices' secret"), onBehalf(s.backend.RotateKey))
 	setting(s, "notices", "the webhook for residents' notices", s.backend.NoticeWebhook, s.backend.SetNoticeWebhook,
 		func(hook *schema.NoticeWebhook) error { return checkURL("url", hook.URL, "https", "http") })

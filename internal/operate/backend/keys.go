@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/api"
@@ -47,7 +48,11 @@ func (b *Backend) Keys(ctx context.Context) (schema.Keys, error) {
 	keys, err := read(ctx, b, surely(func(s *control.State) schema.Keys {
 		ring, _ = s.Rings()
 		gateways = s.Gateways()
-		return s.DevicesMoved()
+		view := s.DevicesMoved()
+		if holder, _ := s.Authenticate(b.authority(ctx), b.Host.Clock.Now()); !holder.Role.Allows(schema.RoleViewer) {
+			view.SomeBehind = nil // every role must learn whom to trust, but no more
+		}
+		return view
 	}))
 	if err != nil {
 		return keys, err
@@ -109,4 +114,20 @@ func (b *Backend) RotateKey(ctx context.Context, by string, step schema.KeyStep)
 // RecordSightings tells the cluster which devices have logged in here with new passwords.
 func (b *Backend) RecordSightings(ctx context.Context) error {
 	return b.Host.TellSightings(func(seen *control.SawPasswords) error { return b.change(ctx, "", seen) })
+}
+
+// ListGateways has the cluster list any of some working gateways that it does not know, as after a restore. Alarms and rotations go by the list.
+func (b *Backend) ListGateways(ctx context.Context, names []string) error {
+	unknown := func(name string) (is bool) {
+		b.Host.PeekControl(func(s *control.State) { is = !s.KnowsNode(name) })
+		return is
+	}
+	for _, name := range names {
+		if b.Host.Ready() && unknown(name) && b.Host.Sync(ctx, host.ControlGroup) == nil && unknown(name) {
+			if err := b.change(ctx, "", &control.InviteNode{Name: name, Gateway: true}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

@@ -118,6 +118,11 @@ func (s *State) SecretVersion() schema.Version {
 	return s.version((&RotateKey{Key: schema.KeyDevices}).subject())
 }
 
+// AuthorityVersion changes with each step in rotating the authority.
+func (s *State) AuthorityVersion() schema.Version {
+	return s.version((&RotateKey{Key: schema.KeyAuthority}).subject())
+}
+
 // HasMoved reports whether a device is known to have logged in with a password from the new secret.
 func (s *State) HasMoved(device string) bool {
 	at, known := s.Directory.devices.index[device]
