@@ -518,7 +518,13 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 		}
 		owed := event.AdmittedKW * float64(call.DurationMin) / 60
 		if !slices.Contains(stoppedReleases, filepath.Base(released)) {
-			owed = 0.999 * credit() // that release has booked the energy already, by a forecast that varies from run to run
+			// That release has booked the energy already, by a forecast that varies from run to run.
+			u.eventually("its figure outlasts its own restart", func() bool {
+				before := credit()
+				u.stopFor(0)
+				owed = 0.999 * before
+				return before > 0 && credit() == before
+			})
 		}
 		u.Servers()[0].Kill()
 		u.run(must(os.Executable())(t))

@@ -1,7 +1,8 @@
-# If a leader dies within seconds of the servers' start, a retry can get no clear answer
+# If a leader died within seconds of the servers' start, a retry could get no clear answer
 
-- **Status:** open
-- **Found by:** `TestARetryKeepsItsPlaceUnderALeaderWithAnotherTime` in internal/server, once on a busy machine. It then passed 160 times
-- **How it shows:** A retry that should be refused as a conflict gets "cannot tell which came first" from every server. Nothing is changed.
-- **Cause:** Probably that the survivors had yet to compare their timers with the leader's: leaving out `timers.compare` gives the same failure.
-- **Fix:** None yet. A server should compare timers with each peer as soon as it can reach it. Having the test wait for that would only hide the gap.
+- **Status:** fixed
+- **Found by:** `TestARetryKeepsItsPlaceUnderALeaderWithAnotherTime`, once on a busy machine; traced by the review of 046e874a
+- **How it showed:** A retry that should be refused as a conflict got "cannot tell which came first". Nothing was changed.
+- **Cause:** One peer made the time trusted, and a server then rested two seconds with the other's timer uncompared.
+- **Fix:** A server does not rest while a peer within reach is uncompared.
+- **Test:** `TestTimersAreComparedAsSoonAsAPeerComesWithinReach` in internal/cluster/host

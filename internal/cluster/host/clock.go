@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -120,10 +121,11 @@ func (h *Host) keepTime(ctx context.Context) {
 		return
 	}
 	willing, checkedAt, trustedAt := true, h.Elapsed(), h.Elapsed()
+	var compared []replica.ServerID
 	for h.pause(ctx, h.UntilBeat(clockCheck), nil) {
-		if !h.Clock.Trusted() || h.WallError() != 0 || h.with.Keeper.Hearing() || h.Elapsed()-checkedAt >= clockRest {
+		if anyUncompared(&compared, h.Node.Status().Members, h.Node.ID()) || !h.Clock.Trusted() || h.WallError() != 0 || h.with.Keeper.Hearing() || h.Elapsed()-checkedAt >= clockRest {
 			checkedAt = h.Elapsed()
-			h.checkTime(ctx)
+			compared = h.checkTime(ctx)
 			h.requireSynchronised(ctx)
 		}
 		if h.Clock.Trusted() {
@@ -141,7 +143,20 @@ func (h *Host) keepTime(ctx context.Context) {
 	}
 }
 
-func (h *Host) checkTime(ctx context.Context) {
+// anyUncompared reports whether a peer has come within reach since timers were compared with it, and forgets those that are
+// out of reach, which may restart. Were such a peer to lead and die, nobody could place a retry among its commands.
+func anyUncompared(compared *[]replica.ServerID, members []replica.MemberStatus, self replica.ServerID) (found bool) {
+	for _, m := range members {
+		if !m.Reachable {
+			*compared = slices.DeleteFunc(*compared, func(id replica.ServerID) bool { return id == m.ID })
+		}
+		found = found || m.Reachable && m.ID != self && !slices.Contains(*compared, m.ID)
+	}
+	return found
+}
+
+// checkTime returns the peers that answered.
+func (h *Host) checkTime(ctx context.Context) (compared []replica.ServerID) {
 	ctx, cancel := h.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	members, k := h.Node.Status().Members, h.with.Keeper
@@ -155,6 +170,11 @@ func (h *Host) checkTime(ctx context.Context) {
 			}
 		}
 	})
+	for i, p := range peers {
+		if p.Answered != 0 {
+			compared = append(compared, members[i].ID)
+		}
+	}
 	peers = slices.DeleteFunc(peers, func(p timekeeper.Peer) bool { return p.Reading == nil })
 	voters, _ := CountVoters(h.Node.Status(), "")
 	jumps, before := k.Jumps(), k.Now()
@@ -163,6 +183,7 @@ func (h *Host) checkTime(ctx context.Context) {
 	if k.Jumps() != jumps {
 		h.log.Warn("this server's time has moved", "from", before.Time(), "to", k.Now().Time(), "unproven", k.Unproven().Duration())
 	}
+	return compared
 }
 
 // awaitTrust gives a clock that is being checked a moment to be found good enough for a command.

@@ -84,7 +84,15 @@ func (h *Host) Submit(ctx context.Context, command control.Command) (outcome con
 // Ask has a shard's owner answer a request. A refusal is the error, and not part of the reply.
 func (h *Host) Ask(ctx context.Context, id grid.Shard, request owner.Request) (*owner.Reply, error) {
 	a, err := h.callLeader(ctx, replica.GroupID(id), &call{Shard: id, Request: &request})
-	return a.Reply, err
+	return a.Reply, blameRelease(err)
+}
+
+// blameRelease explains the refusal of an owner that does not know a sort of query, and so finds it empty.
+func blameRelease(err error) error {
+	if refusal, is := errors.AsType[*schema.Error](err); is && refusal.Message == owner.NoView {
+		return schema.Errorf(schema.Conflict, "a server that this needs runs an earlier release, which cannot answer it; upgrade every server first")
+	}
+	return err
 }
 
 // RenewCertificate has a server replace its certificate.

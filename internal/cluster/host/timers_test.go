@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 )
@@ -68,3 +69,15 @@ type stoppedClock protocol.Instant
 
 func (c stoppedClock) Now() protocol.Instant { return protocol.Instant(c) }
 func (stoppedClock) Trusted() bool           { return true }
+
+func TestTimersAreComparedAsSoonAsAPeerComesWithinReach(t *testing.T) {
+	members, compared := make([]replica.MemberStatus, 3), []replica.ServerID{2, 3}
+	for i := range members {
+		members[i].ID, members[i].Reachable = replica.ServerID(i+1), true
+	}
+	for i, reachable := range []bool{true, false, true} {
+		if members[2].Reachable = reachable; anyUncompared(&compared, members, 1) != (i == 2) {
+			t.Errorf("look %d is wrong", i)
+		}
+	}
+}

@@ -56,7 +56,7 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Heating != nil:
 		view.Heating, err = o.views.Heating(*q.Heating)
 	default:
-		err = schema.Errorf(schema.Invalid, "the query selects no view")
+		err = schema.Errorf(schema.Invalid, NoView)
 	}
 	return &view, err
 }
@@ -115,3 +115,6 @@ func (v viewed) Unfiled(index int32, from, until protocol.Minute) (page record.P
 	}
 	return page
 }
+
+// NoView is how every release refuses a query of a sort that it does not know.
+const NoView = "the query selects no view"

@@ -127,15 +127,16 @@ func (c *Client) awaitLink(ctx context.Context, address string, end func()) {
 	}
 }
 
+// mostStrangers bounds the handshakes under way.
+const mostStrangers = 256
+
 // greet serves a caller as a gateway, or passes it on.
-func (h *Hub) greet(conn net.Conn) {
+func (h *Hub) greet(ctx context.Context, conn net.Conn) {
 	secure, isTLS := conn.(*tls.Conn)
 	if !isTLS {
 		h.Accept(conn)
 		return
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, silenceLimit)
-	defer cancel()
 	switch err := secure.HandshakeContext(ctx); {
 	case err != nil:
 		conn.Close()

@@ -55,7 +55,9 @@ func NewHub(cluster Cluster, address string) *Hub {
 // must authenticate them: wrap it in tls.NewListener with a node's ListenTLS.
 func (h *Hub) Serve(listener net.Listener) {
 	defer context.AfterFunc(h.ctx, func() { listener.Close() })()
-	for {
+	// Each caller displaces the one that came so many before it, if that is still unknown. So idle sockets take few files, and lock nobody out.
+	var greeting [mostStrangers]context.CancelFunc
+	for seat := 0; ; seat = (seat + 1) % mostStrangers {
 		conn, err := listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
@@ -64,7 +66,15 @@ func (h *Hub) Serve(listener net.Listener) {
 			slog.Warn("cannot accept a gateway", "error", err)
 			time.Sleep(redialInterval)
 		default:
-			go h.greet(conn)
+			if greeting[seat] != nil {
+				greeting[seat]()
+			}
+			ctx, cancel := context.WithTimeout(h.ctx, silenceLimit)
+			greeting[seat] = cancel
+			go func() {
+				defer cancel()
+				h.greet(ctx, conn)
+			}()
 		}
 	}
 }

@@ -1,10 +1,12 @@
 package relay
 
 import (
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -152,4 +154,40 @@ func TestAServerThatHasGoneCountsInNoMajority(t *testing.T) {
 	if c.noteFailure("c", os.ErrDeadlineExceeded); c.cutOffSince.Load() == nil {
 		t.Error("with two servers of three silent, it does not take itself to be cut off")
 	}
+}
+
+// callers is a listener that has some connections, and then closes.
+type callers struct {
+	net.Listener
+	waiting []net.Conn
+}
+
+func (c *callers) Accept() (conn net.Conn, _ error) {
+	if len(c.waiting) == 0 {
+		return nil, net.ErrClosed
+	}
+	conn, c.waiting = c.waiting[0], c.waiting[1:]
+	return conn, nil
+}
+
+func TestIdleStrangersHoldOnlySoManyFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var open atomic.Int32
+		listener := new(callers)
+		for range 3 * mostStrangers {
+			near, far := net.Pipe()
+			listener.waiting = append(listener.waiting, tls.Server(near, &tls.Config{MinVersion: tls.VersionTLS13}))
+			open.Add(1)
+			go func() {
+				_, _ = io.Copy(io.Discard, far)
+				open.Add(-1)
+			}()
+		}
+		hub := NewHub(nil, "here")
+		defer hub.Close()
+		hub.Serve(listener)
+		if synctest.Wait(); open.Load() != mostStrangers {
+			t.Errorf("%d are open", open.Load())
+		}
+	})
 }
