@@ -137,7 +137,7 @@ type Shortfall struct {
 	At         time.Time `json:"at" doc:"The minute that falls shortest, which the two figures are for."`
 	AdmittedKW float64   `json:"admitted_kw"`
 	ExpectedKW float64   `json:"expected_kw"`
-	Causes     []string  `json:"causes" doc:"Stable codes: homes_withdrawn, derated, frozen, shed, devices_unavailable or forecast."`
+	Causes     []string  `json:"causes" doc:"Stable codes: homes_withdrawn, derated, frozen, shed, programme_limit, devices_unavailable or forecast."`
 	Reason     string    `json:"reason" doc:"The same in one sentence."`
 }
 

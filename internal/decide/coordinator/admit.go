@@ -161,7 +161,7 @@ func (k *Coordinator) conclude(a *admission, e *control.Task) control.Change {
 	offers, now := Sum(replies...), k.now.Minute()
 	// A round that might run out of time could end with less than this one has.
 	if next, ok := offers.Next(e.Round); ok && k.timer-a.began < workDeadline/2 {
-		return &control.Raise{Event: a.event, Round: a.raises, AskPerHome: next.AskPerHome}
+		return &control.Raise{Event: a.event, Round: a.raises, AskPerHome: next.AskPerHome, KeepsPct: next.KeepsPct}
 	}
 	if a.sounding {
 		return nil
@@ -194,6 +194,10 @@ type Offers struct {
 	partial int
 	rooms   []owner.Room
 	limits  control.Limits
+	// These are as in a reply.
+	Parts    []owner.SupposedPart
+	shared   commitment.Watts
+	peersGet []commitment.Watts
 }
 
 // Sum adds up replies, any of which may be nil.
@@ -207,6 +211,9 @@ func Sum(replies ...*owner.Reply) (sum Offers) {
 		}
 	}
 	sum.Load, sum.limits, sum.rooms = all.Load, all.Limits, all.Rooms
+	drag, _ := all.Drag.Peak()
+	sum.Firm, sum.Shaped = max(0, sum.Firm-drag), sum.Shaped.Over(all.Drag)
+	sum.Parts, sum.shared, sum.peersGet = all.Parts, all.Shared, all.PeersGet
 	return sum
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 )
@@ -45,11 +46,35 @@ func (o *Offers) Next(round control.Round) (control.Round, bool) {
 	shortfall := max(round.Asked()-o.Firm, flat.Asked()-mean.Firm)
 	tolerable := round.Call.AllAvailable || 1000*mean.Firm >= flat.Asked()*control.WholeAskPerMille && mean.Firm >= flat.Minimum()
 	// Another round would wait for a missing shard all over again.
-	if tolerable || o.RoomyHomes == 0 || o.Missing+o.partial > 0 || round.Raises+1 == maxRounds {
+	if tolerable || o.Missing+o.partial > 0 || round.Raises+1 == maxRounds {
+		return round, false
+	}
+	if keeps := o.keeps(round, flat.Minimum()-mean.Firm); keeps > round.KeepsPct {
+		round.Raises, round.AskPerHome, round.KeepsPct = round.Raises+1, round.AskPerHome+1, keeps // only a higher ask is reserved afresh
+		return round, true
+	}
+	if o.RoomyHomes == 0 {
 		return round, false
 	}
 	round.Raises, round.AskPerHome = round.Raises+1, o.fill(round.AskPerHome, float64(shortfall))
 	return round, true
+}
+
+// keeps returns the percentage that a peak should keep of what it would give up for its peers, given what it lacks of its minimum.
+// It gives up nothing that would have it refused, nor anything for peers that will be.
+func (o *Offers) keeps(round control.Round, lacking commitment.Watts) int32 {
+	inVain := len(round.PeerMinimums) == len(o.peersGet)
+	for i := 0; inVain && i < len(o.peersGet); i++ {
+		inVain = o.peersGet[i] < round.PeerMinimums[i]
+	}
+	const sparePct = 10 // plans give a little more or less than they aim at
+	switch {
+	case o.shared == 0 || !inVain && lacking <= 0:
+		return 0
+	case inVain || round.Raises+2 == maxRounds:
+		return 100
+	}
+	return int32(min(100, 100*lacking/o.shared+sparePct))
 }
 
 // fill returns the ask at which the roomy sections give a shortfall between them, where each gives no more than it has to spare.

@@ -66,7 +66,8 @@ func (k *Coordinator) askBalances() {
 // join has an event list what sections have promised since it was answered. Its nearest minutes
 // are left out, since sections that answered in time may have begun their promises a minute apart.
 func (k *Coordinator) join(e *control.Task, balance *owner.Balance) {
-	committed := balance.Committed.Over(balance.Copied).Within(commitment.Span{From: k.now.Minute() + soonest, Until: e.Order.End})
+	drag, _ := balance.Drag.Peak()
+	committed := balance.Committed.Over(balance.Copied).Over(commitment.Flat(e.Order.Cut(), drag)).Within(commitment.Span{From: k.now.Minute() + soonest, Until: e.Order.End})
 	if len(e.Untold(committed)) > 0 {
 		k.propose(&control.Join{Event: e.Order.Event, Revision: e.Order.Revision, Committed: committed})
 	}
@@ -92,7 +93,7 @@ func (k *Coordinator) reassess(e *control.Task, balance *owner.Balance) {
 	if balance.Unsure || rest.Empty() {
 		return
 	}
-	lacks := measured.Plus(e.Promised.Over(balance.Expected).Over(measured)).Within(rest)
+	lacks := measured.Plus(e.Promised.Over(balance.Expected.Over(balance.Drag)).Over(measured)).Within(rest)
 	missing, at := lacks.Peak()
 	promised, said := e.Promised.At(at), e.Shortfall
 	var told commitment.Watts

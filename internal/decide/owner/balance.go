@@ -21,6 +21,8 @@ type Balance struct {
 	// Committed is all that sections have promised, whether or not the control group has been told.
 	// Copied is the part of that which moves have made two sections promise. Only its sum over all shards can be taken off.
 	Committed, Copied commitment.Profile
+	// Drag is as in a commitment. It has yet to be taken off Committed and Expected.
+	Drag commitment.Profile
 	// Expected is what the rest of the cut is now expected to give, unless Unsure.
 	Expected commitment.Profile
 	Unsure   bool
@@ -33,7 +35,7 @@ type Balance struct {
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
-	b.Committed, b.Copied = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied)
+	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
 }
@@ -54,6 +56,7 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 			if i := slices.IndexFunc(s.expected, func(x expectation) bool { return x.event == id && x.revision == c.Revision }); i >= 0 {
 				part = Balance{Expected: s.expected[i].gives, Causes: s.expected[i].causes, Changes: s.expected[i].changes}
 			}
+			part.Drag = c.Drag
 			balance.Add(&part)
 		}
 	}
@@ -77,6 +80,9 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	balance.Promised = -e.Copied.At(now)
 	for _, s := range o.covered(&e.Order) {
 		order, homes := s.order(&e.Order)
+		if c := e.Commitment(s.index); c != nil {
+			balance.Promised -= c.Drag.At(now)
+		}
 		// The least of the minutes that were measured, or a promise that has just begun would seem to be missed.
 		if balance.Promised += commitment.Watts(min(order.PromisedAt(now), order.PromisedAt(max(now-BalanceMinutes, e.Start)))); s.roomy(e, homes) {
 			balance.RoomyHomes += homes

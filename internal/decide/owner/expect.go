@@ -150,11 +150,14 @@ func (s *section) changes(e *shard.Event) (causes []string) {
 	blame(schema.CauseShed, slices.ContainsFunc(o.active, func(shed *shard.Event) bool {
 		return shed.Shed != "" && shed.Event > e.Event && commitment.Touch(shed.Cut(), e.Cut()) && o.state.Covers(&shed.Order, s.index)
 	}))
+	blame(schema.ReasonProgramme, slices.ContainsFunc(s.members, func(t int32) bool {
+		return o.state.InScope(&e.Order, t) && slices.ContainsFunc(o.transformers[t].homes, func(i int32) bool { return o.state.LostToLimits(&o.state.Homes[i], e, o.now.Minute()) })
+	}))
 	var homes, away int
 	for _, t := range s.members {
 		homes += o.transformers[t].enrolled
 		away += o.countHomes(t, func(slot grid.Slot) bool {
-			return o.unavailable(slot) || o.state.Account(slot).Pending() > 1 || o.state.Devices[slot].OverriddenUntil > o.now.Minute()
+			return o.unavailable(slot) || o.state.Account(slot).Pending() > 1 || o.state.Devices[slot].OverriddenUntil > max(o.now.Minute(), e.Start-commitment.Preheat)
 		})
 	}
 	blame(schema.CauseUnavailable, away*manyAway > homes)

@@ -44,6 +44,8 @@ func (o *Owner) reserved(r *Request) *Reply {
 			part.RecoveredBy = order.End + commitment.Recovery
 		}
 		reply.Offer.Add(part)
+		reply.Drag = reply.Drag.Plus(c.Drag)
+		s.addShared(reply, asked)
 		reply.Limits = o.appendLimits(reply.Limits, c.Limits)
 	}
 	return reply
@@ -191,6 +193,10 @@ func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
 		offer := new(commitment.Offer)
 		for _, s := range sections {
 			promised, from := e.Promised(s.index).Least(commitment.Span{From: r.Added.From, Until: min(r.Added.Until, e.End)})
+			if c := e.Commitment(s.index); c != nil && promised == 0 {
+				drag, _ := c.Drag.Within(r.Added).Peak()
+				offer.Moving -= drag
+			}
 			booked, _ := s.divide(e, promised)
 			offer.Add(commitment.Offer{Firm: booked, Moving: promised - booked, From: from})
 			for _, t := range s.members {

@@ -33,9 +33,21 @@ func (s *section) peers(order *shard.Order) (peers []planner.Order) {
 	return peers
 }
 
-// beside returns the orders that a new one must be planned on top of.
+// beside returns the orders that a new one must be planned on top of. One that has left room for others leaves it to this one.
 func (s *section) beside(order planner.Order) []planner.Order {
-	return slices.DeleteFunc(s.admitted(order.Event), func(other planner.Order) bool { return other.Event == order.Replaces })
+	others := slices.DeleteFunc(s.admitted(order.Event), func(other planner.Order) bool { return other.Event == order.Replaces })
+	for i := range others {
+		if c := s.commitment(others[i].Event); c != nil && c.Capped && commitment.Touch(c.Cut, commitment.Span{From: order.Start, Until: order.End}) {
+			keepToPromise(&others[i])
+		}
+	}
+	return others
+}
+
+func keepToPromise(order *planner.Order) {
+	if order.Ask = order.Promised; len(order.Shape) > 0 {
+		order.Ask = max(order.Ask, order.Earlier.Peak())
+	}
 }
 
 // withEpisodes completes what the planner knows of a device's episodes.

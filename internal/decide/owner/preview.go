@@ -3,6 +3,7 @@ package owner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
@@ -66,6 +67,13 @@ func (o *Owner) preview(r *Request) *job {
 func (r *Reply) Add(other *Reply) {
 	r.Offer.Add(*other.Offer)
 	r.Limits, r.Rooms = append(r.Limits, other.Limits...), append(r.Rooms, other.Rooms...)
+	r.Drag, r.Shared, r.Parts = r.Drag.Plus(other.Drag), r.Shared+other.Shared, append(r.Parts, other.Parts...)
+	for i, gets := range other.PeersGet {
+		if i == len(r.PeersGet) {
+			r.PeersGet = append(r.PeersGet, 0)
+		}
+		r.PeersGet[i] += gets
+	}
 	for i, point := range other.Load {
 		if i == len(r.Load) {
 			r.Load = append(r.Load, schema.LoadPoint{At: point.At})
@@ -112,8 +120,14 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 		}
 		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(offer.Steps)
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), Shaped: shaped, From: now.Minute() + shard.Notice, Beside: beside})
+		if s.addShared(total, asked); o.state.Level.Has(wire.Format6) {
+			total.Drag = offer.Drag
+		}
 		if r.Sounding {
 			return
+		}
+		if promise := (shard.Promise{Order: *order, Firm: offer.Firm, Steps: offer.Steps}); offer.Firm > 0 {
+			total.Parts = []SupposedPart{{was.firstTransformer(), promise.Over(order.Cut()), o.unneeded(order, &offer)}}
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Margin: commitment.Watts(max(0, offer.Expected-offer.Firm)), PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -47,7 +48,7 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 		}
 	}
 	planned.Ask, planned.Replaces = s.askedOf(order, order.AskPerHome, homes), order.Replaces
-	planned.Shape, planned.Peers = scheduleOf(order.Shaped(planned.Ask)), s.peers(order)
+	planned.Shape, planned.Peers, planned.KeepsPct = scheduleOf(order.Shaped(planned.Ask)), s.peers(order), order.KeepsPct
 	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted {
 		planned.Warmed = e.WarmedFrom != 0
 		// A raised ask was only a way to find promises. From then on each section aims at its own, or at the operator's ask.
@@ -114,10 +115,7 @@ func (s *section) admitted(except protocol.EventID) []planner.Order {
 		}
 		order, homes := s.order(&e.Order)
 		if s.owner.state.Capped(e, s.index) {
-			order.Ask = order.Promised
-			if len(order.Shape) > 0 {
-				order.Ask = max(order.Ask, order.Earlier.Peak())
-			}
+			keepToPromise(&order)
 		} else if s.roomy(e, homes) {
 			order.Ask = askOf(order.Ask, e.MakeUp, homes)
 			for i := range max(0, len(order.Shape)-1) {
@@ -150,8 +148,8 @@ func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o := s.owner
 	promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
 	promise.Steps = offer.Steps
-	if limits := season.SeasonOf(o.state.Seasons, promise.Order.Start); limits != nil && limits.Any() && o.state.Level.Has(wire.Format6) {
-		promise.Unneeded = offer.Unneeded
+	if o.state.Level.Has(wire.Format6) {
+		promise.Unneeded, promise.Drag = o.unneeded(&promise.Order, offer), offer.Drag
 	}
 	if o.state.Allows(promise, s.index, o.now.Minute()) == nil {
 		return true
@@ -159,6 +157,14 @@ func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o.stats.BookingsRefused++
 	*offer, promise.Firm, promise.Beside, promise.Capped = planner.Offer{Capped: true}, 0, nil, true
 	return false
+}
+
+// unneeded returns the devices that an offer does not rest on, if a programme's limits make that matter.
+func (o *Owner) unneeded(order *shard.Order, offer *planner.Offer) []grid.Slot {
+	if limits := season.SeasonOf(o.state.Seasons, order.Start); limits == nil || !limits.Any() {
+		return nil
+	}
+	return offer.Unneeded
 }
 
 // owes reports whether the section has yet to answer an event's latest revision.

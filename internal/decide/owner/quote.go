@@ -4,8 +4,10 @@ import (
 	"reflect"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -48,7 +50,8 @@ func (s foreseen) Outlook() *forecast.Outlook { return s.outlook }
 // quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
 func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote, func()) {
 	away, homes := s.away()
-	q := &quote{from: s.footing(), asked: asked, admitted: s.beside(asked), away: away, forecasts: s.owner.forecasts}
+	supposed := s.suppose(r.Supposed)
+	q := &quote{from: s.footing(), asked: asked, admitted: append(s.beside(asked), supposed.orders...), away: away, forecasts: s.owner.forecasts}
 	q.from.urgent, q.limits = true, s.protectingLimits()
 	var sized *quote
 	for _, old := range slices.Backward(s.quotes) {
@@ -65,7 +68,9 @@ func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote
 			sized = old
 		}
 	}
-	problem := s.problem(errand, s.beside(asked))
+	problem := s.problem(errand, slices.Clone(q.admitted))
+	supposed.Section = problem.Section
+	problem.Section = supposed
 	if problem.Lately = s.lately(asked); sized != nil {
 		if problem.Sized = sized.offer.Sizing; sized.outlook != nil && sized.from.at.Minute() == q.from.at.Minute() {
 			problem.Section = foreseen{problem.Section, sized.outlook}
@@ -137,6 +142,20 @@ func (s *section) appendRoom(rooms []Room, asked planner.Order, homes int) []Roo
 		}
 	}
 	return rooms
+}
+
+// addShared adds what the section's offer to an order has given up for its peers, if that is known.
+func (s *section) addShared(reply *Reply, asked planner.Order) {
+	for _, q := range slices.Backward(s.quotes) {
+		if len(asked.Peers) > 0 && s.owner.state.Level.Has(wire.Format6) && q.answers(asked) {
+			part := Reply{Offer: new(commitment.Offer), Shared: commitment.Watts(q.offer.Shared)}
+			for _, gets := range q.offer.PeersGet {
+				part.PeersGet = append(part.PeersGet, commitment.Watts(gets))
+			}
+			reply.Add(&part)
+			return
+		}
+	}
 }
 
 // plannedHomes counts those of a transformer's homes that would get a plan.

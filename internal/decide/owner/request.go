@@ -48,6 +48,8 @@ type Request struct {
 	Lasting bool          `wire:"1241,since5"`
 	// Sounding goes with Reserve or Preview, and asks only what the offer and its Rooms would be. Nothing is booked.
 	Sounding bool `wire:"1180,since5"`
+	// Supposed goes with the Preview of a series' peak, and has those before it.
+	Supposed []Supposed `wire:"1300,since6"`
 }
 
 // Revised names a revision of an event's order.
@@ -76,6 +78,13 @@ type Reply struct {
 	Working bool `wire:"801,since5"`
 	// Rooms goes with an offer. It has those of its roomy sections whose capacity this owner knows.
 	Rooms []Room `wire:"802,since5"`
+	// Drag goes with an offer, and is as in a commitment. Only its sum over all shards can be taken off.
+	Drag commitment.Profile `wire:"1200,since6"`
+	// Shared and PeersGet go with an offer to a peak of a series, and are as in planner.Offer.
+	Shared   commitment.Watts   `wire:"1201,since6"`
+	PeersGet []commitment.Watts `wire:"1202,since6"`
+	// Parts goes with the preview of a call. It has what each section would commit to.
+	Parts []SupposedPart `wire:"1203,since6"`
 }
 
 // Room is how much more a section could give than it has offered.

@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 func newOneFeeder(t *testing.T, transformers int) *rig {
@@ -143,6 +144,12 @@ func replacing(event protocol.EventID) func(*shard.Order) {
 
 func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
 	r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
+	for _, r := range []*rig{r, fresh} {
+		for _, h := range r.homes[10:] {
+			r.upgrade(h) // so that it is being warmed already
+		}
+		r.run(2)
+	}
 	old := r.admit(1, 180, 60, 1200)
 	r.run(10)
 	fresh.run(10)
@@ -229,5 +236,28 @@ func TestAnOverrideTakesNothingFromACutThatBeginsAfterItsEnd(t *testing.T) {
 		if got[1] < 0.7*got[0] { // so many overrides do raise the rate that is expected
 			t.Errorf("%d minutes ahead, it gets %.1f kW after overrides and %.1f with none", ahead, got[1], got[0])
 		}
+	}
+}
+
+func TestAnEventThatLosesItsHomesToALoweredLimitSaysSo(t *testing.T) {
+	r := newOneFeeder(t, 1)
+	r.admit(1, 30*60, 60, 3000)
+	r.admit(2, 54*60, 60, 3000)
+	r.allowOneEvent()
+	r.run(5)
+	if causes := r.view(owner.Query{Balance: 2}).Balance.Causes; !slices.Equal(causes, []string{schema.ReasonProgramme}) {
+		t.Errorf("it blames %v", causes)
+	}
+}
+
+func TestLimitsThatAreSetWeeksAfterAnEventCountIt(t *testing.T) {
+	r := newOneFeeder(t, 1)
+	r.admit(1, 5, 20, 3000)
+	r.run(30)
+	r.now = r.now.Add(20 * 24 * protocol.Hour)
+	r.run(130)
+	r.allowOneEvent()
+	if !r.state.Served(&r.state.Homes[0], r.minute(0)).Has(1) {
+		t.Error("the event is not counted")
 	}
 }

@@ -17,6 +17,8 @@ func WireMessages() []wire.Message {
 		new(Request),
 		new(Revised),
 		new(Room),
+		new(Supposed),
+		new(SupposedPart),
 	}
 }
 
@@ -157,6 +159,40 @@ func (m *Reply) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if len(m.Drag) > 0 {
+			for i := range m.Drag {
+				at := w.Begin(1200)
+				m.Drag[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(6) {
+		if m.Shared != 0 {
+			w.Int(1201, int64(m.Shared))
+		}
+	}
+	if w.Has(6) {
+		if len(m.PeersGet) > 0 {
+			at := w.Begin(1202)
+			for i := range m.PeersGet {
+				w.PutInt(int64(m.PeersGet[i]))
+			}
+			w.End(at)
+		}
+	}
+	if w.Has(6) {
+		if len(m.Parts) > 0 {
+			for i := range m.Parts {
+				at := w.Begin(1203)
+				m.Parts[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -205,6 +241,23 @@ func (m *Reply) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1200:
+			next := wire.Next(r, &m.Drag)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 1201:
+			wire.ReadInt(r, &m.Shared)
+		case 1202:
+			rows := wire.Extend(&m.PeersGet, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 1203:
+			next := wire.Next(r, &m.Parts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -224,6 +277,10 @@ func (m *Reply) ClearWire() {
 	wire.Zero(&m.Partial)
 	wire.Zero(&m.Working)
 	wire.Zero(&m.Rooms)
+	wire.Zero(&m.Drag)
+	wire.Zero(&m.Shared)
+	wire.Zero(&m.PeersGet)
+	wire.Zero(&m.Parts)
 }
 
 // WriteWire is for package wire.
@@ -315,6 +372,16 @@ func (m *Request) WriteWire(w *wire.Writer) {
 			w.Bool(1241, bool(m.Lasting))
 		}
 	}
+	if w.Has(6) {
+		if len(m.Supposed) > 0 {
+			for i := range m.Supposed {
+				at := w.Begin(1300)
+				m.Supposed[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -376,6 +443,11 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1241:
 			wire.ReadBool(r, &m.Lasting)
+		case 1300:
+			next := wire.Next(r, &m.Supposed)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -400,6 +472,7 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.Sounding)
 	wire.Zero(&m.Houses)
 	wire.Zero(&m.Lasting)
+	wire.Zero(&m.Supposed)
 }
 
 // WriteWire is for package wire.
@@ -470,4 +543,97 @@ func (m *Room) ReadWire(r *wire.Reader) {
 func (m *Room) ClearWire() {
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Spare)
+}
+
+// WriteWire is for package wire.
+func (m *Supposed) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Order.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if len(m.Parts) > 0 {
+		for i := range m.Parts {
+			at := w.Begin(2)
+			m.Parts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Supposed) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Order.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			next := wire.Next(r, &m.Parts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Supposed) ClearWire() {
+	m.Order.ClearWire()
+	wire.Zero(&m.Parts)
+}
+
+// WriteWire is for package wire.
+func (m *SupposedPart) WriteWire(w *wire.Writer) {
+	if m.Transformer != "" {
+		w.String(1, string(m.Transformer))
+	}
+	if len(m.Promised) > 0 {
+		for i := range m.Promised {
+			at := w.Begin(2)
+			m.Promised[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Unneeded) > 0 {
+		at := w.Begin(3)
+		for i := range m.Unneeded {
+			w.PutUint(uint64(m.Unneeded[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SupposedPart) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Transformer)
+		case 2:
+			next := wire.Next(r, &m.Promised)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			rows := wire.Extend(&m.Unneeded, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SupposedPart) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Promised)
+	wire.Zero(&m.Unneeded)
 }

@@ -113,7 +113,9 @@ func offerIn(p Problem, order Order) Offer {
 			offer = size(whole.pitch)
 		}
 	}
-	offer.Sizing = sizing
+	if offer.Sizing = sizing; offer.Firm == 0 && !order.Shed {
+		offer.Drag = n.drag(order)
+	}
 	n.blamePromises(&offer, order)
 	return offer
 }

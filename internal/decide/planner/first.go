@@ -180,6 +180,7 @@ func (r *round) firstPlans(at pitch) Offer {
 		r.simulateLater()
 		offer, r.First = r.offer(at), true
 	}
+	r.keepEarlierPlans(at)
 	r.simulateWarm()
 	var proposals []Proposal
 	for i := range r.sites {

@@ -14,7 +14,7 @@ func (s served) allowed(d *Device) served {
 		return s
 	}
 	for i := range s.orders {
-		use = s.orders[i].afterPeers(use.Without(s.orders[i].Replaces))
+		use = use.Without(s.orders[i].Replaces)
 		if use.Has(s.orders[i].Continues) {
 			use = use.Continued(s.orders[i].Event)
 		}

@@ -1,11 +1,8 @@
 package planner
 
 import (
-	"math"
 	"slices"
 
-	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/protocol"
 )
 
@@ -17,12 +14,20 @@ const leastExchange = 0.1
 
 // share is lighten for an order that must leave its peers their share.
 func share(p Problem, whole Offer, order Order, plan func(pitch) Offer) Offer {
-	firm := whole.Firm
-	for _, peer := range order.Peers {
-		if whole.Firm > 0 && order.touches(peer) {
-			firm = min(firm, fairFirm(p, order, whole.Firm, peer))
-		}
+	firm, peersGet := whole.Firm, make([]protocol.Watts, len(order.Peers))
+	for i, peer := range order.Peers {
+		var fair protocol.Watts
+		fair, peersGet[i] = fairFirm(p, order, whole.Firm, peer)
+		firm = min(firm, fair)
 	}
+	firm += protocol.Watts(int64(whole.Firm-firm) * int64(order.KeepsPct) / 100)
+	offer := lowered(whole, order, firm, plan)
+	offer.Shared, offer.PeersGet = whole.Firm-firm, peersGet
+	return offer
+}
+
+// lowered returns an offer of no more than some Firm.
+func lowered(whole Offer, order Order, firm protocol.Watts, plan func(pitch) Offer) Offer {
 	if firm == whole.Firm {
 		offer, _ := lighten(whole, &order, order.Ask, plan)
 		return offer
@@ -41,9 +46,9 @@ func share(p Problem, whole Offer, order Order, plan func(pitch) Offer) Offer {
 	return offer
 }
 
-// fairFirm returns what an order may keep, beside a peer, of what it could have alone.
+// fairFirm returns what an order may keep, beside a peer, of what it could have alone, and what the peer can then have.
 // What the peer can have is taken to fall evenly with what the order is promised.
-func fairFirm(p Problem, order Order, firm protocol.Watts, peer Order) protocol.Watts {
+func fairFirm(p Problem, order Order, firm protocol.Watts, peer Order) (fair, peerGets protocol.Watts) {
 	capacity := func(promised protocol.Watts) float64 {
 		n := around(p.with(append(slices.Clip(p.Asks), order.promisedWith(promised))), peer)
 		return float64(n.weigh(peer, pitch{aim: everything}).Capacity)
@@ -51,14 +56,15 @@ func fairFirm(p Problem, order Order, firm protocol.Watts, peer Order) protocol.
 	// even is what the peer would get if both had the same part of their asks.
 	beside, even := capacity(firm), float64(firm)/float64(order.Ask)*float64(peer.Ask)
 	if beside >= even {
-		return firm
+		return firm, protocol.Watts(beside)
 	}
 	taken := 2 * (capacity(firm/2) - beside)
 	if taken < leastExchange*float64(firm) {
-		return firm
+		return firm, protocol.Watts(beside)
 	}
 	alone := beside + taken
-	return protocol.Watts(float64(firm) * alone / (min(even, alone) + taken))
+	kept := alone / (min(even, alone) + taken)
+	return protocol.Watts(float64(firm) * kept), protocol.Watts(alone - taken*kept)
 }
 
 // promisedWith returns a new order as it would stand if its offer had a Firm.
@@ -82,14 +88,4 @@ func forecastTimes(now protocol.Instant, admitted []Order, order Order) []protoc
 		}
 	}
 	return times
-}
-
-// afterPeers returns what a home will have used of its programme once an order's earlier peers are decided. Only a dry run has any.
-func (o *Order) afterPeers(use *season.Use) *season.Use {
-	for i, peer := range o.Peers {
-		if id, cut := protocol.EventID(math.MaxInt32-i), grid.Span(peer.cut()); peer.Start < o.Start && use.Allows(id, cut) {
-			use = use.With(id, cut)
-		}
-	}
-	return use
 }

@@ -47,7 +47,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 		if err != nil {
 			return schema.Preview{}, err
 		}
-		if err := b.addOffer(ctx, &preview, trial); err != nil {
+		if _, err := b.addOffer(ctx, &preview, trial, nil); err != nil {
 			return schema.Preview{}, err
 		}
 	}
@@ -55,25 +55,29 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 }
 
 // addOffer goes through the same rounds as the call would, and reserves nothing.
-func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial control.Trial) error {
+func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial control.Trial, before []owner.Supposed) (owner.Supposed, error) {
 	var id protocol.EventID
-	b.Host.PeekControl(func(s *control.State) { id = s.NextEvent() })
+	b.Host.PeekControl(func(s *control.State) { id = s.NextEvent() + protocol.EventID(len(before)) })
 	order, reach, round := trial.Order, trial.Reach, trial.Round
 	for first := true; ; first = false {
 		sounding := first && coordinator.Sounds(round, b.Host.Level())
 		asked := order
-		asked.AskPerHome = round.AskPerHome
-		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Sounding: sounding, Quoted: !first})
+		asked.AskPerHome, asked.KeepsPct = round.AskPerHome, round.KeepsPct
+		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Sounding: sounding, Quoted: !first, Supposed: before})
 		if err != nil {
-			return err
+			return owner.Supposed{}, err
 		}
 		offers := sumOffers(replies)
 		offers.Missing = missing
 		next, again := offers.Next(round)
 		if !again && !sounding {
 			preview.Homes, preview.MissingShards = reach.Homes, max(preview.MissingShards, missing)
-			preview.Offers = append(preview.Offers, b.describeOffers(round, &order, &offers))
-			return nil
+			offer := b.describeOffers(round, &order, &offers)
+			if preview.Offers = append(preview.Offers, offer); offer.Decision == schema.Refused {
+				offers.Parts = nil
+			}
+			asked.Event, asked.Peers = id, nil
+			return owner.Supposed{Order: asked, Parts: offers.Parts}, nil
 		}
 		round = next
 	}

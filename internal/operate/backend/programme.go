@@ -128,10 +128,18 @@ func (b *Backend) checkLimits(ctx context.Context, command *control.Command) err
 	if b.Host.PeekControl(func(s *control.State) { programme, _ = s.ProgrammeAt(minuteOf(event.Call.Start)) }); err != nil || !programme.Any() {
 		return err
 	}
-	if err := b.syncShards(ctx, shards); err != nil {
+	// A call that is being decided may be taking the same hours, and shards count it only once it is admitted.
+	var schedule control.Schedule
+	err = b.await(ctx, decisionPatience, func(s *control.State) bool {
+		schedule = s.Schedule()
+		return s.Pending() == nil
+	})
+	if err == nil {
+		err = b.syncShards(ctx, shards)
+	}
+	if err != nil {
 		return err
 	}
-	schedule, _ := peek(b, surely((*control.State).Schedule))
 	command.Checked = schedule.Mark
 	end, over := schedule.Ends[revise.Event], 0
 	latest := end + revise.ByMin

@@ -1,9 +1,12 @@
 package backend
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -64,10 +67,16 @@ func (b *Backend) previewTrials(ctx context.Context, command *control.Command, c
 	defer done()
 	command.At, command.Expected = b.Host.Clock.Now(), api.ArrivalOf(ctx).ExpectedVersion
 	trials, err := read(ctx, b, consider)
-	previews := make([]schema.Preview, len(trials))
-	for i := 0; i < len(trials) && err == nil; i++ {
+	previews, byStart := make([]schema.Preview, len(trials)), make([]int, len(trials))
+	for i := range byStart {
+		byStart[i] = i
+	}
+	slices.SortStableFunc(byStart, func(i, j int) int { return cmp.Compare(trials[i].Order.Start, trials[j].Order.Start) })
+	before := make([]owner.Supposed, len(trials))
+	for n := 0; n < len(trials) && err == nil; n++ {
+		i := byStart[n]
 		previews[i] = schema.Preview{AsOf: command.At.Time(), Start: trials[i].Order.Start.Start().Time()}
-		err = b.addOffer(ctx, &previews[i], trials[i])
+		before[n], err = b.addOffer(ctx, &previews[i], trials[i], before[:n])
 	}
 	return previews, err
 }

@@ -22,6 +22,8 @@ type Raise struct {
 	AskPerHome protocol.Watts `wire:"3"`
 	// Admitted says that it is for a cut under way, whose promise stays as it is. Otherwise the event is reserved again.
 	Admitted bool `wire:"4"`
+	// KeepsPct is as in an order.
+	KeepsPct int32 `wire:"1200,since6"`
 }
 
 func (r *Raise) apply(s *State, _ *Command) (Outcome, error) {
@@ -32,6 +34,7 @@ func (r *Raise) apply(s *State, _ *Command) (Outcome, error) {
 		s.orderChanged(e)
 	default:
 		e.raises, e.order.AskPerHome, e.order.OwnAsk = e.raises+1, r.AskPerHome, e.order.Asked()
+		e.order.KeepsPct = r.KeepsPct
 		s.orderChanged(e)
 	}
 	return Outcome{}, nil
@@ -55,9 +58,14 @@ type Round struct {
 	// Raises counts the rounds before this one, and AskPerHome is what the shards are asked for in it.
 	Raises     int
 	AskPerHome protocol.Watts
+	// KeepsPct is as in an order. PeerMinimums has the minimum of each of its peers, or zero for one that has another scope.
+	KeepsPct     int32
+	PeerMinimums []commitment.Watts
 }
 
-func (e *event) round() Round { return Round{e.call.Call, e.homes, e.raises, e.order.AskPerHome} }
+func (e *event) round() Round {
+	return Round{e.call.Call, e.homes, e.raises, e.order.AskPerHome, e.order.KeepsPct, e.peerMinimums()}
+}
 
 // Asked returns what the operator asked of the whole scope, in the deepest step if there is a shape.
 func (r Round) Asked() commitment.Watts {

@@ -63,19 +63,35 @@ func (k *CallSeries) peaks(s *State, c *Command) (peaks []*event, _ error) {
 // enterPeaks makes an event of the first of some peaks, and has the rest wait for its decision.
 func (s *State) enterPeaks(c *Command, peaks []*event) Outcome {
 	e := peaks[0]
-	e.queued, e.order.Peers = peaks[1:], e.peersAmong(peaks)
+	e.goBefore(peaks[1:])
 	return s.enter(c, e)
 }
 
-// peersAmong returns the orders of those peaks that spend the same heat as e, or come before it and so count towards its homes' limits.
-func (e *event) peersAmong(peaks []*event) (peers []shard.Order) {
-	for _, other := range peaks {
-		if peer := other.order; other != e && (peer.Start < e.order.Start || commitment.Touch(peer.Cut(), e.order.Cut())) {
-			peer.Peers = nil
-			peers = append(peers, peer)
+// goBefore has some peaks wait for e's decision. Those that spend the same heat are its peers.
+func (e *event) goBefore(later []*event) {
+	e.queued, e.order.Peers = later, nil
+	for peer := range e.peers {
+		e.order.Peers = append(e.order.Peers, peer.order)
+	}
+}
+
+func (e *event) peers(yield func(*event) bool) {
+	for _, other := range e.queued {
+		if commitment.Touch(other.order.Cut(), e.order.Cut()) && !yield(other) {
+			return
 		}
 	}
-	return peers
+}
+
+func (e *event) peerMinimums() (minimums []commitment.Watts) {
+	for peer := range e.peers {
+		minimum := Round{Call: peer.call.Call, Homes: peer.homes}.Minimum()
+		if !slices.Equal(peer.order.Feeders, e.order.Feeders) || !slices.Equal(peer.order.Transformers, e.order.Transformers) {
+			minimum = 0
+		}
+		minimums = append(minimums, minimum)
+	}
+	return minimums
 }
 
 // continueSeries follows the decision of an event.
@@ -98,12 +114,14 @@ func (e *event) trial() Trial {
 	return Trial{Order: e.order, Round: e.round(), Reach: Reach{Homes: e.homes, Shards: e.shards}}
 }
 
-// ConsiderSeries tries a command from SeriesCommand without making it. Each peak is to share with all the others.
+// ConsiderSeries tries a command from SeriesCommand without making it.
 func (s *State) ConsiderSeries(c *Command) (trials []Trial, _ error) {
 	peaks, err := c.Change.(*CallSeries).peaks(s, c)
 	byStart := slices.SortedStableFunc(slices.Values(peaks), sooner)
+	for i, e := range byStart {
+		e.goBefore(byStart[i+1:])
+	}
 	for _, e := range peaks {
-		e.order.Peers = e.peersAmong(byStart)
 		trials = append(trials, e.trial())
 	}
 	return trials, cmp.Or(s.Allows(wire.Format5, "a series of peaks"), err)

@@ -70,12 +70,12 @@ func (e *event) promised() (promised commitment.Profile) {
 
 // extended returns what is promised for the minutes that a revision adds. It is no more than for the call.
 func (e *event) extended(r *revision) commitment.Watts {
-	called := &e.revision(1).offer
+	called, offered := &e.revision(1).offer, max(0, r.offer.Firm+r.offer.Moving)
 	if e.round().shaped() {
 		most, _ := e.lastStepOn(called.Shaped).Least(commitment.Span{From: r.end - r.byMin, Until: r.end})
-		return min(r.offer.Firm+r.offer.Moving, most)
+		return min(offered, most)
 	}
-	return min(r.offer.Firm+r.offer.Moving, called.Firm)
+	return min(offered, called.Firm)
 }
 
 // An event falls short when ShortPct of its promise is missing in some minute, and is whole again under WholePct.

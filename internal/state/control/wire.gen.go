@@ -3053,6 +3053,11 @@ func (m *Raise) WriteWire(w *wire.Writer) {
 	if m.Admitted {
 		w.Bool(4, bool(m.Admitted))
 	}
+	if w.Has(6) {
+		if m.KeepsPct != 0 {
+			w.Int(1200, int64(m.KeepsPct))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3067,6 +3072,8 @@ func (m *Raise) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.AskPerHome)
 		case 4:
 			wire.ReadBool(r, &m.Admitted)
+		case 1200:
+			wire.ReadInt(r, &m.KeepsPct)
 		default:
 			r.Skip()
 		}
@@ -3079,6 +3086,7 @@ func (m *Raise) ClearWire() {
 	wire.Zero(&m.Round)
 	wire.Zero(&m.AskPerHome)
 	wire.Zero(&m.Admitted)
+	wire.Zero(&m.KeepsPct)
 }
 
 // WriteWire is for package wire.

@@ -32,6 +32,8 @@ type Commitment struct {
 	OpenFrom protocol.Minute `wire:"583"`
 	// Unneeded lists, in rising order, the devices in scope that it does not rest on. Their homes' limits are left to other events.
 	Unneeded []grid.Slot `wire:"1200,since6"`
+	// Drag is what the section takes from the others' promises in minutes for which it has made none, since its homes catch up from another cut.
+	Drag commitment.Profile `wire:"1201,since6"`
 }
 
 // Resources is what some transformers have to give a cut with.
@@ -70,7 +72,7 @@ func (e *Event) trimCommitments() {
 	for i := range e.Commitments {
 		c := &e.Commitments[i]
 		c.Cut.Until = min(c.Cut.Until, e.End)
-		c.Promised = c.Promised.Within(c.Cut)
+		c.Promised, c.Drag = c.Promised.Within(c.Cut), c.Drag.Within(c.Cut)
 	}
 }
 

@@ -54,6 +54,8 @@ type Order struct {
 	Replaces protocol.EventID `wire:"952,needs5"`
 	// Continues is the event that a restore suspended, and of which this is the rest. The two count as one towards a programme's limits.
 	Continues protocol.EventID `wire:"1200,since6"`
+	// KeepsPct is how much it keeps of what it would give up for its peers.
+	KeepsPct int32 `wire:"1201,since6"`
 }
 
 // WholeStep is the value of an order's Shape in its deepest step.

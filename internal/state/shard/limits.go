@@ -64,8 +64,12 @@ func (s *State) books(e *Event, home *Home, now protocol.Minute) bool {
 	if !s.Level.Has(wire.Format6) {
 		return e.End > now
 	}
+	return e.Start > now && s.restsOn(e, home)
+}
+
+func (s *State) restsOn(e *Event, home *Home) bool {
 	c := e.Commitment(s.Transformers[home.Behind()].Section)
-	return e.Start > now && slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {
+	return home.Standing == Enrolled && slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {
 		if c == nil {
 			return true
 		}
@@ -92,8 +96,19 @@ func (s *State) Spared(home *Home, e *Event, now protocol.Minute) bool {
 	return s.limited(e) && !slices.ContainsFunc(home.Devices, e.Planned.Has) && !s.UseOf(home, now).Allows(e.Event, grid.Span(e.Cut()))
 }
 
+// LostToLimits reports whether an event was promised on a home that a lowered limit now keeps out of it.
+func (s *State) LostToLimits(home *Home, e *Event, now protocol.Minute) bool {
+	return s.Level.Has(wire.Format6) && s.restsOn(e, home) && s.Spared(home, e, now)
+}
+
+// longestSeason is also how long after an event a season can still be given dates that include it.
+const longestSeason = 367 * protocol.Horizon
+
 // countsOn reports whether an event's roll is still needed, for the limits of a season that has not ended by some minute.
 func (s *State) countsOn(e *Event, now protocol.Minute) bool {
+	if s.Level.Has(wire.Format6) && e.cuts() && e.Shed == "" && now < e.Start+longestSeason {
+		return true
+	}
 	limits := season.SeasonOf(s.Seasons, e.Start)
 	return limits != nil && now < limits.Season().Until
 }

@@ -32,8 +32,9 @@ type Promise struct {
 	Again bool `wire:"585"`
 	// Steps bounds Firm in each minute of a shaped order.
 	Steps commitment.Profile `wire:"950,needs5"`
-	// Unneeded is as in Commitment.
-	Unneeded []grid.Slot `wire:"1200,since6"`
+	// Unneeded and Drag are as in Commitment.
+	Unneeded []grid.Slot        `wire:"1200,since6"`
+	Drag     commitment.Profile `wire:"1201,since6"`
 }
 
 // Span returns the minutes that p is for.
@@ -128,6 +129,7 @@ func (p *Promise) enter(a *applier, section int32) {
 	}
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
 	c.Promised = c.Promised.Within(c.Cut).Plus(p.Over(span).Over(c.Promised))
+	c.Drag = c.Drag.Over(c.Drag.Within(span)).Plus(p.Drag.Within(span))
 	switch {
 	case p.Again:
 		c.Away = p.Away

@@ -709,6 +709,16 @@ func (m *Commitment) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(6) {
+		if len(m.Drag) > 0 {
+			for i := range m.Drag {
+				at := w.Begin(1201)
+				m.Drag[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -750,6 +760,11 @@ func (m *Commitment) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 1201:
+			next := wire.Next(r, &m.Drag)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -769,6 +784,7 @@ func (m *Commitment) ClearWire() {
 	wire.Zero(&m.Away)
 	wire.Zero(&m.OpenFrom)
 	wire.Zero(&m.Unneeded)
+	wire.Zero(&m.Drag)
 }
 
 // WriteWire is for package wire.
@@ -2563,6 +2579,11 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			w.Uint(1200, uint64(m.Continues))
 		}
 	}
+	if w.Has(6) {
+		if m.KeepsPct != 0 {
+			w.Int(1201, int64(m.KeepsPct))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2623,6 +2644,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, next)
 		case 1200:
 			wire.ReadUint(r, &m.Continues)
+		case 1201:
+			wire.ReadInt(r, &m.KeepsPct)
 		default:
 			r.Skip()
 		}
@@ -2654,6 +2677,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Replaces)
 	wire.Zero(&m.Transformers)
 	wire.Zero(&m.Continues)
+	wire.Zero(&m.KeepsPct)
 }
 
 // WriteWire is for package wire.
@@ -3094,6 +3118,16 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(6) {
+		if len(m.Drag) > 0 {
+			for i := range m.Drag {
+				at := w.Begin(1201)
+				m.Drag[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3136,6 +3170,11 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 1201:
+			next := wire.Next(r, &m.Drag)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3155,6 +3194,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Again)
 	wire.Zero(&m.Steps)
 	wire.Zero(&m.Unneeded)
+	wire.Zero(&m.Drag)
 }
 
 // WriteWire is for package wire.

@@ -11,6 +11,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -280,5 +281,35 @@ func TestHomesAtTheirLimitServeNoEventInsideTheirOwn(t *testing.T) {
 	t.Parallel()
 	if admitted, cut := besideTheDaysOnlyEvent(t, "17:30", 270); admitted > 0 || cut >= 0.9 {
 		t.Errorf("%.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
+	}
+}
+
+func TestAnExtensionAndACallAtOnceDoNotTakeTheSameHours(t *testing.T) {
+	t.Parallel()
+	s, next := newSimulation(world.New(parse(t, "run: {start: d1 05:00, end: d1 06:00}"+unequalFeeders+`
+timeline: [{at: d1 05:20, do: call_event, event: morning, start: d1 07:00, duration_min: 60, ask_kw_per_home: 2}]
+`)), ledger), protocol.Minute(5)
+	var refusal error
+	s.options.Progress = func(now protocol.Instant) {
+		if now.Minute() < s.world.Start.Minute()+next {
+			return
+		}
+		b := s.strategy.(*product).backend
+		if next += 40; next == 45 {
+			s.tasks.Go(func() {
+				must[int](t)(0, b.SetProgramme(t.Context(), "ana", winter(b, schema.Programme{MaxHoursPerDay: 2})))
+			})
+			return
+		}
+		s.tasks.Go(func() {
+			must[schema.Event](t)(b.Call(t.Context(), "ana", schema.Call{RequestID: "evening", Start: b.Now().Add(11 * time.Hour), DurationMin: 60, AskKWPerHome: 2}))
+		})
+		s.tasks.Go(func() {
+			must[int](t)(0, b.Host.AwaitControl(t.Context(), func(s *control.State) bool { return s.NextEvent() > 2 }))
+			_, refusal = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "longer", ByMin: 20})
+		})
+	}
+	if _, _, err := s.run(t.Context()); err != nil || schema.CodeOf(refusal) != schema.Conflict {
+		t.Errorf("the extension got %v, and the run %v", refusal, err)
 	}
 }

@@ -1,0 +1,33 @@
+package planner
+
+import (
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
+)
+
+// drag returns by how much an order's transformers pass their baselines in its cut, for the sake of other orders, if it gets nothing of them.
+// An event is measured on all of its scope, so other sections must make up for that before they give it anything.
+func (n *neighbourhood) drag(order Order) (drag commitment.Profile) {
+	if len(n.others) == 0 {
+		return nil
+	}
+	p := n.with(Order{Start: order.Start, End: order.Start, Only: []int{}})
+	r := n.round(p)
+	defer r.close()
+	r.addAll()
+	r.simulate(allocate.Afresh)
+	for k := 1; k < len(r.Steps); k++ {
+		var excess float32
+		for i := range r.sites {
+			if s := &r.sites[i]; order.covers(s.position) && len(s.standing) > 0 {
+				excess += s.Load(k) - s.Baseline[k]
+			}
+		}
+		step := commitment.Span{From: max(r.Steps[k].From, order.Start), Until: min(r.Steps[k].Until, order.End)}
+		if excess > 0 && !step.Empty() {
+			drag = drag.Plus(commitment.Flat(step, commitment.Watts(measure.Watts(excess))))
+		}
+	}
+	return drag
+}
