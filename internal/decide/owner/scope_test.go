@@ -190,19 +190,6 @@ func TestACallInsideAnotherNamesTheProgrammeThatRefusesIt(t *testing.T) {
 	}
 }
 
-func TestAnAmendmentWithTheSameTermsKeepsWhatTheEventHadBeforeALaterPeak(t *testing.T) {
-	for _, gap := range []protocol.Minute{60, 180, 420} {
-		r := newOneFeeder(t, 6)
-		old := r.admit(1, 600, 180, 3000)
-		r.admit(2, 780+gap, 180, 3000)
-		had := r.state.Event(1).Promised(0).At(old.Start).KW()
-		old.Event, old.Replaces = 3, 1
-		if got := r.ask(owner.Request{Reserve: &old}).Offer.Firm.KW(); got < 0.95*had {
-			t.Errorf("%d minutes before the next peak, it had %.1f kW and gets %.1f", gap, had, got)
-		}
-	}
-}
-
 func TestAnEventThatIsConfirmedInItsCutCountsOnce(t *testing.T) {
 	r := newOneFeeder(t, 1)
 	r.allowOneEvent()
@@ -259,5 +246,25 @@ func TestLimitsThatAreSetWeeksAfterAnEventCountIt(t *testing.T) {
 	r.allowOneEvent()
 	if !r.state.Served(&r.state.Homes[0], r.minute(0)).Has(1) {
 		t.Error("the event is not counted")
+	}
+}
+
+func TestAnEventOnOneTransformerInsideAWiderOneIsReportedInFull(t *testing.T) {
+	for _, named := range []protocol.EventID{1, 2} {
+		r := newOneFeeder(t, 8)
+		for id := protocol.EventID(1); id <= 2; id++ {
+			if id == named {
+				r.admit(id, 45, 60, 400, naming("t0", "t1"))
+			} else {
+				r.admit(id, 45, 60, 400)
+			}
+		}
+		r.run(110)
+		for _, e := range r.state.Events {
+			report := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction
+			if promised := e.Promised(0).At(e.Start).KW(); report.MeanKW < 0.9*promised {
+				t.Errorf("event %d is reported with %.1f of %.1f kW, where %d names transformers", e.Event, report.MeanKW, promised, named)
+			}
+		}
 	}
 }

@@ -148,7 +148,12 @@ func (r *round) describeScope(scope *allocate.Scope, sheds allocate.Orders) {
 			}
 		}
 	}
-	scope.Swing = measure.Sqrt(variance)
+	scope.Swing, scope.Bears = measure.Sqrt(variance), make([]float32, len(r.Scopes))
+	for i := range r.Scopes {
+		if other := &r.Scopes[i]; other.Own&^scope.All&^sheds != 0 && !scope.Shed {
+			scope.Bears[i] = r.overlap(other.Own, scope.Own, k)
+		}
+	}
 }
 
 // askedOf returns the kW that some orders want, and have been promised, in step k.
@@ -255,4 +260,28 @@ func (r *round) clearOf(order, later *Order) bool {
 	return later.Start >= order.End+constraint.RecoveryTime && !slices.ContainsFunc(r.sites, func(s site) bool {
 		return slices.ContainsFunc(s.Units, func(u allocate.Unit) bool { return u.Orders&both == both })
 	})
+}
+
+// borne returns the kW of wider or overlapping orders' promises that fall to an order's units in step k, going by what they draw.
+func (r *round) borne(order *Order, k int) (kW float32) {
+	own := r.scopeOf(order)
+	for i := 0; own != nil && i < len(r.Scopes); i++ {
+		kW += own.Bears[i] * r.Scopes[i].Promised[k] * r.Steps[k].Promised
+	}
+	return kW
+}
+
+// overlap returns the share of the draw of some orders' units that is of units which serve some others too.
+func (r *round) overlap(orders, others allocate.Orders, k int) float32 {
+	var all, both float32
+	for i := range r.Sites {
+		for j := range r.Sites[i].Units {
+			if u := &r.Sites[i].Units[j]; u.Orders&orders != 0 {
+				if all += u.Drain[k]; u.Orders&others != 0 {
+					both += u.Drain[k]
+				}
+			}
+		}
+	}
+	return both / max(all, 1e-6)
 }

@@ -14,11 +14,11 @@ const leastExchange = 0.1
 
 // share is lighten for an order that must leave its peers their share.
 func share(p Problem, whole Offer, order Order, plan func(pitch) Offer) Offer {
-	firm, peersGet := whole.Firm, make([]protocol.Watts, len(order.Peers))
-	for i, peer := range order.Peers {
-		var fair protocol.Watts
-		fair, peersGet[i] = fairFirm(p, order, whole.Firm, peer)
-		firm = min(firm, fair)
+	var peersGet []protocol.Watts
+	firm := whole.Firm
+	for _, peer := range order.Peers {
+		fair, gets := fairFirm(p, order, whole.Firm, peer)
+		firm, peersGet = min(firm, fair), append(peersGet, gets)
 	}
 	firm += protocol.Watts(int64(whole.Firm-firm) * int64(order.KeepsPct) / 100)
 	offer := lowered(whole, order, firm, plan)

@@ -111,8 +111,10 @@ func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 	without := order
 	without.Ask, without.End = 0, max(order.Start, order.Earlier.End())
 	nothing := n.try(without, pitch{ease: whole.pitch.ease, sized: true})
+	var had protocol.Watts
 	if old := order.Replaced; old != nil {
-		standing := n.try(*old, pitch{aim: max(old.Promised, old.Earlier.Peak()), ease: whole.pitch.ease, sized: true})
+		had = max(old.Promised, old.Earlier.Peak())
+		standing := n.try(*old, pitch{aim: had, ease: whole.pitch.ease, sized: true})
 		for i := range n.others {
 			nothing.kept[i] = min(nothing.kept[i], standing.kept[i])
 		}
@@ -141,6 +143,13 @@ func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 			low, best = at.aim, offer
 		}
 		at.aim = low + (high-low)/2
+	}
+	// An offer must aim deeper than a promise of as much, so the search would not find what the old order had.
+	if at.aim = min(had, whole.Firm); at.aim > best.Firm && !lowers(n.try(order.promisedWith(at.aim), at)) {
+		firm := at.aim
+		at.aim = protocol.Watts(allocate.Alarming * float64(firm) * float64(whole.Expected) / float64(whole.Capacity))
+		best = n.try(order, at)
+		best.Firm, best.Capacity = min(best.Firm, firm), min(best.Capacity, firm)
 	}
 	best.yielded = true
 	return best

@@ -3,6 +3,7 @@ package backend
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/text/currency"
@@ -130,9 +131,12 @@ func (b *Backend) checkLimits(ctx context.Context, command *control.Command) err
 	}
 	// A call that is being decided may be taking the same hours, and shards count it only once it is admitted.
 	var schedule control.Schedule
+	var decided shard.Version
 	err = b.await(ctx, decisionPatience, func(s *control.State) bool {
-		schedule = s.Schedule()
-		return s.Pending() == nil
+		if schedule.Mark == 0 && s.Pending() == nil {
+			schedule, decided = s.Schedule(), s.Version()
+		}
+		return schedule.Mark != 0 && !slices.ContainsFunc(shards, func(to grid.Shard) bool { return !s.CaughtUp(to, decided) })
 	})
 	if err == nil {
 		err = b.syncShards(ctx, shards)

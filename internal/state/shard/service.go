@@ -70,17 +70,20 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 	return events
 }
 
-// partsIn returns those of some events that a device has a part in, once it has a plan. These hold it, count against its home's limits and pay it.
-// It joins an event only by a plan that applies in the rest of its cut, and at its limit only by one that was made for that event.
+// partsIn puts a device on the rolls of those of some events that it has a part in, and returns them. These hold it, count against its home's limits and pay it.
+// It joins an event only by a plan that applies in the rest of its cut, and that names it or has no room to.
 func (a *applier) partsIn(d *Device, plan *protocol.Plan, events []protocol.EventID) []protocol.EventID {
-	parts := without(events, func(id protocol.EventID) bool {
+	slot := a.slots[d.ID]
+	for i, id := range slices.Concat(plan.Events, events) {
 		e := a.Event(id)
-		if e == nil || e.Planned.Has(a.slots[d.ID]) {
-			return false
+		if e == nil || e.Planned.Has(slot) || max(a.now, e.Start, plan.Start()) >= min(e.End, plan.End()) {
+			continue
 		}
-		applies := max(a.now, e.Start, plan.Start()) < min(e.End, plan.End())
-		return !applies || !slices.Contains(plan.Events, id) && a.Spared(&a.Homes[d.home], e, a.now)
-	})
+		if i < len(plan.Events) || len(plan.Events) == protocol.MaxEvents && !a.Spared(&a.Homes[d.home], e, a.now) {
+			e.Planned.add(slot)
+		}
+	}
+	parts := without(events, func(id protocol.EventID) bool { e := a.Event(id); return e != nil && !e.Planned.Has(slot) })
 	if n := len(d.Served); len(parts) == 0 && len(events) > 0 && n > 0 {
 		return d.Served[n-1].Events // it is still recovering from those
 	}

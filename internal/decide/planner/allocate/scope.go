@@ -21,6 +21,8 @@ type Scope struct {
 	Shed bool
 	// Asked and Promised are its own orders' shares of each step's figures.
 	Asked, Promised []float32
+	// Bears has, for each scope that is not within it, the share of that one's homes that it has. Reports credit that one with so much of their cut.
+	Bears []float32
 	// Swing is one standard deviation of its thermostats' load.
 	Swing float32
 	// Given is its reduction by step in the last simulation.

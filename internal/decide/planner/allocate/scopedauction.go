@@ -111,6 +111,7 @@ func (x *Section) openScopes(k int) (entries []entry, aside float32) {
 }
 
 // takeAims sets aside each scope's aim, in it and in those that contain it. What it cannot give is asked of no other.
+// It then gives its share of wider scopes' aims on top.
 func (x *Section) takeAims(k int) {
 	for i := range x.Scopes {
 		o := &x.Scopes[i]
@@ -119,6 +120,11 @@ func (x *Section) takeAims(k int) {
 			if outer := &x.Scopes[j]; outer.contains(o) {
 				outer.left -= aim
 			}
+		}
+	}
+	for i := range x.Scopes {
+		for j, share := range x.Scopes[i].Bears {
+			x.Scopes[i].left -= min(share*x.Scopes[j].aim[k], max(0, x.Scopes[i].left))
 		}
 	}
 }

@@ -1,0 +1,219 @@
+package owner_test
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/decide/coordinator"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/season"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+var (
+	mixedSeeds = flag.Int("mixed-seeds", 12, "how many seeds of mixed events to try")
+	mixedFirst = flag.Int("mixed-first", 1, "the first of those seeds")
+)
+
+// Events of any scope overlap, nest and touch, and are changed in every way, beside a programme's limits.
+func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
+	twin := newMix(t, 0)
+	twin.pass(mixMinutes)
+	for seed := *mixedFirst; seed < *mixedFirst+*mixedSeeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			x := newMix(t, seed)
+			x.play()
+			x.pass(mixMinutes - len(x.loads))
+			x.checkReplicas()
+			x.checkRolls()
+			x.checkPromises(twin)
+			x.checkAmendment(seed)
+			if t.Failed() {
+				t.Log("\n" + strings.Join(x.story, "\n"))
+			}
+		})
+	}
+}
+
+const (
+	mixStreets, mixHomes = 4, 30
+	// Operators act for mixActive minutes, and every cut is over by mixMinutes.
+	mixActive, mixMinutes = 240, 600
+)
+
+// mix is a rig whose test stands in for the control group.
+type mix struct {
+	*rig
+	dice   *rand.Rand
+	began  protocol.Minute
+	story  []string
+	lastID protocol.EventID
+	// loads has each street's true kW by minute, and short the events that have shown a shortfall.
+	loads [][mixStreets]float64
+	short map[protocol.EventID]bool
+	// coldest is the least that each home has had in a cut of its own.
+	coldest [mixStreets * mixHomes]float64
+	// limitedFrom is the first event that was called under the present limits.
+	limitedFrom protocol.EventID
+	// amended is what the first amendment got. With recalls, a cancel and a call take its place, and end the play.
+	amended *commitment.Watts
+	recalls bool
+}
+
+func newMix(t *testing.T, seed int) *mix {
+	x := &mix{dice: rand.New(rand.NewPCG(uint64(seed), 58)), short: map[protocol.EventID]bool{}}
+	x.rig = newSilentRig(t, mixStreets, mixHomes, func(fleet *grid.Fleet) { fleet.Transformers[1].Feeder = "elm" })
+	for i, every := 0, 1+x.dice.IntN(3); i < len(x.homes); i++ {
+		if x.coldest[i] = 20.5; every < 3 && i%every == 0 {
+			x.upgrade(x.homes[i])
+		}
+	}
+	x.run(60)
+	x.began = x.minute(0)
+	return x
+}
+
+func (x *mix) tell(format string, args ...any) {
+	x.story = append(x.story, fmt.Sprintf("%3d: ", len(x.loads))+fmt.Sprintf(format, args...))
+}
+
+func (x *mix) upTo(least, most int) protocol.Minute {
+	return protocol.Minute(least + x.dice.IntN(most-least+1))
+}
+
+func (x *mix) play() {
+	if x.dice.IntN(3) > 0 {
+		x.limit()
+	}
+	acts := []func(){x.callOne, x.callOne, x.callOne, x.callOne, x.series, x.amend, x.amend, x.shed, x.revise, x.suspend, x.override, x.limit}
+	for x.callOne(); len(x.loads) < mixActive && (!x.recalls || x.amended == nil); {
+		x.pass(int(x.upTo(3, 45)))
+		acts[x.dice.IntN(len(acts))]()
+	}
+}
+
+// pick returns an ordinary event whose cut is not nearly over, or nil.
+func (x *mix) pick() *shard.Event {
+	open := slices.DeleteFunc(slices.Clone(x.state.Events), func(e *shard.Event) bool {
+		return e.Stage != shard.Admitted || e.Shed != "" || e.End <= max(e.Start, x.minute(20))
+	})
+	if len(open) == 0 {
+		return nil
+	}
+	return open[x.dice.IntN(len(open))]
+}
+
+func (x *mix) draft() shard.Order {
+	order, length := x.order(0), x.upTo(30, 90)
+	order.Start, order.AskPerHome = x.minute(x.upTo(4, 120)), []protocol.Watts{100, 400, 800, 3000}[x.dice.IntN(4)]
+	if e := x.pick(); e != nil {
+		starts := []protocol.Minute{order.Start, e.End, e.Start - length, e.Start, e.Start + 15, e.Start - 15, e.End + 30}
+		order.Start = min(max(starts[x.dice.IntN(len(starts))], x.minute(4)), x.began+mixMinutes-200)
+	}
+	switch order.End = order.Start + length; x.dice.IntN(5) {
+	case 0:
+		order.Feeders = []string{"elm"}
+	case 1, 2:
+		order.Transformers = []string{fmt.Sprint("t", x.dice.IntN(3))}
+	case 3:
+		order.Transformers = []string{fmt.Sprint("t", x.dice.IntN(2)), fmt.Sprint("t", 2+x.dice.IntN(2))}
+	}
+	if x.dice.IntN(5) == 0 {
+		order.Shape = commitment.Flat(commitment.Span{From: order.Start, Until: order.Start + 720}, shard.WholeStep/2).
+			Plus(commitment.Flat(commitment.Span{From: order.Start + 15, Until: order.Start + 30}, shard.WholeStep/2))
+	}
+	return order
+}
+
+// book decides an order in one round.
+func (x *mix) book(order shard.Order) commitment.Watts {
+	x.lastID++
+	order.Event, order.Revision = x.lastID, 1
+	reply := x.ask(owner.Request{Reserve: &order})
+	verdict, firm := &shard.Verdict{Order: order, Stage: shard.Admitted}, coordinator.Sum(&reply).Firm
+	if verdict.Order.Peers = nil; firm == 0 && order.Shed == "" {
+		verdict.Stage = shard.Refused
+	}
+	x.change(verdict)
+	x.tell("event %d, %d to %d, on %v%v%s, asks %d W a home in %d steps, in place of %d, and gets %.1f kW", order.Event, order.Start-x.began, order.End-x.began,
+		order.Feeders, order.Transformers, order.Shed, order.AskPerHome, len(order.Shape), order.Replaces+order.Continues, firm.KW())
+	return firm
+}
+
+func (x *mix) callOne() { x.book(x.draft()) }
+
+func (x *mix) series() {
+	first, second := x.draft(), x.draft()
+	if second.Start < first.Start {
+		first, second = second, first
+	}
+	first.Peers = []shard.Order{second}
+	x.book(first)
+	x.book(second)
+}
+
+func (x *mix) amend() {
+	e, order := x.pick(), x.draft()
+	if e == nil || e.Start < x.minute(10) {
+		return
+	}
+	old := e.Order
+	if order.Feeders, order.Transformers, order.Replaces = old.Feeders, old.Transformers, old.Event; x.recalls {
+		x.endCut(old)
+		order.Replaces = 0
+	}
+	firm := x.book(order)
+	if x.amended = cmp.Or(x.amended, &firm); firm > 0 {
+		x.endCut(old)
+	}
+}
+
+func (x *mix) shed() {
+	order := shard.Order{Start: x.minute(1), End: x.minute(x.upTo(20, 45)), Shed: fmt.Sprint("t", x.dice.IntN(mixStreets))}
+	if !slices.ContainsFunc(x.state.Events, func(e *shard.Event) bool { return e.Shed == order.Shed && e.End > order.Start }) {
+		x.book(order)
+	}
+}
+
+func (x *mix) revise() {
+	if e := x.pick(); e != nil {
+		order := e.Order
+		order.Revision, order.End = order.Revision+1, max(order.End+[]protocol.Minute{30, 30, -20, -200}[x.dice.IntN(4)], order.Start, x.minute(0))
+		x.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		x.tell("event %d ends at %d", order.Event, order.End-x.began)
+	}
+}
+
+// suspend does what a shard sees of a restore: a new owner, a cut that is taken back, and its rest as a new event.
+func (x *mix) suspend() {
+	if e := x.pick(); e != nil {
+		rest := e.Order
+		x.failOver()
+		x.endCut(rest)
+		x.pass(5)
+		rest.Start, rest.Continues, rest.Replaces = max(rest.Start, x.minute(1)), rest.Event, 0
+		x.book(rest)
+	}
+}
+
+func (x *mix) override() {
+	for range 3 {
+		x.homes[x.dice.IntN(len(x.homes))].heater.Override(x.timer(), 0)
+	}
+}
+
+func (x *mix) limit() {
+	limits := season.Limits{Days: []protocol.Minute{x.began, x.began + 2*protocol.Horizon}, Events: 1 + x.dice.Int32N(2)}
+	x.change(&shard.Update{Version: x.state.SettingsVersion + 10, Settings: &shard.Settings{Seasons: []season.Limits{limits}}})
+	x.limitedFrom = x.lastID + 1
+	x.tell("homes may serve %d events", limits.Events)
+}
