@@ -12,5 +12,5 @@
 
   The hour's figure is unsteady too. At -15 °C it was 338, 391 and 365 kW within ten minutes, while two hours stayed within 3 kW.
   On 60 new homes at -18 °C, one hour gets nothing and two get 27 kW.
-- **Cause:** Not traced. It resembles [the afternoon's fault](shorter_cut_gets_less_in_deep_cold.md), since a cut that ends at 07:00 recovers into the morning's peak.
+- **Cause:** Traced on the 60 homes only. For one hour, the simulation leaves 3.3% of them cold at every depth from nothing to 45%, against a bound of 2.4%. Easing a short cut lets no home off, so it seems to be the holding through the morning's peak that chills them, and the search gives up the whole depth in vain. A mend must leave those homes out.
 - **Test:** `TestOnAColdMorningOneHourStillGetsLessThanTwo` in internal/verify/sim/virtual

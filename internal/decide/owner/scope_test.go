@@ -268,3 +268,11 @@ func TestAnEventOnOneTransformerInsideAWiderOneIsReportedInFull(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallAskOfOneTransformerTakesFewOfItsHomes(t *testing.T) {
+	r := newOneFeeder(t, 3)
+	r.admit(1, 60, 60, 100, naming("t0"))
+	if r.run(90); r.state.Event(1).Planned.Len() > 10 {
+		t.Errorf("it takes %d homes of 20 for 2 kW", r.state.Event(1).Planned.Len())
+	}
+}

@@ -173,5 +173,6 @@ func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
 			variance += given * given * own
 		}
 	}
-	return most - risk.Quantile*measure.Sqrt(variance)
+	// A promise may be missed once in twenty times, but must not exceed what there is. On all but a few homes the errors even out.
+	return most - 2*risk.Quantile*measure.Sqrt(variance)
 }

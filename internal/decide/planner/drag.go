@@ -16,7 +16,16 @@ func (n *neighbourhood) drag(order Order) (drag commitment.Profile) {
 	r := n.round(p)
 	defer r.close()
 	r.addAll()
-	r.simulate(allocate.Afresh)
+	// Plans that are held may stay, though new ones would draw less.
+	for _, mode := range []allocate.Mode{allocate.AsPlanned, allocate.Afresh} {
+		r.simulate(mode)
+		drag = drag.Plus(r.excess(&order).Over(drag))
+	}
+	return drag
+}
+
+// excess returns by how much the last simulation has an order's transformers pass their baselines in its cut, where any order applies to them.
+func (r *round) excess(order *Order) (drag commitment.Profile) {
 	for k := 1; k < len(r.Steps); k++ {
 		var excess float32
 		for i := range r.sites {

@@ -286,6 +286,8 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	s.cancelReplaced(e, c.At)
 	if old := s.event(e.order.Replaces); old != nil && old.successor == 0 && len(old.revisions) != e.replacedRevision {
 		s.closeGap(old, c.At) // which that revision left to this event
+	} else if old == nil && e.decision == schema.Refused && s.Level.Has(wire.Format6) {
+		s.closeGap(e, c.At)
 	}
 	s.continueSeries(e, c.At)
 	return Outcome{Event: d.Event, Revision: 1}, nil

@@ -83,7 +83,9 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 		row.detail = "no cut is left, so it is cancelled"
 	}
 	s.note(c, row)
-	s.closeGap(e, c.At)
+	if next := s.closeGap(e, c.At); next != 0 && next != r.Event && s.Level.Has(wire.Format6) {
+		e.latest().takenOverBy = next
+	}
 	return Outcome{Event: r.Event, Revision: order.Revision}, nil
 }
 
@@ -161,7 +163,7 @@ func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema
 	e := *revised
 	e.revisions = slices.Clone(e.revisions)
 	var follower protocol.EventID
-	if next := s.takeover(revised, c.At); next != nil && !s.freeze.Frozen {
+	if next := s.takeover(revised, c.At); next != nil && next.order.Replaces != revised.order.Event && !s.freeze.Frozen {
 		follower = next.order.Replaces
 	}
 	return e.currentOrder(), func(offer commitment.Offer) schema.ChangeResult {

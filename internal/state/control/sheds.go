@@ -56,7 +56,7 @@ func (s *State) takeover(revised *event, at protocol.Instant) *event {
 		call, called := next.call, next.revision(1)
 		call.Start, call.DurationMin = start.Start().Time().UTC(), int(next.latest().end-start)
 		e, err := call.eventAsDated(s, &Command{At: at, By: called.by, RequestID: called.requestID})
-		if err != nil || next == revised { // as when its transformer has no homes left
+		if err != nil || next == revised && !s.Level.Has(wire.Format6) { // as when its transformer has no homes left
 			return nil
 		}
 		e.order.Replaces, e.replacedRevision = next.order.Event, len(next.revisions)
@@ -65,13 +65,22 @@ func (s *State) takeover(revised *event, at protocol.Instant) *event {
 	return nil
 }
 
-// closeGap follows a revision.
-func (s *State) closeGap(revised *event, at protocol.Instant) {
-	if e := s.takeover(revised, at); e != nil {
-		called := e.revision(1)
-		s.enter(&Command{At: at, By: called.by, RequestID: called.requestID}, e)
-		if s.Level.Has(wire.Format6) && !s.freeze.Frozen {
-			revised.latest().takenOverBy = e.order.Replaces
+// closeGap follows whatever may leave a gap among the sheds of an event's transformer. It returns the one that is to begin sooner, or zero.
+func (s *State) closeGap(changed *event, at protocol.Instant) protocol.EventID {
+	e := s.takeover(changed, at)
+	if e == nil || s.freeze.Frozen && s.Level.Has(wire.Format6) {
+		return 0
+	}
+	called := e.revision(1)
+	s.enter(&Command{At: at, By: called.by, RequestID: called.requestID}, e)
+	return e.order.Replaces
+}
+
+// closeGaps follows the end of a freeze.
+func (s *State) closeGaps(at protocol.Instant) {
+	for _, e := range s.events {
+		if e.order.Shed != "" && e.order.Start > at.Minute() && s.Level.Has(wire.Format6) {
+			s.closeGap(e, at)
 		}
 	}
 }

@@ -128,3 +128,26 @@ func TestAShedThatTakesOverIsNamedAndCheckedByItsOldNumber(t *testing.T) {
 		t.Errorf("by the old number, two changes on one reading get %v and %v", first, second)
 	}
 }
+
+func TestAShedBeginsSoonerOnceWhatKeptItFromThatHasPassed(t *testing.T) {
+	for _, obstacle := range []string{"freeze", "change"} {
+		c := loaded(t)
+		for _, minutes := range []int{30, 60} {
+			c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
+			c.settle()
+		}
+		c.pass(5)
+		c.must(&control.Command{By: "ann", Change: &control.SetFreeze{Freeze: schema.Freeze{Frozen: obstacle == "freeze"}}})
+		c.must(control.ReviseCommand("ann", 1, schema.ChangeRequest{RequestID: "first", Cancel: true}))
+		if obstacle == "freeze" {
+			c.settle()
+			c.must(&control.Command{By: "ann", Change: &control.SetFreeze{}})
+		} else {
+			c.must(control.ReviseCommand("ann", 2, schema.ChangeRequest{RequestID: "second", ByMin: 10}))
+		}
+		c.settle()
+		if id := c.event(2).ContinuedAs; id == 0 || c.admittedAt(id, c.now.Minute()+shard.Notice) == 0 {
+			t.Errorf("after a %s, the second is %+v", obstacle, c.event(2))
+		}
+	}
+}

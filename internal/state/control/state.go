@@ -133,6 +133,7 @@ func (f *SetFreeze) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.settingsChanged()
 	s.note(c, action{verb: verb, detail: f.Reason})
+	s.closeGaps(c.At)
 	return Outcome{}, nil
 }
 

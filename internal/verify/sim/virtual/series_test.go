@@ -86,12 +86,12 @@ timeline:
 
 func TestAnAmendmentWithTheSameTermsKeepsWhatTheEventHad(t *testing.T) {
 	t.Parallel()
-	for _, next := range []string{"18:00", "20:00", "23:00"} {
+	for _, next := range []string{"10:00", "13:00", "16:00"} {
 		_, result := simulate(t, parse(t, "run: {start: d1 12:00, end: d1 12:40}"+unequalFeeders+`
 timeline:
-- {at: d1 12:30, do: call_event, event: E1, start: d1 15:00, duration_min: 180, ask_kw_per_home: 0.7}
-- {at: d1 12:31, do: call_event, event: E2, start: d1 `+next+`, duration_min: 180, ask_kw_per_home: 2}
-- {at: d1 12:32, do: call_event, event: E3, replaces: E1, start: d1 15:00, duration_min: 180, ask_kw_per_home: 0.7}
+- {at: d1 12:30, do: call_event, event: E1, start: d2 06:00, duration_min: 180, ask_kw_per_home: 0.7}
+- {at: d1 12:31, do: call_event, event: E2, start: d2 `+next+`, duration_min: 180, ask_kw_per_home: 2}
+- {at: d1 12:32, do: call_event, event: E3, replaces: E1, start: d2 06:00, duration_min: 180, ask_kw_per_home: 0.7}
 `), ledger)
 		if had, gets := result.Events[0].Admitted, result.Events[2].Admitted; gets < 0.97*had {
 			t.Errorf("before a peak at %s, it had %.2f kW a home and gets %.2f", next, had, gets)
