@@ -71,7 +71,7 @@ func (a *applier) servedBy(d *Device, plan *protocol.Plan) []protocol.EventID {
 }
 
 // partsIn puts a device on the rolls of those of some events that it has a part in, and returns them. These hold it, count against its home's limits and pay it.
-// It joins an event only by a plan that applies in the rest of its cut, and that names it or has no room to.
+// It joins an event only by a plan that applies in the rest of its cut. Under limits, that must also name it or have no room to.
 func (a *applier) partsIn(d *Device, plan *protocol.Plan, events []protocol.EventID) []protocol.EventID {
 	slot := a.slots[d.ID]
 	for i, id := range slices.Concat(plan.Events, events) {
@@ -79,7 +79,7 @@ func (a *applier) partsIn(d *Device, plan *protocol.Plan, events []protocol.Even
 		if e == nil || e.Planned.Has(slot) || max(a.now, e.Start, plan.Start()) >= min(e.End, plan.End()) {
 			continue
 		}
-		if i < len(plan.Events) || len(plan.Events) == protocol.MaxEvents && !a.Spared(&a.Homes[d.home], e, a.now) {
+		if home := &a.Homes[d.home]; i < len(plan.Events) || a.UseOf(home, a.now) == nil || len(plan.Events) == protocol.MaxEvents && !a.Spared(home, e, a.now) {
 			e.Planned.add(slot)
 		}
 	}

@@ -43,19 +43,15 @@ func TestOvertakenOrders(t *testing.T) { runSeeds(t, cluster.RunOvertakenOrders,
 
 func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
 
-// This is expected to fail: see journal/bugs/few_homes_admitted_more_than_they_have.md.
+// See journal/bugs/few_homes_admitted_more_than_they_have.md.
 func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
-	shown := false
-	for seed, run := range map[uint64]func(uint64, io.Writer) (cluster.Result, error){383: cluster.RunRushedOrders, 474: cluster.RunRushedOrders, 77120115: cluster.RunOrders} {
-		if _, err := run(seed, nil); err != nil && !strings.Contains(err.Error(), "admitted kW exceeds what can be given") {
+	for _, seed := range []uint64{169, 383, 474, 692} {
+		if _, err := cluster.RunRushedOrders(seed, nil); err != nil {
 			t.Error(err)
-		} else if err != nil {
-			shown = true
-			t.Log(err, ", as is known")
 		}
 	}
-	if !shown {
-		t.Error("these seeds now pass: find another with -run RushedOrders -seeds 2000, or else close the bug")
+	if _, err := cluster.RunOrders(77120115, nil); err != nil {
+		t.Error(err)
 	}
 }
 
