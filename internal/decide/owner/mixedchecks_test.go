@@ -116,7 +116,9 @@ func (x *mix) checkPromises(twin *mix) {
 		for _, c := range e.Commitments {
 			own, ownDrag = own.Plus(c.Promised), ownDrag.Plus(c.Drag)
 		}
-		check("in its report", x.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction.MeanKW, admitted(own, ownDrag, e.Cut()))
+		// A report's baseline is a mean, so it counts against the event what its twins happened to draw above theirs.
+		luck := given - againstMean/float64(span.Until-span.From)
+		check("in its report", luck+x.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction.MeanKW, admitted(own, ownDrag, e.Cut()))
 	}
 }
 
