@@ -95,7 +95,7 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	}
 	s.watching = true
 	t, own, floor := &s.Thermostat, room.Setpoint, s.floorOf(room)
-	held := scale.below(own, own-floor-t.Spec.Deadband/2)
+	held := scale.below(own, own-floor-t.Spec.fallsBy())
 	switch s.limit = s.demand.Limit; {
 	case s.mode == protocol.ModeOverride:
 		return own
@@ -126,6 +126,14 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 		return max(held, s.withoutStrips(own, room, scale))
 	}
 	return own
+}
+
+// fallsBy returns how far the room can fall below a setpoint before all of its heating has started.
+func (spec *HeaterSpec) fallsBy() protocol.CentiC {
+	if spec.Strips > 0 {
+		return max(spec.Deadband/2, spec.StripsBelow)
+	}
+	return spec.Deadband / 2
 }
 
 // withoutStrips lowers a setpoint until it leads the room by too little to start any strips.

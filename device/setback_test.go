@@ -29,7 +29,8 @@ func TestEverySetBackIsSafeIfItIsTheLast(t *testing.T) {
 		room := device.Room{Indoor: between(800, 2500), Setpoint: scale.Up(between(700, 2600))}
 		s := setBackUnder(t, spec, protocol.Watts(i%3*3000), floorBelow)
 		aim, floor := s.Aim(0, room, scale, protocol.Watts(i%5*700)), max(room.Setpoint-floorBelow, protocol.LowestFloor)
-		if aim > room.Setpoint || aim < room.Setpoint && aim-spec.Deadband/2 < floor || scale.Up(aim) != aim {
+		tooLow := aim-spec.Deadband/2 < floor || spec.Strips > 0 && aim-spec.StripsBelow < floor
+		if aim > room.Setpoint || aim < room.Setpoint && tooLow || scale.Up(aim) != aim {
 			t.Fatalf("%+v in %+v on %+v, with a floor of %d, is set to %d", spec, room, scale, floor, aim)
 		}
 	}
@@ -145,7 +146,7 @@ func TestARunThatOutlastsAnOverrideIsNotCalledHeld(t *testing.T) {
 
 func TestStripsAreCalledWhenTheCompressorCannotHoldTheFloor(t *testing.T) {
 	s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Strips: 5000, StripsBelow: 150, Deadband: 100}, 0, 250)
-	for minute, c := range []struct{ indoor, aim protocol.CentiC }{{1850, 1900}, {1845, 1900}, {1840, 2100}, {1870, 2100}, {1880, 1900}} {
+	for minute, c := range []struct{ indoor, aim protocol.CentiC }{{1850, 2000}, {1845, 2000}, {1840, 2100}, {1870, 2100}, {1880, 2000}} {
 		if aim := s.Aim(protocol.Millis(minute)*protocol.OneMinute, device.Room{Indoor: c.indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, 3000); aim != c.aim {
 			t.Errorf("%+v: it is set to %d", c, aim)
 		}

@@ -13,3 +13,7 @@ const GivenBack Abilities = 1 << 10
 
 // SetBackLoss is half of a usual thermostat's deadband, by which the room falls below the setpoint that holds it.
 const SetBackLoss CentiC = 50
+
+// StripsLoss takes its place where there are backup strips. A compressor may be too weak to keep the floor, and a usual
+// thermostat starts the strips only this far below its setpoint.
+const StripsLoss CentiC = 150

@@ -6,12 +6,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-const (
-	// stripsBelow is how far under its setpoint a room is when common thermostats call for strips.
-	stripsBelow protocol.CentiC = 150
-	// setpointSlack covers a setpoint that comes back rounded to another scale.
-	setpointSlack = 30
-)
+// setpointSlack covers a setpoint that comes back rounded to another scale.
+const setpointSlack = 30
 
 // thermostat is held by lowering its setpoint.
 type thermostat struct {
@@ -22,7 +18,7 @@ type thermostat struct {
 }
 
 func newThermostat(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
-	heater := device.HeaterSpec{Rated: spec.Rated, Strips: spec.Strips, Deadband: spec.Deadband, StripsBelow: stripsBelow, MinRun: spec.MinRun}
+	heater := device.HeaterSpec{Rated: spec.Rated, Strips: spec.Strips, Deadband: spec.Deadband, StripsBelow: protocol.StripsLoss, MinRun: spec.MinRun}
 	setBack, err := device.NewSetBack(heater, boot)
 	t := &thermostat{setBack: setBack, hand: hand{keeper: k, slack: setpointSlack}, model: device.Thermostat{Spec: heater}}
 	return t, &t.setBack.Follower, err

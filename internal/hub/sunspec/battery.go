@@ -36,6 +36,7 @@ type battery struct {
 	place
 	client *modbus.ModbusClient // nil while it is not connected
 	models []model
+	lease  uint16 // the seconds that its revert timer is given
 	// storage is as last read, and given what the order of that serial left there.
 	storage block
 	given   controls
@@ -158,7 +159,7 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		return errors.New("the inverter is not connected")
 	}
 	full, unit := b.storage.unsigned(wChaMax, wChaMaxSF).Value, b.storage.factor(inOutWRteSF).Value
-	c := controls{revert: uint16(driver.Lease / protocol.Second)}
+	c := controls{revert: b.lease}
 	rate := func(limit driver.Maybe[protocol.Watts], sign float64, bit uint16) uint16 {
 		percent := 100.0
 		if limit.Known {

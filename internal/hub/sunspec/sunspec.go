@@ -17,6 +17,7 @@ import (
 	"github.com/simonvetter/modbus"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
 )
 
 // usualMeterUnit is where Fronius puts the grid's meter.
@@ -113,6 +114,9 @@ func (b *battery) connect() error {
 		b.client = client
 		b.models, err = walk(client, b.unit)
 	}
+	if err == nil {
+		b.lease, err = b.findLease()
+	}
 	if err != nil {
 		b.hangUp()
 		return fmt.Errorf("the inverter at %s: %w; check --sunspec, and that its Modbus TCP is on", b.host, err)
@@ -122,6 +126,17 @@ func (b *battery) connect() error {
 		b.models = append(b.models, theirs...)
 	}
 	return nil
+}
+
+// findLease allows for Fronius, which restarts its timer at any message. The hub's readings then keep a short one
+// running, and that still runs out between another program's polls.
+func (b *battery) findLease() (seconds uint16, err error) {
+	const twoReadings = 4
+	common, err := b.find(1).read(b.client)
+	if strings.Contains(strings.ToLower(common.text(0, 16)), "fronius") {
+		return twoReadings, err
+	}
+	return uint16(driver.Lease / protocol.Second), err
 }
 
 func (b *battery) hangUp() {

@@ -22,7 +22,12 @@ type setBack struct {
 // holdBySetpoint describes a house as its hub can drive it.
 func (s *Store) holdBySetpoint(rated, strips float32, model *forecast.Heater, reading Reading) {
 	own, loss := measure.Degrees(reading.Setpoint), measure.Degrees(protocol.SetBackLoss)
-	held := setpointStep * float32(math.Ceil(float64(own-measure.Degrees(s.FloorBelow)+loss-rounding)/setpointStep))
+	above := loss
+	if strips > 0 {
+		above = measure.Degrees(protocol.StripsLoss)
+		s.Floor -= above - loss // its compressor starts that much above the floor
+	}
+	held := setpointStep * float32(math.Ceil(float64(own-measure.Degrees(s.FloorBelow)+above-rounding)/setpointStep))
 	depth, band := max(0, own-held)-model.Sag, min(measure.Degrees(model.Deadband)/2, loss)
 	s.setBack = setBack{BySetpoint: true, runsTo: depth - band, crest: max(0, band-s.Band)}
 	if reading.Held {

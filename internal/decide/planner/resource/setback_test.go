@@ -7,8 +7,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// behindHub returns a house with strips, whose compressor starts 2.5 degrees down.
 func behindHub(s Store, reading Reading) Store {
-	s.Mass, s.air, s.FloorBelow, s.Floor, s.Deepest, s.Boost = 5, 5, 250, 2.5, 1.95, 0.9
+	s.Mass, s.air, s.FloorBelow, s.Floor, s.Deepest, s.Boost = 5, 5, 350, 3.5, 1.95, 0.9
 	s.holdBySetpoint(3.25, 7.5, &forecast.Heater{Deadband: 100}, reading)
 	return s
 }

@@ -1,0 +1,112 @@
+package sunspec
+
+import (
+	"encoding/binary"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+// inverter serves the models 1, 103, 124 and 203. Its panels and battery together give 3 kW.
+type inverter struct {
+	mu        sync.Mutex
+	registers block
+}
+
+func spelt(text string, size int) block {
+	b := make(block, size)
+	for i, c := range []byte(text) {
+		b[i/2] |= uint16(c) << (8 - i%2*8)
+	}
+	return b
+}
+
+func open(t *testing.T, maker string, points map[int]uint16) driver.Port {
+	storage, output := make(block, 24), make(block, 50)
+	storage[wChaMax], storage[chaState], storage[outWRte], storage[inWRte], output[12] = 5000, 60, 100, 100, 3000
+	for point, value := range points {
+		storage[point] = value
+	}
+	v := &inverter{registers: slices.Concat(spelt("SunS", 2), block{1, 66}, spelt(maker, 66), block{103, 50}, output,
+		block{storageModel, 24}, storage, block{203, 105}, make(block, 105), block{0xffff, 0})}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			v.serve(conn)
+		}
+	}()
+	var all Inverters
+	t.Cleanup(func() { all.Close(); listener.Close() })
+	return all.Open(driver.Target{Address: listener.Addr().String()})
+}
+
+func (v *inverter) serve(conn net.Conn) {
+	defer conn.Close()
+	const readRegisters = 3
+	for head, order := make([]byte, 6), binary.BigEndian; ; {
+		if _, err := io.ReadFull(conn, head); err != nil {
+			return
+		}
+		request := make([]byte, order.Uint16(head[4:]))
+		_, _ = io.ReadFull(conn, request)
+		span, answer := v.registers[order.Uint16(request[2:])-40000:][:order.Uint16(request[4:])], request[:6]
+		v.mu.Lock()
+		if request[1] == readRegisters {
+			answer, _ = binary.Append([]byte{request[0], request[1], byte(2 * len(span))}, order, span)
+		} else {
+			_, _ = binary.Decode(request[7:], order, span)
+		}
+		v.mu.Unlock()
+		_, _ = conn.Write(slices.Concat(head[:4], order.AppendUint16(nil, uint16(len(answer))), answer))
+	}
+}
+
+// after gives some orders, and returns the reading that follows.
+func after(t *testing.T, port driver.Port, orders ...driver.Order) driver.Reading {
+	t.Helper()
+	for _, order := range orders {
+		if err := port.Write(t.Context(), order); err != nil {
+			t.Fatal(err)
+		}
+	}
+	r, err := port.Read(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return r
+}
+
+func TestAnOwnersLimitIsKeptAndGivenBack(t *testing.T) {
+	port := open(t, "Test", map[int]uint16{storCtlMod: limitsCharge, inWRte: 40})
+	own := after(t, port).Limits
+	if r := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](4000)}, Own: own}); r.Limits.Value != (driver.Limits{limitsCharge, 100, 40, 60}) {
+		t.Errorf("under a looser cap, its limits are %v", r.Limits)
+	}
+	if r := after(t, port, driver.Order{Serial: 2, Own: own}); r.Limits != own || r.Taken != 2 {
+		t.Errorf("it was given back %v, for %v", r.Limits, own)
+	}
+}
+
+func TestPanelsAreNotTheBattery(t *testing.T) {
+	for state, want := range map[uint16]protocol.Watts{holding: 0, discharging: -3000} {
+		if r := after(t, open(t, "Test", map[int]uint16{chaSt: state})); r.Power.Value != want {
+			t.Errorf("in state %d it draws %d W", state, r.Power.Value)
+		}
+	}
+}
+
+func TestATimerThatAnyMessageRestartsEndsBetweenPolls(t *testing.T) {
+	port := open(t, "Fronius", nil)
+	after(t, port)
+	if seconds := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}}).Limits.Value[3]; seconds <= 2 || seconds >= 5 {
+		t.Errorf("its timer is %d seconds, where the hub reads it every 2 and others every 5", seconds)
+	}
+}
