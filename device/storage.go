@@ -12,6 +12,13 @@ func (f *Follower) save() {
 	}
 }
 
+// Flush stores what an earlier save failed to, for a host that cannot wait for the next Step.
+func (f *Follower) Flush() {
+	if f.unsaved {
+		f.save()
+	}
+}
+
 // refuse follows a failure to store a plan, and reports whether the dispatcher has yet to be told that the store is full.
 func (f *Follower) refuse(timer protocol.Millis) (news bool) {
 	if f.save(); f.unsaved {
@@ -25,8 +32,8 @@ func (f *Follower) refuse(timer protocol.Millis) (news bool) {
 func (f *Follower) mendStorage(timer protocol.Millis) {
 	if f.unread != nil {
 		f.readAgain(timer)
-	} else if f.unsaved {
-		f.save()
+	} else {
+		f.Flush()
 	}
 	if timer >= f.fullUntil {
 		f.fullUntil = 0

@@ -61,7 +61,7 @@ func (b *battery) charge(r *driver.Reading) device.Charge {
 func (b *battery) step(timer protocol.Millis, r *driver.Reading, _ protocol.Watts) protocol.Watts {
 	allowed := func(wish protocol.Watts) driver.Maybe[protocol.Watts] {
 		power := b.battery.Follow(timer, b.charge(r), wish)
-		if power == wish {
+		if power == wish || wish < 0 && power == 0 && b.battery.Now(timer) == 0 { // with no clock, its home may be on backup power
 			return driver.Maybe[protocol.Watts]{}
 		}
 		if power < 0 {

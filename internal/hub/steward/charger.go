@@ -18,6 +18,7 @@ type charger struct {
 
 	offer protocol.Watts
 	sent  protocol.Schedule
+	epoch protocol.Instant // by that schedule, when the timer read zero
 	stint stint
 	// drewAt is when the car last drew power, or zero.
 	drewAt protocol.Millis
@@ -34,8 +35,8 @@ func newCharger(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Foll
 
 func (c *charger) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	c.courier.see(r)
-	running := c.offer
-	if running == 0 || c.courier.waiting() {
+	running := c.sent.At(c.epoch.Add(timer).Minute())
+	if running == 0 || running == protocol.Free || c.courier.waiting() {
 		running = c.spec.Rated
 	}
 	power = drawOf(r, running, r.Car == driver.Charging || r.Car == driver.Untold && c.keeper.Visit.Since != 0 && c.offer > 0)
@@ -88,7 +89,7 @@ func (c *charger) order(timer protocol.Millis, leaving bool) (driver.Order, bool
 		serial, send, c.startedAt, c.startWait = c.courier.serial, true, timer, backOff(c.startWait)
 	}
 	if send {
-		c.sent = offers
+		c.sent, c.epoch = offers, now.Add(-timer)
 	}
 	return driver.Order{Serial: serial, Offers: offers, Now: now, Dated: dated, Start: start}, send
 }

@@ -34,9 +34,10 @@ func (c *courier) waiting() bool { return c.keeper.Limited && c.taken != c.seria
 
 // send returns the number of the order to send now, if one is due.
 func (c *courier) send(timer protocol.Millis, changed, limits, leaving bool) (serial uint32, due bool) {
-	if limits && !c.keeper.Limited {
-		c.keeper.Limited = true
-		c.keeper.save() // if that fails, the device's own timer still frees it
+	if k := c.keeper; limits && !k.Limited {
+		// If that is not stored, the device's own timer still frees it, but a crash would lose its owner's limits.
+		k.Limited = true
+		k.Limited = k.save() || !k.OwnLimits.Known
 	}
 	if leaving {
 		c.wait = min(c.wait, hurried)

@@ -134,8 +134,12 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 	h.shown, h.visible = value, true
 	foreignAt := cmp.Or(h.foreignAt, timer)
 	h.foreignAt = 0
-	if d.Reached && h.keeper.unwatched >= settling && !h.near(value, d.Given[len(d.Given)-1]) && value == d.Own {
-		d.Given = d.Given[len(d.Given)-1:] // the order arrived, so somebody has undone it
+	if gap := h.keeper.unwatched; d.Reached && gap > 0 {
+		// The order arrived, and has either stayed or been undone.
+		long := gap >= settling || h.keeper.Seen == 0
+		if last := d.Given[len(d.Given)-1:]; value == last[0] || long && value == d.Own && !h.near(value, last[0]) {
+			d.Given = last
+		}
 	}
 	h.recognise(timer, value)
 	switch n := len(d.Given); {
@@ -195,6 +199,7 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 	repeat := n > 0 && d.Given[n-1] == h.wanted
 	if leaving && repeat && h.visible && h.answers() {
 		h.taken(timer)
+		d.Ended.Unsure = d.Ended != Hold{} // there is no time to tell its bridge's echo from its answer
 	}
 	if h.keeper.dirty {
 		h.keeper.save()

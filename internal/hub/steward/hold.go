@@ -23,11 +23,12 @@ type Hold struct {
 	// At is when it ended, and Undone says that the hub did not end it.
 	At     protocol.Instant `json:"at,omitempty"`
 	Undone bool             `json:"undone,omitempty"`
+	// Unsure says that it was not seen to end, so it may still be there when the device is next read.
+	Unsure bool `json:"unsure,omitempty"`
 }
 
 // hold returns the setpoint of the hub's that the device may have, if there is one.
-func (h *hand) hold() (Hold, bool) {
-	d := &h.keeper.Dial
+func (d *Dial) hold() (Hold, bool) {
 	for _, given := range slices.Backward(d.Given) {
 		if given != d.Own && given != 0 {
 			return Hold{Given: given, Own: d.Own, Preset: d.Preset}, true
@@ -38,7 +39,7 @@ func (h *hand) hold() (Hold, bool) {
 
 // end remembers a hold that has given way to a value, if that is the resident's old setting.
 func (h *hand) end(timer protocol.Millis, value int32, undone bool) {
-	hold, held := h.hold()
+	hold, held := h.keeper.Dial.hold()
 	if hold.At, hold.Undone = h.keeper.now(timer), undone; !held || value != hold.Own {
 		hold = Hold{}
 	}
@@ -48,6 +49,11 @@ func (h *hand) end(timer protocol.Millis, value int32, undone bool) {
 // recognise takes a hold that has just ended for the hub's again, if its bridge has brought it back.
 func (h *hand) recognise(timer protocol.Millis, value int32) {
 	d := &h.keeper.Dial
+	if d.Ended.Unsure && value == d.Ended.Given && len(d.Given) == 0 {
+		h.resume(&d.Ended)
+	} else if d.Ended.Unsure && timer-h.shownAt >= settling {
+		d.Ended.Unsure, h.keeper.dirty = false, true
+	}
 	if !h.polled || d.Ended == (Hold{}) || value != d.Ended.Given || len(d.Given) > 0 {
 		return
 	}
@@ -62,7 +68,7 @@ func (h *hand) seePreset(preset string, value int32) {
 	if preset == d.Preset {
 		return
 	}
-	hold, held := h.hold()
+	hold, held := d.hold()
 	if d.Shelved != (Hold{}) && preset == d.Shelved.Preset {
 		if value == d.Shelved.Given {
 			h.resume(&d.Shelved)
@@ -77,6 +83,6 @@ func (h *hand) seePreset(preset string, value int32) {
 
 func (h *hand) resume(hold *Hold) {
 	d := &h.keeper.Dial
-	d.Own, d.Given, d.Reached = hold.Own, []int32{hold.Given}, false
+	d.Known, d.Own, d.Given, d.Reached = true, hold.Own, []int32{hold.Given}, false
 	*hold, h.wait, h.keeper.dirty = Hold{}, 0, true
 }

@@ -205,3 +205,32 @@ func TestACounterThatJumpsOrGoesMissing(t *testing.T) {
 		t.Errorf("it is %+v", tally)
 	}
 }
+
+func TestAHoldThatWasNotSeenToEndIsNeverTheResidents(t *testing.T) {
+	room := func() *home {
+		return held(t, driver.Thermostat, driver.Reading{Temperature: celsius(2000), Setpoint: celsius(2100), Scale: halves}, minute)
+	}
+	h := room()
+	h.Leave()
+	h.expect("a stopping hub says so", h.run(4*protocol.Second).Abilities.Has(protocol.GivenBack))
+	h.Stop()
+	h.Setpoint = celsius(1900)
+	h.restart(20 * protocol.Hour)
+	h.expect("an echo loses no setting", h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 2100)
+
+	h = room()
+	h.keeper.Equipment = "old name"
+	h.keeper.Attach("new name")
+	h.keeper.save()
+	h.restart(minute)
+	h.expect("nor does a new name", h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 1900)
+}
+
+func TestABatteryWithNoClockMayBackUpItsHome(t *testing.T) {
+	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500}, minute)
+	h.store.Memory.Plan.Fallback = protocol.Fallback{Wait: 30, Until: 60}
+	h.offline = true
+	h.Stop()
+	h.reboot(minute)
+	h.expect("only its charging is limited", h.run(minute).Mode == protocol.ModeFallback && !h.order.Range.Least.Known && h.order.Range.Most.Known)
+}

@@ -81,7 +81,9 @@ func (k *Kept) Altered() bool { return len(k.Dial.Given) > 0 || k.Limited }
 // was never given back, its resident's setting stays. The time since it was last seen is still to be counted.
 func (k *Kept) Attach(equipment string) {
 	if cmp.Or(k.Equipment, equipment) != equipment || !k.Altered() {
-		k.Dial, k.Limited, k.OwnLimits = Dial{}, false, driver.Maybe[driver.Limits]{}
+		hold, held := k.Dial.hold()
+		hold.Unsure = held // it may be the same under a new name
+		k.Dial, k.Limited, k.OwnLimits = Dial{Ended: hold}, false, driver.Maybe[driver.Limits]{}
 	}
 	k.RunsStrips, k.EndsSessions, k.CarMost, k.Visit, k.Water = false, false, 0, Visit{}, driver.Maybe[protocol.CentiC]{}
 	k.Drawn = Tally{Total: k.Drawn.Total, Ceiling: k.Drawn.Ceiling}

@@ -51,6 +51,9 @@ func (s *Steward) guess(from, until protocol.Instant) float64 {
 func (s *Steward) keepTime(timer protocol.Millis) {
 	k := &s.keeper
 	if now := s.follower.Now(timer); now != 0 {
+		if !k.Dated && !k.Visit.Undated && now.Sub(k.now(timer)) > shortestTrip {
+			k.Visit.Given = 0 // the machine was off for long enough that this may be another car
+		}
 		if k.Visit.Undated {
 			k.Visit.Since, k.Visit.Undated = k.Visit.Since.Add(now.Sub(k.now(timer))), false
 		}

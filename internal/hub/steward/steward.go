@@ -119,6 +119,10 @@ func New(spec Spec, start Start) (*Steward, error) {
 	default:
 		err = fmt.Errorf("%q is no kind of device that this hub knows", spec.Kind)
 	}
+	s.keeper.store = func(k *Kept) error {
+		s.follower.Flush() // an override is stored before the change that made it is forgotten
+		return start.Keep(k)
+	}
 	return s, err
 }
 
@@ -179,10 +183,10 @@ func (s *Steward) Step(timer protocol.Millis) (reportNow bool) {
 	return s.news
 }
 
-// setBack reports whether a thermostat is held though no cap applies: just before one, or until it has taken its resident's setting again.
+// setBack reports whether a heater is held though no cap applies: just before one, or until it has taken its resident's setting again.
 func (s *Steward) setBack() bool {
-	t, ok := s.equipment.(*thermostat)
-	return ok && s.limit == unlimited && s.follower.Mode() == protocol.ModeNormal && t.hand.holding()
+	t, ok := s.equipment.(interface{ holding() bool })
+	return ok && s.limit == unlimited && s.follower.Mode() == protocol.ModeNormal && t.holding()
 }
 
 // judge decides whether the device obeys. Once it has not, only keeping to a cap or the end of its plan clears it.

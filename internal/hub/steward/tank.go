@@ -96,8 +96,11 @@ func (t *tank) seeSwitch(timer protocol.Millis, r *driver.Reading) (turned bool)
 	if !r.On.Value {
 		return t.hand.see(timer, 0, restrained(&t.tank.Follower))
 	}
-	turned, before := t.hand.see(timer, 1, restrained(&t.tank.Follower)), t.hand.keeper.Water
-	if turned && t.unwatched && before.Known && before.Value <= t.floor(r)+tankDeadband {
+	nearFloor := func(water driver.Maybe[protocol.CentiC]) bool {
+		return water.Known && water.Value <= t.floor(r)+tankDeadband
+	}
+	turned = t.hand.see(timer, 1, restrained(&t.tank.Follower))
+	if turned && (t.unwatched || !r.Temperature.Known) && (nearFloor(t.hand.keeper.Water) || nearFloor(r.Temperature)) {
 		t.refilling, t.calling = true, true // in case it was its resident after all
 		return false
 	}
@@ -130,6 +133,8 @@ func (t *tank) order(timer protocol.Millis, leaving bool) (driver.Order, bool) {
 	setting, send := t.hand.turn(timer, leaving)
 	return driver.Order{On: setting != 0, Setpoint: protocol.CentiC(setting)}, send
 }
+
+func (t *tank) holding() bool { return t.hand.holding() }
 
 func (t *tank) waiting() bool { return t.hand.waiting() }
 

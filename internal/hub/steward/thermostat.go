@@ -84,6 +84,8 @@ func (t *thermostat) order(timer protocol.Millis, leaving bool) (driver.Order, b
 	return driver.Order{Setpoint: protocol.CentiC(setting)}, send
 }
 
+func (t *thermostat) holding() bool { return t.hand.holding() }
+
 func (t *thermostat) waiting() bool { return t.hand.waiting() }
 
 func (t *thermostat) doubting() bool { return t.hand.foreignAt != 0 }

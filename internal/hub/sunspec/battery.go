@@ -135,6 +135,9 @@ func (b *battery) power() (driver.Maybe[float64], error) {
 	if state, _ := b.storage.at(chaSt); source.id != bankModel && off <= state && state <= holding && state != discharging {
 		supplied.Value = min(supplied.Value, 0) // it comes from the panels
 	}
+	if state, _ := b.storage.at(chaSt); state == off || state == holding {
+		supplied.Known = true // some give no figure while they sleep
+	}
 	supplied.Value = -supplied.Value
 	return supplied, err
 }

@@ -23,6 +23,9 @@ type appliance struct {
 
 func (a *appliance) boot() {
 	boot := device.Boot{Timer: a.timer, Tick: protocol.Second, Store: &a.store, Memory: a.store.Memory}
+	if a.timer > 0 {
+		boot.PowerLost = a.Now()
+	}
 	if a.kind == grid.WaterHeater {
 		a.tank, _ = device.NewTank(device.TankSpec{Rated: 4500, Capacity: 10_000, Deadband: 800}, boot)
 	} else {

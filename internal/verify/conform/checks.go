@@ -32,6 +32,7 @@ var checks = []struct {
 	{"keeps its plan through a power cut", true, (*exam).survivesReboot},
 	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
 	{"resumes its own call for heat, if it says so", true, (*exam).resumes},
+	{"waits its turn after each power cut, if it says so", true, (*exam).picksUp},
 	{"charges for a deadline, whatever the cap", true, (*exam).keepsDeadline},
 	{"makes notes for each episode, if it says so", false, (*exam).notesEpisodes},
 	{"obeys and reports an override", true, (*exam).obeysOverride},
@@ -213,11 +214,7 @@ func (e *exam) reconnects() error {
 }
 
 func (e *exam) survivesReboot() error {
-	e.ask("cut the device's power, then restore it")
-	if !e.AwaitSubscription(e.Now().Add(byHand)) {
-		return errors.New("it did not come back within five minutes")
-	}
-	if err := e.await(byHand, "with ask_time", asksTime); err != nil {
+	if err := e.cutPower(); err != nil {
 		return err
 	}
 	if e.last.Power > 0 {

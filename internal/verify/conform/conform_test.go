@@ -41,7 +41,11 @@ func (d *thermostat) room() device.Room {
 var spec = device.HeaterSpec{Rated: 3000, Deadband: 100}
 
 func (d *thermostat) boot() {
-	d.heater, _ = device.NewHeater(spec, device.Boot{Timer: d.timer, Tick: protocol.Second, Store: &d.store, Memory: d.store.Memory, Without: d.without})
+	boot := device.Boot{Timer: d.timer, Tick: protocol.Second, Store: &d.store, Memory: d.store.Memory, Without: d.without}
+	if d.timer > 0 {
+		boot.PowerLost = d.Now()
+	}
+	d.heater, _ = device.NewHeater(spec, boot)
 }
 
 func (d *thermostat) byHand(action string) {
@@ -140,6 +144,9 @@ func TestEachPlantedBugFailsItsCheck(t *testing.T) {
 		}),
 		"resumes its own call for heat, if it says so": {without: protocol.Resumes, report: func(r *protocol.Report) { r.Abilities = protocol.Resumes }},
 		"makes notes for each episode, if it says so":  {without: protocol.Episodes, report: func(r *protocol.Report) { r.Abilities |= protocol.Episodes }},
+		"waits its turn after each power cut, if it says so": {
+			without: protocol.PicksUp, report: func(r *protocol.Report) { r.Abilities |= protocol.PicksUp },
+		},
 		"obeys and reports an override": {report: func(r *protocol.Report) {
 			if r.Mode == protocol.ModeOverride {
 				r.Mode = protocol.ModePlan
