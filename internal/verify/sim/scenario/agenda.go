@@ -13,11 +13,12 @@ type Agenda struct {
 	timeline []Step
 	due      timed.Queue[int]
 	left     []int
+	end      protocol.Instant
 }
 
 // NewAgenda returns an agenda with every step still to come.
 func NewAgenda(s *Scenario) *Agenda {
-	a := &Agenda{timeline: s.Timeline}
+	a := &Agenda{timeline: s.Timeline, end: s.End}
 	for i, step := range s.Timeline {
 		a.left = append(a.left, i)
 		if step.At.After == "" {
@@ -27,8 +28,13 @@ func NewAgenda(s *Scenario) *Agenda {
 	return a
 }
 
-// Next returns when the next step is due, or timed.Never.
-func (a *Agenda) Next() protocol.Instant { return a.due.Next() }
+// Next returns when the next step is due, or timed.Never. One that is due as the run ends could get no answer, so it is left.
+func (a *Agenda) Next() protocol.Instant {
+	if a.due.Next() >= a.end {
+		return timed.Never
+	}
+	return a.due.Next()
+}
 
 // Take removes and returns the next step, if it is due by now.
 func (a *Agenda) Take(now protocol.Instant) (step int, ok bool) {

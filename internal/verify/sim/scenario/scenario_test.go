@@ -150,6 +150,14 @@ func TestAgendaFollowsAcknowledgements(t *testing.T) {
 	}
 }
 
+func TestAStepThatIsDueAsTheRunEndsIsLeft(t *testing.T) {
+	s := mustParse(t, oneFeeder+"timeline: [{at: d1 17:00, do: add_server}]", "")
+	s.End = s.Instant(s.Timeline[0].At.Time)
+	if _, taken := NewAgenda(s).Take(s.End); taken {
+		t.Error("it was taken")
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	names, _ := fs.Glob(scenarios.Files, "*.yaml")
 	for _, name := range names {
