@@ -90,17 +90,37 @@ func (d *device) runUse(charge *float32, wish, hours float32) float32 {
 
 // usualHomeLoad returns a battery's share of its home's load with no event, when its neighbours' other load is as given.
 func (d *device) usualHomeLoad(perHome float32) float32 {
+	return d.homeLoadWith(perHome, func(heater *device) float32 { return heater.normal })
+}
+
+// pastHomeLoad is usualHomeLoad for a minute that has passed. A car counts as in its own baseline, so that a supply to it is paid for once.
+func (d *device) pastHomeLoad(m protocol.Minute, perHome float32) float32 {
+	return d.homeLoadWith(perHome, func(heater *device) float32 {
+		if heater.plant.Kind.Visits() {
+			return heater.appliance.model().noEvent(heater, m)
+		}
+		return heater.normal
+	})
+}
+
+func (d *device) homeLoadWith(perHome float32, draw func(*device) float32) float32 {
 	load := d.household.or(1) * perHome
 	for heater := range d.heaters {
-		load += d.coverable(heater, heater.normal, load)
+		load += d.coverable(heater, draw(heater), load)
 	}
 	return d.share() * load
+}
+
+// awaitsCar reports whether a battery covers a home whose charger has lately fallen silent, and may yet tell of a visit.
+func (d *device) awaitsCar(now protocol.Instant) bool {
+	const patience = 6 * protocol.Hour
+	return d.use.follows && !d.heatersAre(func(h *device) bool { return !h.plant.Kind.Visits() || !h.silent(now) || now.Sub(h.heard) > patience })
 }
 
 // noEventHomeLoad returns a battery's share of what its home would now draw with no event.
 func (d *device) noEventHomeLoad(now protocol.Instant, s *section) float32 {
 	if d.silent(now) || !d.heatersHeard(now) {
-		return d.usualHomeLoad(s.perHome)
+		return d.pastHomeLoad(now.Minute()-1, s.perHome)
 	}
 	load := d.houseLoad()
 	for heater := range d.heaters {
@@ -129,7 +149,7 @@ func (d *device) coverable(heater *device, mean, load float32) float32 {
 
 // pastUse returns what a battery would have drawn in an earlier minute, when homes' load was a share of what it is now.
 func (d *device) pastUse(m protocol.Minute, share float32) float32 {
-	wish := d.wish(m, d.usualHomeLoad(share*d.transformer.section.perHome))
+	wish := d.wish(m, d.pastHomeLoad(m, share*d.transformer.section.perHome))
 	if wish < 0 && m >= d.use.spentAt && d.use.spentAt != 0 {
 		return 0
 	}

@@ -35,6 +35,8 @@ type Sample struct {
 	HomeLoad protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
 	Heater Partner
+	// AwaitsCar means that a battery's baseline depends on what a silent charger has yet to say.
+	AwaitsCar bool
 	// Scale turns its watts and its baseline into true ones. It is zero if its draw is unknown, or is not for heating.
 	Scale float32
 	// Own means that no plan has altered what it drew in the last minute, so that is its baseline.
@@ -201,6 +203,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.NormalError, sample.Doubt = d.normal*d.normalError, d.doubt()
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError
+	sample.AwaitsCar = sample.Battery && d.awaitsCar(m.swept.Start())
 	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
 		sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*t.section.perHome), d.partner()
 	}

@@ -1,6 +1,8 @@
 package settle
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/commitment"
@@ -122,6 +124,9 @@ func (e *entry) ready(sample *forecast.Sample, now protocol.Instant) bool {
 	// A restored cluster asks for lost plans only once it is sure of the time.
 	const mostWaits, mostWaitsForPlan = 5, 60
 	if sample.At <= e.at || sample.Adrift || e.handing(now) || e.uncounted(sample) {
+		return false
+	}
+	if sample.AwaitsCar && slices.ContainsFunc(e.sheet.accounts, func(a *account) bool { return a.cuts(e.at.Minute()) }) {
 		return false
 	}
 	unexplained := sample.At.Sub(e.at) > shortGap && (sample.Clockless || e.untold || e.overriddenUnnoted(sample))
