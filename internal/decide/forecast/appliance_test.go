@@ -346,3 +346,22 @@ func TestACarThatLeavesItsTurnUnusedIsFoundToHaveWaitedSinceItCame(t *testing.T)
 		})
 	}
 }
+
+func TestACarThatSlowedAsItFilledIsExpectedAtFullPowerNextTime(t *testing.T) {
+	var evenings [2]float64
+	for i := range evenings {
+		m := newMews(30)
+		m.flaw = func(r *protocol.Report) {
+			if i == 1 && r.Car.State == protocol.CarWants {
+				r.Car.Most = min(carWatts, max(1500, 7*protocol.Watts(r.Car.Needs)))
+			}
+		}
+		m.runUntil(36)
+		for _, a := range m.appliances() {
+			if evenings[i] += float64(a.Mean(dawn+42*60, dawn+45*60)); a.Slot%2 == 1 && a.Most != carWatts {
+				t.Errorf("car %d is to draw %d W at most", a.Slot, a.Most)
+			}
+		}
+	}
+	expectNear(t, "the next evening's load", evenings[1], evenings[0], 0.02)
+}

@@ -24,6 +24,8 @@ type car struct {
 	since protocol.Minute    `wire:"3"`
 	least protocol.Watts     `wire:"17"`
 	most  protocol.Watts     `wire:"18"`
+	// fastest is what its car draws until it is nearly full, or zero. Most falls well below that as a charge ends.
+	fastest protocol.Watts `wire:"1571,since6"`
 
 	// visit is the since of the one that is being followed, if present. It has drawn taken watt-hours, and had left to go.
 	visit   protocol.Minute `wire:"5"`
@@ -60,9 +62,9 @@ func (c charging) during(from, until protocol.Minute) float32 {
 }
 
 func (c *car) read(d *device, r *protocol.Report) {
-	was, now := c.state, d.At.Minute()
+	was, came, now := c.state, c.since, d.At.Minute()
 	if c.state = r.Car.State; c.state == protocol.CarAway || c.state > protocol.CarAsleep {
-		c.state, c.needs = protocol.CarAway, 0
+		c.state, c.needs, c.most = protocol.CarAway, 0, max(c.most, c.fastest)
 		return
 	}
 	// Its own figure for the arrival wavers with its clock.
@@ -83,6 +85,11 @@ func (c *car) read(d *device, r *protocol.Report) {
 	if c.state != protocol.CarFull {
 		c.most = protocol.Watts(d.plausible(float32(r.Car.Most)))
 		c.least = min(max(r.Car.Least, 0), protocol.Watts(d.plant.Rated))
+		if c.farFromFull(d) && c.since != came {
+			c.fastest = c.most // it may be another car
+		} else if c.farFromFull(d) || c.needs == 0 {
+			c.fastest = max(c.fastest, c.most)
+		}
 	}
 	if c.state == protocol.CarAsleep {
 		c.sleptAt = now
@@ -93,6 +100,13 @@ func (c *car) read(d *device, r *protocol.Report) {
 func (c *car) power(d *device) float32 {
 	return cmp.Or(float32(c.most), c.run.watts, c.rate, d.plant.Rated)
 }
+
+// fullPower returns what its car will draw when it next has much to take.
+func (c *car) fullPower(d *device) float32 {
+	return max(cmp.Or(float32(c.fastest), c.rate, d.plant.Rated), float32(c.most))
+}
+
+func (c *car) farFromFull(d *device) bool { return float32(c.needs) >= d.plant.Rated/2 }
 
 func (c *car) wants() bool { return c.state == protocol.CarWants || c.state == protocol.CarAsleep }
 
@@ -260,7 +274,7 @@ func (a arrivals) within(from, until protocol.Minute) float32 {
 // stillDraws returns the expected draw of a car so long after it came. Visits are taken to be spread evenly about their mean size.
 func (c *car) stillDraws(d *device, after protocol.Minute) float32 {
 	const evenly = 1.732 // standard deviations to either end of an even spread
-	r, power := &d.appliance.routine, c.power(d)
+	r, power := &d.appliance.routine, c.fullPower(d)
 	half := max(min(evenly*r.spread, 1)*r.size, power/8)
 	return power * min(max((r.size+half-power*float32(after)/60)/(2*half), 0), 1)
 }
@@ -300,7 +314,7 @@ func (c *car) teach(d *device, p *past, power series) {
 }
 
 func (c *car) describe(d *device, a *Appliance, now protocol.Minute) {
-	a.Most = protocol.Watts(c.power(d))
+	a.Most = protocol.Watts(c.fullPower(d))
 	// Most cars need 6 A, and until one has said, the higher of the common figures for a charger's size is the safer.
 	a.Least = min(cmp.Or(c.least, max(protocol.Watts(d.plant.Rated*6/16), 1)), a.Most)
 	var draws, comes [BlockCount]float32

@@ -20,6 +20,8 @@ type Models struct {
 	clockInDoubt bool
 	// supposed is nil but in OutlookAt.
 	supposed *protocol.CentiC
+	// fearing is false but in ColderSurvey.
+	fearing bool
 	timeZone *time.Location
 	clocks   clocks
 	// pastOverrides is the programme's own count, and cuts are in order of their starts.

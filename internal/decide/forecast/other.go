@@ -246,7 +246,7 @@ func (t *transformer) unproven(d departure) float32 {
 func (t *transformer) weatherAllowance(m protocol.Minute) float32 {
 	const leastLift = 15 // degrees
 	perDegree := max(-t.slope, 0) + max(t.noEvent, 0)/max(celsius(usualSetpoint)-usualGain-t.zone.outdoorNow, leastLift)
-	return t.zone.checks.Doubt(t.zone.weather, m) * perDegree
+	return (t.zone.checks.Doubt(t.zone.weather, m) - t.section.models.feared(t.zone, m)) * perDegree
 }
 
 func (t *transformer) otherNow(now protocol.Instant) float32 {

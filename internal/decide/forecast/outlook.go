@@ -49,6 +49,8 @@ type Outlook struct {
 	Sunny bool
 	// Colder is how much colder than its weather forecast the homes show it to be.
 	Colder protocol.CentiC
+	// IfColder is the section's ColderSurvey, if whoever made this outlook has added that.
+	IfColder *Outlook
 }
 
 // Block returns the index of the block that holds minute m, or the nearest one.
@@ -168,6 +170,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	for i, z := range s.zones {
 		climates[i] = z.climate(now.Minute(), o.Start)
 		climates[i].suppose(z, m.supposed)
+		m.chill(&climates[i], z)
 		s.foreseeTrailing(z, &climates[i], now.Minute())
 		o.Sunny = o.Sunny || z.sun.plain() > 0
 		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))

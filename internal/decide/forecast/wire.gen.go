@@ -565,6 +565,11 @@ func (m *car) WriteWire(w *wire.Writer) {
 	if m.most != 0 {
 		w.Int(18, int64(m.most))
 	}
+	if w.Has(6) {
+		if m.fastest != 0 {
+			w.Int(1571, int64(m.fastest))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -609,6 +614,8 @@ func (m *car) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.least)
 		case 18:
 			wire.ReadInt(r, &m.most)
+		case 1571:
+			wire.ReadInt(r, &m.fastest)
 		default:
 			r.Skip()
 		}
@@ -634,6 +641,7 @@ func (m *car) ClearWire() {
 	wire.Zero(&m.timed)
 	wire.Zero(&m.least)
 	wire.Zero(&m.most)
+	wire.Zero(&m.fastest)
 }
 
 // WriteWire is for package wire.

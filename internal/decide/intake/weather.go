@@ -123,6 +123,15 @@ func (w *Weather) Doubt(feed *grid.Weather, m protocol.Minute) float32 {
 	return unsure
 }
 
+// Colder returns the part of Doubt that a revision gives, which the houses have yet to bear out.
+func (w *Weather) Colder(feed *grid.Weather, m protocol.Minute) float32 {
+	if w.Trust == Trusted || w.Finding.Reason == WeatherMissing || !w.disputed || w.refuted {
+		return 0
+	}
+	given, _ := feed.At(m)
+	return max(w.heldAt(m)-degrees(given), 0)
+}
+
 // Warmer returns how many degrees warmer than At it will be in minute m, if a revision that nothing speaks against is right.
 func (w *Weather) Warmer(feed *grid.Weather, m protocol.Minute) float32 {
 	if !w.disputed || !w.untested {

@@ -180,3 +180,32 @@ func TestAnOrderForLaterHidesNoOverloadBeforeIt(t *testing.T) {
 		t.Error("no alarm warns of the hours before the order")
 	}
 }
+
+func TestAnOrdersEndReachesATransformerThatWasSwitchedToAnotherFeeder(t *testing.T) {
+	r := newTightStreet(t)
+	order := r.standingOrder()
+	order.Scope.Feeders = []string{"elm"}
+	r.protect(order)
+	r.keepsLimit(30)
+	row := r.state.Transformers[0].Transformer
+	row.Feeder = "oak"
+	r.change(&shard.Enrol{Fleet: grid.Fleet{Transformers: []grid.Transformer{row}}})
+	if r.metered(150, streetOther); len(r.planEnds()) > 0 {
+		t.Errorf("%d homes are still held", len(r.planEnds()))
+	}
+}
+
+func TestTurnsArePlannedForAColderForecastThatHousesHaveYetToConfirm(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.setLimit(74_000)
+	r.metered(3*24*60, streetOther)
+	r.protect(r.standingOrder())
+	if r.metered(20, streetOther); len(r.planEnds()) > 0 {
+		t.Fatal("homes take turns in the present weather")
+	}
+	front := []grid.Temperature{{At: r.minute(0), Outdoor: 100 * outdoor}, {At: r.minute(180), Outdoor: 100 * outdoor}, {At: r.minute(300), Outdoor: -2800}, {At: r.minute(30 * 60), Outdoor: -2800}}
+	r.change(&shard.Update{Version: r.state.SettingsVersion + 1, Weather: []grid.Weather{{Zone: "z", Points: front}}})
+	if r.metered(40, streetOther); r.heldHomes(r.minute(300), r.minute(420)) < 10 {
+		t.Errorf("%d homes are to take turns in the front", r.heldHomes(r.minute(300), r.minute(420)))
+	}
+}

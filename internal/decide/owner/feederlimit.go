@@ -86,13 +86,12 @@ func (o *Owner) needs(r *Request) *job {
 }
 
 func (s *section) need(errand *Errand, supposed *protection.Order, into *budget.Need) (work func()) {
-	o, problem := s.owner, s.problem(errand, nil)
+	o, problem := s.owner, s.protectingProblem(errand, nil)
 	if supposed != nil {
 		problem.Limits = append(s.limitsOf(supposed), planner.HoldingSection(protocol.Schedule{{Watts: budget.Ample}}, supposed.Span()))
 	} else if o.timeInDoubt() || !o.elapsed(o.started, firstHearing) {
 		return nil
 	}
-	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
 	said := budget.Need{Section: budget.Section{Feeder: s.stored().Feeder}}
 	// Plans that are still on their way to the log may have been made for an earlier share.
 	if !s.replanning.open() && !s.offering.open() && !s.booking && o.state.ReservedFor(s.index) == 0 {

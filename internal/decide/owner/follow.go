@@ -101,6 +101,9 @@ func (o *Owner) followFleet(result *shard.Result) {
 		section := o.sections[s.Transformers[t].Section]
 		section.urgent, section.totalledAt, section.plansEnd = true, 0, max(section.plansEnd, s.Transformers[t].Ledger.End())
 		o.lookAgain(t)
+		for i := range s.Transformers[t].Ledger.Accounts {
+			section.noteProtectingPlans(&s.Transformers[t].Ledger.Accounts[i])
+		}
 		section.modelsDue, section.joined = section.modelsDue || moved, section.joined || moved
 	}
 	for _, slot := range result.Devices {

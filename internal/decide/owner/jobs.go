@@ -41,6 +41,7 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 	case r.Readings != nil:
 		for _, reading := range r.Readings {
 			o.watchLimit(reading)
+			o.noteLateReading(reading)
 		}
 		o.reply(r.ID, Reply{Unused: o.models.ObserveMeters(now, r.Readings).List}, nil)
 	case r.DryRun && r.Houses == nil:

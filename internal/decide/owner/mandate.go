@@ -88,11 +88,16 @@ type mandated struct {
 }
 
 // Outlook implements planner.Section. Protection has no use for the section's whole load, which takes half of the time.
-func (s mandated) Outlook() *forecast.Outlook {
+func (s mandated) Outlook() (outlook *forecast.Outlook) {
 	if len(s.orders) == 0 {
-		return s.owner.models.Survey(s.stored().Feeder, s.owner.now)
+		outlook = s.owner.models.Survey(s.stored().Feeder, s.owner.now)
+	} else {
+		outlook = s.onErrand.Outlook()
 	}
-	return s.onErrand.Outlook()
+	if s.protective() {
+		s.addColder(outlook)
+	}
+	return outlook
 }
 
 // Read implements planner.Section.
@@ -156,7 +161,7 @@ func (o *Owner) stillFits(account *ledger.Account, plan *protocol.Plan) bool {
 
 // fixed reports whether a planner must take a device's plan as given: it is not known, or the device is on its way out.
 func (o *Owner) fixed(slot grid.Slot) bool {
-	return o.state.Devices[slot].UnsureUntil > o.now.Minute() || o.leaving(slot)
+	return o.state.Devices[slot].UnsureUntil > o.now.Minute() || o.leaving(slot) || o.state.OverriddenBeside(slot, o.now.Minute())
 }
 
 // leaving reports whether a device has been removed, or has a plan from which its home is excluded.

@@ -87,8 +87,7 @@ func (s *section) foresee(errand *Errand, q *OverloadQuery, into *schema.Overloa
 		}
 		orders[position] = slices.DeleteFunc(slices.Clone(o.state.Protections), func(order protection.Order) bool { return !order.Scope.Covers(&t.Transformer) })
 	}
-	problem := s.problem(errand, s.admitted(0))
-	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
+	problem := s.protectingProblem(errand, s.admitted(0))
 	var prospects []planner.Prospect
 	var feeder planner.FeederProspect
 	return func() { prospects, feeder = planner.Foresee(problem, limits...) }, func() {

@@ -21,6 +21,7 @@ import (
 	"errors"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/decide/settle"
@@ -61,7 +62,9 @@ type Owner struct {
 	active, recent []*shard.Event
 
 	// backlog lists the transformers on which some change may not be in force.
-	backlog    []int32
+	backlog []int32
+	// level is the one at which every transformer was last looked at for that.
+	level      wire.Level
 	reviewedIn protocol.Minute
 	reconciler reconcile.Reconciler
 
@@ -182,6 +185,7 @@ func (o *Owner) Take() Effects {
 func (o *Owner) Meter(now protocol.Instant, reading grid.MeterReading) {
 	o.models.ObserveMeter(now, reading)
 	o.watchLimit(reading)
+	o.noteLateReading(reading)
 }
 
 // Tick does what is due, but books at most one section, so that one booking

@@ -28,8 +28,7 @@ func (q *PickupQuery) begin(s *section, errand *Errand, into *schema.PickupForec
 	if limits == nil {
 		return nil, nil
 	}
-	problem := s.problem(errand, nil)
-	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
+	problem := s.protectingProblem(errand, nil)
 	var sum *schema.PickupForecast
 	return func() {
 		var parts []schema.PickupForecast

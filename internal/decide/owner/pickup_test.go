@@ -46,6 +46,11 @@ func (r *rig) losePower(homes ...*home) (restore func()) {
 			h.deaf, h.mute, h.offAtUnit = false, false, false
 			start(h, spec, device.Boot{Store: &h.store, Memory: h.store.Memory, PowerLost: lost, Without: protocol.AllAbilities &^ h.abilities})
 		}
+		for _, a := range r.appliances {
+			if slices.Contains(homes, a.home) {
+				a.boot(r, device.Boot{PowerLost: lost})
+			}
+		}
 	}
 }
 

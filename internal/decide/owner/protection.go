@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
@@ -67,6 +68,18 @@ func (s *section) limitsOf(order *protection.Order) (limits []planner.Limit) {
 func (s *section) protective() bool {
 	s.protectingLimits()
 	return max(s.protection.ordersEnd, s.protection.plansEnd) > s.owner.now.Minute()
+}
+
+func (s *section) addColder(outlook *forecast.Outlook) {
+	outlook.IfColder = s.owner.models.ColderSurvey(s.stored().Feeder, s.owner.now)
+}
+
+// protectingProblem is problem with a snapshot, for a question about protection.
+func (s *section) protectingProblem(e *Errand, orders []planner.Order) planner.Problem {
+	problem := s.problem(e, orders)
+	problem.Section = planner.Reading{Whole: true}.Snapshot(problem.Section)
+	s.addColder(problem.Section.Outlook())
+	return problem
 }
 
 // protectedUntil returns now if the section is protective, since a plan may then last for a day from now. Otherwise it returns zero.

@@ -46,6 +46,9 @@ type mark struct {
 
 // followBacklog lists the transformers on which an applied command may have left something to withdraw.
 func (o *Owner) followBacklog(result *shard.Result) {
+	if o.level != o.state.Level { // it rules out more
+		o.listAll()
+	}
 	ordered := true
 	switch result.Command.Change.(type) {
 	case *shard.Reports, *shard.Book, *shard.Sweep:
@@ -67,6 +70,7 @@ func (o *Owner) followBacklog(result *shard.Result) {
 
 // listAll looks at every transformer once.
 func (o *Owner) listAll() {
+	o.level = o.state.Level
 	for t := range o.transformers {
 		o.listIfBehind(int32(t))
 	}

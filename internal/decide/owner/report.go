@@ -191,6 +191,10 @@ func (o *Owner) takeNotes(slot grid.Slot, c *contact, r *protocol.Report, unreco
 func (o *Owner) statement(slot grid.Slot, c *contact, r *protocol.Report) *shard.Statement {
 	if c.statement == 0 {
 		s := shard.Statement{Slot: slot, Serial: o.state.Devices[slot].Serial, Held: r.Held, Declined: r.Declined}
+		if o.state.Devices[slot].UnsureUntil != 0 && (r.Mode == protocol.ModeFallback || r.Mode == protocol.ModeFloor) && r.Uptime > 0 {
+			s.Booted = o.now.Add(-r.Uptime).Minute()
+			s.PickingUp = s.Booted+protocol.LongestPickup > o.now.Minute()
+		}
 		o.mail.statements = append(o.mail.statements, s)
 		c.statement, c.untold = int32(len(o.mail.statements)), true
 	}

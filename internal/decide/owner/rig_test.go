@@ -37,8 +37,9 @@ type rig struct {
 	owner           *owner.Owner
 	record          store
 	loans           map[int32]*owner.Loan
-	homes           []*home    // by slot
-	batteries       []*battery // by slot, after the homes
+	homes           []*home      // by slot
+	batteries       []*battery   // by slot, after the homes
+	appliances      []*appliance // by slot, after the batteries
 	random          *rand.Rand
 
 	// log holds proposals that are not yet committed. They stay there while stalled is true.
@@ -172,6 +173,9 @@ func (r *rig) run(minutes int) {
 		for _, b := range r.batteries {
 			b.live(r)
 		}
+		for _, a := range r.appliances {
+			a.live(r)
+		}
 		r.settle()
 	}
 }
@@ -230,7 +234,11 @@ func (r *rig) deliver(d owner.Downlink) {
 	if d.Plan != nil {
 		r.sent[id] = append(r.sent[id], d.Plan)
 	}
-	if i := int(d.Slot) - len(r.homes); i >= 0 {
+	if i := int(d.Slot) - len(r.homes); i >= len(r.batteries) {
+		if a := r.appliances[i-len(r.batteries)]; !a.home.deaf {
+			a.Receive(r.timer(), &d.Downlink)
+		}
+	} else if i >= 0 {
 		r.batteries[i].receive(r, &d.Downlink)
 	} else if h := r.homes[d.Slot]; !h.deaf && h.lag > 0 && d.Plan != nil {
 		h.onItsWay = append(h.onItsWay, delayed{r.now.Add(h.lag), protocol.Downlink{Plan: d.Plan}})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
@@ -192,5 +193,64 @@ func TestEveryPlanAfterATakeOverNamesThePowerCut(t *testing.T) {
 	})
 	if later == 0 {
 		t.Error("no plan followed a take-over")
+	}
+}
+
+func TestAnExclusionEndsAPickupThatARestoreLost(t *testing.T) {
+	for name, exclude := range exclusions {
+		for _, outage := range []int{60, 300} {
+			r := newRoomyStandingStreet(t, 30)
+			backup, h := roundTrip(t, r.state), r.homes[19]
+			r.cutPower(outage, r.homes...)
+			r.metered(10, streetOther)
+			r.restoreTo(backup)
+			r.metered(10, streetOther)
+			exclude(r, h)
+			if r.metered(2, streetOther); h.heater.PickingUp() || r.pickingUp() != len(r.homes)-1 {
+				t.Errorf("%s, after %d minutes without power: %d homes are picking up", name, outage, r.pickingUp())
+			}
+		}
+	}
+}
+
+func TestPlansTakeOverFromAPickupThatARestoreLost(t *testing.T) {
+	r := newStandingStreet(t)
+	backup := roundTrip(t, r.state)
+	r.cutPower(60, r.homes...)
+	r.metered(10, streetOther)
+	r.restoreTo(backup)
+	if night := r.metered(100, streetOther); r.pickingUp() > 0 || night.peak > streetLimit {
+		t.Errorf("%d homes are picking up, and the load reached %d W", r.pickingUp(), night.peak)
+	}
+}
+
+func TestAFloorThatWasTightenedBeforeAnUpgradeReachesAPickupAfterIt(t *testing.T) {
+	r := newRoomyStandingStreet(t, 30)
+	r.state.Level, r.follower.Level = wire.Format5, wire.Format5
+	r.cutPower(60, r.homes...)
+	h := r.homes[19]
+	r.metered(5, streetOther)
+	r.edit(h, func(row *grid.Home) { row.FloorBelow = 80 })
+	r.metered(5, streetOther)
+	r.state.Level, r.follower.Level = wire.Format6, wire.Format6
+	if r.metered(10, streetOther); h.store.Memory.Plan.FloorBelow != 80 {
+		t.Errorf("it holds %v", h.store.Memory.Plan)
+	}
+}
+
+func TestProtectingPlansAreWithdrawnAfterABackupOfFormat4IsRestored(t *testing.T) {
+	r := newTightStreet(t)
+	backup := roundTrip(t, r.state)
+	backup.Level = wire.Format4
+	r.protect(r.standingOrder())
+	r.keepsLimit(30)
+	r.restoreTo(backup)
+	r.metered(5, streetOther)
+	r.removeDevices(r.homes[19])
+	if r.metered(10, streetOther); r.homes[19].heldOff(r.minute(0), r.minute(600)) > 0 {
+		t.Errorf("a device that was removed holds %v", r.homes[19].heater.Plan())
+	}
+	if r.metered(150, streetOther); len(r.planEnds()) > 0 || len(r.refused) > 0 {
+		t.Errorf("%d homes are still held, and the ledger refused %d bookings", len(r.planEnds()), len(r.refused))
 	}
 }

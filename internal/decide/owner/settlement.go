@@ -104,7 +104,7 @@ func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute)
 	if d := &r.state.Devices[slot]; d.Standing != shard.Enrolled && d.Retired.Minute() > m {
 		return false
 	}
-	return r.state.Excluded(slot, []protocol.EventID{event}, m, m+1)
+	return r.state.Exempt(slot, []protocol.EventID{event}, m, m+1)
 }
 
 func (r roll) Unanswered(slot grid.Slot) []*protocol.Plan {

@@ -45,6 +45,8 @@ type filing struct {
 	// recentAt is when the recent readings were last looked at.
 	recentAt protocol.Minute
 	inFlight bool
+	// late has, by transformer, the earliest minute for which a reading has come since its wear was filed.
+	late map[int32]protocol.Minute
 }
 
 // fill copies minute m of a draft.
@@ -118,10 +120,12 @@ func (o *Owner) filePast() {
 		return
 	}
 	file, changes := o.recentReadings()
-	if o.filing.recentAt, file.Filed = o.minute, filed; filed == from && !changes {
+	corrected := o.correctedWear(from.Meters)
+	if o.filing.recentAt, file.Filed = o.minute, filed; filed == from && !changes && corrected == nil {
 		return
 	}
-	file.Pages = slices.Concat(o.pages(from.Bookings, file.Filed.Bookings, o.addBookings), o.pages(from.Meters, file.Filed.Meters, o.addMeters), o.wearPages(from.Meters, file.Filed.Meters))
+	file.Pages = slices.Concat(o.pages(from.Bookings, file.Filed.Bookings, o.addBookings), o.pages(from.Meters, file.Filed.Meters, o.addMeters), corrected,
+		o.wearPages(wearFiled(from.Meters), wearFiled(file.Filed.Meters), o.addWear))
 	o.filing.inFlight = true
 	o.propose(&file, func(*shard.Result) { o.filing.inFlight = false })
 }

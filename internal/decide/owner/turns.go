@@ -8,16 +8,21 @@ import (
 // A heater may show only under a plan that it needs more than its turns give. The ledger's figure
 // is what withdrawals are sized and judged by, so it is raised before any is made.
 
-// watchFixed lists the transformers on which a heater that no planner looks after needs more than its account allows for.
+// watchFixed lists the transformers on which a heater that no planner looks after needs more than its account allows for,
+// or a device is held in a home that has been overridden.
 func (s *section) watchFixed() {
 	for _, index := range s.members {
 		for _, a := range s.owner.state.Transformers[index].Ledger.Accounts {
-			if !a.Departed && a.Newest() != nil && (s.owner.fixed(a.Slot) || s.owner.state.Lost(a.Newest())) && s.needs(index) != nil {
+			if !a.Departed && a.Newest() != nil && (s.owner.fixed(a.Slot) || s.owner.state.Lost(a.Newest())) && (s.owner.heldBesideOverride(a.Slot) || s.needs(index) != nil) {
 				s.owner.list(index, false)
 				break
 			}
 		}
 	}
+}
+
+func (o *Owner) heldBesideOverride(slot grid.Slot) bool {
+	return o.state.OverriddenBeside(slot, o.now.Minute()) && o.unsettled(slot)
 }
 
 // needs returns the Running of each of a transformer's accounts, if any must rise.

@@ -42,6 +42,9 @@ func (r *rig) metered(minutes int, other protocol.Watts) night {
 		for _, b := range r.batteries {
 			load += b.power
 		}
+		for _, a := range r.appliances {
+			load += a.power
+		}
 		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute, Load: load})
 		sum, last[i%15] = sum+load-last[i%15], load
 		n.peak = max(n.peak, sum/15)

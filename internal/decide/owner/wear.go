@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -24,10 +25,37 @@ func wearFiled(meters protocol.Minute) protocol.Minute {
 	return meters/record.WearPeriod*record.WearPeriod + wearLead
 }
 
-// wearPages returns those that go with the meters of some minutes.
-func (o *Owner) wearPages(from, until protocol.Minute) (pages []record.Page) {
-	for start := wearFiled(from); start < wearFiled(until) && o.state.Level.Has(wire.Format5); start += record.WearPeriod {
-		for _, page := range o.pages(start, start+record.WearPeriod, o.addWear) {
+// noteLateReading has wear filed again if a reading comes after it.
+func (o *Owner) noteLateReading(reading grid.MeterReading) {
+	from := reading.End.Add(-reading.Interval).Minute()
+	if from >= wearFiled(o.state.Filed.Meters+60) { // the next hour's may be on its way to the log
+		return
+	}
+	if t, known := o.state.FindTransformer(reading.Transformer); known {
+		if o.filing.late == nil {
+			o.filing.late = map[int32]protocol.Minute{}
+		}
+		o.filing.late[t] = max(min(cmp.Or(o.filing.late[t], from), from), o.now.Minute()-meterAge)
+	}
+}
+
+// correctedWear returns the pages that replace those which late readings have outdated, once the meters are filed until a minute.
+func (o *Owner) correctedWear(meters protocol.Minute) []record.Page {
+	late := o.filing.late
+	if o.filing.late = nil; late == nil {
+		return nil
+	}
+	return o.wearPages(wearFiled(meters)-wearLead, wearFiled(meters), func(page *record.Page, t int32, from, until protocol.Minute) {
+		if since, found := late[t]; found && since < until {
+			o.addWear(page, t, from, until)
+		}
+	})
+}
+
+// wearPages is pages for whole periods of wear.
+func (o *Owner) wearPages(from, until protocol.Minute, add func(page *record.Page, transformer int32, from, until protocol.Minute)) (pages []record.Page) {
+	for start := from; start < until && o.state.Level.Has(wire.Format5); start += record.WearPeriod {
+		for _, page := range o.pages(start, start+record.WearPeriod, add) {
 			page.Run += record.WearRuns
 			pages = append(pages, page)
 		}

@@ -91,3 +91,28 @@ func TestWearIsCountedAfterATimeThatWasAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestReadingsThatComeHoursLateCountInTheSeasonsWear(t *testing.T) {
+	for _, corrects := range []bool{false, true} {
+		r := newRig(t, 1, 4)
+		r.run(13)
+		r.setLimit(36_000)
+		r.runMetered(120)
+		from := r.minute(0)
+		if corrects {
+			r.runMetered(180)
+		} else {
+			r.run(180)
+		}
+		r.runMetered(9 * 60)
+		for m := from + 15; m <= from+180; m += 15 {
+			r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: m.Start(), Interval: 15 * protocol.OneMinute, Load: 38_000 + protocol.Watts(m-from)})
+		}
+		r.runMetered(10)
+		span := commitment.Span{From: from - protocol.Horizon, Until: r.minute(0)}
+		var filed record.Wear
+		if err := record.ReadWear(r.record.scan, span.From, r.view(owner.Query{Wear: &span}).Wear.From, filed.Add); err != nil || filed.Over != 180 {
+			t.Errorf("corrects %t: the wear is %+v: %v", corrects, filed, err)
+		}
+	}
+}

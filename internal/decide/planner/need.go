@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/protect"
@@ -10,7 +11,8 @@ import (
 
 // Need returns what a section wants of its budgets in the next day, what its turns could give, and what the plans that it holds would draw. It reports false if there is no forecast.
 func Need(p Problem) (budget.Need, bool) {
-	r := newRoundOver(Foresight, p.with(nil), p.Section.Outlook())
+	outlook := p.Section.Outlook()
+	r := newRoundOver(Foresight, p.with(nil), cmp.Or(outlook.IfColder, outlook))
 	defer r.close()
 	r.First = true
 	pool, wanted, flexible, booked, found := protect.NewPool(r.Series), r.Series(), r.Series(), r.Series(), false

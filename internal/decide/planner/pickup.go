@@ -118,14 +118,14 @@ func heldTerms(fresh map[grid.Slot]pickupTerms, l *ledger.Ledger, now protocol.M
 	return held, until
 }
 
-// stillServe reports whether old turns can stand in for fresh ones: the same devices take them, each heater gets
-// about the least that it must, and where room is short they come to about as little.
+// stillServe reports whether old turns can stand in for fresh ones: the same devices take them, no car goes too soon,
+// each heater gets about the least that it must, and where room is short they come to about as little.
 func stillServe(old, fresh map[grid.Slot]pickupTerms) bool {
 	const tolerancePct = 110
 	var was, is, most protocol.Minute
 	same := maps.EqualFunc(old, fresh, func(a, b pickupTerms) bool {
 		was, is, most = was+a.On, is+b.On, most+max(b.On, b.most)
-		return a.nameplate == b.nameplate && (a.Until == 0) == (b.Until == 0) && 100*b.least <= tolerancePct*a.On
+		return a.nameplate == b.nameplate && (a.Until == 0) == (b.Until == 0) && (b.Until <= a.Until+pickupTime || !b.nameplate.Kind.Visits()) && 100*b.least <= tolerancePct*a.On
 	})
 	return same && (is == most || 100*was <= tolerancePct*is)
 }

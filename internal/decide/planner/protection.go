@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -91,7 +92,7 @@ type protectedSite struct {
 
 // newProtectingRound returns a round with no orders, in which sites are worked on one at a time.
 func newProtectingRound(problem Problem, outlook *forecast.Outlook, length protocol.Minute) *round {
-	r := newRoundOver(length, problem.with(nil), outlook)
+	r := newRoundOver(length, problem.with(nil), cmp.Or(outlook.IfColder, outlook))
 	r.events = problem.Asks
 	r.First = true // any plan may be the last, so thermostats are taken to resume their own calls
 	r.shareOut()

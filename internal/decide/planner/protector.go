@@ -47,6 +47,8 @@ type watch struct {
 	Verdict
 	// cutEnd, unless it is zero, is when a cut ends there, and recoversBy when homes whose recovery was taken over should be warm.
 	cutEnd, recoversBy protocol.Minute
+	// freeBy, unless it is zero, is when the last of the turns that are being ended should be over.
+	freeBy protocol.Minute
 	// relieved means that an order which covered it has been ended, and seen that this protector has looked at it.
 	relieved, seen bool
 	// overbooked is as the last look found it.
@@ -224,17 +226,18 @@ func (p *protector) look(r *round, position int) bool {
 		if w.relieved {
 			kept = 0
 		}
-		*n, *w = r.ending(&p.view, kept), watch{relieved: w.relieved}
+		*w = watch{relieved: w.relieved, freeBy: w.freeBy}
+		*n = r.ending(&p.view, w, kept)
 		return len(n.left) > 0
 	}
 	// A new protector cannot know whether an order was just ended, but plans that were made for one outlast any leaving.
 	calm, relieved, first := endingTime, w.relieved, !w.seen
-	if w.relieved, w.seen = false, true; !relieved {
+	if w.relieved, w.seen, w.freeBy = false, true, 0; !relieved {
 		calm = protect.Length
 	}
 	if relieved || first && p.view.Ledger.End() > now+protect.Leaving {
 		if st := r.protectedSite(position); st != nil && !st.NeedsTurns(st.Follow(), measure.Hours(calm)) {
-			if *n = r.ending(&p.view, 0); len(n.left) > 0 {
+			if *n = r.ending(&p.view, w, 0); len(n.left) > 0 {
 				return true
 			}
 		}
@@ -322,12 +325,14 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered
 		return booking, false
 	}
 	var ready, waiting []compile.Wish
-	left := bySlot(n.left)
+	left, led := bySlot(n.left), 2*n.waves <= protectingWaves && slices.ContainsFunc(n.left, func(w compile.Wish) bool { return !w.Follows })
 	for home, d := range p.view.devices {
 		account := &l.Accounts[d.Account]
 		switch wish, plan := left[account.Slot], account.Newest(); {
 		case wish == nil || wish.Account != d.Account || home.Enrolment.Medical || d.overriding(now.Minute()) && !ending:
 		case !fresh && plan != nil && !Protective(plan) && plan.End() > max(now.Minute(), wish.From) && (plan.CutEnd != wish.Plan.CutEnd || !slices.Equal(plan.Events, wish.Plan.Events)):
+		case wish.Follows && led:
+			waiting = append(waiting, *wish)
 		case account.Pending() == 0 && (d.reachable(account, now.Minute()) || d.overriding(now.Minute()) && !d.Silent && !account.Reserved && !account.Departed):
 			ready = append(ready, *wish)
 		default:
@@ -355,13 +360,21 @@ func (t *Transformer) suits(forecast *ledger.Booking) bool {
 
 // ending returns wishes that end the protecting turns of a transformer that no order needs them for, each at a time of its own.
 // Plans that end by the minute kept stay. The wishes only take from the others, so a freeze allows them.
-func (r *round) ending(t *Transformer, kept protocol.Minute) turnNotes {
+func (r *round) ending(t *Transformer, w *watch, kept protocol.Minute) turnNotes {
 	n, now := turnNotes{forecast: ledger.Booking{SpendsReserve: true}}, r.now.Minute()
 	origin, silentTurns := now+constraint.Lead, false
+	freeBy := max(origin, cmp.Or(w.freeBy, origin+endingTime))
+	var queue, cars []*Device
 	for _, d := range t.devices {
+		if d.Nameplate.Kind.Visits() {
+			cars = append(cars, d)
+		} else {
+			queue = append(queue, d)
+		}
 		silentTurns = silentTurns || d.Silent && !d.Nameplate.Kind.Supplies() && t.Ledger.Accounts[d.Account].End() > origin
 	}
-	for _, d := range t.devices {
+	// Cars go last, since their catching up would leave no room for anyone else's.
+	for place, d := range slices.Concat(queue, cars) {
 		account := &t.Ledger.Accounts[d.Account]
 		old := compile.Expected(account, now)
 		claimed, _ := r.claim(old)
@@ -374,17 +387,19 @@ func (r *round) ending(t *Transformer, kept protocol.Minute) turnNotes {
 		until, free := cmp.Or(claimed, ledger.Never), func(protocol.Watts) protocol.Watts { return protocol.Free }
 		last := max(ledger.Map(old.Caps, until, ledger.Never, free).End(), ledger.Map(old.Discharge, until, ledger.Never, free).End())
 		// One that is overridden is free already, and must not be held again as its override ends.
-		if last <= max(kept, origin+endingTime) && !d.overriding(now) || last <= origin {
+		if last <= max(kept, freeBy) && !d.overriding(now) || last <= origin {
 			continue
 		}
-		plan, end := *old, origin+endingTime*protocol.Minute(d.Account)/protocol.Minute(len(t.Ledger.Accounts))
+		plan, end := *old, origin+(freeBy-origin)*protocol.Minute(place)/protocol.Minute(len(t.Ledger.Accounts))
 		// A pickup that has run its length has given its home such a time already.
 		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free || d.overriding(now) || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
 			end = origin
 		}
 		plan.Caps, plan.Discharge = ledger.Map(old.Caps, end, until, free), ledger.Map(old.Discharge, end, until, free)
-		plan.Boost, plan.BoostUntil = 0, 0
-		n.left = append(n.left, compile.Wish{Account: d.Account, Slot: account.Slot, Plan: &plan, Until: claimed})
+		if w.freeBy = freeBy; plan.BoostUntil <= until {
+			plan.Boost, plan.BoostUntil = 0, 0
+		}
+		n.left = append(n.left, compile.Wish{Account: d.Account, Slot: account.Slot, Plan: &plan, Until: claimed, Follows: place >= len(queue) && !d.overriding(now)})
 	}
 	return n
 }

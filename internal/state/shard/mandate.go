@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -39,6 +40,11 @@ func (e Excess) Withdrawn(discharge protocol.Schedule) protocol.Schedule {
 
 // Excluded reports whether a device must be left out of a plan that serves the given events, and applies between two minutes.
 func (s *State) Excluded(slot grid.Slot, events []protocol.EventID, from, until protocol.Minute) bool {
+	return s.Exempt(slot, events, from, until) || s.OverriddenBeside(slot, from)
+}
+
+// Exempt is Excluded by what operators have entered alone.
+func (s *State) Exempt(slot grid.Slot, events []protocol.EventID, from, until protocol.Minute) bool {
 	d := &s.Devices[slot]
 	home := &s.Homes[d.home]
 	if d.Standing != Enrolled || home.Medical || d.ReleasedUntil > from {
@@ -48,6 +54,21 @@ func (s *State) Excluded(slot grid.Slot, events []protocol.EventID, from, until 
 		e := s.Event(id)
 		return e != nil && e.cuts() && e.End > from && home.OptOuts.Overlaps(e.Start, e.End)
 	}))
+}
+
+// OverriddenBeside reports whether a resident's override of another device in the home lasts past a minute, and has not freed this one.
+// Many homes override all their devices at once, so this one is given Notice to say so.
+func (s *State) OverriddenBeside(slot grid.Slot, m protocol.Minute) bool {
+	d := &s.Devices[slot]
+	devices := s.Homes[d.home].Devices
+	if len(devices) < 2 || !s.Level.Has(wire.Format6) {
+		return false
+	}
+	recent := func(e grid.Episode) bool { return e.Kind == grid.Overridden && s.Clock.Minute() < e.By+Notice }
+	return slices.ContainsFunc(devices, func(slot grid.Slot) bool {
+		other := &s.Devices[slot]
+		return other.OverriddenUntil > m && other.FreedUntil() > m && d.FreedUntil() <= m && !slices.ContainsFunc(other.Episodes, recent)
+	})
 }
 
 // cuts reports whether an event has a cut, past or to come.

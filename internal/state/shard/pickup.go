@@ -34,6 +34,16 @@ func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool
 	return began
 }
 
+// recoverPickup charges a pickup whose note only the lost cluster had. All that is known of its power cut is when that ended.
+func (a *applier) recoverPickup(account *ledger.Account, s *Statement) {
+	plan, back := account.Acknowledged(), min(s.Booted, a.now)
+	if !s.PickingUp || plan == nil || plan.Pickup == nil || plan.Pickup.TakesOver > back || account.Pickup != nil && account.Pickup.Back >= back-sameReturn {
+		return
+	}
+	account.PickUp(ledger.Pickup{Lost: back, Back: back, Told: back, Turns: plan.Pickup.Turns}, a.now)
+	account.Owed = max(account.Owed, lostDebt(account))
+}
+
 // sharePickups sees to the power cuts that some transformers' devices have had together. Clocks that have just been set over
 // slow links differ by minutes, so all are given the middle date. Silent devices are charged as if they had told of it too.
 func (a *applier) sharePickups(transformers []int32) {
@@ -85,7 +95,8 @@ func (a *applier) commonCut(accounts []ledger.Account) (last ledger.Pickup, comm
 // awaitsPower reports whether a device may be in a power cut that has outlasted its standby. Its plan is then still needed.
 func (a *applier) awaitsPower(account *ledger.Account) bool {
 	plan, d := account.Acknowledged(), &a.Devices[account.Slot]
-	if plan == nil || plan.Pickup == nil || account.Departed || !a.Unavailable.Has(account.Slot) || a.now >= plan.Standby()+oldestPowerCut {
+	unheard := a.Unavailable.Has(account.Slot) || d.UnsureUntil > a.now && a.Level.Has(wire.Format6)
+	if plan == nil || plan.Pickup == nil || account.Departed || !unheard || a.now >= plan.Standby()+oldestPowerCut {
 		return false
 	}
 	if !a.Level.Has(wire.Format6) {

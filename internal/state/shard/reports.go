@@ -30,6 +30,8 @@ type Statement struct {
 	// Obeying is when it was last heard not to be overridden, and Booted when it started, or zero. They stand in for times that its notes lack.
 	Obeying protocol.Minute `wire:"200"`
 	Booted  protocol.Minute `wire:"201"`
+	// PickingUp means that a device which a restore left in doubt may have been following its schedule since Booted.
+	PickingUp bool `wire:"1570,since6"`
 }
 
 func (r *Reports) apply(a *applier) error {
@@ -45,6 +47,7 @@ func (r *Reports) apply(a *applier) error {
 			cut = append(cut, a.Devices[s.Slot].Transformer)
 		}
 		a.acknowledge(account, s)
+		a.recoverPickup(account, s)
 		a.takeNotes(s)
 		a.result.Devices = append(a.result.Devices, s.Slot)
 	}

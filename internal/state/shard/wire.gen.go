@@ -4354,6 +4354,11 @@ func (m *Statement) WriteWire(w *wire.Writer) {
 	if m.Booted != 0 {
 		w.Int(201, int64(m.Booted))
 	}
+	if w.Has(6) {
+		if m.PickingUp {
+			w.Bool(1570, bool(m.PickingUp))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4379,6 +4384,8 @@ func (m *Statement) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Obeying)
 		case 201:
 			wire.ReadInt(r, &m.Booted)
+		case 1570:
+			wire.ReadBool(r, &m.PickingUp)
 		default:
 			r.Skip()
 		}
@@ -4395,6 +4402,7 @@ func (m *Statement) ClearWire() {
 	wire.Zero(&m.Plan)
 	wire.Zero(&m.Obeying)
 	wire.Zero(&m.Booted)
+	wire.Zero(&m.PickingUp)
 }
 
 // WriteWire is for package wire.

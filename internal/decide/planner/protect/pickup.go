@@ -23,14 +23,14 @@ const (
 	// If no plan takes over, homes leave their schedules one at a time between these minutes.
 	firstLeaves = 75
 	lastLeaves  = 315
-	// Tanks and cars have no turn before this minute.
-	othersWait = 120
+	// Tanks and cars have no turn before othersWait, and then a quarter of each othersPeriod.
+	othersWait, othersPeriod = 120, 3 * PickupPeriod
 )
 
 // Pickup returns each unit's turns for the return of power, at whatever time of day that comes.
 // Those that cannot follow any are taken to run flat out.
 func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
-	var heaters []int
+	var heaters, cars []int
 	var busiest float32
 	for k := range s.Steps {
 		busiest = max(busiest, s.Other[k]+pickupSigmas*s.Error[k])
@@ -44,6 +44,8 @@ func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 			room -= u.Unbounded
 		case u.Felt:
 			heaters = append(heaters, i)
+		case u.Floors != nil:
+			cars = append(cars, i)
 		default:
 			turns[i] = s.waitingTurns(u)
 		}
@@ -57,6 +59,7 @@ func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 		on := pickupTurn(u, share)
 		turns[i] = protocol.Fallback{Wait: load.place(on, u.Full, s.Offset), On: on, Period: PickupPeriod, Until: s.pickupEnd(u)}
 	}
+	s.queueCars(turns, cars, room)
 	return turns
 }
 
@@ -72,12 +75,11 @@ func (s *Street) pickupEnd(u *allocate.Unit) protocol.Minute {
 
 // waitingTurns returns the schedule of a unit whose lack nobody feels. A battery has no turn.
 func (s *Street) waitingTurns(u *allocate.Unit) protocol.Fallback {
-	const period = 3 * PickupPeriod
 	if u.Supply != nil {
 		return protocol.Fallback{Until: s.pickupEnd(u)}
 	}
-	wait := min(protocol.Minute(othersWait)+period*protocol.Minute(u.Home)/protocol.Minute(s.Homes), s.pickupEnd(u))
-	return protocol.Fallback{Wait: wait, On: period / 4, Period: period, Until: s.pickupEnd(u)}
+	wait := min(protocol.Minute(othersWait)+othersPeriod*protocol.Minute(u.Home)/protocol.Minute(s.Homes), s.pickupEnd(u))
+	return protocol.Fallback{Wait: wait, On: othersPeriod / 4, Period: othersPeriod, Until: s.pickupEnd(u)}
 }
 
 // pickupShare returns the most of their need that some heaters can all be given within some room.

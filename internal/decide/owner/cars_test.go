@@ -1,0 +1,52 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+const carStreetOther, carStreetLimit protocol.Watts = 10_000, 55_000
+
+// newCarStreet is protected, and has room for three of its six cars at a time.
+func newCarStreet(t *testing.T) *rig {
+	r := newRig(t, 1, 12)
+	r.each(r.upgrade)
+	r.addAppliances(grid.WaterHeater, r.homes[4:8])
+	r.addAppliances(grid.CarCharger, r.homes[:6])
+	r.setLimit(carStreetLimit)
+	r.metered(24*60, carStreetOther)
+	r.protect(r.standingOrder())
+	r.plugIn(30_000)
+	r.metered(45, carStreetOther)
+	return r
+}
+
+func TestCarsDoNotChargeTogetherAfterAnOutageWithNoLinks(t *testing.T) {
+	r := newCarStreet(t)
+	r.cutPower(60, r.homes...)
+	r.each(func(h *home) { h.deaf, h.mute = true, true })
+	var over int
+	for range 12 * 4 {
+		if r.metered(15, carStreetOther).peak > carStreetLimit {
+			over += 15
+		}
+	}
+	if over > 60 {
+		t.Errorf("it was over its limit for %d minutes", over)
+	}
+	for _, a := range r.appliances {
+		if a.kind == grid.CarCharger && a.lack >= 1 {
+			t.Errorf("a car lacks %.0f Wh as it falls due", a.lack)
+		}
+	}
+}
+
+func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
+	r := newCarStreet(t)
+	r.protect()
+	if r.metered(135, carStreetOther); r.minutesHeld(r.minute(0), r.minute(1440)) > 15 {
+		t.Errorf("heaters are still to be held for %d minutes", r.minutesHeld(r.minute(0), r.minute(1440)))
+	}
+}
