@@ -23,22 +23,24 @@ func newCarStreet(t *testing.T) *rig {
 	return r
 }
 
-func TestCarsDoNotChargeTogetherAfterAnOutageWithNoLinks(t *testing.T) {
+func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	r := newCarStreet(t)
 	r.cutPower(60, r.homes...)
 	r.each(func(h *home) { h.deaf, h.mute = true, true })
-	var over int
+	cars := r.appliances[4:]
 	for range 12 * 4 {
-		if r.metered(15, carStreetOther).peak > carStreetLimit {
-			over += 15
+		var load protocol.Watts
+		r.metered(15, carStreetOther)
+		for _, car := range cars {
+			load += car.power
+		}
+		if load > 4*carWatts {
+			t.Fatalf("cars draw %d W", load)
 		}
 	}
-	if over > 60 {
-		t.Errorf("it was over its limit for %d minutes", over)
-	}
-	for _, a := range r.appliances {
-		if a.kind == grid.CarCharger && a.lack >= 1 {
-			t.Errorf("a car lacks %.0f Wh as it falls due", a.lack)
+	for _, car := range cars {
+		if car.lack >= 1 {
+			t.Errorf("a car lacks %.0f Wh as it falls due", car.lack)
 		}
 	}
 }

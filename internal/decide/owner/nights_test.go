@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -266,5 +267,6 @@ func (n *protectedNight) restore() string {
 	n.change(&shard.Freeze{Frozen: n.mends["freeze"] != nil})
 	n.orders, n.events = n.state.Protections, nil
 	n.unsettle()
+	n.heldUntil = max(n.heldUntil, n.minute(150+ledger.LongestCatchUp)) // what homes owe under lost plans is charged high
 	return "a restore"
 }

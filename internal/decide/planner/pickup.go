@@ -185,8 +185,13 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 	room, takesOver := l.Standby(l.ForecastOf(&booking).Limit, now), s.handing && booking.Normal != nil
 	var draft ledger.Draft
 	var spare []protocol.Watts
+	// Once there has been a power cut, even a plan with the same caps can change a device's charge.
+	cut := slices.ContainsFunc(l.Accounts, func(a ledger.Account) bool { return a.Pickup != nil })
+	if takesOver || cut {
+		draft.Open(l, l.ForecastOf(&booking), booking.Normal, now, now+ledger.Reach)
+		draft.SpendsReserve = t.Closed
+	}
 	if takesOver {
-		draft.Open(l, booking.Headroom, booking.Normal, now, now+ledger.Reach)
 		for _, granted := range l.Planned(now, draft.Until()) {
 			spare = append(spare, booking.Headroom.Limit-granted)
 		}
@@ -225,6 +230,10 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 		plan := s.carrying(next, account, now)
 		if takesOver && !s.fit(&draft, spare, d.Account, account, plan) {
 			continue
+		} else if cut && !takesOver {
+			if _, fits := draft.Try(d.Account, plan); !fits {
+				continue
+			}
 		}
 		if issuable(plan, account, now) {
 			booking.Grants = append(booking.Grants, ledger.Grant{Account: d.Account, Plan: plan})

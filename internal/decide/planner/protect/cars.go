@@ -12,9 +12,11 @@ import (
 // get none, and each schedule ends when there is room for a whole charge.
 
 const (
-	// Few cars charge for longer than longCharge. A heater that is let go runs for about heaterRun, and a tank for tankRun.
-	longCharge, heaterRun, tankRun protocol.Minute = 270, 60, 30
-	queueStep                      protocol.Minute = 10
+	// Few cars charge for longer than longCharge. A tank that is let go runs for about tankRun.
+	longCharge, tankRun protocol.Minute = 270, 30
+	queueStep           protocol.Minute = 10
+	// A heater runs through its whole swing, and makes up for the outage too.
+	usualOutageHours = 1
 )
 
 // night is a load in each queueStep from the return of power.
@@ -35,9 +37,10 @@ func (s *Street) queueCars(turns []protocol.Fallback, cars []int, room float32) 
 	var variance float32
 	for i, own := range turns {
 		if u := &s.Units[i]; own.On > 0 {
-			need, from, run := min(u.Full, slices.Max(u.Drain)), own.Until, heaterRun
-			if u.Waits {
-				from, run = own.Wait, tankRun
+			need, from, run := min(u.Full, slices.Max(u.Drain)), own.Wait, tankRun
+			if !u.Waits {
+				owed := 2*u.Band*u.Mass + need*usualOutageHours
+				from, run = own.Until, protocol.Minute(min(60*owed/max(u.Full-need, 0.001), float32(longCharge)))
 			}
 			load.add(0, protocol.LongestPickup+longCharge, need)
 			load.add(from, from+run, u.Full-need)
