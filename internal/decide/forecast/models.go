@@ -21,7 +21,7 @@ type Models struct {
 	// supposed is nil but in OutlookAt.
 	supposed *protocol.CentiC
 	// fearing is false but in ColderSurvey.
-	fearing bool
+	fearing  bool
 	timeZone *time.Location
 	clocks   clocks
 	// pastOverrides is the programme's own count, and cuts are in order of their starts.
