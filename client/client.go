@@ -71,7 +71,8 @@ func New(config Config) (*Client, error) {
 		IdleConnTimeout:     time.Minute,
 	}
 	if len(config.Servers) > 1 {
-		// The hosts of a lost data centre answer nothing, and several may come in a row.
+		// The hosts of a lost data centre answer nothing, and several may come in a row. A frozen server's host accepts, and no more.
+		transport.TLSHandshakeTimeout /= 2
 		transport.DialContext = (&net.Dialer{Timeout: config.AttemptTimeout / 4}).DialContext
 	}
 	if config.CAPEM != "" {
@@ -117,7 +118,7 @@ func (c *Client) requestID(own string) string {
 // Close drops idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// Server returns the server that answered last, and will be tried first.
+// Server returns the server that will be tried first: the one that answered last, unless it has failed since.
 func (c *Client) Server() string { return c.config.Servers[c.current.Load()] }
 
 // Prefer makes one of the configured servers the first to be tried.
@@ -183,6 +184,7 @@ func (c *Client) tryEach(ctx context.Context, r request, patience *time.Duration
 		if _, untrusted := errors.AsType[*tls.CertificateVerificationError](err); untrusted || errors.Is(err, errNotAServer) {
 			strangers++
 		}
+		c.current.CompareAndSwap(int32(index), int32((index+1)%len(c.config.Servers)))
 		*patience -= min(time.Since(began), c.config.AttemptTimeout)
 		failures = append(failures, fmt.Errorf("  %s: %w", c.config.Servers[index], err))
 	}

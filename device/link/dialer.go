@@ -47,7 +47,6 @@ type Dialer struct {
 	config   Config
 	gateways []gateway
 	poller   *poll.Poller
-	dials    chan struct{}
 	ctx      context.Context
 	cancel   context.CancelFunc
 
@@ -58,6 +57,7 @@ type Dialer struct {
 type gateway struct {
 	address string
 	tls     *tls.Config
+	dials   chan struct{} // its share of maxDials
 }
 
 // NewDialer checks a configuration. It makes no connection.
@@ -74,13 +74,13 @@ func NewDialer(config Config) (*Dialer, error) {
 	if config.Dial == nil {
 		config.Dial = DialFrom(nil)
 	}
-	d := &Dialer{config: config, poller: poll.New(nil), dials: make(chan struct{}, maxDials)}
+	d := &Dialer{config: config, poller: poll.New(nil)}
 	for _, address := range config.Gateways {
 		host, _, err := net.SplitHostPort(address)
 		if err != nil {
 			return nil, fmt.Errorf("link: a gateway is given as host:port: %w", err)
 		}
-		d.gateways = append(d.gateways, gateway{address, tlsFor(host, config.TLS)})
+		d.gateways = append(d.gateways, gateway{address, tlsFor(host, config.TLS), make(chan struct{}, max(maxDials/len(config.Gateways), 1))})
 	}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	return d, nil

@@ -121,13 +121,13 @@ func (l *Link) connect() {
 	d := l.dialer
 	d.attempts.RLock()
 	defer d.attempts.RUnlock()
-	d.dials <- struct{}{}
-	defer func() { <-d.dials }()
+	g := l.awaitTurn()
+	defer func() { <-g.dials }()
 	if !l.setSession(nil) {
 		return
 	}
 	began := time.Now()
-	conn, err := l.dial(d.gateways[l.gateway])
+	conn, err := l.dial(g)
 	if err != nil {
 		l.lost(err, 0)
 		return
@@ -138,6 +138,17 @@ func (l *Link) connect() {
 		return
 	}
 	d.poller.Attach(conn, s)
+}
+
+// awaitTurn takes one of a gateway's dials. It leaves a queue that is slow, as that of a frozen gateway is.
+func (l *Link) awaitTurn() gateway {
+	for gateways := l.dialer.gateways; ; l.gateway = another(l.gateway, len(gateways)) {
+		select {
+		case gateways[l.gateway].dials <- struct{}{}:
+			return gateways[l.gateway]
+		case <-time.After(quickTimeout):
+		}
+	}
 }
 
 // dial shakes hands, and sends CONNECT and SUBSCRIBE together to save a round trip.
