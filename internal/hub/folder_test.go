@@ -13,7 +13,8 @@ import (
 
 // released returns a copy of the folder of a hub of format 5, which died with a thermostat held at 19 °C for its resident's 21.
 func released(t *testing.T) Dir {
-	dir := t.TempDir()
+	dir, _ := os.MkdirTemp("", "hub") // a socket's path must be short
+	t.Cleanup(func() { os.RemoveAll(dir) })
 	if err := os.CopyFS(dir, os.DirFS("testdata/format5")); err != nil {
 		t.Fatal(err)
 	}

@@ -107,10 +107,7 @@ func (p *port) ask(ctx context.Context, name string, about ...feature) error {
 
 // survey asks for the rest, and waits only for what safety rests on. Some firmware never reports its power, and any device's reports can be left unconfigured.
 func (p *port) survey(ctx context.Context, name string, l *layout, before map[string]any) (map[string]any, error) {
-	about := []feature{l.power}
-	if l.power.Property == "" {
-		about = []feature{l.demand, l.running}
-	}
+	about := l.draw()
 	if time.Since(p.surveyedAt) >= surveyEvery {
 		about, p.surveyedAt = append(about, l.temperature, l.energy, l.mode, l.occupancy, l.restartsAt), time.Now()
 	}
@@ -122,6 +119,14 @@ func (p *port) survey(ctx context.Context, name string, l *layout, before map[st
 		values[l.setting.Property] = before[l.setting.Property]
 	}
 	return values, err
+}
+
+// draw returns the features that tell what the device draws.
+func (l *layout) draw() []feature {
+	if l.power.Property == "" {
+		return []feature{l.demand, l.running}
+	}
+	return []feature{l.power}
 }
 
 func (l *layout) read(values map[string]any) driver.Reading {

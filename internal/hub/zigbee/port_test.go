@@ -2,6 +2,7 @@ package zigbee
 
 import (
 	"math"
+	"slices"
 	"testing"
 )
 
@@ -29,5 +30,12 @@ func TestMarksAreNotTemperatures(t *testing.T) {
 		if r := l.read(map[string]any{"local_temperature": shown}); r.Temperature.Known != known {
 			t.Errorf("%v reads %+v", shown, r.Temperature)
 		}
+	}
+}
+
+func TestAThermostatWithNoMeterIsAskedWhetherItRuns(t *testing.T) {
+	l := layout{running: feature{Property: "running_state"}}
+	if !slices.ContainsFunc(l.draw(), func(f feature) bool { return f.Property == "running_state" }) {
+		t.Errorf("it is asked for %+v", l.draw())
 	}
 }
