@@ -65,6 +65,37 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 	}
 }
 
+func TestACancelKeepsItsDateWhenAllServersRestartAgain(t *testing.T) {
+	t.Parallel()
+	running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 30}
+	u := start(t, local.Options{Servers: 1, Clock: running})
+	u.load()
+	u.connect(u.Servers()...)
+	now := func() time.Time { return running.At(time.Now()).Time() }
+	call := smallCall("first")
+	call.Start, call.DurationMin, call.AskKWPerHome = now().Truncate(time.Minute).Add(8*time.Minute), 180, 0.3
+	event := u.call(u.admin, call)
+	status := func() schema.TimeStatus { return must(u.admin.Cluster(u.ctx))(t).Time }
+	u.check(u.admin.InjectFault(u.ctx, schema.Fault{ClockSynchronised: new(true)}))
+	u.eventually("only synchronised clocks count", func() bool { return status().Trust == schema.TrustSynchronised })
+	restartAt := func(at time.Time) {
+		u.Servers()[0].Kill()
+		time.Sleep(running.Real(protocol.InstantOf(at).Sub(protocol.InstantOf(now()))))
+		u.check(u.Servers()[0].Start())
+		u.eventually("it waits for its time service", func() bool { return strings.Contains(status().Doubt, "synchronised") })
+	}
+	restartAt(call.Start.Add(time.Minute))
+	must(u.admin.Change(u.ctx, event.ID, schema.ChangeRequest{RequestID: "cancel", Cancel: true}))(t)
+	confirmed := now()
+	restartAt(confirmed.Add(5 * time.Minute))
+	u.check(u.admin.SetTime(u.ctx, schema.TimeWord{Now: now()}))
+	found := now()
+	u.eventually("the cancel has been dated", func() bool { return now().After(found.Add(2 * time.Minute)) })
+	if end := must(u.admin.Events(u.ctx))(t)[0].End; end.After(confirmed.Add(2 * time.Minute)) {
+		t.Errorf("a cancel that was confirmed at %v ends the cut at %v", confirmed, end)
+	}
+}
+
 func TestABackupIsNotDatedByATimeThatIsNotKnown(t *testing.T) {
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})

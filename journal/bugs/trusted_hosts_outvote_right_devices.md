@@ -1,6 +1,6 @@
 # Unsynchronised servers that restart on a wrong time outvote devices with right clocks
 
-- **Status:** fixed where there are two witnesses (it was a regression since 982751f3, which came with [the new rule for a veto](../time-from-synchronised-clocks.md))
+- **Status:** open where there is one witness, and fixed where there are two (it was a regression since 982751f3, which came with [the new rule for a veto](../time-from-synchronised-clocks.md))
 - **Found by:** a review of the tests that were deleted with the old voting
 - **How it showed:** Three trusted, unsynchronised servers restarted in an event, an hour ahead or 30 minutes behind. Of 20 devices, 1 to 10 had right clocks and the rest had none.
   The servers went by their own time and told it to the rest, though no device agreed with it. At 982751f3 one right device kept them unsure.
@@ -16,3 +16,4 @@
   - Not built: a veto only by devices that are far behind. It would miss slow servers, and devices whose clocks stood still in a long outage would stop right ones.
 - **Test:** trusted_test.go in internal/cluster/timekeeper. In `TestAFewWrongDeviceClocksStopNothingAfterAPowerCut`, the wrong clocks beside trusted hosts and plans now differ from each other.
   Where they are alike is `TestRightTrustedHostsWaitBesideDevicesThatAreWrongAlike`
+- **Since:** a synchronised majority now [corrects such a time](../time-that-mends-itself.md). mending_test.go has the cases that are expected to fail: a lone right device, and hosts that are 30 s fast.

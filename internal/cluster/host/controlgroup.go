@@ -66,7 +66,7 @@ func (a applied) Costly() bool { return a.costly }
 func newControlGroup(h *Host) *controlGroup {
 	state := control.New(h.with.Shards)
 	state.Level = firstLevel
-	return &controlGroup{host: h, state: state, applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run}}
+	return &controlGroup{host: h, state: state, applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run, boot: h.with.Boot, began: h.with.Began}}
 }
 
 // limitsKey is the row that holds an event's limits.

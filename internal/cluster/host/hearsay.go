@@ -12,6 +12,7 @@ import (
 
 // An undated change is dated by its leader's timer, which a server that started later has never heard. So servers tell
 // each other, with the time, how long ago such changes were made. That lasts through restarts while any server runs.
+// If all restart, the uptime of the machine that made the change tells as much, unless that has rebooted.
 
 // keptHearsay bounds the readings that are known only from others. They repeat those that still matter.
 const keptHearsay = 4096
@@ -62,9 +63,13 @@ func (g *Shard) noteUndated() {
 	g.host.control.timers.noteUndated(replica.GroupID(g.id), readings, g.host.Elapsed)
 }
 
-// recall is convert, but takes the others' word for a run that this server has not heard.
+// recall is convert, but takes the machine's uptime, or the others' word, for a run that this server has not heard.
 func (t *peerTimers) recall(reading control.Timer) (earliest, latest time.Duration, known bool) {
-	if at, told := t.hearsay[reading]; told && reading.Run != t.run && len(t.offsets[reading.Run]) == 0 {
+	at, told := t.hearsay[reading]
+	if reading.Boot != 0 && reading.Boot == t.boot {
+		at, told = reading.Began+reading.Elapsed-t.began, true
+	}
+	if told && reading.Run != t.run && len(t.offsets[reading.Run]) == 0 {
 		return at, at, true
 	}
 	earliest, latest, known = t.convert(reading)

@@ -84,6 +84,9 @@ type Surroundings struct {
 	SetWilling func(bool)
 	// Run goes with it too. It is drawn at random at each start, and names the scheduler's timer to other servers.
 	Run uint64
+	// Boot and Began are as in a control.Timer.
+	Boot  uint64
+	Began time.Duration
 	// FoundLevel is the format level of a new cluster, if that is not the latest.
 	FoundLevel wire.Level
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.

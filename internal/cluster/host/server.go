@@ -53,10 +53,11 @@ type Server struct {
 // Open starts a server. It does not wait for any other.
 func Open(config Config) (*Server, error) {
 	s := &Server{config: config, Clock: newClock(config.Clock)}
+	boot, up := clock.Uptime()
 	s.Host = New(Surroundings{
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
-		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(),
+		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(), Boot: boot, Began: up - sched.Machine{}.Elapsed(),
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(sched.Cores), SurvivePanics: true,
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)

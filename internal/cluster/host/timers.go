@@ -34,8 +34,9 @@ type proposal struct {
 
 // peerTimers dates operators' commands by this server's timer, whoever proposed them.
 type peerTimers struct {
-	// run is this server's.
-	run uint64
+	// run, boot and began are this server's.
+	run, boot uint64
+	began     time.Duration
 
 	mu        sync.Mutex
 	offsets   map[uint64][]offset // by run, oldest first
@@ -48,7 +49,8 @@ type peerTimers struct {
 }
 
 func (h *Host) readTimer() control.Timer {
-	return control.Timer{Run: h.control.timers.run, Elapsed: h.Elapsed()}
+	t := &h.control.timers
+	return control.Timer{Run: t.run, Elapsed: h.Elapsed(), Boot: t.boot, Began: t.began}
 }
 
 // compare takes another server's timer, as it was read between two readings of this one's.

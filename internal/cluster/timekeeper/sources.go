@@ -140,6 +140,18 @@ func (c *check) clocks() (estimate, Doubt) {
 	return estimate{}, Split
 }
 
+// borneOut returns the time of a synchronised minority, if those clocks agree, and most devices have it too.
+// An unsynchronised one will not do: it may have stood still in an outage, as the devices' did.
+func (c *check) borneOut() (_ estimate, found bool) {
+	synchronised := c.synchronised()
+	if len(synchronised) == 0 || !c.most(len(c.walls)) {
+		return estimate{}, false
+	}
+	picked := slices.MinFunc(synchronised, func(x, y wall) int { return cmp.Compare(x.margin, y.margin) }).estimate
+	devices := c.poll(picked.epoch)
+	return picked, c.shownBy(synchronised, picked) == len(synchronised) && !c.beforeLog(picked.epoch) && devices.favours() && devices.agree >= enoughDevices
+}
+
 // find decides.
 func (c *check) find() finding {
 	clocks, doubt := c.clocks()
@@ -151,6 +163,11 @@ func (c *check) find() finding {
 		doubt = Vetoed
 	}
 	t, known := c.running()
+	if !known && doubt == Unsynchronised {
+		if picked, found := c.borneOut(); found {
+			clocks, doubt = picked, NoDoubt
+		}
+	}
 	if word, news := c.byWord(); news {
 		t = word
 	} else if !known && doubt != NoDoubt {
@@ -158,11 +175,17 @@ func (c *check) find() finding {
 	} else if !known {
 		t = c.afresh(clocks)
 	}
-	if doubt != NoDoubt || c.agree(clocks, t.estimate) {
+	switch {
+	case doubt == Vetoed && c.outranks(clocks, t):
+		if c.rivalStood(clocks) >= quarantine {
+			t = t.moved(clocks)
+			t.stage, t.gap = firm, 0 // or the devices would veto it with the time that they were told
+		}
+	case doubt != NoDoubt || c.agree(clocks, t.estimate):
 		if c.rival = 0; doubt == NoDoubt {
 			t.stage = min(t.stage, firm) // the word has done its work
 		}
-	} else if c.givesWay(t, clocks) {
+	case c.givesWay(t, clocks):
 		t = t.moved(clocks)
 	}
 
@@ -270,13 +293,24 @@ func (c *check) guess() timeline {
 	return t
 }
 
-// givesWay reports whether a running time yields to a majority of clocks that show another.
-func (c *check) givesWay(t timeline, clocks estimate) bool {
+// rivalStood returns for how long most clocks have shown a time other than the kept one.
+func (c *check) rivalStood(clocks estimate) time.Duration {
 	if !c.agree(clocks, estimate{epoch: c.rival}) {
 		c.rivalSince = c.timer
 	}
 	c.rival = clocks.epoch
-	stood, devices := c.timer-c.rivalSince, c.poll(clocks.epoch)
+	return c.timer - c.rivalSince
+}
+
+// outranks reports whether a synchronised majority may replace a time that trusted hosts gave, and that devices only repeat.
+func (c *check) outranks(clocks estimate, t timeline) bool {
+	return t.stage == unopposed && !c.log.SynchronisedOnly && c.most(c.shownBy(c.synchronised(), clocks)) &&
+		!c.log.Busy(c.read(t.epoch)) && !c.log.Busy(c.read(clocks.epoch))
+}
+
+// givesWay reports whether a running time yields to a majority of clocks that show another.
+func (c *check) givesWay(t timeline, clocks estimate) bool {
+	stood, devices := c.rivalStood(clocks), c.poll(clocks.epoch)
 	switch {
 	case t.stage == given, stood < quarantine, devices.against():
 		return false

@@ -89,8 +89,13 @@ func TestUnsynchronisedClocksGiveNoTimeWhateverDevicesAndMetersSay(t *testing.T)
 
 				r.ahead[0], r.ahead[1] = 0, 0
 				r.synchronise(true, false, false)
-				r.run(time.Second)
-				r.expectDoubt(timekeeper.Unsynchronised)
+				if r.run(time.Second); clocks == 20 {
+					r.devices = new(time.Duration)
+					r.run(time.Second)
+					r.expect(0, true)
+				} else {
+					r.expectDoubt(timekeeper.Unsynchronised)
+				}
 				r.synchronise(true, true, false)
 				r.run(time.Second)
 				r.expect(0, true)

@@ -68,6 +68,9 @@ type Command struct {
 type Timer struct {
 	Run     uint64        `wire:"1"`
 	Elapsed time.Duration `wire:"2"`
+	// Boot, unless it is zero, names the boot of its machine, which had been up for Began when that timer read zero.
+	Boot  uint64        `wire:"3,since6"`
+	Began time.Duration `wire:"4,since6"`
 }
 
 // NeedsTrustedClock reports whether a leader must refuse the command while it does not know the time.

@@ -17,6 +17,9 @@ import (
 type Timer struct {
 	Run     uint64        `wire:"1"`
 	Elapsed time.Duration `wire:"2"`
+	// Boot, unless it is zero, names the boot of its machine, which had been up for Began when that timer read zero.
+	Boot  uint64        `wire:"3,since6"`
+	Began time.Duration `wire:"4,since6"`
 }
 
 // Undated says when a device was unenrolled, and when released, if that has only a guess for a date.

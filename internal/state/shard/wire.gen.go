@@ -4523,6 +4523,16 @@ func (m *Timer) WriteWire(w *wire.Writer) {
 	if m.Elapsed != 0 {
 		w.Int(2, int64(m.Elapsed))
 	}
+	if w.Has(6) {
+		if m.Boot != 0 {
+			w.Uint(3, uint64(m.Boot))
+		}
+	}
+	if w.Has(6) {
+		if m.Began != 0 {
+			w.Int(4, int64(m.Began))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4533,6 +4543,10 @@ func (m *Timer) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Run)
 		case 2:
 			wire.ReadInt(r, &m.Elapsed)
+		case 3:
+			wire.ReadUint(r, &m.Boot)
+		case 4:
+			wire.ReadInt(r, &m.Began)
 		default:
 			r.Skip()
 		}
@@ -4543,6 +4557,8 @@ func (m *Timer) ReadWire(r *wire.Reader) {
 func (m *Timer) ClearWire() {
 	wire.Zero(&m.Run)
 	wire.Zero(&m.Elapsed)
+	wire.Zero(&m.Boot)
+	wire.Zero(&m.Began)
 }
 
 // WriteWire is for package wire.
