@@ -20,3 +20,12 @@ func (v viewed) Stranded(slot grid.Slot) bool {
 func (o *Owner) runsStrips(slot grid.Slot) bool {
 	return o.models.Latest(slot).Abilities.Has(protocol.RunsStrips)
 }
+
+// touchHubs has the planner allow at once for silent devices whose hubs may have died, and left them drawing.
+func (o *Owner) touchHubs(away []grid.Slot) {
+	for _, slot := range away {
+		if o.contacts[slot].abilities.Has(protocol.Tethered) {
+			o.touch(o.state.Devices[slot].Transformer)
+		}
+	}
+}

@@ -48,14 +48,33 @@ func TestTheWholeDrawOfDevicesThatDisobeyTheirHubsIsReserved(t *testing.T) {
 	}
 }
 
+func TestTheWholeDrawOfAHeaterWhoseHubFallsSilentInItsTurnIsSoonReserved(t *testing.T) {
+	calm, r := hubsInACut(t), hubsInACut(t)
+	inTurn := func(h *home) bool { return h.power > 0 && h.heldOff(r.minute(0), r.minute(60)) > 0 }
+	for range 30 {
+		if i := slices.IndexFunc(r.homes, inTurn); i >= 0 {
+			cutOff(r.homes[i:i+1], true)
+			break
+		}
+		calm.run(1)
+		r.run(1)
+	}
+	calm.run(4)
+	r.run(4)
+	if more := r.committedReserve() - calm.committedReserve(); more < pump*9/10 {
+		t.Errorf("the reserve grew by %d W for a device of %d W", more, pump)
+	}
+}
+
 func TestAHubThatFallsSilentInACutIsAllowedForAndNamed(t *testing.T) {
 	calm, r := hubsInACut(t), hubsInACut(t)
 	h := r.held()
 	h.mute, h.deaf = true, true
-	calm.run(12)
-	r.run(12)
-	if more := r.committedReserve() - calm.committedReserve(); more < 1000 {
-		t.Errorf("the reserve grew by %d W for a home that needs 1.4 kW", more)
+	for _, minutes := range []int{4, 8} {
+		calm.run(minutes)
+		if r.run(minutes); r.committedReserve() < calm.committedReserve()+1000 {
+			t.Errorf("the reserve grew by %d W for a home that needs 1.4 kW", r.committedReserve()-calm.committedReserve())
+		}
 	}
 	named := func() bool {
 		return slices.ContainsFunc(r.view(owner.Query{Alarms: true}).Alarms, func(a schema.Alarm) bool {

@@ -105,6 +105,7 @@ func (o *Owner) commitAbsences() {
 		return
 	}
 	o.propose(&change, nil)
+	o.touchHubs(change.Away)
 	for i, s := range o.sections {
 		var homes int
 		for _, t := range s.members {

@@ -29,6 +29,16 @@ func (s *site) allowForHub(u *allocate.Unit, d *Device, account *ledger.Account,
 	}
 }
 
+// silentHubs counts the devices that have plans, and whose hubs may be dead.
+func (t *Transformer) silentHubs(now protocol.Minute) (count int) {
+	for _, d := range t.devices {
+		if d.Silent && d.Abilities.Has(protocol.Tethered) && t.Ledger.Accounts[d.Account].End() > now {
+			count++
+		}
+	}
+	return count
+}
+
 // tolerance returns how far a site's headroom may fall before that is committed. It never hides a device that is adrift.
 func (s *site) tolerance() protocol.Watts {
 	usual := s.view.Limit / 20

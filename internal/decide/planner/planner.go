@@ -85,8 +85,8 @@ type notes struct {
 	// overload is what its plans were expected to cause when a whole round last replaced them, if it has lasted since.
 	overload float32
 	// The rest is as it was when it was last simulated.
-	limit               protocol.Watts
-	overrides, accounts int
+	limit                           protocol.Watts
+	overrides, accounts, silentHubs int
 }
 
 func (n *notes) passOver(slot grid.Slot) {
@@ -296,6 +296,7 @@ func (p *Planner) steer(r *round, changed bool) {
 func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []Proposal {
 	n := &p.notes[s.position]
 	n.limit, n.overrides, n.accounts = s.view.Limit, countOverrides(&s.view, r.now.Minute()), len(s.view.Ledger.Accounts)
+	n.silentHubs = s.view.silentHubs(r.now.Minute())
 	wishes := r.wishes(s, all)
 	n.passedOver, n.crowded = n.passedOver[:0], false
 	for i, m := range s.members {

@@ -27,7 +27,7 @@ func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []
 		n.accounts, p.nextRound = accounts, min(p.nextRound, now.Add(settling)) // the last forecast lacks the new ones
 	}
 	rested := now.Sub(n.waved) >= waveInterval || len(n.left) > 0 && p.view.recalled() && p.view.answered()
-	upset := p.view.Limit != n.limit || overrides > 0
+	upset := p.view.Limit != n.limit || overrides > 0 || p.view.silentHubs(now.Minute()) > n.silentHubs
 	newcomers := p.newcomers(now.Minute(), position)
 	if n.crowded && p.view.unsettled() {
 		newcomers = 0
