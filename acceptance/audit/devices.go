@@ -3,6 +3,7 @@ package audit
 import (
 	"reflect"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -75,6 +76,9 @@ func (t *Transformer) inScope(event schema.Event) bool {
 	return event.Shed == t.ID || slices.Contains(event.Call.Scope, t.Feeder) || slices.Contains(event.Call.Scope, t.Region)
 }
 
+// minimumRun is that of the fleet's heat pumps.
+const minimumRun = 5 * time.Minute
+
 func (v *Verdict) checkConduct(d *Device) {
 	var highest protocol.Version
 	for _, answer := range d.Answers {
@@ -84,12 +88,19 @@ func (v *Verdict) checkConduct(d *Device) {
 		v.expect(answer.Declined || minuteOf(answer.At) < adoptBy, PlanOrder,
 			"%s stored plan %d at %s, past its adopt-by time of %s", d.ID, answer.Version, answer.At, clockFace(adoptBy))
 	}
+	var found time.Time
 	for _, draw := range d.Draws {
 		v.expect(draw.Following >= draw.Acknowledged, PlanOrder,
 			"%s followed plan %d after acknowledging plan %d", d.ID, draw.Following, draw.Acknowledged)
 		limit := valueAt(d.plan(draw.Following).Caps, minuteOf(draw.At))
 		// A hub reports a minimum run that it found under way as normal running.
-		if limit != protocol.Free && (draw.Mode == protocol.ModePlan || draw.Mode == protocol.ModeNormal && d.Kind != HubHeater) {
+		if limit == protocol.Free || draw.Watts <= limit {
+			found = time.Time{}
+		} else if found.IsZero() && draw.Mode == protocol.ModeNormal {
+			found = draw.At
+		}
+		finishing := d.Kind == HubHeater && draw.At.Sub(found) <= minimumRun
+		if limit != protocol.Free && (draw.Mode == protocol.ModePlan || draw.Mode == protocol.ModeNormal && !finishing) {
 			v.expect(draw.Watts <= limit, PlanOrder,
 				"%s drew %d W at %s, when plan %d allows %d W", d.ID, draw.Watts, draw.At, draw.Following, limit)
 		}

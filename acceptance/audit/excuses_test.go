@@ -191,6 +191,23 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 	})
 }
 
+// state puts a limit, and the devices' rating, into the record.
+func (s sample) state(limit protocol.Watts) {
+	s.transformer.Record[0].Figures = &schema.BookingFigures{Limit: limit, Devices: []schema.DeviceFigures{{Device: "first", Rated: 3000}}}
+}
+
+func TestAHubsHeaterMayOnlyFinishItsMinimumRun(t *testing.T) {
+	runs := func(kind Kind, minutes int) func(sample) {
+		return func(s sample) {
+			s.first.Kind, s.first.Draws = kind, nil
+			for m := range minutes + 1 {
+				s.first.Draws = append(s.first.Draws, Draw{At: at(80 + m), Mode: protocol.ModeNormal, Watts: 3000, Following: 2, Acknowledged: 2})
+			}
+		}
+	}
+	walk(t, "drew 3000 W", []edge{{"for five minutes", true, runs(HubHeater, 5)}, {"for six", false, runs(HubHeater, 6)}, {"with no hub", false, runs(Heater, 0)}})
+}
+
 func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 	frozen := func(m int, second protocol.Plan, change func(third *protocol.Plan)) func(sample) {
 		return func(s sample) {
@@ -205,12 +222,20 @@ func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
 	}
 	held, spared, later := turn(3, 100), turn(3, 100), func(*protocol.Plan) {}
 	spared.Caps = slices.Insert(spared.Caps, 1, protocol.Step{From: minute(69), Watts: protocol.Free}, protocol.Step{From: minute(70)})
+	deratedTo := func(limit protocol.Watts) func(sample) {
+		return func(s sample) {
+			frozen(30, spared, later)(s)
+			s.Exchanges[2].Attempts[0].Sent = at(29)
+			s.state(limit)
+		}
+	}
 	walk(t, "in the freeze", []edge{
 		{"a later recovery", true, frozen(30, held, later)},
 		{"by over a day", false, frozen(30, held, func(p *protocol.Plan) { *p = turn(4, 41+24*60) })},
 		{"once the plan has ended", false, frozen(130, held, later)},
 		{"a hold in a minute of the cut that was free", false, frozen(30, spared, later)},
-		{"the same on a derated transformer", true, func(s sample) { frozen(30, spared, later)(s); s.Exchanges[2].Attempts[0].Sent = at(29) }},
+		{"the same on a derated transformer", true, deratedTo(7999)},
+		{"that can still bear it", false, deratedTo(8000)},
 		{"the same, with its event left out", false, frozen(30, spared, func(p *protocol.Plan) { p.Events = nil })},
 		{"a hold before the cut, where it was free", false, func(s sample) { s.event.Call.Start = at(70); frozen(30, spared, later)(s) }},
 		{"once it has been lifted", false, frozen(30, protocol.Plan{Version: 3}, later)},
@@ -239,7 +264,18 @@ func TestAfterARestoreOnlyRecoveryThatFitsIsBookedBesideALostPlan(t *testing.T) 
 			rebook(func(p *protocol.Plan) { p.Caps[1].From-- })(s)
 		}
 	}
+	freed := func(limit protocol.Watts) func(sample) {
+		return func(s sample) {
+			s.transformer.Limit = limit
+			rebook(func(p *protocol.Plan) {
+				p.Caps = protocol.Schedule{p.Caps[0], {From: minute(90), Watts: protocol.Free}}
+			})(s)
+			s.state(limit)
+		}
+	}
 	walk(t, "held the lost plan", []edge{
+		{"a home that is let go", false, freed(10999)},
+		{"with room to start", true, freed(11000)},
 		{"a shorter cut", true, rebook(func(p *protocol.Plan) { p.CutEnd = minute(23) })},
 		{"a longer one", false, rebook(func(p *protocol.Plan) { p.CutEnd++ })},
 		{"a minute more of turn", false, earlierTurn(10999)},

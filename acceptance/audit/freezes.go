@@ -35,7 +35,9 @@ func (v *Verdict) checkFreezes(h *History) {
 		for _, t := range h.Transformers {
 			for _, e := range t.Record {
 				if e.Kind == schema.EntryPlan && e.Plan.End() > 0 && e.At.After(from) && e.At.Before(until) {
-					allowed := withdraws(e, records[e.Device], batteries[e.Device]) || h.onlyRecovers(e, records[e.Device], h.deratedBy(t, e.At))
+					allowed := withdraws(e, records[e.Device], batteries[e.Device]) || h.onlyRecovers(e, records[e.Device], func(m protocol.Minute) bool {
+						return h.deratedBy(t, e.At) && t.crowded(e.At, m)
+					})
 					v.expect(allowed, Admission, "%s was issued plan %d at %s, in the freeze from %s", e.Device, e.Plan.Version, e.At.Format(time.TimeOnly), from.Format(time.TimeOnly))
 				}
 			}
@@ -48,6 +50,28 @@ func (h *History) deratedBy(t *Transformer, moment time.Time) bool {
 	return slices.ContainsFunc(h.Exchanges, func(x *Exchange) bool {
 		return x.Verb == schema.VerbDerate && x.Transformer == t.ID && !x.Rejected() && x.Attempts[0].Sent.Before(moment)
 	})
+}
+
+// crowded reports whether the devices that were not to be held off in a minute, as of some moment, could pass the limit that was then in force.
+func (t *Transformer) crowded(moment time.Time, m protocol.Minute) bool {
+	limit, off, largest := t.Limit, map[string]bool{}, protocol.Watts(0)
+	for _, e := range t.Record {
+		if e.Figures != nil && !e.At.After(moment) {
+			limit, largest = e.Figures.Limit, max(largest, largestOf(e.Figures))
+		}
+		if e.Kind == schema.EntryPlan && e.At.Before(moment) {
+			off[e.Device] = e.Plan.Caps.At(m) == 0
+		}
+	}
+	load := t.Other
+	for _, home := range t.Homes {
+		for _, d := range home.Devices {
+			if !off[d.ID] {
+				load += largest
+			}
+		}
+	}
+	return load > limit
 }
 
 // declinedBefore reports whether a device had declined one plan by the time of another.
@@ -87,7 +111,7 @@ func withdraws(issued schema.Entry, record []schema.Entry, battery bool) bool {
 // onlyRecovers reports whether a plan replaces one that is still in force, begins no sooner, and adds nothing to any cut.
 // Its first minutes may be those of an earlier plan, which the device may still be following.
 // A derated transformer may no longer bear the minutes that a home was left free in a cut.
-func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry, derated bool) bool {
+func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry, squeezed func(protocol.Minute) bool) bool {
 	const longestLead = 12 // the minutes for which a plan under way may be beyond change
 	plan, last, now := issued.Plan, planBefore(issued, record), minuteOf(issued.At)
 	if last == nil || now >= last.End() || plan.Start() < last.Start() || plan.Start() >= last.End() {
@@ -110,10 +134,8 @@ func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry, derat
 	}
 	for m := max(plan.Start(), changeable); m < plan.End(); m++ {
 		cutting := m < recovering || m < plan.CutEnd && cuts.Cover(m.Start().Time())
-		if derated && cuts.Cover(m.Start().Time()) {
-			cutting = false
-		}
-		if cutting && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
+		added := cutting && plan.Caps.At(m) != protocol.Free && last.Caps.At(m) == protocol.Free
+		if added && (!cuts.Cover(m.Start().Time()) || !squeezed(m)) || plan.Discharge.At(m) > 0 && last.Discharge.At(m) <= 0 {
 			return false
 		}
 	}

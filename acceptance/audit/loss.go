@@ -99,29 +99,41 @@ func startsCut(issued schema.Entry, held protocol.Plan) bool {
 		slices.ContainsFunc(plan.Events, func(id protocol.EventID) bool { return !slices.Contains(held.Events, id) })
 }
 
-// turnsFit reports whether the transformer can bear each minute in which an entry's plan raises a cap.
+// turnsFit reports whether the transformer can bear each minute in which an entry's plan raises a cap, or frees a device that was held.
 // The record gives the ratings only of devices that have had plans, so each unknown one counts as the largest.
 func turnsFit(t *Transformer, entry int, held protocol.Plan, unknown []lostPlan) bool {
 	l, plan, now := newLedger(), t.Record[entry].Plan, minuteOf(t.Record[entry].At)
 	var largest protocol.Watts
 	for _, e := range t.Record[:entry+1] {
 		l.apply(e)
-		for i := 0; e.Figures != nil && i < len(e.Figures.Devices); i++ {
-			largest = max(largest, e.Figures.Devices[i].Rated+e.Figures.Devices[i].Strips)
-		}
+		largest = max(largest, largestOf(e.Figures))
 	}
-	room := t.Limit - t.Other
+	room, device, start := t.Limit-t.Other, t.Record[entry].Device, largest
 	for _, u := range unknown {
 		delete(l.mayHold, u.device.ID)
-		room -= max(largest, peakOf(u.plan.Caps))
+		if room -= max(largest, peakOf(u.plan.Caps)); u.device.ID == device {
+			start = 0
+		}
 	}
-	for offset, granted := range append(l.granted(now), make([]protocol.Watts, max(0, plan.End()-now))...) {
+	rest := make([]protocol.Watts, max(0, plan.End()+1-now))
+	own := append(charge(l.mayHold[device], now), rest...)
+	for offset, granted := range append(l.granted(now), rest...) {
 		m := now + protocol.Minute(offset)
-		if had := valueAt(held.Caps, m); had != protocol.Free && valueAt(plan.Caps, m) > had && granted > room {
+		had, has := valueAt(held.Caps, m), valueAt(plan.Caps, m)
+		// One that is let go after a hold starts at once.
+		freed := had == 0 && has == protocol.Free && valueAt(plan.Caps, m-1) == 0
+		if had != protocol.Free && has > had && granted > room || freed && granted-own[offset]+start > room {
 			return false
 		}
 	}
 	return true
+}
+
+func largestOf(f *schema.BookingFigures) (largest protocol.Watts) {
+	for i := 0; f != nil && i < len(f.Devices); i++ {
+		largest = max(largest, f.Devices[i].Rated+f.Devices[i].Strips)
+	}
+	return largest
 }
 
 // generation rises with each restore.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -80,6 +81,9 @@ func (v *Verdict) checkAlarms(h *History) {
 	for _, alarm := range h.Winter.Alarms {
 		// No device here loses its memory, so only a late or repeated report can have raised this.
 		v.expect(alarm.Code != "device_forgot", Interface, "at %s a sound device raised an alarm: %s", dayAndTime(alarm.Since), alarm.Message)
+		if device, deaf := strings.CutPrefix(alarm.ID, "device_takes_no_plan:"); deaf {
+			v.expect(h.transformer(alarm.Transformer).longestUnanswered(device) >= answerTime, Interface, "at %s a device that answered every plan in time raised an alarm: %s", dayAndTime(alarm.Since), alarm.Message)
+		}
 		if alarm.Code == "not_in_force" {
 			unchanged := slices.ContainsFunc(h.Winter.Orders, func(o *Order) bool {
 				return len(o.Limits) == 0 && o.Region == h.transformer(alarm.Transformer).Region
@@ -96,4 +100,23 @@ func (v *Verdict) checkAlarms(h *History) {
 		counts[code] = len(ids)
 	}
 	v.figure("alarms: %v", counts)
+}
+
+// answerTime is how long a device that reports may leave a plan unanswered.
+const answerTime = 5 * time.Minute
+
+// longestUnanswered returns the longest that the dispatcher waited for a device to answer a plan.
+func (t *Transformer) longestUnanswered(device string) (longest time.Duration) {
+	for i, e := range t.Record {
+		if e.Kind != schema.EntryPlan || e.Device != device {
+			continue
+		}
+		for _, next := range t.Record[i:] {
+			longest = max(longest, next.At.Sub(e.At))
+			if next.Device == device && (next.Kind == schema.EntryAck || next.Kind == schema.EntryDecline) && next.Version >= e.Plan.Version {
+				break
+			}
+		}
+	}
+	return longest
 }

@@ -132,6 +132,9 @@ func TestEachBrokenPromiseOfAWinterIsFound(t *testing.T) {
 	}{
 		{Interface, "was rejected", func(w winter) { w.Exchanges[0].Attempts[0].Code = schema.Conflict }},
 		{Interface, "a sound device", func(w winter) { w.Winter.Alarms[0].Code = "device_forgot" }},
+		{Interface, "answered every plan in time", func(w winter) {
+			w.Winter.Alarms[0] = schema.Alarm{ID: "device_takes_no_plan:dark", Transformer: w.dark.ID}
+		}},
 		{Interface, "nobody had changed", func(w winter) { w.Winter.Alarms[0] = schema.Alarm{Code: "not_in_force", Transformer: w.dark.ID} }},
 		{Durability, "orders for protected", func(w winter) { w.Copies[0].Books.Orders = w.Copies[0].Books.Orders[1:] }},
 		{Durability, "orders for dark", func(w winter) { w.Copies[0].Books.Orders[0].Scope[0] = "dark" }},

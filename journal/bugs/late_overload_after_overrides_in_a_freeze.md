@@ -1,5 +1,5 @@
 # Hours after many overrides in a freeze, homes overload their transformer
-- **Status:** fixed
+- **Status:** open: mended for up to 8 overrides of 20. With 12, three streets of eight still pass their limits, by up to 8.1 kW, which `TestTwelveOverridesInAFreezeStillOverloadATightStreet` expects
 - **Found by:** running `TestNeighboursMakeRoomForOverridesInAFreeze` past its four hours
 - **How it showed:** In the owner's test rig, 8 of 20 identical homes override in a freeze. The load stays under the limit of 62 kW for eight hours, and then reached 76 kW over a quarter of an hour as the last plans ended. With no event it peaks at 57 kW. No home runs at its floor.
 - **Cause:** The other 12 give up turns while those 8 catch up, and do not get enough back. No plan can end later in a freeze, so they are freed cold, and run together beside the 8, which are in step.

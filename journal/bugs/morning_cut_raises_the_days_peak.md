@@ -1,6 +1,6 @@
 # After a cut on the next morning, a feeder can pass its no-event peak
 
-- **Status:** fixed
+- **Status:** open: mended through the evening, but on seed 3 the feeder reaches 107.3% of its no-event peak as of 18:00, which `TestAMorningCutsRecoveryStillPassesThePeakSoFar` expects
 - **Found by:** checking the fix for a next morning's call that was sized to nothing. It shows without that fix too.
 - **How it showed:** At 16:50, 0.57 kW a home was called for 90 minutes from 06:09, and the run went on to 18:00.
   In `northmere` at 0.004, `valley` reached 107.1% of its no-event peak, and 2 transformers of 122 had added overload. That cut gave 0.92 kW a home on the mean.

@@ -107,3 +107,18 @@ func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 		t.Errorf("after twelve hours, outstanding: %+v", left)
 	}
 }
+
+func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T) {
+	for _, notice := range []protocol.Minute{60, 120, 240} {
+		t.Run(fmt.Sprint(notice), func(t *testing.T) {
+			t.Parallel()
+			usual, r := noEventPeak(t), newRoomyFeeder(t, true)
+			order := r.admit(1, notice, 60, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
+			r.run(int(notice) - 9)
+			r.endCut(order)
+			if peak := r.peakQuarterHour(315); peak > usual*103/100 {
+				t.Errorf("the homes drew %d W, and at most %d W with no event", peak, usual)
+			}
+		})
+	}
+}

@@ -1,6 +1,11 @@
 package owner_test
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/protocol"
+)
 
 // These tests are expected to fail: each shows a fault that is still open. Once one is mended, assert the opposite.
 
@@ -23,5 +28,23 @@ func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
 	peak := r.peakQuarterHour(195)
 	if t.Logf("the homes drew %d W, and at most %d W with no event", peak, usual); peak <= usual*103/100 {
 		t.Error("that is no new peak,", mended)
+	}
+}
+
+func TestSuspendedEventStillCutsHomesBesideSixSilentOnes(t *testing.T) {
+	if notices := heldBesideSilent(t, 6); !slices.Contains(notices, 14) {
+		t.Errorf("homes are held only after %v minutes' notice, %s", notices, mended)
+	}
+}
+
+func TestTwelveOverridesInAFreezeStillOverloadATightStreet(t *testing.T) {
+	var worst protocol.Watts
+	for _, limit := range []protocol.Watts{60_000, 62_000} {
+		worst = max(worst, afterOverridesInAFreeze(t, limit, 140, 12).peak-limit)
+	}
+	if worst == 0 {
+		t.Error("no limit is passed,", mended)
+	} else if worst > 9100 {
+		t.Errorf("a limit is passed by %d W, which is more than is known", worst)
 	}
 }

@@ -136,8 +136,7 @@ func TestEndingAnOrderDoesNotFreeColdHomesTogether(t *testing.T) {
 	if r.metered(30, streetOther); r.pickingUp() < len(r.homes) {
 		t.Errorf("only %d homes are picking up", r.pickingUp())
 	}
-	// Their pickups last up to five hours, and then the ledger has room for only so many to catch up at once.
-	if r.metered(9*60, streetOther); r.pickingUp()+r.standingBy()+len(r.planEnds()) > 0 {
+	if r.metered(8*60, streetOther); r.pickingUp()+r.standingBy()+len(r.planEnds()) > 0 {
 		t.Errorf("%d homes are picking up, %d have a schedule, and %d a plan", r.pickingUp(), r.standingBy(), len(r.planEnds()))
 	}
 }
@@ -199,8 +198,7 @@ func TestPlansThatTakeOverPassTheLimitByLessThanOneHome(t *testing.T) {
 		for _, h := range r.homes[len(r.homes)-missing:] {
 			h.deaf = true
 		}
-		const meterNoise = 500
-		if night := r.metered(315, streetOther); night.peak > streetLimit+pump+meterNoise || len(r.refused) > 0 {
+		if night := r.metered(315, streetOther); night.peak > streetLimit+pump || len(r.refused) > 0 {
 			t.Errorf("with %d homes missing, the load reached %d W, and the ledger refused %v", missing, night.peak, r.refused)
 		}
 	}

@@ -102,16 +102,28 @@ func TestReleasesFitBesideRisenLoadInAFreeze(t *testing.T) {
 	}
 }
 
-func TestNeighboursMakeRoomForOverridesInAFreeze(t *testing.T) {
-	const limit = 62_000
+func afterOverridesInAFreeze(t *testing.T, limit protocol.Watts, after, overrides int) night {
 	r := newMeteredStreet(t, limit, 120)
-	r.metered(140, usualOther)
+	r.metered(after, usualOther)
 	r.freeze()
-	for _, h := range r.homes[:8] {
+	for _, h := range r.homes[:overrides] {
 		h.heater.Override(r.timer(), 0)
 	}
-	if n := r.metered(14*60, usualOther); len(n.atFloor) > 0 || n.peak > limit {
-		t.Errorf("%d homes ran at their floors, and the load reached %d W", len(n.atFloor), n.peak)
+	return r.metered(14*60, usualOther)
+}
+
+func TestNeighboursMakeRoomForOverridesInAFreeze(t *testing.T) {
+	for limit, counts := range map[protocol.Watts][]int{60_000: {4, 8}, 62_000: {4, 8}, 66_000: {4, 8, 12}, 70_000: {4, 8, 12}} {
+		for _, overrides := range counts {
+			t.Run(fmt.Sprint(limit, " ", overrides), func(t *testing.T) {
+				t.Parallel()
+				for _, after := range []int{70, 140} {
+					if n := afterOverridesInAFreeze(t, limit, after, overrides); len(n.atFloor) > 0 || n.peak > limit {
+						t.Errorf("after %d minutes: %d homes ran at their floors, and the load reached %d W", after, len(n.atFloor), n.peak)
+					}
+				}
+			})
+		}
 	}
 }
 

@@ -38,6 +38,16 @@ func TestProtection(t *testing.T) { runSeeds(t, cluster.RunProtection, cmp.Or(*s
 
 func TestSpoiled(t *testing.T) { runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60)) }
 
+// Expected to fail: see journal/bugs/spoiled_leader_spreads_its_state.md.
+func TestASpoiledLeaderStillSpreadsItsState(t *testing.T) {
+	for seed := range uint64(60) {
+		if _, err := cluster.RunSpreading(seed+1, nil); err != nil {
+			return
+		}
+	}
+	t.Error("no seed fails, so the fault is mended: take it out of the README's known issues")
+}
+
 func TestOvertakenOrders(t *testing.T) { runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20)) }
 
 func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }

@@ -10,6 +10,9 @@ import (
 
 // logs is the plain workload: numbered proposals and reads, to any server at any time.
 type logs struct {
+	// damageSpreads means that a spoiled state stays so on a server that is sent it.
+	damageSpreads bool
+
 	*simulation
 	count    int
 	proposed uint64
@@ -111,7 +114,7 @@ func (t *tally) Snapshot(put func([]byte) error) error { return store.Split(t, p
 func (t *tally) Restore(pieces store.Pieces) error {
 	err := store.Join(pieces, t)
 	// A leader can send its state before any audit. With faults this frequent, a wrong one would soon have no majority against it.
-	if t.spoiledOn != t.server {
+	if t.spoiledOn != t.server && !t.logs.damageSpreads {
 		t.spoiledOn = 0
 	}
 	return err

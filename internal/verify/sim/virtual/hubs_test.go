@@ -67,8 +67,8 @@ func TestHubsThatRebootDoNotUpsetTheReportOfARoughNight(t *testing.T) {
 	options := scenario.Options{Scale: 0.35, Until: "d1 20:10", Seed: new(int64(7001))}
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(scenarioText(t, "rough-night")+behindHubs), "", options)), ledger)
 	requirePromises(t, result)
-	if got := badness("reported", result); got > 0.09 {
-		t.Errorf("the report was off by %.3f kW a home, want at most 0.09", got)
+	if got := badness("reported", result); got > 0.07 {
+		t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
 	}
 }
 

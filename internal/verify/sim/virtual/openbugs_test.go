@@ -53,3 +53,12 @@ timeline:
 - {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
 `, scenario.Options{}, "feeder_rebound")
 }
+
+// Expected to fail: see journal/bugs/morning_cut_raises_the_days_peak.md.
+func TestAMorningCutsRecoveryStillPassesThePeakSoFar(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), ledger)
+	if requirePromises(t, result); !slices.Contains(result.GuardsFailed, "feeder_rebound") || badness("feeder_rebound", result) > 108 {
+		t.Errorf("the feeder reaches %.1f%% of its peak, and 103 to 108%% is known. If it is less, close the bug", badness("feeder_rebound", result))
+	}
+}

@@ -42,19 +42,19 @@ timeline:
 	}
 }
 
-// Held under the morning's peak, this recovery ended on top of the evening's.
-func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
-	t.Parallel()
-	_, result := simulate(t, parse(t, `
-seed: 516
-run: {start: d1 16:45, end: d2 22:00}
+const morningCut = `
 grid:
   limit_x_nameplate: 1.3
   feeders: [{name: valley, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
 weather: {forecast_too_warm_by_c: 0.5}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 0.57}
-`), ledger)
+`
+
+// Held under the morning's peak, this recovery ended on top of the evening's.
+func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), ledger)
 	requirePromises(t, result)
 	if slices.Contains(result.GuardsFailed, "feeder_rebound") {
 		t.Errorf("the feeder reaches %.1f%% of its peak", *result.WorstFeederReboundPct)

@@ -1,0 +1,7 @@
+# Homes that are enrolled after a call keep generous first plans for too long
+
+- **Status:** open
+- **Found by:** the review of 046e874a, among [the checks that had been loosened](../checks-put-back.md)
+- **How it showed:** 19 minutes after new transformers were enrolled, plans withheld 1,272 minutes of heat, against 798 with the same homes enrolled before the call. Three minutes later they are within a quarter of that, as are the minutes of the cut that have passed by then.
+- **Cause:** First plans are trimmed only once their transformer has had its rest.
+- **Test:** `TestHomesThatAreEnrolledLaterAddNothingToAnAskThatIsWhole` in internal/state/control expects it
