@@ -11,4 +11,4 @@ Models and totals carry dates, so a save from a wrong time cannot be used on the
 
 A leap returns to a save's clock only if it passes that save's date by about the time that has been measured since. A shorter outage cannot be mistaken for one.
 
-One case is still ambiguous: a wrong time that ran for longer than the right one has since, and then an outage longer than the error. What is learned on a wrong time, imports too, is left behind with it.
+One case is still ambiguous: a wrong time that ran for longer than the right one has since, and then an outage longer than the error. What is measured on a wrong time is left behind with it. Imports are kept apart, and learned again.

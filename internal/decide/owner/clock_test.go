@@ -402,3 +402,29 @@ func TestNoImportIsConfirmedWhileTheTimeIsNotKnown(t *testing.T) {
 		r.ask(request)
 	}
 }
+
+func TestAnImportOutlastsAWrongTimeThatNothingVetoed(t *testing.T) {
+	peakAfter := func(ahead protocol.Millis) float64 {
+		r := newRig(t, 1, 4)
+		r.setLimit(100_000)
+		r.run(20)
+		history := grid.History{Transformer: "t0", Start: r.minute(-73*60) / 60 * 60, Interval: 60}
+		for hour := range protocol.Watts(72) {
+			history.Load = append(history.Load, 70_000+hour*7%24*200)
+		}
+		correct := r.restartAhead(ahead)
+		r.owner.SetWary(false)
+		r.ask(owner.Request{History: []grid.History{history}})
+		r.run(6 * 60) // until the import's date has truly come
+		correct()
+		r.run(25)
+		r.failOver()
+		if r.run(2); len(r.state.Lessons) > 0 {
+			t.Error("the import is still kept on a proven time")
+		}
+		return r.view(owner.Query{Transformers: &schema.TransformerQuery{}}).Transformers[0].PeakKW
+	}
+	if got, want := peakAfter(5*protocol.Hour), peakAfter(0); got < 0.95*want || want < 65 {
+		t.Errorf("the forecast peak is %.1f kW, and %.1f kW with no wrong time", got, want)
+	}
+}

@@ -64,10 +64,8 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		o.previews = append(o.previews, o.preview(r))
 	case o.suspect && !r.DryRun: // what is learned on a wrong time is left behind with it
 		o.reply(r.ID, Reply{}, schema.Errorf(schema.Unavailable, "readings cannot be dated while the time is not known; 'rebound cluster show' says why, and what to do"))
-	case r.Houses != nil:
-		o.learnHouses(r)
 	default:
-		o.learnHistory(r.ID, r.History)
+		o.learnImport(r)
 	}
 }
 
@@ -101,7 +99,7 @@ func (o *Owner) advance(jobs *[]*job) (worked bool) {
 
 func (o *Owner) change(id uint64, change shard.Change) {
 	switch change.(type) {
-	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.Unreserve, *shard.File, *shard.FileWear:
+	case *shard.Book, *shard.Reports, *shard.Learn, *shard.Fence, *shard.Sweep, *shard.Absence, *shard.Unreserve, *shard.File, *shard.FileWear, *shard.Lesson, *shard.Relearned:
 		o.reply(id, Reply{}, schema.Errorf(schema.Internal, "only a shard's owner can make a change of kind %T", change))
 		return
 	}

@@ -45,6 +45,7 @@ func (o *Owner) upkeep() {
 		}
 	}
 	o.redate()
+	o.relearn()
 	o.commitAbsences()
 	o.expect()
 	o.filePast()

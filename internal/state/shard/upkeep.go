@@ -30,6 +30,7 @@ type Sweep struct {
 func (s *Sweep) apply(a *applier) error {
 	a.ReportGap = s.ReportGap
 	// Going by the earlier of two commands' times, one wild clock reading erases nothing.
+	a.sweepLessons(s.Unproven)
 	at := min(a.at.Add(-s.Unproven), a.Clock)
 	for i := range a.Transformers {
 		a.sweepLedger(int32(i), at.Minute()-planGrace)

@@ -42,6 +42,7 @@ func WireMessages() []wire.Message {
 		new(HomeUpdate),
 		new(Learn),
 		new(Learned),
+		new(Lesson),
 		new(Limit),
 		new(MeterMinute),
 		new(Misdated),
@@ -59,6 +60,7 @@ func WireMessages() []wire.Message {
 		new(Receipt),
 		new(Redate),
 		new(Rejection),
+		new(Relearned),
 		new(Remind),
 		new(Reports),
 		new(Resources),
@@ -187,6 +189,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Lesson:
+		w.Needs(6, "Lesson", func() {
+			at := w.Begin(1201)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Relearned:
+		w.Needs(6, "Relearned", func() {
+			at := w.Begin(1202)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case *FileWear:
 		w.Needs(5, "FileWear", func() {
 			at := w.Begin(1380)
@@ -293,6 +307,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1020:
 			m := new(Unreserve)
+			*v = m
+			r.Member(m)
+		case 1201:
+			m := new(Lesson)
+			*v = m
+			r.Member(m)
+		case 1202:
+			m := new(Relearned)
 			*v = m
 			r.Member(m)
 		case 1380:
@@ -2219,6 +2241,36 @@ func (m *Learned) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Lesson) WriteWire(w *wire.Writer) {
+	if m.At != 0 {
+		w.Int(1, int64(m.At))
+	}
+	if len(m.Request) > 0 {
+		w.Bytes(2, m.Request)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Lesson) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.At)
+		case 2:
+			wire.ReadBytes(r, &m.Request)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Lesson) ClearWire() {
+	wire.Zero(&m.At)
+	wire.Zero(&m.Request)
+}
+
+// WriteWire is for package wire.
 func (m *Limit) WriteWire(w *wire.Writer) {
 	if m.Transformer != 0 {
 		w.Int(1, int64(m.Transformer))
@@ -3396,6 +3448,30 @@ func (m *Rejection) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Relearned) WriteWire(w *wire.Writer) {
+	if m.At != 0 {
+		w.Int(1, int64(m.At))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Relearned) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.At)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Relearned) ClearWire() {
+	wire.Zero(&m.At)
+}
+
+// WriteWire is for package wire.
 func (m *Remind) WriteWire(w *wire.Writer) {
 	if len(m.Plans) > 0 {
 		for i := range m.Plans {
@@ -4117,6 +4193,16 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Uint(1061, uint64(m.OverridesApart))
 		}
 	}
+	if w.Has(6) {
+		if len(m.Lessons) > 0 {
+			for i := range m.Lessons {
+				at := w.Begin(1205)
+				m.Lessons[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 	if w.Has(5) {
 		if len(m.Budgets) > 0 {
 			for i := range m.Budgets {
@@ -4266,6 +4352,11 @@ func (m *State) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1061:
 			wire.ReadUint(r, &m.OverridesApart)
+		case 1205:
+			next := wire.Next(r, &m.Lessons)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 1240:
 			next := wire.Next(r, &m.Budgets)
 			end := r.Enter()
@@ -4312,6 +4403,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
 	wire.Zero(&m.OverridesApart)
+	wire.Zero(&m.Lessons)
 	wire.Zero(&m.Budgets)
 	wire.Zero(&m.Releases)
 }
