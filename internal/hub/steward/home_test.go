@@ -130,6 +130,10 @@ func TestAResidentKeepsTheirHeat(t *testing.T) {
 	h.expect("a stopping hub repeats its order", h.Left())
 
 	h = room(minute)
+	h.Temperature = celsius(1900)
+	h.restart(minute)
+	h.expect("a restart hides no run", h.run(minute).Power == 7200)
+	h = room(minute)
 	h.Temperature.Known = false
 	h.expect("a lost sensor hides no draw", h.run(minute).Power == 7200 && h.last.Mode == protocol.ModeNormal)
 	h = room(minute)

@@ -40,6 +40,8 @@ func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power pr
 	spec := &t.model.Spec
 	var stages device.Stages
 	if governed(r) {
+		// Inside its deadband it may have started unseen, and no reduction is claimed on a guess.
+		t.model.Calling = t.model.Calling || t.hand.keeper.unwatched > 0 && t.hand.keeper.Altered()
 		stages = t.model.Step(timer, device.Room{Indoor: r.Temperature.Value, Setpoint: r.Setpoint.Value})
 	} else if r.Setpoint.Known && !r.Ungoverned {
 		stages = device.Stages{Main: true, Strips: true} // nothing tells how cold its room is

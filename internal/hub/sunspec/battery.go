@@ -132,14 +132,25 @@ func (b *battery) power() (driver.Maybe[float64], error) {
 		source = b.find(101, 102, 103, 111, 112, 113)
 	}
 	supplied, err := b.watts(source)
-	if state, _ := b.storage.at(chaSt); source.id != bankModel && off <= state && state <= holding && state != discharging {
-		supplied.Value = min(supplied.Value, 0) // it comes from the panels
+	if source.id != bankModel {
+		supplied.Value = min(supplied.Value, b.mostSupplied()) // the rest comes from the panels
 	}
 	if state, _ := b.storage.at(chaSt); state == off || state == holding {
 		supplied.Known = true // some give no figure while they sleep
 	}
 	supplied.Value = -supplied.Value
 	return supplied, err
+}
+
+// mostSupplied returns what the battery can be supplying, by its state and its limit.
+func (b *battery) mostSupplied() float64 {
+	switch state := b.storage[chaSt]; {
+	case off <= state && state <= holding && state != discharging:
+		return 0
+	case b.storage[storCtlMod]&limitsDischarge != 0:
+		return max(b.storage.signed(outWRte, inOutWRteSF).Value, 0) / 100 * b.storage.unsigned(wChaMax, wChaMaxSF).Value
+	}
+	return math.Inf(1)
 }
 
 // storageInputs finds the battery among an inverter's inputs, where it is one that charges and one that discharges.

@@ -103,6 +103,12 @@ func TestPanelsAreNotTheBattery(t *testing.T) {
 	}
 }
 
+func TestPanelsAddNothingToALimitedSupply(t *testing.T) {
+	if r := after(t, open(t, "Test", map[int]uint16{chaSt: discharging, storCtlMod: limitsDischarge, outWRte: 20})); r.Power.Value != -1000 {
+		t.Errorf("it draws %d W", r.Power.Value)
+	}
+}
+
 func TestATimerThatAnyMessageRestartsEndsBetweenPolls(t *testing.T) {
 	port := open(t, "Fronius", nil)
 	after(t, port)
