@@ -93,7 +93,7 @@ func (k *Coordinator) reassess(e *control.Task, balance *owner.Balance) {
 	if balance.Unsure || rest.Empty() {
 		return
 	}
-	lacks := measured.Plus(e.Promised.Over(balance.Expected.Over(balance.Drag)).Over(measured)).Within(rest)
+	lacks := measured.Plus(e.Promised.Over(balance.Expected.Over(balance.ExpectedDrag)).Over(measured)).Within(rest)
 	missing, at := lacks.Peak()
 	promised, said := e.Promised.At(at), e.Shortfall
 	var told commitment.Watts

@@ -21,8 +21,8 @@ type Balance struct {
 	// Committed is all that sections have promised, whether or not the control group has been told.
 	// Copied is the part of that which moves have made two sections promise. Only its sum over all shards can be taken off.
 	Committed, Copied commitment.Profile
-	// Drag is as in a commitment. It has yet to be taken off Committed and Expected.
-	Drag commitment.Profile
+	// Drag is as in a commitment. It has yet to be taken off Committed, and ExpectedDrag off Expected.
+	Drag, ExpectedDrag commitment.Profile
 	// Expected is what the rest of the cut is now expected to give, unless Unsure.
 	Expected commitment.Profile
 	Unsure   bool
@@ -36,6 +36,7 @@ func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
 	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
+	b.ExpectedDrag = b.ExpectedDrag.Plus(other.ExpectedDrag)
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
 }
@@ -54,7 +55,7 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 		} else if c := e.Commitment(s.index); c != nil {
 			part := Balance{Unsure: true}
 			if i := slices.IndexFunc(s.expected, func(x expectation) bool { return x.event == id && x.revision == c.Revision }); i >= 0 {
-				part = Balance{Expected: s.expected[i].gives, Causes: s.expected[i].causes, Changes: s.expected[i].changes}
+				part = Balance{Expected: s.expected[i].gives, ExpectedDrag: s.expected[i].drag, Causes: s.expected[i].causes, Changes: s.expected[i].changes}
 			}
 			part.Drag = c.Drag
 			balance.Add(&part)

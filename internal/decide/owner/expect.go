@@ -27,6 +27,7 @@ type expectation struct {
 	// revision is that of the commitment that it was worked out for, or zero until it has been.
 	revision int32
 	gives    commitment.Profile
+	drag     commitment.Profile
 	// late is as in planner.Expectation.
 	late int
 	// changes says what has changed since the promise, and causes why gives is less than that, if it is.
@@ -94,7 +95,7 @@ func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 		return nil, nil
 	}
 	s.expectation(e.Event).due = o.now.Add(o.expectPause(e))
-	x := expectation{event: e.Event, revision: e.Commitment(s.index).Revision, changes: s.changes(e)}
+	x := expectation{event: e.Event, revision: e.Commitment(s.index).Revision, changes: s.changes(e), drag: e.Commitment(s.index).Drag}
 	frozen, promised := o.state.Frozen, e.Promised(s.index)
 	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {
 		order := orders[i]
@@ -104,6 +105,10 @@ func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 			// Where the planner cannot see, nothing speaks against the promise.
 			x.gives, x.late = promised.Over(promised.Within(expected.Seen)).Plus(expected.Gives), expected.Late
 		}
+	} else if o.state.Idle(e, s.index) && len(s.members) > 0 && e.End > o.now.Minute() {
+		order, _ := s.order(&e.Order)
+		problem := s.problemFor(errand, order)
+		work = func() { x.drag = planner.Drag(problem, order) }
 	}
 	return work, func() {
 		if len(promised.Over(x.gives)) > 0 {

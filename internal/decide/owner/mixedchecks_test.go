@@ -37,7 +37,9 @@ func (x *mix) pass(minutes int) {
 		for _, e := range x.state.Events {
 			if e.Stage == shard.Admitted && e.Cut().Has(x.minute(5)) {
 				b := x.view(owner.Query{Balance: e.Event}).Balance
-				missing, at := b.Committed.Over(b.Expected).Within(commitment.Span{From: x.minute(3), Until: e.End}).Peak()
+				drag, _ := b.Drag.Peak()
+				b.Committed = b.Committed.Over(commitment.Flat(e.Cut(), drag))
+				missing, at := b.Committed.Over(b.Expected.Over(b.ExpectedDrag)).Within(commitment.Span{From: x.minute(3), Until: e.End}).Peak()
 				x.short[e.Event] = x.short[e.Event] || !b.Unsure && 100*missing > control.ShortPct*b.Committed.At(at)
 			}
 		}

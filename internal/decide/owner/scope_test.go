@@ -276,3 +276,31 @@ func TestASmallAskOfOneTransformerTakesFewOfItsHomes(t *testing.T) {
 		t.Errorf("it takes %d homes of 20 for 2 kW", r.state.Event(1).Planned.Len())
 	}
 }
+
+func TestHomesAtTheirLimitRecoverThroughAnEventThatSparesThem(t *testing.T) {
+	var drawn [2]float64
+	for i := range drawn {
+		r := newOneFeeder(t, 6)
+		r.allowOneEvent()
+		if r.admit(1, 5, 120, 3000, naming("t0", "t1")); i == 1 {
+			r.admit(2, 240, 120, 3000)
+		}
+		r.run(360)
+		for _, h := range r.homes[:40] {
+			drawn[i] += h.drawn / 1000
+		}
+	}
+	if drawn[1] < 0.95*drawn[0] {
+		t.Errorf("they drew %.1f kWh by its end, and %.1f with no such event", drawn[1], drawn[0])
+	}
+}
+
+func TestAnUnenrolledHomeIsBookedForNoLaterEvent(t *testing.T) {
+	r := newOneFeeder(t, 1)
+	r.allowOneEvent()
+	r.admit(1, 30*60, 60, 3000)
+	home := r.state.Homes[0]
+	if home.Standing = shard.Leaving; r.state.Served(&home, r.minute(0)).Has(1) {
+		t.Error("the event counts for it")
+	}
+}

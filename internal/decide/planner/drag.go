@@ -6,6 +6,11 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 )
 
+// Drag returns what is now expected of an admitted order's Offer.Drag, if its section has promised it nothing. The problem has the other orders.
+func Drag(p Problem, order Ask) commitment.Profile {
+	return around(partFor(p.Section, p.Asks, &order, max(p.Now.Minute(), order.Start)).of(p), order).drag(order)
+}
+
 // drag returns by how much an order's transformers pass their baselines in its cut, for the sake of other orders, if it gets nothing of them.
 // An event is measured on all of its scope, so other sections must make up for that before they give it anything.
 func (n *neighbourhood) drag(order Order) (drag commitment.Profile) {

@@ -27,6 +27,9 @@ func (r *round) answerSteps(offer *Offer, order *Order) {
 		}
 		gives, expected := r.promise(&step)
 		offer.Steps = offer.Steps.Plus(commitment.Flat(step.cut(), commitment.Watts(min(gives, asked))))
+		if gives == 0 && len(r.orders) > 1 {
+			offer.Drag = offer.Drag.Plus(r.excess(&step))
+		}
 		if gives >= asked {
 			gives = max(gives, order.Ask)
 		}
