@@ -152,6 +152,7 @@ func (o Offer) within(plans Offer) Offer {
 // mostToCut returns the kW that the devices which can be counted on for some orders surely draw or can supply in step k, on average.
 func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
 	var variance float32
+	var counted int
 	for i := range r.sites {
 		s := &r.sites[i]
 		most += s.Baseline[k] - s.Other[k]
@@ -170,9 +171,13 @@ func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
 			if u.Felt { // the part that houses share is in the event's margin
 				own = max(0, own-r.Outlook.Unknown*r.Outlook.Unknown)
 			}
-			variance += given * given * own
+			variance, counted = variance+given*given*own, counted+1
 		}
 	}
-	// A promise may be missed once in twenty times, but must not exceed what there is. On all but a few homes the errors even out.
-	return most - 2*risk.Quantile*measure.Sqrt(variance)
+	// One home's error can be far beyond its model's, as when its appliances heat it. Among a handful nothing evens that out.
+	const handful = 15
+	if counted <= handful {
+		variance *= 4
+	}
+	return most - risk.Quantile*measure.Sqrt(variance)
 }
