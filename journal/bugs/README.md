@@ -10,55 +10,67 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
-- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
+- [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
-- [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
+- [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
+- [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
+- [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
+- [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
+- [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
+- [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
-- [If a leader dies within seconds of the servers' start, a retry can get no clear answer](young_cluster_cannot_place_a_retry.md)
+- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 
 ## Fixed
 
 - [A home's story did not say why it was not in an event](absence_gives_no_reason.md)
 - [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
+- [An account's page missed the second row of a home that had moved](account_misses_second_row_of_old_event.md)
 - [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
 - [An id used again for another alarm acknowledged nothing](acknowledge_id_reused_is_swallowed.md)
 - [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
+- [An acknowledged alarm kept the webhook failing](acknowledged_alarm_keeps_webhook_failing.md)
 - [A device that was added in a cut left its home's row unconfirmed for good](added_device_leaves_row_unconfirmed.md)
 - [An alarm that had come again could be posted before its earlier self](alarm_passes_its_earlier_self.md)
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
+- [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
+- [A preset brings the hub's setpoint back for good](away_preset_keeps_hubs_setback.md)
+- [A backup was dated by a time that was not known](backup_dated_by_unknown_time.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
+- [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
 - [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
 - [A battery was promised its feeder's mean load before its own home's had been read](battery_promised_on_no_reading.md)
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
 - [A battery's new rating scaled what it was forecast to charge and supply](battery_rating_scales_its_habit.md)
+- [A battery's supply to a silent charger was paid for](battery_supply_to_silent_car_paid.md)
 - [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
 - [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
 - [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
@@ -70,7 +82,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
 - [A broken link kept a cancel from the devices of one server](broken_link_holds_up_cancel.md)
 - [A cut with 12 hours' notice delivered less than it admitted on most seeds](burlington_notice_delivers_less.md)
+- [A confirmed call passes a limit that was set after its preview](call_after_preview_passes_new_limit.md)
 - [A call was answered as admitted before its shard had the decision](call_answered_before_shards.md)
+- [A call as the power failed ended the pickup](call_as_power_fails_ends_pickup.md)
 - [A call was booked beside plans in force, on a time that nothing had borne out](call_booked_on_unproven_time.md)
 - [A call gave other kW than its question showed](call_confirm_binds_no_figure.md)
 - [The console's call was not the figure on its button](call_differs_from_its_button.md)
@@ -81,38 +95,53 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
+- [A cancel after preheating made a new peak](cancel_before_peak.md)
+- [A cancel was dated late if all servers restarted again](cancel_dated_late_after_second_restart.md)
 - [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
+- [A cancel misses homes that overrode the peak before](cancel_misses_home_overridden_in_earlier_peak.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
 - [A cancel misses devices that a later cut does not need](cancel_misses_tanks_and_cars.md)
 - [A cancel on clocks that were behind erased minutes that homes had given](cancel_on_slow_clock_erases_cut.md)
 - [A cancel on an unproven time was confirmed, and the homes were cut all the same](cancel_on_unproven_time_cuts_homes.md)
 - [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
+- [Residents were never told of a cancel](cancel_untold_after_late_answer.md)
 - [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
+- [A car that arrives in a cut is taken for full](car_arriving_in_cut_taken_for_full.md)
 - [A car that waited for its own timer was paid in full](car_on_a_timer_is_paid.md)
 - [A call that its ceiling refused was told that homes would grow too cold](ceiling_refusal_blames_comfort.md)
 - [A call that its ceiling refused was told that the rest was promised](ceiling_refusal_blames_other_events.md)
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
+- [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
+- [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
+- [A restart drops a charger's counter](chargers_counter_dropped_at_restart.md)
 - [A battery that was still charging kept a cancelled cut](charging_battery_keeps_cancelled_cut.md)
+- [Switching a transformer spoiled a past event's check](check_follows_feeder_of_today.md)
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
+- [The Go client never leaves a frozen server](client_never_leaves_frozen_server.md)
 - [The client went on past its patience](client_outlasts_its_patience.md)
+- [A step of the hub's clock frees a car](clock_step_frees_car.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
+- [A hub with no clock forbids its battery to supply the home](clockless_hub_stops_backup.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
+- [A command gives up behind three frozen servers](command_never_passes_three_frozen_servers.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
 - [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
 - [A compressor restarted without its rest](compressor_restarts_without_rest.md)
 - [Confirming an event refused its true revision](confirm_refuses_right_version.md)
+- [A confirmed call misses a new limit, and gives nothing](confirmed_call_misses_new_programme_limit.md)
+- [An event that a restore suspended in its cut cannot be confirmed](confirmed_event_counts_twice.md)
 - [A 409 did not say who had changed the thing](conflict_names_nobody.md)
 - [`device conform` failed a device that leaves out `at`](conform_fails_device_without_at.md)
 - [`device conform` failed a sound device whose clock was far off](conform_fails_sound_device_with_wrong_clock.md)
@@ -137,26 +166,33 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A history that was cut short by a wrong rating was not mended by importing it again](corrected_rating_keeps_wrong_house.md)
 - [After ratings that were far too high were corrected, twice the true kW were promised](corrected_rating_leaves_false_mass.md)
 - [A corrected meter reading was counted as used and not shown](corrected_reading_not_shown.md)
+- [A corrected statement kept its refusal](corrected_statement_keeps_refusal.md)
 - [A correction of indoor temperatures alone changed nothing](corrected_temperatures_are_ignored.md)
 - [A corrected history never moved or removed a home's setback](corrected_times_keep_old_setback.md)
 - [A correction of hours that were learned live counted its devices twice](correction_counts_live_hours_twice.md)
+- [A crash in a pickup changes its turns](crash_in_pickup_swaps_turns.md)
 - [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
 - [A cut that ended during an outage could be marked cancelled](cut_ended_in_outage_marked_cancelled.md)
 - [A console whose server was cut off linked to no other](cut_off_console_links_to_nobody.md)
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
 - [A server that was cut off held a call for a minute](cut_off_server_holds_call.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
+- [A cut-off server undid a gateway's rotation](cut_off_server_undoes_gateways_rotation.md)
 - [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
 - [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)
+- [Account numbers that had lost their zeros were taken as new accounts](damaged_account_numbers_pass.md)
+- [A damaged file makes a hub hold under the floor](damaged_file_lowers_floor.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
+- [A day on one row was dated by its end](day_rows_dated_by_their_end.md)
+- [Behind a dead hub, a weak heat pump's room passes its floor](dead_hub_lets_room_pass_floor.md)
 - [Too little was reserved for a dead or stopped hub](dead_hub_reserved_too_little.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
 - [A device that took no plans was promised again once they had ended](deaf_device_promised_again.md)
 - [In deep cold a call was admitted at a small part of what its homes gave](deep_cold_admits_little.md)
-- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The ledger charged no backup strips in deep cold, and believed any normal draw](deep_cold_hides_strips.md)
 - [A defrost behind a hub could pass its cap](defrost_behind_hub_passes_cap.md)
+- [A meter's peak was read as its mean](demand_column_read_for_energy.md)
 - [A person who was made a viewer kept an admin's session](demoted_person_keeps_admin_session.md)
 - [A derating took back no turn from homes that had moved in](derate_after_move_ignored.md)
 - [A derating after a restore took back no turn](derate_after_restore_ignored.md)
@@ -174,12 +210,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
+- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
+- [An emergency cut is refused for homes at their programme's limit](emergency_cut_refused_at_limit.md)
+- [Homes at their limit are not paid for all of an emergency cut](emergency_cut_underpaid_at_limit.md)
+- [An empty charger's profile outlasts the next car's deadline](empty_chargers_profile_passes_deadline.md)
 - [An extension that was admitted nothing took half of another event's kW in the report](empty_extension_takes_other_events_kw.md)
 - [An empty secret file kept the old secret](empty_secret_file_keeps_old_secret.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
+- [The end of an order was lost on fast clocks](end_of_protection_lost_on_fast_clocks.md)
 - [Ending an order that had just been replaced ended nothing](ended_order_goes_on_under_new_number.md)
+- [An ended order held homes all night beside another](ended_order_holds_homes_all_night.md)
 - [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
+- [Ending one of two orders in a freeze ended the pickup](ending_one_of_two_orders_in_freeze_ends_pickup.md)
+- [A counter that jumps holds a car](energy_counted_again_holds_car.md)
 - [A silent home that was enrolled again just before an outage was unpaid for the outage](enrolment_before_crash_dated_at_restart.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
 - [One error code had a whole history refused](error_code_refuses_history.md)
@@ -188,11 +232,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
 - [Exact meter histories were set aside as unrelated](exact_histories_set_aside.md)
 - [The example device stopped heating if its certificate file could not be read](example_device_stops_without_authority.md)
+- [The example device declares a pickup that it never follows](example_never_follows_pickup.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
+- [Exports beside a register were dropped](exports_beside_register_dropped.md)
+- [A season that is extended forgets what homes have served](extended_season_resets_homes_limits.md)
 - [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
 - [An extension that a freeze overtook was admitted 0 kW, and was then cut in full](extension_beside_freeze_told_nothing.md)
 - [An extension during another call was admitted nothing, and then cut in full](extension_during_call_told_nothing.md)
+- [An extension that reaches the next event ends the running cut](extension_ends_the_cut_it_extends.md)
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
 - [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
@@ -208,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A failover lost an override from the settlement](failover_loses_override_in_settlement.md)
 - [A failover paged an alarm for every meter](failover_pages_false_alarms.md)
 - [After a failover or a silence, a heater that had stopped was paid after all](failover_pays_stopped_heater.md)
+- [A failover took up the save of a wrong time](failover_takes_save_of_wrong_time.md)
 - [A failover unmarked a release](failover_unmarks_release.md)
 - [The fallback cut a compressor's run short](fallback_cuts_minimum_run.md)
 - [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
@@ -232,11 +281,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a forced gate, a moved home's acknowledgement was missing from the record](forced_gate_loses_acknowledgement.md)
 - [After a forced gate, a revocation made a leaked password valid](forced_gate_reuses_passwords.md)
 - [After a forced gate, plan versions were given out again](forced_gate_reuses_plan_versions.md)
+- [A forced gate split the devices' secret](forced_gate_splits_devices_secret.md)
 - [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
 - [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
 - [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
+- [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
 - [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
 - [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
 - [A cut of ten minutes held homes all night after a cancel in a freeze](frozen_cancel_holds_all_night.md)
@@ -249,6 +300,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a derating never reached batteries that export](frozen_derating_leaves_exports.md)
 - [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [In a freeze, a dry run left out transformers that its event held](frozen_dry_run_misses_transformer.md)
+- [A frozen gateway blocks links to the others](frozen_gateway_blocks_links_to_others.md)
 - [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
 - [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
 - [After a cancel, batteries with nothing to refill kept a neighbour's hold in place](full_batteries_keep_uncut_home_held.md)
@@ -256,9 +308,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Keeping fewer backups did not free a full volume](full_shelf_ignores_lower_keep.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
+- [A gateway forgot the servers that it had learned of](gateway_forgets_new_servers.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
 - [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
 - [`Release` ignored `WithRequestID`](go_release_ignores_request_id.md)
+- [Going back twice locked a server out](going_back_twice_locks_server_out.md)
 - [Batteries that gave the grid's flow as their home's load were underpaid](grid_flow_underpays_batteries.md)
 - [Habits were an hour out for some days after the clocks changed](habits_lag_clock_change.md)
 - [A receiver that takes every other post had an alarm set aside](half_down_receiver_sets_alarm_aside.md)
@@ -276,6 +330,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
 - [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)
+- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [After a derating below their normal draw, homes came back in step](homes_return_in_step_after_deep_derating.md)
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
@@ -283,6 +338,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
 - [The house-meter feed answered before it stored](house_meter_feed_answers_before_storing.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
+- [No alarm names a home that was set back just before its cut](hub_dead_before_cut_is_not_named.md)
 - [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
 - [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
@@ -298,15 +354,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One operator's request id swallowed another's change](id_shared_between_operators.md)
 - [A feeder that gave nothing recovered during the cut](idle_feeder_recovers_in_cut.md)
 - [A history with no rows for idle times doubled the forecast](idle_rows_left_out_double_forecast.md)
+- [An idle water heater counts as running](idle_water_heater_counted_as_running.md)
 - [Repeating an import after a restore revived a revoked password](import_after_restore_revives_password.md)
 - [Imports could take 1 GiB on a host that has no more](import_budget_ignores_host.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
+- [An import on a wrong time that nothing vetoed was lost](import_on_accepted_wrong_time_is_lost.md)
+- [An import on an unknown time was confirmed and lost](import_on_unknown_time_is_lost.md)
 - [A limit that could not be kept did harm](impossible_limit_does_harm.md)
+- [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
+- [The judge skipped guards in silence](judge_skips_guards_in_silence.md)
 - [The judge took an old charge for a new one, where strips barely needed their last minute](judge_takes_old_charge_for_new_as_strips_stop.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
+- [An account of over 20 homes was shown no correction](large_account_hides_correction.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)
 - [A late answer promised minutes that had gone](late_answer_promises_past_minutes.md)
@@ -316,10 +378,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [What was left of a late history replaced all that a later one had taught](late_history_wipes_house_models.md)
 - [A slow import enrolled a home that a later one had listed as removed](late_import_enrols_removed_home.md)
 - [A late import enrolled a device that a later one had replaced](late_import_enrols_replaced_device.md)
+- [A late meter makes a battery export](late_meter_makes_battery_export.md)
 - [A slow meter feed undid its correction](late_meter_undoes_correction.md)
 - [One late meter reading outvoted eight devices with right clocks](late_meters_silence_right_clocks.md)
 - [A late note listed an override twice](late_note_lists_override_twice.md)
-- [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
@@ -328,7 +390,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slow weather feed undid a later one](late_weather_feed_undoes.md)
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
 - [A later event's homes were counted in an earlier one](later_event_counted_in_earlier.md)
+- [A cut for the night ended the evening's protection](later_event_ends_protection.md)
 - [A later event showed 0 kW booked, with all its homes armed](later_event_shows_nothing_booked.md)
+- [An order for later hid an overload alarm](later_order_hides_overload_alarm.md)
+- [A cut that is put off pays for the one that it replaces](later_start_pays_for_the_cut_it_replaces.md)
 - [The next day's weather moved a silent home's pay](later_weather_moves_silent_homes_pay.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
@@ -344,7 +409,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
 - [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
+- [A lost sensor hides a heater's draw](lost_sensor_hides_heaters_draw.md)
+- [A lost sensor reads as an empty tank](lost_sensor_reads_as_empty_tank.md)
+- [A history that read low overloaded its transformer](low_history_overloads_its_transformer.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
+- [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
+- [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
 - [A home that was excluded in an outage waited for the next look](medical_exclusion_in_outage_waits.md)
 - [A medical home stayed held while doubted clocks were far ahead](medical_home_held_on_fast_clocks.md)
 - [A medical home on its strips got a turn too small to run anything](medical_home_on_strips_gets_no_heat.md)
@@ -360,9 +430,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A mild derating turned heaters on in mid-cut](mild_derating_turns_heat_on_in_cut.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
-- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
 - [A home that changed shards just after a restart was measured twice, and stayed unconfirmed](move_after_restart_paid_twice.md)
+- [The date of a move was ignored once its account had been imported](move_date_for_present_account_ignored.md)
 - [A move in a freeze lost a home's row](move_in_freeze_loses_settlement.md)
 - [An operator's move of a home was missing from the old transformer's record](move_missing_from_old_transformer.md)
 - [A corrected history did not reach homes that had moved](move_voids_correction.md)
@@ -370,27 +440,45 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that moved before the cut lost its row](moved_home_loses_its_row.md)
 - [A home that changed shards was pooled in both](moved_home_pooled_in_halves.md)
 - [Homes that moved to a renamed feeder were listed as a new promise](moved_home_promised_twice_after_rename.md)
+- [A home was held after it was told that it is free of every event](moved_home_told_free_while_held.md)
 - [A moved home was unpaid beside another event](moved_home_unpaid_beside_other_event.md)
+- [A moved home's meter counted on two transformers](moved_homes_meter_counts_twice.md)
+- [A moved home's new rating split the replicas](moved_homes_rating_splits_replicas.md)
+- [An inverter with a new address stays out of reach](moved_inverter_stays_out_of_reach.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
+- [An event on named transformers is reported short inside a wider one](named_event_inside_wider_one_reported_short.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
+- [Narrow roles could not follow a rotation](narrow_roles_cannot_follow_rotation.md)
+- [Exports were taken off a net reading again](net_readings_lose_exports_twice.md)
+- [A new account was paid for the time in which its home had none](new_account_paid_for_time_with_none.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
 - [Transformers of two regions that moved to one new feeder took the first one's region](new_feeder_merges_regions.md)
 - [Three new homes stopped a feeder from making up for another](new_home_stops_making_up.md)
+- [A new key stopped a gateway's renewals](new_key_stops_gateways_renewals.md)
 - [A new owner promised homes that had been silent for four minutes](new_owner_promises_silent_homes.md)
 - [Any change of a device's rating forgot its house](new_rating_forgets_house.md)
+- [New reads got 400 in an upgrade](new_reads_get_400_in_mid_upgrade.md)
+- [A change of settings counts seen time again](new_setting_counts_seen_time_again.md)
 - [Gated servers took a replaced token, and refused the new one](new_token_cannot_force_gate.md)
 - [An event expected its full kW of plans that never arrived](no_shortfall_for_plans_never_taken.md)
 - [An event expected its full kW of devices that took no plan](no_shortfall_when_devices_take_no_plans.md)
+- [Residents were told of an extension after the event had ended](notice_of_extension_after_event_ended.md)
+- [Notices went to the next occupant](notices_go_to_future_account.md)
 - [A phase of NULL made a bank](null_phase_makes_a_bank.md)
 - [NULL named a zone of weather](null_weather_zone_is_a_name.md)
+- [Samples that are numbers hide a car's draw](numeric_samples_hide_cars_draw.md)
 - [`backup policy --off=false` turned backups and their encryption off](off_false_turns_backups_off.md)
+- [An offline hub counts the same hours at each restart](offline_hub_counts_hours_again.md)
 - [An override made offline before the cut was paid](offline_override_before_cut_paid.md)
+- [An offline hub undoes an override](offline_override_is_undone.md)
 - [An offline override was paid if its home moved to another shard](offline_override_then_move_paid.md)
 - [The row of a home that overrode while offline could miss what it drew by 1.4 kWh](offline_overriders_draw_misplaced.md)
+- [An old address kept devices in a site that was cut off](old_address_keeps_devices_in_cut_off_site.md)
+- [After a backup of format 4 was restored, protecting plans could not be withdrawn](old_backup_leaves_protected_homes_held.md)
 - [Restoring an earlier release's backup unmarked released homes](old_backup_unmarks_release.md)
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
@@ -399,17 +487,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
 - [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
+- [One battery hid an outage from the pickup forecast](one_battery_hides_outage_from_forecast.md)
 - [After one device had denied the time and dropped out, withdrawals freed every home at once](one_brief_witness_frees_all_homes.md)
 - [A history of some of a transformer's devices erased the draw of the others](one_devices_history_erases_the_others.md)
 - [One phase rerated a whole bank](one_phase_row_rerates_bank.md)
 - [One search of OpenADR reports took a server past its memory](one_search_of_reports_kills_server.md)
 - [After a power cut, one wrong device clock keeps a cluster with right clocks unsure of the time](one_slow_clock_stops_cluster_after_power_cut.md)
 - [After one slow failure, the webhook posted a whole batch singly](one_slow_failure_makes_webhook_crawl.md)
+- [One street was held for its whole feeder's rating](one_street_held_for_feeder_rating.md)
 - [One backup that could not be removed cost all the others](one_stuck_backup_erases_the_rest.md)
 - [One zone in Fahrenheit had a whole batch of weather refused](one_zone_refuses_all_weather.md)
 - [An amendment and an event of another priority added up](openadr_amendment_passes_priority.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
 - [One client's payload descriptor broke the schema of every list of events](openadr_bad_descriptor_served_to_all.md)
+- [OpenADR could not move an event back](openadr_cannot_move_event_back.md)
 - [An amended event could not be shortened over OpenADR](openadr_cannot_shorten_amended_event.md)
 - [A create after a restore got 201 and cut nobody](openadr_create_after_restore_cuts_nobody.md)
 - [A deeply nested program made every list unreadable](openadr_deep_body_breaks_others.md)
@@ -426,10 +517,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A retried OpenADR call brought back a limit that had been ended](openadr_late_post_revives_limit.md)
 - [A slow `PUT` undid later changes](openadr_late_put_undoes.md)
 - [A retried OpenADR update undid a later amendment](openadr_late_put_undoes_amendment.md)
+- [A limit from now was not renewed](openadr_limit_from_now_is_not_renewed.md)
+- [OpenADR refused a limit of a week](openadr_limit_of_a_week_is_refused.md)
 - [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [OpenADR ignored the new end of a moved event](openadr_new_end_of_moved_event_ignored.md)
 - [A new level moved an OpenADR cut that was counted from now](openadr_new_level_delays_cut.md)
 - [A new OpenADR level undid the control room's shortening](openadr_new_level_undoes_shortening.md)
+- [A past report followed its substation's feeders](openadr_past_report_follows_substation.md)
 - [Two priorities were added up after a feeder was renamed](openadr_priority_missed_after_rename.md)
 - [Requests at once broke the rules of programs](openadr_program_checks_race.md)
 - [An update moved an OpenADR limit to its program's new target](openadr_put_moves_limit_to_other_feeder.md)
@@ -441,6 +536,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A copy of an updated OpenADR limit made a second order](openadr_repeated_limit_makes_second.md)
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
 - [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
+- [OpenADR showed a level that was not cut](openadr_shows_level_that_is_not_cut.md)
 - [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
 - [Writing an OpenADR event back undid the control room's shortening, if its start had seconds](openadr_start_with_seconds_undoes_shortening.md)
 - [An interval of a nanosecond kept a core busy for ever](openadr_tiny_interval_spins_for_ever.md)
@@ -450,10 +546,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An opt-out of tomorrow's event took homes out of tonight's too](opt_out_tomorrow_refuses_call.md)
 - [Rows above a sorted sheet's header were dropped in silence](opt_outs_above_header_dropped.md)
 - [Pickup schedules counted on homes that had opted out](opted_out_homes_overload_pickup.md)
+- [An order that was ended late in an outage ended the pickup](order_ended_in_outage_ends_pickup.md)
 - [Three of 10,000 seeds of `TestOrders` admitted more than the homes could give](orders_test_over_admits.md)
 - [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
 - [Outstanding read zero while a home was between shards](outstanding_zero_while_moving.md)
+- [A refusal for a programme's hours blames other events](overlap_refusal_hides_programme_limit.md)
 - [An overlapping event took credit from a home that it never held](overlap_takes_credit_from_silent_home.md)
 - [Once some hours had been sent twice, a vendor's correction was ignored](overlap_voids_vendors_correction.md)
 - [The overload alarm flapped with a meter in whole kW](overload_flaps_with_whole_kw_meter.md)
@@ -464,13 +562,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a derating, overridden homes raised `not_in_force`](overridden_turns_stay_outstanding.md)
 - [The end of an override cut a compressor's run short](override_end_cuts_minimum_run.md)
 - [A cancelled peak is carried out in homes that overrode the one before](override_hides_next_peak_from_its_cancel.md)
+- [An override at the thermostat left the home's tank and car held](override_leaves_tank_and_car_held.md)
+- [An override is lost as a hub's settings change](override_lost_as_settings_change.md)
 - [An override spilled into the next event](override_spills_into_next_event.md)
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
 - [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
+- [A hub erases an owner's limit on a battery](owners_battery_limit_erased.md)
+- [Pairing undoes another command](pairing_undoes_other_commands.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
 - [A correction of some hours was mishandled for a home that had moved](partial_correction_misses_moved_home.md)
+- [A home is charged with a past event that it had no part in](past_event_charged_to_homes_it_spared.md)
 - [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
 - [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
+- [A paused car never charges again](paused_car_never_charges_again.md)
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
 - [Some of Pebble's errors were taken for worse than they were](pebble_errors_misjudged.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
@@ -479,6 +583,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
+- [A plan puts its home in events that it was not made for](plan_joins_events_that_it_does_not_name.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
 - [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
@@ -489,12 +594,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
 - [A programme was removed though it got new terms during the question](programme_removed_despite_new_terms.md)
 - [A slip in a season's dates erased its unpaid events](programme_slip_erases_season.md)
+- [A slip in a season's dates resets homes' limits](programme_slip_resets_homes_limits.md)
+- [A promise leaves out the recovery of homes that it may not cut](promise_ignores_recovery_of_homes_at_limit.md)
 - [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
+- [Protection ignored a forecast that had turned colder](protection_ignores_colder_forecast.md)
+- [Protection's turns were paid as an event's](protection_paid_as_event.md)
 - [A dropped report was acknowledged](puback_for_dropped_report.md)
 - [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
+- [A charger's queued samples pass for the present](queued_samples_pass_for_present.md)
+- [A crash just after an order undoes an override](quick_override_is_undone.md)
 - [A stray comma moved a medical flag into the notes](ragged_row_loses_medical_flag.md)
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
 - [An ask of 160 kW cut 303 once another event was cancelled](raised_ask_outlasts_cancelled_event.md)
@@ -506,7 +617,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Confirming a rating undid a colleague's lower one](rating_prompt_undoes_lower_rating.md)
 - [One feeder's rating made requests for others late](ratings_of_other_feeders_refused.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
+- [A read-only card leaves a home set back](read_only_card_leaves_home_held.md)
 - [`real-homes` recovers a few minutes late](real_homes_recover_late.md)
+- [A reboot forgets a car's deadline](reboot_forgets_cars_deadline.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
 - [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
@@ -515,12 +628,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Many record pages at once killed a server](record_pages_kill.md)
 - [Rows of the record changed after they had been read](record_rows_rewritten.md)
 - [A device that sent back a lost plan was charged no catching up](recovered_plan_owes_nothing.md)
+- [A recovery passed a protected limit](recovery_passes_protected_limit.md)
 - [A proxy's sign-in page was taken for success](redirect_reported_as_done.md)
 - [A home that was unenrolled in a cut and soon enrolled again lost its pay](reenrolled_home_loses_its_pay.md)
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
 - [A request was refused as overtaken by one that came before it](refused_as_overtaken_by_nothing.md)
 - [A refused `event confirm` gave the wrong reason, and was recorded as confirmed](refused_confirm_misleads.md)
 - [What was left of a refused meter's file displaced sound loads when the devices were revised](refused_meter_file_gets_in_later.md)
+- [One refused notice stopped all others](refused_notice_stops_all_notices.md)
 - [A removal that was refused was carried out all the same](refused_removal_is_carried_out.md)
 - [The repeat of a refused removal was answered as done](refused_removal_repeated_says_done.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
@@ -529,18 +644,21 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that was released or unenrolled just after a restart lost its credit](release_after_restart_loses_pay.md)
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
+- [A release in a long outage lapsed](release_in_outage_lapses.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
 - [A release missed a pickup that was under way](release_misses_running_pickup.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
 - [Old releases of homes that were never held blocked a new one](release_refused_for_hours.md)
 - [A release before the start took neighbours to their floors](release_takes_neighbours_to_floor.md)
 - [A released home was cut again through its new thermostat](released_home_cut_again.md)
+- [A released home was not told that it is free](released_home_not_told_free.md)
 - [A released home that had not heard was not counted as held](released_offline_home_not_counted_held.md)
 - [A home that was released and then moved was overpaid](released_then_moved_overpaid.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [Releases counted on medical neighbours to give up their heat](releases_beside_medical_overload.md)
 - [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
+- [A removal missed a person's present spelling](removal_misses_persons_present_spelling.md)
 - [A removed admin could force the gate through a server that missed the removal](removed_admin_forces_gate.md)
 - [A removed device was sent new pickup schedules](removed_device_gets_pickup_schedules.md)
 - [A founder that was removed while off never exited](removed_founder_never_exits.md)
@@ -558,6 +676,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
 - [A repeated change is answered with a later shortfall](repeated_change_shows_later_shortfall.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
+- [An import that was repeated after a restore paid the former tenant](repeated_import_pays_former_tenant.md)
 - [A copy of a refused rating replaced a confirmed one](repeated_rating_is_judged_afresh.md)
 - [A new owner took repeated reports for a power cut](repeated_report_taken_for_power_cut.md)
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
@@ -572,24 +691,36 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Resetting a device's credential ended its resident's override](reset_ends_override.md)
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
 - [A reset got 404 and took effect](reset_refused_but_done.md)
+- [A respelt feeder lost its protection](respelt_feeder_loses_protection.md)
+- [A respelt feeder lost its rating](respelt_feeder_loses_rating.md)
+- [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
+- [A hub's restart puts a car's deadline off](restart_puts_off_cars_deadline.md)
 - [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
 - [A cancel on slow clocks kept its wrong date if the leader had restarted](restarted_leader_forgets_cancels_lag.md)
 - [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
 - [Minutes that homes cut between `rebound restore` and the servers' start were unpaid](restore_dated_by_command_loses_cut.md)
 - [A restore took away a lost cut that had yet to begin](restore_drops_later_event.md)
 - [After a restore, overridden homes were shown as held](restore_forgets_running_overrides.md)
+- [A restore hid pickups that were running](restore_hides_running_pickup.md)
 - [A restore in mid-cut, from a backup before it, held homes for hours longer](restore_in_cut_holds_homes_all_night.md)
 - [A restore in mid-cut, from a backup before it, paid nothing for the cut](restore_in_cut_settles_at_nothing.md)
 - [A restore in preheating can overload transformers](restore_in_preheating_overloads.md)
 - [A restore changed things without changing their versions](restore_keeps_versions.md)
+- [A restore left a gateway out of rotations](restore_leaves_gateway_out_of_rotation.md)
 - [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
+- [After a restore, a cancelled cut was paid for](restore_pays_for_cancelled_cut.md)
+- [After a restore, a booked peak earned nothing](restore_pays_nothing_for_booked_peak.md)
 - [A restore refused a fresh volume](restore_refuses_fresh_volume.md)
+- [A restore gave out orders' numbers again](restore_reuses_order_numbers.md)
+- [A restore revived an ended order in silence](restore_revives_ended_order.md)
 - [After a restore, one simulated transformer was overbooked by 765 W for five minutes](restore_seed_overbooks.md)
+- [Plans with no floor were sent after a restore](restore_sends_plans_with_no_floor.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
 - [Retention dropped the actions taken during an event that it kept](retention_drops_actions_of_kept_event.md)
+- [After retention, statements looked wholly overpaid](retention_makes_statements_look_overpaid.md)
 - [Retention ended the alarm of a cluster that had never been backed up](retention_silences_backup_old.md)
 - [Under a new leader a retry undid a later change, or was refused for good](retry_misplaced_by_new_leader.md)
 - [The client's own retry undid a later exclusion and freeze](retry_undoes_later_change.md)
@@ -601,6 +732,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
 - [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
+- [Firmware that was rolled back is counted on in a pickup](rolled_back_firmware_counts_in_pickup.md)
+- [Firmware that was rolled back is sent episodes](rolled_back_firmware_gets_episodes.md)
+- [Crashes beside other faults undo overrides behind a hub](rough_day_behind_a_hub.md)
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
@@ -617,20 +751,29 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a salvage, a revoked password worked again](salvage_revives_revoked_password.md)
 - [A last disk could not be salvaged if its log was damaged before its last block](salvage_stops_at_damaged_log.md)
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
+- [An amendment that changes nothing loses two thirds](same_amendment_loses_two_thirds.md)
+- [After a power cut, a transformer's new schedules were refused again and again](schedules_refused_together.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
 - [The pickup after a second power cut was forecast far too high](second_cut_pickup_counted_twice.md)
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
+- [A second slip in a season raised no alarm](second_narrowing_raises_no_alarm.md)
+- [A second outage starts no pickup behind a hub](second_outage_starts_no_pickup.md)
 - [Waves on a tight transformer stalled, and left homes cold](second_plans_stall_and_chill.md)
 - [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
+- [A second region hid a dead cluster](second_region_hides_dead_cluster.md)
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
 - [A second shed was credited with half of the first's cut](second_shed_takes_half.md)
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
+- [A second wrong time erased pay](second_wrong_time_erases_pay.md)
 - [Four things seen under protection](seen_under_protection.md)
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
+- [A series books less than its preview showed](series_books_less_than_its_preview.md)
+- [A peak gives way to the next until it is refused](series_shares_a_peak_below_its_minimum.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
+- [The time could be moved under protection with no force](set_time_under_protection_needs_no_force.md)
 - [A shape passes its minimum on its last step alone](shape_passes_minimum_on_its_last_step.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
 - [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
@@ -649,6 +792,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A silent home that changed shards and was unenrolled in one minute was paid nothing](silent_home_moved_and_removed_unpaid.md)
 - [A silent home that was unenrolled and enrolled again was paid nothing until it next reported](silent_home_unenrolled_by_mistake_loses_pay.md)
 - [A silent home was unpaid after a restart](silent_home_unpaid_after_restart.md)
+- [The draw behind a silent hub went unreserved for up to 11 minutes](silent_hub_is_reserved_for_late.md)
 - [A home that was enrolled again while out of touch was settled for its time out](silent_reenrolled_home_settled_for_time_out.md)
 - [A home that was enrolled again while silent lost its earlier pay](silent_returner_loses_earlier_pay.md)
 - [A silent home that was unenrolled in a cut, and never reported again, was paid for all of it](silent_unenrolled_home_paid_for_whole_cut.md)
@@ -656,7 +800,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
 - [Five servers fell over when 6,000,000 devices were protected at once](six_million_devices_fall_over.md)
+- [A slow car is held past its deadline](slow_car_held_past_its_deadline.md)
 - [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
+- [A majority with one slow disk elected nobody](slow_disk_stops_elections.md)
 - [A gate that was slow to open was forced with no row in the record](slow_forced_gate_unrecorded.md)
 - [A slow import brought back a replaced battery](slow_import_undoes_replacement.md)
 - [Medical homes on slow links declined every withdrawal](slow_link_keeps_medical_home_held.md)
@@ -664,19 +810,32 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
+- [A small ask of a named transformer takes all of its homes](small_ask_of_a_transformer_takes_all.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
+- [A small change just after an order is undone](small_change_after_order_is_undone.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
+- [Until it ends, a small event uses up homes that it does not take](small_event_uses_up_every_home.md)
 - [Three hours of a meter's history erased two shelved weeks](small_meter_file_erases_shelved_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
 - [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
 - [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
+- [A spared home is counted in an earlier event](spared_home_counted_in_earlier_event.md)
+- [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [A statement with its own request id was issued with no question](statement_issued_without_asking.md)
+- [A statement left out an event that retention had erased](statement_leaves_out_erased_event.md)
+- [A statement could have half of an import](statement_mixes_two_imports.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
+- [A run that was stopped early still made its next call](step_at_the_end_of_a_run.md)
+- [Stepped limits exhausted memory](stepped_limits_exhaust_memory.md)
+- [A hub that is stopped as its settings change gives nothing back](stop_after_new_settings_gives_nothing_back.md)
+- [A stopping hub gives its last order only once](stop_orders_only_once.md)
+- [A stopped backup blocked the next](stopped_backup_blocks_the_next.md)
 - [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
 - [On a tight transformer, a heater that never ran was paid](stopped_heater_paid_on_tight_transformer.md)
 - [After a feeder's rename, a story put a home outside an event that it was in](story_puts_renamed_feeder_out_of_scope.md)
+- [Handshakes on the relay port were bounded only by time](strangers_fill_relay_port.md)
 - [One stray reading voided a week of history](stray_reading_voids_history.md)
 - [A feeder of single-speed heat pumps passed its no-event peak soon after a cut](strips_rebound_soon_after_cut.md)
 - [A stuck server went on exporting to a removed admin](stuck_server_exports_to_removed.md)
@@ -687,19 +846,27 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
 - [Homes that took others' places got no pickup schedule](swapped_homes_get_no_pickup.md)
 - [Heaters that were off at the unit took turns, and their neighbours went cold](switched_off_heaters_take_neighbours_turns.md)
+- [A hub that is shut down for a cut is paid](switched_off_hub_is_paid.md)
+- [A transformer that was switched to another feeder kept its turns](switched_transformer_ignores_protect_end.md)
 - [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [A take-over was lost with the next plan](take_over_lost_with_next_plan.md)
 - [An owner panics when a water heater leaves a transformer that changed feeder](tank_leaves_and_owner_panics.md)
+- [A tank's own restart is recorded as an override](tanks_own_restart_is_an_override.md)
+- [A car that slowed as it filled hid its next charge](tapering_car_hides_next_charge.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
+- [A feeder's timed limit ended in a new peak](timed_limit_ends_in_new_peak.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
+- [Today's overrides count against later days](todays_overrides_count_against_later_days.md)
+- [Opt-outs for tomorrow ended a running pickup](tomorrows_opt_outs_end_running_pickup.md)
 - [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
+- [An event on a named transformer is given by its neighbours](transformer_event_given_by_others.md)
+- [An event on named transformers is left out, inside its neighbours' event](transformer_event_inside_another_left_out.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
-- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
@@ -709,6 +876,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
 - [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
 - [Two servers of three could go 15 s with no leader after a hand-over failed](two_survivors_split_votes.md)
+- [A charger that ignores a TriggerMessage is never reached](unanswered_trigger_loses_charger.md)
+- [A hold that was not seen to end becomes the resident's setting](unconfirmed_end_of_hold_loses_setting.md)
 - [A power cut with no end counted as a reduction](undated_power_cut_counted_as_reduction.md)
 - [A derating that had been undone kept medical homes held](undone_derating_blocks_medical.md)
 - [A home that was unenrolled after a restore kept its lost plan](unenrol_after_restore_leaves_home_cut.md)
@@ -722,8 +891,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [`--unit` was ignored for a column that takes none](unit_option_ignored.md)
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
 - [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
+- [A device whose hub was stopped is paid](unpaired_device_is_paid.md)
 - [On an unproven time, a cancel was "unchanged" and a release found no plan, in mid-cut](unproven_time_drops_cancel_and_release.md)
 - [A heater that had not been seen running got turns that it could not use, until it reached its floor](unseen_heater_gets_turns_it_cannot_use.md)
+- [Unseen time counts as a car's charge](unseen_time_counts_as_cars_charge.md)
+- [The upgrade backdated a renewed limit](upgrade_backdates_renewed_limit.md)
 - [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
 - [Final settlement rows changed when data of format 1 or 2 was upgraded](upgrade_changes_final_settlement.md)
 - [After an upgrade from before 83ba994, an event counted a moved home twice](upgrade_counts_moved_home_twice.md)
@@ -735,6 +907,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An upgrade from 83ba994 unmarked homes that had just been released](upgrade_from_83ba994_unmarks_release.md)
 - [The gate could not be forced when a server was lost in an upgrade](upgrade_gate_cannot_be_forced.md)
 - [After an upgrade, the devices' first history taught the houses nothing](upgrade_ignores_first_device_history.md)
+- [A floor that was tightened before an upgrade never reached a pickup](upgrade_leaves_pickups_old_floor.md)
 - [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
 - [A call whose scope repeats a name got 409 when it was retried across an upgrade](upgrade_refuses_retry_with_repeated_scope.md)
 - [The upgrade test's own proxy cut an answer short](upgrade_test_proxy_cuts_answer.md)
@@ -745,8 +918,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
 - [Units that read warm were taken to have heat to spare](warm_sensor_chills_and_underpays.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
+- [A water heater at 120 °F is never held](water_heater_at_120f_never_held.md)
 - [A water setpoint was read as a frost setting](water_setpoint_overloads_transformer.md)
 - [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
+- [Wear ignored readings that came late](wear_ignores_late_readings.md)
+- [Wear was lost after a wrong time](wear_lost_after_wrong_time.md)
 - [After the weather was corrected, only the first vendor's houses were learned afresh](weather_correction_skips_second_vendor.md)
 - [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
 - [Late weather was refused though no later feed had its hours](weather_for_other_hours_refused.md)
@@ -763,6 +939,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A wrong meter that looked ordinary could hide a real surge](wrong_meter_hides_a_surge.md)
 - [Heaters stayed set aside after a rating that was far too low had been corrected](wrong_rating_leaves_doubts.md)
 - [A meter's history at 2.5 times the true load was accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
+- [If a leader died within seconds of the servers' start, a retry could get no clear answer](young_cluster_cannot_place_a_retry.md)
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
 - [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
 - [CST was Chicago's in Havana and Shanghai](zone_letters_beat_time_zone.md)
+
+## Closed with evidence
+
+- [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
