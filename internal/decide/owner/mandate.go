@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -106,8 +107,9 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 	state, now := s.owner.state, s.owner.now.Minute()
 	t := state.Transformers[s.members[position]]
 	ordered := slices.ContainsFunc(s.orders, func(o planner.Order) bool { return o.Only == nil || slices.Contains(o.Only, position) })
-	into.Closed = s.barred() || state.Barred(t, now)
-	if into.Recovering = !ordered || into.Closed; into.Recovering {
+	unsure := state.Barred(t, now)
+	into.Closed = s.barred() || unsure && !state.Level.Has(wire.Format6)
+	if into.Recovering = !ordered || into.Closed || unsure; into.Recovering {
 		into.Ledger = new(ledger.Ledger)
 		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -27,13 +28,15 @@ func (o *Owner) plainForecast(t *shard.Transformer) ledger.Booking {
 	if expected == nil {
 		return ledger.Booking{}
 	}
+	index, _ := o.state.FindTransformer(t.ID)
+	expected = planner.Distrust(expected, outlook.Start, &o.transformers[index].trusted)
 	booking := ledger.Booking{
 		Headroom: ledger.Headroom{Limit: t.Limit, From: outlook.Start, Other: slices.Clone(expected.Other[:])},
 		Normal:   make([]protocol.Watts, len(t.Ledger.Accounts)),
 		Running:  make([]protocol.Watts, len(t.Ledger.Accounts)),
 	}
 	for block := range expected.Other {
-		booking.Headroom.Reserve = append(booking.Headroom.Reserve, o.plainReserve(expected, t, block))
+		booking.Headroom.Reserve = append(booking.Headroom.Reserve, max(o.plainReserve(expected, t, block), expected.Hidden[block])+expected.Allowance[block])
 	}
 	for i := range expected.Heaters {
 		if account := t.Ledger.Find(expected.Heaters[i].Slot); account >= 0 {

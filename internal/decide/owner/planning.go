@@ -217,6 +217,7 @@ func (s *section) propose(book *shard.Book) {
 // a device must not be given. What remains of a booking that fits still fits.
 func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
 	o := s.owner
+	barred := !book.Withdrawal && o.state.Barred(o.state.Transformers[transformer], o.now.Minute())
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	grants = slices.DeleteFunc(grants, func(g ledger.Grant) bool {
 		account := o.state.Transformers[transformer].Ledger.Accounts[g.Account]
@@ -232,7 +233,7 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
 		o.state.SparePickup(&account, g.Plan, o.now.Minute())
-		return !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
+		return barred && !ledger.OnlyProtects(g.Plan) || !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
 	})
 	return grants
 }

@@ -26,6 +26,8 @@ type backlog struct {
 	listed, due bool
 	// deferred means that its last wave left something to the planner, and another is due once that has had its turn.
 	deferred bool
+	// withdrawing means that its last review found something to withdraw.
+	withdrawing bool
 	// marked says that marks is up to date.
 	marked bool
 	marks  []mark
@@ -256,6 +258,10 @@ func (o *Owner) awaitsAnswers(index int32) bool {
 func (o *Owner) review(index int32) bool {
 	t, stored := &o.transformers[index], o.state.Transformers[index]
 	work := len(o.marksOf(index)) > 0 || o.anyUnsettled(stored)
+	if t.withdrawing && !work { // protection may need the homes that were let go, or their room
+		o.lookAgain(index)
+	}
+	t.withdrawing = work
 	t.listed = work || o.state.Squeezed(stored, o.now.Minute()) || awaitsEmigrant(stored, o.now.Minute())
 	return work
 }

@@ -227,14 +227,14 @@ func (r *round) guardPromises() {
 	}
 }
 
-// distrust returns a transformer's forecast with no less other load than a trusted one has.
-func (r *round) distrust(outlook *forecast.Transformer, trusted *ledger.Headroom) *forecast.Transformer {
+// Distrust returns a transformer's forecast, which begins in some minute, with no less other load than a trusted one has.
+func Distrust(outlook *forecast.Transformer, start protocol.Minute, trusted *ledger.Headroom) *forecast.Transformer {
 	if len(trusted.Other) == 0 {
 		return outlook
 	}
 	raised := *outlook
 	for block := range raised.Other {
-		if other, _, covered := trusted.Parts(r.Outlook.Start + protocol.Minute(block)*forecast.BlockMinutes); covered && other > 0 {
+		if other, _, covered := trusted.Parts(start + protocol.Minute(block)*forecast.BlockMinutes); covered && other > 0 {
 			raised.Other[block] = max(raised.Other[block], other)
 		}
 	}

@@ -42,7 +42,7 @@ func (r *round) load(s *site, position int) bool {
 	if outlook == nil {
 		return false
 	}
-	outlook = r.distrust(outlook, &s.view.Trusted)
+	outlook = Distrust(outlook, r.Outlook.Start, &s.view.Trusted)
 	s.position, s.Homes, s.Offset = position, len(s.view.Homes), float32(position*7%10)/10
 	s.Position = position
 	s.applyOrders(r)

@@ -40,6 +40,19 @@ type Ledger struct {
 	PassedPeak protocol.Watts `wire:"4"`
 	// SuppliedUntil is the minute from which no forecast has counted on any supply.
 	SuppliedUntil protocol.Minute `wire:"1570,since6"`
+	// DayPeak is the part of PassedPeak that has come since DayFrom.
+	DayPeak protocol.Watts  `wire:"1571,since6"`
+	DayFrom protocol.Minute `wire:"1572,since6"`
+}
+
+// ForgetOldPeaks follows a booking that replaced a forecast. It keeps PassedPeak to the last day or two, since a protected ledger never empties.
+func (l *Ledger) ForgetOldPeaks(replaced *Headroom, now protocol.Minute) {
+	if l.DayPeak = min(max(l.DayPeak, replaced.peakBefore(now)), l.PassedPeak); l.DayFrom == 0 || l.DayFrom > now {
+		l.DayFrom = now
+	}
+	if now >= l.DayFrom+protocol.Horizon {
+		l.PassedPeak, l.DayPeak, l.DayFrom = l.DayPeak, 0, now
+	}
 }
 
 // passedPeak brings PassedPeak up to date. The evening's peak still counts while its homes recover at night.
@@ -47,9 +60,12 @@ func (l *Ledger) passedPeak(now protocol.Minute) protocol.Watts {
 	if l.End() <= now {
 		return 0
 	}
-	peak := l.PassedPeak
-	for i, other := range l.Headroom.Other {
-		if l.Headroom.From+Block*protocol.Minute(i) < now {
+	return max(l.PassedPeak, l.Headroom.peakBefore(now))
+}
+
+func (h *Headroom) peakBefore(now protocol.Minute) (peak protocol.Watts) {
+	for i, other := range h.Other {
+		if h.From+Block*protocol.Minute(i) < now {
 			peak = max(peak, other)
 		}
 	}
@@ -182,6 +198,16 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 		l.Accounts[i].Normal = normal
 	}
 	return committed, nil
+}
+
+// AllFit reports whether the booking that was last accepted left no turn at risk.
+func (k *Bookkeeper) AllFit() bool {
+	for m := k.after.From; m < k.after.Until(); m++ {
+		if k.after.AtRisk(m) > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // Standing returns the headroom that a booking of no new plans would commit.

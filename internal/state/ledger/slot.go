@@ -20,6 +20,9 @@ func Slotless(p *protocol.Plan) bool {
 	return p.Restart == 0 && p.CutEnd == 0 && len(p.Events) == 0 && len(p.Caps) > 0
 }
 
+// OnlyProtects reports whether a plan has protection's turns or a pickup schedule, and nothing else.
+func OnlyProtects(p *protocol.Plan) bool { return Slotless(p) || p.End() == 0 && len(p.Events) == 0 }
+
 // EarliestSlot returns the earliest restart slot that p may name as the device's next plan. That is its first
 // turn after its cut, or else the slot that a plan in force has in that episode: taking a turn away must not need room to move the slot.
 func (a *Account) EarliestSlot(p *protocol.Plan, now protocol.Minute) protocol.Minute {

@@ -335,6 +335,16 @@ func (m *Ledger) WriteWire(w *wire.Writer) {
 			w.Int(1570, int64(m.SuppliedUntil))
 		}
 	}
+	if w.Has(6) {
+		if m.DayPeak != 0 {
+			w.Int(1571, int64(m.DayPeak))
+		}
+	}
+	if w.Has(6) {
+		if m.DayFrom != 0 {
+			w.Int(1572, int64(m.DayFrom))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -358,6 +368,10 @@ func (m *Ledger) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.PassedPeak)
 		case 1570:
 			wire.ReadInt(r, &m.SuppliedUntil)
+		case 1571:
+			wire.ReadInt(r, &m.DayPeak)
+		case 1572:
+			wire.ReadInt(r, &m.DayFrom)
 		default:
 			r.Skip()
 		}
@@ -371,6 +385,8 @@ func (m *Ledger) ClearWire() {
 	(*public.Step)(&m.Begun).ClearWire()
 	wire.Zero(&m.PassedPeak)
 	wire.Zero(&m.SuppliedUntil)
+	wire.Zero(&m.DayPeak)
+	wire.Zero(&m.DayFrom)
 }
 
 // WriteWire is for package wire.

@@ -104,7 +104,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if err != nil {
 		return err
 	}
-	before, inForce := t.Ledger.Accounts, t.Ledger.End() > a.now
+	before, replaced, inForce := t.Ledger.Accounts, t.Ledger.Headroom, t.Ledger.End() > a.now
 	if b.Withdrawal && t.ReservedFor != 0 {
 		t.Ledger.Accounts = slices.Clone(before)
 		for _, g := range booking.Grants {
@@ -128,7 +128,12 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if unplanned && len(booking.Normal)+len(booking.Running) > 0 && a.Frozen {
 		t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // its turns were fitted to another forecast
 	}
-	if !inForce && !a.Unsure(t, a.now) || t.Limit > t.BookedLimit {
+	if a.Level.Has(wire.Format6) {
+		t.Ledger.ForgetOldPeaks(&replaced, a.now)
+	}
+	// Protecting plans are always in force, so a derating is over once they all fit under it.
+	renewed := a.protects(b, booking) && t.Limit < t.BookedLimit && t.Ledger.Headroom.Limit == t.Limit && a.bookkeeper.AllFit()
+	if (!inForce || renewed) && !a.Unsure(t, a.now) || t.Limit > t.BookedLimit {
 		t.BookedLimit = t.Limit
 	}
 	block := a.block(part.Transformer)
@@ -156,7 +161,7 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		return fmt.Errorf("booking assumes a limit of %d W, and the limit is %d W", booking.Headroom.Limit, t.Limit)
 	case booking.SpendsReserve && !b.Withdrawal:
 		return errors.New("only a withdrawal may spend the reserve")
-	case !b.Withdrawal && a.Barred(t, a.now):
+	case !b.Withdrawal && a.Barred(t, a.now) && !a.protects(b, booking):
 		return errUnsure
 	}
 	for _, g := range booking.Grants {
@@ -178,6 +183,12 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		}
 	}
 	return nil
+}
+
+// protects reports whether a booking is protection's alone. That promises nothing, so it can go beside plans that are unknown.
+func (a *applier) protects(b *Book, booking *ledger.Booking) bool {
+	return a.Level.Has(wire.Format6) && !b.reserves() && len(booking.Grants) > 0 &&
+		!slices.ContainsFunc(booking.Grants, func(g ledger.Grant) bool { return g.Plan == nil || !ledger.OnlyProtects(g.Plan) })
 }
 
 var errUnsure = errors.New("since the restore, some device has not said which plan it holds")

@@ -31,11 +31,12 @@ const (
 // Those that cannot follow any are taken to run flat out.
 func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 	var heaters, cars []int
-	var busiest float32
+	room, turns := s.Limit, make([]protocol.Fallback, len(s.Units))
 	for k := range s.Steps {
-		busiest = max(busiest, s.Other[k]+pickupSigmas*s.Error[k])
+		if room = min(room, s.Limit-s.Other[k]-pickupSigmas*s.Error[k]); s.shared(k) && s.shares[k].limited {
+			room = min(room, s.shares[k].usual-s.Other[k])
+		}
 	}
-	room, turns := s.Limit-busiest, make([]protocol.Fallback, len(s.Units))
 	for i := range s.Units {
 		switch u := &s.Units[i]; {
 		case LeansOnStrips(u):

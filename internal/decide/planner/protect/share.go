@@ -65,7 +65,7 @@ func (p *Pool) Give(s *Street, k int, limit float32) {
 	if s.shares == nil {
 		s.shares = make([]shares, len(s.Steps))
 	}
-	s.shares[k] = shares{given: true, tight: room(risk.Quantile, p.free[k]) < 0, usual: share(risk.Quantile), narrow: share(risk.Likely / 2), top: p.ofPeak(s, k)}
+	s.shares[k] = shares{given: true, limited: true, tight: room(risk.Quantile, p.free[k]) < 0, usual: share(risk.Quantile), narrow: share(risk.Likely / 2), top: p.ofPeak(s, k)}
 	s.Ordered.Add(k)
 }
 
@@ -89,8 +89,8 @@ func (p *Pool) ofPeak(s *Street, k int) float32 {
 
 // shares is a street's part of its feeder's limit in one step.
 type shares struct {
-	// tight says that the feeder's limit is at risk.
-	given, tight bool
+	// limited says that the feeder has a limit, and tight that this is at risk.
+	given, limited, tight bool
 	// narrow keeps less margin, for homes that need the room.
 	usual, narrow float32
 	// top is its share of the feeder's peak.
