@@ -5,4 +5,4 @@
 - **How it showed:** It forecast 121 kW, and the feeder drew 228.
 - **Cause:** One device in touch outweighed a meter that read nothing.
 - **Fix:** A dark meter decides, and the silent devices date the outage.
-- **Test:** None in Go yet. The run on real servers that showed it now passes
+- **Test:** `TestABatteryInTouchHidesNoOutageFromThePickupForecast` in internal/decide/owner

@@ -5,4 +5,4 @@
 - **How it showed:** Its 20 homes were held for up to 133 minutes of 150.
 - **Cause:** An order that named every transformer of a partition counted as covering the feeder.
 - **Fix:** A shard is told when another has more of the feeder.
-- **Test:** None in Go yet. The run on real servers that showed it now passes
+- **Test:** `TestOneStreetIsNotHeldForAFeederThatHasOthers` in internal/decide/owner

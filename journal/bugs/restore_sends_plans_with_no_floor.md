@@ -5,4 +5,4 @@
 - **How it showed:** Up to 20 of 60 devices heated through their holds.
 - **Cause:** Ending an order copied the ledger's stand-in for an unknown plan.
 - **Fix:** A device whose plan is unknown is left until it has sent that back.
-- **Test:** None in Go yet. The run on real servers that showed it now passes
+- **Test:** `TestNoPlanLosesItsFloorWhenARestoreLosesTheOrder` in internal/decide/owner

@@ -5,4 +5,4 @@
 - **How it showed:** With ticks of 30 s, over 50 of 80 devices stayed on schedules that were no longer charged.
 - **Cause:** A plan that was made in the take-over's minute no longer named it, and a device could adopt that before it had acted on the first.
 - **Fix:** Every plan names the power cut for as long as the ledger remembers it.
-- **Test:** `TestEveryPlanAfterATakeOverNamesThePowerCut` in internal/decide/owner checks the rule, but does not reach the old fault's timing. The run on real servers does, and now passes
+- **Test:** `TestEveryPlanAfterATakeOverNamesThePowerCut` in internal/decide/owner

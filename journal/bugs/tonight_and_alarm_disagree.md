@@ -1,8 +1,8 @@
-# In a recovery, tonight's list and the alarm `beyond_protection` disagree
+# In a recovery, tonight's list and the alarm `beyond_protection` disagreed
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** protecting the practice fleet just after cancelling its cuts
-- **How it shows:** The list said that protection saves a transformer, with one minute over its limit. The alarm said that it cannot, and expected 15 minutes.
-  In the simulator, six minutes after such an order, 8 of 16 transformers had the alarm, for 15 to 60 minutes. The list called each saved, with under 4 minutes. Two still differed 70 minutes later.
-- **Cause:** Not traced. The list supposes turns that are planned afresh, while the alarm can go by those that devices have. In that one run the list was right: no meter passed its limit that night.
-- **Test:** `TestInARecoveryTonightsListAndTheAlarmsStillDisagree` in internal/verify/sim/virtual
+- **How it showed:** Six minutes after such an order, 8 of 16 transformers had the alarm, and the list called each saved. No meter passed its limit that night.
+- **Cause:** The alarm went by events' plans, which protection could not replace. And a look that came while every device had a plan to answer took those plans as final.
+- **Fix:** Protection [takes such a recovery over](recovery_passes_protected_limit.md), and a look that can move nobody yet is made again two minutes later.
+- **Test:** `TestInARecoveryTonightsListAndTheAlarmsAgree` in internal/verify/sim/virtual

@@ -3,6 +3,9 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
@@ -197,15 +200,75 @@ func TestAnOrdersEndReachesATransformerThatWasSwitchedToAnotherFeeder(t *testing
 
 func TestTurnsArePlannedForAColderForecastThatHousesHaveYetToConfirm(t *testing.T) {
 	r := newRig(t, 1, 20)
+	r.each(r.upgrade)
 	r.setLimit(74_000)
+	foretell := func(at func(hour protocol.Minute) protocol.CentiC) {
+		weather := grid.Weather{Zone: "z"}
+		for hour := range protocol.Minute(5 * 24) {
+			weather.Points = append(weather.Points, grid.Temperature{At: r.minute(60 * hour), Outdoor: 100*outdoor - at(hour)})
+		}
+		r.change(&shard.Update{Version: r.state.SettingsVersion + 2, Weather: []grid.Weather{weather}})
+	}
+	foretell(func(hour protocol.Minute) protocol.CentiC { return protocol.CentiC(hour % 5) })
 	r.metered(3*24*60, streetOther)
 	r.protect(r.standingOrder())
 	if r.metered(20, streetOther); len(r.planEnds()) > 0 {
 		t.Fatal("homes take turns in the present weather")
 	}
-	front := []grid.Temperature{{At: r.minute(0), Outdoor: 100 * outdoor}, {At: r.minute(180), Outdoor: 100 * outdoor}, {At: r.minute(300), Outdoor: -2800}, {At: r.minute(30 * 60), Outdoor: -2800}}
-	r.change(&shard.Update{Version: r.state.SettingsVersion + 1, Weather: []grid.Weather{{Zone: "z", Points: front}}})
-	if r.metered(40, streetOther); r.heldHomes(r.minute(300), r.minute(420)) < 10 {
-		t.Errorf("%d homes are to take turns in the front", r.heldHomes(r.minute(300), r.minute(420)))
+	before := r.pickupMinutes()
+	foretell(func(hour protocol.Minute) protocol.CentiC { return 900 * protocol.CentiC(min(max(hour-3, 0), 2)) })
+	if r.metered(40, streetOther); r.heldHomes(r.minute(300), r.minute(420)) < 10 || r.pickupMinutes() <= before {
+		t.Errorf("%d homes are to take turns in the front, and schedules went from %d minutes to %d", r.heldHomes(r.minute(300), r.minute(420)), before, r.pickupMinutes())
+	}
+}
+
+func TestABatteryInTouchHidesNoOutageFromThePickupForecast(t *testing.T) {
+	r := newRig(t, 1, 20)
+	r.addBatteries(r.homes[:1])
+	r.metered(24*60, streetOther)
+	r.losePower(r.homes...)
+	for range 60 {
+		r.run(1)
+		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute})
+	}
+	query := &owner.PickupQuery{Order: r.standingOrder(), Outage: planner.Outage{Back: r.minute(30)}, Limit: 1}
+	if got := r.view(owner.Query{Pickup: query}).Pickup; got.Out != 1 {
+		t.Errorf("%d transformers are out", got.Out)
+	}
+}
+
+func TestOneStreetIsNotHeldForAFeederThatHasOthers(t *testing.T) {
+	for _, partial := range []bool{false, true} {
+		r, _ := limitedFeeder(t, 0)
+		order, share := r.standingOrder(), budget.NewShare(budget.Section{Feeder: "elm"}, 1, 1)
+		order.Scope.Transformers, share.Partial = []string{"t0"}, partial
+		rating := budget.Budget{Key: budget.Key{Feeder: "elm"}, Limit: protection.Steps{{Watts: 62_000}}, Shares: []budget.Share{share}}
+		r.change(&shard.Update{Version: r.state.SettingsVersion + 1, Settings: &shard.Settings{Protections: []protection.Order{order}, Budgets: []budget.Budget{rating}}})
+		if r.metered(30, streetOther); (len(r.planEnds()) == 0) != partial {
+			t.Errorf("with more of the feeder elsewhere (%t), %d homes are held", partial, len(r.planEnds()))
+		}
+	}
+}
+
+func TestNoPlanLosesItsFloorWhenARestoreLosesTheOrder(t *testing.T) {
+	r := newTightStreet(t)
+	backup := roundTrip(t, r.state)
+	r.protect(r.standingOrder())
+	r.keepsLimit(30)
+	for _, h := range r.homes[10:] {
+		h.keepsPlanToItself = true
+	}
+	r.restoreTo(backup)
+	for _, h := range r.homes[10:] {
+		r.metered(2, streetOther)
+		h.keepsPlanToItself = false
+	}
+	r.metered(20, streetOther)
+	for device, plans := range r.sent {
+		for _, plan := range plans {
+			if len(plan.Caps) > 0 && plan.FloorBelow == 0 {
+				t.Fatalf("%s was sent %+v", device, plan)
+			}
+		}
 	}
 }

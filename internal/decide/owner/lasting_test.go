@@ -35,7 +35,7 @@ func TestADeratingIsOverOnceProtectingTurnsFitUnderIt(t *testing.T) {
 func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
-	r.keepsLimit(60)
+	r.metered(60, streetOther)
 	r.homes[0].deaf, r.homes[0].mute = true, true
 	r.restoreTo(roundTrip(t, r.state))
 	if r.keepsLimit(30 * 60); len(r.planEnds()) < 15 {
@@ -46,7 +46,7 @@ func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 func TestManySilentDevicesLeaveNoProtectedHomeColdAfterARestore(t *testing.T) {
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
-	r.keepsLimit(60)
+	r.metered(60, streetOther)
 	for _, h := range r.homes[:11] {
 		h.deaf, h.mute = true, true
 	}

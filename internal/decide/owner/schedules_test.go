@@ -177,6 +177,12 @@ func TestEveryPlanAfterATakeOverNamesThePowerCut(t *testing.T) {
 	r := newStandingStreet(t)
 	lost := r.minute(0)
 	r.cutPower(20, r.homes...)
+	for r.metered(5, streetOther); r.homes[19].store.Memory.Plan.Pickup.TakesOver == 0; {
+		r.metered(1, streetOther)
+	}
+	// New plans are wanted in the very minute of the take-over, and after it.
+	r.metered(int(r.homes[19].store.Memory.Plan.Pickup.TakesOver-r.minute(0)), streetOther)
+	r.setLimit(streetLimit + 5000)
 	r.metered(180, streetOther)
 	later := 0
 	r.each(func(h *home) {

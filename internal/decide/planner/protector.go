@@ -276,6 +276,10 @@ func (p *protector) look(r *round, position int) bool {
 		w.calm = true
 	}
 	movable := st.movable()
+	if movable == 0 && len(st.recovering) == 0 && !p.view.answered() { // it is too soon to say what turns could do
+		w.alerted, p.alerted = true, true
+		return false
+	}
 	rested := w.alerted || movable > w.movable+len(st.Units)/4 || r.now >= w.restsUntil
 	overbooked := movable > 0 && st.overbooked()
 	forced := relieved || s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)

@@ -10,8 +10,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// This is expected to fail: see journal/bugs/tonight_and_alarm_disagree.md. Once that is mended, assert the opposite.
-func TestInARecoveryTonightsListAndTheAlarmsStillDisagree(t *testing.T) {
+func TestInARecoveryTonightsListAndTheAlarmsAgree(t *testing.T) {
 	t.Parallel()
 	fleet, _, _ := strings.Cut(scenarioText(t, "living-fleet"), "timeline:")
 	var disagreements int
@@ -30,7 +29,7 @@ func TestInARecoveryTonightsListAndTheAlarmsStillDisagree(t *testing.T) {
 			}
 		}
 	})
-	if disagreements == 0 {
-		t.Error("the fault is mended")
+	if disagreements > 0 {
+		t.Errorf("%d times, a transformer that is listed as saved had the alarm", disagreements)
 	}
 }
