@@ -151,7 +151,7 @@ func (o Offer) within(plans Offer) Offer {
 
 // mostToCut returns the kW that the devices which can be counted on for some orders surely draw or can supply in step k, on average.
 func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
-	var variance float32
+	var variance, squares float32
 	var counted int
 	for i := range r.sites {
 		s := &r.sites[i]
@@ -171,13 +171,13 @@ func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
 			if u.Felt { // the part that houses share is in the event's margin
 				own = max(0, own-r.Outlook.Unknown*r.Outlook.Unknown)
 			}
-			variance, counted = variance+given*given*own, counted+1
+			variance, squares, counted = variance+given*given*own, squares+given*given, counted+1
 		}
 	}
-	// One home's error can be far beyond its model's, as when its appliances heat it. Among a handful nothing evens that out.
-	const handful = 15
+	// A model's error is that of a home's daily mean. Its hours differ too, as when appliances heat it, and among a handful nothing evens that out.
+	const handful, hourlyError = 15, 0.1
 	if counted <= handful {
-		variance *= 4
+		variance += hourlyError * hourlyError * squares
 	}
 	return most - risk.Quantile*measure.Sqrt(variance)
 }

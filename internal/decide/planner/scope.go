@@ -285,3 +285,18 @@ func (r *round) overlap(orders, others allocate.Orders, k int) float32 {
 	}
 	return both / max(all, 1e-6)
 }
+
+// sliver reports whether all that other orders leave to one is too little for the devices that it would take. Their thermostats' luck
+// would outweigh it, and be charged to their neighbours' pay.
+func (r *round) sliver(order *Order, left protocol.Watts) bool {
+	const leastEach = 5 // W
+	mark := r.markOf(order.Event)
+	for i := range r.Sites {
+		for j := range r.Sites[i].Units {
+			if r.Sites[i].Units[j].Called(mark) {
+				left -= leastEach
+			}
+		}
+	}
+	return left < 0 && !order.Shed && len(r.orders) > 1
+}

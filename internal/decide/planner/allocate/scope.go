@@ -284,7 +284,10 @@ func (x *Section) passedBy(u *Unit, k int) bool {
 }
 
 // Called reports whether the last simulation asked a unit to serve any of some orders, or would have if it were in touch.
-func (u *Unit) Called(orders Orders) bool { return u.called&orders != 0 }
+// One of the plans as they are booked asks nobody.
+func (u *Unit) Called(orders Orders) bool {
+	return u.called&orders != 0 || u.Orders&orders != 0 && u.Booked.Caps != nil
+}
 
 // staysWarm reports whether a unit that has been warmed is kept so in step k, while others' part of the cut comes first. It would otherwise give its heat to theirs.
 func (x *Section) staysWarm(u *Unit, k int) bool {
