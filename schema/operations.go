@@ -101,6 +101,7 @@ type Status struct {
 	Homes        int       `json:"homes"`
 	Devices      int       `json:"devices"`
 	Reporting    int       `json:"reporting" doc:"Devices that are not silent."`
+	Awaited      int       `json:"awaited,omitempty" doc:"Devices that are not yet known to be reporting or silent, as just after a server has taken them over."`
 	LoadKW       float64   `json:"load_kw"`
 	Unheard      int       `json:"unheard,omitempty" doc:"Transformers whose part of load_kw is only forecast, since neither a meter nor a device is heard there."`
 	AtRiskKW     float64   `json:"at_risk_kw"`

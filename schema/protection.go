@@ -111,9 +111,10 @@ type Remedy string
 
 // The remedies.
 const (
-	RemedySaved  Remedy = "saved"
-	RemedyEased  Remedy = "eased"
-	RemedyBeyond Remedy = "beyond"
+	RemedySaved   Remedy = "saved"
+	RemedyEased   Remedy = "eased"
+	RemedyBeyond  Remedy = "beyond"
+	RemedyUnknown Remedy = "unknown"
 )
 
 // Overload is what is expected of one transformer.
@@ -133,7 +134,7 @@ type Overload struct {
 
 	Protected        bool    `json:"protected" doc:"An order already covers it at its peak."`
 	ProtectedOverMin float64 `json:"protected_over_min"`
-	Remedy           Remedy  `json:"remedy" enum:"saved,eased,beyond" doc:"saved: protection keeps it under its limit. eased: it takes off at least a quarter of the time over. beyond: it needs more than its homes can give."`
+	Remedy           Remedy  `json:"remedy" enum:"saved,eased,beyond,unknown" doc:"saved: protection keeps it under its limit. eased: it takes off at least a quarter of the time over. beyond: it needs more than its homes can give. unknown: turns do little as things are, but a quarter or more of its homes are silent."`
 	HeldHomes        int     `json:"held_homes"`
 }
 

@@ -28,13 +28,14 @@ type Peak struct {
 	MinKWPerHome      float64   `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100"`
 	MinKW             float64   `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
 	ReboundCeilingPct float64   `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
+	ShownKW           *float64  `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"Its firm kW in the dry run that was confirmed, which binds as in a call."`
 }
 
 // Call returns the peak as a call with a request id.
 func (p Peak) Call(requestID string) Call {
 	return Call{
 		RequestID: requestID, Name: p.Name, Scope: p.Scope, Start: p.Start, DurationMin: p.DurationMin, AskKWPerHome: p.AskKWPerHome, AskKW: p.AskKW,
-		Shape: p.Shape, MinKWPerHome: p.MinKWPerHome, MinKW: p.MinKW, ReboundCeilingPct: p.ReboundCeilingPct,
+		Shape: p.Shape, MinKWPerHome: p.MinKWPerHome, MinKW: p.MinKW, ReboundCeilingPct: p.ReboundCeilingPct, ShownKW: p.ShownKW,
 	}
 }
 

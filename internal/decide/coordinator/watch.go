@@ -112,7 +112,9 @@ func (k *Coordinator) reassess(e *control.Task, balance *owner.Balance) {
 		if len(balance.Causes) == 0 {
 			change.Shortfall.Causes = owner.Blame(balance.Changes)
 		}
-		if said != nil && slices.Equal(said.Causes, change.Shortfall.Causes) && 100*max(told-missing, missing-told) < newsPct*promised {
+		// That nothing is left, or that something is again, is news however small the step.
+		if said != nil && (said.Expected == 0) == (missing == promised) &&
+			slices.Equal(said.Causes, change.Shortfall.Causes) && 100*max(told-missing, missing-told) < newsPct*promised {
 			return
 		}
 	}

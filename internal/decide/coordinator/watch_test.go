@@ -46,3 +46,19 @@ func TestAMeasuredShortfallIsPutDownToWhatHasChanged(t *testing.T) {
 		t.Errorf("the causes are %v", short.Causes)
 	}
 }
+
+func TestAFallToNothingIsNewsHoweverSmall(t *testing.T) {
+	const start protocol.Minute = 30_000_000
+	for _, c := range []struct {
+		said, expected commitment.Watts
+		news           bool
+	}{{20_000, 0, true}, {0, 20_000, true}, {20_000, 10_000, false}, {0, 0, false}} {
+		k, order, causes := New(control.New(1), nil), shard.Order{Event: 1, Start: start, End: start + 120}, []string{schema.CauseWithdrawn}
+		k.now = (start - 60).Start()
+		task := &control.Task{Order: order, Promised: commitment.Flat(order.Cut(), 1_000_000), Shortfall: &control.Shortfall{At: start, Expected: c.said, Causes: causes}}
+		k.reassess(task, &owner.Balance{Expected: commitment.Flat(order.Cut(), c.expected), Causes: causes})
+		if news := len(k.effects.Proposals) > 0; news != c.news {
+			t.Errorf("from %d W to %d: news is %v", c.said, c.expected, news)
+		}
+	}
+}

@@ -80,8 +80,10 @@ func (s *section) foresee(errand *Errand, q *OverloadQuery, into *schema.Overloa
 	}
 	limits = append(limits, s.budgetLimits(append(slices.Clip(o.state.Budgets), q.Budget), []protection.Order{q.Order})...)
 	rows, orders := make([]schema.Overload, len(s.members)), make([][]protection.Order, len(s.members))
+	silent := make([]int, len(s.members))
 	for position, index := range s.members {
 		t := o.state.Transformers[index]
+		silent[position] = o.countHomes(index, o.silent)
 		rows[position] = schema.Overload{
 			Transformer: t.ID, Feeder: t.Feeder, Homes: o.transformers[index].enrolled, LimitKW: t.Limit.KW(),
 		}
@@ -97,12 +99,12 @@ func (s *section) foresee(errand *Errand, q *OverloadQuery, into *schema.Overloa
 		for _, p := range prospects {
 			row := rows[p.Transformer]
 			row.Protected = slices.ContainsFunc(orders[p.Transformer], func(order protection.Order) bool { return order.Span().Has(p.PeakAt) })
-			addProspect(into, row, p)
+			addProspect(into, row, p, silent[p.Transformer])
 		}
 	}
 }
 
-func addProspect(into *schema.Overloads, row schema.Overload, p planner.Prospect) {
+func addProspect(into *schema.Overloads, row schema.Overload, p planner.Prospect, silentHomes int) {
 	rounded := func(x float32, per float64) float64 { return math.Round(per*float64(x)) / per }
 	row.Chance, row.MeanKW, row.PeakKW, row.PeakAt = rounded(p.Chance, 100), rounded(p.Mean, 10), rounded(p.Peak, 10), p.PeakAt.Start().Time()
 	row.OverMin, row.ProtectedOverMin, row.HeldHomes = rounded(p.Minutes, 10), rounded(min(p.Protected, p.Minutes), 10), p.HeldHomes
@@ -116,6 +118,8 @@ func addProspect(into *schema.Overloads, row schema.Overload, p planner.Prospect
 		row.Remedy = schema.RemedySaved
 	case p.Protected <= eased*p.Minutes:
 		row.Remedy = schema.RemedyEased
+	case silentHomes > 0 && 4*silentHomes >= row.Homes:
+		row.Remedy = schema.RemedyUnknown
 	default:
 		row.Remedy = schema.RemedyBeyond
 	}

@@ -27,8 +27,12 @@ func (r *Reader) Status() *schema.Status {
 	for slot := range r.state.Devices {
 		if r.state.Devices[slot].Standing == shard.Enrolled {
 			status.Devices++
-			if r.owner.Heard(grid.Slot(slot)) && !r.owner.Silent(grid.Slot(slot)) {
+			switch {
+			case r.owner.Silent(grid.Slot(slot)):
+			case r.owner.Heard(grid.Slot(slot)):
 				status.Reporting++
+			default:
+				status.Awaited++
 			}
 		}
 	}

@@ -153,7 +153,8 @@ var seasonSheet = sheet[schema.SeasonEvent]{
 			}
 			cells = append(cells, more...)
 		}
-		add(e.Measured, number(e.DeliveredKW), number(e.FirmKW), number(e.DeliveredKWh), number(e.ReboundKWh))
+		add(e.Measured, number(e.DeliveredKW), number(e.FirmKW), number(e.DeliveredKWh))
+		add(e.Measured && (e.Final || e.ReboundKWh != 0), number(e.ReboundKWh)) // none is measured until the cut is over
 		add(e.Final, strconv.Itoa(e.Rows), strconv.Itoa(e.Overrides), number(e.SettledKWh), number(e.PaidKWh), e.Amount, e.Statement)
 		add(e.ContinuedAs != 0, fmt.Sprint(e.ContinuedAs))
 		return cells

@@ -58,6 +58,7 @@ func (b *Backend) StatusOf(ctx context.Context, shards []grid.Shard) (sum schema
 		}
 		sum.Devices += part.Devices
 		sum.Reporting += part.Reporting
+		sum.Awaited += part.Awaited
 		sum.Unheard += part.Unheard
 		sum.LoadKW += part.LoadKW
 		sum.AtRiskKW += part.AtRiskKW

@@ -64,7 +64,9 @@ func (b *Backend) Week(ctx context.Context, query schema.WeekQuery) (schema.Week
 	slices.SortStableFunc(week.Events, func(a, b schema.Event) int { return a.Call.Start.Compare(b.Call.Start) })
 	slices.SortStableFunc(wanted.cuts, func(a, b cut) int { return cmp.Compare(urgency(a, zone), urgency(b, zone)) })
 	var known map[cut]reading
-	known, week.Problem = b.consult(wanted)
+	if known, week.Problem, err = b.consult(wanted); err != nil {
+		return schema.Week{}, err
+	}
 	for i := range week.Hours {
 		hour := &week.Hours[i]
 		for back := hoursOfLoad - 1; back >= 0; back-- { // the hour's own reading comes last
@@ -141,7 +143,9 @@ func (b *Backend) Capacity(ctx context.Context, query schema.CapacityQuery) (cap
 		wanted.cuts = append(wanted.cuts, cut{minuteOf(start), cell.DurationMin, true, protocol.CentiC(math.Round(100 * cell.OutdoorC))})
 	}
 	var known map[cut]reading
-	known, capacity.Problem = b.consult(wanted)
+	if known, capacity.Problem, err = b.consult(wanted); err != nil {
+		return schema.Capacity{}, err
+	}
 	for i, c := range wanted.cuts {
 		if r, found := known[c]; found {
 			capacity.Cells[i].FirmKW = &r.firm

@@ -21,7 +21,8 @@ const (
 	readingLife = 30 * protocol.OneMinute
 	// surveyPatience is how long the work goes on after the last request for it.
 	surveyPatience = 30 * time.Second
-	mostSurveys    = 16
+	// mostCuts bounds what all surveys together keep, at about 300 bytes each: a week for each of some 380 scopes.
+	mostCuts = 1 << 16
 	// hoursOfLoad is for how long from its start every preview has the load.
 	hoursOfLoad = 8
 )
@@ -65,12 +66,13 @@ type surveys struct {
 	working bool
 }
 
-// consult returns what is known of a survey's cuts, for its whole scope, and has the rest worked out.
-func (b *Backend) consult(wanted *survey) (known map[cut]reading, problem string) {
-	b.surveys.Lock()
-	defer b.surveys.Unlock()
-	all := &b.surveys.all
-	*all = slices.DeleteFunc(*all, func(s *survey) bool {
+// size counts a survey's names as cuts too.
+func (s *survey) size() int { return 1 + len(s.cuts) + len(s.scope) + (len(s.name)+len(s.basis))/300 }
+
+// keep returns the survey that stands for a wanted one. Room is made only by dropping those that nobody
+// waits for: if callers pushed out each other's, none would ever finish.
+func (v *surveys) keep(wanted *survey, now time.Duration) (*survey, error) {
+	v.all = slices.DeleteFunc(v.all, func(s *survey) bool {
 		if s.name == wanted.name && slices.Equal(s.sample, wanted.sample) {
 			if wanted.scale, wanted.scaleAt = s.scale, s.scaleAt; s.basis == wanted.basis {
 				s.cuts, wanted = wanted.cuts, s
@@ -78,7 +80,29 @@ func (b *Backend) consult(wanted *survey) (known map[cut]reading, problem string
 		}
 		return s.name == wanted.name
 	})
-	*all = append((*all)[max(0, len(*all)+1-mostSurveys):], wanted)
+	size := wanted.size()
+	for _, s := range v.all {
+		size += s.size()
+	}
+	for size > mostCuts && len(v.all) > 0 {
+		if now-v.all[0].askedAt < surveyPatience {
+			return nil, schema.Errorf(schema.Unavailable, "this server is working out as many outlooks as it can keep; try again shortly")
+		}
+		size -= v.all[0].size()
+		v.all = slices.Delete(v.all, 0, 1)
+	}
+	wanted.askedAt, v.all = now, append(v.all, wanted)
+	return wanted, nil
+}
+
+// consult returns what is known of a survey's cuts, for its whole scope, and has the rest worked out.
+func (b *Backend) consult(wanted *survey) (known map[cut]reading, problem string, _ error) {
+	b.surveys.Lock()
+	defer b.surveys.Unlock()
+	wanted, err := b.surveys.keep(wanted, b.Host.Elapsed())
+	if err != nil {
+		return nil, "", err
+	}
 	kept, known := map[cut]reading{}, map[cut]reading{}
 	for _, c := range wanted.cuts {
 		r, found := wanted.readings[c]
@@ -95,11 +119,11 @@ func (b *Backend) consult(wanted *survey) (known map[cut]reading, problem string
 			known[c] = r
 		}
 	}
-	if wanted.readings, wanted.askedAt = kept, b.Host.Elapsed(); !b.surveys.working {
+	if wanted.readings = kept; !b.surveys.working {
 		b.surveys.working = true
 		b.Host.Go(b.workOnSurveys)
 	}
-	return known, wanted.problem
+	return known, wanted.problem, nil
 }
 
 // due returns the cut to work out next, and whether that is for the whole scope.

@@ -203,6 +203,11 @@ func (s *session) callSeries(typed *seriesFlags) error {
 		if err != nil {
 			return err
 		}
+		for i, preview := range result.Previews {
+			if offer := preview.Offers[0]; offer.FirmKW > 0 {
+				series.Peaks[i].ShownKW = &offer.FirmKW
+			}
+		}
 		return writePage(w, func(p page) { s.writeSeriesPreview(p, result.Previews) })
 	})
 	if err != nil {

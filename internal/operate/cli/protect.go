@@ -179,7 +179,9 @@ func describeTransformerOverloads(o schema.Overloads) []string {
 	}
 }
 
-var remedies = map[schema.Remedy]string{schema.RemedySaved: "saves it", schema.RemedyEased: "eases it", schema.RemedyBeyond: "cannot save it"}
+var remedies = map[schema.Remedy]string{
+	schema.RemedySaved: "saves it", schema.RemedyEased: "eases it", schema.RemedyBeyond: "needs a larger unit", schema.RemedyUnknown: "not known: its devices are silent",
+}
 
 func (s *session) writeOverloads(p page, o schema.Overloads) {
 	for _, line := range describeOverloads(o) {

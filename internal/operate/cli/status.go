@@ -56,6 +56,9 @@ func showStatus(s *session, _ []string) error {
 			return
 		}
 		p.row("Devices", grouped.Sprintf("%d of %d reporting", status.Reporting, status.Devices))
+		if status.Awaited > 0 {
+			p.row("Awaited", grouped.Sprintf("%d more, whose first report to their server is not yet due", status.Awaited))
+		}
 		p.row("Load", s.fleetLoad(status))
 		p.row("At risk", power(status.AtRiskKW))
 	})

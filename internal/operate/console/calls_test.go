@@ -100,8 +100,7 @@ func TestACallIsWhatItsFormAndDialogSay(t *testing.T) {
 		b.click("button", "Call this event")
 		b.await("dialog .decision", "of the 15 MW can be promised")
 		b.await("dialog", "Homes given a plan")
-		b.click("dialog button", "of 45 homes")
-		b.await("h1", "editedscheduledscaled down")
+		b.confirmCall("of 45 homes", "h1", "editedscheduledscaled down")
 		if e := newestEvent(t, town); e.AskedKW != 15_000 || e.Homes != 45 || e.Call.DurationMin != 180 || !strings.Contains(e.Reason, "15 MW") {
 			t.Errorf("the cluster has %+v", e)
 		}

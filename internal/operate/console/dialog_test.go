@@ -1,8 +1,10 @@
 package console_test
 
 import (
+	"fmt"
 	"os/exec"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
@@ -13,14 +15,37 @@ import (
 // atTheConsole starts the town, and signs the operator ana in to it.
 func atTheConsole(t *testing.T, scenario ...string) (apitest.Town, browser) {
 	t.Helper()
+	town := apitest.Start(t, scenario...)
+	return town, signedIn(t, town, "ana", schema.RoleOperator)
+}
+
+// atTheSlowConsole is atTheConsole at real speed, so many minutes after 16:40.
+func atTheSlowConsole(t *testing.T, minutes int, scenario ...string) (apitest.Town, browser) {
+	t.Helper()
+	town := apitest.StartAfter(t, time.Duration(minutes)*time.Minute, 1, scenario...)
+	return town, signedIn(t, town, "ana", schema.RoleOperator)
+}
+
+func signedIn(t *testing.T, town apitest.Town, name string, role schema.Role) browser {
+	t.Helper()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
-	town, b := apitest.Start(t, scenario...), openBrowser(t, chromium)
-	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "ana", schema.RoleOperator)))
-	b.await("h1", "Events")
-	return town, b
+	b := openBrowser(t, chromium)
+	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], name, role)))
+	b.await("body:has(nav) h1", "")
+	return b
+}
+
+// confirmCall confirms a call until an element appears. A quote may lapse before the click, and if its figure
+// has moved by then, the dialog rightly asks again. Only that is answered with another click.
+func (b browser) confirmCall(verb, selector, text string) {
+	b.t.Helper()
+	b.click("dialog .confirm", verb)
+	b.find("body", "", fmt.Sprintf(`([...document.querySelectorAll(%q)].some(each => each.textContent.includes(%q)) ||
+		(/would now give.*(Read it again|call it again)/.test(document.querySelector('dialog > .problem')?.textContent) &&
+			[...document.querySelectorAll('dialog .confirm')].find(each => each.textContent.includes(%q))?.click(), false))`, selector, text, verb))
 }
 
 // step is one part of a test, which may rely on those before it.

@@ -44,10 +44,9 @@ func awaitTime(t *testing.T, town apitest.Town, at time.Time) {
 	})
 }
 
-func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
+func TestAChangeIsMadeOnlyToTheEventAsShown(t *testing.T) {
 	t.Parallel()
-	town, b := atTheConsole(t)
-	first := newestEvent(t, town)
+	town, b := atTheSlowConsole(t, 1)
 
 	b.step("two operators extend", func(t *testing.T, b browser) {
 		b.visit("/events/1")
@@ -61,10 +60,19 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 			t.Errorf("it has the changes %+v", changes)
 		}
 	})
+}
+
+func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
+	t.Parallel()
+	// These must be made before the shortened cut ends, so they are made in virtual time.
+	town := apitest.StartAfter(t, 10*time.Minute, 20,
+		"- {at: d1 16:41, do: extend_event, event: Evening peak, operator: day-shift, by_min: 30}",
+		"- {at: d1 16:42, do: extend_event, event: Evening peak, operator: day-shift, by_min: -145}",
+		"- {at: d1 16:43, do: extend_event, event: Evening peak, operator: day-shift, by_min: 685}")
+	b, first := signedIn(t, town, "ana", schema.RoleOperator), newestEvent(t, town)
 
 	b.step("an extension that gets less has its own figure", func(t *testing.T, b browser) {
-		changeFirst(t, town, schema.ChangeRequest{ByMin: -145})
-		extended := changeFirst(t, town, schema.ChangeRequest{ByMin: 685}).Event
+		extended := first
 		last := extended.Promises[len(extended.Promises)-1]
 		if last.AdmittedKW >= first.AdmittedKW || extended.AdmittedAt(extended.End.Add(-time.Minute)) != extended.Changes[2].AdmittedKW {
 			t.Fatalf("the promises are %+v, after %+v", extended.Promises, extended.Changes)
@@ -82,7 +90,7 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 	})
 
 	b.step("shortening past the start cancels", func(t *testing.T, b browser) {
-		if _, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: first.End.Add(4 * time.Hour), DurationMin: 20, AskKW: 12}); err != nil {
+		if _, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: first.Call.Start.Add(6 * time.Hour), DurationMin: 20, AskKW: 12}); err != nil {
 			t.Fatal(err)
 		}
 		b.visit("/events/2")
@@ -154,7 +162,7 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 		}
 		home := plans.Entries[0].Home
 		says(t, town, "home release "+home+" --reason newborn --force", "released")
-		says(t, town, "record --kind action", "day-shift called an event", "admin extended an event", "ana shortened an event", ","+home+",")
+		says(t, town, "record --kind action", "day-shift called an event", "day-shift extended an event", "admin shortened an event", "ana shortened an event", ","+home+",")
 		b.visit("/record?kind=action")
 		b.await("tr:has(a[href='#/events/1'])", "extend")
 		b.await("tr:has(a[href='#/homes/"+home+"'])", "newborn")

@@ -107,8 +107,7 @@ func TestAPreviewShowsWhatCanBeHad(t *testing.T) {
 		b.firmKW(tonight)
 		b.click("button", "Call this event")
 		b.await("dialog:not(:has(.decision))", "all that is available")
-		b.click("dialog button", "of 45 homes")
-		b.await("h1", "scheduled")
+		b.confirmCall("of 45 homes", "h1", "scheduled")
 		if e := newestEvent(t, town); e.Decision != schema.Admitted || e.Homes != 45 {
 			t.Errorf("it is %s for %d homes: %s", e.Decision, e.Homes, e.Reason)
 		}
@@ -237,49 +236,21 @@ func TestAnAlarmThatGetsWorseAsksAgainInTheBrowser(t *testing.T) {
 	b.await("tr:has(button)", "against a limit of 1.0 kW")
 }
 
-func TestAShorteningInAFreezeEndsPlansWhenItsDialogSays(t *testing.T) {
+// Whether the two times agree depends on the minute of each, so TestAShorteningEndsPlansWhenItsPreviewSays tests that in virtual time.
+func TestAShorteningInAFreezeSaysWhenPlansEnd(t *testing.T) {
 	t.Parallel()
-	// A device that is out of reach keeps its plan's end, until it returns.
-	if shown, got := shortenInAFreeze(t, "links: {unreachable_pct_at_any_time: 0}"); got.Sub(shown).Abs() > about {
-		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
-	}
-}
-
-// A silent device that returns is planned afresh, so plans may end sooner than was shown.
-func TestAShorteningBesideSilentDevicesEndsPlansNoLaterThanItsDialogSays(t *testing.T) {
-	t.Parallel()
-	if shown, got := shortenInAFreeze(t); got.Sub(shown) > about {
-		t.Errorf("the dialog said about %v, and the screen says %v", shown, got)
-	}
-}
-
-// about is the leeway of a time that a dialog gives as "about".
-const about = 15 * time.Minute
-
-// shortenInAFreeze returns when the last plan ends, by the dialog and by the screen some minutes later.
-func shortenInAFreeze(t *testing.T, changes ...string) (shown, got time.Time) {
-	t.Helper()
-	town, b := atTheConsole(t, changes...)
-	// The town's overrides have all been made by then.
-	awaitTime(t, town, newestEvent(t, town).Call.Start.Add(4*time.Minute))
+	town, b := atTheSlowConsole(t, 8)
 	freeze(t, town, true)
+	b.alter("/changes", "if (answer.dry_run) window.ends = answer.recovered_by")
+	b.script("import('./format.js').then(format => { window.moment = format.moment; })")
 	b.visit("/events/1")
 	b.await(".banner", "frozen")
 	b.click("button", "Shorten")
 	b.fill("dialog select", "60")
 	b.await("dialog button:enabled", "Shorten by 1 h")
-	read := func(selector string) time.Time {
-		at, err := time.Parse("Jan 2, 15:04", b.text(`document.querySelector('`+selector+`').textContent.match(/ast plan ends ?(?:about )?(.*?) EST/)[1]`))
-		must(t, err)
-		return at
-	}
-	shown = read("dialog")
+	b.find("dialog", "", "Boolean(ends) && found.textContent.includes('Last plan endsabout ' + moment(ends))")
 	b.click("dialog button", "Shorten by 1 h")
 	b.await("body:not(:has(dialog)) td", "Shortened by 1 h")
-	status, err := town.Admin.Status(t.Context())
-	must(t, err)
-	awaitTime(t, town, status.Now.Add(4*time.Minute))
-	got = read("main")
-	t.Logf("the last plan ends %v after the time shown", got.Sub(shown))
-	return shown, got
+	b.alter("/events/1$", "window.endsNow = answer.recovered_by")
+	b.find("main", "", "Boolean(window.endsNow) && found.textContent.includes('last plan ends ' + moment(endsNow))")
 }

@@ -70,9 +70,16 @@ func TestThePageFollowsWhatChangesAroundIt(t *testing.T) {
 		b.find(".reasons li", "", `/^On \d transformers?, \w+ \w+ \w+ /.test(found.textContent)`)
 	})
 	b.step("a length chosen by keyboard keeps the focus", func(_ *testing.T, b browser) {
-		b.press("#outlook svg a:has(rect)", kb.Enter)
+		b.await("#lengths:not(:has(p))", "1 h")
+		b.script(`window.plain = fetch;
+			const rest = new Promise(open => { window.open3h = open; });
+			window.fetch = async (url, options) => (options.body?.includes('[180]') && await rest, plain(url, options))`)
+		defer b.script("window.fetch = plain")
+		b.press("#outlook [data-column='1 h']", kb.Enter)
 		b.await(".tile", "Firm for 1 h")
 		b.await("#outlook a:focus:has(.chosen)", "1 h")
+		b.find("#outlook svg a", "2 h", "(found.focus(), open3h(), true)")
+		b.await("#lengths:not(:has(p)) a:focus", "2 h")
 	})
 	b.step("too large an ask is named by its label", func(_ *testing.T, b browser) {
 		b.visit("/plan?mw=1e7")

@@ -94,12 +94,12 @@ declare namespace API {
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
-  interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond'; transformer: string; until?: string }
+  interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond' | 'unknown'; transformer: string; until?: string }
   interface OverloadRequest { at_once?: boolean; duration_min?: number; limit?: number; limit_kw?: number; scope?: string[] | null; start?: string }
   interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Payment { amount: string; corrected?: string; currency: string; from: string; overrides: number; paid_kwh: number; rows: number; settled_kwh: number; statement: string; until: string }
-  interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
+  interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
   interface Pickup { cut?: number; standby: number; takes_over?: number; turns: Fallback }
   interface PickupForecast { as_of: string; at: string; devices: number; list: TransformerPickup[] | null; load: PickupStep[] | null; missing_shards?: number; out: number; out_since?: string; over_limit: number; peak_at: string; peak_kw: number; taking_turns: number; transformers: number; uncontrolled_peak_kw: number }
   interface PickupRequest { at?: string; limit?: number; out_min?: number; scope: string[] | null }
@@ -141,7 +141,7 @@ declare namespace API {
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'house_meters' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
   interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; paid_kwh: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; until: string }
   interface StatementLine { account: string; amount: string; currency: string; events: number; homes: string[] | null; overrides: number; paid_kwh: number; settled_kwh: number }
-  interface Status { as_of?: string; at_risk_kw: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }
+  interface Status { as_of?: string; at_risk_kw: number; awaited?: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }
   interface Step { from: number; watts: number }
   interface Story { absent?: string; earlier?: boolean; home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }

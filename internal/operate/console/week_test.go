@@ -25,6 +25,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -90,33 +91,23 @@ func (b browser) fillIn(pairs ...string) {
 	}
 }
 
-func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
+func TestAWeeksPeaksAreBookedAndResidentsTold(t *testing.T) {
 	t.Parallel()
 	chromium, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not installed")
 	}
 	b, ctx := openBrowser(t, chromium), t.Context()
-	town := apitest.Run(t, street)
+	town := apitest.RunAfter(t, strings.Replace(street, "1500", "1", 1), time.Hour)
 	provider := startProvider(t, town.Profile.Servers[0]+"/")
 	good(town.Admin.ImportFleet(ctx, map[string][]byte{schema.TableHomes: []byte("home_id,account_number\nh0,0041\nh1,0042\n")}, schema.ImportOptions{Confirm: true}))(t)
-	var mu sync.Mutex
-	heard := map[string]int{}
-	messaging := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		var notice schema.Notice
-		mu.Lock()
-		defer mu.Unlock()
-		if json.NewDecoder(r.Body).Decode(&notice) == nil {
-			heard[fmt.Sprint(notice.Type, " ", notice.Data.Event)] += len(notice.Data.Homes)
-		}
-	}))
-	defer messaging.Close()
+	messaging, heard := messagingSystem(t)
 
 	b.do(chromedp.Navigate(town.Profile.Servers[0] + "/#/settings"))
 	b.signIn(town.Profile.Token)
 	for i, values := range [][]string{
 		{"issuer", provider.Issuer, "client_id", provider.ClientID, "client_secret", provider.ClientSecret, "ca_pem", provider.CAPEM, "roles", "dr-control=operator\ndr-billing = billing\ndr-calls=agent"},
-		{"url", messaging.URL},
+		{"url", messaging},
 		{"keys", good(age.GenerateX25519Identity())(t).Recipient().String(), "hours", "24"},
 	} {
 		b.click(fmt.Sprintf("body:not(:has(dialog)) .stack .panel:nth-child(%d) button", i+1), "Change")
@@ -133,10 +124,16 @@ func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
 	b.fillIn("date", start.Format(time.DateOnly), "days", "7", "first", start.Format("15:00"), "second", "", "minutes", "60", "mw", "0.004")
 	b.click("dialog button", "Call 7 peaks")
 	b.await("body:not(:has(dialog)) nav [aria-current]", "Events")
+	if events := good(town.Admin.Events(ctx))(t); len(events) != 7 || slices.ContainsFunc(events, func(e schema.Event) bool { return e.AdmittedKW == 0 }) {
+		t.Fatalf("the series made %+v", events)
+	}
 	b.click("nav a", "Week ahead")
 	b.await("td a", "Event 7")
 	b.await("td.booked", "")
 
+	apitest.Eventually(t, "residents are told of the week", func() bool {
+		return heard("event.booked", 1) == 8 && heard("event.booked", 4) == 8 && heard("event.booked", 7) == 8
+	})
 	b.changeTo("cal")
 	b.click("nav a:only-child", "Residents")
 	b.fillIn("find", "0042")
@@ -147,8 +144,54 @@ func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
 	b.fillIn("from", start.AddDate(0, 0, 3).Format(time.DateOnly), "until", start.AddDate(0, 0, 3).Format(time.DateOnly))
 	b.click("dialog button", "Add an opt-out")
 	b.await(".story", "cal@utility.example")
+	apitest.Eventually(t, "the home is told that it is free", func() bool { return heard("event.free", 4) > 0 })
+	if heard("event.booked", 1) != 8 || heard("event.booked", 7) != 8 || heard("event.free", 7) != 0 || heard("event.free", 4) != 1 {
+		t.Error("a home was told twice, or of what did not happen")
+	}
+}
 
-	b.changeTo("bea")
+// messagingSystem returns its address, and what counts the homes that it has been told of.
+func messagingSystem(t *testing.T) (url string, heard func(schema.NoticeType, protocol.EventID) int) {
+	var mu sync.Mutex
+	homes := map[string]int{}
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var notice schema.Notice
+		mu.Lock()
+		defer mu.Unlock()
+		if json.NewDecoder(r.Body).Decode(&notice) == nil {
+			homes[fmt.Sprint(notice.Type, " ", notice.Data.Event)] += len(notice.Data.Homes)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL, func(kind schema.NoticeType, event protocol.EventID) int {
+		mu.Lock()
+		defer mu.Unlock()
+		return homes[fmt.Sprint(kind, " ", event)]
+	}
+}
+
+func TestAPeakRunsFromBookingToPayment(t *testing.T) {
+	t.Parallel()
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	b, ctx := openBrowser(t, chromium), t.Context()
+	town := apitest.Run(t, street)
+	messaging, heard := messagingSystem(t)
+	must(t, town.Admin.SetSignOn(ctx, startProvider(t, town.Profile.Servers[0]+"/")))
+	must(t, town.Admin.SetNoticeWebhook(ctx, schema.NoticeWebhook{URL: messaging, Secret: "whsec_" + strings.Repeat("A", 43) + "="}))
+	good(town.Admin.ImportFleet(ctx, map[string][]byte{schema.TableHomes: []byte("home_id,account_number\nh0,0041\nh1,0042\n")}, schema.ImportOptions{Confirm: true}))(t)
+	// At this speed a brief stall makes every device silent, and a call is then rightly refused.
+	var peak schema.Event
+	apitest.Eventually(t, "a peak is admitted", func() bool {
+		peak = good(town.Admin.Call(ctx, schema.Call{Start: good(town.Admin.Status(ctx))(t).Now.Add(6 * time.Hour).Truncate(time.Hour), DurationMin: 60, AskKW: 4}))(t)
+		return peak.AdmittedKW > 0
+	})
+	start := peak.Call.Start.In(good(time.LoadLocation("America/New_York"))(t))
+
+	b.do(chromedp.Navigate(town.Profile.Servers[0]))
+	b.signOn("bea")
 	b.click("nav a", "Season")
 	b.click("button", "New programme")
 	b.fillIn("name", markup, "first", "2027-01-01", "last", "2027-03-31", "rate", "0.55", "currency", "usd", "max_hours_per_day", "4")
@@ -157,6 +200,7 @@ func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
 	var report schema.SeasonReport
 	apitest.Eventually(t, "the first peak is final, and its day is over", func() bool {
 		report = good(town.Admin.SeasonReport(ctx, markup, schema.Period{}))(t)
+		report.Events = slices.DeleteFunc(report.Events, func(e schema.SeasonEvent) bool { return e.Event != peak.ID })
 		return report.Events[0].Final && report.AsOf.In(start.Location()).Day() != start.Day()
 	})
 	b.click("button", "Issue a statement")
@@ -164,16 +208,12 @@ func TestAWeeksPeaksFromBookingToPayment(t *testing.T) {
 	b.click("dialog button", "Issue for "+report.Events[0].Amount+" USD")
 	b.await(".badge", "issued")
 
-	issued, settled := good(town.Admin.Statements(ctx))(t)[0], good(town.Admin.SettlementTotal(ctx, 1))(t)
+	issued, settled := good(town.Admin.Statements(ctx))(t)[0], good(town.Admin.SettlementTotal(ctx, peak.ID))(t)
 	if issued.IssuedBy != "bea@utility.example" || issued.Lines != 8 || issued.Rows != settled.Homes || issued.SettledKWh <= 0 || fmt.Sprintf("%.3f", issued.SettledKWh) != fmt.Sprintf("%.3f", settled.SettledKWh) {
 		t.Errorf("the statement is %+v, and the event's rows come to %+v", issued, settled)
 	}
 	b.await("td", issued.ID)
-	mu.Lock()
-	defer mu.Unlock()
-	if heard["event.booked 1"] != 8 || heard["event.free 1"] == 0 || heard["event.booked 7"] != 8 || heard["event.free 7"] != 0 || heard["event.free 4"] != 1 {
-		t.Errorf("the messaging system heard of %v", heard)
-	}
+	apitest.Eventually(t, "residents have been told of the peak, and of its end", func() bool { return heard("event.booked", peak.ID) == 8 && heard("event.free", peak.ID) > 0 })
 }
 
 // login runs 'rebound login', and stands in for its browser.

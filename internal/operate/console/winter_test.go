@@ -47,6 +47,16 @@ timeline:
 	})
 	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[0], "bea", schema.RoleBilling)))
 
+	b.step("Issue follows the period that is shown, and is bound to its amount", func(t *testing.T, b browser) {
+		b.visit("/season?first=2027-01-19&last=2027-01-19")
+		b.await(".tile", "Earned, USD"+report.Events[1].Amount)
+		b.click("button", "Issue a statement")
+		b.await("dialog .confirm:enabled", "Issue for "+report.Events[1].Amount+" USD")
+		b.refusedAfter(func() { says(t, town, strings.Replace(winter, "0.55", "3", 1), "pays 3") })
+		says(t, town, strings.Replace(winter, "0.55", "2", 1), "pays 2")
+		b.visit("/events/2")
+		b.await(".tile", "under its plans, in the cut or around it")
+	})
 	b.step("the amount is the rate times the kWh that are shown", func(t *testing.T, b browser) {
 		b.click("nav a", "Season")
 		b.await(".tile", fmt.Sprintf("Paid for%.0f.", math.Floor(report.PaidKWh+0.05)))
@@ -73,6 +83,14 @@ timeline:
 		b.await("tr", "0.00 USD"+paid+" USD with accounts as corrected since")
 		says(t, town, "account 0042", paid+" USD")
 		says(t, town, "account 0042", "it would be 0.00")
+	})
+	b.step("a statement keeps its own rate in sight, and a draft says what it includes", func(t *testing.T, b browser) {
+		says(t, town, "programme set winter --from 2027-01-01 --until 2027-04-01 --rate 0.7 --currency USD", "pays 0.7")
+		b.visit("/season")
+		b.await(".heading", "0.7")
+		b.await("td[data-title='A kWh']", "2")
+		b.await("main", "Draft of this period, including what has been issued")
+		b.await("th", "Overrides in the cut")
 	})
 	b.step("the latest comes first", func(_ *testing.T, b browser) {
 		b.visit("/homes/h1")

@@ -39,7 +39,13 @@ func (t Teller) describeEvents(d schema.DeviceState) []string {
 	if len(names) == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("It holds plan %s, for %s.", version(d.Held), strings.Join(names, " and "))}
+	sentences := []string{fmt.Sprintf("It holds plan %s, for %s.", version(d.Held), strings.Join(names, " and "))}
+	for _, event := range t.Begun {
+		if slices.Contains(d.Plans[i].Events, event.ID) {
+			sentences = append(sentences, fmt.Sprintf("Event %d was called by %s.", event.ID, event.CalledBy))
+		}
+	}
+	return sentences
 }
 
 // tookPart reports whether the home whose entries these are was given a plan for an event's cut.
@@ -70,7 +76,7 @@ func (t Teller) Ahead(home schema.Home, now time.Time) (ahead []schema.EventAhea
 		if !slices.ContainsFunc(home.Devices, planned) {
 			part = " It has no plan for it so far." + cmp.Or(t.obstacle(event, home, nil), " It may be given one nearer the time.")
 		}
-		text := fmt.Sprintf("The home is in the scope of %s, from %s to %s.%s", title(event), t.clock(event.Call.Start), t.clock(event.End), part)
+		text := fmt.Sprintf("The home is in the scope of %s, from %s to %s.%s The event was called by %s.", title(event), t.clock(event.Call.Start), t.clock(event.End), part, event.CalledBy)
 		ahead = append(ahead, schema.EventAhead{Event: event.ID, Summary: text})
 	}
 	return ahead

@@ -213,6 +213,8 @@ func (t Teller) describeCourse(d schema.DeviceState) string {
 		return " has lost its clock, and follows its fallback cycle rather than any times."
 	case c == schema.Course{} && d.Mode == protocol.ModeOverride:
 		return " is overridden by its resident, and runs normally."
+	case c == schema.Course{} && d.LastReport.IsZero():
+		return " is under no plan. What it is doing is not known."
 	case c == schema.Course{}:
 		return " is under no plan, and runs normally."
 	case !c.OverriddenUntil.IsZero():

@@ -140,6 +140,12 @@ func fingerprint(change Change) string {
 	case *Call:
 		plain := *asked
 		plain.ShownKW, change = nil, &plain
+	case *CallSeries:
+		plain := &CallSeries{Calls: slices.Clone(asked.Calls)}
+		for i := range plain.Calls {
+			plain.Calls[i].ShownKW = nil
+		}
+		change = plain
 	case *Amend:
 		change = &Amend{Event: asked.Event, To: asked.To}
 	}

@@ -4,6 +4,7 @@ package apitest
 import (
 	"context"
 	_ "embed"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -27,6 +28,9 @@ const AsProgram = "REBOUND_TEST_AS_PROGRAM"
 // patience only keeps a broken test from hanging.
 const patience = 2 * time.Minute
 
+// usualSpeed is that of town.yaml.
+const usualSpeed = 40
+
 //go:embed town.yaml
 var town []byte
 
@@ -49,7 +53,14 @@ type Town struct {
 // Each of more is another line of its scenario.
 func Start(t *testing.T, more ...string) Town {
 	t.Helper()
-	running := Run(t, string(town)+strings.Join(more, "\n"))
+	return StartAfter(t, 0, usualSpeed, more...)
+}
+
+// StartAfter is Start for a test that must not be outrun by the clock. The town's past is played in virtual time, and it goes on at some speed.
+func StartAfter(t *testing.T, past time.Duration, speed int, more ...string) Town {
+	t.Helper()
+	text := strings.Replace(string(town), fmt.Sprint("clock_speedup_x: ", usualSpeed), fmt.Sprint("clock_speedup_x: ", speed), 1)
+	running := RunAfter(t, text+strings.Join(more, "\n"), past)
 	Eventually(t, "the scenario's event is admitted", func() bool {
 		events, _ := running.Admin.Events(t.Context())
 		return len(events) > 0 && events[0].AdmittedKW > 0

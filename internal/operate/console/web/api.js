@@ -10,6 +10,9 @@ export class Refusal extends Error {
   }
 }
 
+/** @param {unknown} error */
+export const unanswered = error => error instanceof Refusal && error.code === 'unavailable';
+
 export const token = {
   get: () => sessionStorage.getItem('token'),
   set: (/** @type {string} */ value) => sessionStorage.setItem('token', value),
@@ -50,9 +53,9 @@ async function request(method, target, read, body, signal) {
   const since = firstSent.get(key);
   if (since !== undefined) Object.assign(headers, { 'Request-Age-Ms': String(Math.ceil(performance.now() - since)) });
   else if (method !== 'GET' && key.includes('request_id')) firstSent.set(key, performance.now());
-  const unanswered = () => { throw new Refusal('unavailable', 'this server does not answer'); };
-  const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(unanswered);
-  const answer = await (response.ok ? read(response) : response.json()).catch(unanswered);
+  const noAnswer = () => { throw new Refusal('unavailable', 'this server does not answer'); };
+  const response = await fetch(`/v1${target}`, { method, headers, body: JSON.stringify(body), signal }).catch(noAnswer);
+  const answer = await (response.ok ? read(response) : response.json()).catch(noAnswer);
   if (response.status < 500) firstSent.delete(key);
   if (!response.ok) throw new Refusal(answer.code, answer.message);
   return /** @type {T} */ (answer);

@@ -137,7 +137,7 @@ export function columnChart(columns) {
   const most = Math.max(...columns.map(column => column.value)) || 1;
   return svg('svg.chart', { viewBox: `0 0 ${width} ${height}` }, columns.map((column, i) => {
     const [top, middle] = [bottom - (Math.max(0, column.value) / most) * (bottom - 30), (i + 0.5) * pitch];
-    return svg('a', { href: location.hash, onclick: event => { event.preventDefault(); column.choose(); } },
+    return svg('a', { href: location.hash, 'data-column': column.label, onclick: event => { event.preventDefault(); column.choose(); } },
       svg(`rect.area.${column.chosen ? 'chosen' : 'granted'}`, { x: middle - 0.32 * pitch, width: 0.64 * pitch, y: top, height: bottom - top, rx: 3 }),
       svg('text.middle.strong', { x: middle, y: top - 8 }, column.text),
       svg('text.middle', { x: middle, y: bottom + 17 }, column.label));

@@ -1,10 +1,10 @@
 // The dialog in which an operator confirms a change. What it shows is what will happen.
 
-import { Refusal } from './api.js';
+import { unanswered } from './api.js';
 import { h, update } from './dom.js';
 import { clockToSecond } from './format.js';
 import { now, refresh, session, zone } from './session.js';
-import { empty, explain, fieldsOf, unfinished } from './widgets.js';
+import { empty, explain, fieldsOf, outOfRange, unfinished } from './widgets.js';
 
 /** @typedef {import('./dom.js').Content} Content */
 /**
@@ -18,11 +18,10 @@ import { empty, explain, fieldsOf, unfinished } from './widgets.js';
 
 /** Consequences older than this are worked out again before they are acted on. */
 const freshMs = 20_000;
+/** The lapsesAt of a change that the servers cannot hold to what was shown. */
+export const atOnce = -Infinity;
 const typingMs = 300;
 const retryMs = 2000;
-
-/** @param {unknown} error */
-const unanswered = error => error instanceof Refusal && error.code === 'unavailable';
 
 /** Closes every dialog but one whose outcome has yet to be shown. */
 export function closeDialogs() {
@@ -80,7 +79,9 @@ export function confirmAction({ title, fields, grave, prepare }) {
     const [requestID, freeze] = [withdraw(), session.status?.freeze.version];
     update(problem, refusal);
     try {
-      const proposal = await prepare(values(), requestID, confirming);
+      const given = values();
+      if (outOfRange(form)) throw new Error(outOfRange(form));
+      const proposal = await prepare(given, requestID, confirming);
       if (requestID !== latest) return;
       const [{ act }, shownAt] = [proposal, performance.now()];
       const fresh = () => performance.now() - shownAt < freshMs && now() < (proposal.lapsesAt ?? Infinity) && session.status?.freeze.version === freeze;

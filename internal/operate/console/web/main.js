@@ -116,10 +116,11 @@ async function drawScreen() {
     const content = await screen(new URLSearchParams(query), decodeURIComponent(pattern.exec(route)?.[1] ?? ''));
     if (mine !== drawing) return;
     update(byID('screen'), content);
+    dispatchEvent(new Event('drawn'));
     failures.screen = '';
   } catch (error) {
     if (mine !== drawing) return;
-    again = error instanceof api.Refusal && error.code === 'unavailable';
+    again = api.unanswered(error);
     failures.screen = again ? explain(error) : '';
     if (!again) update(byID('screen'), h('p.problem', {}, explain(error)));
   }
@@ -138,11 +139,12 @@ async function navigate() {
   }
   if (!api.token.get()) return signIn(problem);
   drawing++;
+  const choosing = document.querySelector('main select:focus')?.getAttribute('name');
   byID('screen').replaceChildren(empty('Loading…'));
   if (!session.operator) await readStatus();
   if (problem && api.token.get()) session.notice = `That link did not sign you in. ${problem} This tab is still signed in as ${session.operator?.name ?? 'it was'}.`;
   drawFrame();
-  drawScreen();
+  drawScreen().then(() => choosing && document.activeElement === document.body && document.getElementsByName(choosing)[0]?.focus());
 }
 
 /** @param {string} problem */

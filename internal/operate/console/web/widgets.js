@@ -3,7 +3,7 @@
 import * as api from './api.js';
 import { byID, h, svg, update } from './dom.js';
 import { age } from './format.js';
-import { hasRole, mayOperate, refresh, zone } from './session.js';
+import { hasRole, mayOperate, now, refresh, zone } from './session.js';
 
 /** @typedef {import('./dom.js').Content} Content */
 /** @typedef {'' | 'good' | 'warning' | 'critical' | 'active'} Tone */
@@ -61,6 +61,12 @@ export function unfinished(form) {
   return input ? `“${input.labels?.[0].firstChild?.textContent}” is only partly filled in. Give ${wholeValues[input.type]}, or empty it.` : '';
 }
 
+/** Says by its label which field holds what it may not, if one does. @param {HTMLFormElement} form */
+export function outOfRange(form) {
+  const input = form.querySelector('input:invalid');
+  return input instanceof HTMLInputElement ? `${input.labels?.[0].firstChild?.textContent}: ${(input.validity.patternMismatch && input.title) || input.validationMessage}` : '';
+}
+
 /** The one way to read a form, so that a partly typed field is never taken for a blank one. @param {HTMLFormElement} form */
 export function fieldsOf(form) {
   if (unfinished(form)) throw new Error(unfinished(form));
@@ -91,6 +97,15 @@ export function search(name, route, ...content) {
   };
   return h(name, { onsubmit }, ...content);
 }
+
+/** A choice that shows its screen at once, since the buttons around it act on what is shown. @type {typeof select} */
+export const subject = (...choice) => Object.assign(select(...choice), { onchange: (/** @type {any} */ event) => event.target.form.requestSubmit() });
+
+/** What a screen makes of its form. A mistake is told in its place, and the form stays to be put right. @param {() => Promise<Content>} draw */
+export const answerTo = async draw => h('div.stack', {}, await draw().catch(error => {
+  if (api.unanswered(error)) throw error;
+  return h('p.problem', {}, explain(error));
+}));
 
 /**
  * A button that changes something, and so is not for every role.
@@ -136,6 +151,36 @@ export async function later(meanwhile, content) {
   // The timeout lets the screen be drawn first. If it has been left or drawn afresh, nothing has this id.
   if (!soon) settled.then(ready => setTimeout(() => byID(id) && update(byID(id), ready)));
   return h('div.stack', { id }, soon || h('div.panel', {}, empty(meanwhile)));
+}
+
+const glanceMs = 500;
+
+/**
+ * A part that keeps itself current, on a screen that is too costly to be drawn all the time.
+ * @param {() => Promise<Content>} draw @param {() => number} lifeMs for how long a drawing stands, on the cluster's clock
+ */
+export async function following(draw, lifeMs) {
+  const [id, first] = [`slow-${++slowParts}`, await draw()];
+  let [drawnAt, triedAt] = [now(), now()];
+  const glance = async () => {
+    // If the screen has been left or drawn afresh, nothing has this id.
+    if (!byID(id)) return;
+    if (!(Math.abs(now() - triedAt) < lifeMs())) {
+      try {
+        const content = await draw();
+        if (byID(id)) update(byID(id), h('p.problem'), content);
+        drawnAt = now();
+      } catch (error) {
+        byID(id)?.firstElementChild?.replaceChildren('This is from ', ago(new Date(drawnAt).toISOString()), `. ${explain(error)}`);
+      }
+      triedAt = now();
+    }
+    setTimeout(glance, glanceMs);
+  };
+  // The rest of its screen may be slower.
+  const begin = () => (byID(id) ? glance() : addEventListener('drawn', glance, { once: true }));
+  setTimeout(begin, glanceMs);
+  return h('div.stack', { id }, h('p.problem'), first);
 }
 
 /** @param {Record<string, Content>} pairs */

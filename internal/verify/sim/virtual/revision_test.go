@@ -14,9 +14,17 @@ import (
 // It returns how far from the previewed time the last plan ends.
 func lastPlanSlip(t *testing.T, seed int, previewAt protocol.Minute) time.Duration {
 	t.Helper()
+	return lastPlanLateness(t, seed, previewAt, 1, allReachable).Abs()
+}
+
+const allReachable = "links: {unreachable_pct_at_any_time: 0}"
+
+// lastPlanLateness makes the shortening some minutes after its preview, in a scenario with another line.
+func lastPlanLateness(t *testing.T, seed int, previewAt, after protocol.Minute, line string) time.Duration {
+	t.Helper()
 	s := newSimulation(world.New(parse(t, fmt.Sprint("seed: ", seed, `
 run: {start: d1 16:40, end: d1 17:00}
-links: {unreachable_pct_at_any_time: 0}
+`+line+`
 grid:
   limit_x_nameplate: 1.4
   feeders:
@@ -37,15 +45,17 @@ timeline:
 		last = minute
 		s.tasks.Go(func() {
 			var err error
-			switch b := s.strategy.(*product).backend; minute {
+			b := s.strategy.(*product).backend
+			switch minute {
 			case 8:
 				err = b.SetFreeze(t.Context(), "ana", schema.Freeze{Frozen: true})
 			case previewAt:
 				shown, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "shorten", ByMin: -60, DryRun: true})
-			case previewAt + 1:
-				_, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "shorten", ByMin: -60})
 			case previewAt + 5:
 				got, err = b.EventStatus(t.Context(), 1)
+			}
+			if err == nil && minute == previewAt+after {
+				_, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "shorten", ByMin: -60})
 			}
 			if err != nil {
 				t.Error(err)
@@ -55,7 +65,20 @@ timeline:
 	if _, _, err := s.run(t.Context()); err != nil || shown.RecoveredBy.IsZero() || got.RecoveredBy.IsZero() {
 		t.Fatalf("it was to end at %v, and ends at %v: %v", shown.RecoveredBy, got.RecoveredBy, err)
 	}
-	return got.RecoveredBy.Sub(shown.RecoveredBy).Abs()
+	return got.RecoveredBy.Sub(shown.RecoveredBy)
+}
+
+func TestAShorteningEndsPlansWhenItsPreviewSays(t *testing.T) {
+	t.Parallel()
+	for at := protocol.Minute(9); at <= 14; at++ {
+		if late := lastPlanLateness(t, 1, at, 0, allReachable); late.Abs() > 15*time.Minute {
+			t.Errorf("minute %d: the last plan ends %v after the time shown", at, late)
+		}
+		// A silent device that returns is planned afresh, so plans may end sooner than was shown.
+		if late := lastPlanLateness(t, 1, at, 0, ""); late > 15*time.Minute {
+			t.Errorf("minute %d, beside silent devices: the last plan ends %v after the time shown", at, late)
+		}
+	}
 }
 
 // In each, one of the two rounds leaves a battery with too little in doubt for another turn.

@@ -44,9 +44,9 @@ async function prepareChange({ id, revision }, change) {
 }
 
 /** A shortening takes off less than it asked for if less was left. @param {API.Event} event @param {API.Change} change one of its own */
-export function changeName({ call, changes }, change) {
+export function changeName({ call, changes, continued_as }, change) {
   const { cancel, by_min = 0, end } = change;
-  if (cancel) return 'Cancelled';
+  if (cancel) return continued_as ? `Replaced by event ${continued_as}` : 'Cancelled';
   if (by_min > 0) return `Extended by ${length(by_min)}`;
   const previous = changes?.[changes.indexOf(change) - 1];
   const before = previous ? Date.parse(previous.end) : Date.parse(call.start) + (call.duration_min ?? 0) * minuteMs;

@@ -4,7 +4,7 @@ import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { moment, parseLocal, startOfDay } from '../format.js';
-import { now } from '../session.js';
+import { mayOperate, now } from '../session.js';
 import { agentsControl, control, facts, field, inZone, panel, transformerLink } from '../widgets.js';
 
 /** @typedef {import('../dom.js').Content} Content */
@@ -59,7 +59,8 @@ export function enrolment(home) {
         imported && button('Use the imported one', `It goes back behind ${imported}.`, conditions => api.useImportedTransformer(home.id, conditions))),
       'Medically excluded': row(h('span', {}, byOperator ? 'yes, by an operator' : home.medical ? 'yes, as imported' : 'no'), byOperator
         ? button('End the exclusion', 'Its heating may be cut again, unless its imported row says that it is medical.', conditions => api.setMedical(home.id, false, conditions))
-        : button('Exclude', 'It is brought out of any event and given no more plans, whatever imports say.', conditions => api.setMedical(home.id, true, conditions))),
+        : button('Exclude', `It is brought out of any event and given no more plans, whatever imports say.${mayOperate() ? '' : ' You cannot undo this: only an operator can.'}`,
+          conditions => api.setMedical(home.id, true, conditions))),
       'Opted out': [
         optOuts.map(optOut => row(h('span', {}, during(optOut)),
           button('End this opt-out', (_, fresh) => `It is no longer opted out ${ending(fresh, optOut).ended.map(during).join(', nor ')}.`,

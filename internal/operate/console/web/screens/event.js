@@ -11,7 +11,7 @@ import { meterCheckPanel } from './metercheck.js';
 import { amend } from './peaks.js';
 import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
 import { settlementPanel } from './settlement.js';
-import { alarmPanel, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
+import { alarmPanel, cutTimes, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
 
 /** The minutes that a reduction's latest_kw is the mean of. */
 const latestMin = 5;
@@ -27,7 +27,7 @@ export async function event(_, id) {
   const open = !event.cancelled && (event.phase === 'scheduled' || event.phase === 'cutting');
   return [
     heading([eventName(event), eventBadges(event)].flat(),
-      `${moment(event.call.start)} to ${clock(event.unconfirmed_end ?? event.end)} · ${event.shed ?? scopeName(event.call.scope)}, ${count(event.homes, 'home')} · called by ${event.called_by}`,
+      `${cutTimes(event)} · ${event.shed ?? scopeName(event.call.scope)}, ${count(event.homes, 'home')} · called by ${event.called_by}`,
       h('a.button', { href: `#/record?event=${event.id}` }, 'Record'),
       event.unconfirmed && [
         control('button.confirm', 'Confirm event…', () => confirmEvent(event)),
@@ -45,6 +45,8 @@ export async function event(_, id) {
     h('div.tiles', {}, powerTiles(status, reduction)),
     h('div.tiles', {}, homeTiles(status)),
     sharing(event, reduction),
+    h('p.muted.net', {}, isMeasured(event, reduction) && reduction.mean_kw < 0
+      && 'Delivery counts every home in scope. Those that are catching up after another cut, or after turns, count against it. The settlement below has what this event’s own homes gave.'),
     charts(status, reduction),
     // What is wrong today would be taken for the doing of an event that is over.
     event.phase !== 'ended' && h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
@@ -98,7 +100,7 @@ function homeTiles({ event, homes, missing_shards }) {
   return [
     tile('Armed homes', number(homes.armed), `${percent(homes.armed, homes.planned)} of ${number(homes.planned)}`),
     tile('Silent', number(homes.silent), 'follow their plans'),
-    tile('Overrode', number(homes.overriding), link(`/record?event=${event.id}&kind=override`, 'find them')),
+    tile('Overrode', number(homes.overriding), ['under its plans, in the cut or around it: ', link(`/record?event=${event.id}&kind=override`, 'find them')]),
     tile('Still held', number(homes.held), `${number(homes.at_floor)} at the floor`),
   ];
 }
@@ -156,7 +158,7 @@ function feederPanel(event, reduction) {
 /** @param {API.EventStatus} status */
 function historyPanel({ event, homes, moving_kw, recovered_by }) {
   const orders = [
-    { at: event.called_at, by: event.called_by, what: `Called for ${length(event.call.duration_min ?? 0)}` },
+    { at: event.called_at, by: event.called_by, what: [`Called for ${length(event.call.duration_min ?? 0)}`, event.replaces ? [', in place of ', link(`/events/${event.replaces}`, `event ${event.replaces}`)] : ''] },
     ...(event.changes ?? []).map(change => ({ at: change.at, by: change.by, what: changeName(event, change) })),
   ];
   return panel('Orders', [homes.planned > 0 && moving_kw > 0 && `${power(moving_kw)} still moving · `, recovered_by && `last plan ${Date.parse(recovered_by) <= now() ? 'ended' : 'ends'} ${moment(recovered_by)}`],

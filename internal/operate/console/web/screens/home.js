@@ -91,7 +91,10 @@ function release(id) {
           force ? 'Its transformer may be overloaded.' : 'Its neighbours make room, and it is refused if they cannot.'),
         verb: force ? 'Force the release' : 'Release',
         act: async () => {
-          const { released } = await api.release(id, { request_id: requestID, reason: reason.value, force: Boolean(force) });
+          const { released } = await api.release(id, { request_id: requestID, reason: reason.value, force: Boolean(force) }).catch(error => {
+            if (!mayOperate()) error.message = error.message.replace('or force it', 'or ask an operator to force it. The resident can always override at the device');
+            throw error;
+          });
           if (!released) throw new Error('nothing was done');
         },
       };

@@ -2,7 +2,7 @@
 
 import * as api from '../api.js';
 import { laneMargin, lanes, legend, timeChart } from '../chart.js';
-import { confirmAction } from '../dialog.js';
+import { atOnce, confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { clock, count, kw, length, minuteMs, moment, number, offsetAt, parseLocal, percent } from '../format.js';
 import { now } from '../session.js';
@@ -165,7 +165,7 @@ function derate(shown) {
   let doubted = '';
   confirmAction({
     title: `Change the limit of ${shown.id}`,
-    fields: [field('New limit, kW', h('input', { name: 'limit', type: 'number', min: 0.1, step: 'any', value: shown.limit_kw })), challenge],
+    fields: [field('New limit, kW', h('input', { name: 'limit', type: 'number', min: 0, step: 'any', value: shown.limit_kw })), challenge],
     prepare: async ({ limit }, requestID) => {
       if ((challenge.hidden = !doubted || limit !== doubted)) checked.checked = false;
       if (!(Number(limit) > 0)) throw new Error('give a limit above 0');
@@ -180,7 +180,7 @@ function derate(shown) {
           : 'Under a lower one, homes that can be reached are replanned, and what cannot be withdrawn shows as at risk.'),
         // It gives no figure, which would move while the dialog is read.
         t.load_source !== 'forecast' && t.load_kw > Number(limit)
-          && h('p.problem', {}, 'That is below its present load. A limit holds back only homes that are in an event; to lower the load now, call an emergency cut.')],
+          && h('p.problem', {}, 'That is below its present load. Homes take turns under it if a protection order covers it, or they are in an event. Otherwise, to lower the load now, call an emergency cut.')],
         verb: `Set ${exactKW(Number(limit))}`,
         act: (limit !== doubted || confirm) && act,
       };
@@ -217,6 +217,7 @@ function shed(t) {
         consequences: [
           running.map(each => h('p.problem', {}, `${t.id} already has an emergency cut until ${clock(each.end)}, as event ${each.id}.`)),
           h('p', {}, frozen ? 'New plans are frozen, so an emergency cut would be refused. Unfreeze first.' : `It holds back up to ${count(t.homes, 'home')}, and recovery is in turns. Nobody loses power.`)],
+        lapsesAt: atOnce,
         verb: `Cut for ${length(Number(minutes))}`,
         act: !frozen && act,
       };

@@ -3,15 +3,16 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, count, fleetLoad, moment, mw, number, percent, power } from '../format.js';
+import { count, fleetLoad, mw, number, percent, power } from '../format.js';
 import { now, session } from '../session.js';
 import { control, field, heading, link, panel, table, tile } from '../widgets.js';
 import { admittedRange, promises, unitOf } from './promises.js';
-import { alarmPanel, eventBadges, eventName, outstanding, scopeName, transformerTable } from './shared.js';
+import { alarmPanel, cutTimes, eventBadges, eventName, outstanding, scopeName, transformerTable } from './shared.js';
 
 /** More would push the transformers and alarms out of sight by mid-winter. */
 const mostEnded = 5;
 const fewReporting = 0.8;
+const fewAwaited = 0.05;
 
 /** @param {URLSearchParams} query */
 export async function overview(query) {
@@ -33,7 +34,7 @@ export async function overview(query) {
       Event: event => link(`/events/${event.id}`, eventName(event)),
       State: event => h('span.wraps', {}, eventBadges(event)),
       Scope: event => h('span.prose', {}, event.shed ?? scopeName(event.call.scope)),
-      Cut: event => `${moment(event.call.start)} to ${clock(event.end)}`,
+      Cut: cutTimes,
       '#Homes': event => number(event.homes),
       '#Asked': event => (event.shed ? 'all' : unitOf(event).write(event.asked_kw)),
       '#Admitted': event => h('span.wraps', {}, admittedRange(event)),
@@ -52,11 +53,13 @@ function byUrgency(events, most) {
 }
 
 /** A status with no time has none of the owners' figures, and its zeros mean nothing. @param {API.Status} status */
-function surveyTiles({ as_of, reporting, devices, at_risk_kw }) {
+function surveyTiles({ as_of, reporting, awaited = 0, devices, at_risk_kw }) {
   const risk = 'granted above headroom that has fallen';
   if (!as_of) return [tile('Devices reporting', 'unknown', `of ${number(devices)}`), tile('At risk', 'unknown', risk)];
   return [
-    tile('Devices reporting', percent(reporting, devices), `${number(reporting)} of ${number(devices)}`, reporting < fewReporting * devices ? 'warning' : ''),
+    awaited > fewAwaited * devices
+      ? tile('Devices reporting', 'not yet known', `${number(reporting)} of ${number(devices)} so far`)
+      : tile('Devices reporting', percent(reporting, devices), `${number(reporting)} of ${number(devices)}`, reporting < fewReporting * devices ? 'warning' : ''),
     tile('At risk', power(at_risk_kw), risk, at_risk_kw > 0 ? 'critical' : ''),
   ];
 }

@@ -4,15 +4,15 @@ import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
 import { count, kw, minuteMs, moment, number, parseLocal } from '../format.js';
-import { empty, field, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { ago, answerTo, empty, field, following, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { incomplete, namesIn } from './shared.js';
 
 /** @param {URLSearchParams} query */
 export async function pickup(query) {
   const [scope, at, out] = ['scope', 'at', 'out'].map(name => query.get(name) ?? '');
   const names = namesIn(scope);
-  const forecast = names.length === 0 ? undefined
-    : await api.pickup({ scope: names, at: at ? new Date(parseLocal(at)).toISOString() : undefined, out_min: Number(out) || undefined });
+  const draw = async () => describe(...await Promise.all([
+    api.pickup({ scope: names, at: at ? new Date(parseLocal(at)).toISOString() : undefined, out_min: Number(out) || undefined }), ratingsOf(names)]));
   return [
     heading('When power returns', 'What feeders will draw if they are closed at a given time.'),
     search('form.panel.row', '/protection/pickup',
@@ -20,14 +20,20 @@ export async function pickup(query) {
       field(inZone('Closed at, if not now'), h('input', { name: 'at', type: 'datetime-local', value: at })),
       field('Minutes without power, to suppose an outage', h('input', { name: 'out', type: 'number', min: 1, max: 43200, value: out })),
       h('button', {}, 'Show')),
-    forecast && incomplete(forecast.missing_shards),
-    forecast && describe(forecast),
+    names.length > 0 && await answerTo(() => following(draw, () => minuteMs)),
   ];
 }
 
-/** @param {API.PickupForecast} forecast */
-function describe(forecast) {
-  if (!forecast.out_since) return empty(`Of ${count(forecast.transformers, 'transformer')}, none seems to be without power.`);
+/** The rated feeders and substations that a scope names. One is whole if the scope's load is its own. @param {string[]} names */
+async function ratingsOf(names) {
+  const { feeders, substations } = await api.ratings();
+  return [...feeders ?? [], ...substations ?? []].flatMap(({ name, limit_kw }) => (limit_kw && names.includes(name) ? { name, limit_kw, whole: names.length === 1 } : []));
+}
+
+/** @param {API.PickupForecast} forecast @param {Awaited<ReturnType<typeof ratingsOf>>} ratings */
+function describe(forecast, ratings) {
+  const standing = [incomplete(forecast.missing_shards), h('p.muted.age', {}, 'This was worked out ', ago(forecast.as_of), '.')];
+  if (!forecast.out_since) return [...standing, empty(`Of ${count(forecast.transformers, 'transformer')}, none seems to be without power.`)];
   /** @param {(step: API.PickupStep) => number} kwOf */
   const steps = kwOf => (forecast.load ?? []).map(step => ({ from: Date.parse(step.from), until: Date.parse(step.from) + 15 * minuteMs, value: kwOf(step) }));
   const series = [
@@ -37,6 +43,10 @@ function describe(forecast) {
   ];
   const all = series[0].steps;
   return [
+    ...standing,
+    ...ratings.map(({ name, limit_kw, whole }) => (whole && forecast.peak_kw > limit_kw
+      ? h('p.problem', {}, `The peak would pass the rating of ${name}, which is ${kw(limit_kw)}.`)
+      : h('p.muted', {}, `The rating of ${name} is ${kw(limit_kw)}.`))),
     h('div.tiles', {},
       tile('Peak', kw(forecast.peak_kw), `from ${moment(forecast.peak_at)}; ${kw(forecast.uncontrolled_peak_kw)} with no turns`),
       tile('Without power', number(forecast.out), `of ${count(forecast.transformers, 'transformer')}, since ${moment(forecast.out_since)}`),

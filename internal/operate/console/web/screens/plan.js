@@ -4,14 +4,14 @@ import * as api from '../api.js';
 import { columnChart, legend, timeChart } from '../chart.js';
 import { confirmAction } from '../dialog.js';
 import { byID, h, update } from '../dom.js';
-import { asWritten, clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
+import { clock, clockToSecond, count, day, inOneUnit, kw, length, minuteMs, moment, mw, number, parseLocal, perHome, words } from '../format.js';
 import { now } from '../session.js';
-import { ago, control, empty, explain, facts, field, heading, inZone, link, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
-import { callSeries, parseShape, shapeHint, stepLines } from './peaks.js';
-import { eventName, incomplete, namesIn, scopeName } from './shared.js';
+import { ago, control, empty, explain, facts, field, heading, inZone, outOfRange, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
+import { firmOf, mostMW, parseShape, remarks, shapeHint, stepLines } from './peaks.js';
+import { callSeries } from './series.js';
+import { incomplete, namesIn, scopeName } from './shared.js';
 
 const noticeMin = 10;
-const mostMW = 1_000_000;
 /** For a little longer than this, the servers keep the plans of a preview for its call. */
 const quoteMs = 45_000;
 const usualLengths = [60, 120, 180, 240];
@@ -42,9 +42,7 @@ async function previewOf(form, minutes, askKW, unwanted) {
   const [terms, shape] = [form.terms(), form.shape()];
   const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW }) }, unwanted);
   const [offer] = preview.offers ?? [];
-  // Rounded up, the figure would be more than a call could get.
-  const firmKW = shape || askKW && offer.firm_kw >= askKW - 0.001 ? offer.firm_kw : Math.max(asWritten(offer.firm_kw), Math.min(terms.min_kw, offer.firm_kw));
-  return { ...preview, terms, offer, firmKW };
+  return { ...preview, terms, offer, firmKW: firmOf(offer, askKW, terms.min_kw) };
 }
 
 /** @typedef {Awaited<ReturnType<typeof previewOf>>} Preview */
@@ -61,9 +59,16 @@ export async function plan(query) {
   setTimeout(() => location.hash.startsWith('#/plan') && formNow() && showOutlook());
   return [
     heading('Plan and call', 'The real planner works this out, and books nothing until you call.',
-      control('button.series', 'Call a series of peaks…', () => callSeries(scopeOf(queryOf(formNow()))))),
+      control('button.series', 'Call a series of peaks…', seriesFromForm)),
     h('div.with-side', {}, formOf(query, fleet), h('div.stack', { id: 'outlook' })),
   ];
+}
+
+function seriesFromForm() {
+  if (unfinished(formNow())) return void formNow().reportValidity();
+  const query = queryOf(formNow());
+  const [date, first] = query.get('start')?.split('T') ?? [];
+  callSeries(scopeOf(query), { ...Object.fromEntries(query), ...(date && { date, first, second: '' }) });
 }
 
 /** Takes the outlook away, and keeps the form in the address, where a reload finds it. @param {import('../dom.js').Content} text */
@@ -103,7 +108,8 @@ function formOf(query, fleet) {
     h('input', { type: 'checkbox', name: 'scope', value: name, checked: query.getAll('scope').includes(name) }), name, h('span.muted', {}, kind));
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    showOutlook();
+    // The button is at the foot of a long form, and a refusal is at the head of the answer.
+    showOutlook().then(() => document.querySelector('#outlook > :is(.decision, .problem:not(:empty))')?.scrollIntoView({ block: 'center' }));
   };
   return h('form.panel.stack', { id: 'plan', onsubmit, oninput: () => withdrawOutlook('Update the preview to call.') },
     field('Name', input('name', { maxlength: 128, placeholder: 'optional' })),
@@ -125,10 +131,10 @@ function formOf(query, fleet) {
 /** @param {Form} form @param {AbortSignal} unwanted */
 async function outlook(form, unwanted) {
   if (form.asksForNothing) return [h('p.decision', {}, 'Ask for more than 0 MW, or leave the ask blank for all that is available.')];
-  const wrong = formNow().querySelector('input:invalid');
-  if (wrong instanceof HTMLInputElement) return [h('p.problem', {}, `${wrong.labels?.[0].firstChild?.textContent}: ${wrong.validationMessage}`)];
+  if (outOfRange(formNow())) return [h('p.problem', {}, outOfRange(formNow()))];
   const preview = await previewOf(form, form.minutes, form.askKW, unwanted);
   const { offer } = preview;
+  const refused = offer.decision === 'refused';
   const known = form.askKW ? [] : [preview];
   if (!offer.steps) setTimeout(() => addLengths(form, known, unwanted));
   return [
@@ -136,7 +142,7 @@ async function outlook(form, unwanted) {
     h('p.muted', { id: 'preview-age' }, 'This preview was worked out ', ago(preview.as_of), '.'),
     ...remarks(offer),
     h('div.tiles', {},
-      tile(`Firm for ${length(offer.duration_min)}${offer.steps ? ', mean' : ''}`, mw(preview.firmKW), `${perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(preview.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
+      tile(`Firm for ${length(offer.duration_min)}${offer.steps ? ', mean' : ''}`, refused ? 'none' : mw(preview.firmKW), `${refused ? 'it would be refused' : perHome(offer.firm_kw_per_home)}, as of ${clockToSecond(preview.as_of)}`, offer.decision === 'admitted' ? 'active' : 'warning'),
       tile('Expected', mw(offer.expected_kw), `${perHome(offer.expected_kw_per_home)} in the worst 15 minutes${offer.confidence_pct ? `; the firm figure has ${offer.confidence_pct}% confidence` : ''}`),
       tile('Homes given a plan', plannedHomes(offer), `of ${number(preview.homes)} in scope`),
       tile('Cut from', clock(preview.start), `${day(preview.start)}${offer.recovered_by ? `; last plan ends ${moment(offer.recovered_by)}` : ''}`),
@@ -157,9 +163,9 @@ async function addLengths(form, known, unwanted) {
     const problem = await previewOf(form, minutes, 0, unwanted).then(preview => void known.push(preview), explain);
     const place = document.getElementById('lengths');
     if (unwanted.aborted || !place) return;
-    const focused = place.contains(document.activeElement);
+    const focused = place.querySelector(':focus')?.getAttribute('data-column');
     update(place, lengthChart(form, known, problem));
-    if (focused) /** @type {SVGElement | null} */ (place.querySelector('a:has(.chosen)'))?.focus();
+    if (focused) /** @type {SVGElement | null} */ (place.querySelector(`[data-column="${focused}"]`))?.focus();
     if (problem) return;
   }
 }
@@ -172,15 +178,6 @@ function lengthChart(form, known, problem) {
       label: length(duration_min), text: write(firmKW), value: firmKW, choose: () => chooseLength(duration_min), chosen: duration_min === form.minutes,
     }))),
     problem ? h('p.problem', {}, problem) : rest.length > 0 && h('p.muted', {}, `Still to come: ${rest.map(length).join(', ')}.`),
-  ];
-}
-
-/** How a call would be answered, unless in full, and the events that it comes on top of. @param {API.Offer} offer */
-function remarks({ decision, reason, beside }) {
-  return [
-    decision !== 'admitted' && h('p.problem.decision', {}, `This would be ${words(decision)}. ${reason}`),
-    ...(beside ?? []).map(other => h('p.beside', {}, 'It comes on top of ', link(`/events/${other.id}`, eventName(other)),
-      `, which draws on the same homes: ${moment(other.call.start)} to ${clock(other.end)}.`)),
   ];
 }
 

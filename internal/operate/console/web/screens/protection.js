@@ -2,67 +2,93 @@
 
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
-import { byID, h } from '../dom.js';
-import { clock, count, kw, length, moment, number, parseLocal, startOfDay, words } from '../format.js';
-import { refresh } from '../session.js';
-import { badge, control, exportButtons, facts, field, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { h } from '../dom.js';
+import { clock, count, kw, length, minuteMs, moment, number, parseLocal, startOfDay, words } from '../format.js';
+import { now, refresh } from '../session.js';
+import { answerTo, badge, control, exportButtons, facts, field, following, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { limitsPanel } from './ratings.js';
 import { incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
-const againMs = 500;
-let lists = 0;
+const ordersLifeMs = 2000;
 
 /** @type {Record<API.Overload['remedy'], [string, import('../widgets.js').Tone]>} */
-const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Cannot save it', 'critical'] };
+const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Needs a larger unit', 'critical'], unknown: ['Not known: its devices are silent', 'warning'] };
 
 /** @param {URLSearchParams} query */
 export async function protection(query) {
   const typed = query.get('scope') ?? '';
-  const orders = await api.protections();
   return [
     heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
       link('/protection/ratings', 'Ratings'),
-      link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(typed))),
-    panel('Orders', '', orderTable(orders)),
+      link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(/** @type {HTMLInputElement} */ (document.querySelector('main [name=scope]')).value))),
+    panel('Orders', '', await orders()),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
     await later('Working out the next 24 hours…', tonight(typed)),
   ];
 }
 
-/** @param {string} typed a scope @returns {Promise<HTMLElement>} */
-async function tonight(typed) {
-  const overloads = await api.overloads({ scope: namesIn(typed), limit: most, at_once: true });
-  const [list, id] = [overloads.list ?? [], `tonight-${++lists}`];
-  // If the screen has been left or drawn afresh by then, nothing has this id.
-  if (overloads.pending) setTimeout(() => byID(id) && tonight(typed).then(next => byID(id)?.replaceWith(next), refresh), againMs);
-  return h('div.stack', { id },
+function orders() {
+  let shown = '';
+  return following(async () => {
+    const list = await api.protections();
+    const states = JSON.stringify(list.map(order => [order.id, order.state]));
+    if (shown && states !== shown) refresh(); // tonight's list says what is protected
+    shown = states;
+    return orderTable(list);
+  }, () => ordersLifeMs);
+}
+
+/** @param {string} typed a scope */
+function tonight(typed) {
+  let whole = false;
+  return following(async () => {
+    const overloads = await api.overloads({ scope: namesIn(typed), limit: most, at_once: true });
+    whole = !overloads.pending && !overloads.missing_shards;
+    return describeOverloads(overloads);
+  }, () => (whole ? 5 * minuteMs : 0));
+}
+
+/** @param {API.Overloads} overloads */
+function describeOverloads(overloads) {
+  const list = overloads.list ?? [];
+  // A sum of some transformers would be read as that of all.
+  const sum = (/** @type {number} */ value) => (overloads.pending || overloads.missing_shards ? (value ? `at least ${number(value)}` : 'unknown') : number(value));
+  return h('div.stack', {},
     Boolean(overloads.pending) && h('p.problem', {}, `These figures are not complete: ${count(overloads.pending ?? 0, 'transformer')} still being worked out…`),
     incomplete(overloads.missing_shards),
     h('div.tiles', {},
-      tile('Likely to pass a limit', number(overloads.likely), `of ${count(overloads.transformers, 'transformer')}, until ${moment(overloads.until)}`, overloads.likely > 0 ? 'warning' : ''),
-      tile('Protection would save', number(overloads.saved), 'of those'),
-      tile('Minutes over, in all', number(overloads.over_min), `${number(overloads.protected_over_min)} with protection`),
-      tile('Homes that would take turns', number(overloads.held_homes), `of ${number(overloads.homes)}`)),
+      tile('Likely to pass a limit', sum(overloads.likely), `of ${count(overloads.transformers, 'transformer')}, until ${moment(overloads.until)}`, overloads.likely > 0 ? 'warning' : ''),
+      tile('Protection would save', sum(overloads.saved), 'of those'),
+      tile('Minutes over, in all', sum(overloads.over_min), `${sum(overloads.protected_over_min)} with protection`),
+      tile('Homes that would take turns', sum(overloads.held_homes), `of ${sum(overloads.homes)}`)),
     limitsPanel(overloads),
     panel(list.length < most ? 'The next 24 hours' : `The worst ${most} in the next 24 hours`, `with no protection, as of ${clock(overloads.as_of)}`,
-      overloadTable(list, overloads.pending ? 'None so far.' : 'None is likely to pass its limit.')));
+      overloadTable(list, overloads.pending || overloads.missing_shards ? 'None so far.' : 'None is likely to pass its limit.')));
 }
 
 /** @param {URLSearchParams} query */
 export async function wear(query) {
   const [from, until] = ['from', 'until'].map(name => query.get(name) ?? '');
+  return [
+    heading('Wear', 'What heat has cost each transformer, by its meter.'),
+    search('form.panel.row', '/protection/wear',
+      field('From', h('input', { name: 'from', type: 'date', value: from })),
+      field('Through', h('input', { name: 'until', type: 'date', value: until })),
+      h('button', {}, 'Show')),
+    await answerTo(() => wearBetween(from, until)),
+  ];
+}
+
+/** @param {string} from @param {string} until Either day may be empty. */
+async function wearBetween(from, until) {
   const period = new URLSearchParams();
   if (from) period.set('from', new Date(startOfDay(from)).toISOString());
   if (until) period.set('until', new Date(startOfDay(until, 1)).toISOString());
   const report = await api.wear(new URLSearchParams([...period, ['limit', String(most)]]));
   const unread = report.unread > 0 ? ` No meter was read on ${number(report.unread)}.` : '';
   return [
-    heading('Wear', `From ${moment(report.from)} until ${moment(report.until)}, ${number(report.over)} of ${count(report.transformers, 'transformer')} passed a limit.${unread}`),
-    search('form.panel.row', '/protection/wear',
-      field('From', h('input', { name: 'from', type: 'date', value: from })),
-      field('Through', h('input', { name: 'until', type: 'date', value: until })),
-      h('button', {}, 'Show')),
+    h('p.muted', {}, `From ${moment(report.from)} until ${moment(report.until)}, ${number(report.over)} of ${count(report.transformers, 'transformer')} passed a limit.${unread}`),
     panel('By loss of life', exportButtons(`/wear/export?${period}${period.size ? '&' : ''}`, 'wear'), table(report.list, {
       Transformer: t => transformerLink(t.transformer),
       Feeder: t => t.feeder,
@@ -72,8 +98,9 @@ export async function wear(query) {
       '#Peak': t => kw(t.peak_kw),
       At: t => moment(t.peak_at),
       '#Nameplate': t => kw(t.nameplate_kw),
-      '#Would need': t => kw(t.needed_kw),
-    }, 'No meter was read in that time.')),
+      '#Nameplate for rated ageing': t => kw(t.needed_kw),
+    }, 'No meter was read in that time.'),
+    h('p.muted', {}, 'The last column is the least nameplate at which no quarter-hour would have aged it faster than rated. A limit above the nameplate allows such quarter-hours.')),
   ];
 }
 
@@ -82,9 +109,9 @@ const scopeInput = value => h('input', { name: 'scope', placeholder: 'the whole 
 
 /** @param {API.Protection[]} orders */
 const orderTable = orders => table(orders, {
-  Order: order => `${order.id}${order.name ? ` · ${order.name}` : ''}`,
+  Order: order => h('span.wraps.anywhere', {}, `${order.id}${order.name ? ` · ${order.name}` : ''}`),
   State: order => badge(words(order.state), order.state === 'in_force' ? 'active' : ''),
-  Scope: order => scopeName(order.scope) + (order.limit_kw ? `, under ${kw(order.limit_kw)}` : ''),
+  Scope: order => h('span.wraps.anywhere', {}, scopeName(order.scope) + (order.limit_kw ? `, under ${kw(order.limit_kw)}` : '')),
   From: order => moment(order.start),
   Until: order => (order.end ? moment(order.end) : 'no end'),
   'Given by': order => order.operator,
@@ -106,32 +133,39 @@ const overloadTable = (list, ifNone) => table(list, {
 
 /** @param {string} scope */
 function protect(scope) {
+  let shownFrozen = false;
   confirmAction({
     title: 'Protect transformers',
     fields: [
       field('Regions, feeders or transformers', scopeInput(scope)),
       field(inZone('Start, if not now'), h('input', { name: 'start', type: 'datetime-local' })),
-      field('Hours, unless it is to stand', h('input', { name: 'hours', type: 'number', min: 0.25, max: 8784, step: 0.25 })),
+      field('Hours, unless it is to stand', h('input', { name: 'hours', type: 'number', min: 0.25, max: 8784, step: 'any' })),
       field('Limit in kW on the whole load, if the scope is whole feeders', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any' })),
       field('Name', h('input', { name: 'name', maxlength: 128 })),
     ],
     prepare: async (values, requestID) => {
       const start = values.start ? new Date(parseLocal(values.start)).toISOString() : undefined;
       const order = { scope: namesIn(values.scope), start, duration_min: Math.round(60 * Number(values.hours)), limit_kw: Number(values.limit) || undefined };
-      const overloads = await api.overloads({ ...order, limit: 1 });
+      const [overloads, { freeze }] = await Promise.all([api.overloads({ ...order, limit: 1 }), api.status()]);
+      const until = Date.parse(start ?? '') + order.duration_min * minuteMs;
+      const newlyFrozen = freeze.frozen && !shownFrozen;
+      shownFrozen = Boolean(freeze.frozen);
+      const passed = Date.parse(start ?? '') < now();
       return {
         consequences: [
           facts({
             Scope: `${scopeName(order.scope)}: ${count(overloads.transformers, 'transformer')}`,
-            Lasts: order.duration_min ? length(order.duration_min) : 'Until it is ended',
+            Begins: passed ? `Now, since ${moment(start)} has passed` : start ? moment(start) : 'Now',
+            Lasts: !order.duration_min ? 'Until it is ended' : passed ? `Until ${moment(until)}` : length(order.duration_min) + (start ? `, until ${moment(until)}` : ''),
             'In the next 24 hours': `${number(overloads.likely)} would likely pass a limit, and this would save ${number(overloads.saved)}`,
             ...Object.fromEntries((overloads.limits ?? []).filter(l => l.kind === 'proposed').map(f => [`The whole load, under ${kw(f.limit_kw)}`,
               `${kw(f.peak_kw)} and ${count(f.over_min, 'minute')} over; with this order, ${kw(f.protected_peak_kw)} and ${number(f.protected_over_min)}`])),
-            'Taking turns': `${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
+            'Taking turns': `${freeze.frozen ? 'None is given turns in the freeze. After it, ' : ''}${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
           }),
+          freeze.frozen && h('p.problem', {}, 'New plans are frozen, so this order protects nothing until they are unfrozen.'),
           h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),
         ],
-        changed: '', // these are forecasts, and promise nothing
+        changed: newlyFrozen ? 'New plans have been frozen meanwhile' : '', // the rest are forecasts, and promise nothing
         verb: 'Protect',
         act: () => api.protect({ ...order, name: values.name, request_id: requestID }),
       };

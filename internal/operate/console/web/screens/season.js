@@ -5,7 +5,7 @@ import { legend, pairedBars } from '../chart.js';
 import { h } from '../dom.js';
 import { alwaysMW, clock, count, day, kw, length, minuteMs, moment, number, percent, startOfDay, wholeDate } from '../format.js';
 import { hasRole, now } from '../session.js';
-import { badge, control, empty, exportButtons, field, heading, link, panel, search, select, table, tile } from '../widgets.js';
+import { answerTo, badge, control, empty, exportButtons, field, heading, link, panel, search, subject, table, tile } from '../widgets.js';
 import { editProgramme, issueStatement, kwh, lastDay, limitsOf, money, removeProgramme } from './terms.js';
 
 const looks = [{ name: 'Promised', look: 'allowance' }, { name: 'Delivered', look: 'granted' }];
@@ -23,18 +23,27 @@ export async function season(query) {
   const add = billing('button', 'New programme…', () => editProgramme());
   if (!chosen) return [heading('Season', 'A programme sets a season’s dates, what a kWh earns, and how often a home may be called on.', add), empty('There is no programme yet.')];
   const [name, first, last] = [chosen.name ?? '', query.get('first') ?? '', query.get('last') ?? ''];
+  return [
+    heading(`Season ${name}`,
+      `${wholeDate(chosen.from)} to ${lastDay(chosen.until)} · ${chosen.rate_per_kwh} ${chosen.currency} a kWh · a home’s limits: ${limitsOf(chosen)}`,
+      h('button', { type: 'button', onclick: () => print() }, 'Print'), billing('button', 'Change terms…', () => editProgramme(chosen)),
+      billing('button', 'Remove…', () => removeProgramme(chosen)), add),
+    search('form.panel.row', '/season',
+      field('Programme', subject('programme', programmes.map(each => [each.name ?? '', each.name ?? '']), name)),
+      field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last })),
+      h('button.primary', {}, 'Show')),
+    await answerTo(() => seasonReport(chosen, first, last)),
+  ];
+}
+
+/** @param {API.Programme} chosen @param {string} first @param {string} last Either day may be empty. */
+async function seasonReport(chosen, first, last) {
+  const name = chosen.name ?? '';
   const period = api.path`from=${first && new Date(startOfDay(first)).toISOString()}&until=${last && new Date(startOfDay(last, 1)).toISOString()}`;
   const report = await api.seasonReport(name, period);
   const [events, { currency }] = [report.events ?? [], chosen];
   return [
-    heading(`Season ${name}`,
-      `${wholeDate(report.from)} to ${lastDay(report.until)} · ${chosen.rate_per_kwh} ${currency} a kWh · a home’s limits: ${limitsOf(chosen)} · as of ${moment(report.as_of)}`,
-      h('button', { type: 'button', onclick: () => print() }, 'Print'), billing('button', 'Change terms…', () => editProgramme(chosen)),
-      billing('button', 'Remove…', () => removeProgramme(chosen)), add),
-    search('form.panel.row', '/season',
-      field('Programme', select('programme', programmes.map(each => [each.name ?? '', each.name ?? '']), name)),
-      field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last })),
-      h('button.primary', {}, 'Show')),
+    h('p.muted', {}, `${wholeDate(report.from)} to ${lastDay(report.until)}, as of ${moment(report.as_of)}`),
     h('div.tiles.long', {},
       tile('Final events', number(events.filter(each => each.final && each.measured).length), report.pending ? `${number(report.pending)} more not yet final, and in no total` : 'none is waiting'),
       tile('Promised', energy(report.promised_kwh)),

@@ -1,7 +1,7 @@
 // What an admin sets once: single sign-on, residents' notices, backups and the cluster's keys.
 
 import * as api from '../api.js';
-import { confirmAction } from '../dialog.js';
+import { atOnce, confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, moment, number } from '../format.js';
 import { base64, randomBytes } from '../signon.js';
@@ -114,7 +114,11 @@ function keysPanel({ authority, ca_pem: trusted, nodes_behind: behind, devices, 
   const button = (key, step, verb, consequences) => control('button.small', `${verb}…`, () => confirmAction({
     title: key === 'authority' ? 'The certificate authority' : 'The secret behind devices’ passwords',
     grave: step !== 'begin',
-    prepare: async (_, requestID) => ({ consequences: h('p', {}, consequences), verb, act: () => api.rotateKey({ key, step }, requestID) }),
+    prepare: async (_, requestID) => {
+      // A step means something else at another stage.
+      if ((await api.keys())[key] !== { authority, devices }[key]) throw new Error('someone has taken another step meanwhile, so nothing was done');
+      return { consequences: h('p', {}, consequences), lapsesAt: atOnce, verb, act: () => api.rotateKey({ key, step }, requestID) };
+    },
   }));
   /** @param {Content[]} content */
   const row = (...content) => h('div.actions', {}, ...content);

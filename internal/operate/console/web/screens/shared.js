@@ -2,7 +2,7 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { clock, count, kw, moment, number, percent, words } from '../format.js';
+import { clock, count, kw, minuteMs, moment, number, percent, words } from '../format.js';
 import { refresh } from '../session.js';
 import { ago, badge, busyWith, control, empty, gauge, link, panel, table, transformerLink } from '../widgets.js';
 
@@ -10,6 +10,11 @@ import { ago, badge, busyWith, control, empty, gauge, link, panel, table, transf
 
 /** @param {API.Event} event */
 export const eventName = event => `Event ${event.id}${event.call.name ? ` · ${event.call.name}` : ''}`;
+
+/** When its cut is, or was to be if none is left. @param {API.Event} event */
+export function cutTimes({ call: { start, duration_min = 0 }, end, unconfirmed_end: until = end }) {
+  return Date.parse(until) > Date.parse(start) ? `${moment(start)} to ${clock(until)}` : `was to be ${moment(start)} to ${clock(Date.parse(start) + duration_min * minuteMs)}`;
+}
 
 /** @param {string[] | null | undefined} scope */
 export const scopeName = scope => scope?.join(', ') || 'Whole fleet';

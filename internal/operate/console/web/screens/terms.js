@@ -6,6 +6,8 @@ import { h } from '../dom.js';
 import { count, dateOf, moment, number, startOfDay, wholeDate } from '../format.js';
 import { now } from '../session.js';
 import { facts, field } from '../widgets.js';
+import { admittedRange } from './promises.js';
+import { eventName } from './shared.js';
 
 /** An amount is grouped as text, since a float could lose a cent. @param {string} amount @param {string} currency */
 export const money = (amount, currency) => `${amount.replace(/^\d+/, whole => BigInt(whole).toLocaleString('en'))} ${currency}`;
@@ -22,11 +24,25 @@ export function limitsOf({ max_events, max_hours, max_events_per_day, max_hours_
     .filter(Boolean).join(', ') || 'none';
 }
 
+const mostOf = { max_events: 10_000, max_hours: 10_000, max_events_per_day: 100, max_hours_per_day: 24 };
+/** @typedef {keyof typeof mostOf} Limit */
+
+/** Names the events that were promised under looser limits than some terms set. @param {API.Programme} terms @param {API.Programme} [old] */
+async function eventsAtRisk(terms, old) {
+  /** @param {API.Programme | undefined} programme @param {Limit} name @param {number} at */
+  const most = (programme, name, at) => (programme && Date.parse(programme.from) <= at && at < Date.parse(programme.until) && programme[name]) || Infinity;
+  const tighter = (/** @type {number} */ at) => /** @type {Limit[]} */ (Object.keys(mostOf)).some(name => most(terms, name, at) < most(old, name, at));
+  const events = (await api.events()).filter(event => event.promises?.length && !event.shed && Date.parse(event.end) > now() && tighter(Date.parse(event.call.start)));
+  return events.length > 0 && h('div.at-risk', {},
+    h('p.problem', {}, 'These events were promised under looser limits. Each falls short if its homes reach the new ones:'),
+    h('ul', {}, events.reverse().map(event => h('li', {}, `${eventName(event)}: ${admittedRange(event)} from ${moment(event.call.start)}`))));
+}
+
 /** @param {API.Programme} [old] */
 export function editProgramme(old) {
   const [first, last] = old ? [dateOf(Date.parse(old.from)), dateOf(Date.parse(old.until) - 1)] : [];
-  /** @param {string} label @param {'max_events' | 'max_hours' | 'max_events_per_day' | 'max_hours_per_day'} name */
-  const limit = (label, name) => field(label, h('input', { name, type: 'number', min: 0, step: 'any', value: old?.[name], placeholder: 'no limit' }));
+  /** @param {string} label @param {Limit} name */
+  const limit = (label, name) => field(label, h('input', { name, type: 'number', min: 0, max: mostOf[name], step: name.includes('hours') ? 'any' : 1, value: old?.[name], placeholder: 'no limit' }));
   /** @param {Node[]} fields */
   const pair = (...fields) => h('div.pair', {}, fields);
   confirmAction({
@@ -34,8 +50,8 @@ export function editProgramme(old) {
     fields: [
       !old && field('Name', h('input', { name: 'name', maxlength: 64 })),
       pair(field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last }))),
-      pair(field('A kWh earns', h('input', { name: 'rate', inputmode: 'decimal', placeholder: '0.55', value: old?.rate_per_kwh })),
-        field('Currency', h('input', { name: 'currency', maxlength: 3, placeholder: 'USD', value: old?.currency }))),
+      pair(field('A kWh earns', h('input', { name: 'rate', inputmode: 'decimal', pattern: ' *\\d{1,6}(\\.\\d{1,6})? *', title: 'write a number with a point, such as 0.55', placeholder: '0.55', value: old?.rate_per_kwh })),
+        field('Currency', h('input', { name: 'currency', maxlength: 3, pattern: '[A-Za-z]{3}', title: 'write three letters, such as USD', placeholder: 'USD', value: old?.currency }))),
       pair(limit('Most events for a home', 'max_events'), limit('Most hours', 'max_hours')),
       pair(limit('Most events in a day', 'max_events_per_day'), limit('Most hours in a day', 'max_hours_per_day'))],
     prepare: async (values, requestID) => {
@@ -50,8 +66,8 @@ export function editProgramme(old) {
         max_events: Number(values.max_events), max_hours: Number(values.max_hours), max_events_per_day: Number(values.max_events_per_day), max_hours_per_day: Number(values.max_hours_per_day),
       };
       return {
-        consequences: h('p', {}, `Every event from ${wholeDate(terms.from)} to ${lastDay(terms.until)} that is in no issued statement pays ${terms.rate_per_kwh} ${terms.currency} a kWh. `,
-          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`),
+        consequences: [h('p', {}, `Every event from ${wholeDate(terms.from)} to ${lastDay(terms.until)} that is in no issued statement pays ${terms.rate_per_kwh} ${terms.currency} a kWh. `,
+          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`), await eventsAtRisk(terms, old)],
         verb: 'Save',
         act: () => api.setProgramme(name, terms, { requestID, version: old?.version }).then(() => { location.hash = api.path`/season?programme=${name}`; }),
       };
@@ -75,7 +91,7 @@ export function issueStatement({ name = '', from: seasonBegins, until: seasonEnd
   const latest = Math.min(startOfDay(dateOf(now())), Date.parse(seasonEnds), lastShown ? startOfDay(lastShown, 1) : Infinity);
   const from = firstShown ? { from: new Date(Math.max(startOfDay(firstShown), Date.parse(seasonBegins))).toISOString() } : {};
   confirmAction({
-    title: 'Issue a statement',
+    title: `Issue a statement for ${name}`,
     fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(latest - 1) })),
     prepare: async ({ last }, requestID) => {
       const until = new Date(Math.min(startOfDay(last, 1), Date.parse(seasonEnds))).toISOString();

@@ -3,10 +3,10 @@
 import * as api from '../api.js';
 import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
-import { clock, count, dateOf, day, length, minuteMs, moment, mw, number } from '../format.js';
-import { ago, control, field, heading, link, panel, search, select, table } from '../widgets.js';
-import { callSeries } from './peaks.js';
+import { alwaysMW, asWritten, clock, count, dateOf, day, length, minuteMs, moment, mw, number } from '../format.js';
+import { ago, answerTo, control, field, heading, link, panel, search, subject, table } from '../widgets.js';
 import { admittedRange } from './promises.js';
+import { callSeries } from './series.js';
 import { eventBadges, eventName } from './shared.js';
 
 const hourMs = 60 * minuteMs;
@@ -14,7 +14,7 @@ const hourMs = 60 * minuteMs;
 /** @param {API.Fleet} fleet @param {string} chosen */
 function scopeField({ feeders }, chosen) {
   const names = new Set([...(feeders ?? []).flatMap(feeder => feeder.region || []).sort(), ...(feeders ?? []).map(feeder => feeder.name)]);
-  return field('Scope', select('scope', [['', 'Whole fleet'], ...[...names].map(name => /** @type {[string, string]} */ ([name, name]))], chosen));
+  return field('Scope', subject('scope', [['', 'Whole fleet'], ...[...names].map(name => /** @type {[string, string]} */ ([name, name]))], chosen));
 }
 
 /** @param {API.Week | API.Capacity} outlook */
@@ -39,13 +39,14 @@ export async function week(query) {
   const [fleet, outlook] = await Promise.all([api.fleet(), api.week(scope, minutes)]);
   const hours = outlook.hours ?? [];
   const unforecast = hours.find(hour => hour.outdoor_c === undefined);
-  const unit = unitFor(hours.map(hour => hour.firm_kw));
+  // These figures are typed as asks, which are in MW.
+  const unit = { ...unitFor(hours.map(hour => hour.firm_kw)), name: 'MW', write: (/** @type {number} */ kw) => alwaysMW(asWritten(Math.floor(kw))).replace(' MW', '') };
   const oldest = hours.flatMap(hour => hour.as_of ?? []).sort()[0];
   return [
     heading('Week ahead', 'The load, what could still be cut, and what is promised.',
-      link(api.path`/capacity?scope=${scope}`, 'Capacity by temperature'), control('button', 'Book a series of peaks…', () => callSeries(scope ? [scope] : [], outlook.duration_min))),
+      link(api.path`/capacity?scope=${scope}`, 'Capacity by temperature'), control('button', 'Book a series of peaks…', () => callSeries(scope ? [scope] : [], { minutes: String(outlook.duration_min) }))),
     search('form.panel.row', '/week', scopeField(fleet, scope),
-      field('Cuts of', select('minutes', [60, 120, 180, 240, 300, 360].map(each => [each, length(each)]), minutes)), h('button.primary', {}, 'Show')),
+      field('Cuts of', subject('minutes', [60, 120, 180, 240, 300, 360].map(each => [each, length(each)]), minutes)), h('button.primary', {}, 'Show')),
     ...progress(outlook),
     h('p.problem', {}, unforecast && `The weather forecast does not reach ${moment(unforecast.start)}, so its last temperature is taken to hold.`),
     loadPanel(hours),
@@ -99,7 +100,23 @@ function grid(hours, unit, routeOf) {
 export async function capacity(query) {
   const [scope, degrees, starts] = [query.get('scope') ?? '', query.get('degrees') ?? '-5, -15, -25', query.get('starts') ?? '6, 16'];
   const list = (/** @type {string} */ name, /** @type {string} */ typed) => typed.split(/[\s,]+/).filter(Boolean).map(value => [name, value]);
-  const [fleet, outlook] = await Promise.all([api.fleet(), api.capacity([...(scope ? [['scope', scope]] : []), ...list('outdoor_c', degrees), ...list('hour', starts)])]);
+  const fleet = await api.fleet();
+  return [
+    heading('Capacity', 'What one cut could be promised on a weekday that stays at one temperature, with no other event near it.',
+      h('button', { type: 'button', onclick: () => print() }, 'Print')),
+    search('form.panel.row', '/capacity', scopeField(fleet, scope),
+      field('Outdoors, °C', h('input', { name: 'degrees', value: degrees })), field('Starting hours', h('input', { name: 'starts', value: starts })), h('button.primary', {}, 'Show')),
+    await answerTo(async () => {
+      const [outdoors, hours] = [list('outdoor_c', degrees), list('hour', starts.replaceAll(/:00\b/g, ''))];
+      if (outdoors.some(([, value]) => Number.isNaN(Number(value)))) throw new Error('give temperatures as numbers, such as -5, -15');
+      if (hours.some(([, value]) => !/^\d+$/.test(value))) throw new Error('give whole starting hours, such as 6, 16');
+      return capacityTable(scope, await api.capacity([...(scope ? [['scope', scope]] : []), ...outdoors, ...hours]));
+    }),
+  ];
+}
+
+/** @param {string} scope @param {API.Capacity} outlook */
+function capacityTable(scope, outlook) {
   const cells = outlook.cells ?? [];
   const unit = unitFor(cells.map(cell => cell.firm_kw));
   const lengths = [...new Set(cells.map(cell => cell.duration_min))];
@@ -109,10 +126,6 @@ export async function capacity(query) {
     return kw === undefined ? '·' : [unit.write(kw), h('div.label', {}, number(kw / outlook.homes, 2))];
   };
   return [
-    heading('Capacity', 'What one cut could be promised on a weekday that stays at one temperature, with no other event near it.',
-      h('button', { type: 'button', onclick: () => print() }, 'Print')),
-    search('form.panel.row', '/capacity', scopeField(fleet, scope),
-      field('Outdoors, °C', h('input', { name: 'degrees', value: degrees })), field('Starting hours', h('input', { name: 'starts', value: starts })), h('button.primary', {}, 'Show')),
     ...progress(outlook),
     panel(`Firm ${unit.name} in ${scope || 'the whole fleet'}`, `with kW a home below, for ${count(outlook.homes, 'home')}`, table(cells.filter(cell => cell.duration_min === lengths[0]), {
       Outdoors: row => `${row.outdoor_c} °C`,

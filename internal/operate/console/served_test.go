@@ -1,0 +1,38 @@
+package console_test
+
+import (
+	"fmt"
+	"testing"
+
+	"northmere.example/rebound/schema"
+)
+
+func TestAnUnenrolledHomeHasServedOnlyWhatItWasIn(t *testing.T) {
+	t.Parallel()
+	town, b := atTheSlowConsole(t, 5*60,
+		"- {at: d1 16:50, do: call_event, event: late, scope: west, start: d1 21:30, duration_min: 60, ask_kw_per_home: 0.6}",
+		"- {at: d1 20:00, do: unenroll_homes, scope: west, pct_of_homes: 50}")
+	says(t, town, winter+" --max-events 20", "pays 0.55")
+	var served []string
+	for i := range 45 {
+		if home := good(town.Admin.Home(t.Context(), fmt.Sprint("h", i)))(t); home.Unenrolled && home.Season.Events > 0 {
+			served = append(served, home.ID)
+		}
+	}
+	if len(served) == 0 || newestEvent(t, town).Phase != schema.Cutting {
+		t.Fatalf("%d unenrolled homes have served, and the last event is %+v", len(served), newestEvent(t, town))
+	}
+	for _, id := range served {
+		b.visit("/homes/" + id)
+		b.await("h1", "Home "+id+"unenrolled")
+		b.await("main", "Served1 event,")
+	}
+}
+
+func TestANegativeDeliveryIsExplained(t *testing.T) {
+	t.Parallel()
+	_, b := atTheSlowConsole(t, 20)
+	b.alter("/reduction$", "answer.mean_kw = -19.1")
+	b.visit("/events/1")
+	b.await("main:has(.settlement) .net", "what this event’s own homes gave")
+}
