@@ -15,4 +15,4 @@
   Neither closes it, and both weaken rules against overloads and echoes, so neither was kept. Their cost was not measured.
   The change could book its preview's plans, as a call does. The rehearsal would then need the section planner's memory, which it now lacks.
 - **Test:** `TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown` in internal/verify/sim/virtual, which is expected to fail.
-  The town of `TestAShorteningInAFreezeEndsPlansWhenItsDialogSays` moves by 27 minutes between 16:53 and 16:54 in virtual time, so that test could meet this on a very slow machine.
+  `TestAShorteningEndsPlansWhenItsPreviewSays`, beside it, holds a change to a preview of the same minute.

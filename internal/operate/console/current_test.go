@@ -62,7 +62,7 @@ func TestProtectionsScreensAreCurrentAndTrue(t *testing.T) {
 	b.step("with no majority the freeze is unknown", func(_ *testing.T, b browser) {
 		town.Servers()[1].Kill()
 		town.Servers()[2].Kill()
-		b.await(".banner", "It is not known whether new plans are frozen. When this server last heard, they were.")
+		b.await(".banner", "It is not known whether new plans are frozen.")
 	})
 }
 
@@ -80,7 +80,7 @@ func TestSilenceIsNotTakenForAnAnswer(t *testing.T) {
 		b.await("tr:has([href$=t1])", "Needs a larger unit")
 	})
 	b.step("a device that was never heard", func(t *testing.T, b browser) {
-		good(town.Admin.ImportFleet(t.Context(), map[string][]byte{schema.TableDevices: []byte("device_id,home_id,kind,rated_kw\nnew,h1,water_heater,4.5\n")}, schema.ImportOptions{Confirm: true}))(t)
+		good(town.Admin.ImportFleet(t.Context(), map[string][]byte{schema.TableDevices: []byte("device_id,home_id,kind,rated_kw\nnew,h1,resistance,4.5\n")}, schema.ImportOptions{Confirm: true}))(t)
 		b.visit("/homes/h1")
 		b.find(".now-of-home p", "What it is doing is not known", "!found.textContent.includes('runs normally')")
 	})
@@ -101,7 +101,8 @@ func TestWhenPowerReturnsKeepsCurrent(t *testing.T) {
 
 func TestTheSeasonsExportHasNoReboundDuringACut(t *testing.T) {
 	t.Parallel()
-	town, b := atTheSlowConsole(t, 20)
+	town := apitest.StartAfter(t, 20*time.Minute, 10)
+	b := signedIn(t, town, "bea", schema.RoleBilling)
 	says(t, town, winter, "pays 0.55")
 	apitest.Eventually(t, "the cut is measured", func() bool {
 		return good(town.Admin.SeasonReport(t.Context(), "winter", schema.Period{}))(t).Events[0].Measured

@@ -13,9 +13,9 @@ import (
 )
 
 // atTheConsole starts the town, and signs the operator ana in to it.
-func atTheConsole(t *testing.T, scenario ...string) (apitest.Town, browser) {
+func atTheConsole(t *testing.T) (apitest.Town, browser) {
 	t.Helper()
-	town := apitest.Start(t, scenario...)
+	town := apitest.Start(t)
 	return town, signedIn(t, town, "ana", schema.RoleOperator)
 }
 

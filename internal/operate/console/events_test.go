@@ -73,6 +73,7 @@ func TestAnEventsScreenTellsItsTrueState(t *testing.T) {
 
 	b.step("an extension that gets less has its own figure", func(t *testing.T, b browser) {
 		extended := first
+		b.visit("/events/1")
 		last := extended.Promises[len(extended.Promises)-1]
 		if last.AdmittedKW >= first.AdmittedKW || extended.AdmittedAt(extended.End.Add(-time.Minute)) != extended.Changes[2].AdmittedKW {
 			t.Fatalf("the promises are %+v, after %+v", extended.Promises, extended.Changes)

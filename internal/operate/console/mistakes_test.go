@@ -16,7 +16,8 @@ const winter = "programme set winter --from 2027-01-01 --until 2027-04-01 --rate
 
 func TestAMistakeIsNamedAndCanBePutRight(t *testing.T) {
 	t.Parallel()
-	town, b := atTheSlowConsole(t, 20)
+	town := apitest.StartAfter(t, 20*time.Minute, 1)
+	b := signedIn(t, town, "ada", schema.RoleAdmin)
 	says(t, town, winter, "pays 0.55")
 	takeAll(t, town, january(19, 16))
 

@@ -76,15 +76,18 @@ func TestASeriesIsWhatItsDialogShows(t *testing.T) {
 		}
 	})
 	b.step("one that comes at the last moment refuses its peak, and that is told", func(t *testing.T, b browser) {
+		for id := newestEvent(t, town).ID; id > 1; id-- {
+			good(town.Admin.Change(t.Context(), id, schema.ChangeRequest{Cancel: true}))(t)
+		}
 		b.openSeries("mw=0.024")
-		b.fillIn("date", "2027-01-19", "second", "22:00")
+		b.fillIn("date", "2027-01-21", "days", "2", "second", "")
 		b.script(`const plain = fetch, held = new Promise(resolve => { window.send = resolve; });
 			window.fetch = async (url, options) => (url.endsWith('/series') && !options.body.includes('dry_run') && await held, plain(url, options))`)
 		b.click("dialog button", "Call 2 peaks")
 		b.await("dialog", "Sending")
-		takeAll(t, town, january(19, 6))
+		takeAll(t, town, january(21, 6))
 		b.script("send()")
-		b.await(".notice", "Only 1 of 2 peaks could be called. The peak at Jan 19, 06:00 EST was refused.")
+		b.await(".notice", "Only 1 of 2 peaks could be called. The peak at Jan 21, 06:00 EST was refused.")
 	})
 	b.step("a half-typed start is pointed out", func(_ *testing.T, b browser) {
 		b.visit("/plan")

@@ -11,7 +11,7 @@ func TestAnUnenrolledHomeHasServedOnlyWhatItWasIn(t *testing.T) {
 	t.Parallel()
 	town, b := atTheSlowConsole(t, 5*60,
 		"- {at: d1 16:50, do: call_event, event: late, scope: west, start: d1 21:30, duration_min: 60, ask_kw_per_home: 0.6}",
-		"- {at: d1 20:00, do: unenroll_homes, scope: west, pct_of_homes: 50}")
+		"- {at: d1 20:00, do: unenroll_homes, scope: west, homes: 20}")
 	says(t, town, winter+" --max-events 20", "pays 0.55")
 	var served []string
 	for i := range 45 {

@@ -76,9 +76,8 @@ export function banners(failure) {
     (failure || lostContact()) && h('div.banner.critical', {}, h('b', {}, 'What you see is not current. '), failure,
       ' Devices go on following their plans. ', otherServers()),
     session.notice !== '' && h('div.banner.warning.notice', {}, session.notice, ' ', h('button.small', { onclick: dismiss }, 'Dismiss')),
-    status?.freeze.unknown && h('div.banner.warning', {}, h('b', {}, 'It is not known whether new plans are frozen. '),
-      `When this server last heard, they were${status.freeze.frozen ? '' : ' not'}.`),
-    status?.freeze.frozen && !status.freeze.unknown && h('div.banner.warning', {}, h('b', {}, 'New plans are frozen. '), status.freeze.reason),
+    status?.freeze.unknown && h('div.banner.warning', {}, h('b', {}, 'It is not known whether new plans are frozen.')),
+    status?.freeze.frozen && h('div.banner.warning', {}, h('b', {}, 'New plans are frozen. '), status.freeze.reason),
     status?.health.problems?.length ? h('div.banner.warning', {}, status.health.problems.join(' · ')) : null,
   ];
 }
