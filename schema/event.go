@@ -229,6 +229,7 @@ type ChangeResult struct {
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`
 	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no cut is left."`
+	ReachedBy   time.Time `json:"reachable_recovered_by,omitzero" doc:"In a dry run, the same without devices that are silent, if that is sooner. They are let go sooner if they return."`
 
 	FormerEnd      time.Time        `json:"former_end,omitzero" doc:"The end of the cut before the change."`
 	FormerRevision int              `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`

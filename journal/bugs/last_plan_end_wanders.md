@@ -4,6 +4,7 @@
 - **Found by:** a sweep, after [full batteries were let go](last_plan_end_jumps_between_replans.md)
 - **How it shows:** Of 200 shortenings made a minute after their previews (45 homes, 40 seeds), 49 ended over 15 minutes from the time shown, either way.
 - **Cause:** A preview and its change are two rounds. In the same minute they agree exactly. A home leaves only after a turn, and only if it would not then run in step with its neighbours. One that just misses its chance waits most of a cycle, and the figure is the last home's.
+- **Silent homes** move it further. They keep the plans that they hold, and are let go sooner if they return. In ten seeds of an extension, a shortening and a cancel (150 homes), the end two minutes later was from 129 minutes before the time shown to 288 after it. With every home in reach, all ten agreed to the minute. A dry run now gives the end without silent homes too. It cannot foresee a home that is out of reach and not yet known to be.
 - **Tried:**
 
   | For homes that are overdue | Over 15 minutes | Over 60 | Worst |

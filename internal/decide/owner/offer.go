@@ -200,7 +200,8 @@ func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
 			booked, _ := s.divide(e, promised)
 			offer.Add(commitment.Offer{Firm: booked, Moving: promised - booked, From: from})
 			for _, t := range s.members {
-				offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(&e.Order, t, nil)})
+				last, _ := o.recoveredBy(&e.Order, t, nil)
+				offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: last})
 			}
 		}
 		return false, &Reply{Offer: offer}

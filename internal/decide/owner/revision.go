@@ -47,7 +47,8 @@ func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Rep
 func (o *Owner) addReplanned(offer *commitment.Offer, order *shard.Order, transformers []int32, plans map[grid.Slot]*protocol.Plan) {
 	if e := o.state.Event(order.Event); e != nil {
 		for _, t := range transformers {
-			offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: o.recoveredBy(order, t, plans)})
+			last, reached := o.recoveredBy(order, t, plans)
+			offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: last, ReachedBy: reached})
 		}
 	}
 }
@@ -61,14 +62,19 @@ func (o *Owner) concerned(e *shard.Event, transformer int32) int {
 }
 
 // recoveredBy returns when an order's last hold on a transformer ends, if some devices' newest plans were replaced.
-func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[grid.Slot]*protocol.Plan) (last protocol.Minute) {
+// reached leaves out silent devices, whose plans end sooner if they return.
+func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[grid.Slot]*protocol.Plan) (last, reached protocol.Minute) {
 	accounts, now := o.state.Transformers[transformer].Ledger.Accounts, o.now.Minute()
 	for i := range accounts {
+		var until protocol.Minute
 		if a, plan := &accounts[i], replaced[accounts[i].Slot]; plan != nil {
-			last = max(last, o.state.HeldUntil(order, a.Slot, plan, plan.Events, now))
+			until = o.state.HeldUntil(order, a.Slot, plan, plan.Events, now)
 		} else if !a.Departed && (order.Start < order.End || o.silent(a.Slot)) { // the rest have not been held, and are let go
-			last = max(last, o.state.IssuedUntil(order, a.Slot, a.Newest(), now))
+			until = o.state.IssuedUntil(order, a.Slot, a.Newest(), now)
+		}
+		if last = max(last, until); until > reached && !o.silent(accounts[i].Slot) {
+			reached = until
 		}
 	}
-	return last
+	return last, reached
 }

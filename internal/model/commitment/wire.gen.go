@@ -60,6 +60,11 @@ func (m *Offer) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if m.ReachedBy != 0 {
+			w.Int(962, int64(m.ReachedBy))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -92,6 +97,8 @@ func (m *Offer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 962:
+			wire.ReadInt(r, &m.ReachedBy)
 		default:
 			r.Skip()
 		}
@@ -110,6 +117,7 @@ func (m *Offer) ClearWire() {
 	wire.Zero(&m.Beside)
 	wire.Zero(&m.Margin)
 	wire.Zero(&m.Shaped)
+	wire.Zero(&m.ReachedBy)
 }
 
 // WriteWire is for package wire.

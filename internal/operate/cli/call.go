@@ -256,5 +256,8 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 	if !result.RecoveredBy.IsZero() {
 		p.row("Last plan ends", "about "+s.local(result.RecoveredBy)+"; allow up to two hours more")
 	}
+	if !result.ReachedBy.IsZero() {
+		p.row("Without silent homes", "about "+s.local(result.ReachedBy)+"; each is let go sooner if it is heard again")
+	}
 	p.outstanding(result.Outstanding)
 }

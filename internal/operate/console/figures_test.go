@@ -254,3 +254,17 @@ func TestAShorteningInAFreezeSaysWhenPlansEnd(t *testing.T) {
 	b.alter("/events/1$", "window.endsNow = answer.recovered_by")
 	b.find("main", "", "Boolean(window.endsNow) && found.textContent.includes('last plan ends ' + moment(endsNow))")
 }
+
+func TestACancelSaysHowMuchOfItsEndIsDueToSilentHomes(t *testing.T) {
+	t.Parallel()
+	town, b := atTheSlowConsole(t, 50,
+		"- {at: d1 16:55, do: extend_event, event: Evening peak, by_min: 120}",
+		"- {at: d1 17:15, do: cut_links, scope: west, pct_of_devices: 30, for_min: 600}")
+	apitest.Eventually(t, "silent homes end hours after the rest", func() bool {
+		shown := changeFirst(t, town, schema.ChangeRequest{Cancel: true, DryRun: true})
+		return !shown.ReachedBy.IsZero() && shown.RecoveredBy.Sub(shown.ReachedBy) > time.Hour
+	})
+	b.visit("/events/1")
+	b.click("button", "Cancel event")
+	b.await("dialog", "Without silent homesabout")
+}

@@ -201,6 +201,9 @@ func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeRe
 	}
 	if r.offer.RecoveredBy != 0 && r.end > e.order.Start {
 		result.RecoveredBy = r.offer.RecoveredBy.Start().Time()
+		if reached := r.offer.ReachedBy; reached != 0 && reached < r.offer.RecoveredBy {
+			result.ReachedBy = reached.Start().Time()
+		}
 	}
 	return result
 }
