@@ -20,3 +20,5 @@ The hardest case is a load that is flat, and so always at its peak. These figure
 | A share of the feeder's peak for six hours | 96 kW | The same peak, six hours later |
 | Leaving waits too, with 5% of the need to make up in | 80 kW | The last home left after 7¾ hours |
 | The same with 10% (chosen) | 83 kW | The last left after 6½ hours |
+
+Another wrong guess was to use batteries from the start after an outage, as after a cut. On three seeds of `pickup`, the time over the limit rose from 0.7% of the twins' to 1.7%, and each device got one more plan.

@@ -270,7 +270,7 @@ func (p *protector) look(r *round, position int) bool {
 		st.ExcusedUntil = max(st.ExcusedUntil, w.recoversBy)
 		following = st.Follow()
 	}
-	w.cutEnd, w.Exposed = st.nextCutEnd(), st.exposed()
+	w.cutEnd, w.Exposed, st.Rescued = st.nextCutEnd(), st.exposed(), now < w.recoversBy
 	st.expect(following)
 	if w.homes = st.Homes; slices.Max(following.Cold) == 0 {
 		w.calm = true

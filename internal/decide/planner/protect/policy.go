@@ -159,7 +159,7 @@ func (s *Street) giveUpBest(p *policy, risky []int, chilled int, over bool) bool
 
 // firstPolicy returns the lightest policy, and the steps in which the limit is at risk.
 func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
-	p.sigmas, p.batteries = wide, s.excused()
+	p.sigmas, p.batteries = wide, s.Rescued
 	var short allocate.Steps
 	for k := 1; k < len(s.Steps); k++ {
 		usual := s.usual(k)

@@ -30,6 +30,8 @@ type Street struct {
 	MostCold float32
 	// ExcusedUntil is the minute by which homes should be warm again after a power cut or an event. None counts as cold before.
 	ExcusedUntil protocol.Minute
+	// Rescued means that its homes are recovering from a cut. None counts as cold yet, so batteries do not wait for that.
+	Rescued bool
 	// Covers is the hours within which a peak must begin for its turns to be planned.
 	Covers float32
 	// Simulating is as in allocate.Section.
