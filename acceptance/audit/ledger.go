@@ -110,6 +110,11 @@ func (h *History) doubtedPower(t *Transformer, entry int) (watts protocol.Watts)
 			doubted[d.Device], largest = true, max(largest, d.Rated+d.Strips)
 		}
 	}
+	for i := 0; largest == 0 && i < len(h.Transformers); i++ { // none here has ever had one
+		for _, e := range h.Transformers[i].Record {
+			largest = max(largest, largestOf(e.Figures))
+		}
+	}
 	before := generationBy(t, forced)
 	for _, e := range t.Record[:entry] {
 		// The fault is noted as it begins, so only a plan of a later generation shows that it has passed.

@@ -65,5 +65,5 @@ func (o *Owner) relapsed(slot grid.Slot) bool {
 // refusesPlans reports whether a device has gone on reporting for longer than any link delays a plan, and has not answered its own.
 func (o *Owner) refusesPlans(slot grid.Slot) bool {
 	c := &o.contacts[slot]
-	return c.heard != 0 && !o.silent(slot) && o.unanswering(slot) && c.heard.Sub(c.backAt) >= answerTime
+	return c.heard != 0 && !o.silent(slot) && o.unanswering(slot) && o.elapsed(c.owedSince, answerTime) && c.heard.Sub(c.backAt) >= answerTime
 }

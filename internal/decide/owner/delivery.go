@@ -24,6 +24,9 @@ const (
 
 // delivery is the state of one device's offered plan.
 type delivery struct {
+	// owedSince is when it was sent the first of the plans that it has yet to answer.
+	owedSince protocol.Instant
+
 	issuedAt, sentAt, answeredAt protocol.Instant
 	retry                        protocol.Millis
 	listed                       bool // in mailbag.waiting
@@ -43,6 +46,9 @@ func (o *Owner) offer(slot grid.Slot) {
 	}
 	if plan == c.offered {
 		return
+	}
+	if c.offered == nil {
+		c.owedSince = o.now
 	}
 	c.offered = plan
 	if plan != nil {

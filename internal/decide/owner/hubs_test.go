@@ -50,15 +50,16 @@ func TestTheWholeDrawOfDevicesThatDisobeyTheirHubsIsReserved(t *testing.T) {
 
 func TestTheWholeDrawOfAHeaterWhoseHubFallsSilentInItsTurnIsSoonReserved(t *testing.T) {
 	calm, r := hubsInACut(t), hubsInACut(t)
-	inTurn := func(h *home) bool { return h.power > 0 && h.heldOff(r.minute(0), r.minute(60)) > 0 }
-	for range 30 {
-		if i := slices.IndexFunc(r.homes, inTurn); i >= 0 {
-			cutOff(r.homes[i:i+1], true)
-			break
-		}
-		calm.run(1)
-		r.run(1)
+	inTurn := func(h *home) bool {
+		return h.power > 0 && h.heater.Mode() == protocol.ModePlan && h.heater.Plan().End() > r.minute(15)
 	}
+	for giveUp := r.minute(5 * 60); !slices.ContainsFunc(r.homes, inTurn); r.run(1) {
+		if calm.run(1); r.minute(0) > giveUp {
+			t.Fatal("no home takes a turn")
+		}
+	}
+	h := r.homes[slices.IndexFunc(r.homes, inTurn)]
+	h.mute, h.deaf = true, true
 	calm.run(4)
 	r.run(4)
 	if more := r.committedReserve() - calm.committedReserve(); more < pump*9/10 {

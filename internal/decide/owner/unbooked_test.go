@@ -84,12 +84,35 @@ func newSuspendedStreet(t *testing.T, silent int, ahead protocol.Minute) (*rig, 
 	order := r.admit(1, ahead, 120, 1000)
 	r.run(3)
 	cutOff(r.homes[:silent], true)
+	r.restoreAndSuspend(order)
+	r.run(5)
+	return r, order
+}
+
+func (r *rig) restoreAndSuspend(order shard.Order) {
 	r.failOver()
 	suspended := order
 	suspended.End, suspended.Revision = order.Start, order.Revision+1
 	r.change(&shard.Overrule{Generation: 1, Verdicts: []shard.Verdict{{Order: suspended, Stage: shard.Admitted}}})
-	r.run(5)
-	return r, order
+}
+
+func TestARestoreInPreheatingOverloadsNoTransformer(t *testing.T) {
+	for limit := protocol.Watts(60_800); limit < 70_000; limit += 2000 {
+		for _, before := range []int{15, 25, 35} {
+			r := newRig(t, 1, 20)
+			r.setLimit(limit)
+			r.metered(8*60, usualOther)
+			order := r.admit(1, 100, 180, 1500)
+			r.metered(100-before, usualOther)
+			if !slices.ContainsFunc(r.homes, func(h *home) bool { return h.heater.Plan() != nil && h.heater.Plan().Boost > 0 }) {
+				t.Errorf("under %d W, no home is preheated", limit)
+			}
+			r.restoreAndSuspend(order)
+			if n := r.metered(90, usualOther); n.peak > limit {
+				t.Errorf("%d minutes before the cut, the load reached %d W on a limit of %d", before, n.peak, limit)
+			}
+		}
+	}
 }
 
 // heldBesideSilent returns the notices, of seven, with which some home in touch is still to be held off once its event is suspended.
