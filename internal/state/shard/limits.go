@@ -44,7 +44,7 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 			use = use.Continued(e.Event)
 		}
 		switch {
-		case !s.limited(e) || slices.Contains(replaced, e.Event):
+		case !s.limited(e) || slices.Contains(replaced, e.Event) || s.leftBefore(e, home):
 		case slices.ContainsFunc(home.Devices, e.Planned.Has):
 			use.Add(e.Event, cut(e), now-2*protocol.Horizon)
 		case s.books(e, home, now) && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
@@ -57,6 +57,14 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 		}
 	}
 	return use
+}
+
+// leftBefore reports whether a home was unenrolled before an event's cut began, which withdrew any plan that it had for it.
+func (s *State) leftBefore(e *Event, home *Home) bool {
+	return home.Standing != Enrolled && s.Level.Has(wire.Format6) && !slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {
+		retired := s.Devices[slot].Retired
+		return retired == 0 || retired > e.Start.Start()
+	})
 }
 
 // books reports whether an event's promise may rest on a home that has no plan for it yet.
