@@ -16,7 +16,10 @@ import (
 )
 
 // notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one, or have a test of their own.
-var notKinds = strings.Fields("all-electric cold-week defaults double-surge lost-site month protect-three-nights rest separate-machines six-million speed speed-cold surge thin-morning two-peaks")
+var notKinds = strings.Fields("defaults double-surge month rest separate-machines six-million speed speed-cold surge thin-morning")
+
+// judgedWhole are the scenarios that must be large and long enough for every guard.
+var judgedWhole = strings.Fields("all-electric deep-cold-next-day deep-cold-notice lost-site notice-and-export protect-three-nights two-peaks-one-feeder")
 
 // everyKind returns the name of each scenario, so that a new file is judged unless it is listed above.
 func everyKind(t *testing.T) []string {
@@ -24,7 +27,7 @@ func everyKind(t *testing.T) []string {
 	if err != nil || len(paths) == 0 {
 		t.Fatal("no scenarios: ", err)
 	}
-	names := []string{"ckt24"}
+	names := []string{"ckt24", "two-peaks-one-feeder"}
 	for _, path := range paths {
 		if name := strings.TrimSuffix(filepath.Base(path), ".yaml"); !slices.Contains(notKinds, name) {
 			names = append(names, name)
@@ -47,13 +50,16 @@ func TestGuardsHoldInEveryKindOfScenario(t *testing.T) {
 				}
 			}
 			expectKnownFailures(t, name, result)
+			if len(result.NotRun) > 0 && slices.Contains(judgedWhole, name) {
+				t.Errorf("it does not judge %v", result.NotRun)
+			}
 		})
 	}
 }
 
 func loadKind(t *testing.T, name string) *scenario.Scenario {
 	switch name {
-	case "burlington", "burlington-no-servers", "burlington-notice":
+	case "burlington", "burlington-no-servers", "burlington-notice", "day-ahead-refused":
 		return withTestData(t, name)
 	case "northmere":
 		return load(t, name, scenario.Options{Scale: 0.02})
@@ -65,6 +71,13 @@ func loadKind(t *testing.T, name string) *scenario.Scenario {
 		return load(t, name, scenario.Options{Scale: 0.2})
 	case "real-homes", "real-homes-cold":
 		return load(t, name, scenario.Options{Scale: 0.4})
+	case "all-electric", "deep-cold-next-day", "deep-cold-notice", "notice-and-export", "protect-three-nights":
+		return load(t, name, scenario.Options{Scale: 0.005})
+	case "lost-site": // its own run ends a minute into the cut
+		return must[*scenario.Scenario](t)(scenario.Parse([]byte("{extends: lost-site.yaml, run: {end: d2 06:00}}"), scenarioFolder, scenario.Options{Scale: 0.005}))
+	case "two-peaks-one-feeder": // at any scale, the two feeders are too small for their rebound to be judged
+		text := strings.Replace(scenarioText(t, "two-peaks"), "split_into_feeders: 2, ", "", 1)
+		return must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, scenario.Options{}))
 	case "ckt24":
 		return parse(t, ckt24(t))
 	}
