@@ -136,9 +136,12 @@ func (c *Credentials) ListenTLS(roles ...NodeRole) *tls.Config {
 // DialTLS is for calling any of this cluster's servers as this node.
 func (c *Credentials) DialTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:           tls.VersionTLS13,
-		InsecureSkipVerify:   true, //nolint:gosec // VerifyConnection does all that it would, but for the dates
-		VerifyConnection:     func(state tls.ConnectionState) error { return c.verify(state.PeerCertificates[0], ServerName) },
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection does all that it would, but for the dates
+		VerifyConnection: func(state tls.ConnectionState) error {
+			c.current() // the node may have been given other authorities
+			return c.verify(state.PeerCertificates[0], ServerName)
+		},
 		ServerName:           ServerName,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current(), nil },
 	}

@@ -56,14 +56,14 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 
 // measureProtection tells the models which limits orders now hold homes for.
 func (s *section) measureProtection() {
-	o, whole := s.owner, protocol.Free
+	o, whole, since := s.owner, protocol.Free, s.owner.now.Minute()
 	var transformers []string
 	for _, l := range s.protectingLimits() {
 		watts := l.Watts.At(o.now.Minute() - 1)
 		if !l.Holds || watts == protocol.Free {
 			continue
 		}
-		if l.Only == nil && (whole == protocol.Free || watts < whole) {
+		if since = min(since, l.Watts[0].From); l.Only == nil && (whole == protocol.Free || watts < whole) {
 			whole = watts
 		}
 		for _, position := range l.Only {
@@ -71,6 +71,7 @@ func (s *section) measureProtection() {
 		}
 	}
 	o.models.Protect(s.stored().Feeder, whole, transformers)
+	o.book.SetProtectedSince(s.stored().Feeder, since)
 }
 
 // roll is the book's window on the state. It implements settle.Roll.

@@ -128,6 +128,7 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 	p.entry, p.variance = e, sample.Doubt.Own*sample.Doubt.Own
 	if p.protection = e.protection; p.protection.minutes == 0 {
 		p.protection.add(sample)
+		p.protection.since = e.sheet.protectedSince
 	}
 	if p.scale = sample.Scale; e.transformer != p.transformer || !slices.Equal(e.guestIn, p.guestIn) {
 		p.aim(e)

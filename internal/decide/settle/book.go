@@ -145,6 +145,8 @@ type sheet struct {
 	unsaved bool `wire:"-"`
 	// byHome is made when it is needed, and lasts until the entries may change.
 	byHome map[string][]*entry `wire:"-"`
+
+	protectedSince protocol.Minute `wire:"-"`
 }
 
 func (b *Book) sheet(feeder string) *sheet {

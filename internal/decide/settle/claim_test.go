@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -140,5 +141,16 @@ func TestWhatProtectionWouldHaveWithheldIsNotTheEvents(t *testing.T) {
 		}
 		near(t, "cut kWh", h.report(1).CutKWh, 1)
 		near(t, "a home's kWh", h.settlements()[0].ReductionKWh, 0.25)
+	}
+}
+
+func TestAnOrderThatBeginsAfterAnUnwatchedCutTakesNothingFromIt(t *testing.T) {
+	var present protection
+	present.add(&forecast.Sample{ForFeeder: 0.75})
+	targets := []target{{event: &Event{Start: 100, End: 160}}}
+	for since, want := range map[protocol.Minute]float32{90: 0.75, 200: 0} {
+		if present.since = since; present.share(targets, 130) != want {
+			t.Errorf("an order from minute %d takes %v", since, present.share(targets, 130))
+		}
 	}
 }

@@ -17,7 +17,7 @@ var (
 	// clockHeader fits 00:15, 12:15 AM and 00:00-00:15, and numberHeader fits 1, HE01 and kWh_1.
 	clockHeader  = regexp.MustCompile(`(?i)^\D*(\d{1,2}):?(\d\d)(?::00)? *([AP]M)?(\D.*)?$`)
 	numberHeader = regexp.MustCompile(`^\D*(\d{1,3})\D*$`)
-	flagHeader   = regexp.MustCompile(`(?i)stat|flag|qual|code|valid|^\W*q[cf]?[^a-z]`)
+	flagHeader   = regexp.MustCompile(`(?i)stat|flag|qual|code|valid|^\W*(q[cf]?|[fs])[^a-z]`)
 )
 
 // dayInterval returns the length of each of a day's columns, or zero if no day has so many. There may be room for the hour that comes twice.
@@ -58,7 +58,7 @@ func dayColumns(cells []string) []int {
 			case !ok:
 			case last < 0 || n != labels[last]:
 				positions, labels = append(positions, position), append(labels, n)
-			case flagHeader.MatchString(cells[positions[last]]):
+			case flagHeader.MatchString(cells[positions[last]]) && !flagHeader.MatchString(cell):
 				positions[last] = position
 			}
 		}

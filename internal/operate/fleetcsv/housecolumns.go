@@ -22,6 +22,7 @@ var houseHeaders = map[string][]string{
 
 var (
 	deliveredHeader = regexp.MustCompile(`^(kwhdelivered|deliveredkwh|kwhdel|importkwh)$`)
+	energyHeader    = regexp.MustCompile(`^(load|power|demand|energy|usage|consumption)?[km]?wh$|^kwhusage$`)
 	netHeader       = regexp.MustCompile(`^(net(energy|usage|consumption)?kwh|kwhnet)$`)
 	// A meter's demand is its peak, so it stands for the mean only in a file that has nothing better.
 	demandHeader = regexp.MustCompile(`^demand([km]?w|watts)$`)
@@ -29,7 +30,7 @@ var (
 	loadHeaders = []*regexp.Regexp{
 		netHeader,
 		deliveredHeader,
-		regexp.MustCompile(`^(load|power|demand|energy|usage|consumption)?[km]?wh$|^kwhusage$`),
+		energyHeader,
 		regexp.MustCompile(`^(load|power|energy|usage|consumption)([km]?w|watts)$`),
 		regexp.MustCompile(`^usage$`),
 		regexp.MustCompile(`^consumption$`),
@@ -62,7 +63,7 @@ func (r *Reader) houseLoadPositions(cells []string) (found []int) {
 	has := func(column string) bool { return r.positions(columnKey{schema.TableHouseMeters, column}, cells) != nil }
 	ranked := loadHeaders
 	if has("export_kw") { // a net column may be blank for homes that give nothing back
-		ranked = slices.Concat([]*regexp.Regexp{deliveredHeader}, ranked)
+		ranked = slices.Concat([]*regexp.Regexp{deliveredHeader, energyHeader}, ranked)
 	}
 	for _, header := range ranked {
 		if found != nil || header == demandHeader && has("register_kwh") {

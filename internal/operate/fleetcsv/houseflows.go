@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
-	"strings"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -27,13 +26,13 @@ var (
 
 // flowOf reads a row's direction, under a header that says so much.
 func flowOf(direction string, headed flow) (_ flow, known bool) {
-	switch direction = fold(direction); {
-	case exportedWords.MatchString(direction):
+	switch folded := fold(direction); {
+	case exportedWords.MatchString(folded):
 		return received, true
-	case strings.Contains(direction, "net"):
-		return net, true
+	case drawnWords.MatchString(folded): // such as "Net Delivered", which is one channel of a net meter
+		return headed, true
 	}
-	return headed, drawnWords.MatchString(direction)
+	return net, saysNet(direction)
 }
 
 // preferNet drops a meter's other readings wherever it has a net one, which has counted both.

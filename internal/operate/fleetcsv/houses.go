@@ -59,6 +59,8 @@ type houseFiles struct {
 	// register says that the main column has running totals, and headed what its header says that it counts.
 	register bool
 	headed   flow
+	// gross has the position of the kWh that stand in for a blank net reading, as a home with no panels may have.
+	gross []int
 	// otherUnits counts the rows of volts and the like.
 	otherUnits int
 	// last spares the rows of one channel that come together from being checked again.
@@ -88,6 +90,9 @@ func (r *Reader) addHouse(row *row) {
 	case h.register:
 		h.addReading(id, row, "register_kwh", bounds{0, 2e6})
 	default:
+		if at := row.sources["load_kw"].position; h.gross != nil && max(at, h.gross[0]) < len(row.cells) && row.text("load_kw") == "" {
+			row.cells[at] = row.cells[h.gross[0]]
+		}
 		h.addReading(id, row, "load_kw", load)
 	}
 	if c := *h.channels[id]; row.has("export_kw") && c.flow != received {
@@ -104,6 +109,11 @@ func (h *houseFiles) layOut(row *row, header header) {
 	}
 	if at := row.sources[column].position; at >= 0 && saysNet(header.cells[at]) {
 		h.headed = net
+		for i, cell := range header.cells {
+			if name := fold(cell); netHeader.MatchString(fold(header.cells[at])) && strings.Contains(name, "kwh") && (deliveredHeader.MatchString(name) || energyHeader.MatchString(name)) {
+				h.gross = append(h.gross, i)
+			}
+		}
 	}
 	if h.day != nil && row.has("export_kw") && h.headed != net {
 		row.reader.note("In %s, a day's exports cannot be shared among its intervals, and were left out. Give them rows of their own, with the direction received.", row.table)

@@ -100,7 +100,7 @@ func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastM
 	awaited := max(b.latest, b.End, s.briefing(event).End) > now
 	for home := range int32(8 * max(len(touched), len(b.Told), len(b.Unsure))) {
 		told, unsure := b.Told.Has(home), b.Unsure.Has(home)
-		if touched.Has(home) && (!told || unsure) && (cut.Until > max(now, cut.From) || s.toldFree(home, cut.From)) {
+		if touched.Has(home) && (!told || unsure) && (cut.Until > max(now, cut.From) || s.toldFree(home, cut.From, now)) {
 			due[schema.NoticeBooked] = append(due[schema.NoticeBooked], home)
 			continue
 		}
@@ -122,6 +122,9 @@ func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastM
 }
 
 // toldFree reports whether a home has been told that it is free of an event that ended after some minute. It must then hear of a recovery that takes it.
-func (s *State) toldFree(home int32, after protocol.Minute) bool {
-	return slices.ContainsFunc(s.notices.events, func(b *Briefing) bool { return b.End > after && b.wasFreed.Has(home) })
+func (s *State) toldFree(home int32, after, now protocol.Minute) bool {
+	return slices.ContainsFunc(s.notices.events, func(b *Briefing) bool {
+		e := s.event(b.Event)
+		return b.End > after && b.wasFreed.Has(home) && (e == nil || e.order.Start <= now)
+	})
 }

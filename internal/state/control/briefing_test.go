@@ -82,3 +82,15 @@ func TestAnAcknowledgedAlarmLeavesTheWebhooksQueue(t *testing.T) {
 		t.Errorf("the queue is %v, with %v", queue, c.state.WebhookAlarms())
 	}
 }
+
+func TestBeingFreedOfALaterEventBringsNoNewsOfOneThatHasEnded(t *testing.T) {
+	c := loaded(t)
+	c.do(&control.SetNoticeWebhook{URL: "https://messaging.example", Secret: "s"})
+	c.call(smallCall("later"))
+	now := c.now.Minute()
+	c.do(&control.Told{Event: 1, End: now + 600, Type: schema.NoticeBooked, Homes: []int32{1}})
+	c.do(&control.Told{Event: 1, End: now + 600, Type: schema.NoticeFree, Homes: []int32{1}})
+	if due := c.state.Due(2, grid.Span{From: now - 60, Until: now - 5}, control.RowSet{0b111}, c.state.LastMove(), now); len(due) > 0 {
+		t.Errorf("%v is due", due)
+	}
+}
