@@ -64,13 +64,15 @@ func NewCharger(spec ChargerSpec, boot Boot) (Charger, error) {
 
 // Step returns the most to offer the car until the next call. Zero pauses it, and anything else is at least its least power.
 func (c *Charger) Step(timer protocol.Millis, car Car) protocol.Watts {
+	most := c.car.Most
 	c.sense(timer, car)
+	stillDue := c.forced && c.car.Most <= most+most/10 // one that proves faster may have time after all
 	limit := c.govern(timer, c.car.Least)
 	if limit == unlimited || !car.Plugged || car.Full {
 		if c.forced = false; car.Full && car.FullGuessed && c.due() {
 			limit = unlimited
 		}
-	} else if c.force(timer, &c.forced, c.forced || c.asleep || c.due()) {
+	} else if c.force(timer, &c.forced, stillDue || c.asleep || c.due()) {
 		limit = unlimited
 	}
 	offer := min(limit, c.spec.Rated)

@@ -75,7 +75,7 @@ func (h *hand) seePreset(preset string, value int32) {
 		}
 		d.Shelved = Hold{}
 	}
-	if held && d.Shelved == (Hold{}) {
+	if held && d.Shelved == (Hold{}) && value != hold.Given { // or the hub's own order has ended the preset
 		d.Shelved = hold
 	}
 	d.Preset, h.keeper.dirty = preset, true

@@ -246,3 +246,31 @@ func TestAChangeToTheHubsOwnSetpointIsMissed(t *testing.T) {
 	h.run(200 * minute)
 	h.expect("the old setting is put back; if 19 °C stays, close the bug", h.Setpoint.Value == 2100)
 }
+
+func TestASensorThatComesBackEndsTheFault(t *testing.T) {
+	h := held(t, driver.Thermostat, driver.Reading{Setpoint: celsius(2100), Temperature: celsius(2090), Power: driver.Just[protocol.Watts](0)}, 200*minute)
+	h.Temperature.Known = false
+	h.expect("it is at fault with no sensor", h.run(6*protocol.Second).Fault != 0)
+	h.Temperature.Known = true
+	h.expect("and not once that is back", h.run(6*protocol.Second).Fault == 0)
+}
+
+func TestAFastCarIsHeldAfterASlowOne(t *testing.T) {
+	h := held(t, driver.Charger, driver.Reading{Car: driver.Charging, Power: driver.Just[protocol.Watts](3000)}, minute)
+	h.Car, h.Power.Value = driver.NoCar, 0
+	h.run(minute)
+	h.Car, h.Power.Value = driver.Charging, 7200
+	h.run(3 * minute)
+	h.expect("it is offered nothing", h.order.Offers.At(h.now.Minute()) == 0)
+}
+
+func TestAPresetThatTheHubEndedHidesNoLaterOne(t *testing.T) {
+	h := held(t, driver.Thermostat, driver.Reading{Setpoint: celsius(2100), Temperature: celsius(2090), Preset: "comfort"}, 2*protocol.Second)
+	h.Preset = ""
+	h.run(minute)
+	given := h.Setpoint
+	h.Preset, h.Setpoint = "away", celsius(1600)
+	h.run(200 * minute)
+	h.Preset, h.Setpoint = "", given
+	h.expect("the resident's setting comes back", h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 2100)
+}

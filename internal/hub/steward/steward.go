@@ -96,9 +96,10 @@ type Steward struct {
 	offered protocol.Watts
 
 	// wrong says that the device is not doing as it was told, and changed when that began or ended.
-	wrong, disobeys bool
-	changed         protocol.Millis
-	news            bool
+	// defied says that it lasted, and disobeys that it did or that the device cannot be held for now.
+	wrong, defied, disobeys bool
+	changed                 protocol.Millis
+	news                    bool
 }
 
 // New starts a steward.
@@ -196,15 +197,13 @@ func (s *Steward) judge(timer protocol.Millis, limit protocol.Watts) {
 	if wrong := over || s.equipment.waiting(); wrong != s.wrong {
 		s.wrong, s.changed = wrong, timer
 	}
-	disobeys, lasted := s.disobeys, timer-s.changed
-	switch {
-	case (s.blind() || s.keeper.Dial.Lost) && (s.Holds() != nil || s.follower.PickingUp()):
-		disobeys = true
+	switch lasted := timer - s.changed; {
 	case s.wrong:
-		disobeys = disobeys || lasted >= patience+s.spec.MinRun || s.equipment.waiting() && lasted >= patience
+		s.defied = s.defied || lasted >= patience+s.spec.MinRun || s.equipment.waiting() && lasted >= patience
 	case s.follower.Plan() == nil && !s.follower.PickingUp(), limit < s.spec.Rated && lasted >= patience:
-		disobeys = false
+		s.defied = false
 	}
+	disobeys := s.defied || (s.blind() || s.keeper.Dial.Lost) && (s.Holds() != nil || s.follower.PickingUp())
 	if disobeys && !s.disobeys && s.equipment.waiting() {
 		s.keeper.Dial.Lacks = nil // it may only have been deaf to them
 	}

@@ -41,6 +41,10 @@ type battery struct {
 	storage block
 	given   controls
 	serial  uint32
+	// limiting says that the order is a limit, and standing that it was seen at the last read.
+	limiting, standing bool
+	// lifted has the bits of the limits that somebody has taken off meanwhile.
+	lifted uint16
 }
 
 // controls are the registers that an order sets.
@@ -50,6 +54,17 @@ type controls struct{ mode, out, in, revert uint16 }
 func (c controls) shownBy(storage block) bool {
 	shown := controls{storage[storCtlMod], storage[outWRte], storage[inWRte], storage[rvrtTms]}
 	return shown == c || c.mode == 0 && shown.mode == 0
+}
+
+// liftedIn returns the bits of its limits that a storage model shows to have been taken off by hand. A timer that runs out leaves the rates.
+func (c controls) liftedIn(storage block) (bits uint16) {
+	if storage[outWRte] != c.out {
+		bits |= limitsDischarge
+	}
+	if storage[inWRte] != c.in {
+		bits |= limitsCharge
+	}
+	return bits & c.mode &^ storage[storCtlMod]
 }
 
 // find returns the first model that has one of the ids, or a zero one, which reads as empty.
@@ -65,6 +80,7 @@ func (b *battery) Read(context.Context) (r driver.Reading, err error) {
 		r, err = b.read()
 	}
 	if err != nil {
+		b.standing = false
 		b.hangUp()
 	}
 	return r, err
@@ -99,7 +115,10 @@ func (b *battery) read() (r driver.Reading, err error) {
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
 	r.Limits = driver.Just(driver.Limits{b.storage[storCtlMod], b.storage[outWRte], b.storage[inWRte], b.storage[rvrtTms]})
-	if b.given.shownBy(b.storage) {
+	if b.limiting && b.standing && b.storage[rvrtTms] == b.given.revert {
+		b.lifted |= b.given.liftedIn(b.storage)
+	}
+	if b.standing = b.given.shownBy(b.storage); b.standing {
 		r.Taken = b.serial
 	}
 	return r, nil
@@ -186,6 +205,10 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 	if was := order.Own.Value; order.Own.Known {
 		own = controls{was[0], was[1], was[2], was[3]}
 	}
+	if c.mode != 0 && !b.limiting { // its owner's limits have been read afresh
+		b.lifted = 0
+	}
+	own.mode, b.limiting, b.standing = own.mode&^b.lifted, c.mode != 0, false
 	if b.serial = order.Serial; c.mode == 0 {
 		b.given = own
 		return b.explain(b.restore(m, own))

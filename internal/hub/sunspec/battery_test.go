@@ -2,6 +2,7 @@ package sunspec
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -114,5 +115,20 @@ func TestATimerThatAnyMessageRestartsEndsBetweenPolls(t *testing.T) {
 	after(t, port)
 	if seconds := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}}).Limits.Value[3]; seconds <= 2 || seconds >= 5 {
 		t.Errorf("its timer is %d seconds, where the hub reads it every 2 and others every 5", seconds)
+	}
+}
+
+func TestALimitThatTheOwnerLiftsInACutStaysLifted(t *testing.T) {
+	port := open(t, "Test", map[int]uint16{storCtlMod: limitsDischarge, outWRte: 0})
+	own := after(t, port).Limits
+	hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: own}
+	after(t, port, hold)
+	b := port.(*battery)
+	if err := errors.Join(b.find(storageModel).write(b.client, storCtlMod, 0), b.find(storageModel).write(b.client, outWRte, 100)); err != nil {
+		t.Fatal(err)
+	}
+	after(t, port)
+	if r := after(t, port, hold, driver.Order{Serial: 2, Own: own}); r.Limits.Value[0] != 0 {
+		t.Errorf("it was given back %v", r.Limits)
 	}
 }
