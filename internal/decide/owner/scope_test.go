@@ -27,8 +27,10 @@ func naming(transformers ...string) func(*shard.Order) {
 	return func(order *shard.Order) { order.Transformers = transformers }
 }
 
-func (r *rig) allowOneEvent() {
-	limits := season.Limits{Days: []protocol.Minute{evening.Minute(), evening.Minute() + 9*protocol.Horizon}, Events: 1}
+func (r *rig) allowOneEvent() { r.allowEvents(1) }
+
+func (r *rig) allowEvents(events int32) {
+	limits := season.Limits{Days: []protocol.Minute{evening.Minute(), evening.Minute() + 9*protocol.Horizon}, Events: events}
 	r.change(&shard.Update{Version: r.state.SettingsVersion + 10, Settings: &shard.Settings{Seasons: []season.Limits{limits}}})
 }
 
@@ -302,5 +304,21 @@ func TestAnUnenrolledHomeIsBookedForNoLaterEvent(t *testing.T) {
 	home := r.state.Homes[0]
 	if home.Standing = shard.Leaving; r.state.Served(&home, r.minute(0)).Has(1) {
 		t.Error("the event counts for it")
+	}
+}
+
+// This is expected to fail: see journal/bugs/make_up_is_reported_for_the_other_event.md. Once that is mended, assert the opposite.
+func TestWhatSharedHomesMakeUpIsStillReportedForTheOtherEvent(t *testing.T) {
+	r := newOneFeeder(t, 6)
+	r.allowEvents(2)
+	r.admit(1, 5, 60, 3000, naming("t0", "t1"))
+	r.admit(2, 65, 60, 3000, naming("t0", "t1"))
+	r.admit(3, 130, 60, 400, naming("t2", "t3", "t4", "t5"))
+	order := r.admit(4, 130, 60, 100)
+	r.run(195)
+	report := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 4}}).Reduction
+	promised := r.state.Event(4).Promised(0).At(order.Start).KW()
+	if t.Logf("it is reported with %.1f of %.1f kW", report.MeanKW, promised); report.MeanKW >= 0.9*promised {
+		t.Error("the fault is mended")
 	}
 }
