@@ -41,10 +41,10 @@ func TestASeriesIsWhatItsDialogShows(t *testing.T) {
 		b.fillIn("date", "2027-01-24")
 		b.await("dialog .confirm:enabled", "Call 2 peaks")
 		b.await("dialog .decision", "This would be scaled down. Only")
-		shown := good(strconv.ParseFloat(b.text(`document.querySelector('dialog tr:last-child td.number').textContent.replace(' MW', '')`), 64))(t)
 		b.confirmSeries("Call 2 peaks")
+		shown := good(strconv.ParseFloat(b.text(`lastFigure.replace(' MW', '')`), 64))(t)
 		e := newestEvent(t, town)
-		if e.Call.Name != "snap 2" || e.Call.MinKW != 2 || e.Call.ReboundCeilingPct != 110 || e.Homes != 45 || math.Abs(e.AdmittedKW-1000*shown) > 1e-6 && !b.evaluate("window.askedAgain") {
+		if e.Call.Name != "snap 2" || e.Call.MinKW != 2 || e.Call.ReboundCeilingPct != 110 || e.Homes != 45 || math.Abs(e.AdmittedKW-1000*shown) > 1e-6 {
 			t.Errorf("%v MW were shown, and the cluster has %+v", shown, e)
 		}
 	})
@@ -111,9 +111,10 @@ func TestASeriesIsWhatItsDialogShows(t *testing.T) {
 // confirmSeries confirms a series, and again if its figures have moved with the minute.
 func (b browser) confirmSeries(verb string) {
 	b.t.Helper()
+	b.script(`document.querySelector('dialog').addEventListener('click', () => { window.lastFigure = document.querySelector('dialog tr:last-child td.number').textContent; }, true)`)
 	b.click("dialog .confirm", verb)
 	b.find("body", "", `(!document.querySelector('dialog') ||
-		(document.querySelector('dialog > .problem').textContent.includes('Read it again') && (window.askedAgain = true) && document.querySelector('dialog .confirm').click(), false))`)
+		(document.querySelector('dialog > .problem').textContent.includes('Read it again') && document.querySelector('dialog .confirm').click(), false))`)
 	b.await("body:not(:has(.notice)) h1", "Events")
 }
 

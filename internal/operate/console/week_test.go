@@ -183,11 +183,17 @@ func TestAPeakRunsFromBookingToPayment(t *testing.T) {
 	must(t, town.Admin.SetNoticeWebhook(ctx, schema.NoticeWebhook{URL: messaging, Secret: "whsec_" + strings.Repeat("A", 43) + "="}))
 	good(town.Admin.ImportFleet(ctx, map[string][]byte{schema.TableHomes: []byte("home_id,account_number\nh0,0041\nh1,0042\n")}, schema.ImportOptions{Confirm: true}))(t)
 	// At this speed a brief stall makes every device silent, and a call is then rightly refused.
-	var peak schema.Event
-	apitest.Eventually(t, "a peak is admitted", func() bool {
-		peak = good(town.Admin.Call(ctx, schema.Call{Start: good(town.Admin.Status(ctx))(t).Now.Add(6 * time.Hour).Truncate(time.Hour), DurationMin: 60, AskKW: 4}))(t)
-		return peak.AdmittedKW > 0
-	})
+	book := func(days int) (peak schema.Event) {
+		apitest.Eventually(t, "a peak is admitted", func() bool {
+			start := good(town.Admin.Status(ctx))(t).Now.Add(6*time.Hour).Truncate(time.Hour).AddDate(0, 0, days)
+			peak = good(town.Admin.Call(ctx, schema.Call{Start: start, DurationMin: 60, AskKW: 4}))(t)
+			return peak.AdmittedKW > 0
+		})
+		apitest.Eventually(t, "residents are told of it", func() bool { return heard("event.booked", peak.ID) > 0 })
+		return peak
+	}
+	peak, fourth, last := book(0), book(3), book(6)
+	must(t, town.Admin.OptOut(ctx, "h1", schema.OptOut{From: fourth.Call.Start, Until: fourth.End}))
 	start := peak.Call.Start.In(good(time.LoadLocation("America/New_York"))(t))
 
 	b.do(chromedp.Navigate(town.Profile.Servers[0]))
@@ -213,7 +219,10 @@ func TestAPeakRunsFromBookingToPayment(t *testing.T) {
 		t.Errorf("the statement is %+v, and the event's rows come to %+v", issued, settled)
 	}
 	b.await("td", issued.ID)
-	apitest.Eventually(t, "residents have been told of the peak, and of its end", func() bool { return heard("event.booked", peak.ID) == 8 && heard("event.free", peak.ID) > 0 })
+	apitest.Eventually(t, "residents are told that they are free", func() bool { return heard("event.free", peak.ID) > 0 && heard("event.free", fourth.ID) > 0 })
+	if heard("event.booked", peak.ID) != 8 || heard("event.booked", last.ID) != 8 || heard("event.free", last.ID) != 0 || heard("event.free", fourth.ID) != 1 {
+		t.Error("a home was told twice, or of what did not happen")
+	}
 }
 
 // login runs 'rebound login', and stands in for its browser.
