@@ -2,8 +2,7 @@
 
 - **Status:** open
 - **Found by:** the test of [an earlier mend](seen_under_protection.md), after a change to the forecast's `sag` was undone
-- **How it shows:** At -24 °C, on seed 1, t13 of 20 transformers shows `at_risk` from minute 305 to 390. It is by 0.8 to 0.95 kW on a limit of 63.7, and concerns up to 18 minutes, which end near minute 392.
-- **The true load:** It stays under the limit in those minutes, and passes it for one minute while the alarm stands. In the 82 minutes from 398, with no `at_risk` showing, it is over for 53, and the run's peak is 77.6 kW. In all it is over for 57 minutes, against 288 with no protection.
-- **Cause:** Partly traced. The protector finds the lost room at every look from minute 242 to 377, and plans again at 242, 302 and 324. Each round's waves end with 11 to 13 of the 22 devices short of the plan that was wished for, and the excess stays. Why the waves do not remove it was not traced.
-- **Fix:** None yet.
-- **Test:** `TestTurnsThatHaveLostTheirRoomArePlannedAgain` in internal/verify/sim/virtual, which is expected to fail on t13, and holds every other transformer to less than 90 minutes
+- **How it shows:** At -24 °C, one of 20 transformers showed `at_risk` for over 25 minutes on 14 seeds of 40, and for up to 110.
+- **Cause:** Mostly, new pickup schedules were booked on a forecast that left out the room which batteries made. And a heat pump that was near to needing its strips had its street's schedules renewed at every other look. On seed 14, a quarter hour is given up, and one heater keeps its old turn there because its new plan does not fit.
+- **Fix:** Partly. Such a booking keeps the supply, and a finding about strips lasts 12 hours. Three seeds of the 40 are left, at 50, 60 and 70 minutes, by 0.1, 0.4 and 2.4 kW at their ends.
+- **Test:** `TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake` in internal/decide/owner. `TestTurnsThatHaveLostTheirRoomArePlannedAgain` in internal/verify/sim/virtual holds every transformer to less than 90 minutes

@@ -272,3 +272,18 @@ func TestNoPlanLosesItsFloorWhenARestoreLosesTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake(t *testing.T) {
+	r := newSuppliedStreet(t)
+	for _, h := range r.homes[:3] {
+		r.upgrade(h)
+		for range 20 {
+			if r.metered(1, streetOther); r.alarmed("at_risk", "t0") {
+				t.Fatal(r.alarmSays("at_risk"))
+			}
+		}
+	}
+	if r.standingBy() != 3 {
+		t.Errorf("%d homes have a schedule", r.standingBy())
+	}
+}

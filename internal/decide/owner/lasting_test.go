@@ -103,3 +103,15 @@ func TestAMeterThatDriftsLowInAFreezeAdmitsNoMoreReleases(t *testing.T) {
 		t.Errorf("with a sound meter and a drifting one, %v homes were released", released)
 	}
 }
+
+func TestADeviceThatStraysMakesNoChangeOutstanding(t *testing.T) {
+	r := newStandingStreet(t)
+	r.homes[0].misreport = func(report *protocol.Report) { report.Fault = protocol.FaultDisobeys }
+	r.metered(10, streetOther)
+	r.cutPower(90, r.homes...)
+	for range 12 {
+		if r.metered(5, streetOther); r.alarmed("not_in_force", "t0") {
+			t.Fatal(r.alarmSays("not_in_force"))
+		}
+	}
+}

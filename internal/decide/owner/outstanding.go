@@ -40,7 +40,7 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable []string, silent int) {
 	var inTouch, all []string
 	for _, m := range slices.Concat(o.possibleMarks(index), o.easingMarks(index)) {
-		if home := o.state.Devices[m.Slot].Home; test(m) {
+		if home := o.state.Devices[m.Slot].Home; !m.Unasked && test(m) {
 			if all = append(all, home); !o.silent(m.Slot) {
 				inTouch = append(inTouch, home)
 			}

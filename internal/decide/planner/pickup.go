@@ -44,8 +44,9 @@ type pickupTerms struct {
 	nameplate  ledger.Nameplate
 	// least and most bound a heater's minutes in each period, whatever room there is.
 	least, most protocol.Minute
-	// onStrips means that turns, which allow no strips, would give its home too little heat.
-	onStrips bool
+	// Until stripsUntil, turns may give its home too little heat, since they allow no strips. One look's finding lasts, or a heater
+	// near that point would have its whole street's schedules renewed at every other.
+	stripsUntil protocol.Minute
 }
 
 // picksUp reports whether a device is known to have the ability. Where its word is lost, its plan shows what that was.
@@ -57,7 +58,7 @@ func (d *Device) picksUp(account *ledger.Account) bool {
 // renew works out a site's schedules afresh, so that no change can be missed. It keeps the earlier turns while they still serve.
 func (s *standby) renew(st *protectedSite) {
 	t, now := st.site.view, st.now.Minute()
-	fresh := st.pickupTerms()
+	fresh := st.pickupTerms(s.turns)
 	if s.turns == nil {
 		s.limit, s.forecast = t.Limit, new(st.forecast)
 		s.turns, s.until = heldTerms(fresh, t.Ledger, now)
@@ -73,7 +74,7 @@ func (s *standby) renew(st *protectedSite) {
 }
 
 // pickupTerms shares a site's room among the devices that will follow a schedule.
-func (st *protectedSite) pickupTerms() map[grid.Slot]pickupTerms {
+func (st *protectedSite) pickupTerms(earlier map[grid.Slot]pickupTerms) map[grid.Slot]pickupTerms {
 	t, now := &st.site.view, st.now.Minute()
 	able := make([]bool, len(t.Ledger.Accounts))
 	for home, d := range t.devices {
@@ -81,9 +82,15 @@ func (st *protectedSite) pickupTerms() map[grid.Slot]pickupTerms {
 		able[d.Account] = (d.picksUp(&t.Ledger.Accounts[d.Account]) || d.Heard == 0) && !d.Fixed && home.Enrolment.StandsByUntil(now) > now
 	}
 	members, terms := st.site.members, map[grid.Slot]pickupTerms{}
-	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] && !st.onStrips(i) }) {
+	stripsUntil := make([]protocol.Minute, len(members))
+	for i, m := range members {
+		if stripsUntil[i] = earlier[t.Ledger.Accounts[m.account].Slot].stripsUntil; st.onStrips(i) {
+			stripsUntil[i] = now + renewalTime
+		}
+	}
+	for i, turns := range st.Pickup(func(i int) bool { return able[members[i].account] && stripsUntil[i] <= now }) {
 		u, account := &st.Units[i], &t.Ledger.Accounts[members[i].account]
-		own := pickupTerms{Fallback: turns, floorBelow: u.FloorBelow, reserve: u.Reserve, nameplate: account.Nameplate, onStrips: turns.Until == 0 && st.onStrips(i)}
+		own := pickupTerms{Fallback: turns, floorBelow: u.FloorBelow, reserve: u.Reserve, nameplate: account.Nameplate, stripsUntil: stripsUntil[i]}
 		if turns.Until > 0 && u.Felt {
 			own.least, own.most = protect.PickupBounds(u)
 		}
@@ -180,6 +187,7 @@ func (s *standby) attach(wishes []compile.Wish, t *Transformer, b *ledger.Bookin
 func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking ledger.Booking) {
 	if f := s.forecast; f != nil && t.suits(f) {
 		booking = *f
+		booking.Headroom = t.Ledger.KeepCounting(f.Headroom, now)
 	}
 	l := t.Ledger.Drawing(booking.Running, now)
 	room, takesOver := l.Standby(l.ForecastOf(&booking).Limit, now), s.handing && booking.Normal != nil
@@ -204,7 +212,7 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 			held = old.Pickup
 		}
 		last := max(now, standsBy(home, now, ordered))
-		if s.turns[account.Slot].onStrips {
+		if s.turns[account.Slot].stripsUntil > now {
 			last = now
 		}
 		if held != nil && (next == nil || t.Closed) {

@@ -45,6 +45,8 @@ type Mark struct {
 	Events []protocol.EventID
 	// Excluded means that it may be held though it must not be.
 	Excluded bool
+	// Unasked means that its turns must make room for a device that has strayed, and no operator's change is waiting.
+	Unasked bool
 }
 
 // Reconciler holds only working memory, so one serves any number of transformers, one at a time.
@@ -69,7 +71,7 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 			continue
 		}
 		if unmet := r.State.Unmet(a.Slot, r.Now); unmet.Any() || squeezed && r.turnAtRisk(a) || slices.Contains(exporting, i) {
-			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded})
+			marks = append(marks, Mark{a.Slot, unmet.Events, unmet.Excluded, !unmet.Any() && !r.State.SqueezedByChange(r.Transformer, r.Now)})
 		}
 	}
 	return marks

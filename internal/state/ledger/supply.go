@@ -142,6 +142,23 @@ func (l *Ledger) CountingOn(stays func(*Account) bool, now protocol.Minute) (b B
 	return b
 }
 
+// KeepCounting returns a forecast that counts on no supply, less the supply that the committed one counts on and batteries still give.
+func (l *Ledger) KeepCounting(h Headroom, now protocol.Minute) Headroom {
+	if l.Headroom.suppliedUntil() <= now {
+		return h
+	}
+	h.Other, h.Supplied = slices.Clone(h.Other), make([]protocol.Watts, len(h.Other))
+	for block := range h.Other {
+		from := h.From + Block*protocol.Minute(block)
+		for i := range l.Accounts {
+			h.Supplied[block] += l.Accounts[i].SureSupplyIn(from, now)
+		}
+		h.Supplied[block] = min(h.Supplied[block], l.Headroom.supplied(from), l.Headroom.supplied(from+Block-1))
+		h.Other[block] -= h.Supplied[block]
+	}
+	return h
+}
+
 // SureSupplyIn is SureSupply for what is left of the block that begins in some minute.
 func (a *Account) SureSupplyIn(from, now protocol.Minute) protocol.Watts {
 	least := a.SureSupply(from + Block - 1)

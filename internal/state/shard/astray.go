@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -88,7 +89,11 @@ func (s *Stray) apply(a *applier) error {
 		} else {
 			d.OverriddenUntil, d.Astray.Cause = max(d.OverriddenUntil, end), f.Cause
 			t := a.Transformers[d.Transformer]
-			t.UnbookedUntil = max(t.UnbookedUntil, end)
+			if a.Level.Has(wire.Format6) {
+				t.StrayedUntil = max(t.StrayedUntil, end)
+			} else {
+				t.UnbookedUntil = max(t.UnbookedUntil, end)
+			}
 		}
 	}
 	return nil

@@ -118,6 +118,8 @@ type Transformer struct {
 	BookedLimit protocol.Watts `wire:"61"`
 	// UnbookedUntil is when the last plan ends that load with no booking may have left without room: a home that moved in, a medical lift, or a change of limit or forecast in a freeze.
 	UnbookedUntil protocol.Minute `wire:"140"`
+	// StrayedUntil is the same for a device that has left its plans, which no operator asked for.
+	StrayedUntil protocol.Minute `wire:"1570,since6"`
 	// Version is that of its row.
 	Version Version `wire:"10"`
 	// FormerLimits has, oldest first, those that are not yet filed.

@@ -4691,6 +4691,11 @@ func (m *Transformer) WriteWire(w *wire.Writer) {
 	if m.UnbookedUntil != 0 {
 		w.Int(140, int64(m.UnbookedUntil))
 	}
+	if w.Has(6) {
+		if m.StrayedUntil != 0 {
+			w.Int(1570, int64(m.StrayedUntil))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4722,6 +4727,8 @@ func (m *Transformer) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.BookedLimit)
 		case 140:
 			wire.ReadInt(r, &m.UnbookedUntil)
+		case 1570:
+			wire.ReadInt(r, &m.StrayedUntil)
 		default:
 			r.Skip()
 		}
@@ -4739,6 +4746,7 @@ func (m *Transformer) ClearWire() {
 	wire.Zero(&m.Basis)
 	wire.Zero(&m.BookedLimit)
 	wire.Zero(&m.UnbookedUntil)
+	wire.Zero(&m.StrayedUntil)
 }
 
 // WriteWire is for package wire.
