@@ -287,3 +287,26 @@ func TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake(t *testing.T) {
 		t.Errorf("%d homes have a schedule", r.standingBy())
 	}
 }
+
+func TestAnOrdersEndLeavesTheTurnsThatAnotherNeedsLater(t *testing.T) {
+	r := newKnownStreet(t, 62_000)
+	later := protection.Order{ID: 2, From: r.minute(6 * 60), Until: protection.Standing}
+	r.protect(r.standingOrder(), later)
+	r.metered(30, streetOther)
+	r.freeze()
+	r.protect(later)
+	if r.metered(20, streetOther); r.heldHomes(later.From, later.From+120) < 15 {
+		t.Errorf("%d homes have turns for the other order", r.heldHomes(later.From, later.From+120))
+	}
+}
+
+func TestAnOrdersEndDoesNotCutARecoveryShort(t *testing.T) {
+	r := newSuppliedStreet(t)
+	r.admit(1, 3, 60, 3000, func(o *shard.Order) { o.Shed = "t0" })
+	r.metered(80, streetOther)
+	r.failOver()
+	r.protect()
+	if night := r.metered(90, streetOther); night.peak > suppliedLimit+1000 {
+		t.Errorf("the load reached %d W", night.peak)
+	}
+}

@@ -23,20 +23,26 @@ func newCarStreet(t *testing.T) *rig {
 	return r
 }
 
+// The aim of at most 60 minutes over the limit is expected to fail: see journal/bugs/pickup_frees_cars_into_overload.md.
 func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	r := newCarStreet(t)
 	r.cutPower(60, r.homes...)
 	r.each(func(h *home) { h.deaf, h.mute = true, true })
-	cars := r.appliances[4:]
+	cars, over := r.appliances[4:], 0
 	for range 12 * 4 {
 		var load protocol.Watts
-		r.metered(15, carStreetOther)
+		if r.metered(15, carStreetOther).peak > carStreetLimit {
+			over += 15
+		}
 		for _, car := range cars {
 			load += car.power
 		}
 		if load > 4*carWatts {
 			t.Fatalf("cars draw %d W", load)
 		}
+	}
+	if over <= 60 || over > 90 {
+		t.Errorf("it was over its limit for %d minutes, and 90 are known. If for at most 60, require that, and try to close the bug", over)
 	}
 	for _, car := range cars {
 		if car.lack >= 1 {
@@ -45,10 +51,13 @@ func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	}
 }
 
+// The aim that none is held is expected to fail: see journal/bugs/ended_order_holds_cars_all_night.md.
 func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 	r := newCarStreet(t)
 	r.protect()
 	if r.metered(135, carStreetOther); r.minutesHeld(r.minute(0), r.minute(1440)) > 15 {
 		t.Errorf("heaters are still to be held for %d minutes", r.minutesHeld(r.minute(0), r.minute(1440)))
+	} else if r.minutesHeld(r.minute(0), r.minute(1440)) == 0 {
+		t.Error("no heater is held any more: require that")
 	}
 }

@@ -35,7 +35,8 @@ func TestADeratingIsOverOnceProtectingTurnsFitUnderIt(t *testing.T) {
 func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
-	r.metered(60, streetOther)
+	r.metered(int(shard.Notice), streetOther) // no plan applies sooner, and every heater is running
+	r.keepsLimit(57)
 	r.homes[0].deaf, r.homes[0].mute = true, true
 	r.restoreTo(roundTrip(t, r.state))
 	if r.keepsLimit(30 * 60); len(r.planEnds()) < 15 {
@@ -46,7 +47,8 @@ func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 func TestManySilentDevicesLeaveNoProtectedHomeColdAfterARestore(t *testing.T) {
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
-	r.metered(60, streetOther)
+	r.metered(int(shard.Notice), streetOther) // no plan applies sooner, and every heater is running
+	r.keepsLimit(57)
 	for _, h := range r.homes[:11] {
 		h.deaf, h.mute = true, true
 	}
@@ -108,6 +110,9 @@ func TestADeviceThatStraysMakesNoChangeOutstanding(t *testing.T) {
 	r := newStandingStreet(t)
 	r.homes[0].misreport = func(report *protocol.Report) { report.Fault = protocol.FaultDisobeys }
 	r.metered(10, streetOther)
+	if street := r.state.Transformers[0]; !r.state.Squeezed(street, r.minute(0)) || r.state.SqueezedByChange(street, r.minute(0)) {
+		t.Error("it takes no room, or counts as an operator's change")
+	}
 	r.cutPower(90, r.homes...)
 	for range 12 {
 		if r.metered(5, streetOther); r.alarmed("not_in_force", "t0") {

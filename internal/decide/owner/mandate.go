@@ -113,6 +113,7 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 		into.Ledger = new(ledger.Ledger)
 		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)
 	}
+	into.LastCutEnd = s.lastCutEnd(t)
 	into.Trusted = s.owner.transformers[s.members[position]].trusted
 	for i := range into.Homes {
 		for j := range into.Homes[i].Devices {

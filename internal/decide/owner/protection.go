@@ -70,6 +70,18 @@ func (s *section) protective() bool {
 	return max(s.protection.ordersEnd, s.protection.plansEnd) > s.owner.now.Minute()
 }
 
+func (s *section) lastCutEnd(t *shard.Transformer) (end protocol.Minute) {
+	if !s.protective() {
+		return 0
+	}
+	for _, e := range slices.Concat(s.owner.active, s.owner.recent) {
+		if max(end, e.Start) < e.End && e.End <= s.owner.now.Minute() && slices.ContainsFunc(t.Ledger.Accounts, func(a ledger.Account) bool { return e.Armed.Has(a.Slot) }) {
+			end = e.End
+		}
+	}
+	return end
+}
+
 func (s *section) addColder(outlook *forecast.Outlook) {
 	outlook.IfColder = s.owner.models.ColderSurvey(s.stored().Feeder, s.owner.now)
 }

@@ -6,7 +6,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
-	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
@@ -231,13 +230,10 @@ func (p *protector) look(r *round, position int) bool {
 		return len(n.left) > 0
 	}
 	// A new protector cannot know whether an order was just ended, but plans that were made for one outlast any leaving.
-	calm, relieved, first := endingTime, w.relieved, !w.seen
-	if w.relieved, w.seen, w.freeBy = false, true, 0; !relieved {
-		calm = protect.Length
-	}
-	if relieved || first && p.view.Ledger.End() > now+protect.Leaving {
-		if st := r.protectedSite(position); st != nil && !st.NeedsTurns(st.Follow(), measure.Hours(calm)) {
-			if *n = r.ending(&p.view, w, 0); len(n.left) > 0 {
+	first := !w.seen
+	if w.seen, w.freeBy = true, 0; w.relieved || first && p.view.Ledger.End() > now+protect.Leaving {
+		if st := r.protectedSite(position); st != nil && !st.NeedsTurns(st.Follow()) {
+			if *n, w.relieved = r.ending(&p.view, w, 0), false; len(n.left) > 0 {
 				return true
 			}
 		}
@@ -282,8 +278,8 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	rested := w.alerted || movable > w.movable+len(st.Units)/4 || r.now >= w.restsUntil
 	overbooked := movable > 0 && st.overbooked()
-	forced := relieved || s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
-	s.repeating, w.overbooked = false, overbooked
+	forced := w.relieved || s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
+	s.repeating, w.relieved, w.overbooked = false, false, overbooked
 	w.expected, w.Unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false
@@ -367,7 +363,8 @@ func (t *Transformer) suits(forecast *ledger.Booking) bool {
 func (r *round) ending(t *Transformer, w *watch, kept protocol.Minute) turnNotes {
 	n, now := turnNotes{forecast: ledger.Booking{SpendsReserve: true}}, r.now.Minute()
 	origin, silentTurns := now+constraint.Lead, false
-	freeBy := max(origin, cmp.Or(w.freeBy, origin+endingTime))
+	freeBy := max(origin, cmp.Or(w.freeBy, max(origin+endingTime, t.recoveryEnd())))
+	firstFree := max(origin, freeBy-commitment.LeavingTime)
 	var queue, cars []*Device
 	for _, d := range t.devices {
 		if d.Nameplate.Kind.Visits() {
@@ -394,9 +391,9 @@ func (r *round) ending(t *Transformer, w *watch, kept protocol.Minute) turnNotes
 		if last <= max(kept, freeBy) && !d.overriding(now) || last <= origin {
 			continue
 		}
-		plan, end := *old, origin+(freeBy-origin)*protocol.Minute(place)/protocol.Minute(len(t.Ledger.Accounts))
+		plan, end := *old, firstFree+(freeBy-firstFree)*protocol.Minute(place)/protocol.Minute(len(t.Ledger.Accounts))
 		// A pickup that has run its length has given its home such a time already.
-		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free || d.overriding(now) || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
+		if p := account.Pickup; plan.Caps.At(origin) == protocol.Free && firstFree == origin || d.overriding(now) || p != nil && p.Until > max(p.Back+p.Turns.Until, now-endingTime) {
 			end = origin
 		}
 		plan.Caps, plan.Discharge = ledger.Map(old.Caps, end, until, free), ledger.Map(old.Discharge, end, until, free)
@@ -406,4 +403,20 @@ func (r *round) ending(t *Transformer, w *watch, kept protocol.Minute) turnNotes
 		n.left = append(n.left, compile.Wish{Account: d.Account, Slot: account.Slot, Plan: &plan, Until: claimed, Follows: place >= len(queue) && !d.overriding(now)})
 	}
 	return n
+}
+
+// recoveryEnd returns when the last home should be free, if the transformer's are still cold from a cut, and otherwise zero.
+// Their turns are then its recovery, which an order's end must not cut short.
+func (t *Transformer) recoveryEnd() protocol.Minute {
+	const recovered protocol.CentiC = 20
+	var beyond int
+	for _, d := range t.devices {
+		if d.Nameplate.Kind.Warms() && d.Heard != 0 {
+			beyond += int(d.Setpoint - d.Indoor - recovered)
+		}
+	}
+	if beyond <= 0 || t.LastCutEnd == 0 {
+		return 0
+	}
+	return t.LastCutEnd + rescuedRecovery + commitment.LeavingTime
 }

@@ -192,10 +192,10 @@ func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 
 func (s *Street) excused() bool { return s.Steps[0].From < s.ExcusedUntil }
 
-// NeedsTurns reports whether homes must take turns for any limit within some hours.
-func (s *Street) NeedsTurns(following *Outcome, hours float32) bool {
+// NeedsTurns reports whether homes must take turns for any limit.
+func (s *Street) NeedsTurns(following *Outcome) bool {
 	_, risky := s.firstPolicy(following)
-	return len(risky) > 0 && s.Steps[risky[0]].Elapsed < hours+leadHours
+	return len(risky) > 0
 }
 
 // horizon returns the step from which later plans must see to the limit. These may be the last, so they cover
