@@ -43,6 +43,8 @@ type protectedNight struct {
 	backupRecord store
 	// heldUntil is when the last home of an order that has ended should be free, and disturbedUntil when the limit should hold again.
 	heldUntil, disturbedUntil protocol.Minute
+	// stuck, unless it is nil, is told of bookings that are refused again and again, which is then no failure.
+	stuck func()
 	// supplyLost means that a battery may have stopped with no booking.
 	supplyLost bool
 	// inTouchFrom is when each home last had its link back, or had anything changed.
