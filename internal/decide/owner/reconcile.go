@@ -305,6 +305,7 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 				release.Forecast = o.plainForecast(t)
 			}
 			var needed, oneTurn protocol.Watts
+			var cooled float64
 			for i, a := range t.Ledger.Accounts {
 				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
@@ -315,6 +316,7 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 						a.Normal = release.Forecast.Normal[i]
 					}
 					needed, oneTurn = needed+a.Normal, max(oneTurn, a.Draws())
+					cooled += float64(latest.Setpoint - latest.Indoor)
 				}
 			}
 			// The turn of a home that was released in it goes on to another all the same.
@@ -322,8 +324,10 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 			if o.elapsed(soft.lostTurnsAt, protocol.Hour) || release.LostTurns > soft.lostTurns {
 				soft.lostTurns, soft.lostTurnsAt = release.LostTurns, o.now
 			}
-			// Homes that are held off now get their heat later, and in whole turns.
-			release.LostTurns = max(soft.lostTurns, needed+oneTurn)
+			// Homes that are held off now get their heat later, and in whole turns. While the street is still warm, a release has caught up before then.
+			const chilled = 50 // hundredths of a degree
+			soon := min(max(cooled, 0)/float64(chilled*max(len(release.Lost), 1)), 1)
+			release.LostTurns = max(soft.lostTurns, protocol.Watts(soon*float64(needed+oneTurn)))
 		}
 		return &release
 	case *shard.Update:
