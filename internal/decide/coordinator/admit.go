@@ -194,6 +194,8 @@ type Offers struct {
 	partial int
 	rooms   []owner.Room
 	limits  control.Limits
+	// uncovered is the drag that the offers do not make up for. A raise must find that too, before it adds anything to Firm.
+	uncovered commitment.Watts
 	// These are as in a reply.
 	Parts    []owner.SupposedPart
 	shared   commitment.Watts
@@ -212,6 +214,7 @@ func Sum(replies ...*owner.Reply) (sum Offers) {
 	}
 	sum.Load, sum.limits, sum.rooms = all.Load, all.Limits, all.Rooms
 	drag, _ := all.Drag.Peak()
+	sum.uncovered = max(0, drag-sum.Firm)
 	sum.Firm, sum.Shaped = max(0, sum.Firm-drag), sum.Shaped.Over(all.Drag)
 	sum.Parts, sum.shared, sum.peersGet = all.Parts, all.Shared, all.PeersGet
 	return sum

@@ -43,7 +43,7 @@ func Sounds(round control.Round, level wire.Level) bool {
 // Next returns the round that would make up for these offers. It reports false if theirs should be the last.
 func (o *Offers) Next(round control.Round) (control.Round, bool) {
 	flat, mean := round.Flattened(o.Offer)
-	shortfall := max(round.Asked()-o.Firm, flat.Asked()-mean.Firm)
+	shortfall := max(round.Asked()-o.Firm, flat.Asked()-mean.Firm) + o.uncovered
 	tolerable := round.Call.AllAvailable || 1000*mean.Firm >= flat.Asked()*control.WholeAskPerMille && mean.Firm >= flat.Minimum()
 	// Another round would wait for a missing shard all over again.
 	if tolerable || o.Missing+o.partial > 0 || round.Raises+1 == maxRounds {
