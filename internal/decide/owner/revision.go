@@ -3,6 +3,7 @@ package owner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -15,7 +16,8 @@ func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Rep
 	o, members := s.owner, slices.Clone(s.members)
 	now, orders := o.now, s.admitted(order.Event)
 	revised, _ := s.order(order)
-	problem, extends := s.problem(errand, s.admitted(order.Event)), !o.state.Unanswered(order, s.index).Empty()
+	added := o.state.Unanswered(order, s.index)
+	problem, extends := s.problem(errand, s.admitted(order.Event)), !added.Empty()
 	if order.Start < order.End {
 		orders = append(orders, revised)
 	}
@@ -39,6 +41,10 @@ func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Rep
 	}
 	return work, func() {
 		total.Offer.Add(commitment.Offer{Moving: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice})
+		if offer.Firm == 0 && o.state.Level.Has(wire.Format6) { // as Owner.revised will
+			drag, _ := offer.Drag.Within(added).Peak()
+			total.Offer.Moving -= drag
+		}
 		o.addReplanned(total.Offer, order, members, plans)
 	}
 }
