@@ -68,7 +68,7 @@ func draw(folder string, seed int64) (string, error) {
 	traits := []string{fmt.Sprint(seed), mix[0], build[0], fmt.Sprint("step", step)}
 
 	var text strings.Builder
-	say := func(format string, values ...any) { text.WriteString(fmt.Sprintf(format, values...)) }
+	say := func(format string, values ...any) { fmt.Fprintf(&text, format, values...) }
 	maybe := func(trait string, chance float64, format string, values ...any) {
 		if r.Float64() < chance {
 			say(format, values...)

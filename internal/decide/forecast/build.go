@@ -20,11 +20,11 @@ func (d *device) taught() build {
 // build returns what plans take the house to be. It goes by the house's tracker where it can. Lessons cannot study a unit that modulates, and learn the walls only in a cut.
 func (d *device) build() build {
 	z := d.transformer.zone
-	if !d.mirrored() || !d.feedsMirror() || !z.mirrors.crowd.Glimpsed {
+	if !d.mirrored() || !d.tracked() || !z.mirrors.crowd.Glimpsed {
 		return d.taught()
 	}
 	a := thermal.NewAir(0, 0) // any will do
-	c := d.control(a)
+	c := d.trackedControl(a)
 	_, walls := d.mirror.tracker.Temperatures()
 	h := thermal.House{Warming: c.RiseAt(d.plant.Rated) / d.plant.Output(a), Loss: d.house.Loss, Exchange: c.Exchange}
 	if !h.Heavy() {

@@ -212,8 +212,10 @@ func (c *calibration) solve() {
 		// The surer a relay's figure, the less a correction can cost, and few compressors draw just their nameplate.
 		sigmas := 2.0
 		if i == byRelay {
-			const sure = 0.02
-			sigmas = min(max(1/math.Sqrt(precision[i])/sure, 1), sigmas)
+			const sure, grossScale = 0.02, 0.1
+			if sigmas = min(max(1/math.Sqrt(precision[i])/sure, 1), sigmas); e < -grossScale {
+				sigmas = 1 // to wait for proof would promise and pay for a good part that is probably not there
+			}
 		}
 		chance := sigmas * sigmas * (1/precision[i] + scaleFloor*scaleFloor)
 		c.errors[i] = float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1))

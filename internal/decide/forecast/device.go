@@ -146,6 +146,8 @@ type deviceMemory struct {
 	flow    gridFlow     `wire:"763,since5"`
 	// mirror is nil unless its house has walls or its heater modulates.
 	mirror *mirror `wire:"840,since5"`
+	// diary is nil unless its sensor is coarse.
+	diary *diary `wire:"1460,since6"`
 	// appliance is nil in a heater or a battery.
 	appliance *applianceMemory `wire:"930,since5"`
 }

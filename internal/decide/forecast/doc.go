@@ -16,6 +16,7 @@
 // hours, so an event never teaches the baseline that it is measured against.
 // After a power cut or a change of setpoint, a twin stands in for that draw (twin.go).
 // A house with walls, or whose heater modulates, is measured against a mirror instead (mirror.go).
+// Where lessons cannot show the weather, through coarse sensors or in a cut, an audit of the heat used does (audit.go).
 //
 // The package is pure: it has no clock, I/O or goroutine. A Models is not safe
 // for concurrent use. Observe only stores a report; Tick does the learning.

@@ -19,6 +19,10 @@ const (
 
 	// The weather that houses feel is known to this share of their draw from fine sensors, and from coarse or dead ones.
 	fineWeather, coarseWeather = 0.005, 0.016
+	// An audit is late by a quarter hour for a change of weather, and does not know how long walls last. These are from journal/auditing-the-weather.md.
+	auditedWeather, auditedStorage = 0.025, 0.035
+	// Held homes miss a change of weather that is smaller than this, and as much again of the noon sun.
+	heldWeather = 0.012
 	// Houses with walls and no fine sensor hide the weather in a cut.
 	hiddenWeather = 0.02
 	// Thermostats that a power cut has brought into step swing together for hours, a little earlier or later than their models.
@@ -42,10 +46,18 @@ func (d *device) doubt() Doubt {
 	if !d.seesFinely() {
 		doubt.Baseline, doubt.Reduction = coarseWeather, storageDoubt/2 // it sways what held houses say of the weather
 	}
-	if d.mirrored() && d.feedsMirror() {
+	switch {
+	case d.mirrored() && d.feedsMirror():
 		doubt.Reduction = storageDoubt
-	} else if d.upkeep.used {
+	case d.audited() && d.step() > exactStep:
+		doubt.Baseline, doubt.Reduction = auditedWeather, auditedStorage
+	case d.transformer.zone.audit.speaks:
+		doubt.Baseline, doubt.Reduction = max(doubt.Baseline, auditedWeather/2), storageDoubt/2
+	case d.upkeep.used:
 		doubt.Baseline = hiddenWeather
+	}
+	if now, sun := d.transformer.section.sweptAt, &d.transformer.zone.sun; !d.undisturbed(now) {
+		doubt.Baseline = max(doubt.Baseline, heldWeather) + heldWeather*sun.plain()*light(sun.sinceNoon(now.Minute()))
 	}
 	if d.twin != nil && d.twin.at < d.twin.darkUntil+SettleMinutes && d.PowerBackAt-d.PowerCutAt > lessonMinutes {
 		doubt.Baseline += pickUpDoubt

@@ -40,6 +40,8 @@ type past struct {
 	revised []bool
 	// shared lists the devices that have one meter between them.
 	shared [][]grid.Slot
+	// twinned has those that only seem to.
+	twinned map[grid.Slot]sharing
 }
 
 func (p *past) minute(hour int) protocol.Minute { return p.start + protocol.Minute(60*hour) }

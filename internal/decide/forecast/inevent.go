@@ -54,7 +54,6 @@ func (z *zone) followCrowd(hidden float32, now protocol.Minute) bool {
 		const fewWatts = 10_000 // each degree, summed over a lesson's minutes: a few dozen houses
 		z.blow(share * all.above / (all.perDegree + fewWatts))
 	}
-	all.above, all.perDegree = 0, 0
 	// A change that undoes the forecast's error gives heat pumps back the forecast's efficiency too.
 	if undone := min(max(z.draught, min(-z.colder, 0)), max(-z.colder, 0)); enough {
 		z.draught, z.colder = z.draught-undone, z.colder+undone

@@ -169,7 +169,7 @@ func (s *section) learn(now protocol.Instant) {
 		var inEvent wallSurvey
 		var houses, hidden float32
 		var paces [grid.HeatingKinds]paceSurvey
-		a, walled := z.air(middle), slices.ContainsFunc(z.typical[:], func(h thermal.House) bool { return h.Exchange > 0 })
+		a, walled := z.taughtAir(middle), slices.ContainsFunc(z.typical[:], func(h thermal.House) bool { return h.Exchange > 0 })
 		s.eachHeater(z, func(d *device) {
 			if houses++; (walled || d.mirror != nil) && (!d.undisturbed(now) || d.inStep(now)) {
 				hidden++
@@ -195,12 +195,14 @@ func (s *section) learn(now protocol.Instant) {
 		for kind := range paces {
 			z.paces[kind].correct(paces[kind])
 		}
-		if followed := z.followCrowd(hidden/max(houses, 1), middle); !followed && !z.heavy {
+		if !z.audit.speaks && !z.followCrowd(hidden/max(houses, 1), middle) && !z.heavy {
 			z.correctInEvent(held, middle)
 		}
+		z.mirrors.above, z.mirrors.perDegree = 0, 0
+		z.rebaseAudit()
 		z.noteNight(middle)
 		slower := z.walls.correct(inEvent)
-		a = z.air(middle)
+		a = z.taughtAir(middle)
 		wallHours := z.walls.hours()
 		s.eachHeater(z, func(d *device) {
 			d.walls.temperature += slower * d.walls.ifSlower

@@ -42,6 +42,9 @@ func (d *device) needsMirror() bool {
 		return false
 	}
 	m := d.mirror
+	if d.audited() && !d.steers() && !d.seesFinely() && len(d.diary.pages) >= provenPages && !d.transformer.zone.audit.Walled(&d.diary.own, m != nil) {
+		return false
+	}
 	return d.steers() || d.house.Heavy() && d.lessons >= fewestLessons || m != nil && !m.plain()
 }
 
@@ -66,17 +69,25 @@ func (d *device) steers() bool {
 	return d.modulates() || d.pumps() && d.unit.least < (1-sameLevel)*d.unit.most
 }
 
-// control returns the house and its thermostat, in the given forecast. Through a coarse sensor the heat that a house
-// stores comes out a tenth or two wrong, so such a mirror takes nothing from the house, and goes by its zone's weather.
+// control returns the house and its thermostat, in the given forecast. A house whose sensor is dead goes by its zone's weather.
 func (d *device) control(a thermal.Air) thermal.Control {
+	c, z := d.trackedControl(a), d.transformer.zone
+	if d.audited() {
+		c.Body, c.Frost, c.Thaw = d.auditedBody(), 0, 0 // its heat is reckoned as if defrosts gave some
+	} else if !d.tracked() {
+		c.Balance, c.COP = z.now.Balance, z.now.COP
+	}
+	return c
+}
+
+// trackedControl is control by the house's tracker alone.
+func (d *device) trackedControl(a thermal.Air) thermal.Control {
 	m, z := d.mirror, d.transformer.zone
 	c := thermal.Control{
 		Body: m.tracker.Body(&z.mirrors.crowd, a), Unit: d.mirroredUnit(), Setpoint: d.noEventSetpoint(), Band: z.deadband(),
 		Sag: m.sag.or(z.mirrors.sag.or(thermal.StripsSag)),
 	}
-	if f := d.frost(false); !d.feedsMirror() {
-		c.Balance, c.COP = z.now.Balance-z.mirrors.behind, z.now.COP
-	} else if d.pumps() {
+	if f := d.frost(false); d.tracked() && d.pumps() {
 		c.Frost, c.Thaw = f.share(), f.thaw.value*d.plant.Strips
 	}
 	return c
@@ -92,7 +103,7 @@ func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 			m.watts = d.recentPower()
 		}
 	}
-	if m.spreadAt == 0 && !d.transformer.zone.mirrors.crowd.Known && (!d.tooCoarse() || d.thermometer.Step == 0) {
+	if m.spreadAt == 0 && !d.transformer.zone.mirrors.crowd.Known && !d.audited() && (!d.tooCoarse() || d.thermometer.Step == 0) {
 		m.watts += (d.normal - m.watts) * min(hours, 1)
 		return
 	}
@@ -108,7 +119,7 @@ func (d *device) runMirror(now protocol.Instant, hours float32, a thermal.Air) {
 	_, walls := m.tracker.Temperatures()
 	debt := m.phases[0].Walls - walls
 	m.same = alone && d.steers() && (m.same || max(debt, -debt) < caughtUp || now.Sub(d.disturbed) > echoLasts)
-	if m.same && now.Sub(d.At) < protocol.OneMinute && d.feedsMirror() {
+	if m.same && now.Sub(d.At) < protocol.OneMinute && (d.feedsMirror() || d.audited()) {
 		seen := d.seenPhase(&c)
 		for i := range m.phases {
 			m.phases[i] = seen
@@ -178,6 +189,9 @@ func (d *device) spreadIsDue(now protocol.Instant) bool {
 func (d *device) seenPhase(c *thermal.Control) thermal.Phase {
 	air, walls := d.mirror.tracker.Temperatures()
 	power := d.mirror.last.power
+	if m := d.mirror; d.audited() && !d.seesFinely() && m.spreadAt != 0 {
+		air, walls = m.phases[0].Air, m.phases[0].Walls // its draw says more than its sensor
+	}
 	if c.Unit.Strips > c.Unit.Top && power > c.Unit.Strips {
 		power -= c.Unit.Strips
 	}

@@ -13,8 +13,7 @@ type mirrors struct {
 	sag   mean          `wire:"2"`
 	// frosts is by the sort of heat pump: whether it modulates, and whether it reports strips in its defrosts.
 	frosts [4]frost `wire:"3"`
-	// behind is the degrees by which houses with coarse sensors have lately drawn more than the zone's weather explains, as at sunset.
-	behind float32 `wire:"5"`
+	_      struct{} `wire:"5"`
 	// above sums, since the last lesson, the watts that mirrors have drawn beyond their houses' normal, and perDegree what a degree adds to that.
 	above, perDegree float32 `wire:"-"`
 	// forecast is the last sweep's balance temperature by the forecast alone, and forecastAt its minute.
@@ -96,7 +95,6 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 		d.mirror.lately.add(d.mirror.watts, latelyMinutes)
 		all.compare(d, now)
 	}
-	all.catchUp(houses, now, hours)
 }
 
 // setPeers tells the tracker of each unit that modulates the mean loss of such houses. Those that show themselves before a cut are the ones
@@ -124,25 +122,6 @@ func (all *mirrors) compare(d *device, now protocol.Instant) {
 	colder := d.transformer.zone.now
 	colder.Balance--
 	all.above, all.perDegree = all.above+d.mirror.watts-d.normal, all.perDegree+d.plant.Normal(d.house, d.noEventSetpoint(), colder)-d.normal
-}
-
-// catchUp brings the mirrors that take nothing from their sensors to what their houses draw, while nearly all are left alone.
-// Those that an event leaves are no fair sample, and what was learned then dies away.
-func (all *mirrors) catchUp(houses []*device, now protocol.Instant, hours float32) {
-	const fairShare, fewWatts, followHours, fadeHours = 0.9, 10_000, 0.4, 1.5
-	var above, perDegree, heard, seen float32
-	for _, d := range houses {
-		if d.feedsMirror() || d.mirror.spreadAt == 0 || d.silent(now) {
-			continue
-		}
-		if heard++; d.undisturbed(now) {
-			seen, above = seen+1, above+d.shadowed-d.mirror.watts
-			perDegree += d.house.Loss * d.plant.Rated / d.plant.Output(d.transformer.zone.now)
-		}
-	}
-	if all.behind *= exp(-hours / fadeHours); seen > fairShare*heard {
-		all.behind += above / (perDegree + fewWatts) * hours / (hours + followHours)
-	}
 }
 
 // mirroredReport is what a mirror keeps of the last report.
@@ -191,8 +170,11 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 // tooCoarse reports whether its sensor would mislead a tracker, as one in whole Fahrenheit does. Its house is then what lessons have made of it.
 func (d *device) tooCoarse() bool { return d.step() > 0.3 }
 
-// feedsMirror reports whether its mirror takes the weather from the house itself. Any sensor that a tracker can follow will do.
-func (d *device) feedsMirror() bool { return !d.thermometer.Blind() && !d.tooCoarse() }
+// tracked reports whether a tracker can follow the house.
+func (d *device) tracked() bool { return !d.thermometer.Blind() && !d.tooCoarse() }
+
+// feedsMirror reports whether its mirror takes the weather from the house itself.
+func (d *device) feedsMirror() bool { return d.tracked() && !d.audited() }
 
 // longestStep is the most time between reports in which a heater does not switch twice.
 const longestStep = 6 * protocol.OneMinute

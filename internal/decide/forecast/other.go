@@ -45,6 +45,7 @@ type transformer struct {
 	// overstated is what its heaters now report and do not draw, with no event.
 	overstated float32
 	switches   switchLog
+	unreported unreported
 	savedAt    protocol.Instant // of the save that it was restored from
 
 	// What has been fitted to it.

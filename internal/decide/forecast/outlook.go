@@ -173,7 +173,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		m.chill(&climates[i], z)
 		s.foreseeTrailing(z, &climates[i], now.Minute())
 		o.Sunny = o.Sunny || z.sun.plain() > 0
-		o.Colder += protocol.CentiC(100 * (z.colder + z.draught) / float32(len(s.zones)))
+		o.Colder += protocol.CentiC(100 * z.feltColder() / float32(len(s.zones)))
 	}
 	for i, t := range s.transformers {
 		view := &o.Transformers[i]

@@ -31,6 +31,8 @@ type Sample struct {
 	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband, and SwingError one standard deviation, as a share of that.
 	Swing, SwingError float32
 	House             House
+	// Exchange and WallRate are as in Walls. Swing is then of the air alone.
+	Exchange, WallRate float32
 	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
 	HomeLoad protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
@@ -128,6 +130,17 @@ func (d *device) swing(z *zone) float32 {
 	return 60 * z.deadband() / 2 * d.plant.Rated / (d.house.Warming * d.plant.Output(z.now))
 }
 
+func (d *device) exchanges() (air, walls float32) {
+	if !d.plant.Heats() || !d.house.Heavy() {
+		return 0, 0
+	}
+	if d.mirrored() {
+		c := d.control(d.transformer.zone.now)
+		return max(c.Exchange, 0), c.WallRate
+	}
+	return d.house.Exchange, 1 / d.transformer.zone.walls.likelyHours()
+}
+
 // houseState leaves out a heavy house, whose air tells little of its debt.
 func (d *device) houseState(swing float32) House {
 	if d.appliance != nil {
@@ -202,6 +215,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	}
 	sample.NormalError, sample.Doubt = d.normal*d.normalError, d.doubt()
 	sample.NoEvent.device, sample.Swing = d, d.swing(t.zone)
+	sample.Exchange, sample.WallRate = d.exchanges()
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError
 	sample.AwaitsCar = sample.Battery && d.awaitsCar(m.swept.Start())
 	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {

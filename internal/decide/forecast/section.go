@@ -117,6 +117,7 @@ func (s *section) prepare(now protocol.Instant) {
 	s.weekdays.fit()
 	for _, z := range s.zones {
 		z.fitGains(turned(n.day(), s.forward))
+		z.rebaseAudit()
 		z.outdoorNow = z.outdoor(now.Minute())
 		// Houses and their mean depend on each other, and settle in a few rounds.
 		for range 3 {
@@ -169,6 +170,8 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	s.sweptAt = now
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
+		z.rebaseAudit()
+		z.taughtNow = z.taughtAir(now.Minute()).Balance
 		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
 		z.minuteAgo.Balance, z.gust = z.minuteAgo.Balance+z.gust, 0
 	}
@@ -184,6 +187,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
+		t.noteUnreported(now)
 		s.calibration.compare(t)
 		rest := t.otherNow(now)
 		other, load.usual, load.actual = other+rest, load.usual+rest, t.noEvent-load.withheld+rest
@@ -192,6 +196,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	}
 	s.protected.follow(whole, cutting)
 	for _, z := range s.zones {
+		s.auditZone(z, now)
 		s.followMirrors(z, now, elapsed)
 	}
 	s.calibration.solve()

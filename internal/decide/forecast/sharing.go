@@ -22,11 +22,14 @@ const (
 
 // sharing is the evidence that a heat pump has the same meter as an earlier one in its home.
 type sharing struct {
-	with  string `wire:"1"`
-	alike uint8  `wire:"2"`
-	mute  int8   `wire:"3"` // 1 if it has been found to report no draw
+	with   string     `wire:"1"`
+	alike  uint8      `wire:"2"`
+	mute   int8       `wire:"3"` // 1 if it has been found to report no draw
+	second secondDraw `wire:"4,since6"`
 
 	level               float32         `wire:"-"` // at which they last agreed
+	switched            float32         `wire:"-"` // the watts by which they then changed
+	switchedAt          protocol.Minute `wire:"-"`
 	apartFor, echoedFor protocol.Minute `wire:"-"`
 }
 
@@ -125,9 +128,11 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 	}
 	if other := earlier[j]; !mute && !d.silent(now) && !other.silent(now) {
 		same := agrees(other)
+		s.weighSwitch(&d.transformer.unreported, now.Minute()-1)
 		if same && max(power-s.level, s.level-power) > max(power, s.level)/4 && !d.off(max(power, s.level)) {
 			// Two units on one thermostat switch together too. They give one room's reading, and may each give just their nameplate.
 			twinned := d.indoor == other.indoor && max(power, s.level) == d.nameplate.Rated
+			s.switched, s.switchedAt = power-s.level, now.Minute()
 			if s.level = power; !twinned && d.undisturbed(now) && d.ownSwitch(now) {
 				s.alike = min(s.alike+1, alikeChanges)
 			}
@@ -135,10 +140,15 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 		oneHeld := (d.mayDraw(plans[len(earlier)]) == 0) != (other.mayDraw(plans[j]) == 0)
 		oneWarmed := d.lateness.heatsElsewhere() && other.seenWarming() || other.lateness.heatsElsewhere() && d.seenWarming()
 		if count(&s.echoedFor, same && !d.off(power) && ((oneHeld || oneWarmed) && d.energy.Counted() || power > overstated*d.nameplate.Most())) >= apartMinutes {
-			s.alike = alikeChanges
+			s.alike, s.second = alikeChanges, secondDraw{}
 		}
 		if count(&s.apartFor, !same) >= apartMinutes {
-			*s = sharing{}
+			if s.alike = 0; !s.second.shown() {
+				*s = sharing{}
+			}
+		}
+		if s.second.shown() && s.echoedFor < apartMinutes {
+			s.alike = 0
 		}
 	}
 	if s.alike < alikeChanges {
@@ -155,11 +165,19 @@ func (d *device) drawsForMore() bool {
 // splitShared gives heat pumps of one home whose histories are the same an equal part each.
 func (p *past) splitShared(devices []device) {
 	slots := p.transformer.slots
+	if len(p.transformer.splits) == 0 {
+		return
+	}
+	rest := p.unreportedHours()
+	p.twinned = map[grid.Slot]sharing{}
 	for _, split := range p.transformer.splits {
 		for left := slices.Clone(split); len(left) > 1; {
 			first, alike := p.power[slices.Index(slots, left[0])], []grid.Slot{left[0]}
 			left = slices.DeleteFunc(left[1:], func(slot grid.Slot) bool {
 				same := first.repeatedBy(p.power[slices.Index(slots, slot)], devices[slot].nameplate.Rated)
+				if second := p.power[slices.Index(slots, slot)].against(rest); same && second.shown() {
+					p.twinned[slot], same = sharing{with: devices[alike[0]].id, second: second}, false
+				}
 				if same {
 					alike = append(alike, slot)
 				}
@@ -196,6 +214,9 @@ func (s series) repeatedBy(other series, rated float32) bool {
 
 // teachSharing tells the devices what splitShared found, until their reports say otherwise.
 func (p *past) teachSharing(devices []device, now protocol.Minute) {
+	for slot, found := range p.twinned {
+		devices[slot].sharing = found
+	}
 	for _, alike := range p.shared {
 		for i, slot := range alike {
 			if devices[slot].infer(intake.DeviceSharedMeter, now); i > 0 {

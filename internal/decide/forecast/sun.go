@@ -70,13 +70,13 @@ func (s sun) afterDark(p *profile, forward int) (sum scatter) {
 // sunshine returns the degrees by which it now feels warmer than last night's forecast did, as far as a bright day explains that.
 func (z *zone) sunshine(now protocol.Minute) float32 {
 	const brightest = 0.75 // of the usual swing, beyond it
-	return z.sun.plain() * min(max(z.nightColder-z.colder-z.draught, 0), brightest*z.sun.swing*light(z.sun.sinceNoon(now)))
+	return z.sun.plain() * min(max(z.nightColder-z.feltColder(), 0), brightest*z.sun.swing*light(z.sun.sinceNoon(now)))
 }
 
 // noteNight keeps the forecast's error while no sun is in it.
 func (z *zone) noteNight(now protocol.Minute) {
 	if light(z.sun.sinceNoon(now)) == 0 {
-		z.nightColder = z.colder + z.draught
+		z.nightColder = z.feltColder()
 	}
 }
 

@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(Saved),
 		new(anchor),
 		new(applianceMemory),
+		new(audit),
 		new(billing),
 		new(blockOfLoad),
 		new(calibration),
@@ -23,6 +24,7 @@ func WireMessages() []wire.Message {
 		new(crest),
 		new(days),
 		new(deviceMemory),
+		new(diary),
 		new(frost),
 		new(gainsPart),
 		new(gridFlow),
@@ -39,6 +41,7 @@ func WireMessages() []wire.Message {
 		new(mirrors),
 		new(overrides),
 		new(pace),
+		new(page),
 		new(pastCut),
 		new(phase),
 		new(profileHour),
@@ -52,6 +55,7 @@ func WireMessages() []wire.Message {
 		new(savedTransformer),
 		new(savedZone),
 		new(scatter),
+		new(secondDraw),
 		new(sectionMemory),
 		new(shadow),
 		new(sharing),
@@ -289,6 +293,76 @@ func (m *applianceMemory) ClearWire() {
 	wire.Zero(&m.car)
 	wire.Zero(&m.followed)
 	wire.Zero(&m.drawn)
+}
+
+// WriteWire is for package wire.
+func (m *audit) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Audit.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.at != 0 {
+		w.Int(2, int64(m.at))
+	}
+	if m.supposed != 0 {
+		w.Float32(3, float32(m.supposed))
+	}
+	if m.warmer != 0 {
+		w.Float32(4, float32(m.warmer))
+	}
+	if m.speaks {
+		w.Bool(5, bool(m.speaks))
+	}
+	if m.owed != 0 {
+		w.Float32(6, float32(m.owed))
+	}
+	if m.agreed {
+		w.Bool(7, bool(m.agreed))
+	}
+	if m.differed != 0 {
+		w.Int(8, int64(m.differed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *audit) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Audit.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.at)
+		case 3:
+			wire.ReadFloat32(r, &m.supposed)
+		case 4:
+			wire.ReadFloat32(r, &m.warmer)
+		case 5:
+			wire.ReadBool(r, &m.speaks)
+		case 6:
+			wire.ReadFloat32(r, &m.owed)
+		case 7:
+			wire.ReadBool(r, &m.agreed)
+		case 8:
+			wire.ReadInt(r, &m.differed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *audit) ClearWire() {
+	m.Audit.ClearWire()
+	wire.Zero(&m.at)
+	wire.Zero(&m.supposed)
+	wire.Zero(&m.warmer)
+	wire.Zero(&m.speaks)
+	wire.Zero(&m.owed)
+	wire.Zero(&m.agreed)
+	wire.Zero(&m.differed)
 }
 
 // WriteWire is for package wire.
@@ -1119,6 +1193,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(6) {
+		if m.diary != nil {
+			at := w.Begin(1460)
+			m.diary.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(6) {
 		if m.heldUnheard {
 			w.Bool(1610, bool(m.heldUnheard))
 		}
@@ -1279,6 +1360,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1050:
 			wire.ReadUint(r, &m.abilities)
+		case 1460:
+			wire.New(&m.diary)
+			end := r.Enter()
+			m.diary.ReadWire(r)
+			r.Leave(end)
 		case 1610:
 			wire.ReadBool(r, &m.heldUnheard)
 		default:
@@ -1335,7 +1421,219 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.mirror)
 	wire.Zero(&m.appliance)
 	wire.Zero(&m.abilities)
+	wire.Zero(&m.diary)
 	wire.Zero(&m.heldUnheard)
+}
+
+// WriteWire is for package wire.
+func (m *diary) WriteWire(w *wire.Writer) {
+	if len(m.pages) > 0 {
+		at := w.Begin(1)
+		{
+			at := w.Begin(1)
+			for i := range m.pages {
+				step := m.pages[i].watts
+				if i > 0 {
+					step -= m.pages[i-1].watts
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.pages {
+				step := m.pages[i].level
+				if i > 0 {
+					step -= m.pages[i-1].level
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.pages {
+				step := m.pages[i].seconds
+				if i > 0 {
+					step -= m.pages[i-1].seconds
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.pages {
+				step := m.pages[i].indoor
+				if i > 0 {
+					step -= m.pages[i-1].indoor
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(5)
+			for i := range m.pages {
+				step := m.pages[i].telling
+				if i > 0 {
+					step -= m.pages[i-1].telling
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(6)
+			for i := range m.pages {
+				step := m.pages[i].setpoint
+				if i > 0 {
+					step -= m.pages[i-1].setpoint
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if m.until != 0 {
+		w.Int(2, int64(m.until))
+	}
+	if m.first != 0 {
+		w.Int(3, int64(m.first))
+	}
+	if m.at != 0 {
+		w.Int(4, int64(m.at))
+	}
+	if m.drawn != 0 {
+		w.Int(5, int64(m.drawn))
+	}
+	if m.kind != 0 {
+		w.NeedsValue(m.kind.Arrived(), m.kind.String())
+		w.Uint(6, uint64(m.kind))
+	}
+	{
+		at := w.Enter(7)
+		m.own.WriteWire(w)
+		w.Leave(7, at)
+	}
+	if m.warmth != 0 {
+		w.Float32(8, float32(m.warmth))
+	}
+	if m.size != 0 {
+		w.Float32(9, float32(m.size))
+	}
+	if m.walls != 0 {
+		w.Float32(10, float32(m.walls))
+	}
+	if m.settled != 0 {
+		w.Int(11, int64(m.settled))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *diary) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].watts)
+						if i > 0 {
+							rows[i].watts += rows[i-1].watts
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].level)
+						if i > 0 {
+							rows[i].level += rows[i-1].level
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].seconds)
+						if i > 0 {
+							rows[i].seconds += rows[i-1].seconds
+						}
+					}
+				case 4:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].indoor)
+						if i > 0 {
+							rows[i].indoor += rows[i-1].indoor
+						}
+					}
+				case 5:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].telling)
+						if i > 0 {
+							rows[i].telling += rows[i-1].telling
+						}
+					}
+				case 6:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].setpoint)
+						if i > 0 {
+							rows[i].setpoint += rows[i-1].setpoint
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.until)
+		case 3:
+			wire.ReadInt(r, &m.first)
+		case 4:
+			wire.ReadInt(r, &m.at)
+		case 5:
+			wire.ReadInt(r, &m.drawn)
+		case 6:
+			wire.ReadUint(r, &m.kind)
+		case 7:
+			end := r.Enter()
+			m.own.ReadWire(r)
+			r.Leave(end)
+		case 8:
+			wire.ReadFloat32(r, &m.warmth)
+		case 9:
+			wire.ReadFloat32(r, &m.size)
+		case 10:
+			wire.ReadFloat32(r, &m.walls)
+		case 11:
+			wire.ReadInt(r, &m.settled)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *diary) ClearWire() {
+	wire.Zero(&m.pages)
+	wire.Zero(&m.until)
+	wire.Zero(&m.first)
+	wire.Zero(&m.at)
+	wire.Zero(&m.drawn)
+	wire.Zero(&m.kind)
+	m.own.ClearWire()
+	wire.Zero(&m.warmth)
+	wire.Zero(&m.size)
+	wire.Zero(&m.walls)
+	wire.Zero(&m.settled)
 }
 
 // WriteWire is for package wire.
@@ -2483,9 +2781,6 @@ func (m *mirrors) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
-	if m.behind != 0 {
-		w.Float32(5, float32(m.behind))
-	}
 }
 
 // ReadWire is for package wire.
@@ -2507,8 +2802,6 @@ func (m *mirrors) ReadWire(r *wire.Reader) {
 				next[0].ReadWire(r)
 				r.Leave(end)
 			}
-		case 5:
-			wire.ReadFloat32(r, &m.behind)
 		default:
 			r.Skip()
 		}
@@ -2520,7 +2813,6 @@ func (m *mirrors) ClearWire() {
 	m.crowd.ClearWire()
 	m.sag.ClearWire()
 	wire.Zero(&m.frosts)
-	wire.Zero(&m.behind)
 }
 
 // WriteWire is for package wire.
@@ -2581,6 +2873,60 @@ func (m *pace) ReadWire(r *wire.Reader) {
 func (m *pace) ClearWire() {
 	wire.Zero(&m.faster)
 	wire.Zero(&m.weight)
+}
+
+// WriteWire is for package wire.
+func (m *page) WriteWire(w *wire.Writer) {
+	if m.watts != 0 {
+		w.Int(1, int64(m.watts))
+	}
+	if m.level != 0 {
+		w.Int(2, int64(m.level))
+	}
+	if m.seconds != 0 {
+		w.Int(3, int64(m.seconds))
+	}
+	if m.indoor != 0 {
+		w.Int(4, int64(m.indoor))
+	}
+	if m.telling != 0 {
+		w.Int(5, int64(m.telling))
+	}
+	if m.setpoint != 0 {
+		w.Int(6, int64(m.setpoint))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *page) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.watts)
+		case 2:
+			wire.ReadInt(r, &m.level)
+		case 3:
+			wire.ReadInt(r, &m.seconds)
+		case 4:
+			wire.ReadInt(r, &m.indoor)
+		case 5:
+			wire.ReadInt(r, &m.telling)
+		case 6:
+			wire.ReadInt(r, &m.setpoint)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *page) ClearWire() {
+	wire.Zero(&m.watts)
+	wire.Zero(&m.level)
+	wire.Zero(&m.seconds)
+	wire.Zero(&m.indoor)
+	wire.Zero(&m.telling)
+	wire.Zero(&m.setpoint)
 }
 
 // WriteWire is for package wire.
@@ -3237,6 +3583,48 @@ func (m *scatter) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *secondDraw) WriteWire(w *wire.Writer) {
+	if m.count != 0 {
+		w.Float32(1, float32(m.count))
+	}
+	if m.alone != 0 {
+		w.Float32(2, float32(m.alone))
+	}
+	if m.together != 0 {
+		w.Float32(3, float32(m.together))
+	}
+	if m.rest != 0 {
+		w.Float32(4, float32(m.rest))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *secondDraw) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.count)
+		case 2:
+			wire.ReadFloat32(r, &m.alone)
+		case 3:
+			wire.ReadFloat32(r, &m.together)
+		case 4:
+			wire.ReadFloat32(r, &m.rest)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *secondDraw) ClearWire() {
+	wire.Zero(&m.count)
+	wire.Zero(&m.alone)
+	wire.Zero(&m.together)
+	wire.Zero(&m.rest)
+}
+
+// WriteWire is for package wire.
 func (m *sectionMemory) WriteWire(w *wire.Writer) {
 	if !wire.IsZero(&m.passed) {
 		at := w.Begin(1)
@@ -3600,6 +3988,13 @@ func (m *sharing) WriteWire(w *wire.Writer) {
 	if m.mute != 0 {
 		w.Int(3, int64(m.mute))
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(4)
+			m.second.WriteWire(w)
+			w.Leave(4, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3612,6 +4007,10 @@ func (m *sharing) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.alike)
 		case 3:
 			wire.ReadInt(r, &m.mute)
+		case 4:
+			end := r.Enter()
+			m.second.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3623,6 +4022,7 @@ func (m *sharing) ClearWire() {
 	wire.Zero(&m.with)
 	wire.Zero(&m.alike)
 	wire.Zero(&m.mute)
+	m.second.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -4885,6 +5285,13 @@ func (m *zoneMemory) WriteWire(w *wire.Writer) {
 			w.Float32(841, float32(m.nightColder))
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1460)
+			m.audit.WriteWire(w)
+			w.Leave(1460, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5001,6 +5408,10 @@ func (m *zoneMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 841:
 			wire.ReadFloat32(r, &m.nightColder)
+		case 1460:
+			end := r.Enter()
+			m.audit.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -5025,4 +5436,5 @@ func (m *zoneMemory) ClearWire() {
 	wire.Zero(&m.restOfGains)
 	m.mirrors.ClearWire()
 	wire.Zero(&m.nightColder)
+	m.audit.ClearWire()
 }

@@ -44,6 +44,7 @@ type zone struct {
 	// As of the last sweep:
 	now, minuteAgo thermal.Air
 	outdoorNow     float32
+	taughtNow      float32 // the balance temperature of taughtAir
 }
 
 // zoneMemory is the part of a zone that is saved for the next owner.
@@ -73,6 +74,7 @@ type zoneMemory struct {
 	mirrors mirrors `wire:"840,since5"`
 	// nightColder is what colder and draught came to when it was last dark.
 	nightColder float32 `wire:"841,since5"`
+	audit       audit   `wire:"1460,since6"`
 }
 
 func newZone(weather *grid.Weather, index int) *zone {
@@ -101,9 +103,19 @@ func (z *zone) forecastAt(m protocol.Minute) float32 {
 func (z *zone) outdoor(m protocol.Minute) float32 { return z.forecastAt(m) - z.colder }
 
 func (z *zone) air(m protocol.Minute) thermal.Air {
+	a := z.taughtAir(m)
+	a.Balance += z.audit.warmer
+	return a
+}
+
+// taughtAir returns the air by the lessons alone. Houses learn in that, or else they and the audit could drift away together.
+func (z *zone) taughtAir(m protocol.Minute) thermal.Air {
 	outdoor := z.outdoor(m)
 	return thermal.NewAir(outdoor, z.gain(m, outdoor)-z.draught)
 }
+
+// feltColder returns the degrees by which houses feel colder than the forecast, for any cause.
+func (z *zone) feltColder() float32 { return z.colder + z.draught - z.audit.lasting() }
 
 func (z *zone) gain(m protocol.Minute, outdoor float32) float32 {
 	return usualGain + z.gainCurve.at(m) + z.gainSlope*outdoor
@@ -114,7 +126,7 @@ func (z *zone) climate(now, start protocol.Minute) climate {
 	for block := range c.air {
 		middle := middleOf(start, block)
 		outdoor := z.outdoor(middle) - z.faded(now, middle-now)
-		c.air[block], c.outdoor[block] = thermal.NewAir(outdoor, z.gain(middle, outdoor)-z.draught), outdoor
+		c.air[block], c.outdoor[block] = thermal.NewAir(outdoor, z.gain(middle, outdoor)-z.draught+z.audit.lasting()), outdoor
 		if c.air[block].Balance < c.air[c.coldest].Balance {
 			c.coldest = block
 		}
@@ -268,7 +280,7 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 		return
 	}
 	// Once the forecast's first error has been found, a correction is a change in the weather.
-	if z.usualColder.count > 2*earlySurveys && s.homes >= fewestHeld {
+	if z.usualColder.count > 2*earlySurveys && s.homes >= fewestHeld && !z.audit.speaks {
 		z.gust += trust * s.excess / s.perDraught
 	}
 	// What departs from the day's usual error is put down to the hour.

@@ -29,6 +29,12 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	if b := g.build; b != nil {
 		owed, swing, loss = b.capacity*owed, b.capacity*swing, b.loss
 	}
+	// A thermostat feels only the air. What the walls have given up is made good over hours, and not in one run.
+	var walls float32
+	if s := g.sample; s.Exchange > 0 {
+		walls = g.owed() * s.Exchange / (s.Exchange + s.WallRate + 2) // as if it had been withheld over an hour
+		owed -= walls
+	}
 	var freeFor protocol.Minute // since its plan last held or boosted it
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
@@ -69,7 +75,9 @@ func (g *gap) expectations(yield func(expectation) bool) {
 		if g.cycles != nil {
 			e.draw = g.cycles[m-g.first()]
 		}
-		if owed += (loss*baseline - e.draw + e.supply) * e.part; !yield(e) {
+		flow := (g.sample.Exchange*owed - g.sample.WallRate*walls) / 60
+		walls += flow * e.part
+		if owed += (loss*baseline - e.draw + e.supply - flow) * e.part; !yield(e) {
 			return
 		}
 	}

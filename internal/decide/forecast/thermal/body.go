@@ -53,6 +53,12 @@ func (b *Body) heat(u Unit, watts, level float32) (heat, perBend, strips float32
 	return heat*(1+UsualBend*(1-share)) + b.Bend*perBend + strips, perBend, strips
 }
 
+// Heat returns the kW of heat at a mean draw, and how much more there is for each unit of Body.Bend. The main stage draws level while it runs.
+func (u Unit) Heat(watts, level float32, a Air) (heat, perBend float32) {
+	heat, perBend, _ = (&Body{COP: a.COP}).heat(u, watts, level)
+	return heat, perBend
+}
+
 // draw returns the watts at which the main stage gives some kW of heat.
 func (b *Body) draw(u Unit, heat float32) float32 {
 	if !u.Pumps {

@@ -95,10 +95,10 @@ func (c *Control) Run(p *Phase, hours float32) (energy float32) {
 
 // Spread fills phases with states that are evenly spaced through the cycle that the first of them is in. If it has none, they are all alike.
 func (c *Control) Spread(phases []Phase) {
-	const step, longest = 1.0 / 60, 8 * 60
+	const step, longest = 1.0 / 60, 24 * 60
 	p, period := phases[0], 0
 	for steps, starts := 0, 0; starts < 2; steps++ {
-		if steps == longest || steps == longest/2 && starts == 0 {
+		if steps == longest || steps == longest/4 && starts == 0 {
 			period = 0
 			break
 		}

@@ -9,14 +9,82 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Audit),
 		new(Build),
 		new(Crowd),
 		new(Evidence),
 		new(House),
+		new(Own),
 		new(Phase),
 		new(Plant),
 		new(Tracker),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Audit) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.Values) {
+		at := w.Begin(1)
+		for i := range m.Values {
+			w.PutFloat32(float32(m.Values[i]))
+		}
+		w.End(at)
+	}
+	if !wire.IsZero(&m.Warmth) {
+		at := w.Begin(2)
+		for i := range m.Warmth {
+			w.PutFloat32(float32(m.Warmth[i]))
+		}
+		w.End(at)
+	}
+	if m.Noise != 0 {
+		w.Float32(3, float32(m.Noise))
+	}
+	if !wire.IsZero(&m.Creep) {
+		at := w.Begin(4)
+		for i := range m.Creep {
+			w.PutFloat32(float32(m.Creep[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Audit) ReadWire(r *wire.Reader) {
+	var used1 int
+	var used2 int
+	var used4 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Fill(r, m.Values[:], &used1, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 2:
+			rows := wire.Fill(r, m.Warmth[:], &used2, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 3:
+			wire.ReadFloat32(r, &m.Noise)
+		case 4:
+			rows := wire.Fill(r, m.Creep[:], &used4, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Audit) ClearWire() {
+	wire.Zero(&m.Values)
+	wire.Zero(&m.Warmth)
+	wire.Zero(&m.Noise)
+	wire.Zero(&m.Creep)
 }
 
 // WriteWire is for package wire.
@@ -217,6 +285,38 @@ func (m *House) ClearWire() {
 	wire.Zero(&m.Warming)
 	wire.Zero(&m.Loss)
 	wire.Zero(&m.Exchange)
+}
+
+// WriteWire is for package wire.
+func (m *Own) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.Values) {
+		at := w.Begin(1)
+		for i := range m.Values {
+			w.PutFloat32(float32(m.Values[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Own) ReadWire(r *wire.Reader) {
+	var used1 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Fill(r, m.Values[:], &used1, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Own) ClearWire() {
+	wire.Zero(&m.Values)
 }
 
 // WriteWire is for package wire.

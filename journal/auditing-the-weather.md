@@ -1,0 +1,38 @@
+# Auditing the weather
+
+## The problem
+
+Reports had twice been tuned to known scenarios. `go run ./experiments/band -random` draws new ones of 1,000 homes, across heaters, sensors' steps, mass, sun, wind, time of day, tanks and cars.
+On seeds 1 to 60 the whole cut was within 10% or 0.07 kW a home in 45, and the truth was inside the band in 59% of quarter hours. Most misses had a coarse sensor, or a change of weather near the cut.
+
+## The idea
+
+A street's energy totals and the mean of its readings are exact enough, whatever each sensor is. What was missing was an unbiased figure for the heat that houses store.
+Trackers explain a room by its own earlier readings, so rounding biases them. An audit explains it by the heat alone, and fits the last four hours afresh, with the weather of every five minutes as an unknown.
+
+## What was tried
+
+Figures are kW a home, on the seeds that the choices were made on, at half size.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Fit each house's first wall temperature freely | The weather ran off by 10 °C. I blamed that term, but the cause was weather from before the diaries began, which the equations let act | |
+| Take a house that loses more to be larger | That guess stood in for evidence. It is now fitted, and finds the simulator's answer | fitted |
+| Weigh each house by its own fitted response | Bias +0.05, against +0.01 | |
+| Take out the rounding that could be foreseen, since the planner heats homes that read cold | 28 coarse scenarios: rms of the whole cut from 0.071 to 0.056 | yes |
+| One filter for all sensors | With exact ones, a wind was 0.3 low. With a filter that follows the step, 0.04 | by step |
+| Find the weather's level apart from its shape | Inverters in plain houses up to 0.5 low | |
+| Keep an inverter's mirror within its sensor's step | Defrosts drew it down: +0.12 | |
+| Keep it only at the unit's draw | A sunset's first quarter hour from -0.11 to -0.01 | yes |
+| Let the readings say how long walls last | With all homes held off, a baseline 30% low after two hours | |
+| Put a creep that follows the walls down to them | That case from 16% low to 7%. Drawn scenarios did not gain: 0.049 against 0.047 | yes |
+| Let the audit always speak for exact sensors | Four existing tests failed. Lessons have less noise there | only after a clear change |
+
+The walls' rate is mostly a prior, of 0.3 an hour. At 0.35, `TestWallsBehindCoarseSensorsAreNotTakenForAThaw`, whose walls have 0.25, is 7% low and fails. So walls far from that prior will bias a long, deep cut.
+
+## Cost
+
+A diary is about 1 kB in memory. A feeder's zone keeps at most 250 for exact sensors and 1,500 for coarse ones. Their time was not measured.
+
+## Result on fresh seeds
+
