@@ -36,3 +36,19 @@ A diary is about 1 kB in memory. A feeder's zone keeps at most 250 for exact sen
 
 ## Result on fresh seeds
 
+The aim was 57 of 60 whole cuts, no kind of equipment over 5% out, and 90 to 99% of quarter hours inside the band.
+
+| Seeds | Code | Whole cuts within the limit | Worst mean bias of a kind | Inside the band | Runs that pass `reported`; `delivered` |
+|---|---|---|---|---|---|
+| 1 to 60 | Before | 45 | +7.5% | 59% | 27; 46 |
+| 5001 to 5060 | With a narrower band, and an audit that spoke sooner for exact sensors | 54 | +3.7% | 83% | 38; 52 |
+| 7001 to 7060 | Final | 57 | -3.9% | 86% | 39; 52 |
+
+So the band's aim is missed. The last two rows differ mostly by chance: the true count is about 55.
+
+## What is left
+
+- Seed 7035 has inverters with exact sensors, in sunshine. Their trackers report 0.32 kW a home for 0.55, as they did before. It was not traced.
+- Inverters in houses with no walls and coarse sensors show little of themselves, and are up to 0.16 out.
+- After a change of weather, the slow cycles of plain houses swing more than their modelled spring.
+- Auditing every house gave 32 of 32 on the scenarios with fine sensors, in an early trial. The trackers might then go, but the planner and the frost's figures rest on them.
