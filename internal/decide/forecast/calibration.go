@@ -98,6 +98,8 @@ type calibration struct {
 	errors   [terms]float32         `wire:"5"`
 	// usual is the mean error of the heaters that have been seen to run, by kind.
 	usual [grid.HeatingKinds]float32 `wire:"6"`
+	// unproven is the further error that relays probably have. It is not paid for, but raises no headroom.
+	unproven float32 `wire:"7,since6"`
 	// doubts is how far each error may be out, once it seems to be more than chance. Until then watts are taken as reported.
 	doubts [terms]float32 `wire:"-"`
 
@@ -212,14 +214,20 @@ func (c *calibration) solve() {
 		// The surer a relay's figure, the less a correction can cost, and few compressors draw just their nameplate.
 		sigmas := 2.0
 		if i == byRelay {
-			const sure, grossScale = 0.02, 0.1
-			if sigmas = min(max(1/math.Sqrt(precision[i])/sure, 1), sigmas); e < -grossScale {
-				sigmas = 1 // to wait for proof would promise and pay for a good part that is probably not there
-			}
+			const sure = 0.02
+			sigmas = min(max(1/math.Sqrt(precision[i])/sure, 1), sigmas)
 		}
 		chance := sigmas * sigmas * (1/precision[i] + scaleFloor*scaleFloor)
-		c.errors[i] = float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1))
+		beyond := func(chance float64) float32 { return float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1)) }
+		c.errors[i] = beyond(chance)
 		left := e - float64(c.errors[i])
+		if i == byRelay {
+			const gross = -0.1
+			if c.unproven = 0; e < gross {
+				c.unproven = beyond(chance/(sigmas*sigmas)) - c.errors[i]
+			}
+			left -= float64(c.unproven)
+		}
 		c.doubts[i] = sqrt(float32((left*left + 1/precision[i]) * min(max(2*e*e/chance-1, 0), 1)))
 	}
 	// Where report and nameplate disagree, neither has the benefit of the doubt.
@@ -247,6 +255,14 @@ func (d *device) scale() float32 {
 		off = c.errors[byOthers] + c.errors[byNameplate]*d.nameplateGap()
 	}
 	return 1 + min(max(off, -0.5), 0.5)
+}
+
+// paidScale is scale, for measuring a reduction.
+func (d *device) paidScale() float32 {
+	if d.nameplate.Kind == grid.HeatPump && d.relay() && !d.unit.stripsOnly {
+		return max(d.scale()+d.transformer.section.calibration.unproven, 0.5)
+	}
+	return d.scale()
 }
 
 // scaleDoubt returns one standard deviation of scale.

@@ -202,7 +202,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	if sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt; tardy {
 		sample.Defiant, sample.DefiedAt = false, 0
 	}
-	if sample.Scale, sample.Own = d.scale(), d.drawsItsOwn(m.swept.Start()); d.unmeasured() || d.conduct.leftAlone() {
+	if sample.Scale, sample.Own = d.paidScale(), d.drawsItsOwn(m.swept.Start()); d.unmeasured() || d.conduct.leftAlone() {
 		sample.Scale = 0
 	}
 	if sample.Abilities, sample.Started = d.abilities, 0; d.At != 0 && d.uptime > 0 {

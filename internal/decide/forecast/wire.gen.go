@@ -532,6 +532,11 @@ func (m *calibration) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(6) {
+		if m.unproven != 0 {
+			w.Float32(7, float32(m.unproven))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -566,6 +571,8 @@ func (m *calibration) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadFloat32(r, &rows[i])
 			}
+		case 7:
+			wire.ReadFloat32(r, &m.unproven)
 		default:
 			r.Skip()
 		}
@@ -580,6 +587,7 @@ func (m *calibration) ClearWire() {
 	wire.Zero(&m.pairs)
 	wire.Zero(&m.errors)
 	wire.Zero(&m.usual)
+	wire.Zero(&m.unproven)
 }
 
 // WriteWire is for package wire.
