@@ -42,9 +42,10 @@ The aim was 57 of 60 whole cuts, no kind of equipment over 5% out, and 90 to 99%
 |---|---|---|---|---|---|
 | 1 to 60 | Before | 45 | +7.5% | 59% | 27; 46 |
 | 5001 to 5060 | With a narrower band, and an audit that spoke sooner for exact sensors | 54 | +3.7% | 83% | 38; 52 |
-| 7001 to 7060 | Final | 57 | -3.9% | 86% | 39; 52 |
+| 7001 to 7060 | With unproven corrections of relays in plans too | 57 | -3.9% | 86% | 39; 52 |
+| 9001 to 9060 | Final | 56 | +4.9% | 89% | 37; 54 |
 
-So the band's aim is missed. The last two rows differ mostly by chance: the true count is about 55.
+So the aims for whole cuts and for the band are both narrowly missed. The last three rows' counts differ mostly by chance.
 
 ## What is left
 
