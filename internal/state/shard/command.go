@@ -98,7 +98,6 @@ type Refusal struct {
 
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
-	raised := command.Level > s.Level
 	if s.Level = max(s.Level, command.Level); s.Level.Has(wire.Format5) && s.OverridesApart == 0 {
 		s.OverridesApart = s.LastDay + 1
 	}
@@ -114,7 +113,8 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 	if a.result.Err == nil {
 		s.Clock = command.At
 	}
-	if (a.rerated || raised) && s.Level.Has(wire.Format6) {
+	if (a.rerated || !s.RatedAlike) && s.Level.Has(wire.Format6) {
+		s.RatedAlike = true
 		s.rateAccounts()
 	}
 	return a.result

@@ -379,6 +379,7 @@ func TestADeviceThatReturnsAcknowledgesNothingTwice(t *testing.T) {
 func TestANewRatingReachesTheAccountThatAMovedHomeLeftBehindAsASnapshotWould(t *testing.T) {
 	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
 		r := newReplica(t)
+		r.Level, r.RatedAlike, r.log, r.snapshots = level, false, nil, nil
 		r.must(r.booking("a", turn))
 		r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{{ID: "a", Transformer: "u"}}}})
 		rerate := &shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{{ID: "a", Home: "a", Kind: grid.HeatPump, Rated: 2 * pump}}}}
@@ -411,5 +412,26 @@ func TestALimitsStepsAreLoggedOnce(t *testing.T) {
 	}
 	if r.must(settings(3)); r.try(late).Err == nil {
 		t.Errorf("an update that counts on steps which have gone leaves %+v", r.Budgets)
+	}
+}
+
+func TestAnOverrideKeepsPlansFromTheHomesOtherDevicesFromFormat6(t *testing.T) {
+	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
+		r := newReplica(t)
+		r.Level, r.RatedAlike, r.log, r.snapshots = level, false, nil, nil
+		tank := &shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{{ID: "tank", Home: "a", Kind: grid.WaterHeater, Rated: pump}}}}
+		tank.Fleet.Transformers = []grid.Transformer{{ID: "t", Feeder: "elm", Limit: 10 * pump}}
+		r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: level, Change: tank})
+		r.must(&shard.Update{Version: 1, Settings: &shard.Settings{Protections: []protection.Order{{ID: 1, From: now, Until: protection.Standing}}}})
+		heater := &r.Devices[r.account("a").Slot]
+		heater.OverriddenUntil, heater.Episodes = now+600, []grid.Episode{{Kind: grid.Overridden, From: now - 20, By: now - 20, Until: now + 600}}
+		r.log, r.snapshots = nil, nil // no entry led to this
+		book := r.booking("tank", turn)
+		plan := book.Parts[0].Booking.Grants[0].Plan
+		plan.Events, plan.CutEnd, plan.Restart = nil, plan.End(), plan.End()
+		result := r.try(book)
+		if refused := result.Err != nil || len(result.Refused) > 0; refused != (level == wire.Format6) {
+			t.Errorf("at level %d the booking gets %v %v", level, result.Err, result.Refused)
+		}
 	}
 }

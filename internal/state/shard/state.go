@@ -48,6 +48,8 @@ type State struct {
 	Protections []protection.Order `wire:"980,since5"`
 	// Budgets has its sections' shares of the limits on whole loads. It is never changed in place.
 	Budgets []budget.Budget `wire:"1240,since5"`
+	// RatedAlike says that departed accounts have their devices' present nameplates, as they do in a loaded snapshot.
+	RatedAlike bool `wire:"1206,since6"`
 	// Lessons are in the order of the log.
 	Lessons []Lesson `wire:"1205,since6"`
 	// Clock is the time of the last command.

@@ -4203,6 +4203,11 @@ func (m *State) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if m.RatedAlike {
+			w.Bool(1206, bool(m.RatedAlike))
+		}
+	}
 	if w.Has(5) {
 		if len(m.Budgets) > 0 {
 			for i := range m.Budgets {
@@ -4357,6 +4362,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1206:
+			wire.ReadBool(r, &m.RatedAlike)
 		case 1240:
 			next := wire.Next(r, &m.Budgets)
 			end := r.Enter()
@@ -4404,6 +4411,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.Seasons)
 	wire.Zero(&m.OverridesApart)
 	wire.Zero(&m.Lessons)
+	wire.Zero(&m.RatedAlike)
 	wire.Zero(&m.Budgets)
 	wire.Zero(&m.Releases)
 }
