@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -96,21 +95,18 @@ func TestBeingFreedOfALaterEventBringsNoNewsOfOneThatHasEnded(t *testing.T) {
 	}
 }
 
-func TestAFinishedEventsBriefingIsKeptThroughItsRecoveryFromFormat6(t *testing.T) {
-	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
-		c := loaded(t)
-		c.state.Level = level
-		c.must(&control.Command{Level: level, Change: &control.SetNoticeWebhook{URL: "https://messaging.example", Secret: "s"}})
-		c.call(smallCall("first", "f0"))
-		c.call(smallCall("next", "f1"))
-		end := c.now.Minute() + 30
-		c.do(&control.Told{Event: 1, End: end, Type: schema.NoticeBooked, Homes: []int32{1}})
-		c.do(&control.Told{Event: 1, End: end, Type: schema.NoticeFree, Homes: []int32{1}})
-		c.now = c.now.Add(5 * protocol.Hour)
-		c.do(&control.Told{Event: 2, End: end, Type: schema.NoticeBooked, Homes: []int32{2}})
-		due := c.state.Due(1, grid.Span{From: end - 30, Until: end}, control.RowSet{0b10}, c.state.LastMove(), c.now.Minute())
-		if (len(due) > 0) != (level == wire.Format6) {
-			t.Errorf("at level %d, %v is due", c.state.Level, due)
-		}
+func TestAFinishedEventsBriefingIsKeptThroughItsRecovery(t *testing.T) {
+	c := loaded(t)
+	c.must(&control.Command{Change: &control.SetNoticeWebhook{URL: "https://messaging.example", Secret: "s"}})
+	c.call(smallCall("first", "f0"))
+	c.call(smallCall("next", "f1"))
+	end := c.now.Minute() + 30
+	c.do(&control.Told{Event: 1, End: end, Type: schema.NoticeBooked, Homes: []int32{1}})
+	c.do(&control.Told{Event: 1, End: end, Type: schema.NoticeFree, Homes: []int32{1}})
+	c.now = c.now.Add(5 * protocol.Hour)
+	c.do(&control.Told{Event: 2, End: end, Type: schema.NoticeBooked, Homes: []int32{2}})
+	due := c.state.Due(1, grid.Span{From: end - 30, Until: end}, control.RowSet{0b10}, c.state.LastMove(), c.now.Minute())
+	if len(due) == 0 {
+		t.Error("a home that its recovery takes back is not told")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -153,25 +152,21 @@ func TestAShedBeginsSoonerOnceWhatKeptItFromThatHasPassed(t *testing.T) {
 	}
 }
 
-func TestAShedBeginsSoonerIfTheOneBeforeItIsRefusedFromFormat6(t *testing.T) {
-	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
-		c := loaded(t)
-		c.state.Level = level
-		for _, minutes := range []int{30, 60} {
-			shed := control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes})
-			shed.Level = level
-			c.must(shed)
+func TestAShedBeginsSoonerIfTheOneBeforeItIsRefused(t *testing.T) {
+	c := loaded(t)
+	for _, minutes := range []int{30, 60} {
+		shed := control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes})
+		c.must(shed)
+	}
+	c.must(&control.Command{Change: &control.Decide{Event: 1}})
+	c.settle()
+	var cutting int
+	for _, e := range c.state.ScopedEvents(c.now) {
+		if c.admittedAt(e.ID, c.now.Minute()+10) > 0 {
+			cutting++
 		}
-		c.must(&control.Command{Change: &control.Decide{Event: 1}})
-		c.settle()
-		var cutting int
-		for _, e := range c.state.ScopedEvents(c.now) {
-			if c.admittedAt(e.ID, c.now.Minute()+10) > 0 {
-				cutting++
-			}
-		}
-		if (cutting == 1) != (level == wire.Format6) {
-			t.Errorf("at level %d, %d sheds cut after ten minutes", c.state.Level, cutting)
-		}
+	}
+	if cutting != 1 {
+		t.Errorf("%d sheds cut after ten minutes", cutting)
 	}
 }

@@ -95,12 +95,12 @@ func (a *applier) commonCut(accounts []ledger.Account) (last ledger.Pickup, comm
 // awaitsPower reports whether a device may be in a power cut that has outlasted its standby. Its plan is then still needed.
 func (a *applier) awaitsPower(account *ledger.Account) bool {
 	plan, d := account.Acknowledged(), &a.Devices[account.Slot]
-	unheard := a.Unavailable.Has(account.Slot) || d.UnsureUntil > a.now && a.Level.Has(wire.Format6)
-	if plan == nil || plan.Pickup == nil || account.Departed || !unheard || a.now >= plan.Standby()+oldestPowerCut {
+	silent := a.Unavailable.Has(account.Slot)
+	if plan == nil || plan.Pickup == nil || account.Departed || !silent && d.UnsureUntil <= a.now || a.now >= plan.Standby()+oldestPowerCut {
 		return false
 	}
 	if !a.Level.Has(wire.Format6) {
-		return len(account.Plans) == 1 && d.Standing == Enrolled
+		return silent && len(account.Plans) == 1 && d.Standing == Enrolled
 	}
 	return d.Standing == Enrolled || a.mostlySilent(a.Transformers[d.Transformer]) // one that has been removed is most likely just unplugged
 }

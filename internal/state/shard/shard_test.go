@@ -385,6 +385,7 @@ func TestANewRatingReachesTheAccountThatAMovedHomeLeftBehindAsASnapshotWould(t *
 		rerate := &shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{{ID: "a", Home: "a", Kind: grid.HeatPump, Rated: 2 * pump}}}}
 		r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: level, Change: rerate})
 		r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: wire.Format6, Change: &shard.Fence{}})
+		r.log, r.snapshots = nil, nil // a new state cannot replay format 5
 		loaded := shard.New()
 		if err := wire.Decode(wire.Append(nil, r.State), loaded); err != nil {
 			t.Fatal(err)
@@ -415,23 +416,20 @@ func TestALimitsStepsAreLoggedOnce(t *testing.T) {
 	}
 }
 
-func TestAnOverrideKeepsPlansFromTheHomesOtherDevicesFromFormat6(t *testing.T) {
-	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
-		r := newReplica(t)
-		r.Level, r.RatedAlike, r.log, r.snapshots = level, false, nil, nil
-		tank := &shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{{ID: "tank", Home: "a", Kind: grid.WaterHeater, Rated: pump}}}}
-		tank.Fleet.Transformers = []grid.Transformer{{ID: "t", Feeder: "elm", Limit: 10 * pump}}
-		r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Level: level, Change: tank})
-		r.must(&shard.Update{Version: 1, Settings: &shard.Settings{Protections: []protection.Order{{ID: 1, From: now, Until: protection.Standing}}}})
-		heater := &r.Devices[r.account("a").Slot]
-		heater.OverriddenUntil, heater.Episodes = now+600, []grid.Episode{{Kind: grid.Overridden, From: now - 20, By: now - 20, Until: now + 600}}
-		r.log, r.snapshots = nil, nil // no entry led to this
-		book := r.booking("tank", turn)
-		plan := book.Parts[0].Booking.Grants[0].Plan
-		plan.Events, plan.CutEnd, plan.Restart = nil, plan.End(), plan.End()
-		result := r.try(book)
-		if refused := result.Err != nil || len(result.Refused) > 0; refused != (level == wire.Format6) {
-			t.Errorf("at level %d the booking gets %v %v", level, result.Err, result.Refused)
-		}
+func TestAnOverrideKeepsPlansFromTheHomesOtherDevices(t *testing.T) {
+	r := newReplica(t)
+	tank := &shard.Enrol{Fleet: grid.Fleet{Devices: []grid.Device{{ID: "tank", Home: "a", Kind: grid.WaterHeater, Rated: pump}}}}
+	tank.Fleet.Transformers = []grid.Transformer{{ID: "t", Feeder: "elm", Limit: 10 * pump}}
+	r.must(tank)
+	r.must(&shard.Update{Version: 1, Settings: &shard.Settings{Protections: []protection.Order{{ID: 1, From: now, Until: protection.Standing}}}})
+	heater := &r.Devices[r.account("a").Slot]
+	heater.OverriddenUntil, heater.Episodes = now+600, []grid.Episode{{Kind: grid.Overridden, From: now - 20, By: now - 20, Until: now + 600}}
+	r.log, r.snapshots = nil, nil // no entry led to this
+	book := r.booking("tank", turn)
+	plan := book.Parts[0].Booking.Grants[0].Plan
+	plan.Events, plan.CutEnd, plan.Restart = nil, plan.End(), plan.End()
+	result := r.try(book)
+	if len(result.Refused) == 0 {
+		t.Errorf("the booking gets %v %v", result.Err, result.Refused)
 	}
 }
