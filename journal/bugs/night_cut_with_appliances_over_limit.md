@@ -7,4 +7,4 @@
 - **Cause:** A street that is still held as its morning peak comes is kept under its limit, where its twins are far over it for a short time. That energy moves into a midday with no room to spare, and is over the limit for longer. It happens [whether tanks are held or not](../loads-that-wait.md#what-is-still-wrong).
 - **Also seen:** One such street's devices were sent 100 to 160 plans each, and some were still held twelve hours after the cut.
 - **Fix:** In part. Such a transformer's homes now [keep no debt](../room-in-a-recovery.md), which gives 102 to 109%.
-- **Test:** `TestANightCutWithTanksAndCarsAddsNoTimeOverTheLimit` in internal/verify/sim/virtual, which must now pass on its seed. Changes that were not aimed at this bug took it to 108.5%, inside the guard. No other seed has been tried, so the bug stays open, with no test that shows it
+- **Test:** `TestANightCutWithTanksAndCarsStillAddsTimeOverTheLimit` in internal/verify/sim/virtual, which is expected to fail. Its three seeds average 108%

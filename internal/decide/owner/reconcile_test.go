@@ -364,11 +364,11 @@ func TestSilentDeviceGetsOneWithdrawalAndRaisesNoAlarm(t *testing.T) {
 	if r.run(2); silent.heldOff(r.minute(shard.Notice), order.End+protocol.Horizon) > 0 {
 		t.Errorf("on its return it holds %v", silent.heater.Plan())
 	}
-	if r.run(30); !r.outstanding(schema.OutstandingQuery{Home: silent.id}).InForce() { // it has been preheated meanwhile, and leaves with a turn
-		t.Errorf("half an hour later it holds %v", silent.heater.Plan())
+	if left := r.outstanding(schema.OutstandingQuery{}); left != (schema.Outstanding{Reachable: 1}) { // it has been preheated meanwhile, and leaves with a turn
+		t.Errorf("on its return, outstanding: %+v", left)
 	}
-	if r.run(4 * 60); !r.outstanding(schema.OutstandingQuery{}).InForce() || r.alarmed("not_in_force", "t0") {
-		t.Errorf("the one that was deaf still holds %v", deaf.heater.Plan())
+	if r.run(24); !r.outstanding(schema.OutstandingQuery{}).InForce() || r.alarmed("not_in_force", "t0") {
+		t.Errorf("it still holds %v, and the one that was deaf %v", silent.heater.Plan(), deaf.heater.Plan())
 	}
 }
 

@@ -13,45 +13,60 @@ func scenarioText(t *testing.T, name string) string {
 	return string(must[[]byte](t)(os.ReadFile(scenarioFolder + name + ".yaml")))
 }
 
-// passesOnItsSeed is for a scenario that has shown an open bug. One seed that passes does not show that the bug is fixed.
-func passesOnItsSeed(t *testing.T, text string, options scenario.Options, guard string) {
+// meanOverSeeds returns the mean of the figure behind a guard.
+func meanOverSeeds(t *testing.T, text string, scale float64, guard string, seeds ...int64) (mean float64) {
 	t.Helper()
-	s, err := scenario.Parse([]byte(text), "", options)
-	if err != nil {
-		t.Fatal(err)
+	for _, seed := range seeds {
+		s, err := scenario.Parse([]byte(text), "", scenario.Options{Scale: scale, Seed: &seed})
+		if err != nil {
+			t.Fatal(err)
+		}
+		_, result := simulate(t, s, ledger)
+		requirePromises(t, result)
+		mean += badness(guard, result) / float64(len(seeds))
 	}
-	_, result := simulate(t, s, ledger)
-	if requirePromises(t, result); slices.Contains(result.GuardsFailed, guard) {
-		t.Errorf("it fails %s, at %g", guard, badness(guard, result))
-	}
+	t.Logf("%s is %.1f on average", guard, mean)
+	return mean
 }
 
-// See journal/bugs/night_cut_with_appliances_over_limit.md.
-func TestANightCutWithTanksAndCarsAddsNoTimeOverTheLimit(t *testing.T) {
+// Expected to fail: see journal/bugs/night_cut_with_appliances_over_limit.md.
+func TestANightCutWithTanksAndCarsStillAddsTimeOverTheLimit(t *testing.T) {
 	t.Parallel()
 	appliances := regexp.MustCompile(`home_model:\n( .*\n)+`).FindString(scenarioText(t, "all-electric"))
-	passesOnItsSeed(t, `
+	pct := meanOverSeeds(t, `
 run: {start: d1 23:00, end: d2 17:00}
 grid:
   feeders:
   - {name: ash, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}, {count: 8, kva: 75, homes_each: 29}]}
 timeline:
 - {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
-`+appliances, scenario.Options{Scale: 0.25, Seed: new(int64(1))}, "over_limit")
+`+appliances, 0.25, "over_limit", 1, 2, 143)
+	if pct <= 102 {
+		t.Error("it is now within chance: close the bug, and take it out of the README")
+	} else if pct > 110 {
+		t.Errorf("transformers are over their limits for %.1f%% of their twins' time, which is worse than is known", pct)
+	}
 }
 
-// See journal/bugs/night_cut_reaches_the_evenings_load_early.md.
+// One seed must pass. The mean of others is expected to fail: see journal/bugs/night_cut_reaches_the_evenings_load_early.md.
 func TestANightCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
 	t.Parallel()
-	passesOnItsSeed(t, `
-seed: 7701
+	const night = `
 run: {start: d1 23:00, end: d2 17:00}
 grid:
   feeders:
   - {name: ash, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}, {count: 8, kva: 75, homes_each: 29}]}
 timeline:
 - {at: d2 00:50, do: call_event, event: E1, operator: night-shift, scope: all, start: d2 01:00, duration_min: 180, ask_kw_per_home: 0.9}
-`, scenario.Options{}, "feeder_rebound")
+`
+	if pct := meanOverSeeds(t, night, 1, "feeder_rebound", 7701); pct > 103 {
+		t.Errorf("the feeder reaches %.1f%% of its peak", pct)
+	}
+	if pct := meanOverSeeds(t, night, 1, "feeder_rebound", 71001, 71002, 71003, 71004, 71005); pct <= 100 {
+		t.Error("it now passes: try twenty seeds, and close the bug if they do")
+	} else if pct > 103 {
+		t.Errorf("the feeder reaches %.1f%% of its peak on average, which is worse than is known", pct)
+	}
 }
 
 // Expected to fail: see journal/bugs/morning_cut_raises_the_days_peak.md.
@@ -60,5 +75,23 @@ func TestAMorningCutsRecoveryStillPassesThePeakSoFar(t *testing.T) {
 	_, result := simulate(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), ledger)
 	if requirePromises(t, result); !slices.Contains(result.GuardsFailed, "feeder_rebound") || badness("feeder_rebound", result) > 108 {
 		t.Errorf("the feeder reaches %.1f%% of its peak, and 103 to 108%% is known. If it is less, close the bug", badness("feeder_rebound", result))
+	}
+}
+
+// Expected to fail: see journal/bugs/links_lost_between_waves.md.
+func TestLinksThatAreLostAMinuteAfterACallStillLeaveAPeak(t *testing.T) {
+	t.Parallel()
+	pct := meanOverSeeds(t, `
+grid:
+  feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
+home_model:
+  heat_loss_kw_per_c: {lognormal_median: 0.095, sigma: 0.2}
+  base_load_kw: {lognormal_median: 0.55, sigma: 0.4}
+`+eveningCall+`- {at: d1 16:51, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
+`, 1, "feeder_rebound", 9601, 9602)
+	if pct <= 103 {
+		t.Error("it now passes: close the bug, and take it out of the README")
+	} else if pct > 120 {
+		t.Errorf("the feeder reaches %.1f%% of its peak, which is worse than is known", pct)
 	}
 }
