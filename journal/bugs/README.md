@@ -7,38 +7,51 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Under protection in deep cold, `at_risk` can stand though the turns are planned again](at_risk_outlasts_new_turns.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
+- [A cancel in preheating does not say when its turns end](cancel_in_preheating_names_no_end.md)
+- [An event still makes up for the recovery from a cut that was cancelled](cancelled_neighbour_still_made_up_for.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
+- [About one drawn scenario in fourteen is misreported](drawn_scenarios_still_misreported.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
-- [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
+- [An order that ended in an outage can have its ending refused](ending_refused_beside_pickups.md)
+- [A device with an event's plan has no pickup schedule](event_plans_have_no_pickup.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
+- [A home at its programme's limit is held during a later cut](kept_out_home_is_held_in_later_cut.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
+- [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [Links that are lost after a call make a new peak](links_lost_between_waves.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [What shared homes make up for one event is reported for another](make_up_is_reported_for_the_other_event.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
-- [Under protection, `not_in_force` is raised where nothing was changed](not_in_force_with_no_change.md)
+- [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
+- [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
+- [Net hours that are sent again as two channels lose their exports twice](repeated_net_hours_lose_exports_twice.md)
+- [A restarted hub can undo a setback to the value that it had held](restart_undoes_residents_setback.md)
+- [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
+- [A small ask of one transformer can be reported as nothing](small_ask_is_swamped_in_its_report.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [In a recovery, tonight's list and the alarm `beyond_protection` disagree](tonight_and_alarm_disagree.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
+- [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
 
 ## Fixed
 
@@ -53,6 +66,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An alarm that had come again could be posted before its earlier self](alarm_passes_its_earlier_self.md)
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
+- [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
@@ -66,11 +80,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
+- [A battery got back a limit that its owner had lifted](battery_gets_back_a_lifted_limit.md)
 - [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
 - [A battery was promised its feeder's mean load before its own home's had been read](battery_promised_on_no_reading.md)
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
 - [A battery's new rating scaled what it was forecast to charge and supply](battery_rating_scales_its_habit.md)
 - [A battery's supply to a silent charger was paid for](battery_supply_to_silent_car_paid.md)
+- [A partly blank net column dropped homes](blank_net_column_drops_homes.md)
 - [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
 - [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
 - [A body on a route that takes none was ignored](body_ignored_makes_real_change.md)
@@ -102,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
+- [A cancel left protected homes free until the next routine look](cancel_leaves_gap_in_protection.md)
 - [A cancel misses homes that overrode the peak before](cancel_misses_home_overridden_in_earlier_peak.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
 - [A cancel misses devices that a later cut does not need](cancel_misses_tanks_and_cars.md)
@@ -131,6 +148,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub with no clock forbids its battery to supply the home](clockless_hub_stops_backup.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
+- [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
@@ -150,16 +168,23 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The console called a second event if the answer broke off after its headers](console_calls_twice_after_broken_answer.md)
 - [An event cancelled before its start still had plans](console_cancelled_event_keeps_plans.md)
 - [A dialog stayed disabled after the network came back](console_dialog_dead_after_outage.md)
+- [Two of the console's dialogs act on what has changed since they were shown](console_dialogs_bind_nothing.md)
+- [The console's dialogs misstate what will follow](console_dialogs_misstate_consequences.md)
 - [The console drew an overridden home as held](console_draws_overridden_home_held.md)
 - ["Everything" in the record showed only operators’ actions](console_everything_is_only_actions.md)
+- [The focus jumps to the chosen length whenever another arrives](console_focus_jumps_between_lengths.md)
 - [In a freeze, a shortening's dialog gave another last plan end than followed](console_frozen_shortening_gives_other_end.md)
 - [The console linked to stopped servers](console_links_to_stopped_servers.md)
+- [A mistake in the console is a dead end, or is acted on](console_mistakes_are_dead_ends.md)
 - [The opt-out dialogs did other than they said](console_opt_out_dialogs_mislead.md)
 - [A preview counted 560 homes where its event had 530](console_preview_counts_other_homes.md)
 - [A preview's load stopped before its last plan ended](console_preview_load_stops_early.md)
 - [The console and the server rounded one figure two ways](console_rounds_halves_up.md)
+- [The console books a series that is not the one shown](console_series_not_as_shown.md)
 - [Several screens of the console showed something false](console_shows_false_figures.md)
+- [The console shows old figures as current, and unknown ones as known](console_shows_old_or_unknown_figures.md)
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
+- [Four of the console's tests are outrun by the town's clock](console_tests_outrun_by_the_clock.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
 - [A corrected history never changed a battery's habit](corrected_history_keeps_battery_habit.md)
 - [A corrected history left the weekly pattern that the wrong one showed](corrected_history_keeps_weekly_pattern.md)
@@ -185,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
 - [A day on one row was dated by its end](day_rows_dated_by_their_end.md)
+- [A day's flags were read as its energy](day_rows_flags_read_as_energy.md)
 - [Behind a dead hub, a weak heat pump's room passes its floor](dead_hub_lets_room_pass_floor.md)
 - [Too little was reserved for a dead or stopped hub](dead_hub_reserved_too_little.md)
 - [A dead connection for entries was never opened again](dead_log_connection_unseen.md)
@@ -219,10 +245,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An empty secret file kept the old secret](empty_secret_file_keeps_old_secret.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
 - [The end of an order was lost on fast clocks](end_of_protection_lost_on_fast_clocks.md)
+- [An order's end freed cold homes whose recovery protection had taken over](ended_order_dumps_rescued_homes.md)
 - [Ending an order that had just been replaced ended nothing](ended_order_goes_on_under_new_number.md)
 - [An ended order held homes all night beside another](ended_order_holds_homes_all_night.md)
 - [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
 - [Ending one of two orders in a freeze ended the pickup](ending_one_of_two_orders_in_freeze_ends_pickup.md)
+- [Ending one order took away another's turns](ending_one_order_strips_another.md)
 - [A counter that jumps holds a car](energy_counted_again_holds_car.md)
 - [A silent home that was enrolled again just before an outage was unpaid for the outage](enrolment_before_crash_dated_at_restart.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
@@ -243,6 +271,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension that reaches the next event ends the running cut](extension_ends_the_cut_it_extends.md)
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
 - [An extension into an opt-out cut the home all the same](extension_ignores_opt_out.md)
+- [An extension's dry run left out a recovery in its scope](extensions_dry_run_ignores_recovery.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
 - [A restore that filled its disk could not be tried again](failed_restore_blocks_retry.md)
 - [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
@@ -258,6 +287,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a failover or a silence, a heater that had stopped was paid after all](failover_pays_stopped_heater.md)
 - [A failover took up the save of a wrong time](failover_takes_save_of_wrong_time.md)
 - [A failover unmarked a release](failover_unmarks_release.md)
+- [An event that can give nothing goes on expecting a little](fall_to_zero_is_no_news.md)
 - [The fallback cut a compressor's run short](fallback_cuts_minimum_run.md)
 - [Plans that came back after a restore all showed as at risk](false_at_risk_after_restore.md)
 - [A token that expired in 9999 broke the list of operators](far_expiry_breaks_operator_list.md)
@@ -266,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter feed on a fast clock outvoted two devices with right clocks](fast_meter_silences_right_clocks.md)
 - [A feeder lost its region with the transformer that named it](feeder_loses_region.md)
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
+- [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
 - [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
@@ -290,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
 - [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
 - [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
+- [Inverters that frost were underpaid](frosting_inverters_underpaid.md)
 - [A cut of ten minutes held homes all night after a cancel in a freeze](frozen_cancel_holds_all_night.md)
 - [In a freeze, a cancel changed nothing beside a small event](frozen_cancel_ignored_beside_small_event.md)
 - [A cancel in a freeze made a new peak if a later event stood](frozen_cancel_makes_new_peak.md)
@@ -343,6 +375,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
 - [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
+- [The hub's own order hid a later preset](hubs_order_hides_away_preset.md)
 - [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
 - [A transformer with thousands of homes made no offer in time](huge_transformer_gets_no_offer.md)
 - [A hung mount stopped backups with no alarm](hung_backup_mount_goes_unseen.md)
@@ -357,10 +390,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An idle water heater counts as running](idle_water_heater_counted_as_running.md)
 - [Repeating an import after a restore revived a revoked password](import_after_restore_revives_password.md)
 - [Imports could take 1 GiB on a host that has no more](import_budget_ignores_host.md)
+- ["Import from network" was read as net](import_from_network_read_as_net.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
 - [An import on a wrong time that nothing vetoed was lost](import_on_accepted_wrong_time_is_lost.md)
 - [An import on an unknown time was confirmed and lost](import_on_unknown_time_is_lost.md)
 - [A limit that could not be kept did harm](impossible_limit_does_harm.md)
+- [Inverters were overpaid as a cold snap eased](inverters_overpaid_as_a_snap_eases.md)
 - [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
@@ -393,6 +428,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut for the night ended the evening's protection](later_event_ends_protection.md)
 - [A later event showed 0 kW booked, with all its homes armed](later_event_shows_nothing_booked.md)
 - [An order for later hid an overload alarm](later_order_hides_overload_alarm.md)
+- [Later protection took pay off a cut that no server watched](later_protection_unpays_unwatched_cut.md)
 - [A cut that is put off pays for the one that it replaces](later_start_pays_for_the_cut_it_replaces.md)
 - [The next day's weather moved a silent home's pay](later_weather_moves_silent_homes_pay.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
@@ -415,6 +451,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
+- [Outlooks that are asked for side by side never finish](many_outlooks_never_finish.md)
 - [A home that was excluded in an outage waited for the next look](medical_exclusion_in_outage_waits.md)
 - [A medical home stayed held while doubted clocks were far ahead](medical_home_held_on_fast_clocks.md)
 - [A medical home on its strips got a turn too small to run anything](medical_home_on_strips_gets_no_heat.md)
@@ -428,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A day's last row at 00:00 was misplaced when the clocks changed](midnight_rows_refused_at_clock_change.md)
 - [A small revision of the weather let two mild days replace all that was known of a house](mild_days_replace_a_cold_week.md)
 - [A mild derating turned heaters on in mid-cut](mild_derating_turns_heat_on_in_cut.md)
+- [A mild spell stayed in the baseline](mild_spell_stays_in_baseline.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
@@ -466,6 +504,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Gated servers took a replaced token, and refused the new one](new_token_cannot_force_gate.md)
 - [An event expected its full kW of plans that never arrived](no_shortfall_for_plans_never_taken.md)
 - [An event expected its full kW of devices that took no plan](no_shortfall_when_devices_take_no_plans.md)
+- [Under protection, `not_in_force` was raised where nothing was changed](not_in_force_with_no_change.md)
 - [Residents were told of an extension after the event had ended](notice_of_extension_after_event_ended.md)
 - [Notices went to the next occupant](notices_go_to_future_account.md)
 - [A phase of NULL made a bank](null_phase_makes_a_bank.md)
@@ -485,6 +524,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
 - [An emergency cut's old number skips the check of its version](old_number_of_emergency_cut_skips_version.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
+- [Under a standing order, old peaks and deratings were never forgotten](old_peak_gives_room_under_protection.md)
 - [A server of the old cluster joined the restored one uninvited](old_server_joins_restored_cluster.md)
 - [Old zone rules started a cut an hour late](old_zone_rules_cut_an_hour_late.md)
 - [One battery hid an outage from the pickup forecast](one_battery_hides_outage_from_forecast.md)
@@ -579,6 +619,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Some of Pebble's errors were taken for worse than they were](pebble_errors_misjudged.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
 - [A pickup gave no heat to a home that had only its strips](pickup_gives_no_heat_on_strips.md)
+- [Pickup schedules ignored a feeder's limit](pickup_ignores_feeders_limit.md)
 - [A pickup schedule kept the old comfort floor](pickup_keeps_old_comfort_floor.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
@@ -597,6 +638,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A slip in a season's dates resets homes' limits](programme_slip_resets_homes_limits.md)
 - [A promise leaves out the recovery of homes that it may not cut](promise_ignores_recovery_of_homes_at_limit.md)
 - [An extension's promise could be made again to another event](promise_that_rises_within_a_step_made_twice.md)
+- [A device that answered within five minutes was said to take no plan](prompt_device_said_to_take_no_plan.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
@@ -641,8 +683,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
 - [A region given as a feeder had an empty answer](region_as_feeder_gives_nothing.md)
 - [A call for one region cut another's homes](region_call_cuts_other_region.md)
+- [A gateway that was invited again kept a lost authority](reinvited_gateway_keeps_lost_authority.md)
+- [Relays' watts were left a fifth too high](relay_watts_left_uncorrected.md)
 - [A home that was released or unenrolled just after a restart lost its credit](release_after_restart_loses_pay.md)
 - [Two sheds or releases passed under one version](release_and_shed_keep_version.md)
+- [A release in a freeze believed the distrusted meter](release_believes_distrusted_meter.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
 - [A release in a long outage lapsed](release_in_outage_lapses.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
@@ -654,7 +699,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A released home was not told that it is free](released_home_not_told_free.md)
 - [A released home that had not heard was not counted as held](released_offline_home_not_counted_held.md)
 - [A home that was released and then moved was overpaid](released_then_moved_overpaid.md)
-- [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [Releases counted on medical neighbours to give up their heat](releases_beside_medical_overload.md)
 - [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
@@ -691,6 +735,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Resetting a device's credential ended its resident's override](reset_ends_override.md)
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
 - [A reset got 404 and took effect](reset_refused_but_done.md)
+- [Residents were told of an event that had ended](residents_booked_for_ended_event.md)
 - [A respelt feeder lost its protection](respelt_feeder_loses_protection.md)
 - [A respelt feeder lost its rating](respelt_feeder_loses_rating.md)
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
@@ -769,6 +814,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
 - [A second wrong time erased pay](second_wrong_time_erases_pay.md)
 - [Four things seen under protection](seen_under_protection.md)
+- [A sensor's blip blocked new plans](sensor_blip_blocks_new_plans.md)
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [A series books less than its preview showed](series_books_less_than_its_preview.md)
 - [A peak gives way to the next until it is refused](series_shares_a_peak_below_its_minimum.md)
@@ -788,6 +834,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
 - [Signing in sent the provider's code twice](sign_in_sends_code_twice.md)
 - [Single sign-on took names that pass for others](sign_on_takes_lookalike_names.md)
+- [After a restore, one silent device ended its transformer's protection](silent_device_ends_protection_after_restore.md)
 - [A home that was briefly silent at a cancel sat out most of the cancelled cut](silent_home_keeps_cancelled_cut.md)
 - [A silent home that changed shards and was unenrolled in one minute was paid nothing](silent_home_moved_and_removed_unpaid.md)
 - [A silent home that was unenrolled and enrolled again was paid nothing until it next reported](silent_home_unenrolled_by_mistake_loses_pay.md)
@@ -800,6 +847,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
 - [Five servers fell over when 6,000,000 devices were protected at once](six_million_devices_fall_over.md)
+- [A promise of a few watts takes a fifth of a neighbour's pay](sliver_of_an_event_takes_neighbours_pay.md)
+- [A slow car freed the next](slow_car_frees_the_next.md)
 - [A slow car is held past its deadline](slow_car_held_past_its_deadline.md)
 - [Slow clocks went unnoticed](slow_device_clock_unnoticed.md)
 - [A majority with one slow disk elected nobody](slow_disk_stops_elections.md)
@@ -811,6 +860,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [A small ask of a named transformer takes all of its homes](small_ask_of_a_transformer_takes_all.md)
+- [A small call was refused beside a recovery, though a large one fitted](small_call_refused_beside_recovery.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small change just after an order is undone](small_change_after_order_is_undone.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
@@ -863,12 +913,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A file whose title had dates in it was refused](titles_with_dates_refused.md)
 - [Today's overrides count against later days](todays_overrides_count_against_later_days.md)
 - [Opt-outs for tomorrow ended a running pickup](tomorrows_opt_outs_end_running_pickup.md)
+- [In a recovery, tonight's list and the alarm `beyond_protection` disagreed](tonight_and_alarm_disagree.md)
 - [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
 - [An event on a named transformer is given by its neighbours](transformer_event_given_by_others.md)
 - [An event on named transformers is left out, inside its neighbours' event](transformer_event_inside_another_left_out.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
+- [Two sound heat pumps were paid as one](twinned_heat_pumps_paid_as_one.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
 - [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
 - [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
@@ -881,7 +933,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A power cut with no end counted as a reduction](undated_power_cut_counted_as_reduction.md)
 - [A derating that had been undone kept medical homes held](undone_derating_blocks_medical.md)
 - [A home that was unenrolled after a restore kept its lost plan](unenrol_after_restore_leaves_home_cut.md)
+- [An unenrolled home is counted in events that it never had a plan for](unenrolled_home_booked_for_later_events.md)
 - [An unenrolled home was shown as it no longer was](unenrolled_home_old_value_new_version.md)
+- [An unenrolled home is said to have served later events](unenrolled_home_serves_later_events.md)
 - [A home that was unenrolled in a cut lost its pay to what it drew afterwards](unenrolled_home_settled_after_leaving.md)
 - [A home that overrode offline and was then unenrolled was paid as if it had obeyed](unenrolled_offline_overrider_paid.md)
 - [Unenrolling a home that an import had removed was not recorded](unenrolling_removed_home_unrecorded.md)
@@ -931,6 +985,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A receiver that answered 400 to everything lost alarms](webhook_outage_loses_alarms.md)
 - [A history with a wide, unused column passed the budget for imports](wide_history_passes_import_budget.md)
 - [A wind that rose in a deep cut was only partly found in heavy houses](wind_in_a_cut_hidden_by_walls.md)
+- [A wind was learned as thinner walls](wind_is_learned_as_thinner_walls.md)
 - [Weather from six weeks ago proposed a winter rating](winter_rating_from_stale_weather.md)
 - [A home that opted out got a turn too small for its heater, and counted as done](withdrawal_gives_turns_too_small.md)
 - [A thermostat that took a withdrawal straight after a reset was held in its override](withdrawal_overtakes_news_of_reset.md)
