@@ -22,3 +22,5 @@ The hardest case is a load that is flat, and so always at its peak. These figure
 | The same with 10% (chosen) | 83 kW | The last left after 6½ hours |
 
 Another wrong guess was to use batteries from the start after an outage, as after a cut. On three seeds of `pickup`, the time over the limit rose from 0.7% of the twins' to 1.7%, and each device got one more plan.
+
+At first this rule held after every window, with or without a feeder's limit. A tight street with batteries then reached 67 kW on 48 in plain use, in four runs of four, where it had kept its limit. How the later hours swayed the evening's turns was not traced.

@@ -142,6 +142,9 @@ func (r *round) echoUntil() (until protocol.Minute) {
 
 // takeShare gives a site its share.
 func (st *protectedSite) takeShare() {
+	st.Limited = slices.ContainsFunc(st.problem.Limits, func(l Limit) bool {
+		return l.Only == nil && l.Holds && l.Watts.End() > st.now.Minute()-protocol.Horizon/2
+	})
 	if st.sharing == nil {
 		return
 	}

@@ -32,6 +32,8 @@ type Street struct {
 	ExcusedUntil protocol.Minute
 	// Rescued means that its homes are recovering from a cut. None counts as cold yet, so batteries do not wait for that.
 	Rescued bool
+	// Limited means that its homes may be held for a limit on their feeder, or lately were.
+	Limited bool
 	// Covers is the hours within which a peak must begin for its turns to be planned.
 	Covers float32
 	// Simulating is as in allocate.Section.
