@@ -50,6 +50,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
+- [A tight protected street can pass its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
 
