@@ -38,6 +38,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
+- [Two scenarios with protection fail their guards](protection_fails_two_scenarios.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [Net hours that are sent again as two channels lose their exports twice](repeated_net_hours_lose_exports_twice.md)
@@ -53,6 +54,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A tight protected street can pass its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
+- [Since the weather is audited, two scenarios fail their guards](weather_audit_fails_two_scenarios.md)
 
 ## Fixed
 

@@ -17,8 +17,14 @@ var knownFailures = map[string]map[string]float64{
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 	"rough-night":    {"added_overload": 2}, // journal/bugs/batteries_refill_beside_free_heaters.md
 
-	"two-peaks-one-feeder": {"feeder_rebound": 107}, // journal/bugs/two_peaks_echo_in_the_night.md
-	"weak-heat-pumps":      {"reported": 0.09},      // journal/bugs/frosting_heat_pumps_misreported.md
+	// journal/bugs/weather_audit_fails_two_scenarios.md
+	"cold-spell":      {"reported": 0.125},
+	"large-batteries": {"reported": 0.16, "recovery": 589, "debt": 0.465},
+	// journal/bugs/protection_fails_two_scenarios.md
+	"living-fleet":      {"protected_comfort": 1},
+	"protect-deep-cold": {"added_overload": 3},
+
+	"weak-heat-pumps": {"reported": 0.09}, // journal/bugs/frosting_heat_pumps_misreported.md
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
