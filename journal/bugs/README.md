@@ -38,7 +38,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
-- [Two scenarios with protection fail their guards](protection_fails_two_scenarios.md)
+- [Protection adds overload in deep cold](protection_fails_two_scenarios.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [Net hours that are sent again as two channels lose their exports twice](repeated_net_hours_lose_exports_twice.md)

@@ -21,7 +21,6 @@ var knownFailures = map[string]map[string]float64{
 	"cold-spell":      {"reported": 0.125},
 	"large-batteries": {"reported": 0.16, "recovery": 589, "debt": 0.465},
 	// journal/bugs/protection_fails_two_scenarios.md
-	"living-fleet":      {"protected_comfort": 1},
 	"protect-deep-cold": {"added_overload": 3},
 
 	"weak-heat-pumps": {"reported": 0.09}, // journal/bugs/frosting_heat_pumps_misreported.md
