@@ -54,6 +54,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A tight protected street can pass its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
+- [An upgrade can lower silent homes' credit](upgrade_lowers_silent_homes_credit.md)
 - [Since the weather is audited, two scenarios fail their guards](weather_audit_fails_two_scenarios.md)
 
 ## Fixed
