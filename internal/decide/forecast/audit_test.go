@@ -1,8 +1,10 @@
 package forecast
 
 import (
+	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -35,5 +37,22 @@ func TestCoarseSensorsShowAChangeOfWeatherAroundACut(t *testing.T) {
 			ratios := s.baselineErrors(3)
 			near(t, "the cut's baseline over the truth", (ratios[0]+ratios[1]+ratios[2])/3, 1, 0.035)
 		})
+	}
+}
+
+func TestAHeatPumpThatRanFlatOutUntilItWasHeldIsGivenNoFreeHeat(t *testing.T) {
+	t.Parallel()
+	s := newStreet(200)
+	for i := range s.homes {
+		s.homes[i].wattHoursPerC *= 1.5
+		s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.HeatPump, Rated: heaterWatts})
+	}
+	s.learn(s.history())
+	s.run(50)
+	for range 4 {
+		s.baselineErrors(1)
+		for i := range s.homes {
+			near(t, "a house's own degrees of free heat", float64(s.devices[i].diary.freeHeat()), 0, 3)
+		}
 	}
 }

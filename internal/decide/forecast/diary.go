@@ -66,7 +66,10 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 		return
 	}
 	p, before := page{watts: protocol.Watts(float32(d.Drawn-y.drawn) / hours(during)), seconds: int32(during/protocol.Second) / int32(count)}, y.first
-	steered := d.undisturbed(now) && (d.steers() || d.pumps() && !d.unit.switches)
+	// A unit that is off or flat out answers no draught. If such pages said nothing of the house, its free heat would have to explain them.
+	const flatOut = 0.97
+	between := !d.off(float32(p.watts)) && float32(p.watts) < flatOut*d.nameplate.Rated
+	steered := d.undisturbed(now) && between && (d.steers() || d.pumps() && !d.unit.switches)
 	if p.level = protocol.Watts(y.level.value); count == 1 && !steered {
 		p.telling = 1
 	} else if apart := celsius(d.setpoint - d.indoor); steered && max(apart, -apart) < d.step() && !d.off(power) {
@@ -115,8 +118,9 @@ func (d *device) account(until protocol.Minute, air *[thermal.AuditSteps]thermal
 	return h
 }
 
-// freeHeat returns the house's own. Under a plan it falls by no more than shade could explain, or else an open window would earn pay.
+// freeHeat returns the house's own. Under a plan it may lose what it had beyond its neighbours, and as much more as shade could explain.
+// Any more would let an open window earn pay.
 func (y *diary) freeHeat() float32 {
 	const mostDegrees = 4
-	return max(y.own.Warmth(), y.warmth-mostDegrees)
+	return max(y.own.Warmth(), min(y.warmth, 0)-mostDegrees)
 }

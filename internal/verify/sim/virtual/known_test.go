@@ -17,9 +17,6 @@ var knownFailures = map[string]map[string]float64{
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 	"rough-night":    {"added_overload": 2}, // journal/bugs/batteries_refill_beside_free_heaters.md
 
-	// journal/bugs/weather_audit_fails_two_scenarios.md
-	"cold-spell":      {"reported": 0.125},
-	"large-batteries": {"reported": 0.16, "recovery": 589, "debt": 0.465},
 	// journal/bugs/protection_fails_two_scenarios.md
 	"protect-deep-cold": {"added_overload": 3},
 
