@@ -63,6 +63,7 @@ func Run(ctx context.Context, dir Dir, machine Machine, log *slog.Logger) error 
 		staying := s.keep(config.Devices)
 		if ctx.Err() != nil {
 			(&shift{units: staying}).keep(nil)
+			s.linger()
 			s.close()
 			break
 		}
@@ -146,6 +147,15 @@ func (s *shift) keep(pairings []Pairing) (staying []*unit) {
 	}
 	tasks.Wait()
 	return staying
+}
+
+// linger waits until what has been given back is seen to stay so.
+func (s *shift) linger() {
+	var tasks sync.WaitGroup
+	for _, u := range s.units {
+		tasks.Go(u.linger)
+	}
+	tasks.Wait()
 }
 
 // Unpair takes a device out of the settings, and reports whether it is as its resident had it.

@@ -40,6 +40,9 @@ func heldRooms(ctx context.Context, t *testing.T, dir Dir, hear func(room string
 			t.Fatal(err)
 		}
 	}
+	if kept, _ := dir.kept("d0"); kept.Dial.Ended.Unsure {
+		t.Error("it stopped before it saw its order stand")
+	}
 	return setpoints
 }
 

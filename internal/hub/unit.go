@@ -20,6 +20,8 @@ const (
 	stepEvery, readEvery, reportEvery = protocol.Second, 2 * protocol.Second, 10 * protocol.Second
 	// leaveWithin is how long a stopping hub tries to give a device back.
 	leaveWithin = 2 * driver.Patience
+	// lingerFor is the longest that it then waits to see that stand.
+	lingerFor = 20 * protocol.Second
 )
 
 var errUntried = errors.New("it has yet to answer")
@@ -159,21 +161,35 @@ func (u *unit) report(s *steward.Steward, timer protocol.Millis) {
 func (u *unit) leave() {
 	ctx, cancel := context.WithTimeout(context.Background(), leaveWithin)
 	defer cancel()
-	left := func() (is bool) {
-		u.with(func(s *steward.Steward, _ protocol.Millis) { is = s.Left() })
-		return is
-	}
 	u.with(func(s *steward.Steward, _ protocol.Millis) { s.Leave() })
-	for !left() && clock.Sleep(ctx, 100*time.Millisecond) {
+	for !u.has((*steward.Steward).Left) && clock.Sleep(ctx, 100*time.Millisecond) {
 		u.exchange(ctx)
 	}
 	u.with(func(s *steward.Steward, timer protocol.Millis) {
 		u.report(s, timer) // so that its home is not taken to be left held
 		s.Stop()
 	})
-	if !left() {
+	if !u.has((*steward.Steward).Left) {
 		u.log.Error("it could not be given back its resident's setting", "cause", u.trouble)
 	}
+}
+
+// linger watches a device that has just been given back. Otherwise the next start could not tell a lost order from a resident who has chosen the held setting.
+func (u *unit) linger() {
+	if !u.has((*steward.Steward).Left) || u.has((*steward.Steward).Settled) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), u.machine.Clock.Real(lingerFor))
+	defer cancel()
+	for !u.has((*steward.Steward).Settled) && clock.Sleep(ctx, u.machine.Clock.Real(stepEvery)) {
+		u.exchange(ctx)
+	}
+	u.with(func(s *steward.Steward, _ protocol.Millis) { s.Stop() })
+}
+
+func (u *unit) has(ask func(*steward.Steward) bool) (answer bool) {
+	u.with(func(s *steward.Steward, _ protocol.Millis) { answer = ask(s) })
+	return answer
 }
 
 // is reports whether a pairing is this unit's, but for what can change while it runs.

@@ -129,7 +129,7 @@ type Reading struct {
 	Ungoverned bool
 	// Polled says that Setpoint may be only the bridge's echo of an order, until it next asks the device.
 	Polled bool
-	// Preset names the set of settings that it is using, if it has several.
+	// Preset names the set of settings that it is using, if it has several. Each of its modes may have its own.
 	Preset string
 
 	// On is a switch's state, and RestartsAt the temperature at which it turns itself on, if it says.

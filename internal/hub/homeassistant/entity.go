@@ -136,7 +136,7 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	}
 	r.Temperature, r.Setpoint = p.unit.celsius(e.number("current_temperature")), p.unit.celsius(e.number(e.heatingTarget()))
 	r.Polled = true // nothing tells which integrations poll
-	r.Preset = cmp.Or(e.text("preset_mode"), e.text("away_mode"))
+	r.Preset = e.State + "/" + cmp.Or(e.text("preset_mode"), e.text("away_mode"))
 	r.Scale = device.Scale{
 		Origin: p.unit.origin, Step: p.unit.degree * max(e.number("target_temp_step").Value, p.unit.usualStep),
 		Least: p.unit.celsius(e.number("min_temp")).Value, Most: p.unit.celsius(e.number("max_temp")).Value,

@@ -50,3 +50,13 @@ func TestAnAssumedStateIsUnfit(t *testing.T) {
 		t.Errorf("it lists %+v, %v", found, err)
 	}
 }
+
+func TestEachModeIsAPreset(t *testing.T) {
+	preset := func(state string) string {
+		r, _ := holding(t, "climate.a", state, `"temperature":21,"preset_mode":"none"`).Open(driver.Target{Address: "climate.a"}).Read(t.Context())
+		return r.Preset
+	}
+	if preset("heat") == preset("auto") {
+		t.Error("a setpoint that one mode keeps would pass for the resident's")
+	}
+}

@@ -40,9 +40,9 @@ type Dial struct {
 	Lost bool `json:"lost,omitempty"`
 	// Preset is the device's present one.
 	Preset string `json:"preset,omitempty"`
-	// Shelved is a hold that a preset has put aside, and Ended the last that ended in any other way.
-	Shelved Hold `json:"shelved,omitzero"`
-	Ended   Hold `json:"ended,omitzero"`
+	// Shelved has the hold that each preset may have put aside, and Ended the last that ended in any other way.
+	Shelved []Hold `json:"shelves,omitempty"`
+	Ended   Hold   `json:"ended,omitzero"`
 }
 
 // hand turns a Dial. Whatever it may have left on the device is stored before it is sent, so any other value is the resident's.
@@ -64,6 +64,10 @@ type hand struct {
 	foreignAt    protocol.Millis
 	visible      bool
 	sentAt, wait protocol.Millis // wait is zero if nothing is on its way
+	// The last changes of preset and of setting can be halves of one until these times.
+	presetUntil, movedUntil protocol.Millis
+	// parting says that a stopping hub has yet to repeat its last order.
+	parting bool
 }
 
 func (h *hand) near(a, b int32) bool { return max(a-b, b-a) <= h.slack }
@@ -151,6 +155,7 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 		h.foreignAt, h.visible = foreignAt, false // nothing is sent over it meanwhile
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
+		h.shelve() // a preset may be about to explain it
 		h.end(timer, value, true)
 		*d = Dial{Own: value, Known: true, Lost: d.Lost && !d.Known, Preset: d.Preset, Shelved: d.Shelved, Ended: d.Ended}
 		h.wait, h.copies, h.keeper.dirty = 0, nil, true
@@ -199,10 +204,15 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 	repeat := n > 0 && d.Given[n-1] == h.wanted
 	if leaving && repeat && h.visible && h.answers() {
 		h.taken(timer)
-		d.Ended.Unsure = d.Ended != Hold{} // there is no time to tell its bridge's echo from its answer
+		d.Ended.Unsure = d.Ended != Hold{} // until it settles, this may be only its bridge's echo
+		h.parting = d.Ended.Unsure && h.polled
 	}
 	if h.keeper.dirty {
 		h.keeper.save()
+	}
+	if h.parting && h.visible && !d.Ended.Unsure && len(d.Given) == 0 {
+		h.parting = false
+		return d.Own, true // an echo can outlast the hub, and hide a lost order
 	}
 	wait := h.wait
 	if leaving {

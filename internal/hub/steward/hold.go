@@ -62,23 +62,38 @@ func (h *hand) recognise(timer protocol.Millis, value int32) {
 	}
 }
 
-// seePreset must come before see. A thermostat saves its setpoint when a preset is chosen, and puts it back afterwards.
-func (h *hand) seePreset(preset string, value int32) {
+// seePreset must come before see. A thermostat saves its setpoint when a preset is left, and puts it back afterwards.
+// Its bridge may show the two changes in either order, up to flickering apart.
+func (h *hand) seePreset(timer protocol.Millis, preset string, value int32) {
 	d := &h.keeper.Dial
-	if preset == d.Preset {
+	if preset != d.Preset {
+		h.shelve()
+		d.Preset, h.presetUntil, h.keeper.dirty = preset, timer+flickering, true
+	}
+	moved := value != h.shown && (h.shownAt != 0 || h.theirs(value))
+	if moved {
+		h.movedUntil = timer + flickering
+	}
+	i := slices.IndexFunc(d.Shelved, func(hold Hold) bool { return hold.Preset == preset })
+	if i < 0 {
 		return
 	}
-	hold, held := d.hold()
-	if d.Shelved != (Hold{}) && preset == d.Shelved.Preset {
-		if value == d.Shelved.Given {
-			h.resume(&d.Shelved)
-		}
-		d.Shelved = Hold{}
+	switch hold := d.Shelved[i]; {
+	case value == hold.Given && timer < min(h.presetUntil, h.movedUntil) && !slices.Contains(d.Given, value):
+		h.resume(&hold)
+	case moved && timer < h.presetUntil && h.theirs(value): // it has brought back something else
+	case timer < max(h.presetUntil, h.movedUntil):
+		return
 	}
-	if held && d.Shelved == (Hold{}) && value != hold.Given { // or the hub's own order has ended the preset
-		d.Shelved = hold
+	d.Shelved, h.keeper.dirty = slices.Delete(slices.Clone(d.Shelved), i, i+1), true
+}
+
+// shelve remembers any hold that the present preset may have saved.
+func (h *hand) shelve() {
+	d := &h.keeper.Dial
+	if hold, held := d.hold(); held {
+		d.Shelved = append(slices.DeleteFunc(slices.Clone(d.Shelved), func(old Hold) bool { return old.Preset == hold.Preset }), hold)
 	}
-	d.Preset, h.keeper.dirty = preset, true
 }
 
 func (h *hand) resume(hold *Hold) {

@@ -123,6 +123,9 @@ func (k *keeper) boot(start Start) device.Boot {
 	case k.At != 0:
 		boot.Clock, boot.ClockError = k.At.Add(since), anchorError+since/driftShare
 	}
+	if boot.Again && k.Stopped && k.Alive-k.Seen < staleAfter && !k.Dial.Ended.Unsure {
+		k.Dial.Ended = Hold{} // the gap is the hub's own, and no sign that its bridge has restarted
+	}
 	boot.PowerLost, boot.PowerBackFor = k.PowerLost, start.Timer
 	k.Stopped, k.Alive = false, start.Timer
 	k.save()

@@ -270,6 +270,9 @@ func (s *Steward) Leave() { s.leaving = true }
 // Left reports whether the device is as its resident had it.
 func (s *Steward) Left() bool { return !s.keeper.Altered() }
 
+// Settled reports whether it has been so for too long for that to be its bridge's echo.
+func (s *Steward) Settled() bool { return s.Left() && !s.keeper.Dial.Ended.Unsure }
+
 // Stop records that the hub has stopped on purpose, so that its next start is not taken for the end of a power cut.
 func (s *Steward) Stop() {
 	k := &s.keeper

@@ -74,7 +74,7 @@ func (t *tank) observe(timer protocol.Millis, r *driver.Reading) (power protocol
 	t.hand.visible, t.hand.slack = false, 0
 	if r.Setpoint.Known {
 		t.hand.slack, t.hand.converted, t.hand.polled = setpointSlack, r.Scale.Converted, r.Polled
-		t.hand.seePreset(r.Preset, int32(r.Setpoint.Value))
+		t.hand.seePreset(timer, r.Preset, int32(r.Setpoint.Value))
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.tank.Follower))
 		top = protocol.CentiC(t.hand.own())
 	} else if r.On.Known {

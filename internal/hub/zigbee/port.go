@@ -153,6 +153,8 @@ func (l *layout) read(values map[string]any) driver.Reading {
 	// The common converter rounds to half degrees, whatever step is declared.
 	r.Scale = device.Scale{Step: max(l.setting.Step, 0.5), Least: protocol.CentiC(100 * l.setting.Min), Most: protocol.CentiC(100 * l.setting.Max)}
 	mode, _ := values[l.mode.Property].(string)
+	preset, _ := values["preset"].(string)
+	r.Preset = mode + "/" + preset
 	r.Ungoverned = !slices.Contains([]string{"", "heat", "auto", "emergency_heating"}, mode) || values[l.occupancy.Property] == "unoccupied"
 	if demand := number(l.demand); demand.Known {
 		r.Duty = driver.Just(min(max(demand.Value/l.fullDemand, 0), 1))
