@@ -78,7 +78,8 @@ const (
 	Waiting   // for the charger
 	Declining // what it is offered
 	Finished  // it is plugged in, and its session has ended
-	Untold    // the charger has yet to say
+	Untold    // the charger has yet to say, or is out of order and cannot
+	Stopped   // as Finished, but the charger says that somebody ended the session
 )
 
 // Port is one device. Calls come one at a time.

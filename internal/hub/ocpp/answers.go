@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -17,13 +18,35 @@ type object = map[string]any
 var carIn = map[string]driver.Car{
 	"Preparing": driver.Parked, "Finishing": driver.Finished,
 	"Charging": driver.Charging, "SuspendedEVSE": driver.Waiting, "SuspendedEV": driver.Declining,
+	"Faulted": driver.Untold, "Unavailable": driver.Untold,
 }
 
 // request has the fields that the hub reads, of all the calls that a charger makes.
 type request struct {
-	ConnectorID int
-	Status      string
-	MeterValue  []moment
+	ConnectorID   int
+	Status        string
+	MeterValue    []moment
+	Reason, IDTag string
+}
+
+// ending is why the last session ended.
+type ending uint8
+
+const (
+	unexplained ending = iota
+	byHand
+	unplugged
+)
+
+// ending reads a StopTransaction. The standard lets Local be left out, but so do chargers that give no reasons.
+func (r *request) ending() ending {
+	switch {
+	case r.Reason == "EVDisconnected":
+		return unplugged
+	case slices.Contains([]string{"Local", "Remote", "EmergencyStop", "UnlockCommand"}, r.Reason), r.Reason == "" && r.IDTag != "" && r.IDTag != idTag:
+		return byHand
+	}
+	return unexplained
 }
 
 func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05Z") }
@@ -39,11 +62,16 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 		return object{"status": "Accepted", "currentTime": stamp(now), "interval": heartbeatSeconds}, nil
 	case "Heartbeat":
 		return object{"currentTime": stamp(now)}, nil
-	case "Authorize", "StopTransaction":
+	case "Authorize":
+		return object{"idTagInfo": accepted}, nil
+	case "StopTransaction":
+		var r request
+		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
+		c.ending = r.ending()
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":
 		// Some chargers apply a default profile only to a transaction that was running when it came.
-		c.taken = 0
+		c.taken, c.ending = 0, unexplained
 		return object{"idTagInfo": accepted, "transactionId": now.Unix() % (1 << 31)}, nil
 	case "StatusNotification", "MeterValues":
 		var r request
@@ -73,20 +101,28 @@ func (c *charger) hear(r *request) {
 	if r.ConnectorID != 1 {
 		return
 	}
+	wasEmpty := c.toldStatus && c.reading.Car == driver.NoCar // the last car's StopTransaction may have come since
 	c.toldStatus, c.toldMeter = c.toldStatus || r.Status != "", c.toldMeter || len(r.MeterValue) > 0
 	if car := carIn[r.Status]; r.Status != "" && car != c.reading.Car {
+		if car == driver.NoCar || car == driver.Charging || wasEmpty {
+			c.ending, c.countedAt = unexplained, c.server.now()
+		}
 		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
 	}
 	for _, moment := range r.MeterValue {
+		energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1)
 		if !c.queue.present(moment.Timestamp, c.time()) {
+			if energy.Value > c.reading.Energy.Value {
+				c.reading.Energy = driver.Maybe[protocol.WattHours]{} // it has moved on, to this or further
+			}
 			continue
 		}
 		if power := powerOf(moment.SampledValue, c.target.Supply); power.Known {
 			c.reading.Power, c.sampledAt = power, c.server.now()
 		}
 		// Some chargers give zero between transactions. The next true figure would count their whole life's energy again.
-		if energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1); energy.Value > 0 {
-			c.reading.Energy = energy
+		if energy.Value > 0 {
+			c.reading.Energy, c.countedAt = energy, c.server.now()
 		}
 	}
 }
@@ -105,6 +141,15 @@ func (c *charger) present() driver.Reading {
 		r.Car = driver.Untold
 	case r.Car != driver.Charging:
 		r.Power = driver.Just[protocol.Watts](0) // it sends samples only during a transaction
+	}
+	switch {
+	case r.Car == driver.Charging && c.server.now().Sub(c.countedAt) > sampleLasts:
+		c.reading.Energy = driver.Maybe[protocol.WattHours]{} // until the next, even if the car stops first
+		r.Energy = c.reading.Energy
+	case c.ending == byHand && (r.Car == driver.Finished || r.Car == driver.Parked):
+		r.Car = driver.Stopped
+	case c.ending == unplugged && (r.Car == driver.Finished || r.Car == driver.Untold):
+		r.Car = driver.NoCar
 	}
 	return r
 }

@@ -42,7 +42,9 @@ type charger struct {
 	answered  map[string]json.RawMessage
 	abilities abilities
 	reading   driver.Reading
-	sampledAt time.Time // when its power last came
+	ending    ending
+	// sampledAt is when its power last came, and countedAt when its count of energy was last known to be right.
+	sampledAt, countedAt time.Time
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
 	taken   uint32
 	renewAt time.Time

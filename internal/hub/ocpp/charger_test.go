@@ -29,7 +29,7 @@ func TestWhatAChargerDraws(t *testing.T) {
 	}{
 		{"through a fault", "Faulted", `{"value":"7000",` + power + `}`, 1, 0, 7000, 50},
 		{"on standby", "Available", `{"value":"6",` + power + `}`, 1, 0, 0, 50},
-		{"long after a sample", "Charging", `{"value":"0",` + power + `}`, 1, 5 * time.Minute, -1, 50},
+		{"long after a sample", "Charging", `{"value":"0",` + power + `}`, 1, 5 * time.Minute, -1, 0},
 		{"long after it stopped", "Finishing", `{"value":"7000",` + power + `}`, 1, 5 * time.Minute, 0, 50},
 		{"beside its first sample", "Charging", `{"value":"0","context":"Transaction.Begin",` + power + `},{"value":"50","context":"Transaction.Begin"},{"value":"7",` + power + `,"unit":"kW"},{"value":"900"}`, 1, 0, 7000, 900},
 		{"beside the home's meter", "Charging", `{"value":"300","location":"Inlet",` + power + `},{"value":"7000",` + power + `}`, 1, 0, 7000, 50},

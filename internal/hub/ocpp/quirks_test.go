@@ -2,6 +2,7 @@ package ocpp
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,5 +54,52 @@ func TestAChargerThatIgnoresTriggersIsReadAndStarted(t *testing.T) {
 	}
 	if err := port.Write(t.Context(), driver.Order{Serial: 1, Start: true}); err != nil || len(started) == 0 {
 		t.Errorf("no session was begun: %v", err)
+	}
+}
+
+func TestWhatAChargersCallsTellOfItsCar(t *testing.T) {
+	for _, c := range []struct {
+		stop, statuses string
+		want           driver.Car
+	}{
+		{"", "Faulted", driver.Untold},
+		{"", "Unavailable", driver.Untold},
+		{`"reason":"Other"`, "Faulted", driver.Untold},
+		{`"reason":"Other","idTag":"home"`, "Finishing", driver.Finished},
+		{`"meterStop":5`, "Finishing", driver.Finished},
+		{`"idTag":"home"`, "Finishing", driver.Stopped},
+		{`"reason":"Local"`, "Finishing Preparing", driver.Stopped},
+		{`"reason":"Local"`, "Finishing Available Preparing", driver.Parked},
+		{`"reason":"EVDisconnected"`, "Finishing", driver.NoCar},
+		{`"reason":"EVDisconnected"`, "Finishing Preparing", driver.Parked},
+	} {
+		box := &charger{server: &Server{now: time.Now, wall: time.Now}}
+		if c.stop != "" {
+			_, _ = box.answer("StopTransaction", []byte("{"+c.stop+"}"))
+		}
+		for status := range strings.FieldsSeq(c.statuses) {
+			_, _ = box.answer("StatusNotification", fmt.Appendf(nil, `{"connectorId":1,"status":%q}`, status))
+		}
+		if got := box.present().Car; got != c.want {
+			t.Errorf("%+v reads as %d", c, got)
+		}
+	}
+}
+
+func TestAnOldCountIsNotGivenForAChargingCar(t *testing.T) {
+	now, wh := time.Unix(1e9, 0), 1000
+	clock := func() time.Time { return now }
+	box := &charger{server: &Server{now: clock, wall: clock}}
+	_, _ = box.answer("StatusNotification", []byte(`{"connectorId":1,"status":"Charging"}`))
+	for i := range 100 {
+		now, wh = now.Add(10*time.Second), wh+20
+		at := stamp(now.Add(-time.Duration(min(i, 1)) * 5 * time.Minute))
+		_, _ = box.answer("MeterValues", fmt.Appendf(nil, `{"connectorId":1,"meterValue":[{"timestamp":%q,"sampledValue":[{"value":%d}]}]}`, at, wh))
+		if got := box.present().Energy; (got.Known || i == 99) && int(got.Value) != wh {
+			t.Fatalf("sample %d of a clock that has gone back has %d Wh, and reads as %+v", i, wh, got)
+		}
+	}
+	if now = now.Add(2 * time.Minute); box.present().Energy.Known {
+		t.Error("a count stands though no more come")
 	}
 }

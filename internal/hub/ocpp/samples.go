@@ -18,6 +18,8 @@ const (
 	energyRegister = "Energy.Active.Import.Register"
 	// sampleLasts is how long a sample stands for the power. It allows for a charger that insists on one a minute.
 	sampleLasts = 70 * time.Second
+	// A lag that stays the same for longestQueue is the clock's, even if that was once right.
+	longestQueue = 10 * time.Minute
 )
 
 type sample struct {
@@ -36,9 +38,9 @@ type moment struct {
 type queue struct {
 	// punctual says that a sample has had the time that the charger was told.
 	punctual bool
-	// last is the stamp of the last, and lag how old that seemed.
-	last time.Time
-	lag  time.Duration
+	// last is the stamp of the last, and lag how old that seemed. It has been the same since steadyAt.
+	last, steadyAt time.Time
+	lag            time.Duration
 }
 
 // present reports whether a sample is of now. A charger that keeps another time shows that by a steady lag, where a queue would catch up.
@@ -48,9 +50,12 @@ func (q *queue) present(timestamp string, now time.Time) bool {
 		return true
 	}
 	lag := now.Sub(at)
-	steady := !q.punctual && at.Sub(q.last) > clockSlack && (lag-q.lag).Abs() < clockSlack
-	q.punctual, q.last, q.lag = q.punctual || lag.Abs() <= sampleLasts, at, lag
-	return lag <= sampleLasts || steady
+	steady := at.Sub(q.last) > clockSlack && (lag-q.lag).Abs() < clockSlack
+	if !steady {
+		q.steadyAt = now
+	}
+	q.punctual, q.last, q.lag = q.punctual && now.Sub(q.steadyAt) < longestQueue || lag.Abs() <= sampleLasts, at, lag
+	return lag <= sampleLasts || steady && !q.punctual
 }
 
 // snapshot reports whether it is of a transaction's start or end. Some chargers repeat those beside their live samples.

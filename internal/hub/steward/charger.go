@@ -20,8 +20,9 @@ type charger struct {
 	sent  protocol.Schedule
 	epoch protocol.Instant // by that schedule, when the timer read zero
 	stint stint
-	// drewAt is when the car last drew power, or zero.
-	drewAt protocol.Millis
+	// drewAt is when the car last drew power, restedAt when its session was suspended, endedAt when that ended, and learnedAt when that taught EndsSessions.
+	// untoldAt is when the charger ceased to say whether there is a car. Each may be zero.
+	drewAt, restedAt, endedAt, learnedAt, untoldAt protocol.Millis
 	// stalled says that a pause has left the car with no session. One was last asked for at startedAt.
 	stalled              bool
 	startedAt, startWait protocol.Millis
@@ -41,7 +42,7 @@ func (c *charger) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	}
 	power = drawOf(r, running, r.Car == driver.Charging || r.Car == driver.Untold && c.keeper.Visit.Since != 0 && c.offer > 0)
 	c.watchCar(timer, r, power)
-	if c.stalled = c.keeper.Visit.Paused && (r.Car == driver.Parked || r.Car == driver.Finished); !c.keeper.Visit.Paused {
+	if c.stalled = c.keeper.Visit.Paused && sessionless(r.Car); !c.keeper.Visit.Paused {
 		c.startWait = 0
 	}
 	return power, false

@@ -10,8 +10,9 @@ import (
 const (
 	// A car has reached its power after rampsWithin.
 	rampsWithin = 30 * protocol.Second
-	// A session that ends within endsWithin of a pause was ended by it.
-	endsWithin = 30 * protocol.Second
+	// A session that ends within endsWithin of a pause was ended by it, unless somebody is said to have stopped it.
+	// Some chargers say that of every session, so it is not believed within endsAtOnce.
+	endsWithin, endsAtOnce = 30 * protocol.Second, 6 * protocol.Second
 	// In shortestTrip a car can go and come back, or another take its place.
 	shortestTrip = 15 * protocol.OneMinute
 	// A car that came while nobody watched is taken to have come at once, but no more than longestUnseenStay ago.
@@ -32,6 +33,8 @@ type Visit struct {
 	// Paused says that it has drawn nothing since it was offered nothing, and Declined that it has taken nothing of a true offer.
 	Paused   bool `json:"paused,omitempty"`
 	Declined bool `json:"declined,omitempty"`
+	// Stopped says that its resident has ended its session, so the hub begins no other.
+	Stopped bool `json:"stopped,omitempty"`
 }
 
 // stint is a time in which a car has charged under one offer.
@@ -44,32 +47,70 @@ type stint struct {
 func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power protocol.Watts) {
 	k := c.keeper
 	v, before := &k.Visit, k.Visit
+	unseen := max(k.unwatched, timer-cmp.Or(c.untoldAt, timer))
+	if c.untoldAt = 0; r.Car == driver.Untold {
+		c.untoldAt = timer - unseen
+	}
 	if v.Since == 0 && r.Car != driver.NoCar && r.Car != driver.Untold {
-		*v = Visit{Since: max(k.now(timer-min(k.unwatched, longestUnseenStay)), 1), Undated: !k.Dated}
+		*v = Visit{Since: max(k.now(timer-min(unseen, longestUnseenStay)), 1), Undated: !k.Dated}
 		if k.Seen == 0 {
 			v.Since = max(k.now(timer), 1) // the charger was not seen empty
 		}
 	}
+	c.watchSession(timer, r.Car)
 	switch {
 	case r.Car == driver.NoCar, v.Since == 0:
 		*v = Visit{}
 	case r.Car == driver.Untold:
 	case power > c.spec.Rated/standbyShare:
 		v.Paused, v.Declined, c.drewAt = false, false, timer
+	case v.Stopped:
+		v.Paused, v.Declined = false, true
 	case c.offer == 0, k.unwatched > 0 && k.Limited:
 		v.Paused = !v.Declined
 	default:
 		// One that declines after a pause may have fallen asleep, which package device finds out.
 		v.Declined = !v.Paused && (r.Car == driver.Declining || r.Car == driver.Finished)
 	}
-	if k.unwatched > shortestTrip {
+	if unseen > shortestTrip {
 		v.Given, v.Declined = 0, false
 	}
-	learned := !k.EndsSessions && v.Paused && r.Car == driver.Finished && c.drewAt != 0 && timer-c.drewAt <= endsWithin
-	k.EndsSessions = k.EndsSessions || learned
+	c.learnEnding(timer, r.Car)
 	c.measureCar(timer, r)
-	if learned || k.dirty || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
+	if k.dirty || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
 		k.save()
+	}
+}
+
+func sessionless(car driver.Car) bool {
+	return car == driver.Parked || car == driver.Finished || car == driver.Stopped
+}
+
+// watchSession notes whether the resident has ended the session. The charger says so only once.
+func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
+	switch v := &c.keeper.Visit; {
+	case sessionless(car):
+		c.endedAt = cmp.Or(c.endedAt, timer)
+		withPause := (v.Paused || c.offer == 0) && c.endedAt-cmp.Or(c.restedAt, c.endedAt) <= endsAtOnce
+		anotherCar := car == driver.Parked && c.keeper.unwatched > shortestTrip
+		v.Stopped = v.Stopped && !anotherCar || car == driver.Stopped && !withPause
+	case car == driver.Waiting, car == driver.Declining:
+		if c.restedAt == 0 || c.endedAt != 0 {
+			c.restedAt = timer
+		}
+		c.endedAt, v.Stopped = 0, false
+	case car != driver.Untold:
+		c.restedAt, c.endedAt, v.Stopped = 0, 0, false
+	}
+}
+
+// learnEnding finds whether pauses end this charger's sessions. It takes that back if another cause shows soon after.
+func (c *charger) learnEnding(timer protocol.Millis, car driver.Car) {
+	switch k := c.keeper; {
+	case !k.EndsSessions && k.Visit.Paused && (car == driver.Finished || car == driver.Stopped) && c.drewAt != 0 && timer-c.drewAt <= endsWithin:
+		k.EndsSessions, k.dirty, c.learnedAt = true, true, timer
+	case c.learnedAt != 0 && timer-c.learnedAt <= endsWithin && (car == driver.NoCar || k.Visit.Stopped):
+		k.EndsSessions, k.dirty, c.learnedAt = false, true, 0
 	}
 }
 

@@ -1,0 +1,56 @@
+package steward
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+func pausedCar(t *testing.T, d protocol.Millis) *home {
+	h := held(t, driver.Charger, driver.Reading{Car: driver.Charging, Power: driver.Just[protocol.Watts](7200)}, 4*protocol.Second)
+	h.idle(driver.Waiting, d)
+	return h
+}
+
+// idle shows a state in which no power flows, and reports whether a session was asked for.
+func (h *home) idle(car driver.Car, d protocol.Millis) (started bool) {
+	h.Car, h.Power.Value, h.order.Start = car, 0, false
+	for end := h.now.Add(d); h.now < end; started = started || h.order.Start {
+		h.run(1)
+	}
+	return started
+}
+
+func TestAChargersFaultPutsOffNoDeadline(t *testing.T) {
+	h := pausedCar(t, 20*minute)
+	since := h.last.Car.Since
+	h.idle(driver.Untold, 20*minute)
+	h.idle(driver.Waiting, minute)
+	h.expect("the car may be the same, or another that has had nothing", h.last.Car.Since == since && h.keeper.Visit.Given == 0)
+	h.idle(driver.NoCar, minute)
+	empty := h.now
+	h.idle(driver.Untold, 20*minute)
+	h.idle(driver.Waiting, minute)
+	h.expect("one may have come as the fault began", h.keeper.Visit.Since.Sub(empty) < minute)
+}
+
+func TestASessionThatItsResidentStopsStaysStopped(t *testing.T) {
+	for _, into := range []protocol.Millis{10 * protocol.Second, minute} {
+		h := pausedCar(t, into)
+		started := h.idle(driver.Stopped, minute)
+		h.restart(protocol.Hour)
+		h.idle(driver.Untold, 4*protocol.Second)
+		h.expect("none is begun", !started && !h.idle(driver.Finished, 200*minute) && !h.keeper.EndsSessions)
+	}
+	h := pausedCar(t, 0)
+	h.expect("but one that ends with the pause is, whatever reason is given", h.idle(driver.Stopped, minute) && h.idle(driver.Stopped, 5*minute))
+}
+
+func TestACarThatIsUnpluggedInAPauseTeachesNothing(t *testing.T) {
+	h := pausedCar(t, 10*protocol.Second)
+	h.idle(driver.Finished, 4*protocol.Second)
+	h.idle(driver.NoCar, minute)
+	h.restart(0)
+	h.expect("the next can be paused", !h.keeper.EndsSessions)
+}
