@@ -144,8 +144,8 @@ type Reading struct {
 	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
 	Charged, Reserved float64
 	HomeLoad          protocol.Watts
-	// Limits are those that a battery has now.
-	Limits Maybe[Limits]
+	// Limits are those that a battery has now. Own replaces that of the last order, if its owner has changed them since.
+	Limits, Own Maybe[Limits]
 }
 
 // Limits are the settings of a battery that an order changes, in its driver's own form.

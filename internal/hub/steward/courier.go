@@ -19,6 +19,9 @@ func (c *courier) see(r *driver.Reading) {
 		k.Dial.Lost, k.Limited = false, true
 	} else if !k.Limited {
 		k.OwnLimits = r.Limits
+	} else if r.Own.Known && r.Own != k.OwnLimits {
+		k.OwnLimits = r.Own
+		k.save()
 	}
 	if c.taken = r.Taken; c.serial == 0 || c.waiting() {
 		return

@@ -78,3 +78,14 @@ func TestAStoppedHubKeepsASettingThatItOnceHeld(t *testing.T) {
 		h.expect("it is the resident's", h.run(minute).Setpoint == 1900 && h.Setpoint.Value == 1900)
 	}
 }
+
+func TestABatterysNewLimitsOutlastACrash(t *testing.T) {
+	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Limits: driver.Just(ownLimits)}, minute)
+	changed := driver.Just(driver.Limits{9})
+	h.Own = changed
+	h.run(2 * protocol.Second)
+	h.Own = driver.Maybe[driver.Limits]{}
+	h.restart(minute)
+	h.run(200 * minute)
+	h.expect("they are given back", h.order.Own == changed && h.Left())
+}

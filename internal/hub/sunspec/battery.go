@@ -23,7 +23,7 @@ const (
 
 	chaSt = 9
 	// The states of ChaSt run from off to holding. Only in one does the battery supply anything.
-	off, discharging, holding = 1, 3, 6
+	off, discharging, charging, holding = 1, 3, 4, 6
 
 	// The bits of StorCtl_Mod.
 	limitsCharge, limitsDischarge = 1, 2
@@ -34,37 +34,11 @@ var meters = []uint16{201, 202, 203, 204, 211, 212, 213, 214}
 // battery is a driver.Port.
 type battery struct {
 	place
-	client *modbus.ModbusClient // nil while it is not connected
-	models []model
-	lease  uint16 // the seconds that its revert timer is given
-	// storage is as last read, and given what the order of that serial left there.
-	storage block
-	given   controls
-	serial  uint32
-	// limiting says that the order is a limit, and standing that it was seen at the last read.
-	limiting, standing bool
-	// lifted has the bits of the limits that somebody has taken off meanwhile.
-	lifted uint16
-}
-
-// controls are the registers that an order sets.
-type controls struct{ mode, out, in, revert uint16 }
-
-// shownBy reports whether a storage model holds them. With no limit in force, the rest means nothing.
-func (c controls) shownBy(storage block) bool {
-	shown := controls{storage[storCtlMod], storage[outWRte], storage[inWRte], storage[rvrtTms]}
-	return shown == c || c.mode == 0 && shown.mode == 0
-}
-
-// liftedIn returns the bits of its limits that a storage model shows to have been taken off by hand. A timer that runs out leaves the rates.
-func (c controls) liftedIn(storage block) (bits uint16) {
-	if storage[outWRte] != c.out {
-		bits |= limitsDischarge
-	}
-	if storage[inWRte] != c.in {
-		bits |= limitsCharge
-	}
-	return bits & c.mode &^ storage[storCtlMod]
+	client  *modbus.ModbusClient // nil while it is not connected
+	models  []model
+	lease   uint16 // the seconds that its revert timer is given
+	storage block  // as last read
+	claim
 }
 
 // find returns the first model that has one of the ids, or a zero one, which reads as empty.
@@ -80,7 +54,7 @@ func (b *battery) Read(context.Context) (r driver.Reading, err error) {
 		r, err = b.read()
 	}
 	if err != nil {
-		b.standing = false
+		b.shown = controls{} // it may be rebooting, which lifts no limit of its owner's
 		b.hangUp()
 	}
 	return r, err
@@ -114,11 +88,11 @@ func (b *battery) read() (r driver.Reading, err error) {
 	}
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
-	r.Limits = driver.Just(driver.Limits{b.storage[storCtlMod], b.storage[outWRte], b.storage[inWRte], b.storage[rvrtTms]})
-	if b.limiting && b.standing && b.storage[rvrtTms] == b.given.revert {
-		b.lifted |= b.given.liftedIn(b.storage)
+	b.see(controlsOf(b.storage))
+	if r.Limits = b.shown.limits(); b.revised {
+		r.Own = b.own.limits()
 	}
-	if b.standing = b.given.shownBy(b.storage); b.standing {
+	if b.stands() {
 		r.Taken = b.serial
 	}
 	return r, nil
@@ -151,7 +125,9 @@ func (b *battery) power() (driver.Maybe[float64], error) {
 		source = b.find(101, 102, 103, 111, 112, 113)
 	}
 	supplied, err := b.watts(source)
-	if source.id != bankModel {
+	if source.id == bankModel {
+		supplied.Value = bankSupplies(supplied.Value, b.storage[chaSt])
+	} else {
 		supplied.Value = min(supplied.Value, b.mostSupplied()) // the rest comes from the panels
 	}
 	if state, _ := b.storage.at(chaSt); state == off || state == holding {
@@ -159,6 +135,17 @@ func (b *battery) power() (driver.Maybe[float64], error) {
 	}
 	supplied.Value = -supplied.Value
 	return supplied, err
+}
+
+// bankSupplies takes the direction of a bank's power from its state where that tells, so as not to rest on its maker's choice of sign.
+func bankSupplies(watts float64, state uint16) float64 {
+	switch state {
+	case charging:
+		return -math.Abs(watts)
+	case discharging:
+		return math.Abs(watts)
+	}
+	return watts
 }
 
 // mostSupplied returns what the battery can be supplying, by its state and its limit.
@@ -201,19 +188,18 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		return uint16(int16(max(min(percent/unit, math.MaxInt16), -math.MaxInt16))) // towards zero
 	}
 	c.out, c.in = rate(order.Range.Least, -1, limitsDischarge), rate(order.Range.Most, 1, limitsCharge)
-	own, m := c, b.find(storageModel)
-	if was := order.Own.Value; order.Own.Known {
-		own = controls{was[0], was[1], was[2], was[3]}
+	if was := order.Own.Value; !order.Own.Known && !b.limiting {
+		none := rate(driver.Maybe[protocol.Watts]{}, 1, 0)
+		b.own = controls{0, none, none, b.lease}
+	} else if !b.limiting {
+		b.own = controls{was[0], was[1], was[2], was[3]}
 	}
-	if c.mode != 0 && !b.limiting { // its owner's limits have been read afresh
-		b.lifted = 0
+	m := b.find(storageModel)
+	if b.serial, b.earlier, b.limiting = order.Serial, b.given, c.mode != 0; !b.limiting {
+		b.given, b.revised = b.own, false
+		return b.explain(b.restore(m, b.own))
 	}
-	own.mode, b.limiting, b.standing = own.mode&^b.lifted, c.mode != 0, false
-	if b.serial = order.Serial; c.mode == 0 {
-		b.given = own
-		return b.explain(b.restore(m, own))
-	}
-	c = c.within(own)
+	c = c.within(b.own)
 	b.given = c
 	// No limit goes in before its timer. The rates go together, since an inverter refuses a range whose ends have crossed.
 	err := m.write(b.client, rvrtTms, c.revert)
@@ -230,18 +216,6 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		err = m.write(b.client, storCtlMod, c.mode)
 	}
 	return b.explain(err)
-}
-
-// within narrows the rates to the owner's limits.
-func (c controls) within(own controls) controls {
-	out, in := int16(c.out), int16(c.in)
-	if most := max(int16(own.out), 0); own.mode&limitsDischarge != 0 {
-		out, in = min(out, most), max(in, -most)
-	}
-	if most := max(int16(own.in), 0); own.mode&limitsCharge != 0 {
-		out, in = max(out, -most), min(in, most)
-	}
-	return controls{c.mode | own.mode&(limitsCharge|limitsDischarge), uint16(out), uint16(in), c.revert}
 }
 
 // restore gives the owner's limits back. The timer goes last, lest a limit of the hub's be left without one.

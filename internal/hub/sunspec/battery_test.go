@@ -1,6 +1,7 @@
 package sunspec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -130,5 +131,46 @@ func TestALimitThatTheOwnerLiftsInACutStaysLifted(t *testing.T) {
 	after(t, port)
 	if r := after(t, port, hold, driver.Order{Serial: 2, Own: own}); r.Limits.Value[0] != 0 {
 		t.Errorf("it was given back %v", r.Limits)
+	}
+}
+
+func TestWhatAnOwnerChangesInACutIsTheirs(t *testing.T) {
+	const both = limitsCharge | limitsDischarge
+	type points = map[int]uint16
+	for name, c := range map[string]struct {
+		before, change points
+		want           driver.Limits
+	}{
+		"a new limit":          {nil, points{storCtlMod: both, outWRte: 0}, driver.Limits{limitsDischarge, 0, 100, 0}},
+		"one with a timer":     {nil, points{storCtlMod: limitsDischarge, outWRte: 0, rvrtTms: 900}, driver.Limits{limitsDischarge, 0, 100, 900}},
+		"one over the hub's":   {nil, points{inWRte: 30}, driver.Limits{limitsCharge, 100, 30, 0}},
+		"a looser one":         {points{storCtlMod: limitsDischarge, outWRte: 10}, points{outWRte: 50}, driver.Limits{limitsDischarge, 50, 100, 0}},
+		"one switched off":     {points{storCtlMod: limitsDischarge, outWRte: 10}, points{storCtlMod: limitsCharge}, driver.Limits{0, 10, 100, 0}},
+		"not a timer's end":    {points{storCtlMod: limitsDischarge, outWRte: 10}, points{storCtlMod: 0}, driver.Limits{limitsDischarge, 10, 100, 0}},
+		"nor a reboot's reset": {points{storCtlMod: limitsDischarge, outWRte: 10}, points{storCtlMod: 0, outWRte: 100, inWRte: 100, rvrtTms: 0}, driver.Limits{limitsDischarge, 10, 100, 0}},
+	} {
+		b := open(t, "Test", c.before).(*battery)
+		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+		after(t, b, hold)
+		err := b.Write(t.Context(), hold) // the change comes just after a renewal
+		for point, value := range c.change {
+			err = errors.Join(err, b.find(storageModel).write(b.client, uint16(point), value))
+		}
+		own := cmp.Or(after(t, b).Own, hold.Own)
+		b.claim = claim{} // the hub restarts
+		if r := after(t, b, driver.Order{Serial: 2, Own: own}); err != nil || r.Limits.Value != c.want {
+			t.Errorf("%s: it was given back %v, %v", name, r.Limits.Value, err)
+		}
+	}
+}
+
+func TestABanksStateOutranksTheSignOfItsPower(t *testing.T) {
+	for _, c := range []struct {
+		state       uint16
+		given, want float64
+	}{{charging, 900, -900}, {charging, -900, -900}, {discharging, -900, 900}, {discharging, 900, 900}, {holding, -20, -20}, {0xffff, 900, 900}} {
+		if got := bankSupplies(c.given, c.state); got != c.want {
+			t.Errorf("%+v: it supplies %g W", c, got)
+		}
 	}
 }

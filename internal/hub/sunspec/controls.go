@@ -1,0 +1,84 @@
+package sunspec
+
+import "northmere.example/rebound/internal/hub/driver"
+
+// controls are the registers that an order sets. The battery's owner uses the same ones.
+type controls struct{ mode, out, in, revert uint16 }
+
+func controlsOf(storage block) controls {
+	return controls{storage[storCtlMod], storage[outWRte], storage[inWRte], storage[rvrtTms]}
+}
+
+func (c controls) limits() driver.Maybe[driver.Limits] {
+	return driver.Just(driver.Limits{c.mode, c.out, c.in, c.revert})
+}
+
+// side is the limit on charge, or that on discharge.
+type side struct {
+	on   bool
+	rate uint16
+}
+
+func (c controls) side(bit uint16) side {
+	if bit == limitsCharge {
+		return side{c.mode&bit != 0, c.in}
+	}
+	return side{c.mode&bit != 0, c.out}
+}
+
+// with returns them with one side taken from others.
+func (c controls) with(bit uint16, from controls) controls {
+	if c.mode = c.mode&^bit | from.mode&bit; bit == limitsCharge {
+		c.in = from.in
+	} else {
+		c.out = from.out
+	}
+	return c
+}
+
+// within narrows the rates to the owner's limits.
+func (c controls) within(own controls) controls {
+	out, in := int16(c.out), int16(c.in)
+	if most := max(int16(own.out), 0); own.mode&limitsDischarge != 0 {
+		out, in = min(out, most), max(in, -most)
+	}
+	if most := max(int16(own.in), 0); own.mode&limitsCharge != 0 {
+		out, in = max(out, -most), min(in, most)
+	}
+	return controls{c.mode | own.mode&(limitsCharge|limitsDischarge), uint16(out), uint16(in), c.revert}
+}
+
+// claim tells the hub's use of the controls from their owner's.
+type claim struct {
+	// given is what the order of that serial left in them, and earlier what the one before did.
+	given, earlier controls
+	serial         uint32
+	// shown is as last read, and own what the owner is to get back.
+	shown, own controls
+	// limiting says that the order is a limit, and revised that own has changed since the first such.
+	limiting, revised bool
+}
+
+// see takes a reading. A side that showed the hub's order, and has left it, was changed by the owner.
+func (c *claim) see(now controls) {
+	for _, bit := range []uint16{limitsCharge, limitsDischarge} {
+		was, is, given := c.shown.side(bit), now.side(bit), c.given.side(bit)
+		if !c.limiting || was != given && (was.on || given.on) || is == given || is == c.earlier.side(bit) {
+			continue
+		}
+		// A timer that runs out ends both limits and leaves the rates. A reboot clears the timer too.
+		lapsed, retimed := now.mode == 0 && is.rate == given.rate, now.revert != c.given.revert
+		if is.on || given.on && !lapsed && !retimed {
+			c.own, c.revised = c.own.with(bit, now), true
+		}
+		if is.on && retimed {
+			c.own.revert = now.revert
+		}
+	}
+	if c.shown = now; now == c.given {
+		c.earlier = now // it can no longer come late
+	}
+}
+
+// stands reports whether the battery has the order. With no limit in force, the rest means nothing.
+func (c *claim) stands() bool { return c.shown == c.given || c.shown.mode == 0 && c.given.mode == 0 }
