@@ -113,6 +113,15 @@ func (d Dir) Save(config *Config) error {
 	return durable.WriteJSON(d.configPath(), config)
 }
 
+// SecureChargers sets the hub up to serve wss. It returns the file that chargers must trust, or nothing if it was given a certificate.
+func (d Dir) SecureChargers(config *Config) (path string, err error) {
+	if err := config.OCPP.Secure(); err != nil || config.OCPP.Certificate != "" {
+		return "", err
+	}
+	path = d.path("chargers-ca.pem")
+	return path, durable.WriteFile(path, []byte(config.OCPP.Authority))
+}
+
 // kept returns what was stored for a device, or nothing if it is new.
 func (d Dir) kept(id string) (kept steward.Kept, err error) {
 	if err = readJSON(d.devicePath(id, ".kept"), &kept); errors.Is(err, fs.ErrNotExist) {

@@ -67,8 +67,12 @@ func runPair(command *cobra.Command, name string) error {
 	if p.Password, err = readPassword(command, id); err != nil {
 		return err
 	}
+	var authority string
 	if isCharger {
 		if p.Secret, err = chargerKey(command); err != nil {
+			return err
+		}
+		if authority, err = dir.SecureChargers(&config); err != nil {
 			return err
 		}
 	} else if err := try(ctx, drivers[p.Driver].Open(p.Target), &p); err != nil {
@@ -87,6 +91,9 @@ func runPair(command *cobra.Command, name string) error {
 	}
 	if isCharger {
 		command.Printf("Give the charger these, and run the hub:\n  address   %s\n  identity  %s\n  password  %s\n", config.OCPP.URL(), p.Address, p.Secret)
+	}
+	if authority != "" {
+		command.Printf("  root CA   %s\nIf it cannot take that file, give it ws:// for wss://. Its password then crosses the home's network in the clear.\n", authority)
 	}
 	return nil
 }

@@ -103,3 +103,11 @@ func TestAnOldCountIsNotGivenForAChargingCar(t *testing.T) {
 		t.Error("a count stands though no more come")
 	}
 }
+
+// This shows an open bug: see journal/bugs/charger_in_the_clear_takes_any_card.md.
+func TestAnyCardIsAccepted(t *testing.T) {
+	box := &charger{server: &Server{now: time.Now, wall: time.Now}}
+	if answer, _ := box.answer("Authorize", []byte(`{"idTag":"a stranger's"}`)); !strings.Contains(fmt.Sprint(answer), "Accepted") {
+		t.Error("it is refused, so close the bug:", answer)
+	}
+}

@@ -29,17 +29,9 @@ type Settings struct {
 	// Certificate and Key, in PEM, make it wss.
 	Certificate string `json:"certificate,omitempty"`
 	Key         string `json:"key,omitempty"`
-}
-
-func (s *Settings) tls() (*tls.Config, error) {
-	if s.Certificate == "" && s.Key == "" {
-		return nil, nil
-	}
-	pair, err := tls.X509KeyPair([]byte(s.Certificate), []byte(s.Key))
-	if err != nil {
-		return nil, fmt.Errorf("--ocpp-certificate and --ocpp-key must be a pair, in PEM: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}}, nil
+	// Without them, the hub's own Authority vouches for it, and ws is served too.
+	Authority    string `json:"authority,omitempty"`
+	AuthorityKey string `json:"authority_key,omitempty"`
 }
 
 // URL returns the address that a charger is given. It adds its identity itself.
@@ -48,7 +40,7 @@ func (s *Settings) URL() string {
 	if ip := net.ParseIP(host); ip != nil && ip.IsUnspecified() {
 		host = "THIS-COMPUTER"
 	}
-	return map[bool]string{false: "ws://", true: "wss://"}[s.Certificate != ""] + net.JoinHostPort(host, port) + "/ocpp"
+	return map[bool]string{false: "ws://", true: "wss://"}[s.Certificate != "" || s.Authority != ""] + net.JoinHostPort(host, port) + "/ocpp"
 }
 
 // Server is a driver.Driver.
@@ -90,8 +82,10 @@ func (s *Server) listen() error {
 	if err != nil {
 		return fmt.Errorf("--ocpp: %w", err)
 	}
-	if s.listening = true; s.tls != nil {
+	if s.listening = true; s.settings.Certificate != "" {
 		listener = tls.NewListener(listener, s.tls)
+	} else if s.tls != nil {
+		listener = eitherWay{listener, s.tls}
 	}
 	go func() { _ = s.http.Serve(listener) }() // it ends when closed
 	return nil
