@@ -115,7 +115,7 @@ func (a *appliance) live(d protocol.Millis) {
 	if a.Watts = 0; a.calling && !a.Dark {
 		a.Watts = float64(a.Rated)
 	}
-	if (a.Kind == driver.Charger || a.Kind == driver.Battery) && !a.Dark {
+	if (a.Kind == driver.Charger || a.Kind == driver.Battery) && !a.Dark && !a.Away {
 		a.Watts = a.Setting
 	}
 	a.played, a.Turn = a.peers.ask(a.t, a.sensed), nil

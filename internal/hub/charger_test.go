@@ -26,7 +26,7 @@ func TestAChargerIsPairedByWSSAndAnOlderOneStillConnects(t *testing.T) {
 	folder, address := filepath.Join(dir, "hub"), freeAddress(t)
 	rebound(t, "", "hub", "--dir", folder, "init", "--gateways", bench.Addr(), "--ca", filepath.Join(dir, identity.AuthorityFile), "--ocpp", address)
 	out, _ := rebound(t, bench.Password, "hub", "--dir", folder, "pair", "box", "--charger", "--id", conform.DeviceID, "--kw", "7", "--password-file", "-")
-	told := regexp.MustCompile(`address +(wss:\S+)\s+identity +box\s+password +(\S+)\s+root CA +(\S+)`).FindStringSubmatch(out)
+	told := regexp.MustCompile(`address +(wss:\S+)\s+root CA +(\S+)\s+identity +box\s+password +(\S+)`).FindStringSubmatch(out)
 	if told == nil {
 		t.Fatal(out)
 	}
@@ -36,8 +36,8 @@ func TestAChargerIsPairedByWSSAndAnOlderOneStillConnects(t *testing.T) {
 	_, _ = drivers[hub.OCPP].Open(config.Devices[0].Target).Read(t.Context()) // which makes it listen
 
 	roots, login := x509.NewCertPool(), http.Request{Header: http.Header{}}
-	roots.AppendCertsFromPEM(must(os.ReadFile(told[3])))
-	login.SetBasicAuth("box", told[2])
+	roots.AppendCertsFromPEM(must(os.ReadFile(told[2])))
+	login.SetBasicAuth("box", told[3])
 	unsetClock := func() time.Time { return time.Unix(60, 0) }
 	dialer := websocket.Dialer{Subprotocols: []string{"ocpp1.6"}, TLSClientConfig: &tls.Config{RootCAs: roots, Time: unsetClock}}
 	for _, url := range []string{told[1], "ws://" + address + "/ocpp"} {

@@ -70,6 +70,10 @@ func conforms(t *testing.T, r *rig) {
 			case strings.Contains(action, "deadline"):
 				r.ReadyBy = r.Now().Add(5 * protocol.OneMinute).Time().Local().Format(steward.TimeOfDay)
 				r.restart()
+			case strings.Contains(action, "plug"):
+				r.Away = !r.Away
+			case strings.Contains(action, "kill"):
+				r.restart()
 			default:
 				r.reboot()
 			}

@@ -44,6 +44,8 @@ type sensed struct {
 	// One that is Dark has no power, and one that is Deaf accepts orders and does nothing.
 	Dark bool `json:"dark,omitempty"`
 	Deaf bool `json:"deaf,omitempty"`
+	// Away says that a charger has no car.
+	Away bool `json:"away"`
 }
 
 // played is what a played device answers.

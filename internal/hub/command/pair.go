@@ -89,11 +89,13 @@ func runPair(command *cobra.Command, name string) error {
 	if command.Printf("%s is paired as %s.\n", p.Name, id); unchecked != nil {
 		command.Printf("Its password could not be tried: %v. If the network is up, check --gateways and --ca.\n", unchecked)
 	}
-	if isCharger {
-		command.Printf("Give the charger these, and run the hub:\n  address   %s\n  identity  %s\n  password  %s\n", config.OCPP.URL(), p.Address, p.Secret)
-	}
+	var root string
 	if authority != "" {
-		command.Printf("  root CA   %s\nIf it cannot take that file, give it ws:// for wss://. Its password then crosses the home's network in the clear.\n", authority)
+		root = "  root CA   " + authority + "\n"
+		command.Println("A charger that cannot take a root CA needs ws:// for wss://. Its password then crosses the home's network in the clear.")
+	}
+	if isCharger {
+		command.Printf("Give the charger these, and run the hub:\n  address   %s\n%s  identity  %s\n  password  %s\n", config.OCPP.URL(), root, p.Address, p.Secret)
 	}
 	return nil
 }

@@ -97,6 +97,54 @@ func (e *exam) slowsCar() error {
 	return e.holdsAgain(reportGap)
 }
 
+// meetsCar has a car come while it is offered nothing. That it draws nothing does not make it full.
+func (e *exam) meetsCar() error {
+	if !e.kind.Visits() {
+		return errOtherKind
+	}
+	if err := e.holdsAgain(2 * reportGap); err != nil {
+		return err
+	}
+	e.ask("unplug the car")
+	if err := e.await(byHand, "with no car", func(r *protocol.Report) bool { return r.Car.State == protocol.CarAway }); err != nil {
+		return err
+	}
+	e.ask("plug the car in again")
+	if err := e.await(byHand, "with a car that wants power", wantsPower); err != nil {
+		return err
+	}
+	return e.watch(e.Now().Add(protocol.OneMinute), func(r *protocol.Report) error {
+		if !wantsPower(r) {
+			return errors.New("the car has been offered nothing, so it must still be said to want power")
+		}
+		return e.stillHolding(r)
+	})
+}
+
+func wantsPower(r *protocol.Report) bool { return r.Car.State == protocol.CarWants }
+
+// remembersCar waits until a deadline that counted from the charger's start would be later by more than its rounding.
+func (e *exam) remembersCar() error {
+	if !e.kind.Visits() {
+		return errOtherKind
+	}
+	due := e.last.Car.Due
+	err := e.watch(e.Now().Add(2*protocol.OneMinute), e.stillHolding)
+	if err == nil {
+		err = e.cutPower()
+	}
+	if err == nil {
+		err = e.adoptAfterStart(e.hold(e.Now().Minute() + 30))
+	}
+	if err == nil {
+		err = e.await(4*reportGap, "with a car that wants power", wantsPower)
+	}
+	if late := e.last.Car.Due - due; err == nil && late > 1 {
+		return fmt.Errorf("the car's deadline was put off by %d minutes", late)
+	}
+	return err
+}
+
 func (e *exam) keepsDeadline() error {
 	if !e.kind.Visits() {
 		return errOtherKind

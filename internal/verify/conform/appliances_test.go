@@ -12,18 +12,19 @@ import (
 
 // appliance is a tank or a charger in virtual time, with a bug planted in what it senses or is sent.
 type appliance struct {
-	thermostat // for its time and its store
-	kind       grid.Kind
-	tank       device.Tank
-	charger    device.Charger
-	deadline   protocol.Millis
-	plan       func(*protocol.Plan)
-	car        func(*device.Car)
+	thermostat         // for its time and its store
+	kind               grid.Kind
+	tank               device.Tank
+	charger            device.Charger
+	deadline, bootedAt protocol.Millis
+	away, returned     bool
+	plan               func(*protocol.Plan)
+	car                func(*device.Car)
 }
 
 func (a *appliance) boot() {
 	boot := device.Boot{Timer: a.timer, Tick: protocol.Second, Store: &a.store, Memory: a.store.Memory}
-	if a.timer > 0 {
+	if a.bootedAt = a.timer; a.timer > 0 {
 		boot.PowerLost = a.Now()
 	}
 	if a.kind == grid.WaterHeater {
@@ -46,6 +47,8 @@ func (a *appliance) byHand(action string) {
 		a.follower().Override(a.timer, 0)
 	case strings.Contains(action, "deadline"):
 		a.deadline = a.timer + 5*protocol.OneMinute
+	case strings.Contains(action, "plug"):
+		a.away, a.returned = !a.away, a.away
 	default:
 		a.boot()
 	}
@@ -56,7 +59,7 @@ func (a *appliance) Next(by protocol.Instant) *protocol.Report {
 		a.timer += protocol.Second
 		fill := a.tank.FillReport
 		if a.kind == grid.CarCharger {
-			car := device.Car{Plugged: true, Needs: 12_000, HasDue: true, DueIn: a.deadline - a.timer, Power: a.power, Stayed: a.timer}
+			car := device.Car{Plugged: !a.away, Needs: 12_000, HasDue: true, DueIn: a.deadline - a.timer, Power: a.power, Stayed: a.timer}
 			if a.car != nil {
 				a.car(&car)
 			}
@@ -101,6 +104,8 @@ func (a *appliance) examine(named grid.Kind) map[string]Outcome {
 const (
 	tankFloor = "heats at its tank's floor, whatever the cap"
 	carSlows  = "charges within a low cap, and pauses under a lower one"
+	carComes  = "holds a car that comes in a cut, and knows its need"
+	carStays  = "keeps a car's deadline through a power cut"
 	carDue    = "charges for a deadline, whatever the cap"
 )
 
@@ -113,7 +118,7 @@ func TestTheReferenceTankAndChargerPassTheirChecks(t *testing.T) {
 			}
 		}
 	}
-	if tank[tankFloor] != Passed || charger[carSlows] != Passed || charger[carDue] != Passed {
+	if tank[tankFloor] != Passed || charger[carSlows] != Passed || charger[carDue] != Passed || charger[carComes] != Passed || charger[carStays] != Passed {
 		t.Errorf("the tank got %v, and the charger %v", tank, charger)
 	}
 }
@@ -121,7 +126,12 @@ func TestTheReferenceTankAndChargerPassTheirChecks(t *testing.T) {
 func TestEachBugPlantedInATankOrChargerFailsItsCheck(t *testing.T) {
 	inKW := appliance{kind: grid.CarCharger}
 	inKW.report = func(r *protocol.Report) { r.Car.Needs /= 1000 }
+	sated, forgetful := appliance{kind: grid.CarCharger}, appliance{kind: grid.CarCharger}
+	sated.car = func(c *device.Car) { c.Full = sated.returned }
+	forgetful.car = func(c *device.Car) { c.DueIn += forgetful.bootedAt }
 	for check, a := range map[string]*appliance{
+		carComes: &sated,
+		carStays: &forgetful,
 		"reports its temperatures, or its charge": &inKW,
 		tankFloor: {kind: grid.WaterHeater, plan: func(p *protocol.Plan) { p.Reserve = 0 }},
 		carSlows: {kind: grid.CarCharger, plan: func(p *protocol.Plan) {

@@ -33,9 +33,13 @@ var checks = []struct {
 	{"ends a hold on its own timer, and not early", false, (*exam).endsOnTime},
 	{"resumes its own call for heat, if it says so", true, (*exam).resumes},
 	{"waits its turn after each power cut, if it says so", true, (*exam).picksUp},
+	{"keeps the turns that a power cut began, if it says so", true, (*exam).keepsTurns},
+	{"holds a car that comes in a cut, and knows its need", true, (*exam).meetsCar},
+	{"keeps a car's deadline through a power cut", true, (*exam).remembersCar},
 	{"charges for a deadline, whatever the cap", true, (*exam).keepsDeadline},
 	{"makes notes for each episode, if it says so", false, (*exam).notesEpisodes},
 	{"obeys and reports an override", true, (*exam).obeysOverride},
+	{"keeps an override through a power cut and a newer plan", true, (*exam).keepsOverride},
 }
 
 // release returns a plan with no caps. Versions are spaced, so that there are unused ones below each.
@@ -298,7 +302,7 @@ func (e *exam) notesEpisodes() error {
 }
 
 func (e *exam) obeysOverride() error {
-	end := e.Now().Add(byHand).Minute() + 2
+	end := e.Now().Add(3*byHand).Minute() + 2 // the next check needs it too
 	plan, episodic := e.hold(end), e.last.Abilities.Has(protocol.Episodes)
 	if episodic {
 		end += protocol.LeastOverride
@@ -315,4 +319,32 @@ func (e *exam) obeysOverride() error {
 		return fmt.Errorf("its override should end with its episode, in minute %d, but it reported %s", end, describe(&e.last))
 	}
 	return e.await(reportGap, "in override mode", func(r *protocol.Report) bool { return r.Mode == protocol.ModeOverride })
+}
+
+func (e *exam) keepsOverride() error {
+	if err := e.cutPower(); err != nil {
+		return err
+	}
+	if err := e.adoptAfterStart(e.hold(e.Now().Minute() + 30)); err != nil {
+		return err
+	}
+	return e.staysIn(protocol.ModeOverride, "still be overridden")
+}
+
+// adoptAfterStart first lets the device learn the time.
+func (e *exam) adoptAfterStart(p *protocol.Plan) error {
+	if err := e.watch(e.Now().Add(reportGap), func(*protocol.Report) error { return nil }); err != nil {
+		return err
+	}
+	return e.adopt(p)
+}
+
+// staysIn allows a floor run in any mode that holds.
+func (e *exam) staysIn(mode protocol.Mode, should string) error {
+	return e.watch(e.Now().Add(reportGap), func(r *protocol.Report) error {
+		if r.Mode != mode && (r.Mode != protocol.ModeFloor || mode == protocol.ModeOverride) {
+			return fmt.Errorf("it should %s, but reported %s", should, describe(r))
+		}
+		return nil
+	})
 }

@@ -147,6 +147,12 @@ func TestEachPlantedBugFailsItsCheck(t *testing.T) {
 		"waits its turn after each power cut, if it says so": {
 			without: protocol.PicksUp, report: func(r *protocol.Report) { r.Abilities |= protocol.PicksUp },
 		},
+		"keeps the turns that a power cut began, if it says so": onPlan(func(d *thermostat, p *protocol.Plan) {
+			if d.heater.PickingUp() {
+				p.Pickup = nil
+			}
+		}),
+		"keeps an override through a power cut and a newer plan": {reboot: func(m *device.Memory) { m.OverrideUntil = 0 }},
 		"obeys and reports an override": {report: func(r *protocol.Report) {
 			if r.Mode == protocol.ModeOverride {
 				r.Mode = protocol.ModePlan

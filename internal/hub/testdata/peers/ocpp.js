@@ -65,7 +65,7 @@ exports.add = (device, { model, url }) => {
     return watts < 6 * volts ? 0 : Math.min(watts, rated);
   };
 
-  device.sync = async ({ dark, password, watts }) => {
+  device.sync = async ({ away, dark, password, watts }) => {
     const open = () => client?.state === RPCClient.OPEN;
     if (dark) {
       await client?.close();
@@ -74,7 +74,7 @@ exports.add = (device, { model, url }) => {
     }
     if (!open() && password) await connect();
     const before = status;
-    status = watts > 0 ? "Charging" : "SuspendedEVSE";
+    status = away ? "Available" : watts > 0 ? "Charging" : "SuspendedEVSE";
     for (const message of new Set([...triggered.splice(0), ...(status === before ? [] : ["StatusNotification"]), "MeterValues"])) {
       if (open()) await send[message]();
     }
