@@ -498,11 +498,18 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 		reporting, silence := context.WithCancel(t.Context())
 		defer silence()
 		go keepReporting(reporting, u.devices)
+		rolls := !slices.Contains(stoppedReleases, filepath.Base(released))
+		if heard := u.now(); rolls { // those start a home's baseline from nothing, if it is called in the minute of its first report
+			u.eventually("that release has modelled the homes", func() bool { return u.now().After(heard.Add(2 * time.Minute)) })
+		}
 		call := smallCall("unheard")
 		call.Start, call.DurationMin, call.AskKWPerHome = u.now().Truncate(time.Minute).Add(8*time.Minute), 15, 0.5
 		event := u.call(u.admin, call)
 		u.awaitArmed(event.ID)
 		silence()
+		for _, d := range u.devices {
+			d.link.Close() // or it would report at each restart
+		}
 		u.eventually("totals have been committed", func() bool { return u.now().After(call.Start.Add(7 * time.Minute)) })
 		u.stopFor(10 * protocol.Hour)
 		u.eventually("the ledger has let the plans go", func() bool {
@@ -517,22 +524,21 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 			return kWh
 		}
 		owed := event.AdmittedKW * float64(call.DurationMin) / 60
-		if !slices.Contains(stoppedReleases, filepath.Base(released)) {
+		if rolls {
 			// That release has booked the energy already, by a forecast that varies from run to run.
+			var had float64
 			u.eventually("its figure outlasts its own restart", func() bool {
 				before := credit()
 				u.stopFor(0)
-				owed = 0.999 * before
+				had = before
 				return before > 0 && credit() == before
 			})
+			owed = max(owed, 0.999*had)
 		}
 		u.Servers()[0].Kill()
 		u.run(must(os.Executable())(t))
 		u.admin = u.via(u.Servers()...)
-		if kWh := credit(); kWh < owed && kWh > 0.96*owed && !slices.Contains(stoppedReleases, filepath.Base(released)) {
-			// Expected to fail in some runs: journal/bugs/upgrade_lowers_silent_homes_credit.md
-			t.Skipf("an open bug: the homes are owed %.2f kWh, and are credited %.2f", owed, kWh)
-		} else if kWh < owed || kWh <= 0 {
+		if kWh := credit(); kWh < owed || kWh <= 0 {
 			t.Errorf("the homes are owed %.1f kWh, and are credited %.1f", owed, kWh)
 		}
 	})

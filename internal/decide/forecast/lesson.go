@@ -271,7 +271,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 			guess.Warming, sum.vote = perWatt.value*sum.rated.value, votes
 		}
 		was := z.typical[kind]
-		z.typical[kind] = sum.typical(guess)
+		z.typical[kind] = sum.typical(guess, was)
 		z.paces[kind].rebase(z.typical[kind].Warming / was.Warming)
 		if houses += sum.loss.count; z.typical[kind].Exchange > 0 {
 			heavy += sum.loss.count
@@ -280,12 +280,14 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 	z.heavy = 2*heavy > houses
 }
 
-func (sum *kindSum) typical(guess thermal.House) thermal.House {
+func (sum *kindSum) typical(guess, was thermal.House) thermal.House {
 	const guessWeight = 2 // houses
 	if sum.loss.count == 0 && sum.lift > 5*sum.heard {
 		// Before any lesson, the share of heaters running gives their mean duty.
 		const usualLift = 30
 		guess.Loss = (sum.heat + guessWeight*guess.Loss*usualLift) / (sum.lift + guessWeight*usualLift)
+	} else if sum.loss.count == 0 {
+		guess.Loss = was.Loss // all are held or silent, which undoes nothing that they showed before
 	}
 	blend := func(seen mean, guess float32) float32 {
 		return (seen.value*seen.count + guessWeight*guess) / (seen.count + guessWeight)

@@ -23,6 +23,8 @@ type Sample struct {
 	Running float32
 	// Normal is its present mean draw with no event, and NormalError one standard deviation of that.
 	Normal, NormalError float32
+	// Unmodelled means that a heater is too new to have a Normal. It has one from the next Tick.
+	Unmodelled bool
 	// Doubt is how far Normal and the reduction may be out.
 	Doubt Doubt
 	// Luck is the part of Normal that comes of where its thermostat would be in its cycle just now.
@@ -198,6 +200,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
+	sample.Unmodelled = d.plant.Heats() && d.sweptAt == 0 && d.normal == 0
 	tardy := d.conduct.tardyAt != 0
 	if sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt; tardy {
 		sample.Defiant, sample.DefiedAt = false, 0

@@ -248,6 +248,9 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 			return
 		}
 		e := b.entry(s, sample, &facts, since, opening)
+		if e.unmodelled && !sample.Unmodelled {
+			e.normal, e.unmodelled = sample.Normal, false
+		}
 		if e.lostUntil = facts.LostUntil; !summed && (facts.Unsure || e.lostPlans()) {
 			summed = true
 			b.sumOffered(s)

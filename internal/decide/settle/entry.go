@@ -52,6 +52,8 @@ type entry struct {
 	normal   float32            `wire:"9"`           // watts, then
 	house    house              `wire:"380"`         // then
 	tether   tether             `wire:"1610,since6"` // then
+	// unmodelled means that normal is yet to be known.
+	unmodelled bool `wire:"2900,since6"`
 	// unheard means that it had never reported when its booking began, and has yet to be counted.
 	unheard bool `wire:"550"`
 	// Its transformer's meter last showed a power cut in these minutes.
@@ -113,7 +115,7 @@ func (e *entry) moveTo(sample *forecast.Sample, plan *protocol.Plan) {
 	e.counted, e.unheard = true, false
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
-	e.normal = sample.Normal
+	e.normal, e.unmodelled = sample.Normal, sample.Unmodelled
 	e.house, e.tether = house(sample.House), tetherOf(sample, plan)
 }
 

@@ -63,8 +63,11 @@ func (g *gap) expectations(yield func(expectation) bool) {
 			if freeFor++; freeFor >= forecast.SettleMinutes {
 				owed = 0
 			}
-		case plan.Caps.At(m) < g.sample.Rated || m < plan.BoostUntil:
+		case m < plan.BoostUntil:
 			freeFor = 0
+		case plan.Caps.At(m) < g.sample.Rated:
+			// A unit that can use a part cap takes no more of it than its house needs.
+			freeFor, e.draw = 0, min(e.draw, max(baseline, 0)+max(owed, 0))
 		case freeFor >= forecast.SettleMinutes:
 			// Left alone for so long, it has caught up and may be anywhere in its cycle. A cap that lets it run changes nothing.
 			e.draw = min(max(baseline, 0), g.sample.Running)

@@ -209,3 +209,26 @@ func TestAGapBooksAPartCapInTheMinutesThatHadIt(t *testing.T) {
 	r := h.report(1)
 	near(t, "reduction in the gap", r.Points[end-10-start].ReductionKW, r.Points[10].ReductionKW)
 }
+
+func TestAHomeThatFallsSilentBeforeItHasAModelIsCreditedInFull(t *testing.T) {
+	h := newHomes()
+	h.now = start - 2
+	for _, normal := range []float32{0, 1000} {
+		for i := range h.samples {
+			h.samples[i].Normal, h.samples[i].Unmodelled = normal, normal == 0
+		}
+		h.runUntil(h.now + 1)
+		h.silent = true
+	}
+	h.runUntil(end + 120)
+	near(t, "its credit", h.settlements()[0].ReductionKWh, 1)
+}
+
+func TestASilentUnitIsNotTakenToDrawAPartCapThatItHasNoNeedOf(t *testing.T) {
+	h := newHomes()
+	h.plan = h.replanned(start-1, protocol.Schedule{}.Then(start, 1600).Then(restart, protocol.Free))
+	h.runUntil(start - 1)
+	h.silent = true
+	h.runUntil(end)
+	near(t, "the draw of four homes that need 1 kW each", h.report(1).Points[30].ActualKW, 4)
+}

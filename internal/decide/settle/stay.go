@@ -64,6 +64,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		}
 		e.normal = sample.Normal - sample.Luck + sample.NoEvent.Steady(e.at.Minute()) - sample.NoEvent.Steady(s.through)
 	}
+	e.unmodelled = e.normal == 0 && sample.Unmodelled
 	from := e.at
 	if !e.counted && sample.At != 0 && sample.At <= e.at {
 		silent := b.now.Sub(sample.At) > forecast.SilentAfter

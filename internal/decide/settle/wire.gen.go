@@ -438,6 +438,11 @@ func (m *entry) WriteWire(w *wire.Writer) {
 			w.Uint(1610, uint64(m.tether))
 		}
 	}
+	if w.Has(6) {
+		if m.unmodelled {
+			w.Bool(2900, bool(m.unmodelled))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -512,6 +517,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1610:
 			wire.ReadUint(r, &m.tether)
+		case 2900:
+			wire.ReadBool(r, &m.unmodelled)
 		default:
 			r.Skip()
 		}
@@ -547,6 +554,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.retired)
 	wire.Zero(&m.out)
 	wire.Zero(&m.tether)
+	wire.Zero(&m.unmodelled)
 }
 
 // FinishWire is for package wire.
