@@ -204,8 +204,9 @@ func (s *session) callSeries(typed *seriesFlags) error {
 			return err
 		}
 		for i, preview := range result.Previews {
-			if offer := preview.Offers[0]; offer.FirmKW > 0 {
-				series.Peaks[i].ShownKW = &offer.FirmKW
+			// One that is shown as refused stays in the request, so that a repeat is the same, and is bound to nothing.
+			if series.Peaks[i].ShownKW = new(0.0); preview.Offers[0].Decision != schema.Refused {
+				series.Peaks[i].ShownKW = &preview.Offers[0].FirmKW
 			}
 		}
 		return writePage(w, func(p page) { s.writeSeriesPreview(p, result.Previews) })

@@ -20,12 +20,18 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(sent, shown.updatedBy(update)):
 		return update, invalid("this duration shortens the event from the start that was sent, and extends it from the start that is shown; send the start too")
 	case update.repeats(l.sent) || sameDocument(shown, l.sent):
-	case update.repeats(shown):
+	case update.repeats(shown), update.start() != "" && update.Intervals == nil && l.changedSinceSent() && (length == "" || shown.isOneInterval() && l.sent.isOneInterval()):
 		return shown.updatedBy(update), nil
 	case update.Intervals == nil && length != "" && !isZero(length) && !l.sent.isOneInterval():
 		return update, invalid("this duration could be of the event as it is shown, or of each interval as it was sent; send the intervals too")
 	}
 	return sent, nil
+}
+
+// changedSinceSent reports whether the control room has amended the event, or moved its end.
+func (l linked) changedSinceSent() bool {
+	was, _ := signalOf(l.sent, l.origin(l.sent))
+	return len(l.sinceAmended()) > 1 || l.live().End.After(l.live().Call.Start) && !schema.NextMinute(was.end).Equal(l.live().End)
 }
 
 // followingMove returns a body whose start was filled in, with that moved as far as the control room has moved the event.
@@ -135,7 +141,8 @@ func (l linked) changeTo(sent, update eventRequest, inherited []string, now time
 		// Many clients write an unset time so, and a cut must not be brought forward by accident.
 		return none, asked, schema.Errorf(schema.Conflict, "an event cannot be moved to a start that means now; give the time")
 	case !l.sameStart(was.start, asked.start):
-		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, nil
+		asked, err = l.withNewStart(was, asked)
+		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, err
 	}
 	if moved := l.movedFrom(was.start) - l.movedFrom(asked.start); moved != 0 {
 		// A client that gives the control room's start has seen its end too.
@@ -144,6 +151,17 @@ func (l linked) changeTo(sent, update eventRequest, inherited []string, now time
 		}
 	}
 	return l.changeInPlace(was, asked, update.Intervals != nil && !l.live().Call.Start.Before(soonestFrom(now)))
+}
+
+// withNewStart returns the signal of an update that moves the start. As in changeInPlace, it leaves an end that it does not change.
+func (l linked) withNewStart(was, asked signal) (signal, error) {
+	live := signalFrom(l.live().Event, was.payload)
+	if schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)) && live.end.After(live.start) && l.movedFrom(was.start) == 0 {
+		if asked.end = live.end; !asked.end.After(asked.start) {
+			return asked, schema.Errorf(schema.Conflict, "the control room has made this event end at %s; send an earlier start, or a new end", live.end.Format(time.RFC3339))
+		}
+	}
+	return asked, nil
 }
 
 // changeInPlace is changeTo for an update that keeps the start. Its end and its values each count only if they differ from those

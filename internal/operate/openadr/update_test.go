@@ -143,3 +143,29 @@ func TestALevelThatTheControlRoomBringsBackIsShown(t *testing.T) {
 		t.Errorf("it shows %+v", shown.Intervals)
 	}
 }
+
+func TestANewStartKeepsWhatOnlyTheControlRoomChanged(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.event(evening, 270))
+	d.do(&control.Amend{Event: 1, To: schema.Amendment{AskKWPerHome: 1}})
+	d.do(&control.Revise{Event: 2, ByMin: -60})
+	d.expect(409, "PUT /events/1", d.event(nine, 60))
+	d.expectCuts("17:30-21:00")
+	for range 2 {
+		shown := d.expect(200, "PUT /events/1", d.part(`"intervalPeriod": {"start": "`+eight+`", "duration": "PT2H"}`))
+		if level := shown.Intervals[0].Payloads[0].Values[0]; level != 2.0 {
+			t.Errorf("the level is back at %v", level)
+		}
+		d.expectCuts("20:00-21:00")
+	}
+}
+
+func TestAStartAloneMovesTheEventAsItStands(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.event(evening, 180))
+	d.do(&control.Revise{Event: 1, ByMin: -120})
+	for range 2 {
+		d.expect(200, "PUT /events/1", d.part(`"intervalPeriod": {"start": "`+eight+`"}`))
+		d.expectCuts("20:00-21:00")
+	}
+}

@@ -30,7 +30,7 @@ func (s *State) Answer(round Round, order *shard.Order, offers *Decide, now prot
 	if order.Shed == "" && !round.Call.AllAvailable {
 		a.Firm = min(a.Firm, round.Asked())
 	}
-	if shown != nil && a.Firm.KW() > *shown && schema.KeepsShown(shown, a.Firm.KW()) {
+	if shown != nil && *shown > 0 && a.Firm.KW() > *shown && schema.KeepsShown(shown, a.Firm.KW()) {
 		a.Firm = min(a.Firm, max(1, round.Minimum(), commitment.Watts(math.Round(1000**shown))))
 		offers = new(*offers)
 		offers.Offer.Firm = a.Firm
@@ -50,7 +50,7 @@ func (s *State) Answer(round Round, order *shard.Order, offers *Decide, now prot
 	case a.Firm > 0 && lacking > 0 && lacking < max(1000, commitment.Watts(round.Homes)): // the usual figures might read alike
 		a.Reason = fmt.Sprintf("Only %v kW can be promised, just below the minimum of %v kW", a.Firm.KW(), round.Minimum().KW()) + offers.causes()
 	case a.Decision == schema.Refused:
-	case !schema.KeepsShown(shown, a.Firm.KW()):
+	case !schema.KeepsShown(shown, a.Firm.KW()), shown != nil && *shown == 0 && a.Firm > 0 && order.Shed == "":
 		a.Decision = schema.Refused
 		a.Reason = fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(a.Firm.KW()), megawatts(*shown))
 	case shown != nil && a.Firm.KW() < *shown:

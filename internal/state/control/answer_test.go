@@ -213,3 +213,13 @@ func TestAShedIsTheLimitOnlyOfItsOwnTransformer(t *testing.T) {
 		t.Errorf("beside a shed of %v kW, the call was %s: %s", c.event(1).AdmittedKW, e.Decision, e.Reason)
 	}
 }
+
+func TestACallThatWasShownAsRefusedIsNotAdmitted(t *testing.T) {
+	for _, ask := range []float64{3, 15} {
+		call := allAvailable()
+		call.AskKW, call.AllAvailable, call.ShownKW = ask, false, new(0.0)
+		if e := loadedInOne(t).call(call); e.Decision != schema.Refused {
+			t.Errorf("an ask of %v kW was admitted with %v", ask, e.AdmittedKW)
+		}
+	}
+}

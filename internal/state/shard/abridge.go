@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"encoding/binary"
+	"hash/crc64"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -19,23 +21,34 @@ func (s *State) Abridged(whole *Update) *Update {
 	settings.Budgets, update.Settings = slices.Clone(settings.Budgets), &settings
 	for i, b := range settings.Budgets {
 		if slices.Equal(b.Limit, s.limitOf(b.Key)) {
-			settings.Budgets[i].Limit = nil
+			settings.Budgets[i].Limit, settings.LeftOut = nil, checksum(settings.LeftOut, b.Limit)
 		}
 	}
 	return &update
 }
 
-// unabridged puts them back. It fails if one has gone meanwhile, and the update is then sent again.
-func (s *State) unabridged(budgets []budget.Budget) ([]budget.Budget, error) {
-	budgets = slices.Clone(budgets)
+// unabridged puts them back. It fails if one has changed or gone meanwhile, and the update is then sent again.
+func (s *State) unabridged(settings *Settings) ([]budget.Budget, error) {
+	var sum uint64
+	budgets := slices.Clone(settings.Budgets)
 	for i := range budgets {
 		if b := &budgets[i]; b.Limit == nil && s.Level.Has(wire.Format6) {
-			if b.Limit = s.limitOf(b.Key); b.Limit == nil {
-				return nil, ErrStale
-			}
+			b.Limit = s.limitOf(b.Key)
+			sum = checksum(sum, b.Limit)
 		}
 	}
+	if sum != settings.LeftOut {
+		return nil, ErrStale
+	}
 	return budgets, nil
+}
+
+func checksum(sum uint64, limit protection.Steps) uint64 {
+	encoded := binary.AppendVarint(nil, int64(len(limit)))
+	for _, step := range limit {
+		encoded = binary.AppendVarint(binary.AppendVarint(encoded, int64(step.From)), int64(step.Watts))
+	}
+	return crc64.Update(sum, crc64.MakeTable(crc64.ECMA), encoded)
 }
 
 func (s *State) limitOf(key budget.Key) protection.Steps {

@@ -414,6 +414,14 @@ func TestALimitsStepsAreLoggedOnce(t *testing.T) {
 	if r.must(settings(3)); r.try(late).Err == nil {
 		t.Errorf("an update that counts on steps which have gone leaves %+v", r.Budgets)
 	}
+	r.must(settings(5, week))
+	raised, putBack := settings(6, budget.Budget{Key: week.Key, Limit: week.Limit[600:]}), settings(7, week)
+	if r.must(raised); r.try(putBack).Err != nil {
+		r.must(settings(7, week))
+	}
+	if !slices.Equal(r.Budgets[0].Limit, week.Limit) {
+		t.Errorf("a limit that was put back while its change was on its way has %d steps", len(r.Budgets[0].Limit))
+	}
 }
 
 func TestAnOverrideKeepsPlansFromTheHomesOtherDevices(t *testing.T) {

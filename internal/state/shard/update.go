@@ -51,6 +51,8 @@ type Settings struct {
 	Protections []protection.Order `wire:"980,since5"`
 	// Budgets has this shard's own shares.
 	Budgets []budget.Budget `wire:"1240,since5"`
+	// LeftOut is the checksum of the limits that Abridged has left out.
+	LeftOut uint64 `wire:"2901,since6"`
 }
 
 // HomeUpdate is a home as its holder should have it.
@@ -111,7 +113,7 @@ func (u *Update) apply(a *applier) error {
 		return ErrOverruled
 	}
 	if u.Settings != nil && u.Version > a.SettingsVersion {
-		budgets, err := a.unabridged(u.Settings.Budgets)
+		budgets, err := a.unabridged(u.Settings)
 		if err != nil {
 			return err
 		}

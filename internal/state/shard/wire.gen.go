@@ -3897,6 +3897,11 @@ func (m *Settings) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if m.LeftOut != 0 {
+			w.Uint(2901, uint64(m.LeftOut))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3930,6 +3935,8 @@ func (m *Settings) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 2901:
+			wire.ReadUint(r, &m.LeftOut)
 		default:
 			r.Skip()
 		}
@@ -3944,6 +3951,7 @@ func (m *Settings) ClearWire() {
 	wire.Zero(&m.Protections)
 	wire.Zero(&m.Seasons)
 	wire.Zero(&m.Budgets)
+	wire.Zero(&m.LeftOut)
 }
 
 // WriteWire is for package wire.
