@@ -18,7 +18,7 @@ The review of 046e874a listed 19 checks that had been loosened, moved to another
 | K60 | A silent hub's draw was reserved within 4 minutes | Back, and [mended](bugs/silent_hub_is_reserved_for_late.md). A heater that was running counts whole. One that was held counts at its home's need, since a dead hub leaves it set back |
 | K61 | A restore in preheating was no longer judged by its load | `TestARestoreInPreheatingOverloadsNoTransformer` judges 15 streets. The old script held in 6 runs of 6 |
 | K62 | Acceptance excused a hub's heater for any time, and did not judge `device_takes_no_plan` | The excuse lasts one minimum run, and no hub passed that in a winter. The alarm needs a plan that went unanswered for five minutes, which found [a bug](bugs/prompt_device_said_to_take_no_plan.md) |
-| K63 | A silent home's credit through an upgrade | Unchanged. It must keep what the release had credited, which in one run was 7.9 and 14.3 kWh against a promise of 7.5. So it was the stricter check there. Where it is less, the release credited too little, and its figures are not changed |
+| K63 | A silent home's credit through an upgrade | Back. It must be credited its promise, and keep what the release had credited. That showed [two](bugs/upgrade_lowers_silent_homes_credit.md) [bugs](bugs/silent_unit_charged_its_whole_part_cap.md) |
 | K64 | A shortening's end beside silent devices | Unchanged. With none silent, both sides are judged as before. With some, only a later end is: one that returns is planned afresh, and no dialog can know whether it will |
 | K65 | Plans' end after an order, and a take-over's peak | Both back, and both pass, the second by only 3 W |
 | K66 | The judge's and the simulation's allowances | Unchanged, after reading each. They cover a minute of strips in rounding, a pickup until the next power cut has been told, a silent neighbour until its plan ends, and three minutes of a returning device's old plan. Each is bounded, and the first three cover load that the ledger must charge |
