@@ -92,6 +92,8 @@ type Steward struct {
 	held  bool
 	// watched is when its setting was last seen with no change in doubt.
 	watched protocol.Instant
+	// freedUntil is the end of the override with which it started.
+	freedUntil protocol.Minute
 	// offered is the largest cap of the last plan that it was sent.
 	offered protocol.Watts
 
@@ -106,7 +108,7 @@ type Steward struct {
 func New(spec Spec, start Start) (*Steward, error) {
 	s := &Steward{spec: spec, keeper: keeper{Kept: start.Kept, store: start.Keep}}
 	boot := s.keeper.boot(start)
-	s.watched = s.keeper.now(s.keeper.Seen)
+	s.watched, s.freedUntil = s.keeper.now(s.keeper.Seen), start.Memory.OverrideUntil
 	var err error
 	switch spec.Kind {
 	case driver.Thermostat:
@@ -155,6 +157,9 @@ func (s *Steward) Observe(timer protocol.Millis, r driver.Reading) (driver.Order
 // mayHaveBeenHeld reports whether a change since the device was last watched can have come in the episode or pickup that it is in now.
 func (s *Steward) mayHaveBeenHeld(timer protocol.Millis) bool {
 	plan, now := s.Holds(), s.keeper.now(timer).Minute()
+	if s.keeper.Dated && s.follower.Now(timer) == 0 && plan != nil && plan.OverrideEnd(now) <= s.freedUntil && !s.follower.PickingUp() {
+		return false // with no clock, a change that is found again after a crash would free it for later episodes too
+	}
 	return s.follower.PickingUp() || plan != nil && (!s.keeper.Dated || now < plan.OverrideEnd(s.watched.Minute()) || plan.Caps.At(now) != protocol.Free)
 }
 
