@@ -56,6 +56,15 @@ func (s Scale) below(own, depth protocol.CentiC) protocol.CentiC {
 	return min(own, s.Up(lowest))
 }
 
+// SetpointSlack covers a setpoint that comes back rounded to another scale. One that is so near the present one is not sent.
+const SetpointSlack = 30
+
+// For stripsLinger after the strips stop, a room may lose stripsFall between two orders.
+const (
+	stripsLinger                 = 2 * protocol.OneMinute
+	stripsFall   protocol.CentiC = 40
+)
+
 // SetBack follows plans for a thermostat that runs its own equipment, and takes only a setpoint.
 // Such a thermostat has no timer, so each setpoint must be safe if it is the last: none lets the room fall below
 // the comfort floor, and none is above the resident's own. It therefore ignores a plan's boost.
@@ -64,6 +73,8 @@ type SetBack struct {
 	limit        protocol.Watts
 	watching     bool
 	floorRunEnds protocol.Millis // the timer, or zero
+	// Until coolsUntil, air that the strips have warmed falls back fast.
+	coolsUntil protocol.Millis
 }
 
 // NewSetBack starts one. The thermostat's own call for heat is out of reach, so it does not declare Resumes.
@@ -96,6 +107,9 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	s.watching = true
 	t, own, floor := &s.Thermostat, room.Setpoint, s.floorOf(room)
 	held := scale.below(own, own-floor-t.Spec.fallsBy())
+	if t.Spec.Strips > 0 && power-t.Spec.Strips/2 > t.Spec.Rated {
+		s.coolsUntil = timer + stripsLinger
+	}
 	switch s.limit = s.demand.Limit; {
 	case s.mode == protocol.ModeOverride:
 		return own
@@ -122,6 +136,11 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 	case power == 0 && (!s.runFits(timer) || !s.fitsTakeOver(timer)):
 		return held
 	case s.limit != unlimited:
+		// Where the compressor cannot keep up, the held setpoint starts the strips in a turn too.
+		s.watchFloor(timer, t.Spec.Strips > 0 && power-t.Spec.Strips/2 > s.limit && room.Indoor <= held-t.Spec.StripsBelow+floorSlip)
+		if timer < s.coolsUntil && s.limit < t.Spec.Rated+t.Spec.Strips {
+			room.Indoor -= stripsFall // or it would start them again before the next order
+		}
 		// Room for strips in a turn is for its defrosts. They give far less heat for each watt.
 		return max(held, s.withoutStrips(own, room, scale))
 	}
@@ -138,8 +157,9 @@ func (spec *HeaterSpec) fallsBy() protocol.CentiC {
 
 // withoutStrips lowers a setpoint until it leads the room by too little to start any strips.
 func (s *SetBack) withoutStrips(aim protocol.CentiC, room Room, scale Scale) protocol.CentiC {
-	if spec := &s.Thermostat.Spec; spec.Strips > 0 {
-		return min(aim, scale.Down(room.Indoor+spec.StripsBelow-floorSlip))
+	spec := &s.Thermostat.Spec
+	if most := scale.Down(room.Indoor + spec.StripsBelow - floorSlip); spec.Strips > 0 && most < aim {
+		return min(most, scale.Down(room.Setpoint-SetpointSlack-1))
 	}
 	return aim
 }

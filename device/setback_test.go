@@ -152,3 +152,23 @@ func TestStripsAreCalledWhenTheCompressorCannotHoldTheFloor(t *testing.T) {
 		}
 	}
 }
+
+func TestStripsInATurnThatDoesNotCoverThem(t *testing.T) {
+	spec, scale := device.HeaterSpec{Rated: 3000, Strips: 7500, StripsBelow: 150, Deadband: 100}, device.Scale{Step: 0.5}
+	s := setBackUnder(t, spec, 3000, 280)
+	if held := s.Aim(0, device.Room{Indoor: 1845, Setpoint: 2100}, scale, 10_500); held != 2000 || s.Mode() != protocol.ModeFloor {
+		t.Errorf("a setpoint of %d starts them, in mode %d", held, s.Mode())
+	}
+	s = setBackUnder(t, spec, 3000, 280)
+	s.Aim(0, device.Room{Indoor: 1900, Setpoint: 2100}, scale, 10_500)
+	if s.Mode() != protocol.ModePlan {
+		t.Error("a run far from the floor passes for a floor run")
+	}
+	if aim := s.Aim(10*protocol.Second, device.Room{Indoor: 1915, Setpoint: 2100}, scale, 3000); aim-1890 >= spec.StripsBelow {
+		t.Errorf("a setpoint of %d starts them again as their heat fades", aim)
+	}
+	s = setBackUnder(t, spec, 3000, 280)
+	if aim := s.Aim(0, device.Room{Indoor: 1963, Setpoint: 2122}, scale, 3000); aim != 2050 {
+		t.Errorf("a setpoint of %d is too near the resident's to be sent", aim)
+	}
+}

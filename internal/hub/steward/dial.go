@@ -143,6 +143,8 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 		long := gap >= settling || h.keeper.Seen == 0
 		if last := d.Given[len(d.Given)-1:]; value == last[0] || long && value == d.Own && !h.near(value, last[0]) {
 			d.Given = last
+		} else if long && h.theirs(value) && !h.coarse(last[0], value) {
+			d.Given = last // it is no rounding of an order that this one overtook
 		}
 	}
 	h.recognise(timer, value)

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -88,4 +89,29 @@ func TestABatterysNewLimitsOutlastACrash(t *testing.T) {
 	h.restart(minute)
 	h.run(200 * minute)
 	h.expect("they are given back", h.order.Own == changed && h.Left())
+}
+
+// This shows an open bug: see journal/bugs/long_echo_is_an_override.md.
+func TestALongEchoOfALostOrderPassesForAnOverride(t *testing.T) {
+	h := heldRoom(t)
+	h.Setpoint = celsius(2100)
+	h.expect("it does; if not, close the bug", h.run(minute).Mode == protocol.ModeOverride)
+}
+
+// This shows an open bug: see journal/bugs/hub_gives_back_only_what_it_saw.md.
+func TestOnlyTheSetpointThatWasShownIsGivenBack(t *testing.T) {
+	w := wall{scale: fahrenheit, takes: stepsOf(0.5, math.Round), set: 22.5}
+	if w.follow(t, 250, func(protocol.Minute) {}); w.set != 23 {
+		t.Errorf("it is given back %g °C; if that is 22.5, close the bug", w.set)
+	}
+}
+
+// This shows an open bug: see journal/bugs/devices_start_before_their_hub.md.
+func TestNothingHoldsAHeaterUntilItsHubHasStarted(t *testing.T) {
+	h := heldRoom(t)
+	h.run(200 * minute)
+	h.reboot(protocol.Hour)
+	free := h.Setpoint.Value == 2100
+	h.run(minute)
+	h.expect("it is free as the power returns, though it must wait", free && h.Setpoint.Value < 2100)
 }

@@ -6,8 +6,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// setpointSlack covers a setpoint that comes back rounded to another scale.
-const setpointSlack = 30
+const setpointSlack = device.SetpointSlack
 
 // thermostat is held by lowering its setpoint.
 type thermostat struct {
