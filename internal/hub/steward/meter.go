@@ -37,6 +37,13 @@ func (s *Steward) meter(timer protocol.Millis, r *driver.Reading, power protocol
 	k.Seen = timer
 }
 
+// meterLastRun counts a device that was out of reach when the power failed. That may have been just before the next save.
+func (s *Steward) meterLastRun() {
+	if k := &s.keeper; !k.Stopped && k.Unseen == 0 && k.Alive-k.Seen >= staleAfter {
+		k.Drawn.add(driver.Maybe[protocol.WattHours]{}, s.guess(k.now(k.Seen), k.now(k.Alive+saveEvery)), 0, s.spec.Rated)
+	}
+}
+
 // guess returns what the device drew while nobody watched. Under a plan that is its whole rating, so that no reduction is claimed on a guess.
 func (s *Steward) guess(from, until protocol.Instant) float64 {
 	k := &s.keeper

@@ -107,6 +107,9 @@ type Steward struct {
 // New starts a steward.
 func New(spec Spec, start Start) (*Steward, error) {
 	s := &Steward{spec: spec, keeper: keeper{Kept: start.Kept, store: start.Keep}}
+	if start.Boot != s.keeper.Boot {
+		s.meterLastRun()
+	}
 	boot := s.keeper.boot(start)
 	s.watched, s.freedUntil = s.keeper.now(s.keeper.Seen), start.Memory.OverrideUntil
 	var err error
