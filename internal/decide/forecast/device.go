@@ -64,10 +64,11 @@ type device struct {
 
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
-	lesson                     checkpoint      // where its next lesson begins
-	satisfied                  bool            // its thermostat would not be calling, had no plan held or boosted it
-	stalled                    bool            // its reading should have moved, and has not
-	blind                      upkeep          // its last hours, while it has no temperatures
+	setpointUnsaved            bool
+	lesson                     checkpoint // where its next lesson begins
+	satisfied                  bool       // its thermostat would not be calling, had no plan held or boosted it
+	stalled                    bool       // its reading should have moved, and has not
+	blind                      upkeep     // its last hours, while it has no temperatures
 	crossing                   crossing
 	trend                      trend
 	lateness                   lateness

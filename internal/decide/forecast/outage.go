@@ -96,10 +96,3 @@ func (d *device) inStep(now protocol.Instant) bool {
 	back := d.PowerBackAt.Start()
 	return now.Sub(back) < min(4*back.Sub(d.PowerCutAt.Start()), settleTime)
 }
-
-// Upset reports whether enough of a section's heaters have lost power since it was
-// last saved to make saving worthwhile. Devices do not repeat that news to a new owner.
-func (m *Models) Upset(feeder string) bool {
-	s := m.section(feeder)
-	return s != nil && 100*s.outages > s.deviceCount()
-}

@@ -57,11 +57,21 @@ type savedDevice struct {
 
 // Save encodes what has been learned about a feeder's section, or returns nil if there is none.
 func (m *Models) Save(feeder string) []byte {
+	if s := m.section(feeder); s != nil {
+		s.unsaved = unsaved{}
+		for _, z := range s.zones {
+			s.eachHeater(z, func(d *device) { d.setpointUnsaved = false })
+		}
+	}
+	return m.Lend(feeder)
+}
+
+// Lend is Save for a copy that may not last.
+func (m *Models) Lend(feeder string) []byte {
 	s := m.section(feeder)
 	if s == nil {
 		return nil
 	}
-	s.outages = 0
 	saved := s.memory()
 	saved.Clocks = m.clocks
 	saved.Transformers = make([]savedTransformer, len(s.transformers))
@@ -69,11 +79,18 @@ func (m *Models) Save(feeder string) []byte {
 		devices := make([]savedDevice, len(t.slots))
 		for j, slot := range t.slots {
 			d := &m.devices[slot]
-			devices[j] = savedDevice{Slot: slot, Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory, Normal: &d.normal}
+			devices[j] = savedDevice{Slot: slot, Mode: d.Mode, Power: d.Power, deviceMemory: d.memory(), Normal: &d.normal}
 		}
 		saved.Transformers[i] = savedTransformer{t.id, t.transformerMemory, devices}
 	}
 	return wire.Append(nil, &Saved{savedSection: *saved})
+}
+
+// memory leaves out a change of setpoint that no sweep has taken in, so that the next owner sees it as one.
+func (d *device) memory() deviceMemory {
+	memory := d.deviceMemory
+	memory.setpoint = cmp.Or(d.sweptSetpoint, d.setpoint)
+	return memory
 }
 
 // Restore takes back what Save gave, once the fleet has been set. What has since
@@ -165,7 +182,7 @@ func (m *Models) detachLeavers(t *transformer, saved []savedDevice) {
 // SaveDevice encodes what has been learned about one device, for another shard.
 func (m *Models) SaveDevice(slot grid.Slot) []byte {
 	d := &m.devices[slot]
-	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.deviceMemory}
+	saved := savedDevice{Mode: d.Mode, Power: d.Power, deviceMemory: d.memory()}
 	if d.habit != nil {
 		saved.Clocks = m.clocks
 	}

@@ -58,8 +58,8 @@ func (d *device) usuallySet(now protocol.Minute) bool {
 	return false
 }
 
-// followSetpoint learns the resident's schedule, and gives any change to the shadow and the twin.
-func (d *device) followSetpoint(now protocol.Instant, plan *protocol.Plan) {
+// followSetpoint learns the resident's schedule, and gives any change to the shadow, the twin and the mirror.
+func (d *device) followSetpoint(now protocol.Instant, elapsed float32, plan *protocol.Plan) {
 	if d.silent(now) {
 		return
 	}
@@ -67,12 +67,11 @@ func (d *device) followSetpoint(now protocol.Instant, plan *protocol.Plan) {
 	d.noteCall(now.Minute(), plan)
 	setpoint, ordinary := d.noEventSetpoint(), cmp.Or(d.called, d.setpoint) == d.setpoint
 	if d.sweptSetpoint = d.setpoint; before != 0 && max(setpoint-before, before-setpoint) >= leastChange {
-		changed := d.At
-		if d.sweptAt != 0 {
-			changed = d.At.Add(d.sweptAt.Sub(d.At) / 2)
-		}
-		d.twin = new(d.twinAt(changed.Minute(), before))
+		changed := d.changedAt(before, setpoint)
+		d.twin = new(d.twinAt(changed, before))
 		d.twin.retarget(setpoint)
+		d.mirrorChange(now.Minute(), hours(min(now, d.At).Sub(changed.Start()))-elapsed)
+		d.noteUnsavedSetpoint()
 		if d.shadow.offset += before - setpoint; d.habit == nil && ordinary {
 			d.habit = new(week)
 		}

@@ -17,7 +17,7 @@ type section struct {
 	zones        []*zone
 	cuts         []Span // its own, as of the last sweep
 
-	outages    int // that heaters have had since it was saved
+	unsaved    unsaved
 	forward    int // the hours by which the clocks were, at the last fit
 	batteries  int
 	appliances []grid.Slot
@@ -279,7 +279,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		}
 	}
 	d.followTwin()
-	if d.followSetpoint(now, plan); d.raised() {
+	if d.followSetpoint(now, elapsed, plan); d.raised() {
 		d.disturbed = now // what it draws is no longer what it would have with no event
 	}
 	if d.conduct.leftAlone() {
@@ -292,7 +292,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	d.inertia.run(elapsed, duty, rise, d.house.Warming*d.plant.Output(z.now)/z.deadband())
 	s.scheduled = s.scheduled || d.habit != nil
 	if d.followOutage(now.Minute() - 1) {
-		s.outages++
+		s.unsaved.outages++
 	}
 	if d.At == d.sweptAt || !d.undisturbed(now) || d.energy.Unmeasured() {
 		if d.mirrored() {

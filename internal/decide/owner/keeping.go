@@ -114,7 +114,7 @@ func (s *section) mayLend() bool {
 func (s *section) lend() {
 	o := s.owner
 	s.savedAt, s.routineDue = o.now.Minute().Start(), false
-	loan := &Loan{Section: s.index, After: s.kept.chain, Patch: patch.Make(s.kept.models, o.models.Save(s.stored().Feeder))}
+	loan := &Loan{Section: s.index, After: s.kept.chain, Patch: patch.Make(s.kept.models, o.models.Lend(s.stored().Feeder))}
 	s.saveTotals(&shard.Learn{}, func(result *shard.Result) {
 		if result.Err == nil {
 			o.effects.Loans = append(o.effects.Loans, loan)

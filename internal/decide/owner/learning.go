@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -104,6 +105,17 @@ func (s *section) cutBeganUnsaved() bool {
 	o := s.owner
 	return slices.ContainsFunc(o.active, func(e *shard.Event) bool {
 		return s.savedAt.Minute() < e.Start && e.Start <= o.now.Minute() && e.Start < e.End && o.state.Covers(&e.Order, s.index)
+	})
+}
+
+// restsOnUnsaved reports whether a booking gives a first plan to a heater whose setpoint no lasting save has.
+func (s *section) restsOnUnsaved(book *shard.Book) bool {
+	o := s.owner
+	return slices.ContainsFunc(book.Parts, func(p shard.Part) bool {
+		accounts := o.state.Transformers[p.Transformer].Ledger.Accounts
+		return slices.ContainsFunc(p.Booking.Grants, func(g ledger.Grant) bool {
+			return g.Account < len(accounts) && o.models.SaveWithPlan(accounts[g.Account].Slot)
+		})
 	})
 }
 

@@ -1,0 +1,45 @@
+package virtual
+
+import (
+	"fmt"
+	"math"
+	"testing"
+)
+
+func TestARestartLeavesACutAndItsReportAsTheyWere(t *testing.T) {
+	const street = `
+weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -8}]}}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: elm, home_mix: street, transformers: [{count: 15, kva: 50, homes_each: 20}]}]}`
+	const morning = street + `
+run: {start: d1 04:00, end: d1 09:20, servers: 1}
+home_mixes_pct: {street: {heat_pump_strips: 100}}
+home_model: {night_setback: {pct_of_homes: 50, c: 3, from: d1 22:00, until: d2 06:30}}
+timeline:
+- {at: d1 06:50, do: call_event, event: E1, start: d1 07:00, duration_min: 120, ask_kw_per_home: 1.5}
+`
+	const evening = street + `
+run: {start: d1 14:00, end: d1 19:20, servers: 1}
+home_mixes_pct: {street: {heat_pump: 100}}
+timeline:
+- {at: d1 16:15, do: change_setpoints, pct_of_homes: 40, by_c: 2, for_min: 900}
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.5}
+`
+	for name, c := range map[string]struct {
+		scenario, at string
+		seconds      int
+	}{
+		"after a setback has ended":      {morning, "06:55", 60},
+		"while a setback ends":           {morning, "06:10", 35 * 60},
+		"after a raise, and then a call": {evening, "16:55", 60},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			_, plain := simulate(t, parse(t, c.scenario), ledger)
+			_, restarted := simulate(t, parse(t, c.scenario+fmt.Sprintf("- {at: d1 %s, do: kill_servers, which: all, restart_after_s: %d}\n", c.at, c.seconds)), ledger)
+			want, got := plain.Events[0], restarted.Events[0]
+			if math.Abs(*got.Mean-*want.Mean) > 0.07 || math.Abs(*got.Reported-*want.Reported) > 0.07 {
+				t.Errorf("%.2f kW a home is reported for %.2f, and with no restart %.2f for %.2f", *got.Reported, *got.Mean, *want.Reported, *want.Mean)
+			}
+		})
+	}
+}
