@@ -129,32 +129,80 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 		at := h.meterOf(&street.Meters[i])
 		runs[at] = append(runs[at], &street.Meters[i])
 	}
-	var offers [HouseHours]offered
-	refuse := func(f Finding) { unused.Add(street.Transformer, f, 1) }
-	for _, exported := range []bool{false, true} { // a net reading overrules an export
-		for i := range h.meters {
-			if m := &h.meters[i]; runs[i] != nil && m.exported == exported {
-				m.count(runs[i], grid.Span{From: h.Start(), Until: now}, h.misplaced(m), site, &offers, refuse)
-			}
-		}
+	// Whether a minute is net is said by the reading that is in its sum. That is a repeated one only where its hour is corrected.
+	replaced := &Billing{until: h.until, meters: slices.Clone(h.meters)}
+	offers, recast := h.count(runs, now, site, false, func(f Finding) { unused.Add(street.Transformer, f, 1) })
+	wholes := offers
+	if recast {
+		wholes, _ = replaced.count(runs, now, site, true, func(Finding) {})
+	} else {
+		replaced = h
 	}
 	var corrected [HouseHours]bool
-	surplus := h.surplus()
+	surplus := replaced.surplus()
 	repeated := HousesRepeated
 	if street.Overtaken {
 		repeated = HousesOvertaken
 	}
 	for i, offer := range offers {
 		hour := h.hours[i].plus(offer.fresh)
-		if hour.minutes-surplus[i] == offer.all.minutes && !street.Overtaken {
-			hour, corrected[i] = offer.all, true
+		if whole := wholes[i]; h.hours[i].minutes+whole.fresh.minutes-surplus[i] == whole.all.minutes && !street.Overtaken {
+			hour, corrected[i] = whole.all, true
 		} else if offer.repeats > 0 {
 			unused.Add(street.Transformer, Finding{Reason: repeated}, offer.repeats)
 		}
 		changed, h.hours[i] = changed || hour != h.hours[i], hour
 	}
+	for i := 0; recast && i < len(h.meters); i++ {
+		m, from := &h.meters[i], &replaced.meters[i]
+		m.counted, m.net = h.splice(m.counted, from.counted, &corrected), h.splice(m.net, from.net, &corrected)
+	}
 	h.dropSurplus(&corrected)
 	return changed
+}
+
+// splice returns some spans, with others in their place in the given hours.
+func (h *Billing) splice(spans, others []grid.Span, hours *[HouseHours]bool) []grid.Span {
+	var set, other minuteSet
+	set.fill(spans, h.Start())
+	other.fill(others, h.Start())
+	for hour, taken := range hours {
+		if taken {
+			set[hour] = other[hour]
+		}
+	}
+	return set.spans(h.Start())
+}
+
+// count offers every meter's readings. It reports whether a minute came again, as net where it was not or the other way round.
+func (h *Billing) count(runs map[int][]*grid.HouseReadings, now protocol.Minute, site Site, replace bool, refuse func(Finding)) (offers *[HouseHours]offered, recast bool) {
+	offers = new([HouseHours]offered)
+	for _, exported := range []bool{false, true} { // a net reading overrules an export
+		for i := range h.meters {
+			if m := &h.meters[i]; runs[i] != nil && m.exported == exported {
+				before := *m
+				m.count(runs[i], grid.Span{From: h.Start(), Until: now}, h.misplaced(m), site, offers, refuse)
+				recast = !replace && m.keepNet(&before, h.Start()) || recast
+			}
+		}
+	}
+	return offers, recast
+}
+
+// keepNet takes back what repeated readings have said of being net, and reports whether that was anything new.
+func (m *houseMeter) keepNet(before *houseMeter, start protocol.Minute) bool {
+	if slices.Equal(m.net, before.net) {
+		return false
+	}
+	var net, kept, counted minuteSet
+	net.fill(m.net, start)
+	kept.fill(before.net, start)
+	counted.fill(before.counted, start)
+	for hour := range kept {
+		kept[hour] |= net[hour] &^ counted[hour]
+	}
+	m.net = kept.spans(start)
+	return kept != net
 }
 
 // count offers the readings that lie within some minutes to their hours, and notes them as counted. It passes over the minutes that are given already.
@@ -262,7 +310,8 @@ func (h *Billing) Sum(homes int32) HouseSum {
 			ragged[hour] = ragged[hour] || bits.OnesCount64(minutes)%60 != 0
 		}
 	}
-	strays, seconds := h.straySizes(), h.unreadSeconds(drawing)
+	strays, twice := h.straySizes()
+	seconds := h.unreadSeconds(drawing)
 	sum.Read = slices.Max(read[:])
 	sum.Homes = max(float32(homes), float32(math.Round(float64(sum.Read))))
 	for i, hour := range h.hours {
@@ -275,10 +324,10 @@ func (h *Billing) Sum(homes int32) HouseSum {
 		}
 		// An export is not scaled up, since the others may have no panels.
 		own := 1 - strays[i]/max(strays[i]+size[i], 1)
-		load := own * float32(hour.wattMinutes) / 60
+		load := own*float32(hour.wattMinutes)/60 + twice[i]
 		sum.Value[i], sum.Known[i] = load+max(load, 0)*lacking/max(size[i], 1), lacking <= 1.001*size[i]
 		for q := 0; q < Quarters && !ragged[i]; q++ {
-			sum.Above[i][q] = (own*float32(*hour.quarters()[q])/quarterMinutes - load) * (1 + lacking/max(size[i], 1))
+			sum.Above[i][q] = (own*float32(*hour.quarters()[q])/quarterMinutes + twice[i] - load) * (1 + lacking/max(size[i], 1))
 		}
 	}
 	return sum

@@ -118,6 +118,32 @@ func TestANetReadingOverrulesExportsInAnyOrder(t *testing.T) {
 	}
 }
 
+func TestOneHomeSentAgainInAnotherFormLosesItsExportsOnce(t *testing.T) {
+	took, gave, net, other := steady("m", 3000, 2), steady("m", 1000, 2), steady("m", 2000, 2), steady("other", 500, 2)
+	gave.Exported, net.Net = true, true
+	requests := [][]grid.HouseReadings{{net}, {took, gave}, {took}, {net, gave}, {net, other}, {took, gave, other}}
+	for order := range 6 * 6 * 6 {
+		var h Billing
+		h.take(other)
+		for _, i := range []int{order / 36, order / 6 % 6, order % 6} {
+			h.take(requests[i]...)
+		}
+		if h.take(gave); h.loadIn(0, 2) != 2500 {
+			t.Errorf("requests %d, %d and %d give %v W", order/36, order/6%6, order%6, h.loadIn(0, 2))
+		}
+	}
+}
+
+func TestANetReadingAfterItsExportsAloneLowersNoSum(t *testing.T) {
+	gave, net := steady("m", 1000, 2), steady("m", 2000, 2)
+	gave.Exported, net.Net = true, true
+	var h Billing
+	h.take(steady("a", 3000, 2), steady("b", 3000, 2), gave)
+	if h.take(net); h.loadIn(0, 3) != 8000 {
+		t.Errorf("the sum is %v W", h.loadIn(0, 3))
+	}
+}
+
 func TestAHomesMetersAreToldApart(t *testing.T) {
 	of := func(meter string, watts protocol.Watts, from, hours int) grid.HouseReadings {
 		r := steady(meter, watts, hours)

@@ -65,14 +65,18 @@ func (h *Billing) dropSurplus(corrected *[HouseHours]bool) {
 	h.meters = slices.DeleteFunc(h.meters, func(m houseMeter) bool { return len(m.counted) == 0 })
 }
 
-// straySizes returns the usual watts, in each hour, of the meters that have left.
-func (h *Billing) straySizes() (sizes [HouseHours]float32) {
-	h.eachSuspect(func(m *houseMeter, counted, _ *minuteSet) {
-		for hour := 0; hour < len(sizes) && !m.exported; hour++ {
-			sizes[hour] += m.size * float32(bits.OnesCount64(counted[hour])) / 60
+// straySizes returns the usual watts, in each hour, of the meters that have left, and of the exports that have been taken off twice.
+func (h *Billing) straySizes() (left, twice [HouseHours]float32) {
+	h.eachSuspect(func(m *houseMeter, counted, misplaced *minuteSet) {
+		for hour := range left {
+			if size := m.size * float32(bits.OnesCount64(counted[hour]&misplaced[hour])) / 60; !m.exported {
+				left[hour] += size
+			} else if !m.left {
+				twice[hour] += size
+			}
 		}
 	})
-	return sizes
+	return left, twice
 }
 
 // differsInZeros reports whether a mark is that of an id with more or fewer leading zeros, which spreadsheets drop.

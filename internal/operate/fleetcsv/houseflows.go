@@ -20,7 +20,8 @@ const (
 )
 
 var (
-	drawnWords    = regexp.MustCompile(`^(|1|e1|d|in)$|deliver|del$|forward|fwd|consum|import|usage|^k?wh?$`)
+	drawnWords    = regexp.MustCompile(`^(|1|e1|d|in)$|deliver|del$|forward|fwd|import|^k?wh?$`)
+	usedWords     = regexp.MustCompile(`consum|usage`)
 	exportedWords = regexp.MustCompile(`^(b1|r|out)$|receiv|rec$|revers|rev$|generat|export|surplus`)
 )
 
@@ -30,6 +31,11 @@ func flowOf(direction string, headed flow) (_ flow, known bool) {
 	case exportedWords.MatchString(folded):
 		return received, true
 	case drawnWords.MatchString(folded): // such as "Net Delivered", which is one channel of a net meter
+		return headed, true
+	case usedWords.MatchString(folded):
+		if saysNet(direction) || netHeader.MatchString(folded+"kwh") {
+			return net, true
+		}
 		return headed, true
 	}
 	return net, saysNet(direction)
