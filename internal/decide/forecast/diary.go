@@ -53,7 +53,9 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 	if y != nil && !d.off(power) {
 		y.level.add(power, unlimited)
 	}
-	if !due || y != nil && d.At <= y.at {
+	// A new owner has heard nobody when its first page is due. Two pages that are written together would tell nothing.
+	late := y != nil && (now.Minute()-y.until)/lessonMinutes == 1 && d.quietUntil >= y.until+lessonMinutes && d.lesson.at == d.At
+	if !due && !late || y != nil && d.At <= y.at {
 		return
 	}
 	next := diary{until: now.Minute() / lessonMinutes * lessonMinutes, first: d.indoor, at: d.At, drawn: d.Drawn, kind: d.plant.Kind, walls: d.wallTemperature()}

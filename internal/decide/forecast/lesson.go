@@ -33,6 +33,10 @@ type checkpoint struct {
 	alive  bool // the sensor had been seen to move
 }
 
+func (d *device) beginLesson() {
+	d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor, alive: d.thermometer.Step != 0}
+}
+
 // lesson is what a house did over a few minutes.
 type lesson struct{ hours, watts, indoor, aboveWalls, rise float32 }
 
@@ -211,7 +215,7 @@ func (s *section) learn(now protocol.Instant) {
 				d.followWalls(l, wallHours)
 			}
 			if d.At.Sub(d.lesson.at) >= 2*protocol.OneMinute {
-				d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor, alive: d.thermometer.Step != 0}
+				d.beginLesson()
 			}
 		})
 		s.fitHouses(z, now)

@@ -278,6 +278,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 			d.watchUnit(now)
 		}
 	}
+	if d.sweptAt == 0 && d.quietFrom != 0 { // a new owner may not last for two lessons
+		d.beginLesson()
+	}
 	d.followTwin()
 	if d.followSetpoint(now, elapsed, plan); d.raised() {
 		d.disturbed = now // what it draws is no longer what it would have with no event

@@ -94,7 +94,7 @@ func (o *Owner) restoreLearning(from Inheritance) {
 		o.models.RestoreSaved(b.models)
 		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.Restore(b.totals))
 		s.kept, s.savedAt = b.kept, o.models.AsOf(s.stored().Feeder)
-		o.learnedAt = max(o.learnedAt, s.savedAt)
+		o.learnedAt, s.inherited = max(o.learnedAt, s.savedAt), s.savedAt != 0
 	}
 }
 

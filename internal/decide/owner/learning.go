@@ -81,10 +81,17 @@ func (o *Owner) learnMinute() {
 		o.reportsSaved = o.reportsSaved || first
 		for _, s := range o.sections {
 			s.routineDue = s.routineDue || o.elapsed(s.savedAt, saveEvery)
-			s.modelsDue = s.modelsDue || first || s.savedAt == 0 || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved()
+			s.modelsDue = s.modelsDue || first || s.savedAt == 0 || o.models.Upset(s.stored().Feeder) || s.cutBeganUnsaved() || s.tenureDoubled()
 			s.totalsDue = s.totalsDue || s.totalsAged()
 		}
 	}
+}
+
+// tenureDoubled reports whether a young owner has served twice as long as it had at the section's last save.
+// So a shard that keeps changing owner keeps most of what each has learned.
+func (s *section) tenureDoubled() bool {
+	served := max(s.savedAt.Sub(s.owner.started.Minute().Start()), protocol.OneMinute)
+	return s.inherited && 2*served < saveEvery && s.owner.elapsed(s.savedAt, served)
 }
 
 // totalsAged reports whether the section's totals should be saved before its next routine save.

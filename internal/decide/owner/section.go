@@ -44,7 +44,9 @@ type section struct {
 	plannedAt, savedAt, totalledAt protocol.Instant
 	// modelsDue asks for a save that lasts, and routineDue for one that may only be lent.
 	modelsDue, routineDue, totalsDue bool
-	kept                             kept
+	// inherited says that an earlier owner saved its models.
+	inherited bool
+	kept      kept
 	// saving counts its saves in flight.
 	saving int
 	// joined says that it has a transformer whose models are saved only with another section's.

@@ -6,18 +6,19 @@ import (
 	"testing"
 )
 
-func TestARestartLeavesACutAndItsReportAsTheyWere(t *testing.T) {
-	const street = `
+const levelStreet = `
 weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -8}]}}
 grid: {limit_x_nameplate: 1.3, feeders: [{name: elm, home_mix: street, transformers: [{count: 15, kva: 50, homes_each: 20}]}]}`
-	const morning = street + `
+
+func TestARestartLeavesACutAndItsReportAsTheyWere(t *testing.T) {
+	const morning = levelStreet + `
 run: {start: d1 04:00, end: d1 09:20, servers: 1}
 home_mixes_pct: {street: {heat_pump_strips: 100}}
 home_model: {night_setback: {pct_of_homes: 50, c: 3, from: d1 22:00, until: d2 06:30}}
 timeline:
 - {at: d1 06:50, do: call_event, event: E1, start: d1 07:00, duration_min: 120, ask_kw_per_home: 1.5}
 `
-	const evening = street + `
+	const evening = levelStreet + `
 run: {start: d1 14:00, end: d1 19:20, servers: 1}
 home_mixes_pct: {street: {heat_pump: 100}}
 timeline:
@@ -39,6 +40,27 @@ timeline:
 			want, got := plain.Events[0], restarted.Events[0]
 			if math.Abs(*got.Mean-*want.Mean) > 0.07 || math.Abs(*got.Reported-*want.Reported) > 0.07 {
 				t.Errorf("%.2f kW a home is reported for %.2f, and with no restart %.2f for %.2f", *got.Reported, *got.Mean, *want.Reported, *want.Mean)
+			}
+		})
+	}
+}
+
+func TestOwnersThatLastOnlyMinutesStillLearn(t *testing.T) {
+	for name, homes := range map[string]string{
+		"coarse sensors": "devices: {temperature_step_c: 0.5}",
+		"walls":          "home_model: {heat_capacity_kwh_per_c: 1.5, mass: {kwh_per_c: 8, coupling_kw_per_c: 2}}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario := homes + levelStreet + "\nrun: {start: d1 14:00, end: d1 19:20, servers: 1}\nhome_mixes_pct: {street: {heat_pump: 100}}\ntimeline:\n"
+			for m := 14*60 + 5; m < 19*60; m += 10 {
+				if scenario += fmt.Sprintf("- {at: d1 %d:%02d, do: kill_servers, which: all, restart_after_s: 10}\n", m/60, m%60); m == 16*60+45 {
+					scenario += "- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.5}\n"
+				}
+			}
+			_, result := simulate(t, parse(t, scenario), ledger)
+			if e := result.Events[0]; *e.Mean < 0.95 || math.Abs(*e.Reported-*e.Mean) > 0.07 {
+				t.Errorf("%.2f kW a home is reported for %.2f", *e.Reported, *e.Mean)
 			}
 		})
 	}
