@@ -64,10 +64,14 @@ func (d *device) followSetpoint(now protocol.Instant, elapsed float32, plan *pro
 		return
 	}
 	before := celsius(min(d.sweptSetpoint, cmp.Or(d.called, d.sweptSetpoint)))
+	turnedDown := d.sweptSetpoint < d.called
 	d.noteCall(now.Minute(), plan)
 	setpoint, ordinary := d.noEventSetpoint(), cmp.Or(d.called, d.setpoint) == d.setpoint
 	if d.sweptSetpoint = d.setpoint; before != 0 && max(setpoint-before, before-setpoint) >= leastChange {
 		changed := d.changedAt(before, setpoint)
+		if turnedDown && setpoint > before && plan != nil { // whoever turns down for a cut waits for its end
+			changed = max(changed, min(plan.CutEnd, d.At.Minute()))
+		}
 		d.twin = new(d.twinAt(changed, before))
 		d.twin.retarget(setpoint)
 		d.mirrorChange(now.Minute(), hours(min(now, d.At).Sub(changed.Start()))-elapsed)
