@@ -21,7 +21,15 @@ func (r *rig) backUp() (restore func()) {
 }
 
 func (r *rig) settledKWh() (sum float64) {
-	for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+	view := r.view(owner.Query{Settlement: 1})
+	if view.Archived {
+		book, err := owner.OpenArchive(r.follower.Select(1, "", ""), r.record.scan)
+		if err != nil {
+			r.Fatal(err)
+		}
+		view.Settlement, _ = book.Settlements(1, nil)
+	}
+	for _, row := range view.Settlement {
 		sum += row.ReductionKWh
 	}
 	return sum
@@ -38,6 +46,34 @@ func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
 	r.run(150)
 	if restore(); len(r.view(owner.Query{Settlement: 1}).Settlement) == 0 || r.settledKWh() > 4 {
 		t.Errorf("no home was held, and %.1f kWh is paid for", r.settledKWh())
+	}
+}
+
+func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing.T) {
+	for _, made := range []bool{false, true} {
+		r := newRig(t, 1, 20)
+		r.run(60)
+		order := r.admit(1, 12*60, 120, 1000)
+		r.run(3)
+		restore := r.backUp()
+		r.run(11 * 60)
+		order.Revision++
+		if cancelled := order; !made {
+			cancelled.End = order.Start
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: cancelled})
+			r.run(300)
+		}
+		r.run(180)
+		if restore(); r.settledKWh() < 20 {
+			t.Fatalf("before the cancel, %.1f kWh is paid for", r.settledKWh())
+		}
+		order.Denied = true
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		for _, wait := range []int{2, 13 * 60} {
+			if r.run(wait); made && r.settledKWh() < 20 || !made && r.settledKWh() != 0 {
+				t.Errorf("made: %v, and %d minutes on %.1f kWh is paid for", made, wait, r.settledKWh())
+			}
+		}
 	}
 }
 

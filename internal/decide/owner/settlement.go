@@ -38,7 +38,7 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	}
 	peak, _ := promised.Peak()
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
-	if measured.Undated = e.Undated; e.Shed != "" {
+	if measured.Undated, measured.Void = e.Undated, e.Void(); e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {
 		for _, t := range e.Carried {

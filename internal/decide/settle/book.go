@@ -48,6 +48,8 @@ type Event struct {
 	Promised commitment.Profile `wire:"120"`
 	// Undated means that End may yet move later. Booked energy cannot be divided again, so its section's devices wait as if they were silent.
 	Undated bool `wire:"-"`
+	// Void means that its cut was never made, whatever stood in for the plans that a restore lost. It is still booked, since a plan may yet come back.
+	Void bool `wire:"1762,since6"`
 }
 
 // promisedIn returns the share of its peak that the event was promised in minute m. It is above zero, so that one which is alone gets all.

@@ -101,6 +101,9 @@ func (s *sheet) homes(a *account) map[string]int {
 }
 
 func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf func(string) string, query schema.ReductionQuery) schema.Reduction {
+	if a.Void {
+		a = &account{Event: a.Event}
+	}
 	r := schema.Reduction{
 		Event: a.ID, AsOf: asOf.Time(), Start: a.Start.Start().Time(), End: max(a.End, a.Start).Start().Time(),
 	}

@@ -54,7 +54,7 @@ func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []sch
 func (b *Book) claims(id protocol.EventID, held forecast.Held) (all []claim) {
 	for _, s := range b.sheets {
 		a := s.account(id)
-		if a == nil {
+		if a == nil || a.Void {
 			continue
 		}
 		claims := b.claimsIn(s, a, held)

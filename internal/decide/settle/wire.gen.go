@@ -61,6 +61,11 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(6) {
+		if m.Void {
+			w.Bool(1762, bool(m.Void))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -89,6 +94,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1762:
+			wire.ReadBool(r, &m.Void)
 		default:
 			r.Skip()
 		}
@@ -106,6 +113,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Outside)
 	wire.Zero(&m.Shed)
 	wire.Zero(&m.Promised)
+	wire.Zero(&m.Void)
 }
 
 // WriteWire is for package wire.

@@ -44,6 +44,8 @@ type event struct {
 	queued []*event `wire:"952,since5"`
 	// replacedRevision is the revision that the event had which its order replaces.
 	replacedRevision int `wire:"953,since5"`
+	// restored says that it has come back from a backup whose log ends before its start.
+	restored bool `wire:"1762,since6"`
 }
 
 // revision is one acknowledged version of an event's order.
@@ -70,6 +72,8 @@ type revision struct {
 	takenOverBy protocol.EventID `wire:"1200,since6"`
 	// shortfall is the event's as it was made, so that a repeat gets the same answer.
 	shortfall *Shortfall `wire:"1201,since6"`
+	// denies marks a cancel of a restored event whose whole cut had passed.
+	denies bool `wire:"1762,since6"`
 }
 
 func (s *State) event(id protocol.EventID) *event {
@@ -105,7 +109,7 @@ func (e *event) lastEnd() protocol.Minute {
 func (e *event) currentOrder() shard.Order {
 	order := e.order
 	order.Revision, order.End, order.Raises = int32(len(e.revisions)), e.latest().end, int32(e.raises)
-	order.Undated = e.undated()
+	order.Undated, order.Denied = e.undated(), e.latest().denies
 	return order
 }
 

@@ -18,6 +18,9 @@ const restorer = "restore"
 // Restore prepares a state read from a backup to run again, in a higher generation.
 // The host must apply an Overrule to every shard before any of them has an owner.
 func (s *State) Restore(generation uint32, now protocol.Instant) {
+	for _, e := range s.events {
+		e.restored = e.restored || s.Level.Has(wire.Format6) && e.order.Start > s.LastKnown().Minute()
+	}
 	s.goBack(generation, now, "The cluster was restored from a backup taken before it was decided.")
 	// Nothing tells a drill from the real thing, and a drill must wake nobody.
 	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""

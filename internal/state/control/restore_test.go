@@ -58,6 +58,18 @@ func TestASuspendedEventKeepsTheMinutesThatHavePassed(t *testing.T) {
 	}
 }
 
+func TestOnlyACancelAfterItsEndDeniesASuspendedCut(t *testing.T) {
+	for passed, denied := range map[protocol.Minute]bool{-5: false, 20: false, 70: true} {
+		c := loaded(t)
+		event := c.call(smallCall("first", "f0"))
+		c.restoreAt(c.now)
+		c.startAt((protocol.InstantOf(event.Call.Start).Minute() + passed).Start())
+		if c.do(&control.Revise{Event: event.ID, Cancel: true}); c.shardOf("f0-t0").state.Event(event.ID).Denied != denied {
+			t.Errorf("cancelled %d minutes after the start of an hour's cut, it is denied: %v", passed, !denied)
+		}
+	}
+}
+
 func TestASuspensionIsDatedOnlyByATimeThatDevicesBearOut(t *testing.T) {
 	c := loaded(t)
 	event := c.call(smallCall("first", "f0"))

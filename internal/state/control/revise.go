@@ -79,6 +79,8 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 	}
 	if order.Revision == before.Revision {
 		row.detail = "there was nothing to cancel"
+	} else if order.Denied {
+		row.detail = "its time has passed, and it counts as cut only where a plan shows that it was"
 	} else if !r.Cancel && e.cancelled() {
 		row.detail = "no cut is left, so it is cancelled"
 	}
@@ -99,6 +101,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	over := c.At.Add(-c.Unwitnessed).Minute() >= before
 	made := revision{requestID: c.RequestID, by: c.By, at: c.At, unproven: c.Unproven, byMin: r.ByMin, cancel: r.Cancel}
 	made.end, made.cancel = e.effect(&made, before, now)
+	made.denies = r.Cancel && e.restored && c.At.Add(-c.Unwitnessed).Minute() >= e.latest().wholeEnd()
 	switch {
 	case e.decision == schema.Pending:
 		return nil, schema.Errorf(schema.Unavailable, "event %d is still being decided; try again shortly", r.Event)
@@ -108,7 +111,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, e.errContinued()
 	case !r.Cancel && e.unconfirmed(now):
 		return nil, schema.Errorf(schema.Conflict, "event %d has been suspended by a restore; confirm it first, or cancel it", r.Event)
-	case r.Cancel && (e.cancelled() || over && !e.latest().suspends):
+	case r.Cancel && (e.cancelled() || over && !e.latest().suspends && !made.denies):
 		return e, nil
 	case r.Cancel:
 	case e.cancelled():

@@ -6198,6 +6198,11 @@ func (m *event) WriteWire(w *wire.Writer) {
 			w.Int(953, int64(m.replacedRevision))
 		}
 	}
+	if w.Has(6) {
+		if m.restored {
+			w.Bool(1762, bool(m.restored))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -6261,6 +6266,8 @@ func (m *event) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 953:
 			wire.ReadInt(r, &m.replacedRevision)
+		case 1762:
+			wire.ReadBool(r, &m.restored)
 		default:
 			r.Skip()
 		}
@@ -6287,6 +6294,7 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.place)
 	wire.Zero(&m.queued)
 	wire.Zero(&m.replacedRevision)
+	wire.Zero(&m.restored)
 }
 
 // WriteWire is for package wire.
@@ -7428,6 +7436,11 @@ func (m *revision) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(6) {
+		if m.denies {
+			w.Bool(1762, bool(m.denies))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -7473,6 +7486,8 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.shortfall.ReadWire(r)
 			r.Leave(end)
+		case 1762:
+			wire.ReadBool(r, &m.denies)
 		default:
 			r.Skip()
 		}
@@ -7495,6 +7510,7 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.dating)
 	wire.Zero(&m.takenOverBy)
 	wire.Zero(&m.shortfall)
+	wire.Zero(&m.denies)
 }
 
 // WriteWire is for package wire.

@@ -56,6 +56,8 @@ type Order struct {
 	Continues protocol.EventID `wire:"1200,since6"`
 	// KeepsPct is how much it keeps of what it would give up for its peers.
 	KeepsPct int32 `wire:"1201,since6"`
+	// Denied says that a restore found its cut over, and that an operator then cancelled it. It counts only if some plan shows that it was made.
+	Denied bool `wire:"1762,since6"`
 }
 
 // WholeStep is the value of an order's Shape in its deepest step.
@@ -154,6 +156,9 @@ type Event struct {
 	// WarmedFrom, unless zero, is the earliest start of the plans that have been issued to preheat homes for it.
 	WarmedFrom protocol.Minute `wire:"1590,since6"`
 }
+
+// Void reports whether its cut has been denied, and no plan shows that it was made.
+func (e *Event) Void() bool { return e.Denied && e.PlansEnd <= e.Start }
 
 // measuring reports whether a section can still begin to measure the event.
 func (e *Event) measuring(now protocol.Minute) bool {

@@ -2636,6 +2636,11 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			w.Int(1201, int64(m.KeepsPct))
 		}
 	}
+	if w.Has(6) {
+		if m.Denied {
+			w.Bool(1762, bool(m.Denied))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2698,6 +2703,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Continues)
 		case 1201:
 			wire.ReadInt(r, &m.KeepsPct)
+		case 1762:
+			wire.ReadBool(r, &m.Denied)
 		default:
 			r.Skip()
 		}
@@ -2730,6 +2737,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Transformers)
 	wire.Zero(&m.Continues)
 	wire.Zero(&m.KeepsPct)
+	wire.Zero(&m.Denied)
 }
 
 // WriteWire is for package wire.
