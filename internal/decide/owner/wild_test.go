@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -135,7 +136,7 @@ func TestNonsenseFromDevicesAndMetersStopsNoShard(t *testing.T) {
 				r.boot(r.homes[len(r.homes)-1])
 			}
 			r.change(&shard.Enrol{Fleet: fleet})
-			backup, chance := roundTrip(t, r.state), []float64{0.003, 0.03, 0.3}[seed%3]
+			backup, rows, chance := roundTrip(t, r.state), maps.Clone(r.record), []float64{0.003, 0.03, 0.3}[seed%3]
 			for minute := range 240 {
 				for slot := grid.Slot(16); slot < 20; slot++ {
 					for range w.IntN(3) {
@@ -159,6 +160,7 @@ func TestNonsenseFromDevicesAndMetersStopsNoShard(t *testing.T) {
 				case minute == 10 || minute == 60:
 					r.ask(owner.Request{History: []grid.History{w.history(r, chance)}})
 				case minute == 100 && seed%4 == 3:
+					r.record = rows // a backup has its models' rows, which later saves may have replaced
 					r.restoreTo(backup)
 				case w.IntN(60) == 0:
 					r.failOver()
