@@ -77,11 +77,12 @@ func (r *Revise) apply(s *State, c *Command) (Outcome, error) {
 	if order.End == before.End {
 		row.detail = fmt.Sprintf("the end of the cut stays at %v", readable(order.End))
 	}
-	if order.Revision == before.Revision {
+	switch {
+	case order.Revision == before.Revision:
 		row.detail = "there was nothing to cancel"
-	} else if order.Denied {
+	case order.Denied:
 		row.detail = "its time has passed, and it counts as cut only where a plan shows that it was"
-	} else if !r.Cancel && e.cancelled() {
+	case !r.Cancel && e.cancelled():
 		row.detail = "no cut is left, so it is cancelled"
 	}
 	s.note(c, row)
