@@ -28,7 +28,10 @@ type Sample struct {
 	// Doubt is how far Normal and the reduction may be out.
 	Doubt Doubt
 	// Luck is the part of Normal that comes of where its thermostat would be in its cycle just now.
-	Luck    float32
+	Luck float32
+	// Phase is what Normal would gain by going wholly by that cycle. Alone means that no plan has lately moved the device from it.
+	Phase   float32
+	Alone   bool
 	NoEvent Course
 	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband, and SwingError one standard deviation, as a share of that.
 	Swing, SwingError float32
@@ -201,6 +204,9 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
 	sample.Unmodelled = d.plant.Heats() && d.sweptAt == 0 && d.normal == 0
+	if sample.Phase, sample.Alone = 0, d.undisturbed(m.swept.Start()); d.plant.Heats() {
+		sample.Phase = d.shadowed - sample.Normal
+	}
 	tardy := d.conduct.tardyAt != 0
 	if sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt; tardy {
 		sample.Defiant, sample.DefiedAt = false, 0

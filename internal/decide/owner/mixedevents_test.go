@@ -23,9 +23,6 @@ var (
 	mixedFirst = flag.Int("mixed-first", 1, "the first of those seeds")
 )
 
-// swampedSeed has a report that is expected to fail: see journal/bugs/small_ask_is_swamped_in_its_report.md.
-const swampedSeed = 11
-
 // Events of any scope overlap, nest and touch, and are changed in every way, beside a programme's limits.
 func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 	twin := newMix(t, 0)
@@ -38,13 +35,7 @@ func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 			x.pass(mixMinutes - len(x.loads))
 			x.checkReplicas()
 			x.checkRolls()
-			misreported, shown := t.Errorf, seed != swampedSeed
-			if !shown {
-				misreported = func(format string, args ...any) { t.Logf(format+", as is known", args...); shown = true }
-			}
-			if x.checkPromises(twin, misreported); !shown {
-				t.Error("this seed's reports now pass: find another, or else close the bug")
-			}
+			x.checkPromises(twin)
 			x.checkAmendment(seed)
 			if t.Failed() {
 				t.Log("\n" + strings.Join(x.story, "\n"))

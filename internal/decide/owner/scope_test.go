@@ -307,8 +307,7 @@ func TestAnUnenrolledHomeIsBookedForNoLaterEvent(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/make_up_is_reported_for_the_other_event.md. Once that is mended, assert the opposite.
-func TestWhatSharedHomesMakeUpIsStillReportedForTheOtherEvent(t *testing.T) {
+func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
 	r := newOneFeeder(t, 6)
 	r.allowEvents(2)
 	r.admit(1, 5, 60, 3000, naming("t0", "t1"))
@@ -316,9 +315,11 @@ func TestWhatSharedHomesMakeUpIsStillReportedForTheOtherEvent(t *testing.T) {
 	r.admit(3, 130, 60, 400, naming("t2", "t3", "t4", "t5"))
 	order := r.admit(4, 130, 60, 100)
 	r.run(195)
-	report := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: 4}}).Reduction
-	promised := r.state.Event(4).Promised(0).At(order.Start).KW()
-	if t.Logf("it is reported with %.1f of %.1f kW", report.MeanKW, promised); report.MeanKW >= 0.9*promised {
-		t.Error("the fault is mended")
+	for _, e := range r.state.Events[2:] {
+		report := r.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction
+		promised := e.Promised(0).At(order.Start).KW()
+		if t.Logf("event %d is reported with %.1f of %.1f kW", e.Event, report.MeanKW, promised); report.MeanKW < 0.9*promised {
+			t.Fail()
+		}
 	}
 }

@@ -29,6 +29,7 @@ var formerDoubt = doubt{baseline: 0.02}
 type loadSum struct {
 	watts float32
 	doubt
+	bystanders
 }
 
 func (l *loadSum) add(sample *forecast.Sample) {

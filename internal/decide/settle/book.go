@@ -3,7 +3,8 @@
 // The reduction is the enrolled devices' modelled normal draw, less the energy
 // that they report. Every device in scope counts, planned or not: a planner
 // that picks the heaters which happen to be on leaves behind those that are
-// off, and only the whole is unbiased. Devices report lifetime totals, so a gap
+// off, and only the whole is unbiased. (A very small ask goes by each heater's own
+// cycle instead.) Devices report lifetime totals, so a gap
 // of any length is filled when it ends, in the shape of the plan that the device
 // held. Until then the plan gives an estimate, which is shown as unconfirmed.
 //
@@ -280,6 +281,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 				continue
 			}
 			loads[i].add(sample)
+			b.addBystander(&loads[i].bystanders, s, a, sample)
 			if e.at.Minute() < a.confirmed && (e.counted || b.roll.Role(e.slot, a.ID).Planned) {
 				a.confirmed = e.at.Minute()
 			}
@@ -287,6 +289,7 @@ func (b *Book) tickSheet(s *sheet, since protocol.Minute, held forecast.Held) {
 	})
 	for i, a := range s.accounts {
 		a.takeLoad(loads[i], s.through)
+		a.takeBystanders(loads[i].bystanders, s.through)
 	}
 }
 

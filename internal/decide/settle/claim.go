@@ -16,18 +16,21 @@ const (
 	repayMinutes = 6 * 60
 )
 
-// depth returns the share of its devices' draw that an event promised to cut. A shed's is what the others leave.
+// depth returns the share of its held devices' draw that an event has to cut. A shed's is what the others leave.
 func (a *account) depth(others float32) float32 {
 	if a.Shed {
 		return max(1-others, leastShed)
 	}
 	promised := float32(max(a.Admitted, 1))
-	return promised / max(a.load, promised/2)
+	if a.Admitted > 0 { // a section's promise is net of that, so the homes that it holds make up for it
+		promised += max(a.bystanders.catchingUp, 0)
+	}
+	return promised / max(a.load-a.bystanders.load, promised/2)
 }
 
 // beside works out how an event stands to the others that have a device in their scope.
 func (s *sheet) beside(one *account, e *entry) target {
-	t := target{event: &one.Event, ownFrom: one.Start, nextCut: one.until()}
+	t := target{event: &one.Event, ownFrom: one.Start, nextCut: one.until(), swamped: one.swamped()}
 	var others float32
 	for _, a := range s.accounts {
 		switch overlaps := a.Start < one.End && one.Start < a.End; {

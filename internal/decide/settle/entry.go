@@ -153,12 +153,16 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	// Over a long gap, only its plans can say that it was left alone throughout.
 	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
 	alone := !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()
-	p.own = sample.Own && (during <= shortGap || alone)
+	byPhase := p.byPhase(e.at.Minute()) || p.byPhase(sample.At.Minute())
+	p.own = (sample.Own || byPhase && sample.Alone) && (during <= shortGap || alone)
 	defer func() { p.own = false }()
 	switch {
 	case measured && during <= shortGap && !p.sheet.cutBegins(e.at, g.until):
 		watts := float32(drawn-supplied) * float32(protocol.Hour) / float32(during)
 		for m, baseline := range g.baselines {
+			if byPhase {
+				baseline += sample.Phase
+			}
 			p.post(m, g.part(m), baseline, watts, confirmed)
 		}
 	case measured:

@@ -11,6 +11,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Event),
 		new(account),
+		new(bystanders),
 		new(doubt),
 		new(entry),
 		new(figure),
@@ -208,6 +209,13 @@ func (m *account) WriteWire(w *wire.Writer) {
 			w.Bool(841, bool(m.byCut))
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1460)
+			m.bystanders.WriteWire(w)
+			w.Leave(1460, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -281,6 +289,10 @@ func (m *account) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 841:
 			wire.ReadBool(r, &m.byCut)
+		case 1460:
+			end := r.Enter()
+			m.bystanders.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -301,6 +313,7 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.missed)
 	m.doubt.ClearWire()
 	wire.Zero(&m.byCut)
+	m.bystanders.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -308,6 +321,42 @@ func (m *account) FinishWire(r *wire.Reader) {
 	if !r.Failed() {
 		m.afterDecode()
 	}
+}
+
+// WriteWire is for package wire.
+func (m *bystanders) WriteWire(w *wire.Writer) {
+	if m.load != 0 {
+		w.Float32(1, float32(m.load))
+	}
+	if m.luck != 0 {
+		w.Float32(2, float32(m.luck))
+	}
+	if m.catchingUp != 0 {
+		w.Float32(3, float32(m.catchingUp))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *bystanders) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.load)
+		case 2:
+			wire.ReadFloat32(r, &m.luck)
+		case 3:
+			wire.ReadFloat32(r, &m.catchingUp)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *bystanders) ClearWire() {
+	wire.Zero(&m.load)
+	wire.Zero(&m.luck)
+	wire.Zero(&m.catchingUp)
 }
 
 // WriteWire is for package wire.
