@@ -30,9 +30,11 @@ type Sample struct {
 	// Luck is the part of Normal that comes of where its thermostat would be in its cycle just now.
 	Luck float32
 	// Phase is what Normal would gain by going wholly by that cycle. Alone means that no plan has lately moved the device from it.
-	Phase   float32
-	Alone   bool
-	NoEvent Course
+	Phase float32
+	Alone bool
+	// Mirrored means that Normal comes from a mirror.
+	Mirrored bool
+	NoEvent  Course
 	// Swing is the watt-minutes that take a house from its setpoint to the top of its deadband, and SwingError one standard deviation, as a share of that.
 	Swing, SwingError float32
 	House             House
@@ -73,7 +75,7 @@ type Sample struct {
 type House struct {
 	Known   bool
 	Heating bool
-	// Debt is the watt-minutes that would bring it to its setpoint.
+	// Debt is the watt-minutes that would bring it to its setpoint. If it has walls, that is of the air alone.
 	Debt float32
 }
 
@@ -132,7 +134,12 @@ func (d *device) swing(z *zone) float32 {
 	if !d.plant.Heats() {
 		return 0
 	}
-	return 60 * z.deadband() / 2 * d.plant.Rated / (d.house.Warming * d.plant.Output(z.now))
+	rise := d.house.Warming * d.plant.Output(z.now)
+	if d.mirrored() && d.house.Heavy() {
+		c := d.control(z.now)
+		rise = c.RiseAt(d.plant.Rated)
+	}
+	return 60 * z.deadband() / 2 * d.plant.Rated / rise
 }
 
 func (d *device) exchanges() (air, walls float32) {
@@ -146,12 +153,11 @@ func (d *device) exchanges() (air, walls float32) {
 	return d.house.Exchange, 1 / d.transformer.zone.walls.likelyHours()
 }
 
-// houseState leaves out a heavy house, whose air tells little of its debt.
 func (d *device) houseState(swing float32) House {
 	if d.appliance != nil {
 		return House{Known: true, Debt: 60 * max(d.appliance.model().behind(d), 0)}
 	}
-	if d.heard == 0 || !d.plant.Heats() || d.house.Heavy() {
+	if d.heard == 0 || !d.plant.Heats() {
 		return House{}
 	}
 	swings := (celsius(d.setpoint) - d.temperature()) / (d.transformer.zone.deadband() / 2)
@@ -207,6 +213,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	if sample.Phase, sample.Alone = 0, d.undisturbed(m.swept.Start()); d.plant.Heats() {
 		sample.Phase = d.shadowed - sample.Normal
 	}
+	sample.Mirrored = d.plant.Heats() && d.mirrored()
 	tardy := d.conduct.tardyAt != 0
 	if sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt; tardy {
 		sample.Defiant, sample.DefiedAt = false, 0

@@ -32,7 +32,7 @@ func (g *gap) fitRuns(drawn float32, s *sheet) {
 	if g.sample.Swing <= 0 || !overridden && !g.driftsIntoCut(s) {
 		return
 	}
-	if fitted := g.house.Known && g.sample.House.Known && g.fitCycles(drawn); !fitted && overridden {
+	if fitted := g.sample.Exchange == 0 && g.house.Known && g.sample.House.Known && g.fitCycles(drawn); !fitted && overridden {
 		g.fitChill(drawn)
 	}
 }

@@ -32,8 +32,10 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	// A thermostat feels only the air. What the walls have given up is made good over hours, and not in one run.
 	var walls float32
 	if s := g.sample; s.Exchange > 0 {
-		walls = g.owed() * s.Exchange / (s.Exchange + s.WallRate + 2) // as if it had been withheld over an hour
-		owed -= walls
+		walls = g.withheld() * s.Exchange / (s.Exchange + s.WallRate + 2) // as if over an hour
+		if !g.house.Known {
+			owed -= walls
+		}
 	}
 	var freeFor protocol.Minute // since its plan last held or boosted it
 	for m, baseline := range g.baselines {
@@ -127,10 +129,14 @@ func (g *gap) fitChill(drawn float32) {
 }
 
 // owed returns the house's debt when the gap began, in watt-minutes, or failing that what its plan had withheld.
-func (g *gap) owed() (owed float32) {
+func (g *gap) owed() float32 {
 	if g.house.Known {
 		return g.house.Debt
 	}
+	return g.withheld()
+}
+
+func (g *gap) withheld() (owed float32) {
 	plan := cmp.Or(g.own.earlier, g.own.last)
 	for _, r := range g.rows {
 		if plan != nil && slices.Contains(plan.Events, r.event) {

@@ -62,6 +62,9 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 	// The normal draw is known as the gap began, and now. In between it follows the weather, and the luck of either end fades.
 	const luckLasts = protocol.Hour
 	usual, fade := g.sample.Normal-g.sample.Luck-course.SteadyNow(), float32(min(g.until.Sub(g.at), luckLasts))
+	if g.sample.Mirrored { // what it has beyond its normal draw is the sun's or the wind's, and lasts
+		fade = float32(g.until.Sub(g.at))
+	}
 	firstLuck := g.normal - course.Steady(g.at.Minute()) - usual
 	for m := g.first(); m.Start() < g.until; m++ {
 		var baseline float32
