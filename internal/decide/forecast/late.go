@@ -6,6 +6,7 @@ import (
 )
 
 // A vendor's cloud may pass on watts and totals that are both some minutes old. A room cannot turn before its heater does, so that shows it.
+// So does a transformer's meter that goes without what the figures claim.
 
 const shortestLag, longestLag protocol.Minute = 2, 35
 
@@ -18,6 +19,9 @@ type lateness struct {
 	cooledInRun protocol.Minute
 	// led counts the switches running that the room has made first, and followed those that it has not.
 	led, followed protocol.Minute
+	// freedAt is when its last hold ended, and vouched says that the meter has belied its present run.
+	freedAt protocol.Minute
+	vouched bool
 }
 
 // lingers reports whether a draw above its cap could be from before that cap.
@@ -34,13 +38,16 @@ func (d *device) watchLateness(now protocol.Minute, plan *protocol.Plan) {
 	unbroken := d.At.Sub(d.sweptAt) <= SilentAfter
 	lasted, overran, sees := l.steadyFor, l.overFor, unbroken && d.seesFinely()
 	count(&l.steadyFor, unbroken && running == l.running)
-	count(&l.heldFor, d.mayDraw(plan) < d.plant.Rated/overstated)
+	if was := l.heldFor; count(&l.heldFor, d.mayDraw(plan) < d.plant.Rated/overstated) < was {
+		l.freedAt = now
+	}
 	count(&l.overFor, running && l.heldFor > 0 && float32(d.energy.Power) > overstated*d.mayDraw(plan))
 	count(&l.warmingFor, sees && d.seenWarming())
 	if cooling := count(&l.coolingFor, sees && d.seenCooling()) > 0; cooling || !running || d.inferred() {
 		count(&l.cooledInRun, running && !d.inferred())
 	}
-	if l.running = running; l.steadyFor > 0 || !sees || d.standIn.why == intake.DeviceSharedMeter || d.standIn.why == intake.DeviceAveragedPower {
+	l.running = running
+	if d.askMeter(now); l.steadyFor > 0 || !sees || d.standIn.why == intake.DeviceSharedMeter || d.standIn.why == intake.DeviceAveragedPower {
 		return
 	}
 	lead := l.coolingFor
@@ -63,7 +70,21 @@ func (d *device) watchLateness(now protocol.Minute, plan *protocol.Plan) {
 	}
 }
 
-// watchTardiness tells a heater that keeps each hold late from one that ignores them. With a coarse or a late sensor, nothing
+// askMeter turns to a stand-in if the transformer has not carried a draw above the heater's cap.
+// After a turn it lets the figures finish first, since they have yet to count that turn's energy.
+func (d *device) askMeter(now protocol.Minute) {
+	l := &d.lateness
+	if l.overFor > longestLag && d.standIn.why == intake.DeviceLateFigures {
+		d.believe() // it was a neighbour that the meter spoke for
+	}
+	asked := l.overFor == vouchMinutes+1 && d.transformer.vouches(float32(d.energy.Power), now)
+	l.vouched = (l.vouched || asked) && l.lingers() && !d.inferred() && !d.hasSibling() && d.conduct.besideAt == 0
+	if l.vouched && (!l.running || now-l.freedAt > SettleMinutes) {
+		d.infer(intake.DeviceLateFigures, now)
+	}
+}
+
+// watchTardiness tells a heater that keeps each hold late from one that ignores them. With a coarse or a late sensor and no prompt meter, nothing
 // shows whether it is the heater that is late or only its figures. So it is not counted on, but is paid for what those show.
 func (d *device) watchTardiness(now protocol.Minute) {
 	switch c := &d.conduct; {

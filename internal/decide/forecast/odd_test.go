@@ -129,3 +129,38 @@ func TestAMeterIsUnrelatedOnlyToHeatersThatSwitchByThemselves(t *testing.T) {
 		t.Error("another street's meter passes")
 	}
 }
+
+func TestAMeterTellsLateFiguresFromAHeaterThatGoesOnRunning(t *testing.T) {
+	for _, obeys := range []bool{true, false} {
+		s := newStreet(20)
+		s.learn(s.history())
+		s.readInSteps(50)
+		var past [8][]protocol.Report
+		var unseen protocol.Watts
+		s.flaw = func(home int, r *protocol.Report) {
+			if home < len(past) {
+				past[home] = append(past[home], *r)
+				old := past[home][max(len(past[home])-25, 0)]
+				unseen, r.Power, r.Drawn = unseen+old.Power-r.Power, old.Power, old.Drawn
+			}
+		}
+		if !obeys {
+			s.reading = func(load protocol.Watts) (protocol.Watts, bool) {
+				load, unseen = load+unseen, 0
+				return load, true
+			}
+		}
+		s.run(90)
+		drawn := func() (sum float64) {
+			for i := range past {
+				sum += float64(s.sample(grid.Slot(i)).Drawn)
+			}
+			return sum
+		}
+		before := drawn()
+		s.baselineErrors(2)
+		if got := drawn() - before; got < 1000 != obeys {
+			t.Errorf("they obey: %v, and are booked with %.0f Wh in an hour's hold", obeys, got)
+		}
+	}
+}

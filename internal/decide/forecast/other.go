@@ -46,7 +46,9 @@ type transformer struct {
 	overstated float32
 	switches   switchLog
 	unreported unreported
-	savedAt    protocol.Instant // of the save that it was restored from
+	// unreportedStep is how far that usually moves in a few minutes.
+	unreportedStep mean
+	savedAt        protocol.Instant // of the save that it was restored from
 
 	// What has been fitted to it.
 	usual    curve // at 0 °C

@@ -1,6 +1,9 @@
 package forecast
 
-import "northmere.example/rebound/protocol"
+import (
+	"northmere.example/rebound/internal/decide/intake"
+	"northmere.example/rebound/protocol"
+)
 
 // Two units on one thermostat give the same figures, just as two on one meter do. Their transformer's meter tells them apart:
 // if a change was reported twice and made once, the load that no device accounts for moves against it.
@@ -31,6 +34,8 @@ func (s *secondDraw) shown() bool {
 type unreported [8]struct {
 	minute protocol.Minute
 	watts  float32
+	// claimed is what the devices say that they draw, and beyond the part of that which is above their caps.
+	claimed, beyond float32
 }
 
 func (u *unreported) at(m protocol.Minute) (float32, bool) {
@@ -38,16 +43,51 @@ func (u *unreported) at(m protocol.Minute) (float32, bool) {
 	return seen.watts, seen.minute == m
 }
 
-func (t *transformer) noteUnreported(now protocol.Instant) {
+func (t *transformer) noteUnreported(now protocol.Instant, held Held) {
 	m := &t.meter
-	if len(t.splits) == 0 || m.interval > protocol.OneMinute || now.Sub(m.trustedAt) > protocol.OneMinute {
+	load, at := m.trusted, m.trustedAt
+	if m.checks.Finding.Reason == intake.MeterUnrelated { // false figures make a sound meter seem so
+		load, at = m.load, m.end
+	}
+	if m.interval > protocol.OneMinute || now.Sub(at) > protocol.OneMinute {
 		return
 	}
 	seen := &t.unreported[int(now.Minute())%len(t.unreported)]
-	seen.minute, seen.watts = now.Minute(), float32(m.trusted)
+	seen.minute, seen.claimed, seen.beyond = now.Minute(), 0, 0
 	for _, slot := range t.slots {
-		seen.watts -= float32(t.section.models.devices[slot].energy.Power)
+		d := &t.section.models.devices[slot]
+		seen.claimed += float32(d.energy.Power)
+		if plan := held(slot); plan != nil && (d.Mode == protocol.ModePlan || d.Mode == protocol.ModeNormal) {
+			if limit := plan.Caps.At(now.Minute() - 1); limit != protocol.Free {
+				seen.beyond += float32(max(d.energy.Power-limit, 0))
+			}
+		}
 	}
+	seen.watts = float32(load) - seen.claimed
+	const memory = 60 // minutes
+	if fall, beyond, known := t.unreported.since(now.Minute()-vouchMinutes-1, now.Minute()); known && beyond == 0 {
+		// A few large steps, such as late figures make, count for little.
+		t.unreportedStep.add(min(max(fall, -fall), 3*t.unreportedStep.or(unlimited)+1), memory)
+	}
+}
+
+// since returns how far it has fallen between two minutes, and how much more the devices have come to claim above their caps.
+func (u *unreported) since(from, until protocol.Minute) (fall, beyond float32, known bool) {
+	before, after := u[int(from)%len(u)], u[int(until)%len(u)]
+	return before.watts - after.watts, after.beyond - before.beyond, before.minute == from && after.minute == until
+}
+
+// vouchMinutes is how long a heater has claimed a draw above its cap when its transformer's meter is asked.
+const vouchMinutes = 2
+
+// vouches reports whether the transformer has clearly gone without what a heater, and any others, have just begun to claim above their caps.
+// It need not fall by all of that, since some of them had stopped already.
+func (t *transformer) vouches(watts float32, now protocol.Minute) bool {
+	const chance, misstated = 3, 0.2 // mean steps; of the watts of those that have stopped
+	u, from := &t.unreported, now-vouchMinutes-2
+	fall, beyond, known := u.since(from, now-1)
+	stopped := u[int(from)%len(u)].claimed - u[int(now-1)%len(u)].claimed
+	return known && beyond > watts/2 && fall > max(watts/2, beyond/3, misstated*stopped, chance*t.unreportedStep.value)
 }
 
 // weighSwitch asks the transformer's meter about the last change that two units made together, once it has had time to show that.

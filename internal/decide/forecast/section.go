@@ -187,7 +187,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
-		t.noteUnreported(now)
+		t.noteUnreported(now, held)
 		s.calibration.compare(t)
 		rest := t.otherNow(now)
 		other, load.usual, load.actual = other+rest, load.usual+rest, t.noEvent-load.withheld+rest
