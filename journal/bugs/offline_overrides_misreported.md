@@ -1,8 +1,10 @@
 # Overrides made offline are misreported in heavy houses
 
-- **Status:** open (about halved)
+- **Status:** open in part. The script's report is now within its limits, but two virtual seeds of four are not
 - **Found by:** the review of 046e874a
 - **How it showed:** With baseboards in heavy houses, a quarter hour was 0.27 kW a home out after links returned, and the whole cut 10 to 19% high.
-- **Cause:** A gap was filled as if an overridden house repaid all of its debt in one run. Walls take hours. The rest is not traced.
-- **Fix:** A gap now follows air and walls apart. In three virtual runs the whole cut was 0.00 to 0.07 kW a home high, and the worst quarter hour 0.10 to 0.21 out.
-- **Test:** knownbugs/measure/offline_overrides_misreported.py, which is expected to fail
+- **Cause:** Four. A gap was filled as if an overridden house repaid all of its debt in one run, though walls take hours. A heavy house was taken to use the whole of every turn, though its air is soon satisfied. In a gap's middle, the baseline fell back from the mirror's to the normal draw. And a silent house's mirror felt only sudden changes of weather.
+- **Fix:** A gap follows air and walls apart, from the air's last reading, and its baseline runs from the mirror's at one end to the mirror's at the other. Silent mirrors follow the mean drift of those that are heard.
+  On real servers, the cut was reported as 0.62 kW a home for 0.58, and the worst quarter hour was 0.12 out. In four virtual runs the cut was 0.02 to 0.10 high, and the worst quarter hour 0.10 to 0.21 out.
+- **Test:** `TestAMirrorsSunshineLastsThroughAGap` in internal/decide/settle, `TestASilentHousesMirrorFollowsASlowChangeInItsNeighboursWeather` in internal/decide/forecast, and knownbugs/measure/offline_overrides_misreported.py.
+  That script is still expected to fail. It also requires the true cut to be above zero in every quarter hour, and with half of the homes catching up unheard it is -1 to -12% of the promise.

@@ -49,7 +49,7 @@ func (t *transformer) noteUnreported(now protocol.Instant, held Held) {
 	if m.checks.Finding.Reason == intake.MeterUnrelated { // false figures make a sound meter seem so
 		load, at = m.load, m.end
 	}
-	if m.interval > protocol.OneMinute || now.Sub(at) > protocol.OneMinute {
+	if m.interval > protocol.OneMinute || now.Sub(at) >= 2*protocol.OneMinute {
 		return
 	}
 	seen := &t.unreported[int(now.Minute())%len(t.unreported)]
@@ -78,7 +78,7 @@ func (u *unreported) since(from, until protocol.Minute) (fall, beyond float32, k
 }
 
 // vouchMinutes is how long a heater has claimed a draw above its cap when its transformer's meter is asked.
-const vouchMinutes = 2
+const vouchMinutes = 3
 
 // vouches reports whether the transformer has clearly gone without what a heater, and any others, have just begun to claim above their caps.
 // It need not fall by all of that, since some of them had stopped already.

@@ -232,3 +232,16 @@ func TestASilentUnitIsNotTakenToDrawAPartCapThatItHasNoNeedOf(t *testing.T) {
 	h.runUntil(end)
 	near(t, "the draw of four homes that need 1 kW each", h.report(1).Points[30].ActualKW, 4)
 }
+
+func TestAMirrorsSunshineLastsThroughAGap(t *testing.T) {
+	h := newHomes()
+	for i := range h.samples {
+		h.samples[i].Mirrored, h.samples[i].Luck = true, -400
+	}
+	h.runUntil(start + 5)
+	h.silent = true
+	h.runUntil(end + 100)
+	h.silent = false
+	h.runUntil(end + 120)
+	wantWhole(t, h.report(1))
+}
