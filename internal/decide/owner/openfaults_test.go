@@ -1,7 +1,6 @@
 package owner_test
 
 import (
-	"slices"
 	"testing"
 
 	"northmere.example/rebound/protocol"
@@ -28,12 +27,6 @@ func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
 	peak := r.peakQuarterHour(195)
 	if t.Logf("the homes drew %d W, and at most %d W with no event", peak, usual); peak <= usual*103/100 {
 		t.Error("that is no new peak,", mended)
-	}
-}
-
-func TestSuspendedEventStillCutsHomesBesideSixSilentOnes(t *testing.T) {
-	if notices := heldBesideSilent(t, 6); !slices.Contains(notices, 14) {
-		t.Errorf("homes are held only after %v minutes' notice, %s", notices, mended)
 	}
 }
 

@@ -304,30 +304,12 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 			if !o.unwitnessed || t.Ledger.Headroom.Until() <= o.commandTime().Minute() { // or it might be for other hours than the release
 				release.Forecast = o.plainForecast(t)
 			}
-			var needed, oneTurn protocol.Watts
-			var cooled float64
-			for i, a := range t.Ledger.Accounts {
+			for _, a := range t.Ledger.Accounts {
 				if !a.Departed && o.unavailable(a.Slot) {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}
-				if latest := o.models.Latest(a.Slot); o.state.UnsureUntil(&a) > o.now.Minute() && !a.Departed && !o.silent(a.Slot) && latest.Mode == protocol.ModePlan {
-					release.Lost, release.LostTurns = append(release.Lost, o.state.Devices[a.Slot].ID), release.LostTurns+max(0, latest.Power)
-					if i < len(release.Forecast.Normal) {
-						a.Normal = release.Forecast.Normal[i]
-					}
-					needed, oneTurn = needed+a.Normal, max(oneTurn, a.Draws())
-					cooled += float64(latest.Setpoint - latest.Indoor)
-				}
 			}
-			// The turn of a home that was released in it goes on to another all the same.
-			soft := &o.transformers[home.Behind()]
-			if o.elapsed(soft.lostTurnsAt, protocol.Hour) || release.LostTurns > soft.lostTurns {
-				soft.lostTurns, soft.lostTurnsAt = release.LostTurns, o.now
-			}
-			// Homes that are held off now get their heat later, and in whole turns. While the street is still warm, a release has caught up before then.
-			const chilled = 50 // hundredths of a degree
-			soon := min(max(cooled, 0)/float64(chilled*max(len(release.Lost), 1)), 1)
-			release.LostTurns = max(soft.lostTurns, protocol.Watts(soon*float64(needed+oneTurn)))
+			o.addLostTurns(&release, home.Behind())
 		}
 		return &release
 	case *shard.Update:

@@ -127,7 +127,7 @@ func heldBesideSilent(t *testing.T, silent int) (notices []protocol.Minute) {
 }
 
 func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
-	for silent := 3; silent <= 5; silent++ {
+	for silent := 3; silent <= 6; silent++ {
 		if notices := heldBesideSilent(t, silent); len(notices) > 0 {
 			t.Errorf("beside %d silent homes, some are held off after %v minutes' notice", silent, notices)
 		}
@@ -167,11 +167,7 @@ func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
 			r.releaseAll()
 			released := len(r.homes) - r.armed()
 			peak, room := r.peakQuarterHour(240), limit-66_000+roomForPumps
-			if limit == 66_000 && wait == 0 { // expected to fail: journal/bugs/releases_after_restore_overload.md
-				if peak <= room || peak > room+5000 {
-					t.Errorf("the homes drew %d W, with room for %d W; if that fits, the bug is mended", peak, room)
-				}
-			} else if peak > room || released == 0 {
+			if peak > room || released == 0 {
 				t.Errorf("%d releases on a limit of %d W had the homes draw %d W, with room for %d W", released, limit, peak, room)
 			}
 		}

@@ -29,6 +29,16 @@ func (r *round) gainsGreatly(s *site) bool {
 	return c != nil && !r.Guessing() && c.Start-brink < r.Origin() && r.Origin() < c.Start+brink && s.Following.Harm-s.Ideal.Harm > greatHarm*float32(s.Homes)
 }
 
+// nearsAFloor reports whether the plans that a site follows would take some home near its floor.
+func (r *round) nearsAFloor(s *site) bool {
+	for i := range s.Units {
+		if u := &s.Units[i]; r.Chill(u, u.Following.Caps) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *site) overloaded() bool { return s.Following.Overload > materialOverload*s.Limit }
 
 // fixAllButStale leaves only the devices with stale plans movable.

@@ -228,7 +228,11 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 		p.behindUntil = c.Due + constraint.FineMargin
 	}
 	rested := func(s *site) bool {
-		return urgent || now.Sub(p.notes[s.position].replanned) >= restInterval || r.gainsGreatly(s)
+		n, rest := &p.notes[s.position], restInterval
+		if s.view.Recovering && n.overload > 0 && !r.gainsMaterially(s) && !r.nearsAFloor(s) {
+			rest *= 2 // the last replan did not mend its overload, and no home needs another
+		}
+		return urgent || now.Sub(n.replanned) >= rest || r.gainsGreatly(s)
 	}
 	// Plans that are for recovery alone cannot mend every overload, and one that the last replan left is no reason for another so soon.
 	pressing := func(s *site) bool {

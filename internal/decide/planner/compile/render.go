@@ -41,6 +41,12 @@ type Wish struct {
 	First bool
 	// Again means that it is worth sending even if it changes nothing, since only a new version meets a recall.
 	Again bool
+	// Needed means that the plan which it replaces no longer suits its orders, its device or its transformer.
+	Needed bool
+	// Urgent means that the old plans would take some home on its transformer near its floor, so it keeps no turn that may be in the way.
+	Urgent bool
+	// Stalled counts the waves that have not met it, since neighbours kept turns that it needs.
+	Stalled int
 	// Follows means that it must wait until most of its neighbours have answered their plans.
 	Follows bool
 	// GivenUp has the minutes in which the transformer's limit is not to be kept, so that no turn may stand in them.

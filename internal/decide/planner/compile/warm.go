@@ -8,8 +8,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// A plan that lacks room for some of its new turns still gives up its old ones, for the next wave's sake.
-// But there may be no next wave, so it keeps as many of the old as hold its home off the floor.
+// A plan that lacks room for some of its new turns may find too few old ones to trade for them.
+// There may be no next wave, so it keeps as many more of the old as hold its home off the floor.
 // One that has too few to keep ends before its home is that cold.
 
 // maxKept bounds the work spent on that.

@@ -55,6 +55,13 @@ func NextWave(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes [
 		// No slot can move, so the room that was kept for them goes to turns.
 		grants, left, _ = fit(draft, l, b, wishes, now, false)
 	}
+	if len(grants) == 0 && len(left) > 0 {
+		// No answer will come to make room, so somebody has to go first.
+		for i := range left {
+			left[i].Stalled = protocol.MaxSteps
+		}
+		grants, left, _ = fit(draft, l, b, left, now, false)
+	}
 	return grants, left
 }
 
@@ -89,7 +96,7 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 			grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
 		}
 		if !a.whole {
-			a.Again = a.Again && a.next == nil
+			a.Again, a.Stalled = a.Again && a.next == nil, a.Stalled+1
 			left = append(left, a.Wish)
 		}
 	}
@@ -196,11 +203,32 @@ func (f *fitter) fitTurns(a *attempt) {
 		f.Undo(a.Account)
 	}
 	wished := plan.Caps
-	if !f.Fit(a.Account, plan, a.old, f.origin) || !f.keepWarm(a) {
+	fits := f.Fit(a.Account, plan, a.old, f.origin)
+	if fits && !slices.Equal(a.wished, plan.Caps) {
+		f.dropRemnants(a)
+	}
+	if !fits || !f.tradeTurns(a) || !f.keepWarm(a) {
 		f.Undo(a.Account)
 		a.next = nil
 	}
 	a.whole = a.whole && a.next != nil && slices.Equal(wished, plan.Caps)
+}
+
+// dropRemnants removes the turns that trimming has left shorter than a compressor's shortest run. They would take room, and give no heat.
+func (f *fitter) dropRemnants(a *attempt) {
+	shortest, caps, kept := f.accounts[a.Account].Nameplate.ShortestTurn(), a.next.Caps, *a.next
+	for i := 1; i+1 < len(caps) && shortest > constraint.FineStep; i++ {
+		from, until := caps[i].From, caps[i+1].From
+		if from >= f.origin && until-from < shortest && caps[i].Watts > 0 && caps[i-1].Watts == 0 && caps[i+1].Watts == 0 {
+			kept.Caps = ledger.Map(kept.Caps, from, until, func(protocol.Watts) protocol.Watts { return 0 })
+		}
+	}
+	if len(kept.Caps) == len(caps) {
+		return
+	}
+	if _, fits := f.Try(a.Account, &kept); fits {
+		*a.next = kept
+	}
 }
 
 // splice returns a schedule that is old from now until a minute, and next from then on.

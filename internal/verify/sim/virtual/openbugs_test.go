@@ -91,7 +91,7 @@ home_model:
 `, 1, "feeder_rebound", 9601, 9602)
 	if pct <= 103 {
 		t.Error("it now passes: close the bug, and take it out of the README")
-	} else if pct > 120 {
+	} else if pct > 110 {
 		t.Errorf("the feeder reaches %.1f%% of its peak, which is worse than is known", pct)
 	}
 }
