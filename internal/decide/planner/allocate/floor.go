@@ -80,7 +80,11 @@ func (x *Section) owed(u *Unit, k int) float32 {
 		pace = wholePace
 	}
 	kept := 1 - max(u.Band-warmEnough, leastAllowed) + pace*left
-	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], step.Hours)
+	hours := step.Hours
+	if k == 1 { // its length depends on the minute of the round, and a long one would send homes past the ceiling at the same time each hour
+		hours = min(hours, measure.Hours(constraint.FineStep))
+	}
+	return u.Keeping(u.Lack-u.Debt(k)+kept, u.Drain[k], hours)
 }
 
 // clearOfFloor returns the part of a modulating unit's draw that comes before the ceiling, for its floor's sake.

@@ -3,8 +3,10 @@ package allocate
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/grid"
 )
 
 func TestOnlyAHomeNearItsFloorComesBeforeTheCeiling(t *testing.T) {
@@ -48,5 +50,25 @@ func TestOfHomesThatMustRunTheNearestToItsFloorGoesFirst(t *testing.T) {
 	}
 	if x.admitBids(&s, 0); len(s.bids) != 1 || s.bids[0].unit != 1 {
 		t.Errorf("the one turn goes to %+v", s.bids)
+	}
+}
+
+func TestALongFirstStepSendsNoMoreRoomsPastTheCeiling(t *testing.T) {
+	// Half a kWh fills a level of this, as it does of a room's air.
+	small := resource.Tank(&grid.Device{Capacity: 1250}, new(forecast.Appliance), resource.Reading{}, &resource.Times{Series: func() []float32 { return []float32{1, 1} }}, nil)
+	mustRun := func(hours float32) (rooms int) {
+		var x Section
+		x.Steps = []constraint.Step{{}, {From: 660, Hours: hours, Cut: &constraint.Cut{Due: 600}}}
+		for room := range 20 {
+			u := Unit{Store: small}
+			u.Felt, u.LightAir, u.Full = true, true, 3
+			if u.Lack = float32(room) / 20; x.overspent(&u, 1) {
+				rooms++
+			}
+		}
+		return rooms
+	}
+	if usual, long := mustRun(0.25), mustRun(0.4); usual == 0 || usual == 20 || long != usual {
+		t.Errorf("%d rooms of 20 must run in a quarter of an hour, and %d in a step of 24 minutes", usual, long)
 	}
 }
