@@ -3,5 +3,5 @@
 - **Status:** open
 - **Found by:** the review of 046e874a, among [the checks that had been loosened](../checks-put-back.md)
 - **How it showed:** 19 minutes after new transformers were enrolled, plans withheld 1,272 minutes of heat, against 798 with the same homes enrolled before the call. Three minutes later they are within a quarter of that, as are the minutes of the cut that have passed by then.
-- **Cause:** First plans are trimmed only once their transformer has had its rest.
+- **Cause:** The first round after the import sizes the cut while three quarters of the homes have yet to report, at a depth of 16 against 10. Eight of the first ten homes have plans by then, where two would do, and a plan is trimmed but never taken back. So 14 homes are held in place of 8.
 - **Test:** `TestHomesThatAreEnrolledLaterAddNothingToAnAskThatIsWhole` in internal/state/control expects it
