@@ -404,7 +404,7 @@ func TestNoImportIsConfirmedWhileTheTimeIsNotKnown(t *testing.T) {
 }
 
 func TestAnImportOutlastsAWrongTimeThatNothingVetoed(t *testing.T) {
-	peakAfter := func(ahead protocol.Millis) float64 {
+	peakAfter := func(ahead protocol.Millis, minutes int) float64 {
 		r := newRig(t, 1, 4)
 		r.setLimit(100_000)
 		r.run(20)
@@ -415,16 +415,20 @@ func TestAnImportOutlastsAWrongTimeThatNothingVetoed(t *testing.T) {
 		correct := r.restartAhead(ahead)
 		r.owner.SetWary(false)
 		r.ask(owner.Request{History: []grid.History{history}})
-		r.run(6 * 60) // until the import's date has truly come
+		r.run(minutes)
 		correct()
 		r.run(25)
 		r.failOver()
-		if r.run(2); len(r.state.Lessons) > 0 {
-			t.Error("the import is still kept on a proven time")
+		r.run(2)
+		peak := r.view(owner.Query{Transformers: &schema.TransformerQuery{}}).Transformers[0].PeakKW
+		if r.run(minutes); len(r.state.Lessons) > 0 {
+			t.Error("the import is still kept, though the proven time has outlasted the wrong one")
 		}
-		return r.view(owner.Query{Transformers: &schema.TransformerQuery{}}).Transformers[0].PeakKW
+		return peak
 	}
-	if got, want := peakAfter(5*protocol.Hour), peakAfter(0); got < 0.95*want || want < 65 {
-		t.Errorf("the forecast peak is %.1f kW, and %.1f kW with no wrong time", got, want)
+	for ahead, minutes := range map[protocol.Millis]int{5 * protocol.Hour: 6 * 60, -5 * protocol.Hour: 12} {
+		if got, want := peakAfter(ahead, minutes), peakAfter(0, minutes); got < 0.95*want || want < 65 {
+			t.Errorf("the forecast peak is %.1f kW after a time %v ahead, and %.1f kW with no wrong time", got, ahead.Duration(), want)
+		}
 	}
 }

@@ -17,12 +17,13 @@ func (o *Owner) learnImport(r *Request) {
 			o.learnHistory(r.ID, r.History)
 		}
 	}
-	if o.relearn(); r.DryRun || !shard.MayStepBack(o.unproven) || !o.state.Level.Has(wire.Format6) {
+	unproven := shard.MayStepBack(o.unproven)
+	if o.relearn(); r.DryRun || !unproven && !o.state.MayReturn(o.now) || !o.state.Level.Has(wire.Format6) {
 		learn()
 		return
 	}
 	o.propose(&shard.Lesson{At: o.now, Request: wire.Append(nil, r)}, func(result *shard.Result) {
-		if result.Err != nil {
+		if result.Err != nil && unproven { // a step back is more often a correction, and no reason to refuse a feed for days
 			o.reply(r.ID, Reply{}, result.Err)
 			return
 		}
@@ -30,16 +31,16 @@ func (o *Owner) learnImport(r *Request) {
 	})
 }
 
-// relearn takes up, once for each owner, the imports that a wrong time has left behind.
+// relearn takes up the imports that a wrong time has left behind.
 func (o *Owner) relearn() {
-	if o.relearned || o.suspect {
+	if o.relearning || o.suspect {
 		return
 	}
-	o.relearned = true
 	first := slices.IndexFunc(o.state.Lessons, func(l shard.Lesson) bool { return l.LeftBehind(o.now) })
 	if first < 0 {
 		return
 	}
+	o.relearning = true
 	for _, lesson := range o.state.Lessons[first:] {
 		var r Request
 		o.modelsLost = errors.Join(o.modelsLost, wire.Decode(lesson.Request, &r))
@@ -55,7 +56,7 @@ func (o *Owner) relearn() {
 				return // the next owner does it again
 			}
 			if left--; left == 0 {
-				o.propose(&shard.Relearned{At: o.now}, nil)
+				o.propose(&shard.Relearned{At: o.now}, func(result *shard.Result) { o.relearning = result.Err != nil })
 			}
 		})
 	}

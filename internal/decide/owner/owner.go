@@ -50,8 +50,8 @@ type Owner struct {
 	unlogged protocol.Millis
 	// datesChecked means that the dates that redate corrects have been checked since the time was last in doubt.
 	datesChecked bool
-	// relearned means that it has looked for imports that a wrong time left behind.
-	relearned bool
+	// relearning means that it is saving the imports that a wrong time left behind.
+	relearning bool
 	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
 	witnesses int
 

@@ -41,6 +41,8 @@ type protectionRow struct {
 	successor protection.ID `wire:"21,since6"`
 	// restoredAt is when it last came back from a backup.
 	restoredAt protocol.Minute `wire:"22,since6"`
+	// fromNow means that it began when it was given.
+	fromNow bool `wire:"2902,since6"`
 }
 
 // Protect gives an order to keep some transformers under their limits. Make it with ProtectCommand.
@@ -163,6 +165,7 @@ func (p *Protect) apply(s *State, c *Command) (Outcome, error) {
 	s.lastProtection++
 	order.ID = s.lastProtection
 	row := protectionRow{order: order, named: distinct(p.Scope), name: p.Name, requestID: c.RequestID, by: c.By, at: c.At}
+	row.fromNow = order.From == c.At.Minute() && s.Level.Has(wire.Format6)
 	s.protections = append(s.protections, row)
 	s.settingsChanged()
 	s.rebudget(c.At.Minute())
@@ -197,6 +200,17 @@ func (s *State) protectionOver(row *protectionRow, c *Command) bool {
 		return row.order.Until <= c.At.Minute()
 	}
 	return row.endedBy != "" || row.order.Until <= c.At.Add(-c.Unproven).Minute()
+}
+
+// redateProtections keeps in force the orders that began when they were given, if that time has proved to be ahead.
+func (s *State) redateProtections(now protocol.Instant) {
+	for i := range s.protections {
+		if row := &s.protections[i]; row.fromNow && row.endedBy == "" && row.order.From > now.Minute() {
+			row.order.From = now.Minute()
+			s.settingsChanged()
+			s.rebudget(now.Minute())
+		}
+	}
 }
 
 // retireProtections marks the orders that are over, and drops the oldest of those to leave room for one more.
@@ -296,6 +310,9 @@ func (s *State) ProtectionAsGiven(id protection.ID) (schema.Protection, error) {
 	}
 	first := *row
 	first.order.Until, first.endedBy = cmp.Or(row.given, row.order.Until), ""
+	if row.fromNow {
+		first.order.From = row.at.Minute()
+	}
 	return first.view(row.at.Minute()), nil
 }
 

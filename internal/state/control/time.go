@@ -24,6 +24,7 @@ type Sweep struct {
 func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	before := s.Passed()
 	s.swept, s.unproven = c.At, w.Unproven
+	s.redateProtections(c.At)
 	// Going by the earlier of two sweeps, one wild reading erases nothing.
 	now := min(before, s.Passed())
 	s.desired.sweep(now)

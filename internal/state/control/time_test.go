@@ -3,6 +3,7 @@ package control_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/season"
@@ -173,5 +174,20 @@ func TestPlansMayBeInForceUnderAnOrderOfProtection(t *testing.T) {
 	}
 	if c.do(&control.EndProtection{ID: id}); !c.state.Busy(c.now.Add(protocol.Hour)) || c.state.Busy(later) || c.state.BusyUntil() > later {
 		t.Error("an ended order does not count for just its recovery")
+	}
+}
+
+func TestAnOrderFromNowStaysInForceWhenAFastTimeIsCorrected(t *testing.T) {
+	const ahead = 12 * protocol.Hour
+	c := loaded(t)
+	c.now = c.now.Add(ahead)
+	for transformer, start := range map[string]time.Time{"f0-t0": {}, "f1-t0": c.now.Add(protocol.Hour).Time()} {
+		command := control.ProtectCommand("ana", schema.Protect{RequestID: transformer, Scope: schema.Scope{transformer}, Start: start})
+		command.Level, command.Unproven = wire.Format6, ahead
+		c.must(command)
+	}
+	c.now = c.now.Add(-ahead)
+	if c.do(new(control.Sweep)); !slices.Equal(c.protected(), []string{"f0-t0"}) {
+		t.Errorf("the shards protect %v", c.protected())
 	}
 }

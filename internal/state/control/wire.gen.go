@@ -7124,6 +7124,11 @@ func (m *protectionRow) WriteWire(w *wire.Writer) {
 			w.Int(22, int64(m.restoredAt))
 		}
 	}
+	if w.Has(6) {
+		if m.fromNow {
+			w.Bool(2902, bool(m.fromNow))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -7157,6 +7162,8 @@ func (m *protectionRow) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.successor)
 		case 22:
 			wire.ReadInt(r, &m.restoredAt)
+		case 2902:
+			wire.ReadBool(r, &m.fromNow)
 		default:
 			r.Skip()
 		}
@@ -7177,6 +7184,7 @@ func (m *protectionRow) ClearWire() {
 	wire.Zero(&m.endedAt)
 	wire.Zero(&m.successor)
 	wire.Zero(&m.restoredAt)
+	wire.Zero(&m.fromNow)
 }
 
 // WriteWire is for package wire.

@@ -53,7 +53,9 @@ func (l *Learn) apply(a *applier) (err error) {
 		}
 	}
 	before := section.chains()
-	section.shelve(l, a.Level)
+	section.shelve(l, a.Level, slices.ContainsFunc(a.Events, func(e *Event) bool {
+		return e.Stage == Admitted && max(e.Start.Start(), section.SavedAt) < min(e.End.Start(), l.At) && e.Commitment(l.Section) != nil
+	}))
 	l.keepModels(section, &a.result.Record)
 	for _, number := range before {
 		if !slices.Contains(section.chains(), number) {

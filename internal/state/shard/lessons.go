@@ -7,7 +7,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Imports are saved as part of the models, which a step back in time leaves behind. So while the time is unproven, they are also kept as they came.
+// Imports are saved as part of the models, which the correction of a wrong time leaves behind. So while the time is unproven, or has been stepped back, they are also kept as they came.
 
 // lessonRoom bounds the bytes of those in a shard.
 const lessonRoom = 16 << 20
@@ -23,8 +23,10 @@ type Lesson struct {
 // MayStepBack reports whether so much unproven time could leave a save behind.
 func MayStepBack(unproven protocol.Millis) bool { return unproven > leap }
 
-// LeftBehind reports whether an owner of now has gone on from a save that lacks it.
-func (l *Lesson) LeftBehind(now protocol.Instant) bool { return l.At > now.Add(protocol.OneMinute) }
+// LeftBehind reports whether an owner of now may have gone on from a save that lacks it.
+func (l *Lesson) LeftBehind(now protocol.Instant) bool {
+	return l.At > now.Add(protocol.OneMinute) || l.At < now.Add(-leap)
+}
 
 func (l *Lesson) apply(a *applier) error {
 	size := len(l.Request)
@@ -47,14 +49,17 @@ type Relearned struct {
 
 func (r *Relearned) apply(a *applier) error {
 	for i := range a.Lessons {
-		a.Lessons[i].At = min(a.Lessons[i].At, r.At)
+		a.Lessons[i].At = r.At
 	}
 	return nil
 }
 
 // sweepLessons drops them once the time is proven. Until then they keep up with the saves that have them.
 func (a *applier) sweepLessons(unproven protocol.Millis) {
-	if !MayStepBack(unproven) && !slices.ContainsFunc(a.Lessons, func(l Lesson) bool { return l.LeftBehind(a.at) }) {
+	if len(a.Lessons) == 0 || slices.ContainsFunc(a.Lessons, func(l Lesson) bool { return l.LeftBehind(a.at) }) {
+		return
+	}
+	if !MayStepBack(unproven) && !a.MayReturn(a.at) {
 		a.Lessons = nil
 	}
 	for i := range a.Lessons {

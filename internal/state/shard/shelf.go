@@ -35,6 +35,8 @@ type Experience struct {
 	Proven protocol.Millis `wire:"2"`
 	// Ran also counts the owners whose saves were left behind. At least so much time has passed.
 	Ran protocol.Millis `wire:"3"`
+	// Cuts is the part of it in which homes earned pay.
+	Cuts protocol.Millis `wire:"4"`
 }
 
 // Leapt reports whether a save at a moment would not follow on from the last. Such a save must have models.
@@ -61,8 +63,14 @@ func (s *Section) lastSave(until protocol.Instant) Shelved {
 	return Shelved{s.Models, s.Totals, s.SavedAt, until, s.Kept, s.Seen}
 }
 
-// shelve keeps the last save if either it or the next may be on a wrong clock.
-func (s *Section) shelve(next *Learn, level wire.Level) {
+// shelve keeps the last save if either it or the next may be on a wrong clock. Cutting says that a cut has run between them.
+func (s *Section) shelve(next *Learn, level wire.Level, cutting bool) {
+	if s.Seen.All == 0 && level.Has(wire.Format6) {
+		// Format 5 did not count, so its save stands for more than a wrong time can see while that is shelved.
+		if s.Seen.All = 1; s.SavedAt != 0 {
+			s.Seen.All, s.Seen.Cuts = shelvedFor, shelvedFor
+		}
+	}
 	passed, last := next.At.Add(-next.Unproven), s.lastSave(next.At.Add(shelvedFor))
 	switch {
 	case !s.Leapt(next.At):
@@ -71,10 +79,13 @@ func (s *Section) shelve(next *Learn, level wire.Level) {
 			if s.Seen.All, s.Seen.Ran = s.Seen.All+ran, s.Seen.Ran+ran; next.Unproven <= leap {
 				s.Seen.Proven += ran
 			}
+			if cutting {
+				s.Seen.Cuts += ran
+			}
 		}
 	case level.Has(wire.Format6):
 		from := s.Saved(next.At).Seen
-		s.Seen.All, s.Seen.Proven = from.All, from.Proven
+		s.Seen.All, s.Seen.Proven, s.Seen.Cuts = max(from.All, 1), from.Proven, from.Cuts
 		s.setShelf(append(makeRoom(s.Shelf()), last))
 	case next.At < s.SavedAt, next.Unproven > leap && (s.Shelved == nil || s.SavedAt <= passed.Add(leap)):
 		s.Shelved = &last
@@ -94,7 +105,7 @@ func makeRoom(shelf []Shelved) []Shelved {
 
 // Saved returns the save that an owner goes on from, or the zero value. That is the last in the log that is not from
 // the future. But a leap to where the clock of a save that was stepped back from would be by now is a return to that
-// save, unless more has been seen without it.
+// save, unless more has been seen without it. An outage can look just the same, so the totals that have seen more of cuts are kept.
 func (s *Section) Saved(now protocol.Instant) (best Shelved) {
 	if !s.Leapt(now) {
 		return s.lastSave(0)
@@ -102,8 +113,20 @@ func (s *Section) Saved(now protocol.Instant) (best Shelved) {
 	for _, save := range slices.Backward(append(s.Shelf(), s.lastSave(0))) {
 		returned := save.At > best.At && save.At.Add(s.Seen.Ran-save.Seen.Ran) < now.Add(leap/2) && save.Seen.All >= best.Seen.All
 		if save.At <= now.Add(leap) && (best.At == 0 || returned) {
+			if best.Seen.Cuts > save.Seen.Cuts {
+				save.Totals, save.Seen.Cuts = best.Totals, best.Seen.Cuts
+			}
 			best = save
 		}
 	}
 	return best
+}
+
+// MayReturn reports whether a leap forward could bring back a save that was stepped back from.
+func (s *State) MayReturn(now protocol.Instant) bool {
+	return slices.ContainsFunc(s.Sections, func(section *Section) bool {
+		return slices.ContainsFunc(append(section.Shelf(), section.lastSave(0)), func(save Shelved) bool {
+			return save.At.Add(section.Seen.Ran-save.Seen.Ran) > now.Add(leap/2) && save.Seen.All >= section.Seen.All
+		})
+	})
 }

@@ -42,7 +42,7 @@ func TestAnOwnerOnTheRightTimeInheritsAllThatWasLearnedOnIt(t *testing.T) {
 				if !stint.proven {
 					save.Unproven = stint.off + 2*hour
 				}
-				s.shelve(&save, wire.Format6)
+				s.shelve(&save, wire.Format6, false)
 				s.Models, s.SavedAt = []byte(learned), save.At
 			}
 			if truth = truth.Add(stint.lasts); stint.off == 0 {
@@ -52,5 +52,32 @@ func TestAnOwnerOnTheRightTimeInheritsAllThatWasLearnedOnIt(t *testing.T) {
 		if got := string(s.Saved(truth).Models); got != want || len(s.Shelf()) > shelfRoom {
 			t.Errorf("%s: an owner inherits %q, want %q; %d saves are shelved", name, got, want, len(s.Shelf()))
 		}
+	}
+}
+
+// run saves every five minutes, with totals that add a name to those inherited.
+func (s *Section) run(name string, from protocol.Instant, lasts protocol.Millis, level wire.Level, cutting bool) {
+	totals := string(s.Saved(from).Totals) + name
+	for at := from; at < from.Add(lasts); at = at.Add(5 * protocol.OneMinute) {
+		s.shelve(&Learn{At: at}, level, cutting)
+		s.Totals, s.SavedAt = []byte(totals), at
+	}
+}
+
+func TestNoLeapOfTheTimeLeavesPayBehind(t *testing.T) {
+	const start, hour = protocol.Instant(1_800_000_000_000), protocol.Hour
+	s := new(Section)
+	s.run("a", start, hour, wire.Format6, false)
+	s.run("x", start.Add(6*hour), 3*hour, wire.Format6, false)
+	s.run("b", start.Add(4*hour), hour, wire.Format6, true)
+	if got := string(s.Saved(start.Add(10 * hour)).Totals); got != "ab" {
+		t.Errorf("after an outage as long as the clocks were once ahead, the totals are %q", got)
+	}
+
+	s = new(Section)
+	s.run("a", start, hour, wire.Format5, true)
+	s.run("x", start.Add(-4*hour), hour, wire.Format6, false)
+	if got := string(s.Saved(start.Add(2 * hour)).Totals); got != "a" {
+		t.Errorf("after an upgrade and a time that was behind, the totals are %q", got)
 	}
 }

@@ -1393,6 +1393,9 @@ func (m *Experience) WriteWire(w *wire.Writer) {
 	if m.Ran != 0 {
 		w.Int(3, int64(m.Ran))
 	}
+	if m.Cuts != 0 {
+		w.Int(4, int64(m.Cuts))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1405,6 +1408,8 @@ func (m *Experience) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Proven)
 		case 3:
 			wire.ReadInt(r, &m.Ran)
+		case 4:
+			wire.ReadInt(r, &m.Cuts)
 		default:
 			r.Skip()
 		}
@@ -1416,6 +1421,7 @@ func (m *Experience) ClearWire() {
 	wire.Zero(&m.All)
 	wire.Zero(&m.Proven)
 	wire.Zero(&m.Ran)
+	wire.Zero(&m.Cuts)
 }
 
 // WriteWire is for package wire.
