@@ -141,7 +141,9 @@ func (l linked) changeTo(sent, update eventRequest, inherited []string, now time
 		// Many clients write an unset time so, and a cut must not be brought forward by accident.
 		return none, asked, schema.Errorf(schema.Conflict, "an event cannot be moved to a start that means now; give the time")
 	case !l.sameStart(was.start, asked.start):
-		asked, err = l.withNewStart(was, asked)
+		if update.Intervals != nil || update.Duration != "" || cmp.Or(update.Period, &period{}).Duration != "" {
+			asked, err = l.withNewStart(was, asked)
+		}
 		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, err
 	}
 	if moved := l.movedFrom(was.start) - l.movedFrom(asked.start); moved != 0 {
@@ -153,7 +155,7 @@ func (l linked) changeTo(sent, update eventRequest, inherited []string, now time
 	return l.changeInPlace(was, asked, update.Intervals != nil && !l.live().Call.Start.Before(soonestFrom(now)))
 }
 
-// withNewStart returns the signal of an update that moves the start. As in changeInPlace, it leaves an end that it does not change.
+// withNewStart returns the signal of an update that moves the start, and gives an end. As in changeInPlace, it leaves an end that it does not change.
 func (l linked) withNewStart(was, asked signal) (signal, error) {
 	live := signalFrom(l.live().Event, was.payload)
 	if schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)) && live.end.After(live.start) && l.movedFrom(was.start) == 0 {

@@ -161,11 +161,13 @@ func TestANewStartKeepsWhatOnlyTheControlRoomChanged(t *testing.T) {
 }
 
 func TestAStartAloneMovesTheEventAsItStands(t *testing.T) {
-	d := newDispatcher(t)
-	d.expect(201, "POST /events", d.event(evening, 180))
-	d.do(&control.Revise{Event: 1, ByMin: -120})
-	for range 2 {
-		d.expect(200, "PUT /events/1", d.part(`"intervalPeriod": {"start": "`+eight+`"}`))
-		d.expectCuts("20:00-21:00")
+	for _, shortened := range []int{120, 150} { // the second brings it to the end that was sent
+		d := newDispatcher(t)
+		d.expect(201, "POST /events", d.event(evening, 60+shortened))
+		d.do(&control.Revise{Event: 1, ByMin: protocol.Minute(-shortened)})
+		for range 2 {
+			d.expect(200, "PUT /events/1", d.part(`"intervalPeriod": {"start": "`+eight+`"}`))
+			d.expectCuts("20:00-21:00")
+		}
 	}
 }
