@@ -103,6 +103,9 @@ type calibration struct {
 	// doubts is how far each error may be out, once it seems to be more than chance. Until then watts are taken as reported.
 	doubts [terms]float32 `wire:"-"`
 
+	// meters is the error that the meters are known to have themselves.
+	meters float32 `wire:"-"`
+
 	past nameplateFit `wire:"-"`
 
 	// together sums the present minute's pairs.
@@ -246,13 +249,16 @@ func (d *device) scale() float32 {
 	switch {
 	case !d.plant.Heats():
 	case u.running.count == 0 && !u.stripsOnly:
-		off = c.usual[d.nameplate.Kind]
+		return 1 + c.usual[d.nameplate.Kind]
 	case d.nameplate.Kind == grid.HeatPump && d.relay() && !u.stripsOnly:
 		off = c.errors[byRelay]
 	case u.stripsOnly || d.modulates():
 		off = c.errors[byOthers]
 	default:
 		off = c.errors[byOthers] + c.errors[byNameplate]*d.nameplateGap()
+	}
+	if c.meters != 0 { // it can excuse a device, but never accuses one
+		off = min(max((1+off)/(1+c.meters)-1, min(off, 0)), max(off, 0))
 	}
 	return 1 + min(max(off, -0.5), 0.5)
 }
@@ -278,6 +284,7 @@ func (d *device) scaleDoubt() float32 {
 
 // calibrate brings the section's scales up to date.
 func (s *section) calibrate() {
+	s.calibration.meters = s.meterError()
 	var seen [grid.HeatingKinds]mean
 	for _, z := range s.zones {
 		s.eachHeater(z, func(d *device) {

@@ -33,7 +33,7 @@ type billing struct {
 	summedAt protocol.Minute `wire:"7"`
 	// timed is how far each quarter hour of the day usually stands above its hour, as loads are kept. It is empty if none does.
 	timed []int16 `wire:"8"`
-	// unmetered is the share by which they have lately stood above its own meter.
+	// unmetered is the share by which they have lately stood above its own meter. It is negative if they stood below.
 	unmetered float32 `wire:"9"`
 }
 

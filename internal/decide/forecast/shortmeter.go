@@ -22,8 +22,28 @@ func (t *transformer) checkAgainstHouses(sum *intake.HouseSum, from protocol.Min
 	}
 	if b.unmetered = 0; len(shares) >= hoursPerDay/4 {
 		slices.Sort(shares)
-		b.unmetered = max(shares[len(shares)/2], 0)
+		b.unmetered = shares[len(shares)/2]
 	}
+}
+
+// meterError returns the share by which house meters show the section's own meters to read high, all alike.
+func (s *section) meterError() float32 {
+	const fewest, losses = 3, 0.03
+	var errors []float32
+	for _, t := range s.transformers {
+		if b := t.billing; b != nil && b.unmetered != 0 && s.sweptAt.Minute()-b.summedAt <= profileDays*protocol.Horizon {
+			errors = append(errors, 1/max(1+b.unmetered, 0.5)-1)
+		}
+	}
+	if len(errors) == 0 || len(errors) < min(fewest, len(s.transformers)) {
+		return 0
+	}
+	slices.Sort(errors)
+	common := min(max(errors[len(errors)/4], 0), errors[len(errors)-1-len(errors)/4])
+	if max(common, -common) < losses {
+		return 0
+	}
+	return common
 }
 
 // compareHistories finds the share by which each transformer's history is surely short. Devices that misjudge their watts

@@ -49,3 +49,37 @@ func TestALowHistoryRaisesNoHeadroom(t *testing.T) {
 		t.Errorf("devices that overstate their watts get %d histories doubted", doubted)
 	}
 }
+
+// misreadScale returns what sound devices' watts are multiplied by, behind a meter with some gain.
+func misreadScale(t *testing.T, gain float64, houseMeters bool) (scale float64) {
+	s := newStreet(20)
+	s.reading = func(load protocol.Watts) (protocol.Watts, bool) {
+		return protocol.Watts(gain*float64(load)) + protocol.Watts(s.random.IntN(100)), true
+	}
+	h := s.history()
+	for hour, load := range h.Load {
+		h.Load[hour], _ = s.reading(load)
+	}
+	s.learn(h)
+	if s.run(30); houseMeters {
+		s.LearnHouses(s.now, billed(h, 6*24, func(int) float64 { return 900 }), nil)
+	}
+	s.run(12 * 60)
+	s.handOver(t)
+	s.run(1)
+	s.Samples("F", func(sample *Sample) { scale += float64(sample.Scale) / 20 })
+	return scale
+}
+
+func TestHouseMetersKeepAWrongMeterFromScalingSoundDevices(t *testing.T) {
+	for _, gain := range []float64{0.7, 0.8, 1, 1.2, 1.4} {
+		near(t, fmt.Sprint("the scale, at a gain of ", gain), misreadScale(t, gain, true), 1, 0.03)
+	}
+}
+
+// This is expected to fail: see journal/bugs/wrong_meters_scale_sound_devices.md.
+func TestWithNoHouseMetersAWrongMeterIsKnownToScaleSoundDevices(t *testing.T) {
+	if scale := misreadScale(t, 1.2, false); scale < 1.03 {
+		t.Errorf("the scale is %.2f. If it is mended, require that here", scale)
+	}
+}
