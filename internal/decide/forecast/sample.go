@@ -48,6 +48,10 @@ type Sample struct {
 	AwaitsCar bool
 	// Scale turns its watts and its baseline into true ones. It is zero if its draw is unknown, or is not for heating.
 	Scale float32
+	// Echoes is how many heat pumps report the meter that it does, if its home has several, and else zero.
+	Echoes uint8
+	// Need is what its normal draw is in proportion to, if it has Echoes and its room is still being learned, and else zero.
+	Need float32
 	// Own means that no plan has altered what it drew in the last minute, so that is its baseline.
 	Own bool
 	// Defiant means that it ignores plans, and Raised that its setpoint has been raised since an event was called.
@@ -224,7 +228,10 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	if sample.Abilities, sample.Started = d.abilities, 0; d.At != 0 && d.uptime > 0 {
 		sample.Started = d.At.Add(-d.uptime)
 	}
-	sample.Raised, sample.StoppedAt = d.raised(), d.conduct.stoppedAt()
+	sample.Raised, sample.StoppedAt, sample.Echoes = d.raised(), d.conduct.stoppedAt(), d.sameMeter
+	if sample.Need = 0; d.sameMeter > 0 && d.upkeep.hours < 2*hoursPerDay && !d.unit.stripsOnly {
+		sample.Need = d.house.Loss * d.plant.Rated
+	}
 	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy)
 	if sample.TimedSince = 0; sample.Waits {
 		sample.TimedSince = d.appliance.car.timedSince()

@@ -38,7 +38,7 @@ func (t *transformer) findSplits(devices []device) {
 	t.splits = nil
 	for _, slot := range t.slots {
 		d := &devices[slot]
-		if d.first || d.nameplate.Kind != grid.HeatPump || slices.ContainsFunc(t.splits, func(s []grid.Slot) bool { return devices[s[0]].home == d.home }) {
+		if d.sameMeter = 0; d.first || d.nameplate.Kind != grid.HeatPump || slices.ContainsFunc(t.splits, func(s []grid.Slot) bool { return devices[s[0]].home == d.home }) {
 			continue
 		}
 		split := slices.DeleteFunc(slices.Clone(t.slots), func(s grid.Slot) bool { return devices[s].home != d.home || devices[s].nameplate.Kind != grid.HeatPump })
@@ -62,6 +62,7 @@ func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held)
 	var units [mostHeads]*device
 	var plans [mostHeads]*protocol.Plan
 	var meter, heads [mostHeads]int // the first unit with the same meter, and how many have that one's
+	var echoes [mostHeads]uint8
 	// A unit that reports nothing can only follow another.
 	slices.SortStableFunc(split, func(a, b grid.Slot) int { return int(m.devices[a].sharing.mute - m.devices[b].sharing.mute) })
 	for i, slot := range split {
@@ -69,10 +70,13 @@ func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held)
 		if j := units[i].watchSharing(now, units[:i], plans[:i+1]); j >= 0 {
 			meter[i] = meter[j]
 		}
-		heads[meter[i]]++
+		if heads[meter[i]]++; units[i].sharing.mute == 0 {
+			echoes[meter[i]]++
+		}
 	}
 	var weights, sums [mostHeads]float32
 	for i, d := range units[:len(split)] {
+		d.sameMeter = echoes[meter[i]]
 		switch n, was := heads[meter[i]], d.standIn.why == intake.DeviceSharedMeter; {
 		case n > 1:
 			if !was && d.sharing.mute == 0 {

@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -200,5 +201,33 @@ func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 	}
 	if got.paidOdd > want.paidOdd/2 {
 		t.Errorf("the fault is mended: they are paid %.1f kWh of %.1f", got.paidOdd, want.paidOdd)
+	}
+}
+
+func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
+	for _, minutes := range []int{2, 15, 45, 120} {
+		r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
+			for i := range oddDevices { // each has its outdoor unit's nameplate
+				fleet.Devices[i].Home, fleet.Devices[i].Rated = fleet.Homes[i&^1].ID, 2*pump
+			}
+		})
+		r.setLimit(72_000)
+		inPairs(func(int) bool { return true })(r)
+		r.run(minutes)
+		r.admit(1, 10, 120, 1500)
+		r.run(70)
+		r.failOver()
+		r.run(60 + 715)
+		var paired, single float64
+		for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+			if slices.ContainsFunc(r.homes[:oddDevices], func(h *home) bool { return h.id == row.Home }) {
+				paired += row.BaselineKWh / oddDevices
+			} else {
+				single += row.BaselineKWh / (20 - oddDevices)
+			}
+		}
+		if math.Abs(paired/single-1) > 0.2 {
+			t.Errorf("after %d minutes, rooms that share a meter have baselines of %.1f kWh, and the others %.1f", minutes, paired, single)
+		}
 	}
 }

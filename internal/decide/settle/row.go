@@ -42,6 +42,11 @@ type row struct {
 	brought  *figure `wire:"842,since5"`
 	// unproven says that it was overdue to start before the cut, and has drawn nothing since.
 	unproven bool `wire:"760,since5"`
+	// echoes and need are the sample's that its figures rest on. shared says that it has had echoes, and echoed is the draw that was theirs.
+	echoes uint8   `wire:"1762,since6"`
+	need   float32 `wire:"1763,since6"`
+	shared bool    `wire:"1764,since6"`
+	echoed float32 `wire:"1765,since6"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -86,6 +91,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		// It may take until its turns to show that a heater drew nothing in the cut for its own reasons.
 		r.defied = r.defied || sample.StoppedAt != 0 && sample.StoppedAt <= a.Start && s.through <= a.until()
 		if s.through <= a.until() {
+			e.followEchoes(r, a, sample)
 			r.unproven = sample.UnprovenAt != 0 && sample.UnprovenAt <= a.Start
 			r.defied, r.distrusted = r.defied && (!sample.Cleared || sample.StoppedAt != 0), r.distrusted && !sample.Cleared
 			r.defied = r.defied || sample.TimedSince != 0 && sample.TimedSince < a.End

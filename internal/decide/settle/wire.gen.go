@@ -834,6 +834,26 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(6) {
+		if m.echoes != 0 {
+			w.Uint(1762, uint64(m.echoes))
+		}
+	}
+	if w.Has(6) {
+		if m.need != 0 {
+			w.Float32(1763, float32(m.need))
+		}
+	}
+	if w.Has(6) {
+		if m.shared {
+			w.Bool(1764, bool(m.shared))
+		}
+	}
+	if w.Has(6) {
+		if m.echoed != 0 {
+			w.Float32(1765, float32(m.echoed))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -885,6 +905,14 @@ func (m *row) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.brought.ReadWire(r)
 			r.Leave(end)
+		case 1762:
+			wire.ReadUint(r, &m.echoes)
+		case 1763:
+			wire.ReadFloat32(r, &m.need)
+		case 1764:
+			wire.ReadBool(r, &m.shared)
+		case 1765:
+			wire.ReadFloat32(r, &m.echoed)
 		default:
 			r.Skip()
 		}
@@ -914,6 +942,10 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.late)
 	wire.Zero(&m.handedOn)
 	wire.Zero(&m.brought)
+	wire.Zero(&m.echoes)
+	wire.Zero(&m.need)
+	wire.Zero(&m.shared)
+	wire.Zero(&m.echoed)
 }
 
 // WriteWire is for package wire.
