@@ -239,6 +239,8 @@ type Decide struct {
 	Limits Limits `wire:"5"`
 	// Answer is the coordinator's. Without it, the offers are judged by the rules of format 4.
 	Answer *Answer `wire:"800,since5"`
+	// withAll means that every event that waits is being refused, so none can take its minutes.
+	withAll bool `wire:"-"`
 }
 
 // Limits says why transformers gave less than they were asked for.
@@ -286,7 +288,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	s.cancelReplaced(e, c.At)
 	if old := s.event(e.order.Replaces); old != nil && old.successor == 0 && len(old.revisions) != e.replacedRevision {
 		s.closeGap(old, c.At) // which that revision left to this event
-	} else if old == nil && e.decision == schema.Refused && s.Level.Has(wire.Format6) {
+	} else if old == nil && e.decision == schema.Refused && !d.withAll && s.Level.Has(wire.Format6) {
 		s.closeGap(e, c.At)
 	}
 	s.continueSeries(e, c.At)

@@ -28,7 +28,7 @@ func (s *State) goBack(generation uint32, now protocol.Instant, why string) {
 	s.skipInvitations()
 	// The shards free their reserved plans, so no offer that they have made stands.
 	for e := s.pending(); e != nil; e = s.pending() {
-		noOffers := Decide{Event: e.order.Event, Round: e.raises}
+		noOffers := Decide{Event: e.order.Event, Round: e.raises, withAll: true}
 		_, _ = noOffers.apply(s, &Command{At: now}) // a decision cannot fail
 		e.reason = why
 	}

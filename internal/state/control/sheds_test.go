@@ -170,3 +170,13 @@ func TestAShedBeginsSoonerIfTheOneBeforeItIsRefused(t *testing.T) {
 		t.Errorf("%d sheds cut after ten minutes", cutting)
 	}
 }
+
+func TestARestoreMakesNoShedOfThoseThatItRefuses(t *testing.T) {
+	c := loaded(t)
+	for _, minutes := range []int{30, 60} {
+		c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
+	}
+	if c.state.Restore(1, c.now); len(c.state.ScopedEvents(c.now)) != 2 {
+		t.Errorf("two were called, and %d are listed", len(c.state.ScopedEvents(c.now)))
+	}
+}
