@@ -201,7 +201,7 @@ func (r *round) reserveCatchUp(s *site, expected *allocate.Outcome) {
 // wishes turns a site's ideal into plans: for all its movable devices, or only for those whose plans are stale.
 func (r *round) wishes(s *site, all bool) []compile.Wish {
 	wishes, slack := make([]compile.Wish, 0, len(s.members)), r.slackAt(s)
-	urgent := all && r.nearsAFloor(s)
+	urgent := s.view.Limit < s.view.Ledger.Headroom.Limit || all && r.nearsAFloor(s)
 	for i := range s.members {
 		if m, u := &s.members[i], &s.Units[i]; u.Movable && (all || m.stale) && s.planned(i) && !r.harms(u) {
 			plan := new(protocol.Plan)
@@ -215,7 +215,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 				continue // a withdrawal lets it go, and adds no hold where there is no room for that yet
 			}
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: slack, First: r.First, Urgent: urgent}
-			wish.Needed = m.stale || s.view.Limit < s.view.Ledger.Headroom.Limit
+			wish.Needed = m.stale
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}

@@ -41,9 +41,9 @@ type Wish struct {
 	First bool
 	// Again means that it is worth sending even if it changes nothing, since only a new version meets a recall.
 	Again bool
-	// Needed means that the plan which it replaces no longer suits its orders, its device or its transformer.
+	// Needed means that the plan which it replaces no longer suits its orders or its device.
 	Needed bool
-	// Urgent means that the old plans would take some home on its transformer near its floor, so it keeps no turn that may be in the way.
+	// Urgent means that its transformer has been derated, or that the old plans would take a home there near its floor. It then keeps no turn that may be in the way.
 	Urgent bool
 	// Stalled counts the waves that have not met it, since neighbours kept turns that it needs.
 	Stalled int
