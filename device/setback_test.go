@@ -172,3 +172,22 @@ func TestStripsInATurnThatDoesNotCoverThem(t *testing.T) {
 		t.Errorf("a setpoint of %d is too near the resident's to be sent", aim)
 	}
 }
+
+func TestOnlyStripsThatTheHeldSetpointStartsPastTheCapAreAFloorRun(t *testing.T) {
+	for _, c := range []struct {
+		indoor       protocol.CentiC
+		limit, power protocol.Watts
+		mode         protocol.Mode
+	}{
+		{1860, 3000, 10_500, protocol.ModeFloor},
+		{1861, 3000, 10_500, protocol.ModePlan},
+		{1845, 3000, 3000, protocol.ModePlan},
+		{1845, 3000, 6000, protocol.ModePlan},
+		{1845, 10_500, 10_500, protocol.ModePlan},
+	} {
+		s := setBackUnder(t, device.HeaterSpec{Rated: 3000, Strips: 7500, StripsBelow: 150, Deadband: 100}, c.limit, 280)
+		if s.Aim(0, device.Room{Indoor: c.indoor, Setpoint: 2100}, device.Scale{Step: 0.5}, c.power); s.Mode() != c.mode {
+			t.Errorf("%+v gave mode %d", c, s.Mode())
+		}
+	}
+}

@@ -75,11 +75,12 @@ const (
 	NoCar  Car = iota
 	Parked     // it is plugged in, and its session has yet to begin
 	Charging
-	Waiting   // for the charger
-	Declining // what it is offered
-	Finished  // it is plugged in, and its session has ended
-	Untold    // the charger has yet to say, or is out of order and cannot
-	Stopped   // as Finished, but the charger says that somebody ended the session
+	Waiting        // for the charger
+	Declining      // what it is offered
+	Finished       // it is plugged in, and its session has ended
+	Untold         // the charger has yet to say, or is out of order and cannot
+	Stopped        // as Finished, but the charger says that somebody ended the session
+	PerhapsStopped // it only implies so, as some do of every session
 )
 
 // Port is one device. Calls come one at a time.

@@ -3,6 +3,7 @@ package ocpp
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -35,16 +36,20 @@ type ending uint8
 const (
 	unexplained ending = iota
 	byHand
+	perhapsByHand
 	unplugged
 )
 
-// ending reads a StopTransaction. The standard lets Local be left out, but so do chargers that give no reasons.
-func (r *request) ending() ending {
-	switch {
+// ending reads a StopTransaction. The standard lets Local be left out, but so do chargers that give no reasons,
+// and some of those repeat the card that began the session. That card is empty if it is unknown.
+func (r *request) ending(began string) ending {
+	switch card := r.Reason == "" && r.IDTag != "" && r.IDTag != idTag; {
 	case r.Reason == "EVDisconnected":
 		return unplugged
-	case slices.Contains([]string{"Local", "Remote", "EmergencyStop", "UnlockCommand"}, r.Reason), r.Reason == "" && r.IDTag != "" && r.IDTag != idTag:
+	case slices.Contains([]string{"Local", "Remote", "EmergencyStop", "UnlockCommand"}, r.Reason), card && began != "" && !strings.EqualFold(r.IDTag, began):
 		return byHand
+	case card:
+		return perhapsByHand
 	}
 	return unexplained
 }
@@ -67,11 +72,13 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	case "StopTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
-		c.ending = r.ending()
+		c.ending = r.ending(c.card)
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":
+		var r request
+		_ = json.Unmarshal(payload, &r)
 		// Some chargers apply a default profile only to a transaction that was running when it came.
-		c.taken, c.ending = 0, unexplained
+		c.taken, c.ending, c.card = 0, unexplained, r.IDTag
 		return object{"idTagInfo": accepted, "transactionId": now.Unix() % (1 << 31)}, nil
 	case "StatusNotification", "MeterValues":
 		var r request
@@ -148,6 +155,8 @@ func (c *charger) present() driver.Reading {
 		r.Energy = c.reading.Energy
 	case c.ending == byHand && (r.Car == driver.Finished || r.Car == driver.Parked):
 		r.Car = driver.Stopped
+	case c.ending == perhapsByHand && (r.Car == driver.Finished || r.Car == driver.Parked):
+		r.Car = driver.PerhapsStopped
 	case c.ending == unplugged && (r.Car == driver.Finished || r.Car == driver.Untold):
 		r.Car = driver.NoCar
 	}

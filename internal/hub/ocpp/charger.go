@@ -43,6 +43,7 @@ type charger struct {
 	abilities abilities
 	reading   driver.Reading
 	ending    ending
+	card      string // that began the last session
 	// sampledAt is when its power last came, and countedAt when its count of energy was last known to be right.
 	sampledAt, countedAt time.Time
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.

@@ -67,7 +67,8 @@ func TestWhatAChargersCallsTellOfItsCar(t *testing.T) {
 		{`"reason":"Other"`, "Faulted", driver.Untold},
 		{`"reason":"Other","idTag":"home"`, "Finishing", driver.Finished},
 		{`"meterStop":5`, "Finishing", driver.Finished},
-		{`"idTag":"home"`, "Finishing", driver.Stopped},
+		{`"idTag":"home"`, "Finishing", driver.PerhapsStopped},
+		{`"idTag":"spare"`, "Finishing", driver.Stopped},
 		{`"reason":"Local"`, "Finishing Preparing", driver.Stopped},
 		{`"reason":"Local"`, "Finishing Available Preparing", driver.Parked},
 		{`"reason":"EVDisconnected"`, "Finishing", driver.NoCar},
@@ -75,6 +76,7 @@ func TestWhatAChargersCallsTellOfItsCar(t *testing.T) {
 	} {
 		box := &charger{server: &Server{now: time.Now, wall: time.Now}}
 		if c.stop != "" {
+			_, _ = box.answer("StartTransaction", []byte(`{"idTag":"home"}`))
 			_, _ = box.answer("StopTransaction", []byte("{"+c.stop+"}"))
 		}
 		for status := range strings.FieldsSeq(c.statuses) {

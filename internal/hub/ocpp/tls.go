@@ -3,6 +3,9 @@ package ocpp
 import (
 	"bufio"
 	"cmp"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/tls"
@@ -15,12 +18,14 @@ import (
 	"time"
 )
 
+const rsaBits = 2048 // as OCPP asks
+
 // Secure gives the hub an authority of its own, unless it has one or was given a certificate.
 func (s *Settings) Secure() error {
 	if s.Certificate != "" || s.Authority != "" {
 		return nil
 	}
-	key, err := rsa.GenerateKey(rand.Reader, 2048) // as OCPP asks
+	key, err := rsa.GenerateKey(rand.Reader, rsaBits)
 	if err != nil {
 		return err
 	}
@@ -49,7 +54,7 @@ func (s *Settings) tls() (*tls.Config, error) {
 		if err != nil {
 			return nil, fmt.Errorf("--ocpp-certificate and --ocpp-key must be a pair, in PEM: %w", err)
 		}
-		return &tls.Config{Certificates: []tls.Certificate{pair}}, nil
+		return &tls.Config{CipherSuites: suites(), Certificates: []tls.Certificate{pair}}, nil
 	} else if s.Authority == "" {
 		return nil, nil
 	}
@@ -57,19 +62,49 @@ func (s *Settings) tls() (*tls.Config, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the chargers' authority in the hub's settings is damaged: %w", err)
 	}
-	// It is made for the address that was called, so that a charger needs no new file when that changes.
-	return &tls.Config{GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-		host, _, _ := net.SplitHostPort(hello.Conn.LocalAddr().String())
-		name := cmp.Or(hello.ServerName, host)
-		leaf := certificateFor(name)
-		leaf.DNSNames = []string{name} // some chargers compare even an address as text
-		if ip := net.ParseIP(host); ip != nil {
-			leaf.IPAddresses = []net.IP{ip}
+	// A charger need take only one of the two kinds of key.
+	keys := []func() (crypto.Signer, error){
+		sync.OnceValues(func() (crypto.Signer, error) { return ecdsa.GenerateKey(elliptic.P256(), rand.Reader) }),
+		sync.OnceValues(func() (crypto.Signer, error) { return rsa.GenerateKey(rand.Reader, rsaBits) }),
+	}
+	return &tls.Config{CipherSuites: suites(), GetCertificate: func(hello *tls.ClientHelloInfo) (leaf *tls.Certificate, err error) {
+		for _, key := range keys {
+			if leaf, err = leafFor(hello, &root, key); err != nil || hello.SupportsCertificate(leaf) == nil {
+				break
+			}
 		}
-		leaf.KeyUsage, leaf.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
-		der, err := x509.CreateCertificate(rand.Reader, leaf, root.Leaf, root.Leaf.PublicKey, root.PrivateKey)
-		return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: root.PrivateKey}, err
+		return leaf, err
 	}}, nil
+}
+
+// suites adds to the usual ones the two that OCPP requires, which have no forward secrecy and so are chosen last.
+func suites() []uint16 {
+	ids := []uint16{tls.TLS_RSA_WITH_AES_128_GCM_SHA256, tls.TLS_RSA_WITH_AES_256_GCM_SHA384}
+	for _, suite := range tls.CipherSuites() {
+		ids = append(ids, suite.ID)
+	}
+	return ids
+}
+
+// leafFor makes a certificate for the address that was called, so that a charger needs no new file when that changes.
+func leafFor(hello *tls.ClientHelloInfo, root *tls.Certificate, newKey func() (crypto.Signer, error)) (*tls.Certificate, error) {
+	key, err := newKey()
+	if err != nil {
+		return nil, err
+	}
+	host, _, _ := net.SplitHostPort(hello.Conn.LocalAddr().String())
+	name := cmp.Or(hello.ServerName, host)
+	leaf := certificateFor(name)
+	leaf.DNSNames = []string{name} // some chargers compare even an address as text
+	if ip := net.ParseIP(host); ip != nil {
+		leaf.IPAddresses = []net.IP{ip}
+	}
+	leaf.KeyUsage, leaf.ExtKeyUsage = x509.KeyUsageDigitalSignature, []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
+	if _, enciphers := key.(crypto.Decrypter); enciphers {
+		leaf.KeyUsage |= x509.KeyUsageKeyEncipherment
+	}
+	der, err := x509.CreateCertificate(rand.Reader, leaf, root.Leaf, key.Public(), root.PrivateKey)
+	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
 // eitherWay serves wss and ws on one port. To refuse ws would guard no password, which comes with the first request.

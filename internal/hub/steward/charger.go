@@ -20,9 +20,11 @@ type charger struct {
 	sent  protocol.Schedule
 	epoch protocol.Instant // by that schedule, when the timer read zero
 	stint stint
-	// drewAt is when the car last drew power, restedAt when its session was suspended, endedAt when that ended, and learnedAt when that taught EndsSessions.
+	// drewAt is when the car last drew power, restedAt when its session was suspended, and learnedAt when its end taught EndsSessions.
 	// untoldAt is when the charger ceased to say whether there is a car. Each may be zero.
-	drewAt, restedAt, endedAt, learnedAt, untoldAt protocol.Millis
+	drewAt, restedAt, learnedAt, untoldAt protocol.Millis
+	// ended says that the car was last seen with no session.
+	ended bool
 	// stalled says that a pause has left the car with no session. One was last asked for at startedAt.
 	stalled              bool
 	startedAt, startWait protocol.Millis

@@ -157,7 +157,7 @@ func (h *hand) see(timer protocol.Millis, value int32, restrained bool) (overrid
 		h.foreignAt, h.visible = foreignAt, false // nothing is sent over it meanwhile
 	case h.theirs(value):
 		overrides = d.Known && (restrained || n > 0)
-		h.shelve() // a preset may be about to explain it
+		h.shelve(false) // a preset may be about to explain it
 		h.end(timer, value, true)
 		*d = Dial{Own: value, Known: true, Lost: d.Lost && !d.Known, Preset: d.Preset, Shelved: d.Shelved, Ended: d.Ended}
 		h.wait, h.copies, h.keeper.dirty = 0, nil, true

@@ -25,6 +25,8 @@ type Hold struct {
 	Undone bool             `json:"undone,omitempty"`
 	// Unsure says that it was not seen to end, so it may still be there when the device is next read.
 	Unsure bool `json:"unsure,omitempty"`
+	// Along says that it stayed on the device as its preset was left, so there is probably one setpoint for all of them.
+	Along bool `json:"along,omitempty"`
 }
 
 // hold returns the setpoint of the hub's that the device may have, if there is one.
@@ -67,7 +69,7 @@ func (h *hand) recognise(timer protocol.Millis, value int32) {
 func (h *hand) seePreset(timer protocol.Millis, preset string, value int32) {
 	d := &h.keeper.Dial
 	if preset != d.Preset {
-		h.shelve()
+		h.shelve(!h.theirs(value))
 		d.Preset, h.presetUntil, h.keeper.dirty = preset, timer+flickering, true
 	}
 	moved := value != h.shown && (h.shownAt != 0 || h.theirs(value))
@@ -79,6 +81,8 @@ func (h *hand) seePreset(timer protocol.Millis, preset string, value int32) {
 		return
 	}
 	switch hold := d.Shelved[i]; {
+	case hold.Along && timer < h.presetUntil && timer+flickering-doubting > min(h.presetUntil, h.movedUntil):
+		return // the two did not come together
 	case value == hold.Given && timer < min(h.presetUntil, h.movedUntil) && !slices.Contains(d.Given, value):
 		h.resume(&hold)
 	case moved && timer < h.presetUntil && h.theirs(value): // it has brought back something else
@@ -89,10 +93,14 @@ func (h *hand) seePreset(timer protocol.Millis, preset string, value int32) {
 }
 
 // shelve remembers any hold that the present preset may have saved.
-func (h *hand) shelve() {
+func (h *hand) shelve(along bool) {
 	d := &h.keeper.Dial
 	if hold, held := d.hold(); held {
+		hold.Along = along
 		d.Shelved = append(slices.DeleteFunc(slices.Clone(d.Shelved), func(old Hold) bool { return old.Preset == hold.Preset }), hold)
+		for i := range d.Shelved {
+			d.Shelved[i].Along = d.Shelved[i].Along && along // the setpoint may only have been shown late
+		}
 	}
 }
 

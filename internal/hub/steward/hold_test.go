@@ -115,3 +115,13 @@ func TestNothingHoldsAHeaterUntilItsHubHasStarted(t *testing.T) {
 	h.run(minute)
 	h.expect("it is free as the power returns, though it must wait", free && h.Setpoint.Value < 2100)
 }
+
+func TestAHoldThatCameAlongIntoAnotherModeReturnsOnlyWithItsOwn(t *testing.T) {
+	for gap, want := range map[protocol.Millis]protocol.CentiC{0: 2100, 2 * protocol.Second: 2100, 10 * protocol.Second: 1900, -10 * protocol.Second: 1900} {
+		h := heldRoom(t)
+		h.Preset = "auto"
+		h.run(200 * minute)
+		h.choose("heat", 1900, gap)
+		h.expect(fmt.Sprint("it is ", want, " with a gap of ", gap), h.run(minute).Setpoint == want && h.Setpoint.Value == want)
+	}
+}

@@ -35,6 +35,8 @@ type Visit struct {
 	Declined bool `json:"declined,omitempty"`
 	// Stopped says that its resident has ended its session, so the hub begins no other.
 	Stopped bool `json:"stopped,omitempty"`
+	// Rested says that its session has been suspended for endsAtOnce, and has not ended with that.
+	Rested bool `json:"rested,omitempty"`
 }
 
 // stint is a time in which a car has charged under one offer.
@@ -77,37 +79,37 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 	}
 	c.learnEnding(timer, r.Car)
 	c.measureCar(timer, r)
-	if k.dirty || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
+	if k.dirty || v.Rested != before.Rested || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
 		k.save()
 	}
 }
 
 func sessionless(car driver.Car) bool {
-	return car == driver.Parked || car == driver.Finished || car == driver.Stopped
+	return car == driver.Parked || car == driver.Finished || car == driver.Stopped || car == driver.PerhapsStopped
 }
 
 // watchSession notes whether the resident has ended the session. The charger says so only once.
 func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
 	switch v := &c.keeper.Visit; {
 	case sessionless(car):
-		c.endedAt = cmp.Or(c.endedAt, timer)
-		withPause := (v.Paused || c.offer == 0) && c.endedAt-cmp.Or(c.restedAt, c.endedAt) <= endsAtOnce
+		c.ended = true
+		paused := v.Paused || c.offer == 0
 		anotherCar := car == driver.Parked && c.keeper.unwatched > shortestTrip
-		v.Stopped = v.Stopped && !anotherCar || car == driver.Stopped && !withPause
+		v.Stopped = v.Stopped && !anotherCar || car == driver.Stopped && (v.Rested || !paused) || car == driver.PerhapsStopped && !paused
 	case car == driver.Waiting, car == driver.Declining:
-		if c.restedAt == 0 || c.endedAt != 0 {
-			c.restedAt = timer
+		if c.restedAt == 0 || c.ended {
+			c.restedAt, v.Rested = timer, v.Rested && !c.ended
 		}
-		c.endedAt, v.Stopped = 0, false
+		c.ended, v.Stopped, v.Rested = false, false, v.Rested || timer-c.restedAt >= endsAtOnce
 	case car != driver.Untold:
-		c.restedAt, c.endedAt, v.Stopped = 0, 0, false
+		c.restedAt, c.ended, v.Stopped, v.Rested = 0, false, false, false
 	}
 }
 
 // learnEnding finds whether pauses end this charger's sessions. It takes that back if another cause shows soon after.
 func (c *charger) learnEnding(timer protocol.Millis, car driver.Car) {
 	switch k := c.keeper; {
-	case !k.EndsSessions && k.Visit.Paused && (car == driver.Finished || car == driver.Stopped) && c.drewAt != 0 && timer-c.drewAt <= endsWithin:
+	case !k.EndsSessions && k.Visit.Paused && sessionless(car) && car != driver.Parked && c.drewAt != 0 && timer-c.drewAt <= endsWithin:
 		k.EndsSessions, k.dirty, c.learnedAt = true, true, timer
 	case c.learnedAt != 0 && timer-c.learnedAt <= endsWithin && (car == driver.NoCar || k.Visit.Stopped):
 		k.EndsSessions, k.dirty, c.learnedAt = false, true, 0

@@ -54,3 +54,18 @@ func TestACarThatIsUnpluggedInAPauseTeachesNothing(t *testing.T) {
 	h.restart(0)
 	h.expect("the next can be paused", !h.keeper.EndsSessions)
 }
+
+func TestASessionThatIsStoppedAsTheHubRestartsStaysStopped(t *testing.T) {
+	h := pausedCar(t, 40*protocol.Second)
+	h.restart(4 * protocol.Second)
+	h.expect("none is begun", !h.idle(driver.Stopped, 200*minute))
+}
+
+func TestAStopThatIsOnlyImpliedStrandsNoPausedCar(t *testing.T) {
+	for _, into := range []protocol.Millis{0, 10 * protocol.Second, 5 * minute} {
+		h := pausedCar(t, into)
+		h.expect("a session is begun", h.idle(driver.PerhapsStopped, 200*minute))
+	}
+	h := held(t, driver.Charger, driver.Reading{Car: driver.Charging, Power: driver.Just[protocol.Watts](7200)}, 200*minute)
+	h.expect("but not for a car that was free", !h.idle(driver.PerhapsStopped, 600*minute))
+}

@@ -174,3 +174,31 @@ func TestABanksStateOutranksTheSignOfItsPower(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerMayWriteOnePointAtATime(t *testing.T) {
+	const both = limitsCharge | limitsDischarge
+	for _, most := range []protocol.Watts{0, -2000} {
+		for _, c := range []struct {
+			writes [][2]uint16
+			want   driver.Limits
+		}{
+			{[][2]uint16{{outWRte, 0}, {storCtlMod, both}}, driver.Limits{limitsDischarge, 0, 100, 0}},
+			{[][2]uint16{{storCtlMod, both}, {outWRte, 0}}, driver.Limits{limitsDischarge, 0, 100, 0}},
+			{[][2]uint16{{outWRte, 10}}, driver.Limits{0, 10, 100, 0}},
+			{[][2]uint16{{storCtlMod, limitsDischarge}}, driver.Limits{limitsDischarge, 30, 100, 0}},
+		} {
+			b := open(t, "Test", map[int]uint16{outWRte: 30}).(*battery)
+			hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just(most)}, Own: after(t, b).Limits}
+			for _, w := range c.writes {
+				after(t, b, hold)
+				if err := b.find(storageModel).write(b.client, w[0], w[1]); err != nil {
+					t.Fatal(err)
+				}
+				after(t, b)
+			}
+			if r := after(t, b, hold, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != c.want {
+				t.Errorf("%v under %d W: it was given back %v", c, most, r.Limits.Value)
+			}
+		}
+	}
+}

@@ -26,12 +26,15 @@ func (c controls) side(bit uint16) side {
 	return side{c.mode&bit != 0, c.out}
 }
 
-// with returns them with one side taken from others.
-func (c controls) with(bit uint16, from controls) controls {
-	if c.mode = c.mode&^bit | from.mode&bit; bit == limitsCharge {
-		c.in = from.in
+// with returns them with one side replaced.
+func (c controls) with(bit uint16, s side) controls {
+	if c.mode &^= bit; s.on {
+		c.mode |= bit
+	}
+	if bit == limitsCharge {
+		c.in = s.rate
 	} else {
-		c.out = from.out
+		c.out = s.rate
 	}
 	return c
 }
@@ -45,7 +48,14 @@ func (c controls) within(own controls) controls {
 	if most := max(int16(own.in), 0); own.mode&limitsCharge != 0 {
 		out, in = max(out, -most), min(in, most)
 	}
-	return controls{c.mode | own.mode&(limitsCharge|limitsDischarge), uint16(out), uint16(in), c.revert}
+	// A rate that is not in force stays the owner's, who may switch it on, as far as the ends do not cross.
+	switch c.mode |= own.mode & (limitsCharge | limitsDischarge); c.mode {
+	case limitsCharge:
+		out = max(int16(own.out), -in, 0)
+	case limitsDischarge:
+		in = max(int16(own.in), -out, 0)
+	}
+	return controls{c.mode, uint16(out), uint16(in), c.revert}
 }
 
 // claim tells the hub's use of the controls from their owner's.
@@ -68,8 +78,11 @@ func (c *claim) see(now controls) {
 		}
 		// A timer that runs out ends both limits and leaves the rates. A reboot clears the timer too.
 		lapsed, retimed := now.mode == 0 && is.rate == given.rate, now.revert != c.given.revert
-		if is.on || given.on && !lapsed && !retimed {
-			c.own, c.revised = c.own.with(bit, now), true
+		if is.rate == given.rate {
+			is.rate = c.own.side(bit).rate // only the switch was moved
+		}
+		if is.on || !lapsed && !retimed {
+			c.own, c.revised = c.own.with(bit, is), true
 		}
 		if is.on && retimed {
 			c.own.revert = now.revert
