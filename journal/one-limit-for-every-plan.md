@@ -23,4 +23,4 @@ The hardest case is a load that is flat, and so always at its peak. These figure
 
 Another wrong guess was to use batteries from the start after an outage, as after a cut. On three seeds of `pickup`, the time over the limit rose from 0.7% of the twins' to 1.7%, and each device got one more plan.
 
-At first this rule held after every window, with or without a feeder's limit. A tight street with batteries then reached 67 kW on 48 in plain use, in four runs of four, where it had kept its limit. How the later hours swayed the evening's turns was not traced.
+At first this rule held after every window, with or without a feeder's limit. A tight street with batteries then reached 67 kW on 48 in plain use, in four runs of four, where it had kept its limit. That had [another cause](bugs/tight_street_passes_limit_with_charge_to_spare.md).

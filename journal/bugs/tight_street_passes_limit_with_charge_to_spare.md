@@ -1,8 +1,8 @@
-# A tight protected street can pass its limit with charge to spare
+# A tight protected street passed its limit with charge to spare
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** a script's control
-- **How it showed:** With no cut, two streets with batteries passed their 48 kW for 30 minutes in all, at up to 67 kW, in four runs of four. Their batteries had 46 kWh or more to spare. Before [the rule for leaving](../one-limit-for-every-plan.md) changed, this run held.
-- **Cause:** Not traced. It held once with either of the two changes to leaving undone. Perhaps a chill in those late hours was what had made the planner store heat and use batteries early.
-- **Fix:** Partly. Leaving waits for the street's peak only under a feeder's limit. One run of two still failed.
-- **Test:** knownbugs/protection/tight_street_passes_limit_with_charge_to_spare.py, in some runs
+- **How it showed:** With no cut, two streets with batteries passed their 48 kW for 30 minutes, at up to 67 kW, in three runs of four.
+- **Cause:** The first plans gave up half an hour. Later looks found turns that kept the limit with a narrow margin, and never sent them. Their gain counted a sure overload at a twentieth, as it does the overstated chance of one, so hours of narrow margin outweighed it. The rule for leaving was suspected first, and is unchanged.
+- **Fix:** A step whose mean load is well over the limit counts in full. The script then held four times of four. On ten seeds of `protect-deep-cold` at 0.003, the time over the limit fell from 12.6% of the twins' to 11.9%, and plans rose from 13.1 a device to 14.7.
+- **Test:** `TestHoursOfNarrowMarginAreWorthSendingInPlaceOfASureOverload` in internal/decide/planner/protect

@@ -310,3 +310,15 @@ func TestAnOrdersEndDoesNotCutARecoveryShort(t *testing.T) {
 		t.Errorf("the load reached %d W", night.peak)
 	}
 }
+
+func TestAnEventsReplansLeaveTheTurnsBeforeItAlone(t *testing.T) {
+	r := newKnownStreet(t, 62_000)
+	r.protect(r.standingOrder())
+	r.metered(20, streetOther)
+	r.admit(1, 640, 120, 1000)
+	for minute := range 120 {
+		if r.metered(1, streetOther); r.heldHomes(r.minute(60), r.minute(180)) < 15 {
+			t.Fatalf("after %d minutes, %d homes have turns ahead", minute, r.heldHomes(r.minute(60), r.minute(180)))
+		}
+	}
+}

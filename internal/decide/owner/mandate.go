@@ -56,7 +56,7 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 		accounts := o.state.Transformers[t].Ledger.Accounts
 		for i := range accounts {
 			if plan := accounts[i].Newest(); !accounts[i].Departed && plan != nil && !planner.Protective(plan) && plan.End() > now {
-				if cutEnd = max(cutEnd, plan.CutEnd); !shed && plan.Start() <= now+shard.Notice {
+				if cutEnd = max(cutEnd, plan.CutEnd); !shed && plan.Start() <= now+shard.Notice && (!awaits(plan, orders, now) || !o.protects(t)) {
 					madeUntil = max(madeUntil, min(now, cmp.Or(plan.CutEnd, now)))
 				}
 			}
@@ -78,6 +78,12 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 		}
 	}
 	return append(orders, planner.Aftermath(madeUntil, ceilingPct))
+}
+
+// awaits reports whether all of a plan's events stand, and have yet to begin. Under protection, what holds its device now is then turns.
+func awaits(plan *protocol.Plan, orders []planner.Order, now protocol.Minute) bool {
+	_, start := planner.Claim(orders, plan)
+	return start > now
 }
 
 // mandated is a section whose devices each carry their mandate. An offer needs none of that, since it takes the devices that they concern as fixed.

@@ -56,9 +56,7 @@ func (n *protectedNight) watch(minutes int) {
 			n.checkHolds(d)
 		}
 		n.checkRoom()
-		if len(n.refused) > 2 && n.stuck != nil {
-			n.stuck()
-		} else if len(n.refused) > 2 { // a booking may cross a change, but must then be made afresh
+		if len(n.refused) > 2 { // a booking may cross a change, but must then be made afresh
 			n.Fatalf("%d: the ledger refused %v", n.minute(0), n.refused[0])
 		}
 		if len(n.refused) == refused {

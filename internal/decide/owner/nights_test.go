@@ -31,6 +31,22 @@ func TestProtectedNights(t *testing.T) {
 	}
 }
 
+func TestNightsThatOnceFailed(t *testing.T) {
+	for fault, seeds := range map[string][]uint64{
+		"an ending was fitted without its pickups":        {100344, 100749, 101803, 201754},
+		"a take-over was checked without the passed peak": {200507},
+		"a restore forgot that turns rest on supply":      {200954},
+		"turns before an event were taken for a recovery": {201647},
+	} {
+		for _, seed := range seeds {
+			t.Run(fmt.Sprint(fault, " ", seed), func(t *testing.T) {
+				t.Parallel()
+				newProtectedNight(t, seed).play()
+			})
+		}
+	}
+}
+
 // protectedNight is a street on which anything may happen, and what its operator knows.
 type protectedNight struct {
 	*rig
@@ -43,8 +59,6 @@ type protectedNight struct {
 	backupRecord store
 	// heldUntil is when the last home of an order that has ended should be free, and disturbedUntil when the limit should hold again.
 	heldUntil, disturbedUntil protocol.Minute
-	// stuck, unless it is nil, is told of bookings that are refused again and again, which is then no failure.
-	stuck func()
 	// supplyLost means that a battery may have stopped with no booking.
 	supplyLost bool
 	// inTouchFrom is when each home last had its link back, or had anything changed.

@@ -57,16 +57,3 @@ func TestAnEventForTheNightStillTakesAwayPickupSchedules(t *testing.T) {
 		t.Error("all have one,", mended)
 	}
 }
-
-// See journal/bugs/ending_refused_beside_pickups.md.
-func TestAnOrdersEndIsStillRefusedBesidePickups(t *testing.T) {
-	shown := false
-	for _, seed := range []uint64{100344, 100749, 101803} {
-		n := newProtectedNight(t, seed)
-		n.stuck = func() { shown = true }
-		n.play()
-	}
-	if !shown {
-		t.Error("these seeds now pass: find another with -run ProtectedNights -nights 2000, or else close the bug")
-	}
-}

@@ -19,25 +19,25 @@ const (
 	rescuedRecovery protocol.Minute = 4 * 60
 )
 
-// claim returns the first minute in which a plan's events may hold its device, and the start of their first cut. Both are zero if it is not known.
-func (r *round) claim(plan *protocol.Plan) (from, start protocol.Minute) {
+// Claim returns the first minute in which a plan's events may hold its device, and the start of their first cut. Both are zero if it is not known.
+func Claim(orders []Order, plan *protocol.Plan) (from, start protocol.Minute) {
 	if plan == nil || len(plan.Events) == 0 {
 		return 0, 0
 	}
 	from, start = ledger.Never, ledger.Never
 	for _, id := range plan.Events {
-		i := slices.IndexFunc(r.events, func(o Order) bool { return o.Event == id && o.Start < o.End })
+		i := slices.IndexFunc(orders, func(o Order) bool { return o.Event == id && o.Start < o.End })
 		if i < 0 {
 			return 0, 0
 		}
-		from, start = min(from, r.events[i].Held().From), min(start, r.events[i].Start)
+		from, start = min(from, orders[i].Held().From), min(start, orders[i].Start)
 	}
 	return from, start
 }
 
 // claimedFrom returns the minute from which a plan is its events' own, or zero.
 func (r *round) claimedFrom(plan *protocol.Plan) protocol.Minute {
-	from, start := r.claim(plan)
+	from, start := Claim(r.events, plan)
 	for from < start && plan.Caps.At(from) == protocol.Free {
 		from++
 	}

@@ -178,9 +178,17 @@ func (s *standby) attach(wishes []compile.Wish, t *Transformer, b *ledger.Bookin
 	room, wished := t.Ledger.Drawing(b.Running, now).Standby(t.Ledger.ForecastOf(b).Limit, now), bySlot(wishes)
 	for home, d := range t.devices {
 		if wish := wished[t.Ledger.Accounts[d.Account].Slot]; wish != nil && wish.Until == 0 {
-			wish.Plan.Pickup = s.pickupOf(&room, t, home, d, now, ordered)
+			wish.Plan.Pickup = cmp.Or(s.pickupOf(&room, t, home, d, now, ordered), d.lastingPickup(home, &t.Ledger.Accounts[d.Account], now))
 		}
 	}
+}
+
+// lastingPickup returns the schedule that a device must keep because it is under way, or nil. The ledger charges for it, so a plan must be fitted with it.
+func (d *Device) lastingPickup(home *Home, account *ledger.Account, now protocol.Minute) *protocol.Pickup {
+	if old := account.Newest(); old != nil && old.Pickup != nil && !d.overriding(now) && d.mayPickUp(home, account, old.Pickup, now) {
+		return ledger.StandingBy(old.Pickup, now)
+	}
+	return nil
 }
 
 // rearm returns a booking that gives devices the schedules that they should have, and takes over from those that have run long enough.
@@ -256,7 +264,7 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 // mayPickUp reports whether a device follows a schedule, or may when it is next heard, and its home is not excluded from that.
 func (d *Device) mayPickUp(home *Home, account *ledger.Account, held *protocol.Pickup, now protocol.Minute) bool {
 	end := now + held.Turns.Until
-	if d.pickingUp(account, now) && !d.Silent {
+	if account.PickupEnd() > now && !d.Silent {
 		end = account.PickupEnd()
 	} else if !d.Silent && d.Mode != protocol.ModeFallback {
 		return false

@@ -64,6 +64,9 @@ func (r *round) deferToProtection(s *site, i int) {
 	case !m.stale && len(r.Cuts) > 0 && r.Cuts[0].Start > r.Origin() && m.plan.CutEnd >= r.Cuts[0].End:
 		// An event's plan begins with the turns that its device had.
 		u.Protected = r.problem.protects(s.position, commitment.Span{From: r.Origin(), Until: r.Cuts[0].Start})
+	case !m.stale && r.problem.Protective:
+		_, start := Claim(r.orders, m.plan) // the first cut is over, or is that of other homes
+		u.Protected = start > r.Origin() && r.problem.protects(s.position, commitment.Span{From: r.Origin(), Until: start})
 	}
 }
 

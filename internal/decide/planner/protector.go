@@ -378,7 +378,7 @@ func (r *round) ending(t *Transformer, w *watch, kept protocol.Minute) turnNotes
 	for place, d := range slices.Concat(queue, cars) {
 		account := &t.Ledger.Accounts[d.Account]
 		old := compile.Expected(account, now)
-		claimed, _ := r.claim(old)
+		claimed, _ := Claim(r.events, old)
 		if d.Fixed || !Protective(old) && claimed <= origin { // the ledger has only a stand-in for a plan that a restore lost
 			continue
 		}

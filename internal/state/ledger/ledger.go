@@ -176,6 +176,10 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	for _, g := range b.Grants {
 		k.trial.Accounts[g.Account].Add(g.Plan, now, reserved)
 	}
+	// Before format 6, which is the first to set DayFrom, take-overs were checked without the peak that had passed.
+	if k.trial.PassedPeak = 0; l.DayFrom != 0 {
+		k.trial.PassedPeak = l.passedPeak(now)
+	}
 	k.after.Open(&k.trial, forecast, b.Normal, now, until)
 	committed, err := l.commit(&k.before, &k.after)
 	if err == nil {

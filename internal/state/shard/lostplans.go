@@ -132,6 +132,9 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	if s.Declined.Generation() != a.Generation && s.Declined.Generation() <= max(a.Generation, plan.Version.Generation()) {
 		account.Issued = max(account.Issued, s.Declined)
 	}
+	if l := &a.Transformers[d.Transformer].Ledger; ledger.OnlyProtects(plan) && a.Level.Has(wire.Format6) {
+		l.SuppliedUntil = max(l.SuppliedUntil, plan.Discharge.End()) // turns that were lost with it may rest on its supply
+	}
 	a.reassure(s.Slot)
 	if recorded && ours {
 		a.mention(served, func(e *Event) { e.Armed.add(s.Slot) })

@@ -7,9 +7,9 @@ const (
 	worthSending = 0.03
 	coveredHours = 8
 	// Where homes have turns already, the chance of passing the limit is overstated, since few steps use every turn. A minute
-	// there counts for plannedWeight of one until soonHours, and for laterWeight after that, when the forecast will have changed.
+	// there counts for plannedWeight of one. After soonHours it counts for laterWeight as much, since the forecast will have changed.
 	plannedWeight = 0.05
-	laterWeight   = 0.01
+	laterWeight   = 0.2
 	soonHours     = 2.5
 )
 
@@ -25,20 +25,30 @@ func (s *Street) Gain(following, ideal *Outcome) float32 {
 	}
 	var minutes, cold, coldAnyway float32
 	for k := 1; k < len(s.Steps) && s.Steps[k].Elapsed < coveredHours; k++ {
-		step, weight := &s.Steps[k], float32(1)
-		soon := step.Elapsed < soonHours
+		step := &s.Steps[k]
+		soon, weight := step.Elapsed < soonHours, float32(1)
 		switch {
 		case !s.Ordered.Has(k):
 			weight = 0
-		case following.Held.Has(k) && soon:
-			weight = plannedWeight
-		case following.Held.Has(k):
+		case following.Held.Has(k) && !soon:
 			weight = laterWeight
 		}
-		if minutes += weight * (following.Over[k] - ideal.Over[k] + s.beyondShare(following, k) - s.beyondShare(ideal, k)) * step.Hours * 60; soon {
+		held := following.Held.Has(k)
+		if minutes += weight * (s.excess(following, k, held) - s.excess(ideal, k, held)) * step.Hours * 60; soon {
 			cold = max(cold, following.Cold[k])
 		}
 		coldAnyway = max(coldAnyway, ideal.Cold[k])
 	}
 	return max(minutes/worthSending, (cold-max(coldAnyway, s.MostCold))/mostCold)
+}
+
+// excess returns the share of step k that an outcome is taken to spend over its limits. Held says that homes have turns then.
+func (s *Street) excess(o *Outcome, k int, held bool) float32 {
+	switch {
+	case !held:
+		return o.Over[k] + s.beyondShare(o, k)
+	case o.Load[k] > s.Limit+s.Error[k]:
+		return o.Over[k] + plannedWeight*s.beyondShare(o, k) // nothing is overstated where the mean load itself is well over
+	}
+	return plannedWeight * (o.Over[k] + s.beyondShare(o, k))
 }

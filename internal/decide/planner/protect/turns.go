@@ -24,6 +24,8 @@ const (
 	// Above needy a home gets turns that raise the street's peak, and above pressed batteries make room for it.
 	needy   = 0.2
 	pressed = 0.2
+	// mayStart is the chance that a thermostat runs when it is left free after turns, though it is expected to rest.
+	mayStart = 0.3
 )
 
 // decide gives each open unit its cap for step k, and advances it.
@@ -106,7 +108,7 @@ func (s *Street) room(p *policy, k int, t *tally) float32 {
 // giveUp grants no turn in step k. The neediest homes are left free, up to the load that the street would have reached anyway.
 func (s *Street) giveUp(p *policy, k int, t *tally) {
 	fits := func(i int, peak float32) bool {
-		return s.Other[k]+t.running+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
+		return s.Other[k]+t.running+mayStart*max(0, t.full.most-t.running)+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
 	}
 	for _, i := range s.order {
 		u, c := &s.Units[i], &s.courses[i]

@@ -17,9 +17,6 @@ var knownFailures = map[string]map[string]float64{
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
 	"rough-night":    {"added_overload": 2}, // journal/bugs/batteries_refill_beside_free_heaters.md
 
-	// journal/bugs/protection_fails_two_scenarios.md
-	"protect-deep-cold": {"added_overload": 3},
-
 	"weak-heat-pumps": {"reported": 0.09}, // journal/bugs/frosting_heat_pumps_misreported.md
 }
 
