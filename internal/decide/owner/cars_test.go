@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -59,5 +60,26 @@ func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 		t.Errorf("heaters are still to be held for %d minutes", r.minutesHeld(r.minute(0), r.minute(1440)))
 	} else if r.minutesHeld(r.minute(0), r.minute(1440)) == 0 {
 		t.Error("no heater is held any more: require that")
+	}
+}
+
+func TestHomesThatOverstayAnEndedOrderAreOutstanding(t *testing.T) {
+	r := newCarStreet(t)
+	r.homes[11].deaf, r.homes[11].mute = true, true
+	r.protect()
+	r.metered(135, carStreetOther)
+	var held int
+	for _, d := range r.holders() {
+		if d.heldByCaps(r.minute(0), r.minute(1440)) {
+			if held++; !r.isOutstanding(d.home) {
+				t.Errorf("the %s of %s is held, and is not outstanding", d.kind, d.home.id)
+			}
+		}
+	}
+	if held < 2 || r.isOutstanding(r.homes[7]) {
+		t.Errorf("%d devices are held, and a home that is free is outstanding: %t", held, r.isOutstanding(r.homes[7]))
+	}
+	if r.metered(24*60, carStreetOther); slices.ContainsFunc(r.homes, r.isOutstanding) {
+		t.Error("a home is outstanding a day later")
 	}
 }

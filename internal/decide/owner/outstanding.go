@@ -14,7 +14,7 @@ const InForceWithin = 5 * protocol.OneMinute
 // outstanding counts the homes in which some change is not yet in force.
 func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding) {
 	transformers := o.backlog
-	if o.unwitnessed || o.easingOut() {
+	if o.unwitnessed || o.easingOut() || o.endingOrders() {
 		transformers = nil
 		for t := range o.transformers {
 			transformers = append(transformers, int32(t))
@@ -39,7 +39,7 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 // markedHomes finds a transformer's homes that have a mark which passes a test. One is silent if all such devices in it are.
 func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable []string, silent int) {
 	var inTouch, all []string
-	for _, m := range slices.Concat(o.possibleMarks(index), o.easingMarks(index)) {
+	for _, m := range slices.Concat(o.possibleMarks(index), o.easingMarks(index), o.overstayMarks(index)) {
 		if home := o.state.Devices[m.Slot].Home; !m.Unasked && test(m) {
 			if all = append(all, home); !o.silent(m.Slot) {
 				inTouch = append(inTouch, home)

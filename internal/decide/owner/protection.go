@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/ledger"
@@ -30,6 +31,8 @@ type protectionNotes struct {
 	// verdicts has what the planner last expected of each transformer that it protects.
 	verdicts map[int32]planner.Verdict
 	feeder   planner.FeederProspect
+	// freeBy has, for each transformer whose order was ended, when its homes should all be free.
+	freeBy map[int32]protocol.Minute
 
 	tonight tonight
 }
@@ -152,16 +155,39 @@ func (o *Owner) protects(transformer int32) bool {
 
 // hearProtector must be called only while no errand has the planner.
 func (s *section) hearProtector() {
-	if s.protection.verdicts, s.protection.feeder = nil, (planner.FeederProspect{}); !s.protective() {
+	if s.protection.verdicts, s.protection.freeBy, s.protection.feeder = nil, nil, (planner.FeederProspect{}); !s.protective() {
 		return
 	}
-	s.protection.feeder = s.planner.Feeder()
+	s.protection.feeder, s.protection.freeBy = s.planner.Feeder(), map[int32]protocol.Minute{}
 	s.protection.verdicts = make(map[int32]planner.Verdict, len(s.members))
 	for position, t := range s.members {
 		if verdict, known := s.planner.Verdict(position); known {
 			s.protection.verdicts[t] = verdict
 		}
+		if by := s.planner.FreeBy(position); by != 0 {
+			s.protection.freeBy[t] = by
+		}
 	}
+}
+
+// endingOrders reports whether any device may be among the overstayMarks.
+func (o *Owner) endingOrders() bool {
+	return slices.ContainsFunc(o.sections, func(s *section) bool { return len(s.protection.freeBy) > 0 })
+}
+
+// overstayMarks names the devices that may be held for an ended order past the time for leaving, for lack of room or of a link.
+func (o *Owner) overstayMarks(index int32) (marks []mark) {
+	t := o.state.Transformers[index]
+	by, ended := o.sections[t.Section].protection.freeBy[index]
+	for i := 0; ended && i < len(t.Ledger.Accounts); i++ {
+		a, from := &t.Ledger.Accounts[i], max(by, o.now.Minute())
+		if !a.Departed && slices.ContainsFunc(a.Plans, func(p *protocol.Plan) bool {
+			return planner.Protective(p) && p.End() > max(from, o.state.Devices[a.Slot].FreedUntil())
+		}) {
+			marks = append(marks, mark{reconcile.Mark{Slot: a.Slot}, o.now})
+		}
+	}
+	return marks
 }
 
 // passOnAlerts must be called only while no errand has the planner.

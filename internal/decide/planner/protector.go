@@ -79,6 +79,14 @@ func (c *Crew) Verdict(position int) (v Verdict, known bool) {
 	return w.Verdict, w.homes > 0
 }
 
+// FreeBy returns when the turns of an ended order should all be over at a position, or zero if none is being ended.
+func (c *Crew) FreeBy(position int) protocol.Minute {
+	if position >= len(c.protector.watches) {
+		return 0
+	}
+	return c.protector.watches[position].freeBy
+}
+
 // turnNotes is what a protector remembers of one transformer.
 type turnNotes struct {
 	touched bool
