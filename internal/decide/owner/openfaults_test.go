@@ -41,19 +41,3 @@ func TestTwelveOverridesInAFreezeStillOverloadATightStreet(t *testing.T) {
 		t.Errorf("a limit is passed by %d W, which is more than is known", worst)
 	}
 }
-
-// See journal/bugs/event_plans_have_no_pickup.md.
-func TestAnEventForTheNightStillTakesAwayPickupSchedules(t *testing.T) {
-	r := newKnownStreet(t, 62_000)
-	r.each(r.upgrade)
-	r.protect(r.standingOrder())
-	r.metered(30, streetOther)
-	r.admit(1, 640, 120, 1000)
-	r.metered(30, streetOther)
-	r.cutPower(120, r.homes...)
-	r.each(func(h *home) { h.deaf, h.mute = true, true })
-	night := r.metered(120, streetOther)
-	if t.Logf("%d homes have a schedule, and the load reached %d W", r.standingBy(), night.peak); r.standingBy() == len(r.homes) {
-		t.Error("all have one,", mended)
-	}
-}

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/protect"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -75,4 +76,27 @@ func (st *protectedSite) rescue(following *protect.Outcome) (cutEnd protocol.Min
 		st.Units[i].Movable, st.Units[i].KeptUntil, cutEnd = true, 0, max(cutEnd, st.site.members[i].plan.CutEnd)
 	}
 	return cutEnd
+}
+
+// nextCutStart returns the start of the first of a plan's cuts that is not over. It is ledger.Never if all are, and now if that is not known.
+func nextCutStart(orders []Order, plan *protocol.Plan, now protocol.Minute) protocol.Minute {
+	start := ledger.Never
+	if plan == nil || plan.CutEnd <= now {
+		return start
+	}
+	for i := range orders {
+		if o := &orders[i]; max(o.Start, now) < o.End && slices.Contains(plan.Events, o.Event) {
+			start = min(start, o.Start)
+		}
+	}
+	if start == ledger.Never {
+		return now
+	}
+	return start
+}
+
+// standsByBeside returns the minute from which no outage may start a schedule beside a plan's next cut. Its caps hold the device by then,
+// and a flicker would otherwise leave no time to take over before the cut.
+func standsByBeside(orders []Order, plan *protocol.Plan, now protocol.Minute) protocol.Minute {
+	return max(now, nextCutStart(orders, plan, now)-commitment.Preheat)
 }

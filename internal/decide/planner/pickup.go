@@ -14,7 +14,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Under protection each device keeps a schedule for the return of power. It goes with a protecting plan, or with one that has no caps.
+// Under protection each device keeps a schedule for the return of power. It goes with whatever plan the device has, or with one that has no caps.
 
 const (
 	// A schedule stands by for standbyTime, and is worked out afresh when renewalTime of that is left.
@@ -192,7 +192,7 @@ func (d *Device) lastingPickup(home *Home, account *ledger.Account, now protocol
 }
 
 // rearm returns a booking that gives devices the schedules that they should have, and takes over from those that have run long enough.
-func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking ledger.Booking) {
+func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Minute) (booking ledger.Booking) {
 	if f := s.forecast; f != nil && t.suits(f) {
 		booking = *f
 		booking.Headroom = t.Ledger.KeepCounting(f.Headroom, now)
@@ -228,6 +228,10 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 				next = new(*ledger.StandingBy(held, last))
 			}
 		}
+		serving := old != nil && old.End() > now && !Protective(old)
+		if serving && next != nil {
+			next = new(*ledger.StandingBy(next, standsByBeside(events, old, now)))
+		}
 		switch {
 		case account.Reserved || account.Departed || account.Pending() >= maxPending:
 			continue
@@ -236,15 +240,17 @@ func (s *standby) rearm(t *Transformer, now, ordered protocol.Minute) (booking l
 		case held != nil && (last < held.Standby || last == now && next == nil):
 		case next == nil || t.Closed || d.Fixed || d.Silent || d.overriding(now) || account.Pending() > 0:
 			continue
-		case old != nil && old.End() > now && !Protective(old):
-			continue // an event's plan is followed whatever happens to the power
+		case serving && d.Recalled:
+			continue // a withdrawal comes first
 		case takesOver && picking && !account.Pickup.Presumed():
 			next.TakesOver, next.Cut = now+constraint.Lead, account.Pickup.Lost
+		case serving && next.Standby <= now+constraint.FineStep:
+			continue
 		case held != nil && held.Turns == next.Turns && held.Standby == next.Standby && (picking || account.PickupEnd() <= now+constraint.Lead):
 			continue
 		}
 		plan := s.carrying(next, account, now)
-		if takesOver && !s.fit(&draft, spare, d.Account, account, plan) {
+		if takesOver && !s.fit(&draft, spare, d.Account, account, plan, nextCutStart(events, plan, now)) {
 			continue
 		} else if cut && !takesOver {
 			if _, fits := draft.Try(d.Account, plan); !fits {

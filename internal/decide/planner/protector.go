@@ -210,7 +210,7 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 			n.waved = problem.Now
 		} else if s.due && len(n.left) == 0 && (p.view.answered() || problem.Now.Sub(n.waved) >= wavePatience) {
 			handing := s.handing
-			if booking = s.rearm(&p.view, problem.Now.Minute(), ordered); handing && len(booking.Grants) > 0 {
+			if booking = s.rearm(&p.view, problem.Asks, problem.Now.Minute(), ordered); handing && len(booking.Grants) > 0 {
 				p.watches[position].alerted, p.alerted = true, true
 			}
 		}

@@ -74,9 +74,9 @@ func (c powerCut) waits(now protocol.Minute) bool {
 	return c.picking+c.absent > 0 && !c.brief && now < c.back+pickupTime || c.absent > 1 && 100*(c.armed-c.absent) < quorumPct*c.armed
 }
 
-// fit tries a plan on a draft, and reports whether it fits. If it takes over and its own caps have no room, it gets the pickup's turns.
+// fit tries a plan on a draft, and reports whether it fits. If it takes over and its own caps have no room, it gets the pickup's turns, except in its cut.
 // Spare has what the limit leaves beside all the plans that devices may hold, by minute of the draft. Those turns must fit in it, and are taken from it.
-func (s *standby) fit(draft *ledger.Draft, spare []protocol.Watts, index int, account *ledger.Account, plan *protocol.Plan) bool {
+func (s *standby) fit(draft *ledger.Draft, spare []protocol.Watts, index int, account *ledger.Account, plan *protocol.Plan, cutStart protocol.Minute) bool {
 	if _, fits := draft.Try(index, plan); fits || plan.Pickup == nil || plan.Pickup.TakesOver <= draft.From {
 		return fits
 	}
@@ -86,6 +86,9 @@ func (s *standby) fit(draft *ledger.Draft, spare []protocol.Watts, index int, ac
 		return max(0, caps.At(m)-max(0, old.At(m)))
 	}
 	plan.Caps = ledger.Rewrite(plan.Caps, plan.Pickup.TakesOver, end, func(m protocol.Minute, _ protocol.Watts) protocol.Watts {
+		if cutStart <= m && m < max(plan.CutEnd, plan.Restart) && old.At(m) != protocol.Free || plan.CutEnd <= m && m < plan.Restart {
+			return old.At(m)
+		}
 		if added(turns, m) > max(0, spare[m-draft.From]) {
 			return max(0, old.At(m))
 		}

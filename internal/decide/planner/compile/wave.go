@@ -130,6 +130,9 @@ func (f *fitter) begin(w Wish) attempt {
 			plan.Events = old.Events
 		}
 	}
+	if held := account.Newest(); w.StandsBy != 0 && held != nil && max(min(w.StandsBy, held.Standby()), account.PickupEndUnder(held)) > f.now {
+		plan.Pickup = ledger.StandingBy(held.Pickup, max(w.StandsBy, f.now))
+	}
 	switch {
 	case w.Until == 0:
 		f.keepEpisodes(&plan, account)
