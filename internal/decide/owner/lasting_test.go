@@ -120,3 +120,43 @@ func TestADeviceThatStraysMakesNoChangeOutstanding(t *testing.T) {
 		}
 	}
 }
+
+func TestAReleaseInAPickupStarvesNoNeighbour(t *testing.T) {
+	r := newKnownStreet(t, 50_000)
+	r.each(r.upgrade)
+	r.protect(r.standingOrder())
+	r.metered(30, streetOther)
+	r.cutPower(120, r.homes...)
+	r.metered(12, streetOther)
+	exclusions["release"](r, r.homes[3])
+	r.metered(10, streetOther)
+	if r.alarmed("not_in_force", "t0") {
+		t.Error(r.alarmSays("not_in_force"))
+	}
+	r.metered(38, streetOther)
+	for hour := 2; hour <= 4; hour++ {
+		var drawn float64
+		r.each(func(h *home) { drawn -= h.drawn })
+		peak := r.metered(60, streetOther).peak
+		if r.each(func(h *home) { drawn += h.drawn }); drawn < 20*1360 || hour == 2 && peak > 50_000+pump {
+			t.Errorf("in hour %d the homes drew %.0f Wh, and the load reached %d W", hour, drawn, peak)
+		}
+	}
+}
+
+func TestARestoreInAPickupLeavesItsFirstHour(t *testing.T) {
+	r := newKnownStreet(t, 62_000)
+	r.each(r.upgrade)
+	r.protect(r.standingOrder())
+	r.metered(30, streetOther)
+	backup := roundTrip(t, r.state)
+	r.cutPower(120, r.homes...)
+	r.metered(5, streetOther)
+	r.restoreTo(backup)
+	r.change(&shard.Freeze{})
+	for _, picking := range []bool{true, false} {
+		if r.metered(45, streetOther); r.homes[19].heater.PickingUp() != picking {
+			t.Errorf("picking up should be %t", picking)
+		}
+	}
+}

@@ -32,6 +32,8 @@ type standby struct {
 	forecast *ledger.Booking
 	// handing means that plans are to take over from schedules that are under way, and repeating that some do so with the same turns.
 	handing, repeating bool
+	// handed means that some have just done so after an outage, with turns that were planned for warm homes.
+	handed bool
 	// due means that its devices may hold other schedules than they should.
 	due bool
 }

@@ -127,6 +127,7 @@ func (r *round) protectedSite(position int) *protectedSite {
 		}
 	}
 	st.Claimed = make([]protect.Claim, len(s.Units))
+	st.Unmetered = outlook.Meter != forecast.MeterLive && outlook.Meter != forecast.MeterDark && outlook.Meter != forecast.MeterUnconfirmed
 	st.allowForPickups()
 	st.ExcusedUntil = s.view.powerCut(r.now.Minute()).back + warmingTime
 	for home, d := range s.view.devices {

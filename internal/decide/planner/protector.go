@@ -211,7 +211,7 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 		} else if s.due && len(n.left) == 0 && (p.view.answered() || problem.Now.Sub(n.waved) >= wavePatience) {
 			handing := s.handing
 			if booking = s.rearm(&p.view, problem.Asks, problem.Now.Minute(), ordered); handing && len(booking.Grants) > 0 {
-				p.watches[position].alerted, p.alerted = true, true
+				p.watches[position].alerted, p.alerted, s.handed = true, true, !p.view.powerCut(problem.Now.Minute()).brief
 			}
 		}
 		if len(booking.Grants) > 0 {
@@ -286,8 +286,8 @@ func (p *protector) look(r *round, position int) bool {
 	}
 	rested := w.alerted || movable > w.movable+len(st.Units)/4 || r.now >= w.restsUntil
 	overbooked := movable > 0 && st.overbooked()
-	forced := w.relieved || s.repeating || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
-	s.repeating, w.relieved, w.overbooked = false, false, overbooked
+	forced := w.relieved || s.repeating || s.handed || rested && st.Outgrown() || overbooked && (rested || !w.overbooked)
+	s.repeating, s.handed, w.relieved, w.overbooked = false, false, false, overbooked
 	w.expected, w.Unkept, w.alerted = st.highest(following), st.unkept(following), false
 	if !forced && (st.Gain(following, nil) < 1 || !rested && st.Gain(following, nil) < 2*w.gain) {
 		return false
@@ -416,6 +416,14 @@ func (r *round) ending(t *Transformer, w *watch, kept protocol.Minute) turnNotes
 // recoveryEnd returns when the last home should be free, if the transformer's are still cold from a cut, and otherwise zero.
 // Their turns are then its recovery, which an order's end must not cut short.
 func (t *Transformer) recoveryEnd() protocol.Minute {
+	if t.LastCutEnd == 0 || !t.cold() {
+		return 0
+	}
+	return t.LastCutEnd + rescuedRecovery + commitment.LeavingTime
+}
+
+// cold reports whether its homes, taken together, have heat to make up.
+func (t *Transformer) cold() bool {
 	const recovered protocol.CentiC = 20
 	var beyond int
 	for _, d := range t.devices {
@@ -423,8 +431,5 @@ func (t *Transformer) recoveryEnd() protocol.Minute {
 			beyond += int(d.Setpoint - d.Indoor - recovered)
 		}
 	}
-	if beyond <= 0 || t.LastCutEnd == 0 {
-		return 0
-	}
-	return t.LastCutEnd + rescuedRecovery + commitment.LeavingTime
+	return beyond > 0
 }

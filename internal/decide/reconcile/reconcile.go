@@ -55,6 +55,8 @@ type Reconciler struct {
 	Street
 	ledger       ledger.Ledger // as State.Withdrawable gives it
 	draft, hoped ledger.Draft
+	// followsPickups means that hoped counts only the turns of a pickup while that lasts.
+	followsPickups bool
 }
 
 // Outstanding appends a mark for each device that may hold more than the state allows, or a turn or export that an operator's change has left no room for.
@@ -64,6 +66,9 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	if r.Street = street; squeezed {
 		r.open()
 		exporting = r.overExporting()
+		if following := r.ledger.Following(r.Now); following != &r.ledger {
+			r.draft.Open(following, following.Headroom, nil, r.Now, r.draft.Until())
+		}
 	}
 	for i := range r.Transformer.Ledger.Accounts {
 		a := &r.Transformer.Ledger.Accounts[i]

@@ -79,6 +79,10 @@ func (r *Reconciler) hope(wishes ...ledger.Grant) {
 	for _, wish := range wishes {
 		add(&hoped.Accounts[wish.Account], *wish.Plan)
 	}
+	// A wish needs room in the ledger, which charges a device in a pickup for its caps too. To take those away makes no real room.
+	if r.followsPickups = len(wishes) == 0; r.followsPickups {
+		hoped = *hoped.Following(r.Now)
+	}
 	r.hoped.Open(&hoped, hoped.Headroom, nil, r.Now, r.draft.Until())
 }
 
@@ -101,6 +105,9 @@ func (r *Reconciler) takeTurn(neighbours []neighbour, m protocol.Minute) bool {
 	var best *neighbour
 	var least ledger.WattMinutes
 	for i := range neighbours {
+		if r.followsPickups && r.origin() < r.ledger.Accounts[neighbours[i].account].PickupEndUnder(neighbours[i].old) {
+			continue
+		}
 		if n := &neighbours[i]; n.caps.At(m) > 0 && (r.pastLimit(m) || !r.chills(n, m)) {
 			owed := r.ledger.Accounts[n.account].Behind(&protocol.Plan{Caps: n.caps, Discharge: n.old.Discharge}, r.Now, m)
 			if best == nil || cmp.Or(n.rank-best.rank, cmp.Compare(owed, least)) < 0 {
@@ -171,6 +178,9 @@ func (r *Reconciler) lower(n *neighbour) bool {
 // turnAtRisk reports whether a device may hold a turn that has no room, and that is far enough ahead to be taken back.
 func (r *Reconciler) turnAtRisk(a *ledger.Account) bool {
 	for _, plan := range a.Plans {
+		if a.PickupEndUnder(plan) > r.origin() {
+			continue // its caps are fitted afresh as a plan takes over
+		}
 		for i, step := range plan.Caps {
 			for m := max(step.From, r.origin()); step.Watts > 0 && m < plan.Caps[i+1].From; m++ {
 				if lacksRoom(&r.draft, m) {

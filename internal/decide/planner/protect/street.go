@@ -34,6 +34,8 @@ type Street struct {
 	Rescued bool
 	// Limited means that its homes may be held for a limit on their feeder, or lately were.
 	Limited bool
+	// Unmetered means that no meter can be trusted to say what it carries now.
+	Unmetered bool
 	// Covers is the hours within which a peak must begin for its turns to be planned.
 	Covers float32
 	// Simulating is as in allocate.Section.

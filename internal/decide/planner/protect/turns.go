@@ -115,7 +115,7 @@ func (s *Street) giveUp(p *policy, k int, t *tally) {
 		switch {
 		case u.Supply != nil && c.held:
 			continue
-		case u.Supply == nil && !fits(i, p.usualPeak):
+		case u.Supply == nil && !fits(i, s.givenUpTo(p, k)):
 			c.limit = 0
 		}
 		s.advance(i, k, t)
@@ -129,6 +129,15 @@ func (s *Street) giveUp(p *policy, k int, t *tally) {
 			s.advance(i, k, t)
 		}
 	}
+}
+
+// givenUpTo returns the load up to which homes are left free in step k. To make up in a few steps what turns withhold pays only
+// where those turns are known to be needed. With no meter the limit may be a little higher or lower than it seems, so the load is kept level.
+func (s *Street) givenUpTo(p *policy, k int) float32 {
+	if s.Unmetered {
+		return min(p.usualPeak, s.Baseline[k]+s.MeanTurn())
+	}
+	return p.usualPeak
 }
 
 // takeTurns gives turns to as many as fit under the limit. A turn that its thermostat does not need costs nothing, and covers for an error in its model.

@@ -104,3 +104,20 @@ timeline:
 		}
 	}
 }
+
+func TestProtectionAddsNoOverloadWithNoMeters(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+run: {start: d1 12:00, end: d1 23:00}
+weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -8}]}}
+grid:
+  limit_x_nameplate: 0.95
+  feeders: [{name: elm, home_mix: street, transformers: [{count: 15, kva: 50, homes_each: 20}]}]
+  meters: {pct_of_transformers_without_meter: 100}
+home_mixes_pct: {street: {heat_pump: 100}}
+timeline: [{at: d1 12:05, do: protect}]
+`), ledger)
+	if *result.OverLimitPct >= 100 || result.AddedOverloadTransformers > 0 {
+		t.Errorf("the time over the limit was %.0f%% of the twins', and %d transformers had added overload", *result.OverLimitPct, result.AddedOverloadTransformers)
+	}
+}
