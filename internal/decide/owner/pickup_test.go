@@ -189,8 +189,8 @@ func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 	r.checkReplicas()
 }
 
-// No turns under this limit can warm these homes in time, so some quarter-hours are given up. Freed together they would draw 76 kW.
-func TestPlansThatTakeOverPassTheLimitByLessThanOneHome(t *testing.T) {
+// No turns can warm these homes in time, so they get the margin under the limit too. Freed together they would draw 76 kW.
+func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 	for _, missing := range []int{0, 4, 10} {
 		r := newStandingStreet(t)
 		r.cutPower(120, r.homes...)
@@ -198,7 +198,7 @@ func TestPlansThatTakeOverPassTheLimitByLessThanOneHome(t *testing.T) {
 		for _, h := range r.homes[len(r.homes)-missing:] {
 			h.deaf = true
 		}
-		if night := r.metered(315, streetOther); night.peak > streetLimit+pump || len(r.refused) > 0 {
+		if night := r.metered(315, streetOther); night.peak > streetLimit || len(r.refused) > 0 {
 			t.Errorf("with %d homes missing, the load reached %d W, and the ledger refused %v", missing, night.peak, r.refused)
 		}
 	}

@@ -195,7 +195,7 @@ func (d *Device) lastingPickup(home *Home, account *ledger.Account, now protocol
 
 // rearm returns a booking that gives devices the schedules that they should have, and takes over from those that have run long enough.
 func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Minute) (booking ledger.Booking) {
-	if f := s.forecast; f != nil && t.suits(f) {
+	if f := s.forecast; f != nil && t.suits(f) && (s.handing || !t.forecastServes(f, now)) {
 		booking = *f
 		booking.Headroom = t.Ledger.KeepCounting(f.Headroom, now)
 	}
@@ -267,6 +267,12 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 	booking.SpendsReserve = t.Closed
 	s.forecast, s.handing, s.due = nil, false, false
 	return booking
+}
+
+// forecastServes reports whether schedules can be booked on the forecast that the turns in force were fitted to, in place of a fresh one.
+func (t *Transformer) forecastServes(fresh *ledger.Booking, now protocol.Minute) bool {
+	l := t.Ledger
+	return now < l.End() && l.End() <= l.Headroom.Until() && l.Headroom.Limit == t.Limit && l.Drawing(fresh.Running, now) == l
 }
 
 // mayPickUp reports whether a device follows a schedule, or may when it is next heard, and its home is not excluded from that.

@@ -161,10 +161,12 @@ func (s *Street) giveUpBest(p *policy, risky []int, chilled int, over bool) bool
 func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 	p.sigmas, p.batteries = wide, s.Rescued
 	var short allocate.Steps
+	ordinary := s.Limit
 	for k := 1; k < len(s.Steps); k++ {
 		usual := s.usual(k)
 		p.meanPeak = max(p.meanPeak, s.Baseline[k])
 		p.usualPeak = max(p.usualPeak, s.Baseline[k]+peakSigmas*measure.Sqrt(usual.variance))
+		ordinary = max(ordinary, s.settled(k)+peakSigmas*measure.Sqrt(usual.variance))
 		if s.Baseline[k]+s.Withheld[k]+narrow*s.Error[k]+s.MeanTurn()/2 > s.Limit || s.tight(k) {
 			short.Add(k)
 		}
@@ -172,6 +174,8 @@ func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 			risky = append(risky, k)
 		}
 	}
+	// Cold homes would all run at once, but that is no reason to let them pass a limit under which they are warming.
+	p.usualPeak = min(p.usualPeak, ordinary)
 	end := s.horizon(risky)
 	risky = slices.DeleteFunc(risky, func(k int) bool { return k >= end })
 	for _, k := range risky {

@@ -13,6 +13,7 @@ const (
 	// stickiness is the levels by which a unit that is running is preferred, which spares its compressor a start.
 	stickiness = 0.15
 	// loyalty is the like for a turn that it has in its present plan. Turns that stay need no second wave.
+	// In a step that is given up, to be free is to have a turn.
 	loyalty = 0.05
 	// waste is the levels by which a unit that would not use its turn counts as warmer, where room is short.
 	waste = 0.5
@@ -70,7 +71,7 @@ func (s *Street) rank(p *policy, k int) {
 		if p.anyShort && u.Satisfied {
 			c.urgency -= waste * (1 - s.uses(u, k, u.Turn)/u.Full)
 		}
-		if u.Following.Holds(k) && u.Following.Caps[k] > 0 {
+		if u.Following.Holds(k) && u.Following.Caps[k] > 0 || p.givenUp.Has(k) && u.Following.Caps != nil && !u.Following.Holds(k) {
 			c.urgency += loyalty
 		}
 		if u.Felt && u.Lack > u.Deepest || u.On && u.Settles > 0 {
@@ -108,7 +109,10 @@ func (s *Street) room(p *policy, k int, t *tally) float32 {
 // giveUp grants no turn in step k. The neediest homes are left free, up to the load that the street would have reached anyway.
 func (s *Street) giveUp(p *policy, k int, t *tally) {
 	fits := func(i int, peak float32) bool {
-		return s.Other[k]+t.running+mayStart*max(0, t.full.most-t.running)+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
+		if p.window.Has(k) { // outside one, homes are on their way to being left alone
+			peak -= mayStart * max(0, t.full.most-t.running)
+		}
+		return s.Other[k]+t.running+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
 	}
 	for _, i := range s.order {
 		u, c := &s.Units[i], &s.courses[i]
