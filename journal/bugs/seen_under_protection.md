@@ -9,5 +9,3 @@
 | Tonight's list gave a substation a higher peak with protection: 608 kW against 584 | Turns stopped up to an hour before the list did, and the homes' catching up showed in it. Where the rating could not be kept, [the higher peak was real](impossible_limit_does_harm.md) | The timeline is two hours longer. That list now has 491 kW | `TestALimitThatCannotBeKeptDoesNoHarm` |
 | A flicker 15 minutes before a cut left 61 to 86% of the promise, protected or not | Thermostats come back from it at rest. As the cut began, 500 homes would have drawn 729 kW with no event, where they had drawn 1,147. In the cut they drew 480 | None. The load is lower than was promised, and there is less to take off | `TestAFlickerBeforeACutLeavesItsLoadAsLowAsPromised` |
 | `transformer wear` took no account of imported history | Wear was filed only from the day that the models remember | An import files the wear of the hours that the intake passes. Each part names its quarter-hours, so parts add up, a repeat changes nothing and a correction replaces | `TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts` |
-
-A correction that covers less of a six-hour period than the import before it leaves that period's wear as it was.

@@ -2,6 +2,7 @@ package hotspot
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -21,7 +22,21 @@ var ratings = sync.OnceValue(func() (table [2*tabledDegrees + 1]float64) {
 
 // Wear sums up the quarter-hours of a day that begin in some minutes, for each period in which any was read.
 // The earlier ones say how warm it began, and limitAt gives its limit.
-func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) (periods []record.Wear) {
+func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) []record.Wear {
+	return wear(nameplate, limitAt, day, from, until, func(_, _ *record.Wear) bool { return true })
+}
+
+// WearInParts is Wear for figures that may be corrected hour by hour. Each hour's overload is a part by itself.
+func WearInParts(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute) []record.Wear {
+	strained := func(w *record.Wear) bool { return w.Over > 0 || w.Needed > nameplate }
+	return wear(nameplate, limitAt, day, from, until, func(part, quarter *record.Wear) bool {
+		return strained(part) == strained(quarter) && (!strained(part) || part.PeakAt/60 == quarter.PeakAt/60)
+	})
+}
+
+// wear sums up the quarter-hours of each period that are alike.
+func wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts, day forecast.Day, from, until protocol.Minute, alike func(part, quarter *record.Wear) bool) (parts []record.Wear) {
+	var first int // of the parts of the last period
 	table := ratings()
 	for block, heated := range heating(nameplate, day) {
 		if block.Start < from || block.Start >= until || block.Unread {
@@ -31,17 +46,20 @@ func Wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts
 		rating := table[min(max(int(math.Ceil(block.Outdoor.C())), -tabledDegrees), tabledDegrees)+tabledDegrees]
 		quarter := record.Wear{
 			Read: forecast.BlockMinutes, LifeSeconds: int64(math.Round(60 * heated.lifeMin)),
-			Peak: load, PeakAt: block.Start, Needed: protocol.Watts(float64(load) / rating),
+			Peak: load, PeakAt: block.Start, Needed: protocol.Watts(float64(load) / rating), Quarters: record.QuarterOf(block.Start),
 		}
 		if load > limitAt(block.Start) {
 			quarter.Over = forecast.BlockMinutes
 		}
-		if n := len(periods); n == 0 || periods[n-1].PeriodEnd() <= block.Start {
-			periods = append(periods, record.Wear{})
+		if first < len(parts) && parts[first].PeriodEnd() <= block.Start {
+			first = len(parts)
 		}
-		wear := &periods[len(periods)-1]
-		wear.Add(quarter)
-		wear.Quarters |= 1 << (block.Start % record.WearPeriod / forecast.BlockMinutes)
+		if i := slices.IndexFunc(parts[first:], func(part record.Wear) bool { return alike(&part, &quarter) }); i >= 0 {
+			parts[first+i].Add(quarter)
+			parts[first+i].Quarters |= quarter.Quarters
+		} else {
+			parts = append(parts, quarter)
+		}
 	}
-	return periods
+	return parts
 }

@@ -84,7 +84,7 @@ func (o *Owner) importedWear(histories []grid.History) (pages []record.Page) {
 		}
 		row := o.state.Transformers[t]
 		limitAt := func(protocol.Minute) protocol.Watts { return row.Limit }
-		for _, wear := range hotspot.Wear(row.Nameplate, limitAt, o.models.Believed(o.now, &histories[i]), 0, wearFiled(o.unfiled().Meters)) {
+		for _, wear := range hotspot.WearInParts(row.Nameplate, limitAt, o.models.Believed(o.now, &histories[i]), 0, wearFiled(o.unfiled().Meters)) {
 			wear.Transformer = t
 			at := slices.IndexFunc(pages, func(p record.Page) bool { return p.Until == wear.PeriodEnd() })
 			if at < 0 {

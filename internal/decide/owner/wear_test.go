@@ -67,6 +67,9 @@ func TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts(t *testing.T) {
 	r.failOver()
 	send(0, 48, 27_000)
 	expect(0, 27_000)
+	send(0, 48, 30_000)
+	send(2, 26, 27_000) // it covers a small part of two periods
+	expect(24*15, 30_000)
 }
 
 func TestWearIsCountedAfterATimeThatWasAhead(t *testing.T) {

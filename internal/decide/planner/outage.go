@@ -7,6 +7,8 @@ import (
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/protect"
+	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
@@ -63,8 +65,18 @@ func ForeseeReturn(p Problem, positions []int, outage Outage) (returns []Return)
 	return returns
 }
 
+// applianceHeat is about the kW by which lights and appliances warm a home. An outage takes that away too.
+const applianceHeat = 0.7
+
 func (d *Device) unpowered(t *Transformer, lost protocol.Minute) protect.Unpowered {
 	u := protect.Unpowered{Capacity: measure.KWh(d.Nameplate.Capacity)}
+	switch d.Nameplate.Kind {
+	case grid.HeatPump:
+		u.Gains = applianceHeat * resource.SurgeEfficiency
+	case grid.Resistance:
+		u.Gains = applianceHeat
+	default:
+	}
 	if u.Read = d.Heard != 0 && d.Setpoint != 0; u.Read {
 		u.Lack = measure.Degrees(d.Setpoint - d.Indoor)
 	}

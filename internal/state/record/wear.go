@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
+	"math/bits"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
@@ -49,20 +49,33 @@ func (w *Wear) Add(more Wear) {
 // period is what has been filed of one period, by transformer. No two parts of a transformer share a quarter-hour.
 type period [][]Wear
 
-// add takes in a part that was filed later. It replaces those that it overlaps, unless they cover more.
+// add takes in a part that was filed later. It replaces what others have of its quarter-hours.
 func (p *period) add(w Wear) {
 	*p = append(*p, make(period, max(0, int(w.Transformer)+1-len(*p)))...)
-	parts, overlaps := &(*p)[w.Transformer], func(old Wear) bool { return old.Quarters&w.Quarters != 0 }
-	var lost protocol.Minute
-	for _, old := range *parts {
-		if overlaps(old) {
-			lost += old.Read
+	kept := (*p)[w.Transformer][:0]
+	for _, old := range (*p)[w.Transformer] {
+		if old.drop(w.Quarters); old.Read > 0 {
+			kept = append(kept, old)
 		}
 	}
-	if lost <= w.Read {
-		*parts = append(slices.DeleteFunc(*parts, overlaps), w)
-	}
+	(*p)[w.Transformer] = append(kept, w)
 }
+
+// drop takes some quarter-hours out, as if all of its own were alike. So a history's hours of overload are filed apart from the rest.
+func (w *Wear) drop(quarters uint32) {
+	all, left := bits.OnesCount32(w.Quarters), bits.OnesCount32(w.Quarters&^quarters)
+	if left == all {
+		return
+	}
+	if w.Quarters &^= quarters; QuarterOf(w.PeakAt)&quarters != 0 {
+		w.Peak, w.Needed = 0, 0
+	}
+	w.Read, w.Over = w.Read*protocol.Minute(left)/protocol.Minute(all), w.Over*protocol.Minute(left)/protocol.Minute(all)
+	w.LifeSeconds = w.LifeSeconds * int64(left) / int64(all)
+}
+
+// QuarterOf returns the bit in Wear.Quarters for a minute.
+func QuarterOf(m protocol.Minute) uint32 { return 1 << (m % WearPeriod / 15) }
 
 // drain visits each part, and keeps the memory for another day.
 func (p period) drain(visit func(Wear)) {

@@ -37,6 +37,8 @@ type Unpowered struct {
 	// If Read, its last report had its room Lack degrees under its setpoint.
 	Read bool
 	Lack float32
+	// Gains is the kW of its own draw that its home's lights and appliances usually save it.
+	Gains float32
 	// Capacity is a tank's kWh.
 	Capacity float32
 	Caps     protocol.Schedule
@@ -116,7 +118,7 @@ func (s *Street) cool(u *allocate.Unit, d *Unpowered, o Outage) {
 			u.Begin(k + 1)
 		}
 		u.Floor = math.MaxInt16
-		u.RunHeld(0, u.Drain[k], measure.Hours(min(constraint.FineStep, o.Back-m)))
+		u.RunHeld(0, u.Drain[k]+d.Gains, measure.Hours(min(constraint.FineStep, o.Back-m)))
 	}
 	if u.Floor = floor; u.Waits && u.Floors == nil {
 		u.Lack = min(u.Lack, d.Capacity/u.Mass)

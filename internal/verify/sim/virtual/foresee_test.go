@@ -99,7 +99,7 @@ timeline:
 				peak, worst = max(peak, load), max(worst, math.Abs(step.LoadKW-load))
 			}
 			t.Logf("the peak was %.0f kW, %.0f was foreseen, and no quarter-hour was more than %.0f out", peak, forecast.PeakKW, worst)
-			if peak == 0 || math.Abs(forecast.PeakKW-peak) > within*peak || worst > 2*within*peak {
+			if peak == 0 || math.Abs(forecast.PeakKW-peak) > within*peak || forecast.PeakKW < 0.94*peak || worst > 0.125*peak {
 				t.Fail()
 			}
 		})

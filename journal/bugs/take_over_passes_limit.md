@@ -1,0 +1,9 @@
+# Plans that took over from pickups passed the limit for comfort
+
+- **Status:** fixed
+- **Found by:** the review of 046e874a
+- **How it showed:** From the third hour after an outage, a street carried 57 kW on 54.
+- **Cause:** Where a limit is given up, homes may run up to the peak with no plans. That counted cold homes all running at once, so only the ledger's ceiling held them.
+- **Fix:** That peak is now the one of an ordinary night, or else the limit. The street reaches 53 kW, and its coldest home is at 20.1 °C after six hours, where it was at 20.3. A home that is free in such a quarter hour also keeps its place in new plans. Without that, waves stalled, and the load swung from 35 to 60 kW.
+  Devices that take no new plans can still add one home's draw, if they are half of the street.
+- **Test:** `TestPlansThatTakeOverKeepTheLimit` in internal/decide/owner
