@@ -185,6 +185,9 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 		if part.Basis, part.Booking.Grants = from.transformers[p.Transformer].basis, nil; part.Basis == s.owner.state.Transformers[part.Transformer].Basis {
 			part.Booking.Grants = s.issue(into, part.Transformer, p.Booking.Grants, cutEnd)
 		} // or else its accounts may have moved, and the log will refuse the part
+		if into == book && promise == nil && len(part.Booking.Grants) == 0 && s.owner.state.Barred(s.owner.state.Transformers[part.Transformer], s.owner.now.Minute()) {
+			continue // the log would refuse it
+		}
 		if into.Parts = append(into.Parts, part); into == recovery {
 			recovery.Events = appendEvents(recovery.Events, part.Booking.Grants)
 		}

@@ -187,7 +187,7 @@ func (s *standby) attach(wishes []compile.Wish, t *Transformer, b *ledger.Bookin
 
 // lastingPickup returns the schedule that a device must keep because it is under way, or nil. The ledger charges for it, so a plan must be fitted with it.
 func (d *Device) lastingPickup(home *Home, account *ledger.Account, now protocol.Minute) *protocol.Pickup {
-	if old := account.Newest(); old != nil && old.Pickup != nil && !d.overriding(now) && d.mayPickUp(home, account, old.Pickup, now) {
+	if old := account.Newest(); old != nil && old.Pickup != nil && d.OverriddenUntil <= now && d.mayPickUp(home, account, old.Pickup, now) {
 		return ledger.StandingBy(old.Pickup, now)
 	}
 	return nil

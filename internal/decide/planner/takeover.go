@@ -45,7 +45,6 @@ type powerCut struct {
 
 func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 	var cut int
-	var length protocol.Minute
 	for _, d := range t.devices {
 		account := &t.Ledger.Accounts[d.Account]
 		if plan := account.Acknowledged(); plan == nil || plan.Pickup == nil {
@@ -60,12 +59,11 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 		}
 		if p := account.Pickup; p != nil {
 			if cut++; p.Back > c.back {
-				c.back, length = p.Back, p.Back-p.Lost
+				c.back, c.brief = p.Back, p.Back-p.Lost < ledger.BriefCut && (!p.Undated || !t.cold())
 			}
 		}
 	}
-	// An outage whose start a restore has lost seems to have had no length.
-	if c.brief = cut > 0 && length < ledger.BriefCut && (length > 0 || !t.cold()); 2*cut <= c.armed {
+	if 2*cut <= c.armed {
 		c.back = 0
 	}
 	return c

@@ -19,6 +19,8 @@ type Pickup struct {
 	Until protocol.Minute `wire:"4"`
 	// Told is Back by the device's own clock, or zero.
 	Told protocol.Minute `wire:"5"`
+	// Undated means that a restore has lost when the power went, and Lost is the latest that it can have.
+	Undated bool `wire:"1573,since6"`
 }
 
 // BriefCut is the length under which a power cut leaves nobody cold.

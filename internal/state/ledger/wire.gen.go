@@ -408,6 +408,11 @@ func (m *Pickup) WriteWire(w *wire.Writer) {
 	if m.Told != 0 {
 		w.Int(5, int64(m.Told))
 	}
+	if w.Has(6) {
+		if m.Undated {
+			w.Bool(1573, bool(m.Undated))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -426,6 +431,8 @@ func (m *Pickup) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Until)
 		case 5:
 			wire.ReadInt(r, &m.Told)
+		case 1573:
+			wire.ReadBool(r, &m.Undated)
 		default:
 			r.Skip()
 		}
@@ -439,6 +446,7 @@ func (m *Pickup) ClearWire() {
 	(*public.Fallback)(&m.Turns).ClearWire()
 	wire.Zero(&m.Until)
 	wire.Zero(&m.Told)
+	wire.Zero(&m.Undated)
 }
 
 // WriteWire is for package wire.

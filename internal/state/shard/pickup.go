@@ -40,7 +40,7 @@ func (a *applier) recoverPickup(account *ledger.Account, s *Statement) {
 	if !s.PickingUp || plan == nil || plan.Pickup == nil || plan.Pickup.TakesOver > back || account.Pickup != nil && account.Pickup.Back >= back-sameReturn {
 		return
 	}
-	account.PickUp(ledger.Pickup{Lost: back, Back: back, Told: back, Turns: plan.Pickup.Turns}, a.now)
+	account.PickUp(ledger.Pickup{Lost: back, Back: back, Told: back, Turns: plan.Pickup.Turns, Undated: a.Level.Has(wire.Format6)}, a.now)
 	account.Owed = max(account.Owed, lostDebt(account))
 }
 

@@ -39,9 +39,7 @@ func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes 
 			if len(a.next.Caps) == 0 {
 				a.next.Restart = a.next.End()
 			}
-			a.old = withoutTurns(a.old, w.GivenUp, f.origin)
-			// A withdrawal only lifts caps, so it leaves no home colder.
-			if !f.revertUntilFits(&a, l.ForecastOf(b).From) || !b.SpendsReserve && !f.keepWarm(&a) || !f.finish(&a) {
+			if !f.fitWithoutSlot(&a, l.ForecastOf(b).From) || !f.finish(&a) {
 				f.Undo(a.Account)
 			} else {
 				grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
@@ -53,6 +51,26 @@ func NextTurns(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes 
 	}
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	return grants, left
+}
+
+// fitWithoutSlot trims a plan until it fits and keeps its home warm, and reports whether it does.
+func (f *fitter) fitWithoutSlot(a *attempt, blocksFrom protocol.Minute) bool {
+	wished, old := *a.next, a.old
+	fits := func(givenUp []grid.Span) bool {
+		a.old = withoutTurns(old, givenUp, f.origin)
+		// A withdrawal only lifts caps, so it leaves no home colder.
+		return f.revertUntilFits(a, blocksFrom) && (f.SpendsReserve || f.keepWarm(a))
+	}
+	if fits(a.GivenUp) {
+		return true
+	}
+	// Its own turn can be what keeps it from going free, so it must be without either for one wave. Any home can risk one step of that.
+	first := slices.IndexFunc(a.GivenUp, func(s grid.Span) bool { return old != nil && s.Until > f.origin && old.Caps.At(s.Until-1) > 0 })
+	if first < 0 {
+		return false
+	}
+	a.next, a.mayOwe = &wished, ledger.WattMinutes(f.accounts[a.Account].Draws())*ledger.WattMinutes(ledger.Block)
+	return fits(a.GivenUp[first : first+1])
 }
 
 // withoutTurns returns a plan, which may be nil, with no cap in place of its turns in some minutes. A device that fell back

@@ -49,7 +49,7 @@ func (f *fitter) keepWarm(a *attempt) bool {
 		old = f.debts(a.Account, a.old.Caps)
 	}
 	wished, slack := f.debts(a.Account, a.wished), a.slack()
-	most := func(m protocol.Minute) ledger.WattMinutes { return max(wished.at(m)+slack.at(m), old.at(m)) }
+	most := func(m protocol.Minute) ledger.WattMinutes { return max(wished.at(m)+slack.at(m), old.at(m)) + a.mayOwe }
 	return a.old != nil && f.keepOldTurns(a, most) || f.endSooner(a, most)
 }
 

@@ -45,6 +45,8 @@ type attempt struct {
 	whole bool
 	// bare means that the device has no plan, or one that ends before its home has had a turn.
 	bare bool
+	// mayOwe is what it may go without beyond its wish's slack.
+	mayOwe ledger.WattMinutes
 }
 
 // NextWave returns the grants that come closest to the wishes under the booking's forecast, and the wishes not fully met.

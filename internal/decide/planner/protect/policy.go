@@ -175,7 +175,9 @@ func (s *Street) firstPolicy(following *Outcome) (p policy, risky []int) {
 		}
 	}
 	// Cold homes would all run at once, but that is no reason to let them pass a limit under which they are warming.
-	p.usualPeak = min(p.usualPeak, ordinary)
+	if !s.Rescued { // a cut has promised them heat by some time
+		p.usualPeak = min(p.usualPeak, ordinary)
+	}
 	end := s.horizon(risky)
 	risky = slices.DeleteFunc(risky, func(k int) bool { return k >= end })
 	for _, k := range risky {

@@ -71,7 +71,7 @@ func (s *Street) rank(p *policy, k int) {
 		if p.anyShort && u.Satisfied {
 			c.urgency -= waste * (1 - s.uses(u, k, u.Turn)/u.Full)
 		}
-		if u.Following.Holds(k) && u.Following.Caps[k] > 0 || p.givenUp.Has(k) && u.Following.Caps != nil && !u.Following.Holds(k) {
+		if u.Following.Holds(k) && u.Following.Caps[k] > 0 || p.window.Has(k) && p.givenUp.Has(k) && u.Following.Caps != nil && !u.Following.Holds(k) {
 			c.urgency += loyalty
 		}
 		if u.Felt && u.Lack > u.Deepest || u.On && u.Settles > 0 {
@@ -108,10 +108,16 @@ func (s *Street) room(p *policy, k int, t *tally) float32 {
 
 // giveUp grants no turn in step k. The neediest homes are left free, up to the load that the street would have reached anyway.
 func (s *Street) giveUp(p *policy, k int, t *tally) {
+	var starting float32
+	switch {
+	case !p.window.Has(k): // homes are on their way to being left alone
+	case s.Unmetered:
+		starting = 1 // nothing would show that they had
+	default:
+		starting = mayStart
+	}
 	fits := func(i int, peak float32) bool {
-		if p.window.Has(k) { // outside one, homes are on their way to being left alone
-			peak -= mayStart * max(0, t.full.most-t.running)
-		}
+		peak -= starting * max(0, t.full.most-t.running)
 		return s.Other[k]+t.running+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
 	}
 	for _, i := range s.order {

@@ -73,8 +73,8 @@ timeline: [{at: d1 12:01, do: protect}]
 		for _, shown := range listed(t, b) {
 			if stood[shown.ID] += 5; shown.AtRiskKW == 0 {
 				stood[shown.ID] = 0
-			} else if stood[shown.ID] == 90 {
-				t.Errorf("after %d minutes, %s has been at risk for 90", minutes, shown.ID)
+			} else if stood[shown.ID] == 40 {
+				t.Errorf("after %d minutes, %s has been at risk for 40", minutes, shown.ID)
 			}
 		}
 	})
