@@ -88,6 +88,9 @@ func (k *Coordinator) admit() {
 		return
 	}
 	if !k.admission.isFor(e) {
+		if k.awaitsShares(e) {
+			return
+		}
 		k.begin(e)
 	}
 	a := k.admission

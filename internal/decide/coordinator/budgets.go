@@ -17,6 +17,8 @@ const (
 	soonestPoll, latestPoll = protocol.OneMinute, 15 * protocol.OneMinute
 	// pollPatience is how long a poll waits for its slowest shard.
 	pollPatience = 3 * protocol.OneMinute
+	// callPatience takes its place while a call waits for a limit to be divided. The call waits twice that at most.
+	callPatience = 5 * protocol.Second
 )
 
 // sharing is the coordinator's part in dividing budgets.
@@ -26,6 +28,9 @@ type sharing struct {
 	// It looks for work when the state has changed or a watchEvery has passed, and at the fleet's sections less often.
 	index               uint64
 	lookedAt, checkedAt protocol.Instant
+	// caller is the last event that waited for shares, from a reading of the timer.
+	caller    protocol.EventID
+	waitsFrom protocol.Millis
 }
 
 // pace says when a budget was last polled, what its limit was then, and how long it rests.
@@ -67,6 +72,23 @@ func (k *Coordinator) shareBudgets() {
 		}
 		k.askNeeds()
 	}
+}
+
+// awaitsShares reports whether a new call should wait for a limit to be divided. Each section would otherwise promise as if it had all of it.
+func (k *Coordinator) awaitsShares(e *control.Task) bool {
+	sh := &k.sharing
+	undivided := func(b budget.Budget) bool { return !b.Divided(k.now.Minute()) }
+	if e.Order.Shed != "" || e.Round.Raises > 0 || k.calling.isFor(e) || k.suspect || !slices.ContainsFunc(k.state.Budgets(), undivided) {
+		return false
+	}
+	if sh.caller != e.Order.Event {
+		sh.caller, sh.waitsFrom, sh.paces, sh.index = e.Order.Event, k.timer, map[budget.Key]pace{}, 0
+	}
+	if sh.poll != nil && k.timer-sh.waitsFrom >= callPatience {
+		k.moveShares(sh.poll)
+		sh.poll = nil
+	}
+	return k.timer-sh.waitsFrom < 2*callPatience
 }
 
 func (k *Coordinator) askNeeds() {

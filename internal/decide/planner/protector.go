@@ -198,7 +198,9 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 			continue
 		}
 		if !free(position) {
-			p.notes[position].left = nil
+			if len(p.notes[position].left) > 0 { // its turns are half changed
+				p.notes[position].left, p.watches[position].alerted, p.alerted = nil, true, true
+			}
 			continue
 		}
 		problem.Section.Read(position, &p.view)
@@ -280,7 +282,7 @@ func (p *protector) look(r *round, position int) bool {
 		w.calm = true
 	}
 	movable := st.movable()
-	if movable == 0 && len(st.recovering) == 0 && !p.view.answered() { // it is too soon to say what turns could do
+	if movable == 0 && len(st.recovering) == 0 && (!p.view.answered() || w.cutEnd != 0 && w.cutEnd <= now+constraint.Lead) { // it is too soon to say what turns could do
 		w.alerted, p.alerted = true, true
 		return false
 	}

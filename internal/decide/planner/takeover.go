@@ -97,6 +97,9 @@ func (s *standby) fit(draft *ledger.Draft, spare []protocol.Watts, index int, ac
 	plan.Fallback, s.repeating = cmp.Or(plan.Fallback, account.Pickup.Turns), true
 	compile.DropIdleBoost(plan, account.Nameplate.Rated, draft.From)
 	_, fits := draft.Try(index, plan)
+	if !fits && !Protective(plan) { // its home is colder than its recovery was planned for, so that must end later
+		fits = draft.Fit(index, plan, new(*plan), plan.Pickup.TakesOver)
+	}
 	for m := draft.From; fits && m < end; m++ {
 		spare[m-draft.From] -= added(plan.Caps, m)
 	}

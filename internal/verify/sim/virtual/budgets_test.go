@@ -54,7 +54,7 @@ timeline:
 		s.Seed = seed
 		_, result := simulate(t, s, ledger)
 		others := slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "scope_limit" })
-		if requirePromises(t, result); others || *result.ScopePeakPct > 110 {
+		if requirePromises(t, result); others || *result.ScopePeakPct > 106 {
 			t.Errorf("it made a peak, or left homes cold:\n%s", asJSON(result))
 		}
 	})
@@ -81,5 +81,26 @@ timeline: [{at: d1 12:03, do: protect, limit_kw_per_home: `+limit+`}]
 				t.Errorf("it did harm:\n%s", asJSON(result))
 			}
 		})
+	}
+}
+
+func TestACallThatFollowsANewLimitAtOnceKeepsToItsShares(t *testing.T) {
+	t.Parallel()
+	admitted := func(orderAt string) float64 {
+		_, result := simulate(t, parse(t, `
+run: {start: d1 13:00, end: d1 13:30}
+grid:
+  limit_x_nameplate: 2
+  feeders:
+  - {name: oak, region: mill, home_mix: typical, transformers: [{count: 12, kva: 50, homes_each: 20}]}
+  - {name: elm, region: mill, home_mix: typical, transformers: [{count: 12, kva: 50, homes_each: 20}]}
+timeline:
+- {at: `+orderAt+`, do: protect, scope: mill, limit_kw_per_home: 2.25}
+- {at: d1 13:20, do: call_event, event: E1, start: d1 15:00, duration_min: 150, ask_kw_per_home: 1.5}
+`), ledger)
+		return result.Events[0].Admitted
+	}
+	if later, atOnce := admitted("d1 13:15"), admitted("d1 13:20"); atOnce > 1.1*later || atOnce < 0.8*later {
+		t.Errorf("it was admitted %.2f kW a home, and %.2f five minutes after the limit", atOnce, later)
 	}
 }
