@@ -47,8 +47,9 @@ func (d *device) audited() bool { return d.diary != nil && d.diary.size > 0 }
 const exactStep = 0.05
 
 // needsAudit reports whether its baseline rests on its zone's weather, and its reports can show that.
+// A unit that modulates shows its tracker too little of its house before a cut, however exact its sensor.
 func (d *device) needsAudit() bool {
-	return d.plant.Kind != grid.Furnace && !d.unteachable() && (d.step() > exactStep || d.mirror == nil)
+	return d.plant.Kind != grid.Furnace && !d.unteachable() && (d.step() > exactStep || d.mirror == nil || d.steers())
 }
 
 // auditZone keeps a zone's diaries, and reads them after each lesson's time.
@@ -63,7 +64,7 @@ func (s *section) auditZone(z *zone, now protocol.Instant) {
 			heaters++
 		}
 		keeps := d.needsAudit()
-		if keeps && d.step() <= exactStep {
+		if keeps && d.step() <= exactStep && !d.steers() {
 			needing, exact, keeps = needing+1, exact+1, exact < mostExact
 		} else if keeps {
 			needing, keeps = needing+1, needing-exact < mostCoarse

@@ -30,6 +30,7 @@ type diary struct {
 	walls   float32 `wire:"10"`
 	settled int32   `wire:"11"`
 	level   mean    `wire:"-"`
+	since   timing  `wire:"-"`
 }
 
 type page struct {
@@ -41,6 +42,26 @@ type page struct {
 	// setpoint is zero unless its unit was holding the room there.
 	setpoint protocol.CentiC `wire:"6"`
 	telling  int32           `wire:"5"` // 1 if it is, as in thermal.Entry
+	// late is the hundredths of the page by which its heat came after the middle.
+	late int32 `wire:"7"`
+}
+
+// timing is when a heater has drawn since its last page. Light air forgets much of its heat within one. A run that ends
+// early in a page follows a page of heat, so a mean alone would make the air seem to forget faster than it does.
+type timing struct {
+	// It had drawn so many watt-hours after so many hours. moment sums each of them times its hour.
+	drawn, hours, moment float32
+}
+
+func (t *timing) add(drawn, hours float32) {
+	*t = timing{drawn, hours, t.moment + (drawn-t.drawn)*(hours+t.hours)/2}
+}
+
+func (t *timing) hundredthsLate() int32 {
+	if t.drawn <= 0 {
+		return 0
+	}
+	return int32(min(max(100*t.moment/(t.drawn*t.hours), 0), 100)+0.5) - 50
 }
 
 // keepDiary takes the minute's report.
@@ -50,8 +71,10 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 		return
 	}
 	y, power := d.diary, float32(d.lastPower())
-	if y != nil && !d.off(power) {
-		y.level.add(power, unlimited)
+	if y != nil {
+		if y.since.add(float32(d.Drawn-y.drawn), hours(d.At.Sub(y.at))); !d.off(power) {
+			y.level.add(power, unlimited)
+		}
 	}
 	// A new owner has heard nobody when its first page is due. Two pages that are written together would tell nothing.
 	late := y != nil && (now.Minute()-y.until)/lessonMinutes == 1 && d.quietUntil >= y.until+lessonMinutes && d.lesson.at == d.At
@@ -73,7 +96,7 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 	between := !d.off(float32(p.watts)) && float32(p.watts) < flatOut*d.nameplate.Rated
 	steered := d.undisturbed(now) && between && (d.steers() || d.pumps() && !d.unit.switches)
 	if p.level = protocol.Watts(y.level.value); count == 1 && !steered {
-		p.telling = 1
+		p.telling, p.late = 1, y.since.hundredthsLate()
 	} else if apart := celsius(d.setpoint - d.indoor); steered && max(apart, -apart) < d.step() && !d.off(power) {
 		p.setpoint = d.setpoint
 	}
@@ -101,7 +124,7 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 func (d *device) account(until protocol.Minute, air *[thermal.AuditSteps]thermal.Air, entries []thermal.Entry) thermal.Account {
 	y := d.diary
 	from := thermal.AuditSteps - int((until-y.until)/lessonMinutes) - len(y.pages)
-	h := thermal.Account{Own: &y.own, From: max(from, 0), Loss: d.house.Loss * d.plant.Rated / 1000, Grain: d.step(), Gap: celsius(y.first) - y.walls}
+	h := thermal.Account{Own: &y.own, From: max(from, 0), Loss: d.house.Loss * d.plant.Rated / 1000, Grain: d.step(), Steers: d.steers(), Gap: celsius(y.first) - y.walls}
 	before := y.first
 	for i, p := range y.pages {
 		if step := from + i; step >= 0 && step < thermal.AuditSteps {
@@ -111,7 +134,8 @@ func (d *device) account(until protocol.Minute, air *[thermal.AuditSteps]thermal
 				heat, perBend = d.mirroredUnit().Heat(float32(p.watts), float32(p.level), a)
 			}
 			spare := heat - h.Loss*(celsius(before+p.indoor)/2-a.Balance)
-			entries = append(entries, thermal.Entry{Spare: share * spare, PerBend: share * perBend, Rise: celsius(p.indoor - before), Telling: p.telling > 0,
+			entries = append(entries, thermal.Entry{Spare: share * spare, PerBend: share * perBend, Late: share * heat * float32(p.late) / 100,
+				Rise: celsius(p.indoor - before), Telling: p.telling > 0,
 				Held: p.setpoint != 0, Short: celsius(p.setpoint - p.indoor)})
 		}
 		before = p.indoor

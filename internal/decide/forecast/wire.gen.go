@@ -1503,6 +1503,17 @@ func (m *diary) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			at := w.Begin(7)
+			for i := range m.pages {
+				step := m.pages[i].late
+				if i > 0 {
+					step -= m.pages[i-1].late
+				}
+				w.PutInt(int64(step))
+			}
+			w.End(at)
+		}
 		w.End(at)
 	}
 	if m.until != 0 {
@@ -1594,6 +1605,14 @@ func (m *diary) ReadWire(r *wire.Reader) {
 						wire.ReadInt(r, &rows[i].setpoint)
 						if i > 0 {
 							rows[i].setpoint += rows[i-1].setpoint
+						}
+					}
+				case 7:
+					rows := wire.Column(&m.pages, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].late)
+						if i > 0 {
+							rows[i].late += rows[i-1].late
 						}
 					}
 				default:
@@ -2903,6 +2922,9 @@ func (m *page) WriteWire(w *wire.Writer) {
 	if m.setpoint != 0 {
 		w.Int(6, int64(m.setpoint))
 	}
+	if m.late != 0 {
+		w.Int(7, int64(m.late))
+	}
 }
 
 // ReadWire is for package wire.
@@ -2921,6 +2943,8 @@ func (m *page) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.telling)
 		case 6:
 			wire.ReadInt(r, &m.setpoint)
+		case 7:
+			wire.ReadInt(r, &m.late)
 		default:
 			r.Skip()
 		}
@@ -2935,6 +2959,7 @@ func (m *page) ClearWire() {
 	wire.Zero(&m.indoor)
 	wire.Zero(&m.telling)
 	wire.Zero(&m.setpoint)
+	wire.Zero(&m.late)
 }
 
 // WriteWire is for package wire.

@@ -48,7 +48,9 @@ var (
 type Entry struct {
 	// Spare is its kW of heat beyond what the supposed weather takes, and PerBend how many more for each unit of Body.Bend.
 	Spare, PerBend float32
-	Rise           float32
+	// Late is its kW of heat, times the share of the step by which that came after the middle.
+	Late float32
+	Rise float32
 	// Telling is false if its heat answered its room, or is only a mean over a silence. That says nothing of how it is built.
 	Telling bool
 	// Held says that its unit was holding it at its setpoint, which was Short degrees above the reading.
@@ -65,6 +67,8 @@ type Account struct {
 	Loss, Size, Grain float32
 	// Gap is the degrees by which its air stood above its walls before the first entry.
 	Gap float32
+	// Steers says that its unit modulates.
+	Steers bool
 }
 
 // Own is how a house differs from its crowd.
@@ -133,6 +137,10 @@ func (a *Audit) Fit(accounts []Account) {
 	}
 	const mostCarried, halfGrain = 0.87, 0.06
 	a.carried = mostCarried * grain * grain / (grain*grain + halfGrain*halfGrain)
+	// In light air that heat outweighs the rounding. Thermostats answer it, so carrying it on would make the air seem to settle too soon.
+	const bursts = 4 // times its usual variance
+	stirred := bursts * a.stir() / (grain * grain / 12)
+	a.carried = min(a.carried, 1/(1+stirred/2+sqrt(stirred+stirred*stirred/4)))
 	var b books
 	var begun [AuditSteps]int
 	for i := range accounts {
@@ -161,8 +169,9 @@ const (
 	columns
 )
 
-// A modelled rise has a variance of riseDoubt times its square. A unit that modulates holds its room within heldWithin degrees.
-const riseDoubt, heldWithin = 0.1, 0.12
+// A modelled rise has a variance of riseDoubt times its square. A unit that modulates holds its room within heldWithin degrees,
+// and may stray by heldSteps of its sensor unseen.
+const riseDoubt, heldWithin, heldSteps = 0.1, 0.12, 0.3
 
 // stir returns the variance of what a household does to its room in a step.
 func (a *Audit) stir() float32 {
@@ -188,28 +197,30 @@ func (a *Audit) explain(h *Account, rows [][columns]float32) (feels float64) {
 	mean := h.Gap * rate / AuditHours / (deep + max(quick, 0))
 	var row [columns]float32
 	var rounded float32
+	walled := a.Walled(&Own{}, true) // a house without them is too slow for its unit to answer a draught
 	room, stir := place{half: h.Grain / 2}, a.stir()
 	fading, stirs := float32(1), h.firstStir()
 	for t, e := range h.Entries {
 		bend := e.PerBend / size
 		spare := e.Spare/size + a.Values[crowdBend]*bend + weather*(a.Warmth[h.From+t]+h.Own.Warmth())
-		telling := spare
-		if !e.Telling {
-			telling, bend = 0, 0
+		recent := spare + rate*e.Late/size
+		telling, tellingRecent := spare, recent
+		if !e.Telling && walled {
+			telling, tellingRecent, bend = 0, 0, 0
 		}
-		rise := AuditHours * (deep*spare + quick*lasts*(spare-mean))
+		rise := AuditHours * (deep*spare + quick*lasts*(recent-mean))
 		if room.move(rise, stir+riseDoubt*rise*rise); e.Held {
-			room = place{e.Short + e.Rise, heldWithin}
+			room = place{e.Short + e.Rise, heldWithin + heldSteps*h.Grain}
 		}
 		rounding := room.rounding(h.Grain)
 		if room.read(e.Rise, h.Grain); t == 0 {
 			rounded = rounding
 		}
 		step := [columns]float32{
-			ownDeep: telling, ownQuick: lasts * (telling - told), ownSettle: quick * ((1-closes-lasts)*(telling-told) - lasts*slower),
+			ownDeep: telling, ownQuick: lasts * (tellingRecent - told), ownSettle: quick * ((1-closes-lasts)*(tellingRecent-told) + lasts*(tellingRecent-telling) - lasts*slower),
 			ownWarmth: weather * deep, ownEarlier: -quick * lasts * fading,
 			bendColumn:  deep*bend + quick*lasts*(bend-bent),
-			leakyColumn: leakier * (deep*telling + quick*lasts*(telling-told)),
+			leakyColumn: leakier * (deep*telling + quick*lasts*(tellingRecent-told)),
 			missColumn:  (e.Rise - rounding + rounded - rise) / AuditHours,
 		}
 		if t == stirs {
@@ -220,8 +231,8 @@ func (a *Audit) explain(h *Account, rows [][columns]float32) (feels float64) {
 			row[i] = a.carried*row[i] + x*AuditHours
 		}
 		rows[t], rounded = row, rounding
-		slower += rate*(1-closes)*(telling-told) - closes*slower
-		mean, told, bent = mean+closes*(spare-mean), told+closes*(telling-told), bent+closes*(bend-bent)
+		slower += rate*(1-closes)*(tellingRecent-told) - closes*slower
+		mean, told, bent = mean+closes*(recent-mean), told+closes*(tellingRecent-told), bent+closes*(bend-bent)
 		fading *= 1 - closes
 	}
 	return float64(weather)

@@ -36,8 +36,11 @@ func (a *Audit) enter(b *books, h *Account) {
 			sums[j][i] = sums[i][j]
 		}
 	}
-	const differ, degrees = 0.35, 3
+	const differ, degrees, sunnyDegrees = 0.35, 3, 7
 	spreads := [ownTerms]float32{differ * a.Values[ownDeep], differ*max(a.Values[ownQuick], 0) + 0.002, differ, degrees, degrees, sqrt(variance)}
+	if !h.Steers { // its cycles show what its windows give. A room that is held still cannot, and that would pass for stored heat
+		spreads[ownWarmth] = sunnyDegrees
+	}
 	var doubt [ownTerms * ownTerms]float64
 	var misses, change [ownTerms]float64
 	for i, spread := range spreads {
