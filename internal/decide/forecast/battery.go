@@ -28,11 +28,13 @@ type use struct {
 	gaveBackAt protocol.Minute `wire:"910,since5"`
 	// boosted says that a plan has filled it, so what it holds is no sign of where it rests.
 	boosted bool `wire:"1140,since5"`
+	// presumed says that follows rests on its history alone.
+	presumed bool `wire:"1460,since6"`
 	// exports says that it is supplying more than its home and its plan account for.
 	exports bool `wire:"-"`
 	// own says that no plan has altered its power in the last minute.
-	own                               bool            `wire:"-"`
-	matchedFor, shortFor, gaveBackFor protocol.Minute `wire:"-"`
+	own                                          bool            `wire:"-"`
+	matchedFor, missedFor, shortFor, gaveBackFor protocol.Minute `wire:"-"`
 }
 
 // readCharge takes a report's charge and load, as far as they are possible.
@@ -245,7 +247,9 @@ func (d *device) learnWish(now protocol.Minute) {
 	if load := min(d.share()*d.houseLoad(), d.plant.Rated); load > little && float32(d.stored-d.reserve) > d.margin() {
 		miss := float32(d.Power) + load
 		u.following = count(&u.matchedFor, max(miss, -miss) <= tolerance*load+little/2) >= matchMinutes || u.following && d.Power < 0
-		u.follows = u.follows || u.following
+		if belied := count(&u.missedFor, !u.following && power < -little) > 3*matchMinutes; u.following || u.presumed && belied {
+			u.follows, u.presumed = u.following, false
+		}
 		if supply := -float32(d.Power); count(&u.shortFor, supply > little && miss > 2*tolerance*load) >= matchMinutes {
 			u.limit = supply
 		} else if supply > (1+2*tolerance)*u.limit {
@@ -325,5 +329,27 @@ func (d *device) learnUse(p *past, power series) {
 	}
 	if least, _ := d.habit.extremes(); !used && (least*powerStep*d.habitScale() >= -leastUse*d.plant.Rated && !d.use.follows || !had) {
 		d.dropHabit()
+	} else if !had && !d.use.follows && suppliesUnevenly(p, power, leastUse*d.plant.Rated) {
+		d.use.follows, d.use.presumed = true, true
 	}
+}
+
+// suppliesUnevenly reports whether a battery's supply differs from hour to hour as a home's load does, and a set rate does not.
+// What such a battery gave on past evenings is no limit to what it will give when it is fuller.
+func suppliesUnevenly(p *past, power series, little float32) bool {
+	const fewest = 3
+	var supplies []float32
+	for hour := range power.hours {
+		before, _ := power.at(max(hour-1, 0))
+		if after, _ := power.at(hour + 1); !p.disturbed[hour] && max(before, power.value[hour], after) < -little {
+			supplies = append(supplies, -power.value[hour])
+		}
+	}
+	var uneven int
+	for i := 1; i < len(supplies); i++ {
+		if a, b := supplies[i-1], supplies[i]; min(a, b) < (1-sameLevel)*max(a, b) {
+			uneven++
+		}
+	}
+	return uneven >= fewest && 2*uneven > len(supplies)
 }

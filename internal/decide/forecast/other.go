@@ -46,8 +46,8 @@ type transformer struct {
 	overstated float32
 	switches   switchLog
 	unreported unreported
-	// unreportedStep is how far that usually moves in a few minutes.
-	unreportedStep mean
+	// unreportedStep is how far that moves in a few quiet minutes.
+	unreportedStep float32
 	savedAt        protocol.Instant // of the save that it was restored from
 
 	// What has been fitted to it.

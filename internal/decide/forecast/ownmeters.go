@@ -45,11 +45,9 @@ func (u *unreported) at(m protocol.Minute) (float32, bool) {
 
 func (t *transformer) noteUnreported(now protocol.Instant, held Held) {
 	m := &t.meter
-	load, at := m.trusted, m.trustedAt
-	if m.checks.Finding.Reason == intake.MeterUnrelated { // false figures make a sound meter seem so
-		load, at = m.load, m.end
-	}
-	if m.interval > protocol.OneMinute || now.Sub(at) >= 2*protocol.OneMinute {
+	// False figures make a sound meter's readings seem impossible, or another transformer's.
+	faulty := m.checks.Faulty() && m.checks.Finding.Reason != intake.MeterUnrelated || m.dark
+	if faulty || m.interval > protocol.OneMinute || now.Sub(m.end) >= 2*protocol.OneMinute {
 		return
 	}
 	seen := &t.unreported[int(now.Minute())%len(t.unreported)]
@@ -63,11 +61,17 @@ func (t *transformer) noteUnreported(now protocol.Instant, held Held) {
 			}
 		}
 	}
-	seen.watts = float32(load) - seen.claimed
-	const memory = 60 // minutes
+	seen.watts = float32(m.load) - seen.claimed
+	const pace, least = 1.1, 100 // watts
 	if fall, beyond, known := t.unreported.since(now.Minute()-vouchMinutes-1, now.Minute()); known && beyond == 0 {
-		// A few large steps, such as late figures make, count for little.
-		t.unreportedStep.add(min(max(fall, -fall), 3*t.unreportedStep.or(unlimited)+1), memory)
+		// It settles at the lower quartile, since late figures themselves make large steps.
+		if size := max(fall, -fall); t.unreportedStep == 0 {
+			t.unreportedStep = size + least
+		} else if size > t.unreportedStep {
+			t.unreportedStep *= pace
+		} else {
+			t.unreportedStep = max(t.unreportedStep/(pace*pace*pace), least)
+		}
 	}
 }
 
@@ -83,11 +87,11 @@ const vouchMinutes = 3
 // vouches reports whether the transformer has clearly gone without what a heater, and any others, have just begun to claim above their caps.
 // It need not fall by all of that, since some of them had stopped already.
 func (t *transformer) vouches(watts float32, now protocol.Minute) bool {
-	const chance, misstated = 3, 0.2 // mean steps; of the watts of those that have stopped
+	const chance, misstated = 6, 0.2 // quartiles; of the watts of those that have stopped
 	u, from := &t.unreported, now-vouchMinutes-2
 	fall, beyond, known := u.since(from, now-1)
 	stopped := u[int(from)%len(u)].claimed - u[int(now-1)%len(u)].claimed
-	return known && beyond > watts/2 && fall > max(watts/2, beyond/3, misstated*stopped, chance*t.unreportedStep.value)
+	return known && beyond > watts/2 && fall > max(watts/2, beyond/3, misstated*stopped, chance*t.unreportedStep)
 }
 
 // weighSwitch asks the transformer's meter about the last change that two units made together, once it has had time to show that.

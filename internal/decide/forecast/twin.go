@@ -35,6 +35,8 @@ type phase struct {
 	indoor float32 `wire:"1"`
 	walls  float32 `wire:"2"`
 	on     bool    `wire:"3"`
+	// wound is the share of its full heat that a modulating unit's loop has come to add to the usual.
+	wound float32 `wire:"4,since6"`
 }
 
 // twinAt returns a copy of the heater's twin in minute m, or else one that begins then, at the given setpoint.
@@ -69,6 +71,9 @@ func (d *device) newTwin(m protocol.Minute, setpoint float32, a thermal.Air) twi
 			height = (1 - along) / (1 - duty)
 		}
 		p.indoor, p.walls = setpoint+band*(height-0.5), setpoint
+		if d.modulates() {
+			p.indoor = setpoint
+		}
 		if duty == 1 && d.shadow.offset < 0 {
 			p.indoor, p.walls = setpoint+d.shadow.offset, setpoint+d.shadow.offset // it cannot keep up
 		}
@@ -136,6 +141,9 @@ func (t *twin) run(d *device, until protocol.Minute, a thermal.Air) (energy floa
 	if d.house.Exchange > 0 {
 		longest, wallRate = min(max(protocol.Minute(20/d.house.Exchange), 1), longest), 1/z.walls.likelyHours()
 	}
+	if d.modulates() {
+		longest = min(longest, BlockMinutes)
+	}
 	restUntil := t.darkUntil + max(protocol.Minute(d.rest+0.5), 0)
 	for t.at < until && t.alive() {
 		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband(), wallRate: wallRate}, min(until, t.at+longest)
@@ -168,6 +176,11 @@ type room struct {
 // step lets some hours pass. It returns the watt-hours drawn, and whether the house is on its way back to the deadband.
 func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
 	bottom, top := r.setpoint-r.band/2, r.setpoint+r.band/2
+	if r.modulates() && !r.resting {
+		if energy, within := r.steer(p, hours); within {
+			return energy, p.indoor < bottom || p.indoor > top
+		}
+	}
 	// The air slows as it moves, by this much for each degree. Each span is run at the speed of its middle.
 	drag := r.house.Exchange + r.house.Warming*r.house.Loss
 	const mostSwitches = 16 // bounds the work for a model that is absurd
@@ -187,6 +200,20 @@ func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
 	}
 	const slowest = 0.05 // degrees an hour; a heater that gains less cannot keep up
 	return energy, p.indoor < bottom && speed > slowest || p.indoor > top && speed < -slowest
+}
+
+// steer is step for a unit that modulates, which eases off long before its room is warm. It reports false if that is off or flat out.
+func (r *room) steer(p *phase, hours float32) (energy float32, within bool) {
+	h, duty := r.house, r.plant.Duty(r.house, r.setpoint, r.air)
+	share, full := duty+p.wound+thermal.LoopGain*(r.setpoint-p.indoor), h.Warming*r.plant.Output(r.air)
+	if p.on = share > 0; share <= 0 || share >= 1 {
+		return 0, false
+	}
+	rise := hours * (r.speed(p, 0) + share*full) / (1 + hours*(h.Exchange+h.Warming*h.Loss+thermal.LoopGain*full))
+	p.walls += (p.indoor + rise/2 - p.walls) * min(hours*r.wallRate, 1)
+	p.indoor += rise
+	p.wound += thermal.LoopGain * (r.setpoint - p.indoor) * hours / thermal.LoopHours
+	return min(max(share-thermal.LoopGain*rise, 0), 1) * r.plant.Rated * hours, true
 }
 
 // stage returns what the heater draws, and the temperature at which that will change.

@@ -3003,6 +3003,11 @@ func (m *phase) WriteWire(w *wire.Writer) {
 	if m.on {
 		w.Bool(3, bool(m.on))
 	}
+	if w.Has(6) {
+		if m.wound != 0 {
+			w.Float32(4, float32(m.wound))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3015,6 +3020,8 @@ func (m *phase) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.walls)
 		case 3:
 			wire.ReadBool(r, &m.on)
+		case 4:
+			wire.ReadFloat32(r, &m.wound)
 		default:
 			r.Skip()
 		}
@@ -3026,6 +3033,7 @@ func (m *phase) ClearWire() {
 	wire.Zero(&m.indoor)
 	wire.Zero(&m.walls)
 	wire.Zero(&m.on)
+	wire.Zero(&m.wound)
 }
 
 // WriteWire is for package wire.
@@ -4744,6 +4752,15 @@ func (m *twin) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			if w.Has(6) {
+				at := w.Begin(4)
+				for i := range m.phases {
+					w.PutFloat32(float32(m.phases[i].wound))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 }
@@ -4778,6 +4795,11 @@ func (m *twin) ReadWire(r *wire.Reader) {
 					rows := wire.Fill(r, m.phases[:], new(int), r.Packed(wire.Varint))
 					for i := range rows {
 						wire.ReadBool(r, &rows[i].on)
+					}
+				case 4:
+					rows := wire.Fill(r, m.phases[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].wound)
 					}
 				default:
 					r.Skip()
@@ -4956,6 +4978,11 @@ func (m *use) WriteWire(w *wire.Writer) {
 			w.Bool(1140, bool(m.boosted))
 		}
 	}
+	if w.Has(6) {
+		if m.presumed {
+			w.Bool(1460, bool(m.presumed))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4976,6 +5003,8 @@ func (m *use) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.gaveBackAt)
 		case 1140:
 			wire.ReadBool(r, &m.boosted)
+		case 1460:
+			wire.ReadBool(r, &m.presumed)
 		default:
 			r.Skip()
 		}
@@ -4991,6 +5020,7 @@ func (m *use) ClearWire() {
 	wire.Zero(&m.limit)
 	wire.Zero(&m.gaveBackAt)
 	wire.Zero(&m.boosted)
+	wire.Zero(&m.presumed)
 }
 
 // WriteWire is for package wire.

@@ -20,8 +20,8 @@ type Control struct {
 	Frost, Thaw float32
 }
 
-// An inverter's loop gives loopGain of its full heat for each degree that it is short, and as much again in each loopHours.
-const loopGain, loopHours = 0.7, 1
+// An inverter's loop gives LoopGain of its full heat for each degree that it is short, and as much again in each LoopHours.
+const LoopGain, LoopHours = 0.7, 1
 
 // output returns the mean kW of heat while the main stage draws some watts.
 func (c *Control) output(watts float32) float32 {
@@ -46,7 +46,7 @@ func (c *Control) Seen(air, walls, watts float32, on bool) Phase {
 	full, _, _ := c.heat(c.Unit, c.Unit.Top, 0)
 	p := Phase{Air: air, Walls: walls, On: on, Integral: c.Loss * (c.Setpoint - c.Balance) / full}
 	if heat, _, _ := c.heat(c.Unit, min(watts, c.Unit.Top), 0); on {
-		shown := heat/full - loopGain*(c.Setpoint-air)
+		shown := heat/full - LoopGain*(c.Setpoint-air)
 		switch {
 		case watts > 0.97*c.Unit.Top:
 			p.Integral = max(p.Integral, shown)
@@ -69,9 +69,9 @@ func (c *Control) Run(p *Phase, hours float32) (energy float32) {
 		target := bottom
 		if p.On = p.Air <= bottom || p.On && p.Air < top; p.On {
 			if watts, target = c.Unit.Top, top; c.Unit.Least > 0 {
-				wanted := loopGain*(c.Setpoint-p.Air) + p.Integral
+				wanted := LoopGain*(c.Setpoint-p.Air) + p.Integral
 				if watts = c.modulate(wanted); wanted < 1 || p.Air > c.Setpoint {
-					p.Integral = min(max(p.Integral+loopGain*(c.Setpoint-p.Air)*hours/loopHours, 0), 1)
+					p.Integral = min(max(p.Integral+LoopGain*(c.Setpoint-p.Air)*hours/LoopHours, 0), 1)
 				}
 			}
 			watts, heat = watts+c.Thaw, c.output(watts)
