@@ -2,13 +2,17 @@ package main
 
 import "testing"
 
-// This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
-func TestInvertersInSunshineAreKnownToBeUnderreported(t *testing.T) {
-	name, c, err := measureDrawn(t.TempDir(), 7035)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if c.near > 0 {
-		t.Errorf("the fault is mended: %s reports %.2f kW a home for %.2f", name, c.said, c.actual)
+func TestCutsInSunshineAreReportedNearTheTruth(t *testing.T) {
+	for heaters, seed := range map[string]int64{"inverters": 7035, "baseboards": 9033, "strips in light air": 9031} {
+		t.Run(heaters, func(t *testing.T) {
+			t.Parallel()
+			name, c, err := measureDrawn(t.TempDir(), seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if c.near == 0 {
+				t.Errorf("%s reports %.2f kW a home for %.2f", name, c.said, c.actual)
+			}
+		})
 	}
 }

@@ -47,9 +47,14 @@ func (d *device) audited() bool { return d.diary != nil && d.diary.size > 0 }
 const exactStep = 0.05
 
 // needsAudit reports whether its baseline rests on its zone's weather, and its reports can show that.
-// A unit that modulates shows its tracker too little of its house before a cut, however exact its sensor.
 func (d *device) needsAudit() bool {
-	return d.plant.Kind != grid.Furnace && !d.unteachable() && (d.step() > exactStep || d.mirror == nil || d.steers())
+	return d.plant.Kind != grid.Furnace && !d.unteachable() && (d.step() > exactStep || d.mirror == nil || d.hidesFromTracker())
+}
+
+// hidesFromTracker reports whether it modulates in a house that may have no walls. It then shows too little before a cut, however exact its sensor.
+// Trackers keep those with strips, since an audit does not know that a cap changes what their defrosts cost.
+func (d *device) hidesFromTracker() bool {
+	return d.steers() && d.plant.Strips == 0 && !d.transformer.zone.mirrors.crowd.Walled()
 }
 
 // auditZone keeps a zone's diaries, and reads them after each lesson's time.
@@ -64,7 +69,7 @@ func (s *section) auditZone(z *zone, now protocol.Instant) {
 			heaters++
 		}
 		keeps := d.needsAudit()
-		if keeps && d.step() <= exactStep && !d.steers() {
+		if keeps && d.step() <= exactStep && !d.hidesFromTracker() {
 			needing, exact, keeps = needing+1, exact+1, exact < mostExact
 		} else if keeps {
 			needing, keeps = needing+1, needing-exact < mostCoarse

@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -52,7 +53,10 @@ func TestAHeatPumpThatRanFlatOutUntilItWasHeldIsGivenNoFreeHeat(t *testing.T) {
 	for range 4 {
 		s.baselineErrors(1)
 		for i := range s.homes {
-			near(t, "a house's own degrees of free heat", float64(s.devices[i].diary.freeHeat()), 0, 3)
+			// One that has only cooled may as well be lighter as colder.
+			if y := s.devices[i].diary; slices.ContainsFunc(y.pages, func(p page) bool { return p.watts > heaterWatts*0.9 }) {
+				near(t, "a house's own degrees of free heat", float64(y.freeHeat()), 0, 3)
+			}
 		}
 	}
 }

@@ -154,6 +154,9 @@ func (d *device) track(now protocol.Instant, a thermal.Air) {
 	}
 	if d.mirror == nil {
 		d.mirror = &mirror{tracker: thermal.NewTracker(d.house, d.plant, d.temperature(), d.wallTemperature()), at: d.At - 1}
+		if !d.needsAudit() {
+			d.diary = nil // or else a few pages would start the mirror before its crowd is known
+		}
 	}
 	m := d.mirror
 	if d.At == m.at || d.At == 0 {

@@ -119,7 +119,7 @@ func (d *device) followStandIn(now protocol.Instant, plan *protocol.Plan) {
 	s.owed, s.supposed = s.owed-(power-supposed)*during, s.supposed+supposed*during
 	if s.allowed += d.mayDraw(plan) * during; d.binding(plan) == protocol.Free {
 		s.allowed += d.plant.Strips * during
-	} else if d.lateness.lingers() && !d.seenWarming() {
+	} else if d.lateness.lingers() && (!d.seenWarming() || s.why == intake.DeviceLateFigures && !d.seesFinely()) {
 		s.allowed = max(s.allowed, d.most()*during) // its total may be late
 	}
 	d.squareWithTotal(now.Minute())

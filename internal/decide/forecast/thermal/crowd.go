@@ -115,6 +115,9 @@ func (c *Crowd) EndMinute() {
 // Bend returns how much more than UsualBend its units that modulate have shown.
 func (c *Crowd) Bend() float32 { return c.Values[commonBend] }
 
+// Walled reports whether its houses have shown that they have walls.
+func (c *Crowd) Walled() bool { return c.Known && House{Exchange: c.Values[commonExchange]}.Heavy() }
+
 // Witnesses returns how many houses showed the weather in the last minute.
 func (c *Crowd) Witnesses() float32 { return c.witnesses }
 
