@@ -212,7 +212,8 @@ func (s *section) submit(book *shard.Book) {
 // propose puts a booking to the log. The planner's and the reconciler's both pass here.
 func (s *section) propose(book *shard.Book) {
 	slices.SortFunc(book.Parts, func(a, b shard.Part) int { return cmp.Compare(a.Transformer, b.Transformer) })
-	s.booking, s.lastBook, s.modelsDue = true, book, s.modelsDue || s.restsOnUnsaved(book)
+	s.booking, s.lastBook = true, book
+	s.modelsDue = s.modelsDue || s.restsOnUnsaved(book)
 	s.owner.propose(book, func(result *shard.Result) { s.booked(book, result) })
 }
 
