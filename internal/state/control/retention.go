@@ -73,7 +73,7 @@ func (n narrowing) keptBy(p *Programme) bool {
 func (s *State) spareSeason(name string, next *Programme, at protocol.Instant) {
 	s.books.narrowed = slices.DeleteFunc(s.books.narrowed, func(n narrowing) bool { return n.keptBy(next) })
 	old, err := s.FindProgramme(name)
-	if err != nil || !s.Level.Has(wire.Format6) || s.settings.RetentionDays <= 0 || !old.keepsRecord(s.Passed()) {
+	if err != nil || !s.Level.Has(wire.Format6) || s.settings.RetentionDays <= 0 || !old.keepsRecord(s.Passed().Add(-s.presumed.length)) {
 		return
 	}
 	was := narrowing{name, old.Season().From, old.Season().Until}
@@ -115,6 +115,7 @@ func (s *State) expire(now protocol.Instant) {
 		return
 	}
 	s.firstAct = cmp.Or(s.firstUse(), now)
+	now = now.Add(-s.presumed.length)
 	before := s.books.spare(now.Add(-day*protocol.Millis(s.RetentionInForce())), now)
 	for len(s.events) > 0 && s.events[0].decision != schema.Pending && (s.events[0].lastEnd()+protocol.Horizon).Start() < before {
 		if e := s.events[0]; s.Level.Has(wire.Format6) && e.verdict().Stage != shard.Refused && e.latest().end > e.currentOrder().Start {

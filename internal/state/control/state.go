@@ -52,6 +52,7 @@ type State struct {
 	settings    SetSettings      `wire:"6"`
 	// unproven is the last Sweep's, and shortening a change of the retention that has yet to take effect.
 	unproven   protocol.Millis `wire:"80"`
+	presumed   presumption     `wire:"1630,since6"`
 	shortening shortening      `wire:"81"`
 	freeze     SetFreeze       `wire:"7"`
 	// word and trust are nil until there has been one.

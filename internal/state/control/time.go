@@ -1,6 +1,7 @@
 package control
 
 import (
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -23,6 +24,9 @@ type Sweep struct {
 
 func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	before := s.Passed()
+	if s.Level.Has(wire.Format6) {
+		s.presumed.follow(before, c.At.Add(-w.Unproven), s.swept, c.At)
+	}
 	s.swept, s.unproven = c.At, w.Unproven
 	s.redateProtections(c.At)
 	// Going by the earlier of two sweeps, one wild reading erases nothing.

@@ -134,6 +134,7 @@ func WireMessages() []wire.Message {
 		new(node),
 		new(notices),
 		new(password),
+		new(presumption),
 		new(protectionRow),
 		new(rating),
 		new(ratingRow),
@@ -4338,6 +4339,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1630)
+			m.presumed.WriteWire(w)
+			w.Leave(1630, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4534,6 +4542,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1630:
+			end := r.Enter()
+			m.presumed.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4588,6 +4600,7 @@ func (m *State) ClearWire() {
 	m.backups.ClearWire()
 	m.keys.ClearWire()
 	wire.Zero(&m.budgets)
+	m.presumed.ClearWire()
 }
 
 // FinishWire is for package wire.
@@ -7073,6 +7086,36 @@ func (m *password) ReadWire(r *wire.Reader) {
 func (m *password) ClearWire() {
 	wire.Zero(&m.number)
 	wire.Zero(&m.reset)
+}
+
+// WriteWire is for package wire.
+func (m *presumption) WriteWire(w *wire.Writer) {
+	if m.length != 0 {
+		w.Int(1, int64(m.length))
+	}
+	if m.since != 0 {
+		w.Int(2, int64(m.since))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *presumption) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.length)
+		case 2:
+			wire.ReadInt(r, &m.since)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *presumption) ClearWire() {
+	wire.Zero(&m.length)
+	wire.Zero(&m.since)
 }
 
 // WriteWire is for package wire.

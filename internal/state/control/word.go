@@ -23,6 +23,7 @@ type Word struct {
 
 func (g *GiveTime) apply(s *State, c *Command) (Outcome, error) {
 	s.word = &Word{*g, s.Index()}
+	s.presumed.hear(g.Time, c.At)
 	dated := *c
 	dated.At = max(c.At, min(g.Time, c.At.Add(day))) // a mistyped year must not file the row out of sight
 	s.note(&dated, action{verb: schema.VerbAdmin, detail: "gave the time as " + g.Time.Time().Format(time.RFC3339)})
