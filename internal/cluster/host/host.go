@@ -109,6 +109,8 @@ type Surroundings struct {
 	Processors func() int
 	// SideBySide does pieces of work that never wait, while its caller holds a lock. The default does them in turn.
 	SideBySide owner.Each
+	// Takeovers is how many shards may read their models at once, or zero for any number.
+	Takeovers int
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.
@@ -127,6 +129,8 @@ type Host struct {
 	logged  atomic.Uint64
 	peers   peers
 	pauses  pauses
+
+	takeovers takeovers
 	// previews are the places for those that operators ask of this server.
 	previews   slots
 	processors processors
@@ -138,6 +142,7 @@ type Host struct {
 // New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
+	h.takeovers.places = with.Takeovers
 	h.levels = make([]atomic.Uint32, 1+with.Shards)
 	h.control, h.previews, h.processors.count = newControlGroup(h), newSlots(previewsAtOnce), with.Processors
 	if with.Processors == nil {

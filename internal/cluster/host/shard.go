@@ -158,6 +158,7 @@ func (g *Shard) Follow() {
 	g.term, g.readUntil = 0, 0
 	g.host.with.Link.Disown(g.id)
 	g.retire()
+	signal(g.wake) // it may be waiting to take over
 }
 
 // retire drops the owner, if there is one.

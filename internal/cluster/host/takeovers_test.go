@@ -1,0 +1,35 @@
+package host
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+func TestShardsWaitForATakeoverUnlockedAndThoseWithEventsGoFirst(t *testing.T) {
+	h := New(Surroundings{Shards: 4, Scheduler: sched.Machine{}, Clock: stoppedClock(1), Takeovers: 1})
+	reading, deposed, idle, cutting := h.shards[0], h.shards[1], h.shards[2], h.shards[3]
+	cutting.state.Events = []*shard.Event{{PlansEnd: 60}}
+	h.takeovers.admit(reading, false)
+	for _, g := range h.shards[1:] {
+		g.Lead(1)
+		<-g.wake
+		if owned, _ := g.admittedTurn(false); owned || !g.mu.TryLock() {
+			t.Fatalf("shard %d took over out of turn, or waits under its lock", g.id)
+		}
+		g.mu.Unlock()
+	}
+	deposed.term = 0
+	deposed.admittedTurn(false)
+	for _, next := range []*Shard{cutting, idle} {
+		h.takeovers.leave(reading)
+		for _, g := range h.shards {
+			if woken := len(g.wake) > 0; woken != (g == next) {
+				t.Fatalf("when shard %d is next, shard %d is woken: %v", next.id, g.id, woken)
+			}
+		}
+		<-next.wake
+		reading = next
+	}
+}
