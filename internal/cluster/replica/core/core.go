@@ -70,7 +70,9 @@ type Core struct {
 	laggards   []ServerID
 	slowWrites int
 	// pausingUntil ends this server's request for a pause.
-	pausingUntil                  ticks
+	pausingUntil ticks
+	// shedAfter is when this server may next give a group away for being behind.
+	shedAfter                     ticks
 	unwilling, leaving, dismissed bool
 	forked                        bool
 	// foundingTerms is Identity.FoundingTerms.

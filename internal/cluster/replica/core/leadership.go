@@ -219,7 +219,9 @@ func (c *Core) balance() {
 		}
 	}
 	unfit := !c.fit(c.self.ID)
-	if !unfit && (c.now/(second/5))%5 != ticks(c.self.ID%5) {
+	// Lag is often load, and a burst of takeovers would put the others behind too. Its own groups still work.
+	lagging := unfit && c.fitButForLag(c.self.ID)
+	if lagging && c.now < c.shedAfter || !unfit && (c.now/(second/5))%5 != ticks(c.self.ID%5) {
 		return
 	}
 	for _, g := range c.groups {
@@ -237,7 +239,10 @@ func (c *Core) balance() {
 		if unfit || (settled && load[c.self.ID] > load[to]+1) {
 			g.beginHandOver(to)
 			load[to]++
-			if !unfit {
+			if lagging {
+				c.shedAfter = c.now + lagSeconds*second + c.leeway
+			}
+			if !unfit || lagging {
 				return
 			}
 		}

@@ -249,8 +249,10 @@ func (c *Core) ready(id ServerID) bool {
 }
 
 // fit reports whether a server is a good choice of leader.
-func (c *Core) fit(id ServerID) bool {
-	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.sound(id) {
+func (c *Core) fit(id ServerID) bool { return c.fitButForLag(id) && !c.behind(id) }
+
+func (c *Core) fitButForLag(id ServerID) bool {
+	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.working(id) {
 		return false
 	}
 	if id != c.self.ID {

@@ -142,6 +142,8 @@ func (c *Core) behind(id ServerID) bool {
 }
 
 // sound reports whether a server is ready, and keeps up with the others.
-func (c *Core) sound(id ServerID) bool {
-	return c.ready(id) && !c.stalling(id) && !c.behind(id) && !c.slowDisk(id)
+func (c *Core) sound(id ServerID) bool { return c.working(id) && !c.behind(id) }
+
+func (c *Core) working(id ServerID) bool {
+	return c.ready(id) && !c.stalling(id) && !c.slowDisk(id)
 }

@@ -22,10 +22,14 @@ func tell(t *testing.T, servers int, script func(story)) {
 }
 
 func tellWith(t *testing.T, seed uint64, trace io.Writer, servers int, script func(story)) {
+	tellOfGroups(t, seed, trace, servers, 1, script)
+}
+
+func tellOfGroups(t *testing.T, seed uint64, trace io.Writer, servers, groups int, script func(story)) {
 	s := newSimulation(seed, trace)
 	if err := s.guard(func() {
 		l := newLogs(s)
-		l.count = 1
+		l.count = groups
 		s.assemble(l, servers)
 		s.network.latency, s.network.loss, s.network.repeats, s.network.stragglers = 1, 0, 0, 0
 		s.demand("a cluster", s.recovered)
