@@ -228,7 +228,7 @@ type ChangeResult struct {
 	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`
-	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no cut is left."`
+	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no home is still held."`
 	ReachedBy   time.Time `json:"reachable_recovered_by,omitzero" doc:"In a dry run, the same without devices that are silent, if that is sooner. They are let go sooner if they return."`
 
 	FormerEnd      time.Time        `json:"former_end,omitzero" doc:"The end of the cut before the change."`

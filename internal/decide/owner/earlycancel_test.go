@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -120,5 +121,52 @@ func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T
 				t.Errorf("the homes drew %d W, and at most %d W with no event", peak, usual)
 			}
 		})
+	}
+}
+
+func TestPreheatedHomesAreFreedAtOnceWhereThereIsRoom(t *testing.T) {
+	for _, resumes := range []bool{false, true} {
+		r := newSilentRig(t, 1, 20)
+		if resumes {
+			r.each(r.upgrade)
+		}
+		r.setLimit(150_000)
+		r.run(120)
+		order := r.admit(1, 60, 60, 3000, func(order *shard.Order) { order.CeilingPct = 0 })
+		r.run(45)
+		if from := r.state.Event(1).WarmedFrom; from == 0 || from > r.minute(-15) {
+			t.Fatal("the homes have not been preheated")
+		}
+		r.endCut(order)
+		r.run(2)
+		if held, left := r.heldHomes(order.Start, r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{}); held > 0 {
+			t.Errorf("resumes %v: %d homes are still to be held; outstanding: %+v", resumes, held, left)
+		}
+		if r.run(10); !r.outstanding(schema.OutstandingQuery{}).InForce() {
+			t.Errorf("resumes %v: the cancel is not in force", resumes)
+		}
+	}
+}
+
+func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
+	r := newRoomyFeeder(t, false)
+	order := r.admit(1, 60, 240, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
+	r.run(50)
+	cancelled := order
+	cancelled.Revision, cancelled.End = order.Revision+1, order.Start
+	shown := r.ask(owner.Request{Preview: &cancelled}).Offer.RecoveredBy
+	r.endCut(order)
+	answer := r.ask(owner.Request{Revised: &owner.Revised{Event: 1, Revision: cancelled.Revision}}).Offer.RecoveredBy
+	r.run(5)
+	var last protocol.Minute
+	for _, transformer := range r.state.Transformers {
+		last = max(last, transformer.Ledger.End())
+	}
+	if max(answer-last, last-answer) > 60 {
+		t.Errorf("the answer says %d minutes after the start, and plans end after %d", answer-order.Start, last-order.Start)
+	}
+	// The dry run is expected to fail. It is an open bug: see journal/bugs/cancel_in_preheating_names_no_end.md.
+	if shown != 0 {
+		t.Error("the dry run names an end now: require it to be as true as the answer's")
 	}
 }

@@ -75,7 +75,7 @@ func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[
 		var until protocol.Minute
 		if a, plan := &accounts[i], replaced[accounts[i].Slot]; plan != nil {
 			until = o.state.HeldUntil(order, a.Slot, plan, plan.Events, now)
-		} else if !a.Departed && (order.Start < order.End || o.silent(a.Slot)) { // the rest have not been held, and are let go
+		} else if !a.Departed && (order.Start < order.End || o.silent(a.Slot) || o.state.EasingOut(a.Slot, now) != nil) { // the rest have not been held, and are let go
 			until = o.state.IssuedUntil(order, a.Slot, a.Newest(), now)
 		}
 		if last = max(last, until); until > reached && !o.silent(accounts[i].Slot) {

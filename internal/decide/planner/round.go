@@ -148,6 +148,7 @@ func (r *round) addAll() {
 		r.Recovery[k] = min(r.unlimited[k], r.sectionLimit(k))
 	}
 	copy(r.Ceiling, r.Recovery)
+	r.freePreheated()
 }
 
 // pool returns the homes of the smallest event that cuts in step k.

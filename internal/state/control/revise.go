@@ -203,7 +203,7 @@ func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeRe
 		booked := min(r.offer.Firm, e.extended(r))
 		result.BookedKW, result.MovingKW = booked.KW(), (e.extended(r) - booked).KW()
 	}
-	if r.offer.RecoveredBy != 0 && r.end > e.order.Start {
+	if r.offer.RecoveredBy != 0 {
 		result.RecoveredBy = r.offer.RecoveredBy.Start().Time()
 		if reached := r.offer.ReachedBy; reached != 0 && reached < r.offer.RecoveredBy {
 			result.ReachedBy = reached.Start().Time()

@@ -74,12 +74,10 @@ func (x *Section) bidToLeave(s *Site, i, k int) bool {
 	if u.Idle() || u.Stopped {
 		b.expected, b.drawn = 0, 0
 	}
-	// The peak of a few dozen homes is a matter of which happen to be on together, with no event too.
-	const fewHomes = 50
 	switch {
 	case b.expected == 0:
 		b.claim = 2*mustRun + u.Lack - 2*u.Band // the ledger charges even an idle one for a run, and a wait costs it no heat
-	case u.Resumes || x.Guide.Homes < fewHomes:
+	case u.Resumes || x.Guide.Homes < constraint.FewHomes:
 		b.claim = 2*mustRun + u.Lack
 	case !step.Ahead() && step.Cut != nil && step.From > step.Cut.End+2*constraint.FineStep:
 		return false // freed now, it would reach the top of its swing with all the others, so it gets turns

@@ -24,8 +24,12 @@ func (x *Section) warms(s *Site, u *Unit, k int) bool {
 // callsUncut reports whether a unit is held only because it was preheated, and would now call for heat with no event.
 // It has given nothing, and is owed a turn before it grows any cooler.
 func (u *Unit) callsUncut(k int, hours float32) bool {
-	bottom := max(u.Band, caughtUp)
-	return u.Preheated && u.RecoverOnly && len(u.MayCut) == 0 && u.Initial.Lack < bottom+caughtUp && u.Coasted(u.Drain[k], hours) > bottom
+	return u.OnlyPreheated() && u.Coasted(u.Drain[k], hours) > max(u.Band, caughtUp)
+}
+
+// OnlyPreheated reports whether a unit was warmed for a cancelled cut, and has neither a cut to make nor one to recover from.
+func (u *Unit) OnlyPreheated() bool {
+	return u.Preheated && u.RecoverOnly && len(u.MayCut) == 0 && u.Initial.Lack < max(u.Band, caughtUp)+caughtUp
 }
 
 // stocksUp reports whether a unit keeps what it is given hours ahead of a cut.

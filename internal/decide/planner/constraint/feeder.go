@@ -16,6 +16,8 @@ const (
 	// SmallFeeder is the number of homes below which the peak with no event is set by thermostats that happen to be on together.
 	// It lies about coincidentTurns heaters above the peak of the mean.
 	SmallFeeder, coincidentTurns = 800, 2
+	// FewHomes is the number below which a peak is only a matter of which happen to be on together, with no event too.
+	FewHomes = 50
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter
 	// the present one, or until the step in question if that is later.
 	peakBefore, peakAfter protocol.Minute = 60, 8 * 60
