@@ -156,6 +156,8 @@ type Limits [4]uint16
 type Order struct {
 	Setpoint protocol.CentiC
 	On       bool
+	// Preset, if not empty, is one that a thermostat showed before. It returns to that, and is sent no setpoint.
+	Preset string
 
 	Serial uint32
 	// Offers is the most that a charger may offer, from the minute of Now on. Unless it is Dated, Now is not the true time.

@@ -136,7 +136,7 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	}
 	r.Temperature, r.Setpoint = p.unit.celsius(e.number("current_temperature")), p.unit.celsius(e.number(e.heatingTarget()))
 	r.Polled = true // nothing tells which integrations poll
-	r.Preset = e.State + "/" + cmp.Or(e.text("preset_mode"), e.text("away_mode"))
+	r.Preset = driver.PresetOf(e.State, cmp.Or(e.text("preset_mode"), e.text("away_mode")))
 	r.Scale = device.Scale{
 		Origin: p.unit.origin, Step: p.unit.degree * max(e.number("target_temp_step").Value, p.unit.usualStep),
 		Least: p.unit.celsius(e.number("min_temp")).Value, Most: p.unit.celsius(e.number("max_temp")).Value,
@@ -163,7 +163,12 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 func (p *port) Write(ctx context.Context, order driver.Order) error {
 	e := &p.last
 	service, data := "set_temperature", map[string]any{"entity_id": e.ID}
+	mode, preset := driver.SplitPreset(order.Preset)
 	switch target := e.heatingTarget(); {
+	case order.Preset != "" && mode != e.State:
+		service, data["hvac_mode"] = "set_hvac_mode", mode
+	case order.Preset != "":
+		service, data["preset_mode"] = "set_preset_mode", preset
 	case e.domain() == "switch":
 		service = map[bool]string{true: "turn_on", false: "turn_off"}[order.On]
 	case target == "target_temp_low":

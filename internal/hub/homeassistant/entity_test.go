@@ -2,6 +2,7 @@ package homeassistant_test
 
 import (
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -58,5 +59,29 @@ func TestEachModeIsAPreset(t *testing.T) {
 	}
 	if preset("heat") == preset("auto") {
 		t.Error("a setpoint that one mode keeps would pass for the resident's")
+	}
+}
+
+func TestAScheduleIsResumedByItsModeOrItsPreset(t *testing.T) {
+	calls := make(chan string, 1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if body, _ := io.ReadAll(r.Body); len(body) > 0 {
+			calls <- r.URL.Path + string(body)
+		}
+		_, _ = io.WriteString(w, `{"unit_system":{"temperature":"°C"},"entity_id":"climate.a","state":"heat","attributes":{"preset_mode":"manual"}}`)
+	}))
+	defer server.Close()
+	h, _ := homeassistant.New(homeassistant.Settings{URL: server.URL, Token: "token"})
+	port := h.Open(driver.Target{Address: "climate.a"})
+	_, _ = port.Read(t.Context())
+	for preset, want := range map[string]string{
+		"auto/manual":   `set_hvac_mode{"entity_id":"climate.a","hvac_mode":"auto"}`,
+		"heat/Schedule": `set_preset_mode{"entity_id":"climate.a","preset_mode":"Schedule"}`,
+	} {
+		if err := port.Write(t.Context(), driver.Order{Preset: preset}); err != nil {
+			t.Fatal(err)
+		} else if got := <-calls; got != "/api/services/climate/"+want {
+			t.Errorf("for %s it calls %s", preset, got)
+		}
 	}
 }

@@ -40,6 +40,8 @@ type Dial struct {
 	Lost bool `json:"lost,omitempty"`
 	// Preset is the device's present one.
 	Preset string `json:"preset,omitempty"`
+	// Schedule is the preset in which it followed its own schedule, until an order of the hub's ended that.
+	Schedule string `json:"schedule,omitempty"`
 	// Shelved has the hold that each preset may have put aside, and Ended the last that ended in any other way.
 	Shelved []Hold `json:"shelves,omitempty"`
 	Ended   Hold   `json:"ended,omitzero"`
@@ -196,6 +198,14 @@ func (h *hand) waiting() bool {
 	return h.visible && (!h.near(h.shown, h.wanted) || h.wanted == h.own() && h.shown != h.wanted)
 }
 
+// patience returns how long the last order is given before it is repeated.
+func (h *hand) patience(leaving bool) protocol.Millis {
+	if leaving {
+		return min(h.wait, hurried)
+	}
+	return h.wait
+}
+
 // turn returns the setting to send, if one is due.
 func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bool) {
 	d := &h.keeper.Dial
@@ -216,12 +226,8 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 		h.parting = false
 		return d.Own, true // an echo can outlast the hub, and hide a lost order
 	}
-	wait := h.wait
-	if leaving {
-		wait = min(wait, hurried)
-	}
 	// An order that is still on its way must be overtaken, even if the device shows what is now wanted.
-	if due := h.waiting() || n > 1 && !repeat; !h.visible || !due || repeat && timer < h.sentAt+wait {
+	if due := h.waiting() || n > 1 && !repeat; !h.visible || !due || repeat && timer < h.sentAt+h.patience(leaving) {
 		return 0, false
 	}
 	if !repeat || n == 1 {

@@ -23,6 +23,8 @@ type home struct {
 	offline     bool
 	last        protocol.Report
 	order       driver.Order
+	// obey, if not nil, takes the orders.
+	obey func(driver.Order)
 }
 
 func celsius(c protocol.CentiC) driver.Maybe[protocol.CentiC] { return driver.Just(c) }
@@ -42,7 +44,9 @@ func (h *home) reboot(after protocol.Millis) { h.booted = h.now.Add(after); h.re
 func (h *home) run(d protocol.Millis) *protocol.Report {
 	for end := h.now.Add(d); h.now < end; {
 		h.now = h.now.Add(2 * protocol.Second)
-		if order, due := h.Observe(h.timer(), h.Reading); due {
+		if order, due := h.Observe(h.timer(), h.Reading); due && h.obey != nil {
+			h.obey(order)
+		} else if due {
 			h.order, h.Taken, h.Setpoint.Value, h.On.Value = order, order.Serial, order.Setpoint, order.On
 		}
 		if h.last = *h.Report(h.timer()); !h.offline && h.last.AskTime != 0 {

@@ -33,6 +33,7 @@ func restrained(f *device.Follower) bool {
 
 func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	if t.hand.visible, t.hand.converted, t.hand.polled = false, r.Scale.Converted, r.Polled; r.Setpoint.Known {
+		t.hand.seeSchedule(timer, r.Preset)
 		t.hand.seePreset(timer, r.Preset, int32(r.Setpoint.Value))
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.setBack.Follower))
 	}
@@ -82,6 +83,11 @@ func (t *thermostat) step(timer protocol.Millis, r *driver.Reading, power protoc
 
 func (t *thermostat) order(timer protocol.Millis, leaving bool) (driver.Order, bool) {
 	setting, send := t.hand.turn(timer, leaving)
+	if !send && (leaving || !restrained(&t.setBack.Follower)) { // in a turn, the schedule's setpoint would pass for an override
+		if preset := t.hand.resumeSchedule(timer, leaving); preset != "" {
+			return driver.Order{Preset: preset}, true
+		}
+	}
 	return driver.Order{Setpoint: protocol.CentiC(setting)}, send
 }
 

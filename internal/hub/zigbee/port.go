@@ -154,7 +154,7 @@ func (l *layout) read(values map[string]any) driver.Reading {
 	r.Scale = device.Scale{Step: max(l.setting.Step, 0.5), Least: protocol.CentiC(100 * l.setting.Min), Most: protocol.CentiC(100 * l.setting.Max)}
 	mode, _ := values[l.mode.Property].(string)
 	preset, _ := values["preset"].(string)
-	r.Preset = mode + "/" + preset
+	r.Preset = driver.PresetOf(mode, preset)
 	r.Ungoverned = !slices.Contains([]string{"", "heat", "auto", "emergency_heating"}, mode) || values[l.occupancy.Property] == "unoccupied"
 	if demand := number(l.demand); demand.Known {
 		r.Duty = driver.Just(min(max(demand.Value/l.fullDemand, 0), 1))
@@ -170,6 +170,12 @@ func (p *port) Write(ctx context.Context, order driver.Order) error {
 		return err
 	}
 	p.askedAt = time.Time{}
+	if order.Preset != "" {
+		mode, preset := driver.SplitPreset(order.Preset)
+		both := map[string]any{l.mode.Property: mode, "preset": preset}
+		maps.DeleteFunc(both, func(_ string, value any) bool { return value == "" })
+		return p.bridge.publish(ctx, name+"/set", both)
+	}
 	var setting any = order.Setpoint.C()
 	if l.kind == driver.Tank {
 		setting = map[bool]string{true: "ON", false: "OFF"}[order.On]

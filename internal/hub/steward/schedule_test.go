@@ -1,0 +1,55 @@
+package steward
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/protocol"
+)
+
+// scheduledRoom has been held for a minute. Any setpoint moves it from one preset to another, and its schedule has since come to 19 °C.
+func scheduledRoom(t *testing.T, from, to string) *home {
+	h := held(t, driver.Thermostat, driver.Reading{Setpoint: celsius(2100), Temperature: celsius(2090), Scale: halves, Preset: from, Polled: true}, 0)
+	h.obey = func(order driver.Order) {
+		if h.Preset, h.Setpoint = to, celsius(order.Setpoint); order.Preset != "" {
+			h.Preset, h.Setpoint = order.Preset, celsius(1900)
+		}
+	}
+	h.run(minute)
+	return h
+}
+
+func TestAScheduleThatAnOrderEndsIsResumed(t *testing.T) {
+	for from, to := range map[string]string{"heat/schedule": "heat/manual", "auto/": "heat/", "heat/none": "heat/hold", "auto/Program": "heat/Manual"} {
+		h := scheduledRoom(t, from, to)
+		h.restart(minute)
+		h.expect("it is held", h.run(minute).Mode == protocol.ModePlan && h.Preset == to)
+		h.expect("it is resumed after the cut", h.run(200*minute).Setpoint == 1900 && h.Preset == from && h.last.Mode == protocol.ModeNormal && h.Left())
+
+		h = scheduledRoom(t, from, to)
+		h.Leave()
+		h.run(20 * protocol.Second)
+		h.expect("and as the hub stops", h.Preset == from && h.Settled())
+	}
+}
+
+func TestNoOtherPresetIsChosenForAResident(t *testing.T) {
+	for from, to := range map[string]string{"heat/sleep": "heat/temp", "heat/none": "heat/eco", "heat/": "auto/"} {
+		h := scheduledRoom(t, from, to)
+		h.expect(to+" stays", h.run(200*minute).Setpoint == 2100 && h.Preset == to)
+	}
+	h := scheduledRoom(t, "auto/", "heat/")
+	h.Setpoint = celsius(2200)
+	h.expect("their override stays", h.run(200*minute).Setpoint == 2200 && h.Preset == "heat/")
+
+	h = scheduledRoom(t, "auto/", "auto/")
+	h.run(10 * minute)
+	h.Preset, h.obey = "heat/", nil
+	h.expect("and so does their own manual hold", h.run(200*minute).Setpoint == 2100 && h.order.Preset == "")
+}
+
+func TestAThermostatThatWillNotResumeIsLeft(t *testing.T) {
+	h := scheduledRoom(t, "auto/", "heat/")
+	h.obey = func(order driver.Order) { h.Setpoint.Value = max(h.Setpoint.Value, order.Setpoint) }
+	h.expect("at its resident's setpoint", h.run(200*minute).Setpoint == 2100 && h.Left())
+}
