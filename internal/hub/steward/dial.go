@@ -70,6 +70,8 @@ type hand struct {
 	presetUntil, movedUntil protocol.Millis
 	// parting says that a stopping hub has yet to repeat its last order.
 	parting bool
+	// single says that the last order has been sent only once.
+	single bool
 }
 
 func (h *hand) near(a, b int32) bool { return max(a-b, b-a) <= h.slack }
@@ -226,6 +228,11 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 		h.parting = false
 		return d.Own, true // an echo can outlast the hub, and hide a lost order
 	}
+	// An order that is shown at once may be only an echo, which would hide its loss for minutes. A later repeat could undo a change that has yet to be polled.
+	if h.single && h.polled && h.visible && repeat && n > 1 && h.shown == h.wanted && timer-h.sentAt < doubting {
+		h.single = false
+		return h.wanted, true
+	}
 	// An order that is still on its way must be overtaken, even if the device shows what is now wanted.
 	if due := h.waiting() || n > 1 && !repeat; !h.visible || !due || repeat && timer < h.sentAt+h.patience(leaving) {
 		return 0, false
@@ -238,6 +245,6 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 			return 0, false // a crash would lose the resident's setting
 		}
 	}
-	h.sentAt, h.wait = timer, backOff(h.wait)
+	h.sentAt, h.wait, h.single = timer, backOff(h.wait), h.wait == 0
 	return h.wanted, true
 }

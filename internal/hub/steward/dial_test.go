@@ -109,3 +109,26 @@ func TestASmallChangeToASettledOrderIsTheResidents(t *testing.T) {
 		}
 	}
 }
+
+func TestOneLostOrderBehindALongEchoDoesNoHarm(t *testing.T) {
+	for _, lost := range []int32{1900, 2100} {
+		h := hand{keeper: &keeper{store: func(*Kept) error { return nil }}, slack: setpointSlack, polled: true}
+		shown, set := int32(2100), int32(2100)
+		for timer := 2 * protocol.Second; timer < 20*minute; timer += 2 * protocol.Second {
+			if timer%minute == 0 {
+				shown = set
+			}
+			if h.see(timer, shown, true) || h.own() != 2100 {
+				t.Fatalf("%d is taken for the resident's after %v", shown, timer.Duration())
+			}
+			if h.wanted = 1900; timer > 10*minute {
+				h.wanted = 2100
+			}
+			if setting, send := h.turn(timer, false); send && setting == lost {
+				shown, lost = setting, 0
+			} else if send {
+				shown, set = setting, setting
+			}
+		}
+	}
+}
