@@ -10,7 +10,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// PickupPeriod is the length of a heater's cycle after a power cut. Each has its first turn within one.
+// PickupPeriod is the length of a heater's cycle after a power cut. Each has its first turn within one, unless a hub keeps it warm.
 const PickupPeriod protocol.Minute = 40
 
 const (
@@ -59,6 +59,10 @@ func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 		u := &s.Units[i]
 		on := pickupTurn(u, share)
 		turns[i] = protocol.Fallback{Wait: load.place(on, u.Full, s.Offset), On: on, Period: PickupPeriod, Until: s.pickupEnd(u)}
+		if u.BySetpoint && u.Surge > 0 && u.FloorBelow < 2*protocol.StripsLoss {
+			// Its hub must hold it so near its setpoint that it heats as the power returns, which stands for its first turn.
+			turns[i].Wait = min(turns[i].Wait+PickupPeriod, turns[i].Until)
+		}
 	}
 	s.queueCars(turns, cars, room)
 	return turns

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -83,5 +84,18 @@ func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
 	requirePromises(t, result)
 	if got := result.AddedOverloadTransformers; got > 1 {
 		t.Errorf("it adds overload to %d transformers, and the guard allows one", got)
+	}
+}
+
+// With a turn in the first period it is 58%: see journal/strips-behind-a-dead-hub.md.
+func TestHeatAtAHubsSetpointStandsForTheFirstTurn(t *testing.T) {
+	t.Parallel()
+	text := strings.Replace(scenarioText(t, "pickup"), "for_min: 180", "for_min: 60", 1) + behindHubs
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), "", scenario.Options{Scale: 0.15, Seed: new(int64(11))})), ledger)
+	requirePromises(t, result)
+	if got := *result.ExcessPickupPct; got > 53 {
+		t.Errorf("the excess pickup is %.1f%% of the twin's, want at most 53", got)
+	} else if got < 35 {
+		t.Errorf("it is only %.1f%%, so close journal/bugs/strips_behind_hubs_pick_up_together.md", got)
 	}
 }
