@@ -3,6 +3,8 @@ package timekeeper_test
 import (
 	"testing"
 	"time"
+
+	"northmere.example/rebound/internal/cluster/timekeeper"
 )
 
 func TestDevicesBearOutOneSynchronisedClockAfterABlackOut(t *testing.T) {
@@ -106,5 +108,22 @@ func TestAFastMeterSilencesNoRightClock(t *testing.T) {
 		if r.powerCut(time.Minute, 2, 0); r.keepers[0].Trusted() {
 			t.Errorf("a time that is %v ahead is trusted", ahead)
 		}
+	}
+}
+
+// Expected to fail, as an open bug: see journal/bugs/restarted_server_keeps_clock_past_tolerance.md.
+func TestAServerThatStartsOverASlowLinkStillKeepsAClockPastTheTolerance(t *testing.T) {
+	r := newRoom(t, 3, true)
+	r.ahead[0] = 3 * time.Second
+	r.start(0)
+	for range 20 {
+		asked := r.timer
+		r.now, r.timer = r.now.Add(1500*time.Millisecond), r.timer+1500*time.Millisecond
+		one, two := r.keepers[1].Reading(), r.keepers[2].Reading()
+		r.now, r.timer = r.now.Add(1500*time.Millisecond), r.timer+1500*time.Millisecond
+		r.keepers[0].Check([]timekeeper.Peer{{Reading: one, Asked: asked, Answered: r.timer}, {Reading: two, Asked: asked, Answered: r.timer}}, 3, r.log)
+	}
+	if k := r.keepers[0]; !k.Trusted() || k.Now().Time().Sub(r.now) <= 2*time.Second {
+		t.Error("the fault is mended: take it out of the README's known issues")
 	}
 }
