@@ -1,6 +1,6 @@
 # A feeder's limit that came during a cut made a higher peak than no limit
 
-- **Status:** fixed
+- **Status:** the new peak is fixed. The limit is still passed by about 4%
 - **Found by:** giving an order with a limit an hour into a cut
 - **How it showed:** The load kept the limit for six hours, and then jumped to 122% of it, and 111% of the no-event peak. With no limit, every guard passed.
 - **Cause:** The limit became the recovery's ceiling, though it left no room to repay the cut. Homes stayed cold until their recovery fell due, and then all had to run.
@@ -15,4 +15,4 @@
   | Firm kW a home, of 0.9 promised | 0.95, 0.92, 0.97, 0.89 | 0.91, 0.95, 0.97, 0.86 |
 
   The limit is still passed, since comfort comes first. Eight runs with the order before the call kept both the limit and the promise, as they had. Those at full depth gave up to 0.11 kW a home less above their promise.
-- **Test:** `TestALimitThatComesDuringACutMakesNoNewPeak` in internal/verify/sim/virtual
+- **Test:** `TestALimitThatComesDuringACutMakesNoNewPeak` in internal/verify/sim/virtual allows 6%
