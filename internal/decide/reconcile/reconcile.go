@@ -125,7 +125,11 @@ func (r *Reconciler) repeatPlans() {
 			held := cmp.Or(a.Acknowledged(), new(protocol.Plan))
 			r.try(i, r.successor(i, held, held.Caps))
 		case r.State.TooDeep(a.Slot, old, r.Now), r.State.AllowedPickup(a, old, r.Now) != old.Pickup:
-			r.try(i, r.successor(i, old, old.Caps))
+			plan := r.successor(i, old, old.Caps)
+			if _, fits := r.try(i, plan); !fits { // without the steps that have passed, its next hold is charged as a new plan's first
+				plan.Caps = old.Caps
+				r.try(i, plan)
+			}
 		}
 	}
 }

@@ -39,6 +39,8 @@ const (
 	// The expectation errs high, and streets are not at their coldest together: about half as many are.
 	mostCold = 0.055
 	coldest  = 0.2
+	// hardlyCold is the share that may be before anything more than turns is tried.
+	hardlyCold = 0.02
 	// A street that is colder than that already may grow colder by ratchet of its share, so that it is not given up for one home that cannot recover.
 	ratchet = 0.1
 )
@@ -96,15 +98,20 @@ func (s *Street) Plan(following *Outcome) *Outcome {
 	if s.tried = s.newOutcome(); len(risky) == 0 {
 		bar = anyCold
 	}
-	chilled := s.try(&p, bar)
+	// Homes are let grow cold to keep the limit, but not to spare them stored heat or batteries, or to keep a wide margin.
+	sparing := bar
+	if len(risky) > 0 {
+		sparing = following.Cold[0] + hardlyCold
+	}
+	chilled := s.try(&p, sparing)
 	for _, further := range []func(){
 		func() { s.storeHeat(&p, risky) },
 		func() { p.batteries = true },
-		func() { p.sigmas = narrow },
+		func() { p.sigmas, sparing = narrow, bar },
 	} {
 		if chilled > 0 {
 			further()
-			chilled = s.try(&p, bar)
+			chilled = s.try(&p, sparing)
 		}
 	}
 	if chilled > 0 && s.shares != nil {
