@@ -50,10 +50,7 @@ func (n *protectedNight) watch(minutes int) {
 	for ; minutes > 0; minutes -= 15 {
 		calm, warned, refused := n.calm(), n.alarmed("beyond_protection", "t0"), len(n.refused)
 		if load := n.metered(min(minutes, 15), streetOther).peak; calm && n.calm() && load > n.limit+pump && !warned && !n.alarmed("beyond_protection", "t0") {
-			if n.overloaded == nil {
-				n.Fatalf("%d: the load reached %d W of %d, with no warning", n.minute(0), load, n.limit)
-			}
-			n.overloaded()
+			n.Fatalf("%d: the load reached %d W of %d, with no warning", n.minute(0), load, n.limit)
 		}
 		for _, d := range n.holders() {
 			n.checkHolds(d)

@@ -36,6 +36,7 @@ func TestNightsThatOnceFailed(t *testing.T) {
 		"an ending was fitted without its pickups":        {100344, 100749, 101803, 201754},
 		"a take-over was checked without the passed peak": {200507},
 		"a tighter floor did not fit":                     {400817},
+		"turns were forbidden in a cancelled cut":         {400489},
 		"a restore forgot that turns rest on supply":      {200954},
 		"turns before an event were taken for a recovery": {201647},
 	} {
@@ -45,15 +46,6 @@ func TestNightsThatOnceFailed(t *testing.T) {
 				newProtectedNight(t, seed).play()
 			})
 		}
-	}
-}
-
-// This is expected to fail: see the open bug journal/bugs/preheating_strips_protecting_turns.md.
-func TestTurnsAreStillStrippedInTheHoursOfPreheating(t *testing.T) {
-	n, shown := newProtectedNight(t, 400489), false
-	n.overloaded = func() { shown = true }
-	if n.play(); !shown {
-		t.Error("this seed now passes: find another with -run ProtectedNights -nights 2000, or else close the bug")
 	}
 }
 
@@ -69,8 +61,6 @@ type protectedNight struct {
 	backupRecord store
 	// heldUntil is when the last home of an order that has ended should be free, and disturbedUntil when the limit should hold again.
 	heldUntil, disturbedUntil protocol.Minute
-	// overloaded, unless it is nil, is told of an overload with no warning, which is then no failure.
-	overloaded func()
 	// supplyLost means that a battery may have stopped with no booking.
 	supplyLost bool
 	// inTouchFrom is when each home last had its link back, or had anything changed.

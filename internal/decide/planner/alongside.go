@@ -45,9 +45,15 @@ func (r *round) claimedFrom(plan *protocol.Plan) protocol.Minute {
 	return from
 }
 
-// claimedStep returns the step in which that falls.
-func (st *protectedSite) claimedStep(u *allocate.Unit, plan *protocol.Plan) (k int) {
-	for from := st.claimedFrom(plan); u.Movable && k < len(st.round.Steps) && st.Boundary(k+1, st.Phase) <= from; {
+// claimedStep returns the step in which that falls, or any minute that a cancel has freed. No event's plan may add a hold there.
+func (st *protectedSite) claimedStep(u *allocate.Unit, d *Device, plan *protocol.Plan) (k int) {
+	from := st.claimedFrom(plan)
+	for _, freed := range d.Recalls {
+		if freed.Until > st.now.Minute() {
+			from = min(from, freed.From)
+		}
+	}
+	for u.Movable && k < len(st.round.Steps) && st.Boundary(k+1, st.Phase) <= from {
 		k++
 	}
 	return k

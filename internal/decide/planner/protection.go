@@ -175,7 +175,7 @@ func (st *protectedSite) allow(i int, home *Home, d *Device) {
 			u.Following.Supply[k] = allocate.Free // it is on its way out, so no new turn may rest on it
 		}
 	}
-	if k := st.claimedStep(u, plan); k > 1 {
+	if k := st.claimedStep(u, d, plan); k > 1 {
 		st.Claimed[i] = protect.Claim{From: k, Until: len(st.round.Steps)}
 	} else if plan != nil && !Protective(plan) {
 		if u.Movable && plan.CutEnd <= now {
