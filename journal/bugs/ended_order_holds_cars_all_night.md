@@ -5,5 +5,5 @@
 - **How it showed:** On transformers with five or more cars that needed 30 kWh, 25 heaters, tanks and cars were held past the two hours.
 - **Cause:** The ledger has no room for every car to catch up at once. Cars took the room that heaters needed, and each look began the two hours again.
 - **Fix:** Partly. The two hours are kept, and cars go last. Six cars, and no heater or tank, were then held longer, for up to five hours. Their homes, and silent ones, are now outstanding until they are free.
-  Five such cars, the heaters and other load come to 60 kW on a limit of 50, for hours. To free them all would pass the ledger's bounds, and no overload ranks above freeing homes soon. A heater can also be held for a quarter hour in which the ledger has no room. Taking the waiting cars' turns away did not help that.
+  Five such cars, the heaters and other load come to 60 kW on a limit of 50, for hours. To free them all would pass the ledger's bounds, and no overload ranks above freeing homes soon. Cars first give up the turns that keep a heater from being free.
 - **Test:** `TestHeatersLeaveAnEndedOrderBeforeCars` and `TestHomesThatOverstayAnEndedOrderAreOutstanding` in internal/decide/owner, and the script in knownbugs/protection

@@ -52,14 +52,15 @@ func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	}
 }
 
-// The aim that none is held is expected to fail: see journal/bugs/ended_order_holds_cars_all_night.md.
+// The aim that no car is held is expected to fail: see journal/bugs/ended_order_holds_cars_all_night.md.
 func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 	r := newCarStreet(t)
 	r.protect()
-	if r.metered(135, carStreetOther); r.minutesHeld(r.minute(0), r.minute(1440)) > 15 {
+	if r.metered(135, carStreetOther); r.minutesHeld(r.minute(0), r.minute(1440)) > 0 {
 		t.Errorf("heaters are still to be held for %d minutes", r.minutesHeld(r.minute(0), r.minute(1440)))
-	} else if r.minutesHeld(r.minute(0), r.minute(1440)) == 0 {
-		t.Error("no heater is held any more: require that")
+	}
+	if !slices.ContainsFunc(r.holders(), func(d holder) bool { return d.heldByCaps(r.minute(0), r.minute(1440)) }) {
+		t.Error("no car is held any more: require that")
 	}
 }
 

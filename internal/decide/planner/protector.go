@@ -342,7 +342,9 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered
 		case wish == nil || wish.Account != d.Account || home.Enrolment.Medical || d.overriding(now.Minute()) && !ending:
 		case !fresh && plan != nil && !Protective(plan) && plan.End() > max(now.Minute(), wish.From) && (plan.CutEnd != wish.Plan.CutEnd || !slices.Equal(plan.Events, wish.Plan.Events)):
 		case wish.Follows && led:
-			waiting = append(waiting, *wish)
+			if waiting = append(waiting, *wish); !fresh && account.Pending() == 0 && d.reachable(account, now.Minute()) {
+				ready = appendYielding(ready, *wish, n.left, l, now.Minute())
+			}
 		case account.Pending() == 0 && (d.reachable(account, now.Minute()) || d.overriding(now.Minute()) && !d.Silent && !account.Reserved && !account.Departed):
 			ready = append(ready, *wish)
 		default:
@@ -357,10 +359,31 @@ func (p *protector) wave(now protocol.Instant, position int, fresh bool, ordered
 	}
 	p.standbys[position].attach(ready, &p.view, &booking, now.Minute(), ordered)
 	booking.Grants, ready = compile.NextTurns(&r.draft, l.Drawing(booking.Running, now.Minute()), &booking, ready, now.Minute())
+	ready = slices.DeleteFunc(ready, func(w compile.Wish) bool { return w.Follows && led })
 	if n.left, n.waved = slices.Concat(waiting, ready), now; len(n.left) == 0 || len(booking.Grants)+len(waiting) == 0 && p.view.answered() {
 		*n = turnNotes{}
 	}
 	return booking, len(booking.Grants) > 0
+}
+
+// appendYielding appends a wish by which a device that goes last gives up its turns wherever a neighbour is still waiting to be free.
+func appendYielding(wishes []compile.Wish, own compile.Wish, all []compile.Wish, l *ledger.Ledger, now protocol.Minute) []compile.Wish {
+	old := compile.Expected(&l.Accounts[own.Account], now)
+	if old == nil {
+		return wishes
+	}
+	own.Plan = new(*own.Plan)
+	own.Plan.Caps = ledger.Rewrite(old.Caps, now, old.End(), func(m protocol.Minute, limit protocol.Watts) protocol.Watts {
+		waits := func(w compile.Wish) bool {
+			i := l.Find(w.Slot)
+			return !w.Follows && i >= 0 && w.Plan.Caps.At(m) == protocol.Free && l.Accounts[i].Newest() != nil && l.Accounts[i].Newest().Caps.At(m) != protocol.Free
+		}
+		if limit > 0 && slices.ContainsFunc(all, waits) {
+			return 0
+		}
+		return limit
+	})
+	return append(wishes, own)
 }
 
 // suits reports whether new holds can still be booked on a forecast that was made for the transformer.
