@@ -21,8 +21,8 @@ const (
 	fineWeather, coarseWeather = 0.005, 0.016
 	// An audit is late by a quarter hour for a change of weather, and does not know how long walls last. These are from journal/auditing-the-weather.md.
 	auditedWeather, auditedStorage = 0.025, 0.035
-	// Held homes miss a change of weather that is smaller than this, and as much again of the noon sun.
-	heldWeather = 0.012
+	// Held homes miss a change of weather that is smaller than this, and as much again of the noon sun. The audit overrules lessons only at three times as much.
+	heldWeather = 0.02
 	// Houses with walls and no fine sensor hide the weather in a cut.
 	hiddenWeather = 0.02
 	// Thermostats that a power cut has brought into step swing together for hours, a little earlier or later than their models.

@@ -101,15 +101,3 @@ func TestAHeldInverterIsNotItsOwnBaseline(t *testing.T) {
 		near(t, "its baseline over what it drew", float64(sample.Normal)/s.normal(&s.homes[sample.Slot]), 1, 0.05)
 	})
 }
-
-func TestASilentHousesMirrorFollowsASlowChangeInItsNeighboursWeather(t *testing.T) {
-	t.Parallel()
-	s := lightAirStreet(200)
-	s.learn(s.history())
-	s.run(180)
-	from := s.now.Minute()
-	s.free = func(m protocol.Minute) float64 { return 2 * float64(m-from) }
-	s.flaw = func(home int, r *protocol.Report) { s.silent = home >= 40 }
-	s.run(120)
-	near(t, "the baseline over the truth", s.baselineErrors(1)[0], 1, 0.06)
-}

@@ -67,25 +67,11 @@ func (s *section) followMirrors(z *zone, now protocol.Instant, hours float32) {
 	}
 	all.forecast, all.forecastAt = a.Balance, now.Minute()-1
 	var houses []*device
-	var drift mean // in the free heat of the houses that are heard
 	s.eachHeater(z, func(d *device) {
-		var before float32
-		witness := d.mirrored() && d.feedsMirror() && d.mirror.tracker.Proven() && !d.silent(now)
-		if witness {
-			before = d.mirror.tracker.Warmth(&all.crowd)
-		}
-		if d.track(now, a); d.mirror == nil {
-			return
-		}
-		if houses = append(houses, d); witness {
-			drift.add(min(max(d.mirror.tracker.Warmth(&all.crowd)-before, -1), 1), unlimited)
+		if d.track(now, a); d.mirror != nil {
+			houses = append(houses, d)
 		}
 	})
-	for _, d := range houses {
-		if d.silent(now) && drift.count >= fewestHomes {
-			d.mirror.tracker.Warm(drift.value)
-		}
-	}
 	all.crowd.EndMinute()
 	var rounds int
 	if !all.crowd.Known {

@@ -118,9 +118,6 @@ func (t *Tracker) Warmth(c *Crowd) float32 {
 	return weights.dot(&t.Slow) / (t.Warming * t.Loss)
 }
 
-// Warm adds to that.
-func (t *Tracker) Warm(degrees float32) { t.Slow[byRise] += degrees * t.Warming * t.Loss }
-
 // Body returns the likeliest house, in the given forecast.
 func (t *Tracker) Body(c *Crowd, a Air) Body {
 	return Body{
