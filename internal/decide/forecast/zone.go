@@ -258,6 +258,8 @@ func (z *zone) correct(s survey, inEvent float32, now protocol.Minute) {
 	unfair := unfairness * missing
 	if z.heavy {
 		unfair *= 4 // their walls make them slow to show the weather, and correctOverWalls finds what is plain
+	} else if z.surveys <= earlySurveys {
+		unfair *= 4 // they are mostly off together, and how fast they cool is still a guess
 	}
 	variance += unfair * unfair
 	// A miss this large is no drift: the feed is wrong, and houses must not learn it as their own.
