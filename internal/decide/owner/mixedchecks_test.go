@@ -81,7 +81,7 @@ func (x *mix) streetsOf(e *shard.Event) (streets uint) {
 }
 
 // checkPromises holds each event's streets to all that is promised of them alone. Only a shed or a lowered limit excuses a shortfall, and it must be shown.
-func (x *mix) checkPromises(twin *mix) {
+func (x *mix) checkPromises(twin *mix, misreported func(string, ...any)) {
 	const meanKW, chanceKW = 0.11 * (21 - outdoor) / 2.5, 0.6 // of a home
 	for _, e := range x.state.Events {
 		streets, span := x.streetsOf(e), commitment.Span{From: e.Start + shard.Notice, Until: e.End}
@@ -108,17 +108,17 @@ func (x *mix) checkPromises(twin *mix) {
 			}
 		}
 		given, owed := max(againstTwins, againstMean)/float64(span.Until-span.From), admitted(promised, drag, span)
-		check := func(what string, given, owed float64) {
+		check := func(fail func(string, ...any), what string, given, owed float64) {
 			if chance := chanceKW * math.Sqrt(float64(mixHomes*bits.OnesCount(streets))); owed > 0 && given < 0.9*owed-chance && (!excused || !x.short[e.Event]) {
-				x.Errorf("promise: event %d has %.1f of %.1f kW %s; shown short: %v", e.Event, given, owed, what, x.short[e.Event])
+				fail("promise: event %d has %.1f of %.1f kW %s; shown short: %v", e.Event, given, owed, what, x.short[e.Event])
 			}
 		}
-		check("from its streets", given, owed)
+		check(x.Errorf, "from its streets", given, owed)
 		var own, ownDrag commitment.Profile
 		for _, c := range e.Commitments {
 			own, ownDrag = own.Plus(c.Promised), ownDrag.Plus(c.Drag)
 		}
-		check("in its report", x.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction.MeanKW, admitted(own, ownDrag, e.Cut()))
+		check(misreported, "in its report", x.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction.MeanKW, admitted(own, ownDrag, e.Cut()))
 	}
 }
 

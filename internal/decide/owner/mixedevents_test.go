@@ -35,12 +35,23 @@ func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 			x.pass(mixMinutes - len(x.loads))
 			x.checkReplicas()
 			x.checkRolls()
-			x.checkPromises(twin)
+			x.checkPromises(twin, t.Errorf)
 			x.checkAmendment(seed)
 			if t.Failed() {
 				t.Log("\n" + strings.Join(x.story, "\n"))
 			}
 		})
+	}
+}
+
+// This is expected to fail: see journal/bugs/small_ask_beside_a_deep_one_reported_short.md. Once that is mended, assert the opposite.
+func TestASmallAskBesideADeepOneIsStillReportedShort(t *testing.T) {
+	twin, x, shown := newMix(t, 0), newMix(t, 342), false
+	twin.pass(mixMinutes)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	if x.checkPromises(twin, func(string, ...any) { shown = true }); !shown {
+		t.Error("this seed's reports now pass: find another, or else close the bug")
 	}
 }
 
