@@ -1,6 +1,7 @@
 package timekeeper_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -111,19 +112,54 @@ func TestAFastMeterSilencesNoRightClock(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/restarted_server_keeps_clock_past_tolerance.md.
-func TestAServerThatStartsOverASlowLinkStillKeepsAClockPastTheTolerance(t *testing.T) {
+// checkSlowly has one server ask the others, over a link that takes so long each way.
+func (r *room) checkSlowly(i int, out, back time.Duration) {
+	asked := r.timer
+	r.now, r.timer = r.now.Add(out), r.timer+out
+	var peers []timekeeper.Peer
+	for j, other := range r.keepers {
+		if j != i {
+			peers = append(peers, timekeeper.Peer{Reading: other.Reading(), Asked: asked, Answered: r.timer + back})
+		}
+	}
+	r.now, r.timer = r.now.Add(back), r.timer+back
+	r.keepers[i].Check(peers, len(r.keepers), r.log)
+}
+
+func TestAServerThatStartsOverASlowLinkTakesNoClockPastTheTolerance(t *testing.T) {
+	const ms = time.Millisecond
+	for _, ahead := range []time.Duration{0, 2100 * ms, -2100 * ms, 3000 * ms, -3000 * ms} {
+		for _, link := range [][2]time.Duration{{1500 * ms, 1500 * ms}, {400 * ms, 400 * ms}, {900 * ms, 0}, {0, 900 * ms}, {3000 * ms, 0}} {
+			for _, others := range []time.Duration{0, ahead} {
+				t.Run(fmt.Sprint(ahead, link, others), func(t *testing.T) {
+					r := newRoom(t, 3, true)
+					r.setAll(others)
+					r.ahead[0] = ahead
+					r.start(0)
+					for range 20 {
+						for i := range r.keepers {
+							r.checkSlowly(i, link[0], link[1])
+						}
+						r.expect(0, true)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestServersDoNotLeadEachOtherPastTheTolerance(t *testing.T) {
+	for _, step := range []time.Duration{1900 * time.Millisecond, -1900 * time.Millisecond} {
+		r := newRoom(t, 3, true)
+		r.ahead[0], r.ahead[1], r.ahead[2] = step, 2*step, 3*step
+		r.run(time.Minute)
+		r.expect(0, true)
+	}
+}
+
+func TestAWordOfDoubtfulAgeIsMadeExactByClocksThatAgreeWithIt(t *testing.T) {
 	r := newRoom(t, 3, true)
-	r.ahead[0] = 3 * time.Second
-	r.start(0)
-	for range 20 {
-		asked := r.timer
-		r.now, r.timer = r.now.Add(1500*time.Millisecond), r.timer+1500*time.Millisecond
-		one, two := r.keepers[1].Reading(), r.keepers[2].Reading()
-		r.now, r.timer = r.now.Add(1500*time.Millisecond), r.timer+1500*time.Millisecond
-		r.keepers[0].Check([]timekeeper.Peer{{Reading: one, Asked: asked, Answered: r.timer}, {Reading: two, Asked: asked, Answered: r.timer}}, 3, r.log)
-	}
-	if k := r.keepers[0]; !k.Trusted() || k.Now().Time().Sub(r.now) <= 2*time.Second {
-		t.Error("the fault is mended: take it out of the README's known issues")
-	}
+	r.log.WordMargin = 5 * time.Second
+	r.giveWord(3 * time.Second)
+	r.expect(0, true)
 }

@@ -14,6 +14,8 @@ const (
 	quarantine = 5 * time.Second
 	// driftsOneIn bounds a timer's drift, at 500 parts in a million.
 	driftsOneIn = 2000
+	// finest is how closely servers can be relied on to compare clocks. Only a fast simulation's tolerance is less.
+	finest = 10 * time.Millisecond
 	// slack is how far ahead a time that devices bore out may have been, with some to spare.
 	slack = 5 * protocol.OneMinute
 	// RoutineGap is the most that an ordinary restart leaves unproven, since the log records the time hourly.
@@ -41,6 +43,8 @@ type check struct {
 	walls  []wall
 	kept   []timeline
 	theirs []wall
+	// anySure means that one of those knows its time to within the tolerance.
+	anySure bool
 	// word is the highest number of a word that any has dealt with.
 	word           uint64
 	heard, metered []Statement
@@ -54,6 +58,7 @@ func (k *Keeper) newCheck(last *finding, peers []Peer, servers int, log Log) *ch
 	c.walls = []wall{{estimate{epoch: k.wall()}, k.bound()}}
 	if last.stage != guessed {
 		c.kept, c.theirs = []timeline{last.timeline}, []wall{c.walls[0]}
+		c.anySure = last.margin <= c.real(protocol.ClockTolerance)
 	}
 	devices, meters := k.statements(c.timer)
 	c.heard, c.metered = rebased(nil, devices, c.timer), rebased(nil, meters, c.timer)
@@ -65,6 +70,7 @@ func (k *Keeper) newCheck(last *finding, peers []Peer, servers int, log Log) *ch
 			kept := estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}
 			c.kept = append(c.kept, timeline{kept, p.stage(), time.Duration(p.Unproven), time.Duration(p.Gap), p.Word})
 			c.theirs = append(c.theirs, theirs)
+			c.anySure = c.anySure || time.Duration(p.Margin) <= c.real(protocol.ClockTolerance)
 		}
 		c.heard, c.metered = rebased(c.heard, p.Devices, read), rebased(c.metered, p.Meters, read)
 	}
@@ -342,12 +348,12 @@ func (c *check) stalled(t timeline) bool {
 
 // trim corrects the timer's drift, by this server's wall clock or else by that of a server whose own is right.
 func (c *check) trim(e estimate) estimate {
-	right := func(w wall) bool { return (w.bound > 0 || !c.log.SynchronisedOnly) && c.agree(w.estimate, e) }
-	if right(c.walls[0]) && c.mayTrim(e) {
+	if c.right(c.walls[0], e) && c.mayTrim(e, c.walls[0].epoch) {
 		return c.walls[0].estimate
 	}
 	for i, t := range c.kept {
-		if drifted := right(c.theirs[i]) && (t.epoch-e.epoch).Abs() > t.margin+e.margin; c.agree(t.estimate, e) && (drifted || t.margin < e.margin) {
+		drifted := c.right(c.theirs[i], e) && (t.epoch-e.epoch).Abs() > t.margin+e.margin
+		if c.agree(t.estimate, e) && (drifted && c.mayTrim(e, t.epoch) || t.margin < e.margin) {
 			e = t.estimate
 		}
 		// A peer that is sure has the cluster's time, however it came by it. Margins would otherwise add up until nobody was.
@@ -358,14 +364,24 @@ func (c *check) trim(e estimate) estimate {
 	return e
 }
 
-// mayTrim reports whether the time may move to the wall clock's, and counts that if so. Small steps would otherwise add up to any error.
-func (c *check) mayTrim(e estimate) bool {
+// right reports whether a wall clock may stand for a time. It must be within the tolerance however the margins fall,
+// unless no server is sure of that time, and so none can give it more exactly.
+func (c *check) right(w wall, e estimate) bool {
+	if w.bound == 0 && c.log.SynchronisedOnly || !c.agree(w.estimate, e) {
+		return false
+	}
+	tolerance := c.real(protocol.ClockTolerance)
+	return (w.epoch-e.epoch).Abs()+w.margin+e.margin <= max(tolerance, finest) || c.most(len(c.walls)) && !c.anySure
+}
+
+// mayTrim reports whether the time may move to a wall clock's, this server's or by way of another, and counts that if so. Small steps would otherwise add up to any error.
+func (c *check) mayTrim(e estimate, to epoch) bool {
 	drift := (c.timer - c.trimmedAt) / driftsOneIn
 	c.trimmed, c.trimmedAt = c.trimmed-min(max(c.trimmed, -drift), drift), c.timer
 	if !c.continues(e) {
 		return true
 	}
-	sum := c.trimmed + c.walls[0].epoch - e.epoch
+	sum := c.trimmed + to - e.epoch
 	if sum.Abs() > c.real(protocol.ClockTolerance)+e.margin {
 		return false
 	}

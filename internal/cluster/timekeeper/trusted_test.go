@@ -90,3 +90,14 @@ func TestAnAdministratorCanPreventOrMendAWrongTimeOnTrustedHosts(t *testing.T) {
 		}
 	}
 }
+
+// Expected to fail, as an open bug: see journal/bugs/two_wrong_devices_stop_right_servers.md.
+func TestTwoDevicesThatAreWrongAlikeStillStopRightTrustedHosts(t *testing.T) {
+	for _, meters := range []bool{false, true} {
+		r := newRoom(t, 3, true)
+		r.meters = meters
+		if r.powerCut(30*time.Minute, 2, -10*time.Minute); r.keepers[0].Doubt() != timekeeper.Vetoed {
+			t.Errorf("with meters %v the fault is mended: take it out of the README's known issues", meters)
+		}
+	}
+}

@@ -34,3 +34,18 @@ func TestSkewExcusesOnlyWhatItExplains(t *testing.T) {
 		}
 	}
 }
+
+// Expected to fail, as an open bug: see journal/bugs/part_on_fast_clock_judged_late.md.
+func TestAPartOnAFastClockIsStillJudgedToAdoptLate(t *testing.T) {
+	plan := turn(1, 70)
+	adoptBy := plan.AdoptBy.Start()
+	stored := adopted(0, "c", 1)
+	stored[0].At, stored[1].At, stored[2].At = adoptBy.Add(4), adoptBy.Add(4), adoptBy.Add(-1100)
+	judge := NewJudge(nil)
+	for _, e := range slices.Concat(opening, sent(9, "c", plan), stored) {
+		judge.Add(e)
+	}
+	if tally, _ := judge.Finish(); tally.Violations != (Violations{StalePlanActions: 1}) {
+		t.Errorf("got %+v; if the fault is mended, take it out of the README's known issues", tally.Violations)
+	}
+}
