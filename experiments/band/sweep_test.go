@@ -2,8 +2,8 @@ package main
 
 import "testing"
 
-func TestCutsInSunshineAreReportedNearTheTruth(t *testing.T) {
-	for heaters, seed := range map[string]int64{"inverters": 7035, "baseboards": 9033, "strips in light air": 9031} {
+func TestDrawnCutsThatOnceMisledAreReportedNearTheTruth(t *testing.T) {
+	for heaters, seed := range map[string]int64{"inverters": 7035, "inverters with no walls": 14034, "baseboards": 9033, "strips in light air": 9031} {
 		t.Run(heaters, func(t *testing.T) {
 			t.Parallel()
 			name, c, err := measureDrawn(t.TempDir(), seed)

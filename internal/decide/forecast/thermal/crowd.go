@@ -115,8 +115,11 @@ func (c *Crowd) EndMinute() {
 // Bend returns how much more than UsualBend its units that modulate have shown.
 func (c *Crowd) Bend() float32 { return c.Values[commonBend] }
 
-// Walled reports whether its houses have shown that they have walls.
-func (c *Crowd) Walled() bool { return c.Known && House{Exchange: c.Values[commonExchange]}.Heavy() }
+// Walled reports whether its houses have shown that they have walls. A slow change of weather in a long cut can pass for faint ones.
+func (c *Crowd) Walled() bool {
+	const beyondDoubt = 0.5
+	return c.Known && c.Values[commonExchange] > beyondDoubt
+}
 
 // Witnesses returns how many houses showed the weather in the last minute.
 func (c *Crowd) Witnesses() float32 { return c.witnesses }
