@@ -124,25 +124,30 @@ func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T
 	}
 }
 
-func TestPreheatedHomesAreFreedAtOnceWhereThereIsRoom(t *testing.T) {
-	for _, resumes := range []bool{false, true} {
+func TestPreheatedHomesAreFreedAtOnceOnlyWhereThereIsRoom(t *testing.T) {
+	for i := range 4 {
+		resumes, roomy := i%2 == 0, i < 2
 		r := newSilentRig(t, 1, 20)
 		if resumes {
 			r.each(r.upgrade)
 		}
 		r.setLimit(150_000)
 		r.run(120)
-		order := r.admit(1, 60, 60, 3000, func(order *shard.Order) { order.CeilingPct = 0 })
+		order := r.admit(1, 60, 60, 3000, func(order *shard.Order) {
+			if order.CeilingPct = 0; roomy {
+				order.CeilingPct = 200
+			}
+		})
 		r.run(45)
 		if from := r.state.Event(1).WarmedFrom; from == 0 || from > r.minute(-15) {
 			t.Fatal("the homes have not been preheated")
 		}
 		r.endCut(order)
 		r.run(2)
-		if held, left := r.heldHomes(order.Start, r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{}); held > 0 {
-			t.Errorf("resumes %v: %d homes are still to be held; outstanding: %+v", resumes, held, left)
+		if held, left := r.heldHomes(order.Start, r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{}); (held == 0) != roomy {
+			t.Errorf("resumes %v, room %v: %d homes are still to be held; outstanding: %+v", resumes, roomy, held, left)
 		}
-		if r.run(10); !r.outstanding(schema.OutstandingQuery{}).InForce() {
+		if r.run(10); roomy && !r.outstanding(schema.OutstandingQuery{}).InForce() {
 			t.Errorf("resumes %v: the cancel is not in force", resumes)
 		}
 	}

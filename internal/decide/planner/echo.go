@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"math"
+
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/risk"
 )
@@ -52,13 +54,14 @@ func (s *site) easesOut() bool {
 	return false
 }
 
-// echoFits reports whether the whole section's echo would make no new peak in step k.
+// echoFits reports whether the whole section's echo would make no new peak in step k. A small one is no exception, since all sections' echoes coincide.
 func (r *round) echoFits(k int) bool {
-	load := r.Feeder.Baseline[k]
+	load, variance := r.Feeder.Baseline[k], float32(0)
 	for i := range r.sites {
-		load += r.sites[i].echo(k)
+		s := &r.sites[i]
+		load, variance = load+s.echo(k), variance+s.Swing()*s.Swing()
 	}
-	return load <= r.Recovery[k] || r.Feeder.Homes < constraint.FewHomes && load <= r.sectionLimit(k)
+	return load+risk.Quantile*float32(math.Sqrt(float64(variance))) <= min(r.Recovery[k], r.sectionLimit(k))
 }
 
 // throughEcho reports whether every step passes a test, until an echo would have died away.

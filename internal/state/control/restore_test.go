@@ -58,14 +58,19 @@ func TestASuspendedEventKeepsTheMinutesThatHavePassed(t *testing.T) {
 	}
 }
 
-func TestOnlyACancelAfterItsEndDeniesASuspendedCut(t *testing.T) {
-	for passed, denied := range map[protocol.Minute]bool{-5: false, 20: false, 70: true} {
+func TestOnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut(t *testing.T) {
+	for passed, denied := range map[protocol.Minute]bool{-5: false, 20: true, 70: true} {
 		c := loaded(t)
 		event := c.call(smallCall("first", "f0"))
 		c.restoreAt(c.now)
 		c.startAt((protocol.InstantOf(event.Call.Start).Minute() + passed).Start())
-		if c.do(&control.Revise{Event: event.ID, Cancel: true}); c.shardOf("f0-t0").state.Event(event.ID).Denied != denied {
-			t.Errorf("cancelled %d minutes after the start of an hour's cut, it is denied: %v", passed, !denied)
+		if c.do(&control.Revise{Event: event.ID, Cancel: true}); c.shardOf("f0-t0").state.Event(event.ID).Denied {
+			t.Errorf("a cancel %d minutes after the start takes its pay away", passed)
+		}
+		_, err := c.state.Apply(&control.Command{At: c.now, Change: &control.Revise{Event: event.ID, ByMin: -60}})
+		c.step()
+		if c.settle(); c.shardOf("f0-t0").state.Event(event.ID).Denied != denied || denied != (err == nil) {
+			t.Errorf("shortened %d minutes after the start of an hour's cut, it is denied: %v", passed, !denied)
 		}
 	}
 }

@@ -102,7 +102,11 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	over := c.At.Add(-c.Unwitnessed).Minute() >= before
 	made := revision{requestID: c.RequestID, by: c.By, at: c.At, unproven: c.Unproven, byMin: r.ByMin, cancel: r.Cancel}
 	made.end, made.cancel = e.effect(&made, before, now)
-	made.denies = r.Cancel && e.restored && c.At.Add(-c.Unwitnessed).Minute() >= e.latest().wholeEnd()
+	// A second cancel would not say whether the first had come before the start.
+	whole := e.latest().wholeEnd()
+	if made.denies = r.ByMin < 0 && whole+r.ByMin <= e.order.Start && e.restored && !e.latest().denies && c.At.Add(-c.Unwitnessed).Minute() >= whole; made.denies {
+		r, made.byMin, made.cancel = &Revise{Event: r.Event, Cancel: true}, 0, true
+	}
 	switch {
 	case e.decision == schema.Pending:
 		return nil, schema.Errorf(schema.Unavailable, "event %d is still being decided; try again shortly", r.Event)
@@ -112,7 +116,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, e.errContinued()
 	case !r.Cancel && e.unconfirmed(now):
 		return nil, schema.Errorf(schema.Conflict, "event %d has been suspended by a restore; confirm it first, or cancel it", r.Event)
-	case r.Cancel && (e.cancelled() || over && !e.latest().suspends && !made.denies):
+	case r.Cancel && !made.denies && (e.cancelled() || over && !e.latest().suspends):
 		return e, nil
 	case r.Cancel:
 	case e.cancelled():
