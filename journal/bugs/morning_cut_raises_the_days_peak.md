@@ -8,3 +8,4 @@
 - **Cause:** An eased small ask was preheated for, so its homes left in step. And a short cut's deadline lets homes go in the evening's peak, each for a run to the top of its swing.
 - **Fix:** It is no longer preheated for, and its recovery [gets room well ahead of the evening's peak](../room-in-a-recovery.md). Judged through 22:00, five seeds reach 98.8 to 101.4%. A run that stops at 18:00 can still read 103.5%: its twin has yet to reach the day's peak.
 - **Test:** `TestACutOnTheNextMorningMakesNoNewPeak` in internal/verify/sim/virtual
+- **What is left:** On seed 516, nearly all homes are free by 13:30. The load is then 140 kW above the twins' at 17:30, one cycle after most of them left, with only 30 still held. The planner foresees that only from 16:00.

@@ -8,3 +8,4 @@
 - **Also seen:** One such street's devices were sent 100 to 160 plans each, and some were still held twelve hours after the cut.
 - **Fix:** In part. Such a transformer's homes now [keep no debt](../room-in-a-recovery.md), which gives 102 to 109%.
 - **Test:** `TestANightCutWithTanksAndCarsStillAddsTimeOverTheLimit` in internal/verify/sim/virtual, which is expected to fail. Its three seeds average 108%
+- **Also tried:** Letting no home past the limit while its transformer has any room to spare. Three seeds stayed at 106%. The cut falls in hours that are seldom over the limit, and every later hour is nearer to it.
