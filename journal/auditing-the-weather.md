@@ -47,9 +47,27 @@ The aim was 57 of 60 whole cuts, no kind of equipment over 5% out, and 90 to 99%
 
 So the aims for whole cuts and for the band are both narrowly missed. The last three rows' counts differ mostly by chance.
 
+## A second look
+
+Figures are the rms error of whole cuts in kW a home, on seeds from 9001, with reports every 30 seconds.
+
+| Tried | Result | Kept |
+|---|---|---|
+| Let a cycling house's own free heat differ by 7 °C, not 3, as windows do | In sun, 0.061 to 0.043. Inverters were worse, and keep 3 | yes |
+| Note when in a page the heat came | I expected this to mend light air. It gave 0.01 to 0.02 | yes |
+| Carry less of a miss on where households stir the air | Light air, with the last row: 0.047 to 0.040 | yes |
+| Audit inverters that have exact sensors | 0.078 to 0.019. But `real-homes` and `two-peaks` then failed `reported` | with no walls or strips |
+| Audit every house that has an exact sensor | Light air, 0.024 to 0.053 | |
+| Let steered pages teach | With no walls, 0.057 to 0.046. Light air, 0.037 to 0.086 | with no walls |
+| Take an inverter's free heat from its steady draw | 0.130 against 0.046: a heavy house's loop swings for hours | |
+| Give mirrors to houses with no walls | 0.056 to 0.083 | |
+| Fit houses again after the crowd | No gain | |
+
+On the 100 seeds that these were chosen on, 97 whole cuts were near the truth, against 94, and the rms fell from 0.054 to 0.041. That was with all inverters audited.
+Fresh seeds show no such gain: [55 of 60, twice](bugs/drawn_scenarios_still_misreported.md). The band's weather term for held homes rose from 1.2% to 2%.
+
 ## What is left
 
-- Seed 7035 has inverters with exact sensors, in sunshine. Their trackers report 0.32 kW a home for 0.55, as they did before. It was not traced.
 - Inverters in houses with no walls and coarse sensors show little of themselves, and are up to 0.16 out.
 - After a change of weather, the slow cycles of plain houses swing more than their modelled spring.
 - Auditing every house gave 32 of 32 on the scenarios with fine sensors, in an early trial. The trackers might then go, but the planner and the frost's figures rest on them.

@@ -1,8 +1,8 @@
-# About one drawn scenario in fourteen is misreported
+# About one drawn scenario in twelve is misreported
 
 - **Status:** open (it was one in four)
 - **Found by:** `experiments/band -random`
-- **How it showed:** Of 180 fresh scenarios, 13 had a whole cut over 10% and 0.07 kW a home out, the worst by 42%. The truth was inside the band in 86 to 89% of quarter hours.
-- **Cause:** All but one had sun or a change of wind. They were not traced one by one.
-- **Fix:** None yet. See [the audit's entry](../auditing-the-weather.md#what-is-left).
-- **Test:** `TestInvertersInSunshineAreKnownToBeUnderreported` in experiments/band, which is expected to fail
+- **How it showed:** On seeds 12001 to 12060 and 14001 to 14060, 55 of each 60 had a whole cut within 10% or 0.07 kW a home. The truth was inside the band in 86% of quarter hours, and in 89% once it was widened. The worst, seed 14034, has since been mended.
+- **Cause:** Most have a coarse sensor, and sun, a change of wind or inverters. They were not traced one by one.
+- **Fix:** Partial. See [the audit's entry](../auditing-the-weather.md#a-second-look).
+- **Test:** `TestFrostingInvertersWithCoarseSensorsAreKnownToBeUnderreported` in experiments/band, which is expected to fail
