@@ -92,8 +92,9 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 	}
 	p, before := page{watts: protocol.Watts(float32(d.Drawn-y.drawn) / hours(during)), seconds: int32(during/protocol.Second) / int32(count)}, y.first
 	// A unit that is off or flat out answers no draught. If such pages said nothing of the house, its free heat would have to explain them.
+	// An inverter's rests go with its runs at its least, which tell nothing.
 	const flatOut = 0.97
-	between := !d.off(float32(p.watts)) && float32(p.watts) < flatOut*d.nameplate.Rated
+	between := (d.steers() || !d.off(float32(p.watts))) && float32(p.watts) < flatOut*d.nameplate.Rated
 	steered := d.undisturbed(now) && between && (d.steers() || d.pumps() && !d.unit.switches)
 	if p.level = protocol.Watts(y.level.value); count == 1 && !steered {
 		p.telling, p.late = 1, y.since.hundredthsLate()
