@@ -10,8 +10,8 @@ import (
 // Homes that were preheated for a cancelled cut rest together once they are freed, and then all call for heat: an echo.
 // They take turns only where there is no room for that.
 
-// echoShare is the part of their usual draw that such homes may add to it. A thousand heat pumps, warmed for hours, added a fifth to their feeder's whole load.
-const echoShare = 0.5
+// echoShare is the part of their usual draw that such homes may add to it. Streets that were warmed for hours have added three quarters.
+const echoShare = 1
 
 // echo returns the kW that a site's recalled homes may add to its load in step k. Those that have left already count too.
 func (s *site) echo(k int) (added float32) {
