@@ -16,13 +16,17 @@ type equipment interface {
 }
 
 // nameplates has the columns kind, rated_kw, capacity_kwh and reserve_kwh.
-var nameplates = map[audit.Kind]string{
-	audit.Heater:     fmt.Sprintf("heat_pump,%g,,", heatPump.Rated.KW()),
-	audit.HubHeater:  fmt.Sprintf("heat_pump,%g,,", heatPump.Rated.KW()),
-	audit.WallHeater: fmt.Sprintf("resistance,%g,,", heatPump.Rated.KW()),
-	audit.Battery:    fmt.Sprintf("battery,%g,%d,%d", battery.Rated.KW(), batteryWh/1000, reserveWh/1000),
-	audit.Tank:       fmt.Sprintf("water_heater,%g,%d,%g", tank.Rated.KW(), tank.Capacity/1000, tankFloorWh/1000.0),
-	audit.Charger:    fmt.Sprintf("car_charger,%g,,", charger.Rated.KW()),
+var nameplates = map[audit.Kind]struct {
+	kind  string
+	rated protocol.Watts
+	store string // its capacity and reserve
+}{
+	audit.Heater:     {"heat_pump", heatPump.Rated, ","},
+	audit.HubHeater:  {"heat_pump", heatPump.Rated, ","},
+	audit.WallHeater: {"resistance", heatPump.Rated, ","},
+	audit.Battery:    {"battery", battery.Rated, fmt.Sprintf("%d,%d", batteryWh/1000, reserveWh/1000)},
+	audit.Tank:       {"water_heater", tank.Rated, fmt.Sprintf("%d,%g", tank.Capacity/1000, tankFloorWh/1000.0)},
+	audit.Charger:    {"car_charger", charger.Rated, ","},
 }
 
 func newEquipment(kind audit.Kind) equipment {

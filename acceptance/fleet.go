@@ -49,7 +49,9 @@ func (r *run) enrol(ctx context.Context) error {
 		for _, home := range t.Homes {
 			homes.row("%s,%s,%s,%s", home.ID, cmp.Or(home.MappedTo, t.ID), map[bool]string{true: "yes", false: "no"}[home.Medical], home.Account)
 			for _, d := range home.Devices {
-				devices.row("%s,%s,%s", d.ID, home.ID, nameplates[d.Kind])
+				plate := nameplates[d.Kind]
+				d.Rated = plate.rated
+				devices.row("%s,%s,%s,%g,%s", d.ID, home.ID, plate.kind, plate.rated.KW(), plate.store)
 			}
 		}
 	}

@@ -45,11 +45,12 @@ func newSample() sample {
 	plans := []protocol.Plan{turn(1, 70), turn(2, 130), turn(1, 100)}
 	note := protocol.Note{Number: 1, Kind: protocol.NoteOverride, At: protocol.InstantOf(at(20)), Plan: 1}
 	first := &Device{
-		ID: "first", Sent: slices.Clone(plans[:2]), Answers: []Answer{{At: at(1), Version: 1}, {At: at(2), Version: 2}},
+		Rated: 3000,
+		ID:    "first", Sent: slices.Clone(plans[:2]), Answers: []Answer{{At: at(1), Version: 1}, {At: at(2), Version: 2}},
 		Draws:  []Draw{{At: at(130), Mode: protocol.ModePlan, Watts: 3000, Following: 2, Acknowledged: 2}},
 		Clocks: []ClockReading{{Asked: at(0), Told: at(0), Heard: at(1)}},
 	}
-	second := &Device{ID: "second", Sent: slices.Clone(plans[2:]), Answers: []Answer{{At: at(3), Version: 1}}, Notes: []Note{{at(20), note}}, Recorded: 1}
+	second := &Device{ID: "second", Rated: 3000, Sent: slices.Clone(plans[2:]), Answers: []Answer{{At: at(3), Version: 1}}, Notes: []Note{{at(20), note}}, Recorded: 1}
 	home := &Home{ID: "home", Devices: []*Device{first, second}, DrawnWh: map[protocol.Minute]float64{}, TwinWh: map[protocol.Minute]float64{minute(10): 5000}}
 	transformer := &Transformer{ID: "t", Feeder: "f", Limit: 10000, Other: 5000, FinalLimitKW: 9, Homes: []*Home{home}, Record: []schema.Entry{
 		{Kind: schema.EntryHeadroom, At: at(0), Headroom: protocol.Schedule{{From: minute(0), Watts: 3000}, {From: minute(200), Watts: protocol.Free}}},
@@ -145,7 +146,6 @@ func (s sample) force(m int, headroom protocol.Watts) {
 	s.Copies, s.Excerpts = nil, nil
 	s.Faults = append(s.Faults, Fault{At: at(m), What: ForcedGate + " a"})
 	s.transformer.Record[headroomEntry].Headroom[0].Watts = headroom
-	s.transformer.Record[headroomEntry].Figures = &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "second", Rated: 3000}}}
 }
 
 func TestSoundHistoryPasses(t *testing.T) {

@@ -56,7 +56,24 @@ func TestHeadroomPassesTheLimitOnlyByDevicesInDoubt(t *testing.T) {
 			s.transformer.Record = append(s.transformer.Record, schema.Entry{Kind: schema.EntryHeadroom, At: at(m), Headroom: headroom})
 		}
 	}
+	// A charger of 7,200 W has had plans on another transformer.
+	charger := func(mappedTo string, watts protocol.Watts) func(sample) {
+		return func(s sample) {
+			commit(30, watts)(s)
+			home := &Home{ID: "far", MappedTo: mappedTo, Devices: []*Device{{ID: "car", Rated: 7200}}}
+			booked := schema.Entry{Kind: schema.EntryHeadroom, Figures: &schema.BookingFigures{Devices: []schema.DeviceFigures{{Device: "car", Rated: 7200}}}}
+			s.Transformers = append(s.Transformers, &Transformer{ID: "u", Limit: 10000, Homes: []*Home{home}, Record: []schema.Entry{booked}})
+		}
+	}
+	small := func(watts protocol.Watts) func(sample) {
+		return func(s sample) { commit(30, watts)(s); s.second.Rated = 1000 }
+	}
 	walk(t, "of headroom, over the limit", []edge{
+		{"a large and a small one", true, small(14000)},
+		{"a watt more than those", false, small(14001)},
+		{"a larger one elsewhere", false, charger("", 16001)},
+		{"one that was enrolled here by mistake", true, charger("t", 23200)},
+		{"a watt more than with it", false, charger("t", 23201)},
 		{"two in doubt", true, commit(30, 16000)},
 		{"a watt more", false, commit(30, 16001)},
 		{"one in doubt", true, commit(30, 13000, "first")},

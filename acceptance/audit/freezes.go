@@ -54,10 +54,10 @@ func (h *History) deratedBy(t *Transformer, moment time.Time) bool {
 
 // crowded reports whether the devices that were not to be held off in a minute, as of some moment, could pass the limit that was then in force.
 func (t *Transformer) crowded(moment time.Time, m protocol.Minute) bool {
-	limit, off, largest := t.Limit, map[string]bool{}, protocol.Watts(0)
+	limit, off := t.Limit, map[string]bool{}
 	for _, e := range t.Record {
 		if e.Figures != nil && !e.At.After(moment) {
-			limit, largest = e.Figures.Limit, max(largest, largestOf(e.Figures))
+			limit = e.Figures.Limit
 		}
 		if e.Kind == schema.EntryPlan && e.At.Before(moment) {
 			off[e.Device] = e.Plan.Caps.At(m) == 0
@@ -67,7 +67,7 @@ func (t *Transformer) crowded(moment time.Time, m protocol.Minute) bool {
 	for _, home := range t.Homes {
 		for _, d := range home.Devices {
 			if !off[d.ID] {
-				load += largest
+				load += d.Rated
 			}
 		}
 	}

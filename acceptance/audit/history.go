@@ -108,8 +108,9 @@ const (
 
 // Device is one device's own log.
 type Device struct {
-	ID   string
-	Kind Kind
+	ID    string
+	Kind  Kind
+	Rated protocol.Watts // as enrolled
 	// Sent has each distinct plan that reached its link, even if the link then lost it.
 	Sent     []protocol.Plan
 	Answers  []Answer

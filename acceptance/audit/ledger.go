@@ -91,30 +91,12 @@ func newPeak(entry schema.Entry, former protocol.Schedule) protocol.Watts {
 const doubtOutlastsCalm = 5 * time.Minute
 
 // doubtedPower bounds what may be charged, at an entry, for devices that have given no answer since a gate was forced.
-// The record gives the ratings only of those that have had plans, so each counts as the largest.
 func (h *History) doubtedPower(t *Transformer, entry int) (watts protocol.Watts) {
 	forced := h.lastForced(t.Record[entry].At)
 	if forced.IsZero() || t.Record[entry].At.After(h.Calm.Add(doubtOutlastsCalm)) {
 		return 0
 	}
-	var largest protocol.Watts
-	doubted := map[string]bool{}
-	for _, home := range t.Homes {
-		for _, d := range home.Devices {
-			doubted[d.ID] = true
-		}
-	}
-	for _, e := range t.Record {
-		for i := 0; e.Figures != nil && i < len(e.Figures.Devices); i++ {
-			d := e.Figures.Devices[i]
-			doubted[d.Device], largest = true, max(largest, d.Rated+d.Strips)
-		}
-	}
-	for i := 0; largest == 0 && i < len(h.Transformers); i++ { // none here has ever had one
-		for _, e := range h.Transformers[i].Record {
-			largest = max(largest, largestOf(e.Figures))
-		}
-	}
+	doubted := h.ratingsOn(t)
 	before := generationBy(t, forced)
 	for _, e := range t.Record[:entry] {
 		// The fault is noted as it begins, so only a plan of a later generation shows that it has passed.
@@ -122,7 +104,23 @@ func (h *History) doubtedPower(t *Transformer, entry int) (watts protocol.Watts)
 			delete(doubted, e.Device)
 		}
 	}
-	return largest * protocol.Watts(len(doubted))
+	for _, rated := range doubted {
+		watts += rated
+	}
+	return watts
+}
+
+// ratingsOn returns those of the devices that are truly behind a transformer, or were enrolled on it.
+func (h *History) ratingsOn(t *Transformer) map[string]protocol.Watts {
+	ratings := map[string]protocol.Watts{}
+	for _, truly := range h.Transformers {
+		for _, home := range truly.Homes {
+			for i := 0; (truly == t || home.MappedTo == t.ID) && i < len(home.Devices); i++ {
+				ratings[home.Devices[i].ID] = home.Devices[i].Rated
+			}
+		}
+	}
+	return ratings
 }
 
 func generationBy(t *Transformer, moment time.Time) (latest uint32) {

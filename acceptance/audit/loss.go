@@ -74,7 +74,7 @@ func (v *Verdict) checkBesideLost(h *History, t *Transformer, lost []lostPlan) (
 		}
 		booked++
 		held := h.storedBefore(e)
-		v.expect(!startsCut(e, held) && turnsFit(t, i, held, unknown), Headroom,
+		v.expect(!startsCut(e, held) && h.turnsFit(t, i, held, unknown), Headroom,
 			"%s: load was granted to %s at %s, while %s held the lost plan %d", t.ID, e.Device, e.At, unknown[0].device.ID, unknown[0].plan.Version)
 	}
 	return booked
@@ -100,18 +100,16 @@ func startsCut(issued schema.Entry, held protocol.Plan) bool {
 }
 
 // turnsFit reports whether the transformer can bear each minute in which an entry's plan raises a cap, or frees a device that was held.
-// The record gives the ratings only of devices that have had plans, so each unknown one counts as the largest.
-func turnsFit(t *Transformer, entry int, held protocol.Plan, unknown []lostPlan) bool {
+func (h *History) turnsFit(t *Transformer, entry int, held protocol.Plan, unknown []lostPlan) bool {
 	l, plan, now := newLedger(), t.Record[entry].Plan, minuteOf(t.Record[entry].At)
-	var largest protocol.Watts
 	for _, e := range t.Record[:entry+1] {
 		l.apply(e)
-		largest = max(largest, largestOf(e.Figures))
 	}
-	room, device, start := t.Limit-t.Other, t.Record[entry].Device, largest
+	room, device, rated := t.Limit-t.Other, t.Record[entry].Device, h.ratingsOn(t)
+	start := rated[device]
 	for _, u := range unknown {
 		delete(l.mayHold, u.device.ID)
-		if room -= max(largest, peakOf(u.plan.Caps)); u.device.ID == device {
+		if room -= max(u.device.Rated, peakOf(u.plan.Caps)); u.device.ID == device {
 			start = 0
 		}
 	}
@@ -127,13 +125,6 @@ func turnsFit(t *Transformer, entry int, held protocol.Plan, unknown []lostPlan)
 		}
 	}
 	return true
-}
-
-func largestOf(f *schema.BookingFigures) (largest protocol.Watts) {
-	for i := 0; f != nil && i < len(f.Devices); i++ {
-		largest = max(largest, f.Devices[i].Rated+f.Devices[i].Strips)
-	}
-	return largest
 }
 
 // generation rises with each restore.
