@@ -3,6 +3,8 @@ package server
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -37,6 +39,8 @@ func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
 		secrets, accepted := b.PresentSecrets()
 		if settled != nil { // the file stands in for a state with no ring, which going back in history may leave
 			secrets.Devices = settled
+			name := sha256.Sum256(settled)
+			b.Server.Hub.SetSecret(binary.BigEndian.Uint64(name[:]))
 		}
 		if wanted := append(slices.Clip(accepted), secrets.Devices); !slices.EqualFunc(wanted, followed, bytes.Equal) {
 			if err = n.takeKeys(secrets, accepted); err == nil {
@@ -58,6 +62,7 @@ func (n *node) takeKeys(secrets setup.Secrets, accepted [][]byte) error {
 	if err := n.credentials.Trust(authorities.CertificatesPEM()); err != nil {
 		return err
 	}
+	n.revocations.VerifyAgain()
 	if err := setup.ReplaceKeys(n.dir, secrets); err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/operate/cli"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -240,4 +242,54 @@ func TestAGatewayStartsAgainAfterTheServersOfItsInvitationHaveGone(t *testing.T)
 	gateway.Kill()
 	u.check(gateway.Start())
 	u.check(gateway.WaitReady(u.ctx))
+}
+
+func TestFinishingARotationEndsTheSessionsOfOldPasswords(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 3, Gateways: 1})
+	u.load()
+	gateway := u.Nodes()[3]
+	u.check(gateway.WaitReady(u.ctx))
+	logIn := func(node *local.Process, nth int) (downs *atomic.Int32) {
+		var all []schema.Credential
+		u.check(u.admin.Credentials(u.ctx, schema.CredentialsRequest{}, func(c schema.Credential) error { all = append(all, c); return nil }))
+		dialer := must(link.NewDialer(link.Config{TLS: must(identity.TrustTLS([]byte(u.Profile.CAPEM), ""))(t), Gateways: []string{node.MQTT}}))(t)
+		t.Cleanup(dialer.Close)
+		var up atomic.Int32
+		downs = new(atomic.Int32)
+		u.eventually("it is admitted", func() bool { return u.admits(node, all[nth]) })
+		dialer.Open(all[nth].Device, all[nth].Password, link.Handler{Up: func() { up.Store(1) }, Receive: func([]byte) {}, Down: func(error) { downs.Add(up.Load()) }})
+		u.eventually("it is connected", func() bool { return up.Load() > 0 })
+		return downs
+	}
+	atServer, atGateway := logIn(u.Servers()[1], 0), logIn(gateway, 1)
+	u.check(u.admin.RotateKey(u.ctx, schema.KeyStep{Key: schema.KeyDevices, Step: schema.StepBegin}))
+	for _, server := range u.Servers() {
+		must(u.via(server).Keys(u.ctx))(t) // it now has the new secret
+	}
+	moved := logIn(gateway, 2)
+	if atServer.Load()+atGateway.Load() > 0 {
+		t.Error("a session ended in the overlap")
+	}
+	u.check(u.admin.RotateKey(u.ctx, schema.KeyStep{Key: schema.KeyDevices, Step: schema.StepFinish, Force: true}))
+	u.eventually("the old passwords' sessions end", func() bool { return atServer.Load() > 0 && atGateway.Load() > 0 })
+	if moved.Load() > 0 {
+		t.Error("a session with a new password ended too")
+	}
+}
+
+func TestFinishingARotationEndsTheLinksOfOldCertificates(t *testing.T) {
+	t.Parallel()
+	u := start(t, local.Options{Servers: 1})
+	server, copied := u.Servers()[0], t.TempDir()
+	config, authority := must(setup.LoadConfig(server.Dir))(t), must(identity.ParseAuthority(must(setup.LoadSecrets(server.Dir))(t).Authority))(t)
+	u.check(must(authority.IssueUntil(config.Subject(), time.Now().AddDate(1, 0, 0)))(t).Save(copied))
+	left := relay.Dial(relay.Upstream{Servers: []string{config.Relay}, TLS: must(identity.Load(copied))(t).DialTLS()}, nil, new(relay.Drops))
+	defer left.Close()
+	u.eventually("the copy is served", func() bool { return left.Servers() > 0 })
+	for _, step := range []string{schema.StepBegin, schema.StepSwitch, schema.StepFinish} {
+		u.check(u.stepAuthority(step))
+		u.awaitKeys()
+	}
+	u.eventually("the copy's link ends", func() bool { return left.Servers() == 0 })
 }

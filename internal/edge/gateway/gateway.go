@@ -46,6 +46,7 @@ type Gateway struct {
 	devices  *registry
 	lobby    *lobby
 	running  sync.WaitGroup
+	stop     context.CancelFunc
 
 	drops                      relay.Drops
 	logins, reports, downlinks atomic.Uint64
@@ -69,9 +70,19 @@ func Start(config Config) (*Gateway, error) {
 	g.tls.SessionTicketsDisabled = true
 	g.devices = newRegistry(connections, &g.drops)
 	config.Upstream.Post.Room = connections
+	rotated := make(chan struct{}, 1)
+	config.Upstream.Rotated = func() {
+		select {
+		case rotated <- struct{}{}:
+		default:
+		}
+	}
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = poll.New(g.afterTurn)
+	ctx, stop := context.WithCancel(context.Background())
+	g.stop = stop
 	g.running.Go(g.accept)
+	g.running.Go(func() { g.followRotations(ctx, rotated) })
 	return g, nil
 }
 
@@ -104,6 +115,7 @@ func (g *Gateway) Addr() string { return g.listener.Addr().String() }
 
 // Close tells every device to go elsewhere, and returns when all is shut.
 func (g *Gateway) Close() {
+	g.stop()
 	g.listener.Close()
 	g.lobby.close()
 	g.relay.Close()

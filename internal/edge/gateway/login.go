@@ -113,7 +113,7 @@ func (g *Gateway) logIn(conn *poll.Conn, connect mqtt.Connect) error {
 		connack.AssignedClientID = rand.Text()
 	}
 	s := &session{
-		gateway: g, conn: conn, grant: grant, version: connect.Version, clientID: connect.ClientID,
+		gateway: g, conn: conn, grant: grant, version: connect.Version, clientID: connect.ClientID, user: connect.UserName, password: connect.Password,
 		upTopic: protocol.UpTopic(connect.UserName), downTopic: protocol.DownTopic(connect.UserName),
 		maxPacketBytes: connect.MaximumPacketSize,
 		patience:       time.Duration(connack.KeepAliveSeconds) * time.Second * 3 / 2, // [MQTT-3.1.2-22]

@@ -29,6 +29,8 @@ const lingering = 2 * time.Second
 
 // session is one connection of a device that has logged in. It implements poll.Handler.
 type session struct {
+	user, password string // to be tried again after a rotation
+
 	gateway            *Gateway
 	conn               *poll.Conn
 	device             *device

@@ -38,6 +38,8 @@ type Upstream struct {
 	Post Post
 	// Revoked, if set, is called when a server says that this node's certificate is revoked.
 	Revoked func()
+	// Rotated, if set, is called when passwords that were accepted may no longer be good. It must not wait.
+	Rotated func()
 	// Renewed, if set, is kept fresh by the servers.
 	Renewed *identity.Credentials
 }
@@ -70,6 +72,7 @@ type Client struct {
 	servers     []*serverStream // those that have sent a status
 	shards      map[grid.Shard]*shardQueue
 	speed       float64
+	secret      uint64 // as a server last named it
 	lastLogin   uint64
 	detourDue   map[string]time.Time // by address
 	silent      map[string]bool      // likewise
@@ -204,6 +207,11 @@ func (c *Client) setStatus(server *serverStream, s *status) (news bool) {
 	defer c.mu.Unlock()
 	if !slices.Contains(c.servers, server) {
 		c.servers = append(c.servers, server)
+	}
+	// Each server's change counts, since one that lagged may have vouched for an old password meanwhile.
+	if was := server.status.Secret; s.Secret != 0 && (s.Secret != c.secret || was != 0 && was != s.Secret) && c.upstream.Rotated != nil {
+		c.secret = s.Secret
+		c.upstream.Rotated()
 	}
 	server.status = *s
 	if s.Speed > 0 {

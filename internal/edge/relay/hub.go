@@ -33,6 +33,7 @@ type Hub struct {
 	servers  []string
 	speed    float64
 	unready  bool
+	secret   uint64
 	tenures  uint64
 	owned    map[grid.Shard]*directory
 	gateways map[*gatewayStream]struct{}
@@ -157,6 +158,16 @@ func (h *Hub) SetReady(ready bool) {
 	}
 }
 
+// SetSecret takes a number that changes whenever passwords cease to be good. Gateways then try those of their devices again.
+func (h *Hub) SetSecret(oldest uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.secret != oldest {
+		h.secret = oldest
+		h.broadcastStatus()
+	}
+}
+
 // Own claims a shard, once its owner is ready for reports. Gateways then
 // announce the shard's devices, which arrive as calls to Subscribed.
 func (h *Hub) Own(shard grid.Shard, term uint64) {
@@ -178,7 +189,7 @@ func (h *Hub) Disown(shard grid.Shard) {
 }
 
 func (h *Hub) status() *status {
-	s := &status{Servers: h.servers, Speed: h.speed, Unready: h.unready}
+	s := &status{Servers: h.servers, Speed: h.speed, Unready: h.unready, Secret: h.secret}
 	for _, directory := range h.owned {
 		s.Claims = append(s.Claims, directory.claim)
 	}

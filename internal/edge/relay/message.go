@@ -72,6 +72,8 @@ type status struct {
 	Claims  []claim  `wire:"3"`
 	// Unready means that the server is behind its gate, or has no majority.
 	Unready bool `wire:"160"`
+	// Secret names the oldest secret whose passwords are good. It is zero until one has been rotated.
+	Secret uint64 `wire:"1780,since6"`
 }
 
 // claim says that the sender owns a shard.

@@ -297,6 +297,11 @@ func (m *status) WriteWire(w *wire.Writer) {
 	if m.Unready {
 		w.Bool(160, bool(m.Unready))
 	}
+	if w.Has(6) {
+		if m.Secret != 0 {
+			w.Uint(1780, uint64(m.Secret))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -315,6 +320,8 @@ func (m *status) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 160:
 			wire.ReadBool(r, &m.Unready)
+		case 1780:
+			wire.ReadUint(r, &m.Secret)
 		default:
 			r.Skip()
 		}
@@ -327,6 +334,7 @@ func (m *status) ClearWire() {
 	wire.Zero(&m.Speed)
 	wire.Zero(&m.Claims)
 	wire.Zero(&m.Unready)
+	wire.Zero(&m.Secret)
 }
 
 // WriteWire is for package wire.
