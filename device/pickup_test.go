@@ -103,3 +103,16 @@ func TestAPickupStandsInForThePlansCapsAndItsNoClockRule(t *testing.T) {
 	r.runUntil(116, chilly)
 	r.expectUntil(126, chilly, 10500)
 }
+
+func TestAHeaterWithNoClockStillTakesTurnsAfterItsPickup(t *testing.T) {
+	r, p := newRig(t), plan(1, 60)
+	p.Pickup = standing(1, 0).Pickup
+	r.offer(p)
+	r.runUntil(15, chilly)
+	r.cutPower(16, false)
+	r.runUntil(120, chilly) // the pickup took 100 of the no-clock rule's 120 minutes
+	if r.Mode() == protocol.ModeFallback {
+		t.Fatal("this is mended: make it a plain test")
+	}
+	t.Skip("open bug: journal/bugs/clockless_heater_runs_free_after_pickup.md")
+}
