@@ -5,6 +5,7 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { kw, moment, number } from '../format.js';
 import { badge, control, field, heading, link, panel, table } from '../widgets.js';
+import { typedName } from './shared.js';
 
 /** @param {{limit_kw?: number}} row */
 const rated = row => (row.limit_kw ? kw(row.limit_kw) : '–');
@@ -12,7 +13,7 @@ const rated = row => (row.limit_kw ? kw(row.limit_kw) : '–');
 export async function ratings() {
   const { substations, feeders } = await api.ratings();
   /** @param {string} name */
-  const tonight = name => link(`/protection?${new URLSearchParams({ scope: name })}`, name);
+  const tonight = name => link(`/protection?${new URLSearchParams({ scope: typedName(name) })}`, name);
   return [
     heading('Ratings', 'Events’ recovery keeps to these. Homes take turns for them only under a protection order.'),
     panel('Substations', '', table(substations, {
@@ -33,8 +34,10 @@ function rate(kind, { name, substation, limit_kw }) {
       ...(kind === 'feeder' ? [field('Substation', h('input', { name: 'substation', maxlength: 128, value: substation ?? '' }))] : []),
     ],
     prepare: async (values, requestID) => {
-      const row = { name, limit_kw: Number(values.limit) };
-      const change = kind === 'feeder' ? { feeders: [{ ...row, substation: values.substation.trim() }] } : { substations: [row] };
+      // What was left alone is not sent, since a colleague may have changed it after the page was drawn.
+      const row = { name, limit_kw: Number(values.limit) === (limit_kw ?? 0) ? undefined : Number(values.limit) };
+      const moved = kind === 'feeder' && values.substation.trim() !== (substation ?? '');
+      const change = kind === 'feeder' ? { feeders: [{ ...row, substation: moved ? values.substation.trim() : undefined }] } : { substations: [row] };
       const { changes, needs_confirming, version } = await api.tryRatings(change);
       const words = changes?.length ? `It will have ${changes[0].change}.` : 'Nothing will change.';
       return {

@@ -135,5 +135,8 @@ export async function find(kind, typed, routeOf) {
   return panel(`Ids with “${typed}” in them`, 'the closest first', h('div.actions.matches', {}, ids.map(id => link(routeOf(id), id))));
 }
 
-/** @param {string} typed */
-export const namesIn = typed => typed.split(',').map(name => name.trim()).filter(name => name !== '');
+/** Reads names between commas. As in CSV, one that has a comma goes in quotes. @param {string} typed */
+export const namesIn = typed => [...typed.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)].map(([plain, quoted]) => quoted?.replaceAll('""', '"') ?? plain.trim()).filter(name => name !== '');
+
+/** Writes a name as namesIn reads it. @param {string} name */
+export const typedName = name => (/[,"]/.test(name) ? `"${name.replaceAll('"', '""')}"` : name);
