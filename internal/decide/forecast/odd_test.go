@@ -159,7 +159,7 @@ func TestAMeterTellsLateFiguresFromAHeaterThatGoesOnRunning(t *testing.T) {
 		}
 		before := drawn()
 		s.baselineErrors(2)
-		if got := drawn() - before; got < 1300 != obeys {
+		if got := drawn() - before; got < 1150 != obeys {
 			t.Errorf("they obey: %v, and are booked with %.0f Wh in an hour's hold", obeys, got)
 		}
 	}

@@ -111,12 +111,15 @@ func (s *Section) Saved(now protocol.Instant) (best Shelved) {
 		return s.lastSave(0)
 	}
 	for _, save := range slices.Backward(append(s.Shelf(), s.lastSave(0))) {
-		returned := save.At > best.At && save.At.Add(s.Seen.Ran-save.Seen.Ran) < now.Add(leap/2) && save.Seen.All >= best.Seen.All
-		if save.At <= now.Add(leap) && (best.At == 0 || returned) {
-			if best.Seen.Cuts > save.Seen.Cuts {
-				save.Totals, save.Seen.Cuts = best.Totals, best.Seen.Cuts
-			}
-			best = save
+		reached := save.At > best.At && save.At.Add(s.Seen.Ran-save.Seen.Ran) < now.Add(leap/2)
+		if save.At > now.Add(leap) || best.At != 0 && !reached {
+			continue
+		}
+		if best.At == 0 || save.Seen.All >= best.Seen.All {
+			best, save = save, best
+		}
+		if save.Seen.Cuts > best.Seen.Cuts {
+			best.Totals, best.Seen.Cuts = save.Totals, save.Seen.Cuts
 		}
 	}
 	return best

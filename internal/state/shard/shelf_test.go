@@ -75,6 +75,14 @@ func TestNoLeapOfTheTimeLeavesPayBehind(t *testing.T) {
 	}
 
 	s = new(Section)
+	s.run("a", start, hour, wire.Format6, false)
+	s.run("b", start.Add(5*hour), 2*hour, wire.Format6, true)
+	s.run("x", start.Add(2*hour), 4*hour, wire.Format6, false)
+	if got := string(s.Saved(start.Add(11 * hour)).Totals); got != "ab" {
+		t.Errorf("after an outage, and a time that was behind for longer than the cluster had run since, the totals are %q", got)
+	}
+
+	s = new(Section)
 	s.run("a", start, hour, wire.Format5, true)
 	s.run("x", start.Add(-4*hour), hour, wire.Format6, false)
 	if got := string(s.Saved(start.Add(2 * hour)).Totals); got != "a" {
