@@ -170,8 +170,7 @@ func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
 	if max(answer-last, last-answer) > 60 {
 		t.Errorf("the answer says %d minutes after the start, and plans end after %d", answer-order.Start, last-order.Start)
 	}
-	// The dry run is expected to fail. It is an open bug: see journal/bugs/cancel_in_preheating_names_no_end.md.
-	if shown != 0 {
-		t.Error("the dry run names an end now: require it to be as true as the answer's")
+	if max(shown-last, last-shown) > 60 {
+		t.Errorf("the dry run says %d minutes after the start, and plans end after %d", shown-order.Start, last-order.Start)
 	}
 }

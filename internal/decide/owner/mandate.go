@@ -147,6 +147,7 @@ func (s mandated) mandate(slot grid.Slot, recovering, ordered bool) planner.Mand
 	}
 	m.Preheated = state.EasingOut(slot, now) != nil
 	if s.revised != nil && slices.Contains(plan.Events, s.revised.Event) {
+		m.Fixed = false // its order is missing because of the change, which is no reason to run its course
 		if s.owner.cancelsPreheating(s.revised, account) {
 			m.Borne, m.Preheated = true, true
 		}
