@@ -68,3 +68,27 @@ func TestAnOutageInARecoveryEndsUnderTheLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestACutIsMadeAfterAnOutageThatItsOrderBarelyOutlasts(t *testing.T) {
+	for _, outage := range []struct{ before, minutes int }{{125, 1}, {125, 30}, {240, 60}} {
+		for _, runsOut := range []bool{true, false} {
+			r, order := newBookedStreet(t, true)
+			r.meteredUntil(order.Start - protocol.Minute(outage.before))
+			r.cutPower(outage.minutes, r.homes...)
+			if short := r.state.Protections[0]; runsOut {
+				short.Until = r.minute(1)
+				r.protect(short)
+			} else {
+				r.protect()
+			}
+			before, picking := r.meteredUntil(order.Start), r.pickingUp()
+			in, after := r.meteredUntil(order.Start+60), r.meteredUntil(order.End+360)
+			if t.Log(outage, before, in, after); picking > 0 || in > streetOther+20_000 || r.standingBy() > 0 || len(r.refused) > 0 {
+				t.Errorf("%+v, runs out %t: %d homes were picking up as the cut began, the load reached %d W in it, %d schedules are left, and the ledger refused %v", outage, runsOut, picking, in, r.standingBy(), r.refused)
+			}
+			if max(before, after) > bookedStreetLimit {
+				t.Errorf("%+v, runs out %t: the load reached %d W before the cut and %d after", outage, runsOut, before, after)
+			}
+		}
+	}
+}

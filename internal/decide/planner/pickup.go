@@ -237,6 +237,8 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 		switch {
 		case account.Reserved || account.Departed || account.Pending() >= maxPending:
 			continue
+		case ordered == 0 && takesOver && next != nil && d.missesCut(account, now):
+			next.TakesOver, next.Cut = now+constraint.Lead, account.Pickup.Lost
 		case ordered == 0 && held != nil && (picking || d.Mode == protocol.ModeFallback) && standsBy(home, now, ledger.Never) > now:
 			continue // its order is over, but cold homes must still not be freed together
 		case held != nil && (last < held.Standby || last == now && next == nil):

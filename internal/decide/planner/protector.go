@@ -237,6 +237,11 @@ func (p *protector) look(r *round, position int) bool {
 		}
 		*w = watch{relieved: w.relieved, freeBy: w.freeBy}
 		*n = r.ending(&p.view, w, kept)
+		if p.view.owesTakeOver(now) {
+			if st := r.protectedSite(position); st != nil {
+				p.standbys[position].handing, p.standbys[position].forecast = true, new(st.forecast)
+			}
+		}
 		return len(n.left) > 0
 	}
 	// A new protector cannot know whether an order was just ended, but plans that were made for one outlast any leaving.

@@ -34,6 +34,23 @@ func (d *Device) followsCaps(account *ledger.Account, now protocol.Minute) bool 
 	return !d.pickingUp(account, now) && (d.Mode != protocol.ModeFallback || account.PickupEnd() >= now)
 }
 
+// missesCut reports whether a device follows its schedule in place of a plan with a cut to make, and can be taken over.
+func (d *Device) missesCut(account *ledger.Account, now protocol.Minute) bool {
+	plan := account.Newest()
+	return d.pickingUp(account, now) && !account.Pickup.Presumed() && !Protective(plan) && plan.CutEnd > now &&
+		!d.Fixed && !d.Silent && !d.Recalled && !d.overriding(now) && account.Pending() == 0
+}
+
+// owesTakeOver reports whether events' plans should now take over from schedules, even if no order protects the transformer.
+func (t *Transformer) owesTakeOver(now protocol.Minute) bool {
+	for _, d := range t.devices {
+		if d.missesCut(&t.Ledger.Accounts[d.Account], now) {
+			return !t.Closed && !t.powerCut(now).waits(now)
+		}
+	}
+	return false
+}
+
 // powerCut is what a transformer's devices have told of the last.
 type powerCut struct {
 	// armed counts those with a schedule, picking those of them that follow it and can be taken over, and absent those that follow it and cannot.
