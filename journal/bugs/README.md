@@ -4,22 +4,32 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
-- [Under protection in deep cold, `at_risk` can stand though the turns are planned again](at_risk_outlasts_new_turns.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
+- [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
+- [After a cancel, a second event's homes got no protecting turns](cancel_forbids_protecting_turns.md)
 - [A cancel in preheating does not say when its turns end](cancel_in_preheating_names_no_end.md)
 - [An event still makes up for the recovery from a cut that was cancelled](cancelled_neighbour_still_made_up_for.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
+- [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
+- [A heater with no clock heated freely once its pickup ended](clockless_heater_runs_free_after_pickup.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
-- [About one drawn scenario in fourteen is misreported](drawn_scenarios_still_misreported.md)
+- [After an outage, devices start before their hub](devices_start_before_their_hub.md)
+- [About one drawn scenario in twelve is misreported](drawn_scenarios_still_misreported.md)
+- [With no history, an early cut paid a shared meter twice](early_cut_overpays_shared_meter.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
-- [An order that ended in an outage can have its ending refused](ending_refused_beside_pickups.md)
-- [A device with an event's plan has no pickup schedule](event_plans_have_no_pickup.md)
+- [Exports that come before net readings in batches come off twice](exports_before_net_batches_come_off_twice.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
+- [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
+- [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
+- [In a freeze, a derated transformer may hold a home for more of a cut than it must](freeze_holds_more_than_derating_needs.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
+- [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [Homes that an event gave no plan count against its kW](homes_with_no_row_count_against_event.md)
+- [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
 - [A home at its programme's limit is held during a later cut](kept_out_home_is_held_in_later_cut.md)
@@ -29,33 +39,36 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [Links that are lost after a call make a new peak](links_lost_between_waves.md)
+- [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
-- [What shared homes make up for one event is reported for another](make_up_is_reported_for_the_other_event.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
+- [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
+- [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
-- [Protection adds overload in deep cold](protection_fails_two_scenarios.md)
+- [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
+- [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
+- [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
-- [Net hours that are sent again as two channels lose their exports twice](repeated_net_hours_lose_exports_twice.md)
-- [A restarted hub can undo a setback to the value that it had held](restart_undoes_residents_setback.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
+- [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [A small ask of one transformer can be reported as nothing](small_ask_is_swamped_in_its_report.md)
+- [A small ask beside a deep one can be reported as nothing](small_ask_beside_a_deep_one_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
+- [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [A tight protected street can pass its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
-- [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
-- [An upgrade can lower silent homes' credit](upgrade_lowers_silent_homes_credit.md)
-- [Since the weather is audited, two scenarios fail their guards](weather_audit_fails_two_scenarios.md)
+- [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
+- [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
+- [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
 
 ## Fixed
 
@@ -75,6 +88,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
+- [Under protection in deep cold, `at_risk` could stand though the turns were planned again](at_risk_outlasts_new_turns.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
 - [A preset brings the hub's setpoint back for good](away_preset_keeps_hubs_setback.md)
@@ -112,6 +126,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
 - [Cancels and medical exclusions waited for a call's planning](call_holds_up_cancel_and_medical.md)
 - [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
+- [A call just after a new limit was admitted as if each feeder had all of it](call_outruns_new_limit.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
 - [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
@@ -122,6 +137,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
+- [Preheated homes that are freed at once overload transformers](cancel_in_preheating_overloads_transformer.md)
+- [Preheated homes that are freed at once pass their feeder's rating](cancel_in_preheating_passes_rating.md)
 - [A cancel left protected homes free until the next routine look](cancel_leaves_gap_in_protection.md)
 - [A cancel misses homes that overrode the peak before](cancel_misses_home_overridden_in_earlier_peak.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
@@ -141,7 +158,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A Celsius thermostat in a Fahrenheit home was held too low](celsius_thermostat_in_fahrenheit_home.md)
 - [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
 - [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
+- [A shard that kept changing owner learned nothing, and misreported its cuts](changing_owners_learn_nothing.md)
+- [A charger whose clock goes back draws no energy](charger_with_late_clock_draws_no_energy.md)
 - [A restart drops a charger's counter](chargers_counter_dropped_at_restart.md)
+- [A charger's fault puts off its car's deadline](chargers_fault_puts_off_cars_deadline.md)
 - [A battery that was still charging kept a cancelled cut](charging_battery_keeps_cancelled_cut.md)
 - [Switching a transformer spoiled a past event's check](check_follows_feeder_of_today.md)
 - [The command line could act on another event than the one named](cli_takes_another_event.md)
@@ -157,6 +177,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
+- [A feeder with a comma in its name broke its link to protection](comma_in_feeder_breaks_link.md)
 - [A command gives up behind three frozen servers](command_never_passes_three_frozen_servers.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
 - [A server did not start with an open-file limit of 65,536](common_file_limits_stop_start.md)
@@ -187,6 +208,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The console books a series that is not the one shown](console_series_not_as_shown.md)
 - [Several screens of the console showed something false](console_shows_false_figures.md)
 - [The console shows old figures as current, and unknown ones as known](console_shows_old_or_unknown_figures.md)
+- [A new substation in the console undid a colleague's lower rating](console_stale_ratings_undo_lower_rating.md)
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [Four of the console's tests are outrun by the town's clock](console_tests_outrun_by_the_clock.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
@@ -255,6 +277,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a forced gate, the record had a second, empty plan under one version](ended_plan_recorded_twice.md)
 - [Ending one of two orders in a freeze ended the pickup](ending_one_of_two_orders_in_freeze_ends_pickup.md)
 - [Ending one order took away another's turns](ending_one_order_strips_another.md)
+- [An order that ended in an outage could have its ending refused](ending_refused_beside_pickups.md)
 - [A counter that jumps holds a car](energy_counted_again_holds_car.md)
 - [A silent home that was enrolled again just before an outage was unpaid for the outage](enrolment_before_crash_dated_at_restart.md)
 - [In a column of watts, -9999 was learned as a reading](error_code_in_watts_is_a_reading.md)
@@ -262,6 +285,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a column of watts, -9999.0 was learned as a reading](error_code_with_decimals_is_a_reading.md)
 - [The evening of a day that is asked for all there is gives less than its promise](evening_asked_for_all_sags.md)
 - [An event's counts vanished after two weeks](event_counts_vanish_after_two_weeks.md)
+- [A device with an event's plan had no pickup schedule](event_plans_have_no_pickup.md)
+- [An event for the night took the evening's turns away every ten minutes](event_replans_strip_earlier_turns.md)
 - [Exact meter histories were set aside as unrelated](exact_histories_set_aside.md)
 - [The example device stopped heating if its certificate file could not be read](example_device_stops_without_authority.md)
 - [The example device declares a pickup that it never follows](example_never_follows_pickup.md)
@@ -303,7 +328,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
+- [On their first evening, batteries are paid for their own supply](first_evening_pays_batteries_own_supply.md)
 - [First plans took resuming thermostats for ones that run when freed](first_plans_ignore_resuming.md)
+- [A first survey in a cut misleads the baseline](first_survey_in_a_cut_misleads.md)
 - [A sound meter's history was set aside when it came with half of its devices](first_vendors_file_condemns_sound_meter.md)
 - [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
@@ -314,12 +341,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A gateway whose invitation a forced gate had lost could not be removed](forced_gate_gateway_cannot_be_removed.md)
 - [After a forced gate, a shard ignored a confirmed cancel](forced_gate_leaves_shard_ahead.md)
 - [After a forced gate, a moved home's acknowledgement was missing from the record](forced_gate_loses_acknowledgement.md)
+- [A forced gate lists an emergency cut that nobody called](forced_gate_makes_a_phantom_shed.md)
 - [After a forced gate, a revocation made a leaked password valid](forced_gate_reuses_passwords.md)
 - [After a forced gate, plan versions were given out again](forced_gate_reuses_plan_versions.md)
 - [A forced gate split the devices' secret](forced_gate_splits_devices_secret.md)
 - [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
+- [The ledger, events, protection and the judge each have a no-event peak](four_no_event_peaks.md)
 - [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
 - [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
 - [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
@@ -378,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
 - [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
+- [The hub restarts a session that a resident stopped](hub_restarts_session_that_resident_stopped.md)
 - [A hub kept the strips off below the floor](hub_withheld_strips_at_floor.md)
 - [The hub's own order hid a later preset](hubs_order_hides_away_preset.md)
 - [Heat pumps behind hubs drew past their caps](hubs_pass_caps_in_minimum_run.md)
@@ -397,9 +427,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - ["Import from network" was read as net](import_from_network_read_as_net.md)
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
 - [An import on a wrong time that nothing vetoed was lost](import_on_accepted_wrong_time_is_lost.md)
+- [An import is lost when a slow time is corrected](import_on_slow_time_is_lost.md)
 - [An import on an unknown time was confirmed and lost](import_on_unknown_time_is_lost.md)
 - [A limit that could not be kept did harm](impossible_limit_does_harm.md)
 - [Inverters were overpaid as a cold snap eased](inverters_overpaid_as_a_snap_eases.md)
+- [Inverters' rests mislead the audit of the weather](inverters_rests_mislead_the_audit.md)
 - [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
@@ -407,6 +439,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The judge took an old charge for a new one, where strips barely needed their last minute](judge_takes_old_charge_for_new_as_strips_stop.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
+- [A server that was behind in one group gave away all the others at once](lagging_server_sheds_every_shard.md)
 - [An account of over 20 homes was shown no correction](large_account_hides_correction.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)
@@ -444,6 +477,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
+- [Hours on a slow time erase pay](long_slow_time_erases_pay.md)
 - [Names that pass for others were accepted](lookalike_names_accepted.md)
 - [An event that a forced gate lost still cut homes, if the clocks were ahead](lost_event_on_fast_clock_still_cuts.md)
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
@@ -455,6 +489,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
+- [What shared homes make up for one event is reported for another](make_up_is_reported_for_the_other_event.md)
 - [Outlooks that are asked for side by side never finish](many_outlooks_never_finish.md)
 - [A home that was excluded in an outage waited for the next look](medical_exclusion_in_outage_waits.md)
 - [A medical home stayed held while doubted clocks were far ahead](medical_home_held_on_fast_clocks.md)
@@ -496,6 +531,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Narrow roles could not follow a rotation](narrow_roles_cannot_follow_rotation.md)
 - [Exports were taken off a net reading again](net_readings_lose_exports_twice.md)
+- [A channel called "Net Usage" lost its exports twice](net_usage_rows_lose_exports_twice.md)
 - [A new account was paid for the time in which its home had none](new_account_paid_for_time_with_none.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
 - [Transformers of two regions that moved to one new feeder took the first one's region](new_feeder_merges_regions.md)
@@ -526,6 +562,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
+- [An old mode undoes a resident's setting](old_mode_undoes_residents_setting.md)
 - [An emergency cut's old number skips the check of its version](old_number_of_emergency_cut_skips_version.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
 - [Under a standing order, old peaks and deratings were never forgotten](old_peak_gives_room_under_protection.md)
@@ -565,9 +602,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [OpenADR refused a limit of a week](openadr_limit_of_a_week_is_refused.md)
 - [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [An event that OpenADR moves is shortened twice](openadr_moved_event_is_shortened_twice.md)
 - [OpenADR ignored the new end of a moved event](openadr_new_end_of_moved_event_ignored.md)
 - [A new level moved an OpenADR cut that was counted from now](openadr_new_level_delays_cut.md)
 - [A new OpenADR level undid the control room's shortening](openadr_new_level_undoes_shortening.md)
+- [A new start by OpenADR undoes the control room's changes](openadr_new_start_undoes_shortening.md)
 - [A past report followed its substation's feeders](openadr_past_report_follows_substation.md)
 - [Two priorities were added up after a feeder was renamed](openadr_priority_missed_after_rename.md)
 - [Requests at once broke the rules of programs](openadr_program_checks_race.md)
@@ -591,8 +630,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Rows above a sorted sheet's header were dropped in silence](opt_outs_above_header_dropped.md)
 - [Pickup schedules counted on homes that had opted out](opted_out_homes_overload_pickup.md)
 - [An order that was ended late in an outage ended the pickup](order_ended_in_outage_ends_pickup.md)
+- [An order from now stops when a fast time is corrected](order_given_on_fast_clocks_stops.md)
 - [Three of 10,000 seeds of `TestOrders` admitted more than the homes could give](orders_test_over_admits.md)
+- [A thermostat's other mode keeps the hub's setback](other_mode_keeps_hubs_setback.md)
 - [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
+- [An outage after a corrected time erases pay](outage_returns_to_save_of_wrong_time.md)
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
 - [Outstanding read zero while a home was between shards](outstanding_zero_while_moving.md)
 - [A refusal for a programme's hours blames other events](overlap_refusal_hides_programme_limit.md)
@@ -608,20 +650,27 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancelled peak is carried out in homes that overrode the one before](override_hides_next_peak_from_its_cancel.md)
 - [An override at the thermostat left the home's tank and car held](override_leaves_tank_and_car_held.md)
 - [An override is lost as a hub's settings change](override_lost_as_settings_change.md)
+- [An override is recorded twice after a crash with no clock](override_recorded_twice_with_no_clock.md)
 - [An override spilled into the next event](override_spills_into_next_event.md)
+- [An overtaken order hides a resident's change](overtaken_order_hides_residents_change.md)
 - [The only admin was locked out by a lost answer](own_token_change_locks_out.md)
 - [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
 - [A hub erases an owner's limit on a battery](owners_battery_limit_erased.md)
+- [A battery's limit that is set in two writes is erased](owners_limit_in_two_writes_erased.md)
+- [A limit that a battery's owner sets in a cut is erased](owners_new_battery_limit_erased.md)
 - [Pairing undoes another command](pairing_undoes_other_commands.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
+- [A correction of a few hours of history left the old wear](partial_correction_leaves_wear.md)
 - [A correction of some hours was mishandled for a home that had moved](partial_correction_misses_moved_home.md)
 - [A home is charged with a past event that it had no part in](past_event_charged_to_homes_it_spared.md)
 - [Plans that no event had booked there vanished from the past ledger](past_ledger_forgets_moved_homes.md)
 - [The test of a past ledger forbade a minute that is listed as not kept](past_ledger_minute_missing_under_load.md)
+- [A session that a pause ended passes for a resident's stop](pause_taken_for_residents_stop.md)
 - [A paused car never charges again](paused_car_never_charges_again.md)
 - [A paused server took the readings that had waited on it](paused_server_takes_old_readings.md)
 - [Some of Pebble's errors were taken for worse than they were](pebble_errors_misjudged.md)
 - [Calls to a stalled peer used up a server's files](peer_connections_use_up_files.md)
+- [The forecast for closing a feeder was low, and ended early](pickup_forecast_is_low.md)
 - [A pickup gave no heat to a home that had only its strips](pickup_gives_no_heat_on_strips.md)
 - [Pickup schedules ignored a feeder's limit](pickup_ignores_feeders_limit.md)
 - [A pickup schedule kept the old comfort floor](pickup_keeps_old_comfort_floor.md)
@@ -634,6 +683,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
 - [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
 - [Preheating began five hours before a cut](preheating_lasts_five_hours.md)
+- [A preset that returns in two steps keeps the hub's setback](preset_in_two_steps_keeps_hubs_setback.md)
 - [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
 - [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
 - [The printed flags did not rebuild the request](printed_repeat_is_refused.md)
@@ -646,7 +696,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
+- [Protection added overload in deep cold](protection_fails_two_scenarios.md)
 - [Protection ignored a forecast that had turned colder](protection_ignores_colder_forecast.md)
+- [Protection overloaded a tight feeder that had no meters](protection_overloads_unmetered_feeder.md)
 - [Protection's turns were paid as an event's](protection_paid_as_event.md)
 - [A dropped report was acknowledged](puback_for_dropped_report.md)
 - [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
@@ -661,6 +713,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After ratings were raised, a repeat of some devices erased the others](rating_change_lets_repeat_erase_others.md)
 - [After a rating was lowered, a second vendor's history was not added](rating_change_voids_second_vendor.md)
 - [Confirming a rating undid a colleague's lower one](rating_prompt_undoes_lower_rating.md)
+- [A rating that is put back at once never reaches its shard](rating_put_back_is_lost.md)
 - [One feeder's rating made requests for others late](ratings_of_other_feeders_refused.md)
 - [A passing read error erased a device's memory](read_error_erases_device_memory.md)
 - [A read-only card leaves a home set back](read_only_card_leaves_home_held.md)
@@ -668,6 +721,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A reboot forgets a car's deadline](reboot_forgets_cars_deadline.md)
 - [An event's rebound differed between its page and its file](rebound_differs_from_rows.md)
 - [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
+- [Cancelling again after a restore erases earned pay](recancel_after_restore_erases_real_pay.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
 - [A transformer's record had nothing that imports changed](record_lacks_imports.md)
 - [Record pages held up a cancel](record_pages_delay_cancel.md)
@@ -694,6 +748,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A release in a freeze believed the distrusted meter](release_believes_distrusted_meter.md)
 - [A release counted in an event that never began](release_counts_in_cancelled_event.md)
 - [A release in a long outage lapsed](release_in_outage_lapses.md)
+- [A release early in a pickup kept the neighbours cold](release_in_pickup_keeps_neighbours_cold.md)
 - [A release was listed twice in its transformer's record](release_listed_twice_by_transformer.md)
 - [A release missed a pickup that was under way](release_misses_running_pickup.md)
 - [A release on an unknown time is recorded on the wrong day](release_recorded_on_wrong_day.md)
@@ -725,6 +780,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A repeated change is answered with a later shortfall](repeated_change_shows_later_shortfall.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
 - [An import that was repeated after a restore paid the former tenant](repeated_import_pays_former_tenant.md)
+- [Net hours that were sent again as two channels lost their exports twice](repeated_net_hours_lose_exports_twice.md)
 - [A copy of a refused rating replaced a confirmed one](repeated_rating_is_judged_afresh.md)
 - [A new owner took repeated reports for a power cut](repeated_report_taken_for_power_cut.md)
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
@@ -745,11 +801,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restart makes the dispatcher forget a dead hub](restart_forgets_dead_hub.md)
 - [A hub's restart puts a car's deadline off](restart_puts_off_cars_deadline.md)
 - [A compressor started just before a cut was counted for a whole step of it](restart_raises_false_shortfall.md)
+- [A restart ran the morning's warm-up again, inside the cut](restart_replays_mornings_warm_up.md)
+- [After a restart, a raise from before the call counted as an answer to it](restart_takes_earlier_raise_for_a_later.md)
+- [A restarted hub can undo a setback to the value that it had held](restart_undoes_residents_setback.md)
 - [A cancel on slow clocks kept its wrong date if the leader had restarted](restarted_leader_forgets_cancels_lag.md)
+- [A server that restarted took a clock past the tolerance, and the others followed](restarted_server_keeps_clock_past_tolerance.md)
 - [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
+- [A restore ended a pickup's schedules within minutes](restore_cuts_pickup_short.md)
 - [Minutes that homes cut between `rebound restore` and the servers' start were unpaid](restore_dated_by_command_loses_cut.md)
 - [A restore took away a lost cut that had yet to begin](restore_drops_later_event.md)
 - [After a restore, overridden homes were shown as held](restore_forgets_running_overrides.md)
+- [After a restore, batteries left silent heaters' turns with no supply](restore_forgets_supply_under_turns.md)
 - [A restore hid pickups that were running](restore_hides_running_pickup.md)
 - [A restore in mid-cut, from a backup before it, held homes for hours longer](restore_in_cut_holds_homes_all_night.md)
 - [A restore in mid-cut, from a backup before it, paid nothing for the cut](restore_in_cut_settles_at_nothing.md)
@@ -783,6 +845,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
 - [Firmware that was rolled back is counted on in a pickup](rolled_back_firmware_counts_in_pickup.md)
 - [Firmware that was rolled back is sent episodes](rolled_back_firmware_gets_episodes.md)
+- [A rotation left the old key's connections open](rotation_leaves_old_connections.md)
 - [Crashes beside other faults undo overrides behind a hub](rough_day_behind_a_hub.md)
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
@@ -821,6 +884,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A sensor's blip blocked new plans](sensor_blip_blocks_new_plans.md)
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [A series books less than its preview showed](series_books_less_than_its_preview.md)
+- [A series books a peak that its prompt showed as refused](series_calls_peak_shown_as_refused.md)
 - [A peak gives way to the next until it is refused](series_shares_a_peak_below_its_minimum.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [The time could be moved under protection with no force](set_time_under_protection_needs_no_force.md)
@@ -847,6 +911,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that was enrolled again while out of touch was settled for its time out](silent_reenrolled_home_settled_for_time_out.md)
 - [A home that was enrolled again while silent lost its earlier pay](silent_returner_loses_earlier_pay.md)
 - [A silent home that was unenrolled in a cut, and never reported again, was paid for all of it](silent_unenrolled_home_paid_for_whole_cut.md)
+- [A silent unit is taken to draw a part cap that it has no need of](silent_unit_charged_its_whole_part_cap.md)
 - [A water heater that was silent for minutes at a time was underpaid](silent_water_heater_underpaid.md)
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
@@ -862,7 +927,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
+- [A slow time soon after the upgrade erases pay](slow_time_after_upgrade_erases_pay.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
+- [A small ask of one transformer can be reported as nothing](small_ask_is_swamped_in_its_report.md)
 - [A small ask of a named transformer takes all of its homes](small_ask_of_a_transformer_takes_all.md)
 - [A small call was refused beside a recovery, though a large one fitted](small_call_refused_beside_recovery.md)
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
@@ -877,6 +944,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
+- [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
 - [A statement with its own request id was issued with no question](statement_issued_without_asking.md)
 - [A statement left out an event that retention had erased](statement_leaves_out_erased_event.md)
 - [A statement could have half of an import](statement_mixes_two_imports.md)
@@ -884,6 +952,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A run that was stopped early still made its next call](step_at_the_end_of_a_run.md)
 - [Stepped limits exhausted memory](stepped_limits_exhaust_memory.md)
 - [A hub that is stopped as its settings change gives nothing back](stop_after_new_settings_gives_nothing_back.md)
+- [A session that is stopped as the hub restarts is begun again](stop_during_restart_is_undone.md)
 - [A stopping hub gives its last order only once](stop_orders_only_once.md)
 - [A stopped backup blocked the next](stopped_backup_blocks_the_next.md)
 - [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
@@ -891,6 +960,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a feeder's rename, a story put a home outside an event that it was in](story_puts_renamed_feeder_out_of_scope.md)
 - [Handshakes on the relay port were bounded only by time](strangers_fill_relay_port.md)
 - [One stray reading voided a week of history](stray_reading_voids_history.md)
+- [Strips pass a turn's cap behind a hub](strips_pass_a_turn_behind_a_hub.md)
 - [A feeder of single-speed heat pumps passed its no-event peak soon after a cut](strips_rebound_soon_after_cut.md)
 - [A stuck server went on exporting to a removed admin](stuck_server_exports_to_removed.md)
 - [After a reconnect surge, whole feeders stayed unarmed](surge_leaves_homes_unarmed.md)
@@ -904,12 +974,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer that was switched to another feeder kept its turns](switched_transformer_ignores_protect_end.md)
 - [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [A take-over was lost with the next plan](take_over_lost_with_next_plan.md)
+- [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
+- [A shard waited for its takeover under its lock](takeover_waits_under_lock.md)
 - [An owner panics when a water heater leaves a transformer that changed feeder](tank_leaves_and_owner_panics.md)
 - [A tank's own restart is recorded as an override](tanks_own_restart_is_an_override.md)
 - [A car that slowed as it filled hid its next charge](tapering_car_hides_next_charge.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
+- [A tight protected street passed its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
+- [A tighter floor did not reach a home that was in touch](tighter_floor_finds_no_room.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
 - [A feeder's timed limit ended in a new peak](timed_limit_ends_in_new_peak.md)
@@ -922,6 +996,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An event on a named transformer is given by its neighbours](transformer_event_given_by_others.md)
 - [An event on named transformers is left out, inside its neighbours' event](transformer_event_inside_another_left_out.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
+- [Inverters that were turned up miss their promise](turned_up_inverters_miss_promise.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
 - [Two sound heat pumps were paid as one](twinned_heat_pumps_paid_as_one.md)
@@ -930,6 +1005,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
 - [Of two extensions at once, the first was told what the second was promised](two_extensions_promise_twice.md)
 - [At full size, a feeder or two pass their no-event peak by over 3%](two_feeders_rebound_at_full_size.md)
+- [Hours after two peaks, a feeder passes its no-event peak](two_peaks_echo_in_the_night.md)
 - [One or two devices with the right time stopped the cluster](two_right_witnesses_stop_cluster.md)
 - [Two servers of three could go 15 s with no leader after a hand-over failed](two_survivors_split_votes.md)
 - [A charger that ignores a TriggerMessage is never reached](unanswered_trigger_loses_charger.md)
@@ -950,8 +1026,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
 - [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
 - [A device whose hub was stopped is paid](unpaired_device_is_paid.md)
+- [One unplugging ends a charger's pauses for good](unplugged_car_ends_pauses_for_good.md)
 - [On an unproven time, a cancel was "unchanged" and a release found no plan, in mid-cut](unproven_time_drops_cancel_and_release.md)
 - [A heater that had not been seen running got turns that it could not use, until it reached its floor](unseen_heater_gets_turns_it_cannot_use.md)
+- [Time out of reach before an outage is not counted](unseen_time_before_outage_is_not_counted.md)
 - [Unseen time counts as a car's charge](unseen_time_counts_as_cars_charge.md)
 - [The upgrade backdated a renewed limit](upgrade_backdates_renewed_limit.md)
 - [After an upgrade, a cancel missed homes that had moved to another shard](upgrade_cancel_misses_moved_home.md)
@@ -966,6 +1044,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The gate could not be forced when a server was lost in an upgrade](upgrade_gate_cannot_be_forced.md)
 - [After an upgrade, the devices' first history taught the houses nothing](upgrade_ignores_first_device_history.md)
 - [A floor that was tightened before an upgrade never reached a pickup](upgrade_leaves_pickups_old_floor.md)
+- [A new fleet's silent homes lose credit](upgrade_lowers_silent_homes_credit.md)
 - [An upgrade turned imported opt-outs into operators' own](upgrade_pins_imported_opt_outs.md)
 - [A call whose scope repeats a name got 409 when it was retried across an upgrade](upgrade_refuses_retry_with_repeated_scope.md)
 - [The upgrade test's own proxy cut an answer short](upgrade_test_proxy_cuts_answer.md)
@@ -981,6 +1060,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
 - [Wear ignored readings that came late](wear_ignores_late_readings.md)
 - [Wear was lost after a wrong time](wear_lost_after_wrong_time.md)
+- [Since the weather is audited, two scenarios fail their guards](weather_audit_fails_two_scenarios.md)
 - [After the weather was corrected, only the first vendor's houses were learned afresh](weather_correction_skips_second_vendor.md)
 - [One weather point in the year 6053 stopped every server for good](weather_date_crashes_all_for_good.md)
 - [Late weather was refused though no later feed had its hours](weather_for_other_hours_refused.md)
@@ -998,6 +1078,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A wrong meter that looked ordinary could hide a real surge](wrong_meter_hides_a_surge.md)
 - [Heaters stayed set aside after a rating that was far too low had been corrected](wrong_rating_leaves_doubts.md)
 - [A meter's history at 2.5 times the true load was accepted with half of its devices](wrong_scale_passes_with_first_vendor.md)
+- [The hub's wss lacks OCPP's cipher suites](wss_lacks_ocpps_ciphers.md)
 - [If a leader died within seconds of the servers' start, a retry could get no clear answer](young_cluster_cannot_place_a_retry.md)
 - [A reading with no time was counted as used](zero_time_reading_counted_as_used.md)
 - [Zeros for a meter's missed readings lowered the forecast](zeros_for_gaps_lower_forecast.md)
