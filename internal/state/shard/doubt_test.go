@@ -178,3 +178,14 @@ func TestRunningMinuteKeepsItsHeadroomBesideADoubtedDevice(t *testing.T) {
 		t.Errorf("it commits %v, want %d W in the running minute", committed, 2*pump)
 	}
 }
+
+func TestAProtectingPlanThatComesBackKeepsItsSupplyUnderLostTurns(t *testing.T) {
+	r := newRestored(t)
+	plan := &protocol.Plan{Version: 1, AdoptBy: now, Caps: protocol.Schedule{}.Then(now, 0).Then(now+60, protocol.Free)}
+	plan.Discharge = protocol.Schedule{}.Then(now, 1000).Then(now+60, protocol.Free)
+	said := &shard.Reports{Statements: []shard.Statement{{Slot: r.account("a").Slot, Held: plan.Version, Plan: plan}}}
+	r.apply(&shard.Command{Level: wire.Format6, Epoch: term, At: now.Start(), Change: said})
+	if until := r.Transformers[0].Ledger.SuppliedUntil; until != now+60 {
+		t.Errorf("turns may rest on its supply for %d minutes of 60", until-now)
+	}
+}
