@@ -3,6 +3,7 @@
 - **Status:** open: a limit of the first promise
 - **Found by:** varying the test of [suspended_event_still_cuts](suspended_event_still_cuts.md), which has three silent homes of twenty
 - **How it showed:** In the owner's test rig, with room for 38 kW of heating and six homes silent, eight of the other fourteen were held off, the longest for all 120 minutes of the suspended cut. The homes drew 18 kW at most. With ten silent, all ten others were held. With three, none was. The homes are outstanding, and `not_in_force` is raised.
+  On real servers it comes and goes with only three silent homes of twenty: one home in touch was held for 83 minutes. Five runs of 14 faulted, on builds near e2dde2b1, and none of the eight before 873934d8.
 - **Cause:** Three.
   1. In seed 8100681 of `TestRestores` nobody was in doubt any more. A home that was still warm could only be freed outright, and had been held so long that it would be charged for its strips. Those had no room, though a turn had. In seed 9400017 such a home was kept by the ceiling of a feeder of four homes.
   2. With four to seven silent, all the others would fit with no plan, but not beside each other's old plans. Freed wherever there was room, each kept scattered holds, whose catching up took the room for good.
