@@ -21,8 +21,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
 - [Exports that come before net readings in batches come off twice](exports_before_net_batches_come_off_twice.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
-- [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
+- [Four checks that passed at 582dc6fa now fail](four_checks_fail_narrowly.md)
 - [In a freeze, a derated transformer may hold a home for more of a cut than it must](freeze_holds_more_than_derating_needs.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
@@ -43,6 +43,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
+- [A home's new account is not told of a booked event](new_account_is_not_told_of_booked_event.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
@@ -57,6 +58,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
+- [A session outlasts its person at the provider, and backups are unencrypted by default](sessions_and_backups_unsafe_by_default.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask beside a deep one can be reported as nothing](small_ask_beside_a_deep_one_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
@@ -335,6 +337,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
+- [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
@@ -348,7 +351,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
-- [The ledger, events, protection and the judge each have a no-event peak](four_no_event_peaks.md)
 - [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
 - [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
 - [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
@@ -1087,3 +1089,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 ## Closed with evidence
 
 - [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
+- [The ledger, events, protection and the judge each have a no-event peak](four_no_event_peaks.md)
