@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"hash/fnv"
+	"iter"
 	"math"
 	"math/bits"
 	"slices"
@@ -17,7 +18,7 @@ const HouseHours = grid.HouseDays * hoursPerDay
 // Quarters is the number of parts in which an hour's sum is kept.
 const Quarters, quarterMinutes = 4, 15
 
-// Billing adds up the billing meters behind one transformer, by the hour. It keeps no reading, but only which minutes of each meter
+// Billing adds up the billing meters behind one transformer, by the hour. Of most readings it keeps only which minutes of each meter
 // it has counted. So readings may come in any order and any batches, and more than once. The zero value has none.
 type Billing struct {
 	// hours ends at until. It is empty or has HouseHours.
@@ -54,7 +55,11 @@ type houseMeter struct {
 	left bool `wire:"1360,since6"`
 	// net has those of counted whose readings had exports taken off.
 	net []grid.Span `wire:"1361,since6"`
+	// unpaired has, in order, the exports with no reading of what was delivered beside them.
+	unpaired []houseReading `wire:"1362,columns,delta,since6"`
 }
+
+func (m houseMeter) empty() bool { return len(m.counted) == 0 && len(m.unpaired) == 0 }
 
 // Mark returns what stands for the id of a meter or a home.
 func Mark(id string) uint32 {
@@ -86,8 +91,9 @@ func (h *Billing) reach(now protocol.Minute) {
 	for i := range h.meters {
 		counted.fill(h.meters[i].counted, h.Start())
 		h.meters[i].counted = counted.spans(h.Start())
+		h.meters[i].unpaired = slices.DeleteFunc(slices.Clone(h.meters[i].unpaired), func(r houseReading) bool { return r.until <= h.Start() || r.from >= until })
 	}
-	h.meters = slices.DeleteFunc(h.meters, func(m houseMeter) bool { return len(m.counted) == 0 })
+	h.meters = slices.DeleteFunc(h.meters, houseMeter.empty)
 }
 
 // meterOf returns the place of some readings' meter. One file may name it and the next only its home.
@@ -129,6 +135,7 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 		at := h.meterOf(&street.Meters[i])
 		runs[at] = append(runs[at], &street.Meters[i])
 	}
+	before := slices.Clone(h.meters)
 	// Whether a minute is net is said by the reading that is in its sum. That is a repeated one only where its hour is corrected.
 	replaced := &Billing{until: h.until, meters: slices.Clone(h.meters)}
 	offers, recast := h.count(runs, now, site, false, func(f Finding) { unused.Add(street.Transformer, f, 1) })
@@ -158,6 +165,20 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 		m.counted, m.net = h.splice(m.counted, from.counted, &corrected), h.splice(m.net, from.net, &corrected)
 	}
 	h.dropSurplus(&corrected)
+	for i := range h.meters {
+		if m := &h.meters[i]; m.left {
+			m.unpaired = nil
+		} else if m.exported && (runs[i] != nil || len(m.unpaired) > 0) {
+			var readings []houseReading
+			for _, run := range slices.Backward(runs[i]) {
+				readings = slices.AppendSeq(readings, usable(run, grid.Span{From: h.Start(), Until: now}, site, func(Finding) {}))
+			}
+			stand := before[i].standing(h.Start(), &corrected, street.Overtaken)
+			h.placeExports(m, readings, &stand)
+			changed = changed || !slices.Equal(m.unpaired, before[i].unpaired)
+		}
+	}
+	h.meters = slices.DeleteFunc(h.meters, houseMeter.empty)
 	return changed
 }
 
@@ -210,9 +231,26 @@ func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, given m
 	var counted, net minuteSet
 	net.fill(m.net, within.From)
 	counted.fill(m.counted, within.From)
-	ceiling := site.Ceiling()
 	for _, run := range slices.Backward(runs) { // of two in one request, the later stands
 		before := given
+		for r := range usable(run, within, site, refuse) {
+			m.offer(r.from-within.From, r.until-within.From, r.load, &counted, &given, offers)
+		}
+		for hour := range net {
+			if minutes := given[hour] &^ before[hour]; run.Net {
+				net[hour] |= minutes
+			} else {
+				net[hour] &^= minutes
+			}
+		}
+	}
+	m.counted, m.net = counted.spans(within.From), net.spans(within.From)
+}
+
+// usable yields the possible readings of a run that lie within some minutes. Exports are negative.
+func usable(run *grid.HouseReadings, within grid.Span, site Site, refuse func(Finding)) iter.Seq[houseReading] {
+	ceiling := site.Ceiling()
+	return func(yield func(houseReading) bool) {
 		for i, load := range run.Load {
 			from := run.Start + run.Interval*protocol.Minute(i)
 			switch until := from + run.Interval; {
@@ -224,21 +262,15 @@ func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, given m
 			case abs(float32(load)) > ceiling:
 				refuse(Finding{MeterImpossible, kW(float32(load)), kW(ceiling)})
 			default:
-				if m.exported {
+				if run.Exported {
 					load = -max(load, -load)
 				}
-				m.offer(from-within.From, until-within.From, load, &counted, &given, offers)
-			}
-		}
-		for hour := range net {
-			if minutes := given[hour] &^ before[hour]; run.Net {
-				net[hour] |= minutes
-			} else {
-				net[hour] &^= minutes
+				if !yield(houseReading{from, until, load}) {
+					return
+				}
 			}
 		}
 	}
-	m.counted, m.net = counted.spans(within.From), net.spans(within.From)
 }
 
 func (m *houseMeter) offer(from, until protocol.Minute, load protocol.Watts, counted, given *minuteSet, offers *[HouseHours]offered) {
@@ -264,6 +296,11 @@ func (h *houseHour) add(load protocol.Watts, minutes uint64) int32 {
 		*sum += int32(load) * inQuarter(minutes, q)
 	}
 	return n
+}
+
+func (h *houseHour) remove(load protocol.Watts, minutes uint64) {
+	added := h.add(-load, minutes)
+	h.minutes -= 2 * added
 }
 
 func inQuarter(minutes uint64, q int) int32 {
@@ -387,16 +424,26 @@ func (s *minuteSet) fill(spans []grid.Span, start protocol.Minute) {
 
 func (s *minuteSet) spans(start protocol.Minute) (spans []grid.Span) {
 	for hour, minutes := range s {
-		for minutes != 0 {
-			first := bits.TrailingZeros64(minutes)
-			length := bits.TrailingZeros64(^(minutes >> first))
-			from := start + protocol.Minute(60*hour+first)
-			if len(spans) == 0 || spans[len(spans)-1].Until != from {
-				spans = append(spans, grid.Span{From: from})
+		for span := range spansOf(minutes, start+protocol.Minute(60*hour)) {
+			if len(spans) == 0 || spans[len(spans)-1].Until != span.From {
+				spans = append(spans, span)
 			}
-			spans[len(spans)-1].Until = from + protocol.Minute(length)
-			minutes &^= 1<<(first+length) - 1
+			spans[len(spans)-1].Until = span.Until
 		}
 	}
 	return spans
+}
+
+// spansOf yields the runs among the minutes of an hour.
+func spansOf(minutes uint64, hour protocol.Minute) iter.Seq[grid.Span] {
+	return func(yield func(grid.Span) bool) {
+		for rest := minutes; rest != 0; {
+			first := bits.TrailingZeros64(rest)
+			end := first + bits.TrailingZeros64(^(rest >> first))
+			if !yield(grid.Span{From: hour + protocol.Minute(first), Until: hour + protocol.Minute(end)}) {
+				return
+			}
+			rest &^= 1<<end - 1
+		}
+	}
 }

@@ -177,3 +177,23 @@ func TestAMeterThatIsElsewhereLeavesTheSums(t *testing.T) {
 		t.Errorf("with the meter back, it has %v W", h.loadIn(0, 3))
 	}
 }
+
+func TestExportsComeOffOnceInAnyOrderOfBatches(t *testing.T) {
+	sunny := func(meter string, night, day protocol.Watts, exported, net bool) []grid.HouseReadings {
+		return []grid.HouseReadings{{Meter: meter, Exported: exported, Net: net, Start: billedFrom, Interval: 30, Load: []protocol.Watts{night, night, day, day}}}
+	}
+	gave := slices.Concat(sunny("a", 0, 2000, true, false), sunny("b", 0, 1000, true, false))
+	took := slices.Concat(sunny("a", 3000, 2500, false, false), sunny("b", 3000, 1200, false, false))
+	netA, netB := sunny("a", 3000, 500, false, true), sunny("b", 3000, 200, false, true)
+	for seed := range uint64(300) {
+		requests := [][]grid.HouseReadings{gave, netA, netB, took, slices.Concat(netA, netB)}[:3+seed%3]
+		rand.New(rand.NewPCG(seed, 0)).Shuffle(len(requests), func(i, j int) { requests[i], requests[j] = requests[j], requests[i] })
+		var h Billing
+		for _, request := range requests {
+			h.take(request...)
+		}
+		if night, day := h.loadIn(0, 2), h.loadIn(1, 2); night != 6000 || day != 700 {
+			t.Fatalf("%v W by night and %v by day, after %v", night, day, requests)
+		}
+	}
+}

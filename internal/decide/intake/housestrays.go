@@ -2,12 +2,11 @@ package intake
 
 import (
 	"math/bits"
-	"slices"
 	"strings"
 )
 
 // A sum can hold minutes that do not belong in it: those of a meter that is behind another transformer, and exports that a net
-// reading has taken off already. Their readings are not kept, so they go only when a request has all the rest of the hour.
+// reading has taken off already. Where their readings were not kept, they go only when a request has all the rest of the hour.
 
 // Meters yields the marks of the meters that it takes to be its own, and of their homes.
 func (h *Billing) Meters(yield func(meter, home uint32) bool) {
@@ -23,9 +22,7 @@ func (h *Billing) misplaced(m *houseMeter) (minutes minuteSet) {
 	if m.left {
 		minutes.fill(m.counted, h.Start())
 	} else if m.exported {
-		if i := slices.IndexFunc(h.meters, func(other houseMeter) bool { return other.id == m.id && !other.exported }); i >= 0 {
-			minutes.fill(h.meters[i].net, h.Start())
-		}
+		minutes.fill(h.drawingOf(m).net, h.Start())
 	}
 	return minutes
 }
@@ -52,7 +49,7 @@ func (h *Billing) surplus() (minutes [HouseHours]int32) {
 	return minutes
 }
 
-// dropSurplus forgets those of the hours that have been corrected, and any meter that has nothing left.
+// dropSurplus forgets those of the hours that have been corrected.
 func (h *Billing) dropSurplus(corrected *[HouseHours]bool) {
 	h.eachSuspect(func(m *houseMeter, counted, misplaced *minuteSet) {
 		for hour := range counted {
@@ -62,7 +59,6 @@ func (h *Billing) dropSurplus(corrected *[HouseHours]bool) {
 		}
 		m.counted = counted.spans(h.Start())
 	})
-	h.meters = slices.DeleteFunc(h.meters, func(m houseMeter) bool { return len(m.counted) == 0 })
 }
 
 // straySizes returns the usual watts, in each hour, of the meters that have left, and of the exports that have been taken off twice.

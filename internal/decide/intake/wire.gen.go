@@ -22,6 +22,7 @@ func WireMessages() []wire.Message {
 		new(gain),
 		new(houseHour),
 		new(houseMeter),
+		new(houseReading),
 		new(lag),
 		new(multiplier),
 		new(repeat),
@@ -915,6 +916,45 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if len(m.unpaired) > 0 {
+			at := w.Begin(1362)
+			{
+				at := w.Begin(1)
+				for i := range m.unpaired {
+					step := m.unpaired[i].from
+					if i > 0 {
+						step -= m.unpaired[i-1].from
+					}
+					w.PutInt(int64(step))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(2)
+				for i := range m.unpaired {
+					step := m.unpaired[i].until
+					if i > 0 {
+						step -= m.unpaired[i-1].until
+					}
+					w.PutInt(int64(step))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(3)
+				for i := range m.unpaired {
+					step := m.unpaired[i].load
+					if i > 0 {
+						step -= m.unpaired[i-1].load
+					}
+					w.PutInt(int64(step))
+				}
+				w.End(at)
+			}
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -943,6 +983,39 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1362:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Column(&m.unpaired, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].from)
+						if i > 0 {
+							rows[i].from += rows[i-1].from
+						}
+					}
+				case 2:
+					rows := wire.Column(&m.unpaired, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].until)
+						if i > 0 {
+							rows[i].until += rows[i-1].until
+						}
+					}
+				case 3:
+					rows := wire.Column(&m.unpaired, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].load)
+						if i > 0 {
+							rows[i].load += rows[i-1].load
+						}
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -959,6 +1032,43 @@ func (m *houseMeter) ClearWire() {
 	wire.Zero(&m.counted)
 	wire.Zero(&m.left)
 	wire.Zero(&m.net)
+	wire.Zero(&m.unpaired)
+}
+
+// WriteWire is for package wire.
+func (m *houseReading) WriteWire(w *wire.Writer) {
+	if m.from != 0 {
+		w.Int(1, int64(m.from))
+	}
+	if m.until != 0 {
+		w.Int(2, int64(m.until))
+	}
+	if m.load != 0 {
+		w.Int(3, int64(m.load))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *houseReading) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.from)
+		case 2:
+			wire.ReadInt(r, &m.until)
+		case 3:
+			wire.ReadInt(r, &m.load)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *houseReading) ClearWire() {
+	wire.Zero(&m.from)
+	wire.Zero(&m.until)
+	wire.Zero(&m.load)
 }
 
 // WriteWire is for package wire.
