@@ -11,7 +11,7 @@ type SignOn struct {
 	NameClaim    string      `json:"name_claim,omitempty" maxLength:"256" doc:"The claim that names a person in the record. Absent means email."`
 	GroupsClaim  string      `json:"groups_claim,omitempty" maxLength:"256" doc:"Absent means groups."`
 	Roles        []GroupRole `json:"roles,omitempty" maxItems:"100" doc:"A person gets the role of the first that they are in, and with none is refused."`
-	SessionHours int         `json:"session_hours,omitempty" minimum:"0" maximum:"168" doc:"Absent means 12."`
+	SessionHours int         `json:"session_hours,omitempty" minimum:"0" maximum:"168" doc:"Absent means 12, or 1 if the provider gives no refresh token."`
 
 	Sessions []Operator `json:"sessions,omitempty" readOnly:"true" doc:"Who is signed in. Any change to these settings signs them out."`
 	Version  Version    `json:"version,omitempty" readOnly:"true"`

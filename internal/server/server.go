@@ -109,6 +109,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	chores.Go(func() { b.WatchAlarms(ctx) })
 	chores.Go(func() { b.KeepBooks(ctx) })
 	chores.Go(func() { b.TellResidents(ctx) })
+	chores.Go(func() { b.WatchSessions(ctx) })
 	chores.Go(func() { b.TakeBackups(ctx) })
 	chores.Go(func() { n.followKeys(ctx, b) })
 	chores.Go(func() { keepTidy(ctx) })

@@ -3,10 +3,13 @@ package backend
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/operate/signon"
 	"northmere.example/rebound/internal/state/control"
@@ -15,6 +18,10 @@ import (
 
 const (
 	usualSessionHours = 12
+	// blindSessionHours is the usual length of a session about which the provider cannot be asked again.
+	blindSessionHours = 1
+	sessionReview     = time.Minute
+	reviewsAtOnce     = 8
 	longestName       = 254
 	discoveryLife     = time.Hour
 )
@@ -83,7 +90,7 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 	if provider == nil {
 		return none, cmp.Or[error](err, schema.Errorf(schema.NotFound, "single sign-on is off; use a token"))
 	}
-	name, member, err := provider.Identify(ctx, code)
+	name, member, grant, err := provider.Identify(ctx, code)
 	if err != nil {
 		b.Log.Info("refused a sign-in", "error", err)
 		return none, err
@@ -98,17 +105,54 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 	if err != nil {
 		return none, err
 	}
-	token, length := identity.NewToken(), time.Duration(cmp.Or(provider.settings.SessionHours, usualSessionHours))*time.Hour
+	hours := usualSessionHours
+	if grant.Refresh == "" || !b.Host.Level().Has(wire.Format6) {
+		hours = blindSessionHours
+	}
+	token, length := identity.NewToken(), time.Duration(cmp.Or(provider.settings.SessionHours, hours))*time.Hour
 	hash, until := identity.HashToken(token), b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(length))
 	operator := schema.Operator{Name: name, Role: member.Role}
 	err = b.change(ctx, name, &control.SignIn{
 		PutOperator: control.PutOperator{Operator: operator, TokenHash: hash[:], Until: until, Likeness: identity.Likeness(name)},
-		Settings:    provider.settings.Version, Group: member.Group,
+		Settings:    provider.settings.Version, Group: member.Group, Subject: grant.Subject, Refresh: grant.Refresh, ByInfo: grant.ByInfo,
 	})
 	if operator.Expires = until.Time(); err != nil {
 		return none, err
 	}
 	return schema.OperatorToken{Operator: operator, Token: token}, nil
+}
+
+// WatchSessions runs ReviewSessions on the control group's leader, until ctx ends.
+func (b *Backend) WatchSessions(ctx context.Context) {
+	b.whileLeading(ctx, sessionReview, "ask the provider about those who are signed in", b.ReviewSessions)
+}
+
+// ReviewSessions ends those of people whom the provider has removed, or given another role. A provider that is down ends none,
+// since the storm that took it down is when operators are needed.
+func (b *Backend) ReviewSessions(ctx context.Context) (failure error) {
+	sessions, err := read(ctx, b, surely(func(s *control.State) []control.SignIn { return s.Reviewable(b.Host.Clock.Now()) }))
+	if len(sessions) == 0 {
+		return err
+	}
+	provider, err := b.provider(ctx)
+	if provider == nil || provider.settings.Version != sessions[0].Settings { // a token must not follow a change of provider
+		return err
+	}
+	for some := range slices.Chunk(sessions, reviewsAtOnce) {
+		if !b.leadsControl() { // a refresh token that is used twice may be revoked
+			break
+		}
+		errs := make([]error, len(some))
+		sched.Each(b.Host, len(some), func(i int) {
+			session := &some[i]
+			refresh, lost, err := provider.Review(ctx, signon.Grant{Subject: session.Subject, Refresh: session.Refresh, ByInfo: session.ByInfo}, session.Role)
+			if errs[i] = err; lost != "" || refresh != session.Refresh {
+				errs[i] = errors.Join(err, b.change(ctx, "", &control.Reviewed{TokenHash: session.TokenHash, Refresh: refresh, Lost: lost}))
+			}
+		})
+		failure = cmp.Or(failure, cmp.Or(errs...))
+	}
+	return failure
 }
 
 // spelling returns a name as the record has it. A provider may spell one address in two ways, and ending that person's access must end it all.

@@ -144,7 +144,7 @@ func newSignOnCommand() *cobra.Command {
 	flags.StringVar(&given.Scopes, "scopes", "", "those to ask for besides openid (default 'email profile')")
 	flags.StringVar(&given.NameClaim, "name-claim", "", "the `claim` that names a person in the record (default email)")
 	flags.StringVar(&given.GroupsClaim, "groups-claim", "", "the `claim` that lists their groups (default groups)")
-	flags.IntVar(&given.SessionHours, "session-hours", 0, "how long a sign-in lasts (default 12)")
+	flags.IntVar(&given.SessionHours, "session-hours", 0, "how long a sign-in lasts (default 12, or 1 if the provider gives no refresh token)")
 	return offFlag(command, &off, "issuer", "client-id", "role")
 }
 

@@ -48,19 +48,82 @@ func (p *Provider) Offer() schema.SignOnOffer {
 	return schema.SignOnOffer{AuthorizationEndpoint: p.oidc.Endpoint().AuthURL, ClientID: p.settings.ClientID, Scope: oidc.ScopeOpenID + " " + cmp.Or(p.settings.Scopes, "email profile")}
 }
 
+// Grant lets the provider be asked about a person again. Refresh is empty if the provider does not allow that.
+type Grant struct {
+	Subject, Refresh string
+	// ByInfo says that their groups came from the user info.
+	ByInfo bool
+}
+
 // Identify returns whom a code stands for, and the first of the settings' groups that they are in. Its error can be shown to them.
-func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name string, _ schema.GroupRole, _ error) {
-	nameClaim, groupsClaim := cmp.Or(p.settings.NameClaim, "email"), cmp.Or(p.settings.GroupsClaim, "groups")
-	claims, err := p.claims(oidc.ClientContext(ctx, p.web), code, nameClaim, groupsClaim)
+func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name string, member schema.GroupRole, grant Grant, _ error) {
+	ctx = oidc.ClientContext(ctx, p.web)
+	var claims map[string]any
+	tokens, err := p.client(code.RedirectURI).Exchange(ctx, code.Code, oauth2.VerifierOption(code.Verifier))
+	if err == nil {
+		claims, err = p.signedClaims(ctx, tokens)
+	}
+	// This binds the token to the browser that asked for it, even if the provider ignores PKCE.
+	if err == nil && claims["nonce"] != oauth2.S256ChallengeFromVerifier(code.Verifier) {
+		err = errors.New("its token is for another sign-in")
+	}
+	byInfo := claims[p.groupsClaim()] == nil
+	if err == nil {
+		err = p.complete(ctx, tokens, claims)
+	}
 	if err != nil {
-		return "", schema.GroupRole{}, schema.Errorf(schema.Unauthenticated, "the provider did not vouch for you: %.300v", err)
+		return "", member, grant, schema.Errorf(schema.Unauthenticated, "the provider did not vouch for you: %.300v", err)
 	}
-	name, _ = claims[nameClaim].(string)
-	groups, listed := claims[groupsClaim].([]any)
+	subject, _ := claims["sub"].(string)
+	name, member, err = p.judge(claims)
+	return name, member, Grant{subject, tokens.RefreshToken, byInfo}, err
+}
+
+// Review asks whether someone still has a role. It returns why not, if the provider says so. An error means that it did not say.
+// The refresh token that it returns replaces the grant's even then, since that may be spent.
+func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (refresh, lost string, _ error) {
+	ctx = oidc.ClientContext(ctx, p.web)
+	tokens, err := p.client("").TokenSource(ctx, &oauth2.Token{RefreshToken: grant.Refresh}).Token()
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode == "invalid_grant" {
+		return grant.Refresh, "the provider no longer vouches for them", nil
+	} else if err != nil {
+		return grant.Refresh, "", err
+	}
+	claims := map[string]any{"sub": grant.Subject}
+	if idToken(tokens) != "" {
+		claims, err = p.signedClaims(ctx, tokens)
+	}
+	// Providers leave out an empty list of groups. But some now give a bare ID token or none, which says nothing of them.
+	full := grant.ByInfo || claims[p.nameClaim()] != nil
+	if err == nil {
+		err = p.complete(ctx, tokens, claims)
+	}
+	if err == nil && (full || claims[p.groupsClaim()] != nil) && (claims["sub"] != grant.Subject || p.membership(claims).Role != role) {
+		lost = "their groups at the provider no longer give the role " + string(role)
+	}
+	return tokens.RefreshToken, lost, err
+}
+
+func (p *Provider) nameClaim() string   { return cmp.Or(p.settings.NameClaim, "email") }
+func (p *Provider) groupsClaim() string { return cmp.Or(p.settings.GroupsClaim, "groups") }
+
+// membership returns the first of the settings' groups that someone is in, or the zero value.
+func (p *Provider) membership(claims map[string]any) schema.GroupRole {
+	groups, listed := claims[p.groupsClaim()].([]any)
 	if !listed {
-		groups = []any{claims[groupsClaim]}
+		groups = []any{claims[p.groupsClaim()]}
 	}
-	first := slices.IndexFunc(p.settings.Roles, func(r schema.GroupRole) bool { return slices.Contains(groups, any(r.Group)) })
+	for _, r := range p.settings.Roles {
+		if slices.Contains(groups, any(r.Group)) {
+			return r
+		}
+	}
+	return schema.GroupRole{}
+}
+
+func (p *Provider) judge(claims map[string]any) (name string, _ schema.GroupRole, err error) {
+	nameClaim, groupsClaim, member := p.nameClaim(), p.groupsClaim(), p.membership(claims)
+	name, _ = claims[nameClaim].(string)
 	switch {
 	case name == "":
 		err = fmt.Errorf("the provider gave no claim %q; an admin must check the scopes and the name claim", nameClaim)
@@ -68,10 +131,10 @@ func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name s
 		err = fmt.Errorf("the provider has not verified the address %q", name)
 	case claims[groupsClaim] == nil:
 		err = fmt.Errorf("the provider gave no claim %q for %q; an admin must check their groups, the scopes and the groups claim", groupsClaim, name)
-	case first < 0:
+	case member.Role == "":
 		err = fmt.Errorf("%q is in no group that has a role here; ask an admin", name)
 	default:
-		return name, p.settings.Roles[first], nil
+		return name, member, nil
 	}
 	return "", schema.GroupRole{}, schema.Errorf(schema.Forbidden, "%v", err)
 }
@@ -92,31 +155,34 @@ func (p *Provider) endpoint() oauth2.Endpoint {
 	return endpoint
 }
 
-// claims returns those of the ID token, and if it lacks any that are wanted, those of the user's info too.
-func (p *Provider) claims(ctx context.Context, code schema.SignOnCode, wanted ...string) (claims map[string]any, _ error) {
-	config := oauth2.Config{ClientID: p.settings.ClientID, ClientSecret: p.settings.ClientSecret, Endpoint: p.endpoint(), RedirectURL: code.RedirectURI}
-	tokens, err := config.Exchange(ctx, code.Code, oauth2.VerifierOption(code.Verifier))
-	if err != nil {
-		return nil, err
-	}
+func (p *Provider) client(redirect string) *oauth2.Config {
+	return &oauth2.Config{ClientID: p.settings.ClientID, ClientSecret: p.settings.ClientSecret, Endpoint: p.endpoint(), RedirectURL: redirect}
+}
+
+func idToken(tokens *oauth2.Token) string {
 	signed, _ := tokens.Extra("id_token").(string)
-	id, err := p.oidc.Verifier(&oidc.Config{ClientID: p.settings.ClientID}).Verify(ctx, signed)
-	if err != nil {
-		return nil, err
+	return signed
+}
+
+func (p *Provider) signedClaims(ctx context.Context, tokens *oauth2.Token) (claims map[string]any, _ error) {
+	id, err := p.oidc.Verifier(&oidc.Config{ClientID: p.settings.ClientID}).Verify(ctx, idToken(tokens))
+	if err == nil {
+		err = id.Claims(&claims)
 	}
-	// This binds the token to the browser that asked for it, even if the provider ignores PKCE.
-	if id.Nonce != oauth2.S256ChallengeFromVerifier(code.Verifier) {
-		return nil, errors.New("its token is for another sign-in")
-	}
-	if err := id.Claims(&claims); err != nil || p.oidc.UserInfoEndpoint() == "" || !slices.ContainsFunc(wanted, func(name string) bool { return claims[name] == nil }) {
-		return claims, err
+	return claims, err
+}
+
+// complete adds the user's info to claims that lack a name or groups.
+func (p *Provider) complete(ctx context.Context, tokens *oauth2.Token, claims map[string]any) error {
+	if p.oidc.UserInfoEndpoint() == "" || claims[p.nameClaim()] != nil && claims[p.groupsClaim()] != nil {
+		return nil
 	}
 	info, err := p.oidc.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if info.Subject != id.Subject {
-		return nil, errors.New("its user info is another person's")
+	if info.Subject != claims["sub"] {
+		return errors.New("its user info is another person's")
 	}
-	return claims, info.Claims(&claims)
+	return info.Claims(&claims)
 }

@@ -26,7 +26,7 @@ func TestACodeIsSentOnceAndAsTheProviderAsks(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if _, _, err := provider.Identify(t.Context(), schema.SignOnCode{Code: "code"}); err == nil || len(secrets) != 1 || <-secrets != inForm {
+		if _, _, _, err := provider.Identify(t.Context(), schema.SignOnCode{Code: "code"}); err == nil || len(secrets) != 1 || <-secrets != inForm {
 			t.Errorf("with %s, the code was not sent once in that way: %v", method, err)
 		}
 	}

@@ -67,6 +67,10 @@ type SignIn struct {
 	// Settings is the version of those that they were judged by, and Group the one that gave their role.
 	Settings schema.Version `wire:"2"`
 	Group    string         `wire:"3"`
+	// These let the provider be asked about them again.
+	Subject string `wire:"1360,since6"`
+	Refresh string `wire:"1361,since6"`
+	ByInfo  bool   `wire:"1362,since6"`
 }
 
 func (i *SignIn) key() string { return string(i.TokenHash) }
@@ -118,6 +122,35 @@ type SignOut struct{}
 
 func (*SignOut) apply(s *State, c *Command) (Outcome, error) {
 	s.signOn.sessions.remove(string(c.Authority))
+	return Outcome{}, nil
+}
+
+// Reviewable returns the open sessions about which the provider can be asked.
+func (s *State) Reviewable(now protocol.Instant) []SignIn {
+	return slices.DeleteFunc(slices.Clone(s.signOn.sessions.rows), func(i SignIn) bool { return i.Refresh == "" || i.expired(now) })
+}
+
+// Reviewed records what the provider has said of a session: its next refresh token, or why it is Lost. Only the leader makes one.
+//
+//wire:kind 1377 needs6
+type Reviewed struct {
+	TokenHash []byte `wire:"1"`
+	Refresh   string `wire:"2"`
+	Lost      string `wire:"3"`
+}
+
+func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
+	session := s.signOn.sessions.get(string(r.TokenHash))
+	switch {
+	case session == nil:
+	case r.Lost != "":
+		s.note(&Command{At: c.At, By: session.Name}, action{verb: schema.VerbAdmin, detail: "was signed out, since " + r.Lost})
+		s.signOn.sessions.remove(session.key())
+	default:
+		renewed := *session
+		renewed.Refresh = r.Refresh
+		s.signOn.sessions.put(renewed)
+	}
 	return Outcome{}, nil
 }
 

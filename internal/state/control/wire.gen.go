@@ -67,6 +67,7 @@ func WireMessages() []wire.Message {
 		new(RemoveOperator),
 		new(RemoveProgramme),
 		new(RetireNode),
+		new(Reviewed),
 		new(Revise),
 		new(Revoke),
 		new(RevokeNode),
@@ -485,6 +486,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Reviewed:
+		w.Needs(6, "Reviewed", func() {
+			at := w.Begin(1377)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -769,6 +776,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1360:
 			m := new(Telling)
+			*v = m
+			r.Member(m)
+		case 1377:
+			m := new(Reviewed)
 			*v = m
 			r.Member(m)
 		default:
@@ -3322,6 +3333,42 @@ func (m *RetireNode) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Reviewed) WriteWire(w *wire.Writer) {
+	if len(m.TokenHash) > 0 {
+		w.Bytes(1, m.TokenHash)
+	}
+	if m.Refresh != "" {
+		w.String(2, string(m.Refresh))
+	}
+	if m.Lost != "" {
+		w.String(3, string(m.Lost))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Reviewed) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.TokenHash)
+		case 2:
+			wire.ReadString(r, &m.Refresh)
+		case 3:
+			wire.ReadString(r, &m.Lost)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Reviewed) ClearWire() {
+	wire.Zero(&m.TokenHash)
+	wire.Zero(&m.Refresh)
+	wire.Zero(&m.Lost)
+}
+
+// WriteWire is for package wire.
 func (m *Revise) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -3906,6 +3953,21 @@ func (m *SignIn) WriteWire(w *wire.Writer) {
 	if m.Group != "" {
 		w.String(3, string(m.Group))
 	}
+	if w.Has(6) {
+		if m.Subject != "" {
+			w.String(1360, string(m.Subject))
+		}
+	}
+	if w.Has(6) {
+		if m.Refresh != "" {
+			w.String(1361, string(m.Refresh))
+		}
+	}
+	if w.Has(6) {
+		if m.ByInfo {
+			w.Bool(1362, bool(m.ByInfo))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3920,6 +3982,12 @@ func (m *SignIn) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Settings)
 		case 3:
 			wire.ReadString(r, &m.Group)
+		case 1360:
+			wire.ReadString(r, &m.Subject)
+		case 1361:
+			wire.ReadString(r, &m.Refresh)
+		case 1362:
+			wire.ReadBool(r, &m.ByInfo)
 		default:
 			r.Skip()
 		}
@@ -3931,6 +3999,9 @@ func (m *SignIn) ClearWire() {
 	m.PutOperator.ClearWire()
 	wire.Zero(&m.Settings)
 	wire.Zero(&m.Group)
+	wire.Zero(&m.Subject)
+	wire.Zero(&m.Refresh)
+	wire.Zero(&m.ByInfo)
 }
 
 // WriteWire is for package wire.

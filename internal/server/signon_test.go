@@ -1,0 +1,106 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/base64"
+	"encoding/pem"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/oauth2"
+
+	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/server"
+	"northmere.example/rebound/schema"
+)
+
+// provider takes a person's name as their code. Each of its refresh tokens works once.
+type provider struct {
+	sync.Mutex
+	groups, refresh map[string]string
+	down            bool
+}
+
+func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	p.Lock()
+	defer p.Unlock()
+	key, encode := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), base64.RawURLEncoding.EncodeToString
+	spent := r.PostFormValue("refresh_token")
+	name := r.PostFormValue("code") + strings.TrimRight(spent, "+")
+	w.Header().Set("Content-Type", "application/json")
+	switch {
+	case p.down:
+		w.WriteHeader(http.StatusServiceUnavailable)
+	case r.URL.Path == "/keys":
+		fmt.Fprintf(w, `{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": %q}]}`, encode(key[ed25519.SeedSize:]))
+	case r.URL.Path != "/token":
+		fmt.Fprintf(w, `{"issuer": "https://%s", "token_endpoint": "https://%[1]s/token", "jwks_uri": "https://%[1]s/keys", "id_token_signing_alg_values_supported": ["EdDSA"]}`, r.Host)
+	case p.groups[name] == "" || spent != p.refresh[name]:
+		w.WriteHeader(http.StatusBadRequest)
+		fmt.Fprint(w, `{"error": "invalid_grant"}`)
+	default:
+		if name != "blind" {
+			p.refresh[name] = name + strings.TrimPrefix(spent, name) + "+"
+		}
+		text := encode([]byte(`{"alg": "EdDSA"}`)) + "." + encode(fmt.Appendf(nil, `{"iss": "https://%s", "aud": "rebound", "exp": %d, "nonce": %q, "groups": [%q], "sub": %q, "email": %[5]q}`,
+			r.Host, time.Now().Add(time.Hour).Unix(), oauth2.S256ChallengeFromVerifier("v"), p.groups[name], name))
+		fmt.Fprintf(w, `{"access_token": "a", "refresh_token": %q, "id_token": "%s.%s"}`, p.refresh[name], text, encode(ed25519.Sign(key, []byte(text))))
+	}
+}
+
+func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	u.Servers()[0].Kill()
+	opened, ended := make(chan *backend.Backend, 1), make(chan error)
+	ctx, stop := context.WithCancel(u.ctx)
+	go func() {
+		ended <- server.RunWith(ctx, u.Servers()[0].Dir, slog.New(slog.DiscardHandler), func(b *backend.Backend) { opened <- b })
+	}()
+	defer func() { stop(); u.check(<-ended) }()
+	b, p := <-opened, &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "demoted": "admins", "blind": "admins"}, refresh: map[string]string{}}
+	web := httptest.NewTLSServer(p)
+	defer web.Close()
+	u.check(u.admin.SetSignOn(ctx, schema.SignOn{
+		Issuer: web.URL, ClientID: "rebound", CAPEM: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: web.Certificate().Raw})),
+		Roles: []schema.GroupRole{{Group: "admins", Role: schema.RoleAdmin}, {Group: "staff", Role: schema.RoleViewer}},
+	}))
+	tokens := map[string]string{}
+	for name, hours := range map[string]time.Duration{"stays": 12, "leaves": 12, "demoted": 12, "blind": 1} {
+		length, before := b.Config.Cluster.Clock.Scaled(hours*time.Hour), b.Host.Clock.Now()
+		session := must(u.admin.SignIn(ctx, schema.SignOnCode{Code: name, Verifier: "v"}))(t)
+		if tokens[name] = session.Token; session.Expires.Before(before.Add(length).Time()) || session.Expires.After(b.Host.Clock.Now().Add(length).Time()) {
+			t.Errorf("the session of %s does not last %d hours", name, hours)
+		}
+	}
+	for round, down := range []bool{true, false, false} {
+		p.Lock()
+		p.down, p.groups["leaves"], p.groups["demoted"] = down, "", "staff"
+		p.Unlock()
+		if err := b.ReviewSessions(ctx); (err != nil) != down {
+			t.Fatalf("round %d: %v", round, err)
+		}
+		for name, open := range map[string]bool{"stays": true, "blind": true, "leaves": down, "demoted": down} {
+			if _, err := b.Authenticate(ctx, tokens[name]); (err == nil) != open {
+				t.Errorf("round %d, the session of %s: %v", round, name, err)
+			}
+		}
+	}
+}
+
+// Expected to fail, as an open bug: see journal/bugs/sessions_and_backups_unsafe_by_default.md.
+func TestWithNoRecipientABackupStillHoldsTheKeysInTheClear(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	var backup bytes.Buffer
+	if u.check(u.admin.Backup(u.ctx, &backup)); !strings.Contains(backup.String(), `"secrets"`) {
+		t.Error("it is encrypted, so close the bug")
+	}
+}
