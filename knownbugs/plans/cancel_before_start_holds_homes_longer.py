@@ -13,7 +13,9 @@ c.until(start - 12 * 60)
 assert change(c, 1, cancel=True)[0] == 200
 c.until(start + 32 * 60)
 held = {d.home: d.held_off(start, start + 1800) for d in f.devs if d.held_off(start, start + 1800)}
+faulty = max(held.values(), default=0) >= 15
 say(
+    "FAULT:" if faulty else "ok:",
     "minutes held off in the cancelled cut:",
     held,
     "; highest load, kW:",
@@ -21,4 +23,4 @@ say(
     "; alarms",
     c.alarms(),
 )
-sys.exit(max(held.values(), default=0) >= 15)
+sys.exit(faulty)
