@@ -9,3 +9,4 @@
 - **Test:** `TestFirstPlansAloneTakeNoHomeToItsFloor` in internal/decide/owner; `TestALatecomersOnlyPlanTakesNoHomeToItsFloor` and `TestHomesThatAreLetGoDoNotComeBackInStep` in internal/decide/planner/floor_test.go
 - **Last seen:** In two runs of four. In one, the highest peak came 13 hours after the start, with 15 of 20 heaters in step and nearly all free. The script has no history, so their periods are not known when the plans are made.
 - **Since then:** Homes [leave first plans one by one](../room-in-a-recovery.md), and no longer in batches. The script then held in 8 runs of 12, with starts a few minutes apart, against 1 of 6. With its own start, at c4dd77ee, it still failed three runs of four.
+- **Measured again:** In five runs each, 3 to 8 transformers of 10 got added overload at 046e874a, and 3 to 7 at 48357e75, with 8 in a sixth. No home reached its floor.
