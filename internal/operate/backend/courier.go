@@ -32,6 +32,8 @@ type courier struct {
 	failedRounds int
 	// failing says that the last post failed.
 	failing bool
+	// again says that another round is due at once, to book the accounts that take over from those freed.
+	again bool
 	// refused has the homes that the receiver has refused in a post of their own.
 	refused control.RowSet
 }
@@ -81,10 +83,10 @@ func (c *courier) inTurn(homes []int32, size int) [][]int32 {
 // post sends some notices at once, and records those that were taken. It catches up first, so a leader that has been replaced sends nothing.
 func (c *courier) post(ctx context.Context, e schema.Event, kind schema.NoticeType, parts [][]int32) ([]webhook.Fate, error) {
 	telling, zone := control.Telling{Event: e.ID, End: minuteOf(e.End), Type: kind, Homes: slices.Concat(parts...)}, c.zone()
-	var unsure control.RowSet
+	var before *control.Briefing
 	var raised bool
 	_, err := c.current(ctx, func(s *control.State) {
-		unsure, raised = s.Briefing(e.ID, telling.End).Unsure, s.Level.Has(wire.Format6)
+		before, raised = s.Briefing(e.ID, telling.End), s.Level.Has(wire.Format6)
 	})
 	if err == nil && raised {
 		err = c.change(ctx, "", &telling)
@@ -97,7 +99,7 @@ func (c *courier) post(ctx context.Context, e schema.Event, kind schema.NoticeTy
 		for i, part := range parts {
 			data := schema.NoticeData{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start.In(zone), End: e.End.In(zone), Cancelled: e.Cancelled, ContinuedAs: e.ContinuedAs, Emergency: e.Shed != ""}
 			for _, home := range part {
-				data.Homes = append(data.Homes, s.Directory.Resident(home, minuteOf(e.Call.Start)))
+				data.Homes = append(data.Homes, s.Addressee(e.ID, home, minuteOf(e.Call.Start)))
 			}
 			ids[i] = s.PostID(control.Telling{Event: e.ID, End: telling.End, Type: kind, Homes: part})
 			bodies[i] = schema.Notice{Type: kind, Timestamp: c.Host.Clock.Now().Time().In(zone), Data: data}
@@ -117,10 +119,12 @@ func (c *courier) post(ctx context.Context, e schema.Event, kind schema.NoticeTy
 		told.Failure = c.failure.Error()
 	}
 	for i, part := range parts {
-		if fates[i] == webhook.Taken {
+		// A receiver may refuse an account that has closed, which must not keep the news from the next.
+		closed := fates[i] == webhook.Refused && len(part) == 1 && kind != schema.NoticeBooked && before.ChangedHands(part[0])
+		if fates[i] == webhook.Taken || closed {
 			told.Homes = append(told.Homes, part...)
 		} else if fates[i] != webhook.Unknown && raised {
-			told.Untaken = append(told.Untaken, slices.DeleteFunc(slices.Clone(part), unsure.Has)...)
+			told.Untaken = append(told.Untaken, slices.DeleteFunc(slices.Clone(part), before.Unsure.Has)...)
 		}
 	}
 	if len(told.Homes)+len(told.Untaken) > 0 || told.Failure != n.hook.Failure {

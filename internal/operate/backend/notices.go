@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -85,6 +86,9 @@ func (b *Backend) TellResidents(ctx context.Context) {
 			clock.Sleep(ctx, noticeRetry)
 			return c.failure
 		}
+		if c.again {
+			n.edition = ""
+		}
 		c = courier{Backend: b}
 		if finished, surveyed = n.edition, now; n.hook.Failure != "" { // what could not be posted may be news no longer
 			return b.change(ctx, "", new(control.Told))
@@ -127,6 +131,7 @@ func (b *Backend) tellOf(ctx context.Context, e control.News, c *courier) error 
 	var due map[schema.NoticeType][]int32
 	b.Host.PeekControl(func(s *control.State) {
 		due = s.Due(e.ID, grid.Span{From: minuteOf(e.Call.Start), Until: minuteOf(e.End)}, touched, lastMove, now)
+		c.again = c.again || slices.ContainsFunc(due[schema.NoticeFree], s.Briefing(e.ID, minuteOf(e.End)).ChangedHands)
 	})
 	for _, kind := range []schema.NoticeType{schema.NoticeChanged, schema.NoticeBooked, schema.NoticeFree} {
 		if err := c.deliver(ctx, e.Event, kind, due[kind]); err != nil {

@@ -31,6 +31,8 @@ type Briefing struct {
 	wasFreed RowSet `wire:"1363,since6"`
 	// latest is the latest end that any home may have been told.
 	latest protocol.Minute `wire:"1362,since6"`
+	// outgoing is in order of home.
+	outgoing []outgoing `wire:"1364,since6"`
 }
 
 func (b *Briefing) roundOf(kind schema.NoticeType) int {
@@ -62,6 +64,7 @@ func (s *State) briefing(event protocol.EventID) *Briefing {
 func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing {
 	b := *s.briefing(event)
 	b.Told, b.Stale, b.Unsure, b.freed = slices.Clone(b.Told), slices.Clone(b.Stale), slices.Clone(b.Unsure), slices.Clone(b.freed)
+	b.outgoing = slices.Clone(b.outgoing)
 	if b.End != end {
 		b.Stale = slices.Clone(b.Told)
 		for home := range int32(8 * len(b.Unsure)) {
@@ -79,6 +82,7 @@ func (s *State) keepBriefing(b *Briefing, now protocol.Minute) {
 	if s.Level.Has(wire.Format6) {
 		now -= protocol.Horizon // its recovery may yet take a home back
 	}
+	b.outgoing = slices.DeleteFunc(b.outgoing, func(o outgoing) bool { return !b.Told.Has(o.home) && !b.Unsure.Has(o.home) })
 	s.notices.events = append(slices.DeleteFunc(s.notices.events, func(old *Briefing) bool {
 		return old.Event == b.Event || s.event(old.Event) == nil || old.End <= now && !old.open()
 	}), b)
@@ -99,8 +103,8 @@ func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastM
 	// Another end is no news once every end that a home may know of has passed.
 	awaited := max(b.latest, b.End, s.briefing(event).End) > now
 	for home := range int32(8 * max(len(touched), len(b.Told), len(b.Unsure))) {
-		told, unsure := b.Told.Has(home), b.Unsure.Has(home)
-		if touched.Has(home) && (!told || unsure) && (cut.Until > max(now, cut.From) || s.toldFree(home, cut.From, now)) {
+		told, unsure, in := b.Told.Has(home), b.Unsure.Has(home), touched.Has(home) && !b.ChangedHands(home)
+		if in && (!told || unsure) && (cut.Until > max(now, cut.From) || s.toldFree(home, cut.From, now)) {
 			due[schema.NoticeBooked] = append(due[schema.NoticeBooked], home)
 			continue
 		}
@@ -110,7 +114,7 @@ func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastM
 		if b.Stale.Has(home) && awaited {
 			due[schema.NoticeChanged] = append(due[schema.NoticeChanged], home)
 		}
-		if touched.Has(home) {
+		if in {
 			continue
 		}
 		// A home that is between two shards is in neither.

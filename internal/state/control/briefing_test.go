@@ -3,7 +3,9 @@ package control_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -108,5 +110,42 @@ func TestAFinishedEventsBriefingIsKeptThroughItsRecovery(t *testing.T) {
 	due := c.state.Due(1, grid.Span{From: end - 30, Until: end}, control.RowSet{0b10}, c.state.LastMove(), c.now.Minute())
 	if len(due) == 0 {
 		t.Error("a home that its recovery takes back is not told")
+	}
+}
+
+func TestWhenAHomeChangesHandsOneAccountIsFreedAndTheNextBooked(t *testing.T) {
+	c := loaded(t)
+	c.do(&control.SetNoticeWebhook{URL: "https://messaging.example", Secret: "s"})
+	c.call(smallCall("later"))
+	_, home, _ := c.state.Directory.Payee("f0-t0-h0")
+	var touched control.RowSet
+	touched.Set(home, true)
+	now, seen := c.now.Minute(), map[string]bool{}
+	for _, step := range []struct{ imports, want string }{
+		{"", "event.booked ;"},
+		{"a,", "event.booked a;"},
+		{"b,", "event.free a;event.booked b;"},
+		{"slip, b,", ""},
+		{"c, d,", "event.free b;event.booked d;"},
+		{"afterwards," + c.now.Time().AddDate(0, 0, 9).Format(time.RFC3339), ""},
+	} {
+		for row := range strings.FieldsSeq(step.imports) {
+			c.sync("home_id,account_number,account_from|f0-t0-h0," + row)
+		}
+		got := ""
+		for range 3 {
+			c.state = recode(t, c.state)
+			for kind, homes := range c.state.Due(1, grid.Span{From: now + 500, Until: now + 600}, touched, c.state.LastMove(), now) {
+				telling := control.Telling{Event: 1, End: now + 600, Type: kind, Homes: homes}
+				c.do(&telling)
+				if id := c.state.PostID(telling); !seen[id] {
+					seen[id], got = true, got+string(kind)+" "+c.state.Addressee(1, home, now+500).Account+";"
+				}
+				c.do(&control.Told{Event: 1, End: now + 600, Type: kind, Homes: homes})
+			}
+		}
+		if got != step.want {
+			t.Errorf("after %q the receiver hears %q, want %q", step.imports, got, step.want)
+		}
 	}
 }

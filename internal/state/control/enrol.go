@@ -90,12 +90,14 @@ func (s *State) importHome(c *Command, home *homeRow, row *grid.HomeRow) {
 	after := before.withImport(row.Over(&before.imported))
 	changes := sourceChanges(before, after)
 	changes = append(changes, d.redating(home, after.imported.Account, row, s.Level)...)
-	d.setFormerAccounts(home.ID, formerAfter(d.payee(home), after.imported.Account, row, c.At.Minute(), s.Level))
+	payee := d.payee(home)
+	d.setFormerAccounts(home.ID, formerAfter(payee, after.imported.Account, row, c.At.Minute(), s.Level))
 	compare(&changes, "status", home.status(), home.statusAfter(row))
 	wasEnrolled := !home.unenrolled
 	d.importStatus(home, row.Status)
 	compare(&changes, "enrolled", wasEnrolled, !home.unenrolled)
 	d.putSources(home, after)
+	s.readdress(payee)
 	inForce := after.inForce()
 	s.fileImport(c, &inForce, "", changes)
 }

@@ -134,6 +134,7 @@ func WireMessages() []wire.Message {
 		new(narrowing),
 		new(node),
 		new(notices),
+		new(outgoing),
 		new(password),
 		new(presumption),
 		new(protectionRow),
@@ -1033,6 +1034,16 @@ func (m *Briefing) WriteWire(w *wire.Writer) {
 			w.Bytes(1363, m.wasFreed)
 		}
 	}
+	if w.Has(6) {
+		if len(m.outgoing) > 0 {
+			for i := range m.outgoing {
+				at := w.Begin(1364)
+				m.outgoing[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1059,6 +1070,11 @@ func (m *Briefing) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.latest)
 		case 1363:
 			wire.ReadBytes(r, &m.wasFreed)
+		case 1364:
+			next := wire.Next(r, &m.outgoing)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1077,6 +1093,7 @@ func (m *Briefing) ClearWire() {
 	wire.Zero(&m.freed)
 	wire.Zero(&m.latest)
 	wire.Zero(&m.wasFreed)
+	wire.Zero(&m.outgoing)
 }
 
 // WriteWire is for package wire.
@@ -7127,6 +7144,36 @@ func (m *notices) ClearWire() {
 	wire.Zero(&m.formerUntil)
 	wire.Zero(&m.events)
 	wire.Zero(&m.failure)
+}
+
+// WriteWire is for package wire.
+func (m *outgoing) WriteWire(w *wire.Writer) {
+	if m.home != 0 {
+		w.Int(1, int64(m.home))
+	}
+	if m.account != "" {
+		w.String(2, string(m.account))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *outgoing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.home)
+		case 2:
+			wire.ReadString(r, &m.account)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *outgoing) ClearWire() {
+	wire.Zero(&m.home)
+	wire.Zero(&m.account)
 }
 
 // WriteWire is for package wire.
