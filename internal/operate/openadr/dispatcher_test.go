@@ -25,6 +25,8 @@ type dispatcher struct {
 	state   *control.State
 	now     time.Time
 	program string
+	// unwitnessed is how much of now may not have passed.
+	unwitnessed time.Duration
 	// offer is what the shards can give a call. With none it stays pending.
 	offer commitment.Watts
 	// stamp is that of the request in hand, and meanwhile happens between its read and its command.
@@ -82,7 +84,7 @@ func (d *dispatcher) Commit(_ context.Context, command *control.Command) (schema
 }
 
 func (d *dispatcher) apply(command *control.Command) (schema.Event, error) {
-	command.At = d.instant()
+	command.At, command.Unwitnessed = d.instant(), protocol.Millis(d.unwitnessed.Milliseconds())
 	var logged control.Command
 	if err := wire.Decode(wire.Append(nil, command), &logged); err != nil {
 		d.t.Fatal(err)

@@ -189,10 +189,15 @@ func scopeOf(own, inherited []string) schema.Scope {
 }
 
 func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
-	var update eventRequest
-	if err := r.decode(&update); err != nil {
+	var body struct {
+		eventRequest
+		// Modified is no part of a request, so it may be anything. A client that edits what it has read sends it back.
+		Modified any `json:"modificationDateTime"`
+	}
+	if err := r.decode(&body); err != nil {
 		return event{}, err
 	}
+	update := body.eventRequest
 	return transact(ctx, s, func(st stored) (event, error) {
 		if l, found := st.limit(r.PathValue("id")); found {
 			return s.updateLimit(ctx, r.by, st, l, update)
@@ -201,6 +206,7 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 		if err != nil {
 			return event{}, err
 		}
+		l.read = sameTime(fmt.Sprint(body.Modified), l.view().Modified.Format(time.RFC3339Nano))
 		sent, err := l.completed(update)
 		if err != nil {
 			return event{}, err
@@ -253,6 +259,10 @@ func (s *server) amend(ctx context.Context, by string, st stored, l linked, sent
 	if err != nil {
 		return event{}, err
 	}
+	// A level that the control room has changed may be shown as a setpoint, but moving it must not make it one.
+	if live := signalFrom(l.live().Event, asked.payload); live.later(asked.start.Sub(live.start)).sameLevels(asked) {
+		call.MinKW = min(call.MinKW, l.live().Call.MinKW)
+	}
 	proposed := foreseen(call, fleet)
 	proposed.ID, proposed.Feeders = l.live().ID, l.live().Feeders
 	if err := st.checkPriority(sent.Priority, proposed, fleet, s.backend.Now()); err != nil {
@@ -287,7 +297,8 @@ func (s *server) checkUpdatedPriority(ctx context.Context, st stored, l linked, 
 func (s *server) change(ctx context.Context, by string, st stored, l linked, change schema.ChangeRequest, write control.DocumentWrite) (err error) {
 	write.Key, write.Needs = l.key(), []string{l.key()}
 	live := l.live()
-	if change.ByMin != 0 || change.Cancel && l.isOpen(s.backend.Now()) {
+	// This server's clock may be wrong, so whether a cancel comes too late is for the control group to say.
+	if change.ByMin != 0 || change.Cancel && l.isOpen(time.Time{}) {
 		change.RequestID = "openadr-" + rand.Text()
 		live.Event, err = s.commit(ctx, st, control.ReviseCommand(by, live.ID, change), write)
 		return err

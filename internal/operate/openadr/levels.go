@@ -37,6 +37,8 @@ func (s signal) within(start, end time.Time) signal {
 	return part
 }
 
+func (s signal) length() time.Duration { return s.end.Sub(s.start) }
+
 // later returns the signal moved in time.
 func (s signal) later(by time.Duration) signal {
 	s.start, s.end, s.levels = s.start.Add(by), s.end.Add(by), slices.Clone(s.levels)

@@ -17,6 +17,8 @@ type linked struct {
 	line []control.ScopedEvent
 	// documented is the position in line of the event that sent is stored with.
 	documented int
+	// read is whether the update in hand shows that its sender has read the event as it now stands.
+	read bool
 }
 
 // first gives the event its identity, and live its cut.

@@ -20,6 +20,8 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(sent, shown.updatedBy(update)):
 		return update, invalid("this duration shortens the event from the start that was sent, and extends it from the start that is shown; send the start too")
 	case update.repeats(l.sent) || sameDocument(shown, l.sent):
+	case update.movesOnlyThePeriod(shown):
+		return update, invalid("the intervals have starts of their own, which this start contradicts; move them too, or leave them out")
 	case update.repeats(shown), update.start() != "" && update.Intervals == nil && l.changedSinceSent() && (length == "" || shown.isOneInterval() && l.sent.isOneInterval()):
 		return shown.updatedBy(update), nil
 	case update.Intervals == nil && length != "" && !isZero(length) && !l.sent.isOneInterval():
@@ -37,11 +39,7 @@ func (l linked) changedSinceSent() bool {
 // followingMove returns a body whose start was filled in, with that moved as far as the control room has moved the event.
 func (l linked) followingMove(sent eventRequest) eventRequest {
 	was, _ := signalOf(l.sent, l.origin(l.sent))
-	moved := *cmp.Or(sent.Period, &period{})
-	if start, err := time.Parse(time.RFC3339, moved.Start); err == nil && !meansNow(moved.Start) && l.movedFrom(was.start) != 0 {
-		moved.Start = start.Add(l.movedFrom(was.start)).Format(time.RFC3339)
-		sent.Period = &moved
-	}
+	sent.Period = sent.Period.later(l.movedFrom(was.start))
 	return sent
 }
 
@@ -77,6 +75,43 @@ func (e eventRequest) repeats(known eventRequest) bool {
 		(e.Intervals == nil || slices.EqualFunc(e.Intervals, known.Intervals, alike))
 }
 
+// movesOnlyThePeriod reports whether an update has another start than a body, but the same intervals, whose own starts would overrule it.
+func (e eventRequest) movesOnlyThePeriod(known eventRequest) bool {
+	intervals := eventRequest{Intervals: e.Intervals}
+	return intervals.start() != "" && intervals.repeats(known) && !sameTime(e.start(), known.start())
+}
+
+// givesLength reports whether an update has any duration.
+func (e eventRequest) givesLength() bool {
+	given := func(p *period) bool { return p != nil && p.Duration != "" && !isZero(p.Duration) }
+	return given(&period{Duration: e.Duration}) || given(e.Period) || slices.ContainsFunc(e.Intervals, func(i interval) bool { return given(i.Period) })
+}
+
+// intervalsFrom returns the event's intervals, with any starts of their own moved as far as a new start moves the event.
+func (e eventRequest) intervalsFrom(start string) []interval {
+	from, errFrom := time.Parse(time.RFC3339, e.start())
+	to, errTo := time.Parse(time.RFC3339, start)
+	if errFrom != nil || errTo != nil || e.startsNow() || meansNow(start) || to.Equal(from) {
+		return e.Intervals
+	}
+	moved := slices.Clone(e.Intervals)
+	for i := range moved {
+		moved[i].Period = moved[i].Period.later(to.Sub(from))
+	}
+	return moved
+}
+
+// later returns the period moved in time, if it gives a time for its start.
+func (p *period) later(by time.Duration) *period {
+	moved := *cmp.Or(p, &period{})
+	start, err := time.Parse(time.RFC3339, moved.Start)
+	if err != nil || meansNow(moved.Start) || by == 0 {
+		return p
+	}
+	moved.Start = start.Add(by).Format(time.RFC3339Nano)
+	return &moved
+}
+
 // sameTime and sameLength allow for a client that has read a value, and spells it in its own way.
 func sameTime(a, b string) bool {
 	first, err := time.Parse(time.RFC3339, a)
@@ -110,7 +145,7 @@ func (e eventRequest) updatedBy(update eventRequest) eventRequest {
 		}
 	}
 	if update.Intervals == nil {
-		update.Intervals, update.Duration, update.Priority = e.Intervals, cmp.Or(update.Duration, e.Duration), cmp.Or(update.Priority, e.Priority)
+		update.Intervals, update.Duration, update.Priority = e.intervalsFrom(update.start()), cmp.Or(update.Duration, e.Duration), cmp.Or(update.Priority, e.Priority)
 	}
 	return update
 }
@@ -142,23 +177,28 @@ func (l linked) changeTo(sent, update eventRequest, inherited []string, now time
 		return none, asked, schema.Errorf(schema.Conflict, "an event cannot be moved to a start that means now; give the time")
 	case !l.sameStart(was.start, asked.start):
 		if update.Intervals != nil || update.Duration != "" || cmp.Or(update.Period, &period{}).Duration != "" {
-			asked, err = l.withNewStart(was, asked)
+			asked, err = l.withNewStart(was, asked, update.givesLength())
 		}
 		return schema.ChangeRequest{Amend: new(schema.Amendment)}, asked, err
 	}
 	if moved := l.movedFrom(was.start) - l.movedFrom(asked.start); moved != 0 {
-		// A client that gives the control room's start has seen its end too.
-		if was = was.later(moved); update.start() != "" {
+		// A client that gives the control room's start has seen its end too, so any length that it gives is meant.
+		if was = was.later(moved); update.start() != "" && update.givesLength() {
 			was.end = l.live().End
 		}
 	}
 	return l.changeInPlace(was, asked, update.Intervals != nil && !l.live().Call.Start.Before(soonestFrom(now)))
 }
 
-// withNewStart returns the signal of an update that moves the start, and gives an end. As in changeInPlace, it leaves an end that it does not change.
-func (l linked) withNewStart(was, asked signal) (signal, error) {
+// withNewStart returns the signal of an update that moves the start, and has intervals or a duration. As in changeInPlace, it leaves an end or a length that it does not change.
+func (l linked) withNewStart(was, asked signal, givesLength bool) (signal, error) {
 	live := signalFrom(l.live().Event, was.payload)
-	if schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)) && live.end.After(live.start) && l.movedFrom(was.start) == 0 {
+	shortened := live.length() < was.length() && live.end.Before(asked.end)
+	switch {
+	case live.length() <= 0:
+	case !givesLength && asked.length() == was.length() && l.changedSinceSent():
+		asked.end = asked.start.Add(live.length())
+	case schema.NextMinute(asked.end).Equal(schema.NextMinute(was.end)) && !l.read && (l.movedFrom(was.start) == 0 || shortened):
 		if asked.end = live.end; !asked.end.After(asked.start) {
 			return asked, schema.Errorf(schema.Conflict, "the control room has made this event end at %s; send an earlier start, or a new end", live.end.Format(time.RFC3339))
 		}
