@@ -122,12 +122,16 @@ func adjustable(e *control.Task, now protocol.Instant) bool {
 	return e.Order.Shed == "" && shown < now && now.Add(takingEffect) < e.Order.End.Start()
 }
 
-// wanted returns the make-up that would restore the promise, given the one that the balance shows. It at most doubles the ask.
+// wanted returns the make-up that would restore the promise, given the one that the balance shows. It at most doubles the ask, besides what was eased.
 func wanted(e *control.Task, b *owner.Balance, shown protocol.Watts) protocol.Watts {
 	switch shortfall := float64(b.Promised - b.Measured); {
 	case b.RoomyHomes == 0:
 	case shortfall > chanceWatts*math.Sqrt(float64(e.Round.Homes)):
-		return min(spread(shown, makeUpGain*shortfall, b.RoomyHomes), e.Order.Asked())
+		most := e.Order.Asked()
+		if len(e.Order.Eased) > 0 { // homes that never heard of a cancel recover all the same
+			most = e.Order.AskPerHome
+		}
+		return min(spread(shown, makeUpGain*shortfall, b.RoomyHomes), most)
 	case float64(b.Measured) > ampleShare*float64(b.Promised):
 		return spread(shown, shortfall/2, b.RoomyHomes)
 	}

@@ -54,7 +54,10 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 			balance.Unsure = true
 		} else if c := e.Commitment(s.index); c != nil {
 			part := Balance{Unsure: true}
-			if i := slices.IndexFunc(s.expected, func(x expectation) bool { return x.event == id && x.revision == c.Revision }); i >= 0 {
+			current := func(x expectation) bool {
+				return x.event == id && x.revision == c.Revision && slices.Equal(x.eased, e.Eased)
+			}
+			if i := slices.IndexFunc(s.expected, current); i >= 0 {
 				part = Balance{Expected: s.expected[i].gives, ExpectedDrag: s.expected[i].drag, Causes: s.expected[i].causes, Changes: s.expected[i].changes}
 			}
 			part.Drag = c.Drag

@@ -174,3 +174,37 @@ func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
 		t.Errorf("the dry run says %d minutes after the start, and plans end after %d", shown-order.Start, last-order.Start)
 	}
 }
+
+// The control group asks as soon as the shard has the cancel, so the owner may answer between any two entries.
+func TestACancelsAnswerNamesTheEndOfThePlansThatItBrings(t *testing.T) {
+	for _, obstacle := range []string{"healthy", "frozen", "reserving"} {
+		for _, after := range []int{50, 80} {
+			t.Run(fmt.Sprint(obstacle, " ", after), func(t *testing.T) {
+				t.Parallel()
+				r := newRoomyFeeder(t, false)
+				order := r.admit(1, 60, 240, 1300, func(order *shard.Order) { order.CeilingPct = 115 })
+				r.run(after)
+				obstacles[obstacle](r)
+				order.Revision, order.End, r.stalled = 2, max(order.Start, r.minute(0)), true
+				r.send(owner.Request{Change: &shard.Verdict{Stage: shard.Admitted, Order: order}})
+				for r.state.Event(1).Revision < 2 {
+					r.commit()
+				}
+				asked := r.send(owner.Request{Revised: &owner.Revised{Event: 1, Revision: 2}})
+				for len(r.log) > 0 {
+					r.commit()
+					r.settle()
+				}
+				r.stalled = false
+				r.run(5)
+				var last protocol.Minute
+				for slot := range grid.Slot(len(r.homes)) {
+					last = max(last, r.state.MayHoldUntil(r.state.Event(1), slot, r.minute(0)))
+				}
+				if answer := r.replies[asked].Offer.RecoveredBy; max(answer-last, last-answer) > 60 {
+					t.Errorf("the answer says %d minutes after the start, and plans end after %d", answer-order.Start, last-order.Start)
+				}
+			})
+		}
+	}
+}

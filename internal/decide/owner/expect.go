@@ -28,6 +28,8 @@ type expectation struct {
 	revision int32
 	gives    commitment.Profile
 	drag     commitment.Profile
+	// eased is as the order had it then.
+	eased commitment.Profile
 	// late is as in planner.Expectation.
 	late int
 	// changes says what has changed since the promise, and causes why gives is less than that, if it is.
@@ -95,12 +97,15 @@ func (s *section) expect(errand *Errand, e *shard.Event) (work, then func()) {
 		return nil, nil
 	}
 	s.expectation(e.Event).due = o.now.Add(o.expectPause(e))
-	x := expectation{event: e.Event, revision: e.Commitment(s.index).Revision, changes: s.changes(e), drag: e.Commitment(s.index).Drag}
-	frozen, promised := o.state.Frozen, e.Promised(s.index)
+	x := expectation{event: e.Event, revision: e.Commitment(s.index).Revision, eased: e.Eased, changes: s.changes(e), drag: e.Commitment(s.index).Drag}
+	frozen, promised := o.state.Frozen, e.Owed(s.index)
 	if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == e.Event }); i >= 0 && len(s.members) > 0 {
 		order := orders[i]
-		problem := s.problemFor(errand, order)
+		problem := s.problem(errand, s.besideGiving((*shard.Event).Owed, order)).Snapshot(order)
 		work = func() {
+			if len(x.drag) > 0 && order.End > problem.Now.Minute() {
+				x.drag = x.drag.Under(planner.Drag(problem, order))
+			}
 			expected := planner.Expect(problem, order, frozen)
 			// Where the planner cannot see, nothing speaks against the promise.
 			x.gives, x.late = promised.Over(promised.Within(expected.Seen)).Plus(expected.Gives), expected.Late

@@ -177,33 +177,3 @@ func (o *Owner) reserve(r *Request) func() (bool, *Reply) {
 		return false, o.reserved(r)
 	}
 }
-
-// revised waits until each section has answered an event's latest revision. Only an extension waits for a call that is being
-// decided, and none waits for a freeze or a doubted clock, which may last. What is promised after those reaches the event through its Balance.
-func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
-	return func() (bool, *Reply) {
-		e := o.state.Event(r.Event)
-		if e == nil || !slices.Contains(o.active, e) {
-			return false, &Reply{Offer: new(commitment.Offer)}
-		}
-		sections, extends := o.covered(&e.Order), !r.Added.Empty() && !o.timeInDoubt() && !o.state.Frozen
-		if slices.ContainsFunc(sections, func(s *section) bool { return s.owes(e) && (extends || !s.barred()) }) {
-			return false, nil
-		}
-		offer := new(commitment.Offer)
-		for _, s := range sections {
-			promised, from := e.Promised(s.index).Least(commitment.Span{From: r.Added.From, Until: min(r.Added.Until, e.End)})
-			if c := e.Commitment(s.index); c != nil && promised == 0 {
-				drag, _ := c.Drag.Within(r.Added).Peak()
-				offer.Moving -= drag
-			}
-			booked, _ := s.divide(e, promised)
-			offer.Add(commitment.Offer{Firm: booked, Moving: promised - booked, From: from})
-			for _, t := range s.members {
-				last, _ := o.recoveredBy(&e.Order, t, nil)
-				offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: last})
-			}
-		}
-		return false, &Reply{Offer: offer}
-	}
-}

@@ -35,7 +35,11 @@ func (s *section) peers(order *shard.Order) (peers []planner.Order) {
 
 // beside returns the orders that a new one must be planned on top of. One that has left room for others leaves it to this one.
 func (s *section) beside(order planner.Order) []planner.Order {
-	others := slices.DeleteFunc(s.admitted(order.Event), func(other planner.Order) bool { return other.Event == order.Replaces })
+	return s.besideGiving((*shard.Event).Promised, order)
+}
+
+func (s *section) besideGiving(gives giving, order planner.Order) []planner.Order {
+	others := slices.DeleteFunc(s.ordersGiving(gives, order.Event), func(other planner.Order) bool { return other.Event == order.Replaces })
 	for i := range others {
 		if c := s.commitment(others[i].Event); c != nil && c.Capped && commitment.Touch(c.Cut, commitment.Span{From: order.Start, Until: order.End}) {
 			keepToPromise(&others[i])

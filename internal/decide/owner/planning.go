@@ -197,6 +197,7 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 		s.propose(book)
 	}
 	if len(recovery.Parts) > 0 {
+		s.answering = s.answering || promise != nil
 		s.propose(recovery)
 	}
 }
@@ -273,7 +274,7 @@ func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, withdra
 func (s *section) booked(book *shard.Book, result *shard.Result) {
 	o := s.owner
 	if book == s.lastBook {
-		s.booking, s.lastBook = false, nil
+		s.booking, s.answering, s.lastBook = false, false, nil
 	}
 	o.stats.BookingsRefused += uint64(len(result.Refused))
 	for _, refusal := range result.Refused {

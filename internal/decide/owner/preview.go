@@ -25,12 +25,12 @@ func (o *Owner) Abandon(id uint64) {
 }
 
 // preview works out an offer with an errand for each section, and books nothing.
-func (o *Owner) preview(r *Request) *job {
-	order, sections := r.Preview, o.covered(r.Preview)
+func (o *Owner) preview(r *Request, sections []*section) *job {
+	order := r.Preview
 	j := &job{id: r.ID, errands: make([]*Errand, len(sections))}
 	parts := make([]Reply, len(sections)) // added up in order, so that the sum does not depend on which is done first
 	e, askedAt, rank := o.state.Event(order.Event), o.now, Preview
-	if e != nil && order.End < e.End {
+	if e != nil && order.End <= e.End {
 		rank = Trial
 	}
 	isCall := e == nil && order.Shed == ""

@@ -108,12 +108,26 @@ func setPromise(order *planner.Order, promised commitment.Profile, unanswered co
 
 // admitted returns the orders in force on the section, but for one event. Each asks for what the section should aim at.
 func (s *section) admitted(except protocol.EventID) []planner.Order {
+	return s.ordersGiving((*shard.Event).Owed, except)
+}
+
+// giving says what a section is taken to give to an event: all that it has promised, or only what it owes.
+type giving func(e *shard.Event, section int32) commitment.Profile
+
+func (s *section) ordersGiving(gives giving, except protocol.EventID) []planner.Order {
 	var orders []planner.Order
 	for _, e := range s.owner.active {
 		if e.Event == except || e.End <= e.Start || !s.owner.state.Covers(&e.Order, s.index) || s.owner.state.Idle(e, s.index) {
 			continue
 		}
 		order, homes := s.order(&e.Order)
+		if len(e.Eased) > 0 {
+			given := gives(e, s.index)
+			most, _ := given.Peak()
+			promised, _ := e.Promised(s.index).Peak()
+			order.Ask = min(order.Ask, max(narrow(most), order.Ask-narrow(promised-most)))
+			setPromise(&order, given, s.owner.state.Unanswered(&e.Order, s.index))
+		}
 		if s.owner.state.Capped(e, s.index) {
 			keepToPromise(&order)
 		} else if s.roomy(e, homes) {

@@ -11,6 +11,68 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// revised waits until each section has answered an event's latest revision. Only an extension waits for a call that is being
+// decided, and none waits for a freeze or a doubted clock, which may last. What is promised after those reaches the event through its Balance.
+func (o *Owner) revised(r *Revised) func() (bool, *Reply) {
+	offer := new(commitment.Offer)
+	var rehearsal *job
+	rehearse := func() (bool, *Reply) {
+		worked, reply := rehearsal.step()
+		if reply == nil {
+			return worked, nil
+		}
+		offer.RecoveredBy = max(offer.RecoveredBy, reply.Offer.RecoveredBy)
+		return worked, &Reply{Offer: offer}
+	}
+	return func() (bool, *Reply) {
+		if rehearsal != nil {
+			return rehearse()
+		}
+		e := o.state.Event(r.Event)
+		if e == nil || !slices.Contains(o.active, e) {
+			return false, &Reply{Offer: new(commitment.Offer)}
+		}
+		sections, extends := o.covered(&e.Order), !r.Added.Empty() && !o.timeInDoubt() && !o.state.Frozen
+		if slices.ContainsFunc(sections, func(s *section) bool { return s.answering || s.owes(e) && (extends || !s.barred()) }) {
+			return false, nil
+		}
+		// Plans that wait for a later wave say nothing of when their homes will be free.
+		var unfinished []*section
+		for _, s := range sections {
+			promised, from := e.Promised(s.index).Least(commitment.Span{From: r.Added.From, Until: min(r.Added.Until, e.End)})
+			if c := e.Commitment(s.index); c != nil && promised == 0 {
+				drag, _ := c.Drag.Within(r.Added).Peak()
+				offer.Moving -= drag
+			}
+			booked, _ := s.divide(e, promised)
+			offer.Add(commitment.Offer{Firm: booked, Moving: promised - booked, From: from})
+			outlived := r.Added.Empty() && !o.timeInDoubt() && s.outlived(e)
+			if outlived {
+				unfinished = append(unfinished, s)
+			}
+			for _, t := range s.members {
+				if offer.PlannedHomes += o.concerned(e, t); !outlived {
+					last, _ := o.recoveredBy(&e.Order, t, nil)
+					offer.RecoveredBy = max(offer.RecoveredBy, last)
+				}
+			}
+		}
+		rehearsal = o.preview(&Request{Preview: new(e.Order)}, unfinished)
+		return rehearse()
+	}
+}
+
+// outlived reports whether a device in touch still has a plan for minutes that an event has given up.
+func (s *section) outlived(e *shard.Event) bool {
+	o, now := s.owner, s.owner.now.Minute()
+	return slices.ContainsFunc(s.members, func(t int32) bool {
+		return o.countHomes(t, func(slot grid.Slot) bool {
+			plan := o.state.Account(slot).Newest()
+			return !o.silent(slot) && o.state.IssuedUntil(&e.Order, slot, plan, now) > now && o.state.Recalled(slot, plan, now)
+		}) > 0
+	})
+}
+
 // previewRevision works out what catchUp would do if an admitted event were changed to order.
 func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Reply) (work, then func()) {
 	o, members := s.owner, slices.Clone(s.members)

@@ -39,6 +39,8 @@ type section struct {
 	// booking is true until lastBook is no longer in flight. Plans are issued only on applied state.
 	booking  bool
 	lastBook *shard.Book
+	// answering means that lastBook has the plans for a revision, which an earlier booking has already answered.
+	answering bool
 	// urgent asks for a replan without waiting for its turn.
 	urgent                         bool
 	plannedAt, savedAt, totalledAt protocol.Instant

@@ -33,7 +33,9 @@ func (o *Owner) measureEvents() {
 // measured puts a section's part in the book's terms. Its scope keeps the transformers that have left the section, with what they gave there.
 func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	var promised commitment.Profile
-	if c := e.Commitment(section); c != nil {
+	if len(e.Eased) > 0 {
+		promised = e.Owed(section)
+	} else if c := e.Commitment(section); c != nil {
 		promised = c.Promised
 	}
 	peak, _ := promised.Peak()

@@ -112,6 +112,11 @@ func (p Profile) Share(part, whole Watts) Profile {
 	return combine(p, nil, func(a, _ Watts) Watts { return a * part / whole })
 }
 
+// Per returns p as a share of q in each minute, in which whole stands for all of it. It is zero where q is.
+func (p Profile) Per(q Profile, whole Watts) Profile {
+	return combine(p, q, func(a, b Watts) Watts { return min(a, b) * whole / max(b, 1) })
+}
+
 func combine(p, q Profile, value func(a, b Watts) Watts) Profile {
 	var result Profile
 	var a, b, last Watts

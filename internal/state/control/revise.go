@@ -140,6 +140,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	}
 	revised := *e
 	revised.revisions = append(slices.Clone(e.revisions), made)
+	revised.order.Eased = e.order.Eased.Within(commitment.Span{From: e.order.Start, Until: made.end}) // an extension is promised afresh
 	return &revised, nil
 }
 

@@ -29,6 +29,7 @@ func WireMessages() []wire.Message {
 		new(Derate),
 		new(Directory),
 		new(DocumentWrite),
+		new(Ease),
 		new(EndProtection),
 		new(FilePages),
 		new(Forced),
@@ -493,6 +494,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Ease:
+		w.Needs(6, "Ease", func() {
+			at := w.Begin(1860)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -781,6 +788,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1377:
 			m := new(Reviewed)
+			*v = m
+			r.Member(m)
+		case 1860:
+			m := new(Ease)
 			*v = m
 			r.Member(m)
 		default:
@@ -1875,6 +1886,50 @@ func (m *DocumentWrite) ClearWire() {
 	wire.Zero(&m.Beside)
 	wire.Zero(&m.Replaces)
 	wire.Zero(&m.ReplacesOrder)
+}
+
+// WriteWire is for package wire.
+func (m *Ease) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Revision != 0 {
+		w.Int(2, int64(m.Revision))
+	}
+	if len(m.Eased) > 0 {
+		for i := range m.Eased {
+			at := w.Begin(3)
+			m.Eased[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Ease) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Revision)
+		case 3:
+			next := wire.Next(r, &m.Eased)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Ease) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Revision)
+	wire.Zero(&m.Eased)
 }
 
 // WriteWire is for package wire.

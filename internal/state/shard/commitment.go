@@ -102,6 +102,17 @@ func (e *Event) Promised(section int32) commitment.Profile {
 	return nil
 }
 
+// Owed returns what a section must give of that. The rest is offered to no other call, since it may be needed again.
+func (e *Event) Owed(section int32) commitment.Profile {
+	promised := e.Promised(section)
+	owed := promised
+	for i := 1; i < len(e.Eased); i++ {
+		step := e.Eased[i-1]
+		owed = owed.Over(promised.Within(commitment.Span{From: step.From, Until: e.Eased[i].From}).Share(step.Watts, WholeStep))
+	}
+	return owed
+}
+
 // Resources returns what some transformers have now, of the homes that have opted out of no part of a span.
 func (s *State) Resources(cut commitment.Span, transformers ...int32) (sum Resources) {
 	for _, i := range transformers {

@@ -28,7 +28,7 @@ type Order struct {
 	CeilingPct int32 `wire:"8"`
 	// MakeUp is asked on top, of each home where there is room, while the cut falls short elsewhere. It is not promised.
 	MakeUp protocol.Watts `wire:"9"`
-	// Raises counts the changes to AskPerHome and MakeUp.
+	// Raises counts the changes to AskPerHome, MakeUp and Eased.
 	Raises int32 `wire:"10"`
 	// OwnAsk is the operator's ask of each home, if AskPerHome was raised above it to make up for some sections.
 	OwnAsk protocol.Watts `wire:"120"`
@@ -58,6 +58,8 @@ type Order struct {
 	KeepsPct int32 `wire:"1201,since6"`
 	// Denied says that a restore found its cut over, and that an operator then cancelled it. It counts only if some plan shows that it was made.
 	Denied bool `wire:"1762,since6"`
+	// Eased is the share of each section's promise that it need not give, by minute, in which WholeStep stands for all of it.
+	Eased commitment.Profile `wire:"1860,since6"`
 }
 
 // WholeStep is the value of an order's Shape in its deepest step.

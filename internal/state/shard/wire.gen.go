@@ -2647,6 +2647,16 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			w.Bool(1762, bool(m.Denied))
 		}
 	}
+	if w.Has(6) {
+		if len(m.Eased) > 0 {
+			for i := range m.Eased {
+				at := w.Begin(1860)
+				m.Eased[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2711,6 +2721,11 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.KeepsPct)
 		case 1762:
 			wire.ReadBool(r, &m.Denied)
+		case 1860:
+			next := wire.Next(r, &m.Eased)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2744,6 +2759,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Continues)
 	wire.Zero(&m.KeepsPct)
 	wire.Zero(&m.Denied)
+	wire.Zero(&m.Eased)
 }
 
 // WriteWire is for package wire.
