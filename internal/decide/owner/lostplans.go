@@ -20,6 +20,9 @@ const medicalPatience, medicalLiftGap = 30 * protocol.Second, protocol.OneMinute
 // A device that is unrestrained has answerWait to send its plan back, and more if its reports come late. It is asked every earlyAskGap meanwhile.
 const answerWait, longestAnswerWait, earlyAskGap = 30 * protocol.Second, 6 * protocol.OneMinute, 10 * protocol.Second
 
+// withinSwing is how far below its setpoint a room falls with no plan: half of a thermostat's swing, or one step of a sensor in Fahrenheit.
+const withinSwing protocol.CentiC = 60
+
 // pursueLostPlan deals with a device that holds a plan which a restore lost, and reports whether to ask it for that plan.
 //
 // A plan that comes back is charged and withdrawn like any other. A device that does not answer is left to follow its plan,
@@ -36,6 +39,7 @@ func (o *Owner) pursueLostPlan(slot grid.Slot, c *contact, r *protocol.Report) (
 	if o.state.Recovers(slot, r.Held, r.Plan, o.now.Minute()) {
 		s := o.statement(slot, c, r)
 		s.Held, s.Declined, s.Plan = r.Held, r.Declined, r.Plan
+		s.Warm = o.state.Devices[slot].Kind.Warms() && r.Mode == protocol.ModeNormal && r.Setpoint != 0 && r.Setpoint-r.Indoor <= withinSwing
 		return false
 	}
 	fencing := c.offered != nil && c.offered.Version.Generation() >= o.state.Generation && seen < c.offered.Version

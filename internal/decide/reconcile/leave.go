@@ -63,13 +63,33 @@ func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
 	}
 	// A plan that is declined as late is made again, so one that has not begun tries for the next minute.
 	l.From = max(l.From, r.Now+1)
-	if origin := r.originFor(a); origin > r.origin() || !shard.Untouched(a, l.old, l.From, r.Now) {
+	if origin := r.originFor(a); origin > r.origin() || !r.untouched(a, l.From) {
 		l.From = max(l.From, origin)
 	}
-	if l.untouched = shard.Untouched(a, l.old, l.From, r.Now); !l.untouched {
+	if l.untouched = r.untouched(a, l.From); !l.untouched {
 		l.owed = a.Behind(l.old, r.Now, l.From)
 	}
 	return l
+}
+
+// untouched reports whether a device's newest plan has left it free until minute m.
+// What it may owe for plans that a restore lost is charged as ever, but is no reason to let a cut begin.
+func (r *Reconciler) untouched(a *ledger.Account, m protocol.Minute) bool {
+	plan := a.Newest()
+	borne := func(recall shard.Recall) bool { return recall.BorneBy(a, r.Now) }
+	return shard.Untouched(a, plan, m, r.Now) ||
+		r.hadLostPlans(*a) && m <= plan.Start() && m < plan.CutEnd && !slices.ContainsFunc(r.State.Devices[a.Slot].Recalls, borne)
+}
+
+// hadLostPlans reports whether a device may still be charged for catching up after plans that a restore lost.
+func (r *Reconciler) hadLostPlans(a ledger.Account) bool {
+	until := r.State.Devices[a.Slot].LostUntil
+	return until != 0 && r.Now < until+ledger.LongestCatchUp
+}
+
+// crampedByRestore reports whether the ledger charges for plans that it does not know, or for what they may have left owing.
+func (r *Reconciler) crampedByRestore() bool {
+	return r.State.Unsure(r.Transformer, r.Now) || slices.ContainsFunc(r.ledger.Accounts, r.hadLostPlans)
 }
 
 // served reports whether a leaver has a plan in this wave.
@@ -82,7 +102,7 @@ func (r *Reconciler) letGo(leavers []*leaver) (waiting []ledger.Grant) {
 			r.try(l.account, r.wayOut(l))
 		}
 	}
-	if r.State.Unsure(r.Transformer, r.Now) && r.freeFromTheFront(leavers) {
+	if r.crampedByRestore() && r.freeFromTheFront(leavers) {
 		return nil
 	}
 	// Slots move a few at a time, or every turn would be taken for them at once.

@@ -32,6 +32,8 @@ type Statement struct {
 	Booted  protocol.Minute `wire:"201"`
 	// PickingUp means that a device which a restore left in doubt may have been following its schedule since Booted.
 	PickingUp bool `wire:"1570,since6"`
+	// Warm means that its home was free and within its thermostat's swing as it sent Plan.
+	Warm bool `wire:"1640,since6"`
 }
 
 func (r *Reports) apply(a *applier) error {

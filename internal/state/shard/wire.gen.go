@@ -4497,6 +4497,11 @@ func (m *Statement) WriteWire(w *wire.Writer) {
 			w.Bool(1570, bool(m.PickingUp))
 		}
 	}
+	if w.Has(6) {
+		if m.Warm {
+			w.Bool(1640, bool(m.Warm))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4524,6 +4529,8 @@ func (m *Statement) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Booted)
 		case 1570:
 			wire.ReadBool(r, &m.PickingUp)
+		case 1640:
+			wire.ReadBool(r, &m.Warm)
 		default:
 			r.Skip()
 		}
@@ -4541,6 +4548,7 @@ func (m *Statement) ClearWire() {
 	wire.Zero(&m.Obeying)
 	wire.Zero(&m.Booted)
 	wire.Zero(&m.PickingUp)
+	wire.Zero(&m.Warm)
 }
 
 // WriteWire is for package wire.
