@@ -223,7 +223,9 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}
 			if u.RecoverOnly {
-				confine(&wish, m.plan, &u.Mandate, r.now.Minute())
+				if confine(&wish, m.plan, &u.Mandate, r.now.Minute()); !u.Protected {
+					wish.Settled = u.MayCut
+				}
 			}
 			wishes = append(wishes, wish)
 		}

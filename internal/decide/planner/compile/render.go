@@ -53,6 +53,8 @@ type Wish struct {
 	Follows bool
 	// GivenUp has the minutes in which the transformer's limit is not to be kept, so that no turn may stand in them.
 	GivenUp []grid.Span
+	// Settled has the cuts in which it may cap no minute that the device's plan leaves free.
+	Settled []commitment.Span
 }
 
 // Lasting returns the wish as it can be kept, once the round that made it is over.

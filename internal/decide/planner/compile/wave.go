@@ -123,6 +123,7 @@ func (f *fitter) begin(w Wish) attempt {
 	} else {
 		from := max(f.origin, w.From)
 		plan.Caps, plan.Discharge = f.splice(old.Caps, plan.Caps, from), f.splice(old.Discharge, plan.Discharge, from)
+		plan.Caps = f.keepFree(plan.Caps, old, w.Settled)
 		if from > f.origin && old.BoostUntil > f.now && (plan.Boost == 0 || old.BoostUntil < plan.BoostUntil) {
 			plan.Boost, plan.BoostUntil = old.Boost, old.BoostUntil
 		}
@@ -212,7 +213,7 @@ func (f *fitter) fitTurns(a *attempt) {
 	if fits && !slices.Equal(a.wished, plan.Caps) {
 		f.dropRemnants(a)
 	}
-	if !fits || !f.tradeTurns(a) || !f.keepWarm(a) {
+	if !fits || f.deepens(a) || !f.tradeTurns(a) || !f.keepWarm(a) {
 		f.Undo(a.Account)
 		a.next = nil
 	}
