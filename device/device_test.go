@@ -360,7 +360,7 @@ func TestSendsBackItsPlanOnlyWhenAsked(t *testing.T) {
 	}
 	r.runUntil(110, chilly)
 	ask()
-	if ended := r.report().Plan; ended.Validate() != nil || ended.Version != 1 || ended.End() != 0 {
+	if ended := r.report().Plan; ended != held {
 		t.Errorf("after its plan ended it sent %+v", ended)
 	}
 }

@@ -227,10 +227,7 @@ func (f *Follower) FillReport(timer protocol.Millis, r *protocol.Report) {
 	r.AskTime, r.Abilities = f.clock.ask(timer, f.memory.Boots), f.abilities
 	r.Notes, r.Plan = f.reportableNotes(), nil
 	if f.askedForPlan {
-		// One with no caps says that it has ended.
-		f.askedForPlan, r.Plan = false, cmp.Or(f.Plan(), &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
-		if held := f.memory.Plan; held != nil && held.Pickup != nil {
-			r.Plan = held // its pickup outlives its caps
-		}
+		// One that has ended goes whole too: its pickup may stand by, and nothing else shows how much of a cut was made.
+		f.askedForPlan, r.Plan = false, cmp.Or(f.memory.Plan, &protocol.Plan{Version: f.memory.Held, AdoptBy: 1})
 	}
 }

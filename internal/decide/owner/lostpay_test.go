@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // backUp returns what restores the shard to its present state and record.
@@ -35,8 +36,56 @@ func (r *rig) settledKWh() (sum float64) {
 	return sum
 }
 
-func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
+// newForgetfulRig has twenty homes whose devices send back only the version of a plan that has ended, as the protocol allows.
+func newForgetfulRig(t *testing.T) *rig {
 	r := newRig(t, 1, 20)
+	r.each(func(h *home) {
+		h.misreport = func(report *protocol.Report) {
+			if report.Plan != nil && h.heater.Plan() == nil {
+				report.Plan = &protocol.Plan{Version: report.Held, AdoptBy: 1}
+			}
+		}
+	})
+	return r
+}
+
+// payAfterALateRestore books a cut of two hours, of which some minutes are made, and restores the booking when all its plans have ended.
+func (r *rig) payAfterALateRestore(made protocol.Minute) (gave, paid float64) {
+	r.run(60)
+	order := r.admit(1, 12*60, 120, 1000)
+	r.run(3)
+	restore := r.backUp()
+	if r.run(9 * 60); made < 120 {
+		order.End, order.Revision = order.Start+made, order.Revision+1
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+	}
+	r.run(18 * 60)
+	gave = r.settledKWh()
+	restore()
+	return gave, r.settledKWh()
+}
+
+func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
+	for _, limit := range []protocol.Watts{64_000, 100_000} {
+		for _, made := range []protocol.Minute{0, 120} {
+			r := newRig(t, 1, 20)
+			r.setLimit(limit)
+			if gave, paid := r.payAfterALateRestore(made); paid > gave || paid < gave*2/3 || made > 0 && gave < 30 {
+				t.Errorf("under %d W, a cut of %d minutes gave %.1f kWh, and %.1f is paid for", limit, made, gave, paid)
+			}
+		}
+	}
+}
+
+// Expected to fail: a fault that is still open.
+func TestACancelledCutIsStillPaidWhereDevicesKeepOnlyVersions(t *testing.T) {
+	if _, paid := newForgetfulRig(t).payAfterALateRestore(0); paid == 0 {
+		t.Error("nothing is paid,", mended)
+	}
+}
+
+func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
+	r := newForgetfulRig(t)
 	r.run(60)
 	order := r.admit(1, 20, 120, 1000)
 	r.run(3)
@@ -51,7 +100,7 @@ func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
 
 func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing.T) {
 	for _, made := range []bool{false, true} {
-		r := newRig(t, 1, 20)
+		r := newForgetfulRig(t)
 		r.run(60)
 		order := r.admit(1, 12*60, 120, 1000)
 		r.run(3)
@@ -79,7 +128,7 @@ func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing
 
 func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 	for _, after := range []int{30, 600} {
-		r := newRig(t, 1, 20)
+		r := newForgetfulRig(t)
 		r.run(60)
 		order := r.admit(1, 12*60, 120, 1000)
 		r.run(3)
@@ -94,7 +143,7 @@ func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 
 func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
 	for _, doubt := range []int{10, 90} {
-		r := newRig(t, 1, 20)
+		r := newForgetfulRig(t)
 		r.run(60)
 		r.admit(1, 12*60, 120, 1000)
 		r.run(3)

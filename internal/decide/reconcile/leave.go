@@ -160,7 +160,8 @@ func (r *Reconciler) wayOut(l *leaver) *protocol.Plan {
 func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule, restarts bool) *protocol.Plan {
 	plan := r.successor(l.account, l.old, caps)
 	if plan.Discharge = l.Withdrawn(plan.Discharge); plan.End() <= r.Now {
-		return &protocol.Plan{Events: plan.Events}
+		// After a restore, this may be all that shows how much of the cut was made.
+		return &protocol.Plan{Events: plan.Events, CutEnd: min(plan.CutEnd, r.Now)}
 	}
 	if l.Excluded {
 		plan.Pickup = nil

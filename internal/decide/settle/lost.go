@@ -60,7 +60,7 @@ func (g *gap) addCut(plan *protocol.Plan, a *account, from, until protocol.Minut
 
 // cutUntil returns how far a cut was made, of the minutes for which a plan has it.
 func (g *gap) cutUntil(plan *protocol.Plan, event protocol.EventID, from, until protocol.Minute) protocol.Minute {
-	if last := g.own.last; last != nil && last.End() > 0 && slices.Contains(last.Events, event) {
+	if last := g.own.last; last != nil && max(last.End(), last.CutEnd) > 0 && slices.Contains(last.Events, event) {
 		return max(from, min(until, last.CutEnd))
 	}
 	if g.sample.Mode != protocol.ModeNormal || g.sample.Battery {
