@@ -110,9 +110,10 @@ func isIssued(account *ledger.Account, plan *protocol.Plan) bool {
 func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	d, plan := &a.Devices[s.Slot], s.Plan
 	// It may have been held by this plan, even one that has ended, or by an earlier one that was lost too.
-	// Plans are often made afresh before their cut, and then a warm home shows that none has held it.
+	// Plans are often made afresh before their cut, and then a warm home shows that none has held it. Across a second restore, that is not trusted.
 	var unknown ledger.WattMinutes
-	if unheld := s.Warm && plan.Start() > a.now; plan.Version != d.Known+1 && !unheld {
+	unheld := s.Warm && plan.Start() > a.now && plan.Version.Generation() == d.Known.Generation()
+	if plan.Version != d.Known+1 && !unheld {
 		unknown = lostDebt(account)
 	}
 	owed := max(account.Owes(a.now), account.OwesUnderLost(plan, unknown, a.now), unknown)
