@@ -113,7 +113,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	d.watchTurn(now, plan, float32(limit), off, cold && d.seenCold() && !unseen)
 
 	started := !off && c.idleFor > 0
-	free := !capped && d.Mode != protocol.ModeFallback
+	free := !capped && d.Mode != protocol.ModeFallback && (plan != nil || d.Mode != protocol.ModePlan) // a restore may have lost its plan
 	count(&c.idleFor, off)
 	d.watchLull(now.Minute(), off, limit == 0)
 	usual := d.usualHouse()

@@ -69,7 +69,7 @@ func (o *Owner) learnMinute() {
 	for _, s := range o.sections {
 		s.measureProtection()
 	}
-	o.models.Tick(o.now, o.held)
+	o.models.Tick(o.now, o.followed)
 	o.book.Tick(o.now, o.lastPlan)
 	o.archiveEvents()
 	o.traceLedgers()
@@ -128,6 +128,14 @@ func (s *section) restsOnUnsaved(book *shard.Book) bool {
 
 // held returns the last plan that a device acknowledged, or nil.
 func (o *Owner) held(slot grid.Slot) *protocol.Plan { return o.contacts[slot].acknowledged }
+
+// followed is held, or nil if the device has shown that it has gone on to a plan which a restore lost.
+func (o *Owner) followed(slot grid.Slot) *protocol.Plan {
+	if o.contacts[slot].firstAskedAt != 0 && o.state.Devices[slot].UnsureUntil != 0 {
+		return nil
+	}
+	return o.held(slot)
+}
 
 // save commits a section's models and totals.
 func (s *section) save(done func(*shard.Result)) {

@@ -161,7 +161,7 @@ func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.
 
 func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
 	for limit := protocol.Watts(66_000); limit <= 78_000; limit += 2000 {
-		for _, wait := range []int{0, 10, 25} {
+		for _, wait := range []int{0, 10, 25, 60} {
 			r := newRestoredStreet(t, limit, false)
 			r.run(wait)
 			r.releaseAll()
@@ -171,5 +171,17 @@ func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
 				t.Errorf("%d releases on a limit of %d W had the homes draw %d W, with room for %d W", released, limit, peak, room)
 			}
 		}
+	}
+}
+
+// Expected to fail: a fault that is still open.
+func TestReleasesBesideLostPlansStillOverloadATightStreet(t *testing.T) {
+	const limit = 62_000
+	r := newRestoredStreet(t, limit, false)
+	r.releaseAll()
+	if over := r.peakQuarterHour(240) - (limit - 66_000 + roomForPumps); over <= 0 {
+		t.Error("the homes keep within their room,", mended)
+	} else if over > 5000 {
+		t.Errorf("the room is passed by %d W, which is more than is known", over)
 	}
 }
