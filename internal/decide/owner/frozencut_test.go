@@ -24,7 +24,7 @@ func (r *rig) needlessCaps(end protocol.Minute, limit protocol.Watts) (minutes i
 		}
 		r.metered(1, usualOther)
 		for m := r.minute(0); m < end; m++ {
-			load, capped := protocol.Watts(usualOther), 0
+			load, capped := usualOther, 0
 			for i, h := range r.homes {
 				if before[i].At(m) != 0 {
 					load += pump
