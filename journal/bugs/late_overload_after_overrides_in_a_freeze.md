@@ -10,4 +10,5 @@
   - An overridden home counts as drawing nothing for four fifths of its expected rest. Ten streets passed their limits, but one went from 65 to 71 kW on a limit of 66, and the first one from 73 to 76.
   - The turns that such a home is charged for and will not use also count as room (no floor of zero in `surge`). The coldest home rose from 18.7 to 19.5 °C and the highest peak fell from 79 to 76 kW, but 13 streets passed their limits, one of them going from 60 to 67 kW on 66. So warmer homes are not enough: they also have to be out of step.
 - **Fix:** [One planner](../one-planner.md) runs in a freeze, and this street peaks at 57 kW. Of 24 streets with 4 to 12 overrides, 6 still pass their limits, where 10 did.
+  In what is left, the 12 stay in step, and by themselves take the street to 56 kW every four hours. Neighbours are let go while still cold, as those rest, and are still running when they return.
 - **Test:** `TestNeighboursMakeRoomForOverridesInAFreeze` in internal/decide/owner
