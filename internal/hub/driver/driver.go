@@ -129,7 +129,7 @@ type Reading struct {
 	Scale                 device.Scale
 	// Ungoverned says that Setpoint does not govern its heating at present, as when it is turned off.
 	Ungoverned bool
-	// Polled says that Setpoint may be only the bridge's echo of an order, until it next asks the device.
+	// Polled says that a setting may be only the bridge's echo of an order, until it next asks the device.
 	Polled bool
 	// Preset names the set of settings that it is using, if it has several. Each of its modes may have its own.
 	Preset string

@@ -41,6 +41,8 @@ func (e *entity) text(attribute string) string {
 	return text
 }
 
+func (e *entity) preset() string { return cmp.Or(e.text("preset_mode"), e.text("away_mode")) }
+
 func (e *entity) hasMode(wanted ...string) bool {
 	modes, _ := e.Attributes["hvac_modes"].([]any)
 	return slices.ContainsFunc(wanted, func(mode string) bool { return slices.Contains(modes, any(mode)) })
@@ -82,6 +84,8 @@ type port struct {
 	// unit is that of every climate and water-heater entity, as of unitAt.
 	unit   unit
 	unitAt time.Time
+	// setsMode and setsPreset say what it last took to resume a schedule.
+	setsMode, setsPreset bool
 }
 
 // Open implements driver.Driver.
@@ -136,7 +140,7 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 	}
 	r.Temperature, r.Setpoint = p.unit.celsius(e.number("current_temperature")), p.unit.celsius(e.number(e.heatingTarget()))
 	r.Polled = true // nothing tells which integrations poll
-	r.Preset = driver.PresetOf(e.State, cmp.Or(e.text("preset_mode"), e.text("away_mode")))
+	r.Preset = driver.PresetOf(e.State, e.preset())
 	r.Scale = device.Scale{
 		Origin: p.unit.origin, Step: p.unit.degree * max(e.number("target_temp_step").Value, p.unit.usualStep),
 		Least: p.unit.celsius(e.number("min_temp")).Value, Most: p.unit.celsius(e.number("max_temp")).Value,
@@ -161,14 +165,12 @@ func (p *port) Read(ctx context.Context) (r driver.Reading, err error) {
 }
 
 func (p *port) Write(ctx context.Context, order driver.Order) error {
+	if order.Preset != "" {
+		return p.resume(ctx, order.Preset)
+	}
 	e := &p.last
 	service, data := "set_temperature", map[string]any{"entity_id": e.ID}
-	mode, preset := driver.SplitPreset(order.Preset)
 	switch target := e.heatingTarget(); {
-	case order.Preset != "" && mode != e.State:
-		service, data["hvac_mode"] = "set_hvac_mode", mode
-	case order.Preset != "":
-		service, data["preset_mode"] = "set_preset_mode", preset
 	case e.domain() == "switch":
 		service = map[bool]string{true: "turn_on", false: "turn_off"}[order.On]
 	case target == "target_temp_low":
@@ -178,4 +180,23 @@ func (p *port) Write(ctx context.Context, order driver.Order) error {
 		data[target] = p.unit.reading(order.Setpoint)
 	}
 	return p.call(ctx, "services/"+e.domain()+"/"+service, data, new(json.RawMessage))
+}
+
+// resume sets whichever of the mode and the preset differ. If neither does, that may be an echo, so it sets the same as last time.
+func (p *port) resume(ctx context.Context, both string) (err error) {
+	e := &p.last
+	set := func(key, value string) error {
+		return p.call(ctx, "services/"+e.domain()+"/set_"+key, map[string]any{"entity_id": e.ID, key: value}, new(json.RawMessage))
+	}
+	mode, preset := driver.SplitPreset(both)
+	if otherMode, otherPreset := mode != e.State, preset != e.preset(); otherMode || otherPreset {
+		p.setsMode, p.setsPreset = otherMode, otherPreset
+	}
+	if p.setsMode {
+		err = set("hvac_mode", mode)
+	}
+	if p.setsPreset && err == nil {
+		err = set("preset_mode", preset)
+	}
+	return err
 }

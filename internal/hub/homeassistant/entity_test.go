@@ -1,10 +1,13 @@
 package homeassistant_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -82,6 +85,35 @@ func TestAScheduleIsResumedByItsModeOrItsPreset(t *testing.T) {
 			t.Fatal(err)
 		} else if got := <-calls; got != "/api/services/climate/"+want {
 			t.Errorf("for %s it calls %s", preset, got)
+		}
+	}
+}
+
+func TestAScheduleIsResumedByWhatDiffers(t *testing.T) {
+	for shown, want := range map[string]string{"heat/Manual": "hvac_mode preset_mode ", "auto/Manual": "preset_mode ", "heat/Program": "hvac_mode "} {
+		var mu sync.Mutex
+		state, calls := shown, ""
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			mu.Lock()
+			defer mu.Unlock()
+			if name, ok := strings.CutPrefix(r.URL.Path, "/api/services/climate/set_"); ok {
+				state, calls = "auto/Program", calls+name+" "
+			}
+			mode, preset := driver.SplitPreset(state)
+			_, _ = fmt.Fprintf(w, `{"unit_system":{"temperature":"°C"},"entity_id":"climate.a","state":%q,"attributes":{"preset_mode":%q}}`, mode, preset)
+		}))
+		h, err := homeassistant.New(homeassistant.Settings{URL: server.URL, Token: "token"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		port := h.Open(driver.Target{Address: "climate.a"})
+		for range 2 { // the second follows what may be an echo
+			_, unread := port.Read(t.Context())
+			err = errors.Join(err, unread, port.Write(t.Context(), driver.Order{Preset: "auto/Program"}))
+		}
+		h.Close()
+		if server.Close(); err != nil || calls != want+want {
+			t.Errorf("from %s it sets %s: %v", shown, calls, err)
 		}
 	}
 }

@@ -40,8 +40,8 @@ type Dial struct {
 	Lost bool `json:"lost,omitempty"`
 	// Preset is the device's present one.
 	Preset string `json:"preset,omitempty"`
-	// Schedule is the preset in which it followed its own schedule, until an order of the hub's ended that.
-	Schedule string `json:"schedule,omitempty"`
+	// From is the one that it had before, if an order of the hub's changed that.
+	From string `json:"schedule,omitempty"`
 	// Shelved has the hold that each preset may have put aside, and Ended the last that ended in any other way.
 	Shelved []Hold `json:"shelves,omitempty"`
 	Ended   Hold   `json:"ended,omitzero"`
@@ -70,8 +70,8 @@ type hand struct {
 	presetUntil, movedUntil protocol.Millis
 	// parting says that a stopping hub has yet to repeat its last order.
 	parting bool
-	// single says that the last order has been sent only once.
-	single bool
+	// single says that the last order has been sent only once, and echoed that this reading shows such an order's preset.
+	single, echoed bool
 }
 
 func (h *hand) near(a, b int32) bool { return max(a-b, b-a) <= h.slack }
@@ -219,7 +219,7 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 	if leaving && repeat && h.visible && h.answers() {
 		h.taken(timer)
 		d.Ended.Unsure = d.Ended != Hold{} // until it settles, this may be only its bridge's echo
-		h.parting = d.Ended.Unsure && h.polled
+		h.parting = h.polled
 	}
 	if h.keeper.dirty {
 		h.keeper.save()
@@ -228,8 +228,7 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 		h.parting = false
 		return d.Own, true // an echo can outlast the hub, and hide a lost order
 	}
-	// An order that is shown at once may be only an echo, which would hide its loss for minutes. A later repeat could undo a change that has yet to be polled.
-	if h.single && h.polled && h.visible && repeat && n > 1 && h.shown == h.wanted && timer-h.sentAt < doubting {
+	if h.mayEcho(timer) && h.visible && repeat && n > 1 && h.shown == h.wanted {
 		h.single = false
 		return h.wanted, true
 	}
@@ -245,6 +244,16 @@ func (h *hand) turn(timer protocol.Millis, leaving bool) (setting int32, send bo
 			return 0, false // a crash would lose the resident's setting
 		}
 	}
-	h.sentAt, h.wait, h.single = timer, backOff(h.wait), h.wait == 0
+	h.sent(timer)
 	return h.wanted, true
+}
+
+func (h *hand) sent(timer protocol.Millis) {
+	h.sentAt, h.wait, h.single = timer, backOff(h.wait), h.wait == 0
+}
+
+// mayEcho reports whether to repeat an order that shows now. An echo would hide its loss for minutes.
+// A later repeat could undo a change that has yet to be polled.
+func (h *hand) mayEcho(timer protocol.Millis) bool {
+	return h.single && h.polled && timer-h.sentAt < doubting
 }

@@ -18,8 +18,9 @@ const (
 type Hold struct {
 	Given int32 `json:"given"`
 	Own   int32 `json:"own"`
-	// Preset is the one in which it was given.
+	// Preset is the one in which it was given, and From is as in Dial.
 	Preset string `json:"preset,omitempty"`
+	From   string `json:"from,omitempty"`
 	// At is when it ended, and Undone says that the hub did not end it.
 	At     protocol.Instant `json:"at,omitempty"`
 	Undone bool             `json:"undone,omitempty"`
@@ -33,7 +34,7 @@ type Hold struct {
 func (d *Dial) hold() (Hold, bool) {
 	for _, given := range slices.Backward(d.Given) {
 		if given != d.Own && given != 0 {
-			return Hold{Given: given, Own: d.Own, Preset: d.Preset}, true
+			return Hold{Given: given, Own: d.Own, Preset: d.Preset, From: d.From}, true
 		}
 	}
 	return Hold{}, false
@@ -68,9 +69,11 @@ func (h *hand) recognise(timer protocol.Millis, value int32) {
 // Its bridge may show the two changes in either order, up to flickering apart.
 func (h *hand) seePreset(timer protocol.Millis, preset string, value int32) {
 	d := &h.keeper.Dial
-	if preset != d.Preset {
-		h.shelve(!h.theirs(value))
-		d.Preset, h.presetUntil, h.keeper.dirty = preset, timer+flickering, true
+	if h.echoed = false; preset != d.Preset {
+		h.changePreset(timer, preset, value)
+	}
+	if len(d.Given) == 0 && !d.owesSchedule() {
+		d.From = ""
 	}
 	moved := value != h.shown && (h.shownAt != 0 || h.theirs(value))
 	if moved {
@@ -106,6 +109,6 @@ func (h *hand) shelve(along bool) {
 
 func (h *hand) resume(hold *Hold) {
 	d := &h.keeper.Dial
-	d.Known, d.Own, d.Given, d.Reached = true, hold.Own, []int32{hold.Given}, false
+	d.Known, d.Own, d.Given, d.From, d.Reached = true, hold.Own, []int32{hold.Given}, hold.From, false
 	*hold, h.wait, h.keeper.dirty = Hold{}, 0, true
 }

@@ -125,3 +125,43 @@ func TestAHoldThatCameAlongIntoAnotherModeReturnsOnlyWithItsOwn(t *testing.T) {
 		h.expect(fmt.Sprint("it is ", want, " with a gap of ", gap), h.run(minute).Setpoint == want && h.Setpoint.Value == want)
 	}
 }
+
+// namedRoom has been held for a minute. Its preset is whichever has its setpoint, as with Home Assistant's generic thermostat.
+func namedRoom(t *testing.T, names map[protocol.CentiC]string) *home {
+	h := held(t, driver.Thermostat, driver.Reading{Setpoint: celsius(2100), Temperature: celsius(2090), Scale: halves, Preset: "heat/" + names[2100], Polled: true}, 0)
+	h.obey = func(order driver.Order) {
+		h.Preset, h.Setpoint = "heat/"+names[order.Setpoint], celsius(order.Setpoint)
+	}
+	h.run(minute)
+	return h
+}
+
+func TestAPresetThatFollowsTheSetpointKeepsNoHold(t *testing.T) {
+	for _, names := range []map[protocol.CentiC]string{{2100: "home"}, {1900: "sleep"}, {2100: "home", 1900: "sleep"}} {
+		for _, overridden := range []bool{false, true} {
+			h := namedRoom(t, names)
+			if overridden {
+				h.obey(driver.Order{Setpoint: 2100})
+			}
+			h.run(200 * minute)
+			for _, chosen := range []protocol.CentiC{1900, 2100, 1900} {
+				h.obey(driver.Order{Setpoint: chosen})
+				h.expect(fmt.Sprint(chosen, " stays with ", names, overridden), h.run(5*minute).Setpoint == chosen && h.Setpoint.Value == chosen)
+			}
+		}
+	}
+}
+
+func TestAnEchoLeavesNoTankOff(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		h, orders := held(t, driver.Tank, driver.Reading{Temperature: celsius(5700), On: driver.Just(true), Polled: true}, minute), 0
+		h.obey = func(order driver.Order) { h.On.Value, orders = order.On, orders+1 }
+		if stops {
+			h.Leave()
+		}
+		for end := h.now.Add(200 * minute); !h.Settled() && h.now < end; {
+			h.run(1)
+		}
+		h.expect("it is turned on twice", h.On.Value && orders == 2)
+	}
+}

@@ -75,7 +75,7 @@ type Kept struct {
 }
 
 // Altered reports whether the device may be other than as its resident had it.
-func (k *Kept) Altered() bool { return len(k.Dial.Given) > 0 || k.Dial.Schedule != "" || k.Limited }
+func (k *Kept) Altered() bool { return len(k.Dial.Given) > 0 || k.Dial.owesSchedule() || k.Limited }
 
 // Attach forgets what was learned of the equipment, as it is paired. If that is the same as before and
 // was never given back, its resident's setting stays. The time since it was last seen is still to be counted.

@@ -1,38 +1,59 @@
 package steward
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
 )
 
-// seeSchedule must come before seePreset. Some thermostats leave their own schedules when they are given a setpoint.
-func (h *hand) seeSchedule(timer protocol.Millis, preset string) {
+// owesSchedule reports whether the thermostat followed its own schedule until the hub gave it a setpoint.
+func (d *Dial) owesSchedule() bool { return driver.EndsSchedule(d.From, d.Preset) }
+
+// changePreset tells what an order has done to the preset from what the resident has.
+func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 	d := &h.keeper.Dial
-	if preset == d.Preset {
-		return
-	}
-	if d.Schedule != "" {
-		d.Schedule, d.Ended = "", Hold{} // the schedule may happen to have the setpoint that was held
-	}
 	shownBy := h.sentAt + flickering
 	if h.polled {
 		shownBy = h.sentAt + echoing
 	}
-	if _, held := d.hold(); held && (len(d.Given) > 1 || h.sentAt != 0 && timer < shownBy) && driver.EndsSchedule(d.Preset, preset) {
-		d.Schedule, d.Preset, h.keeper.dirty = d.Preset, preset, true
+	_, held := d.hold()
+	onItsWay, from := len(d.Given) > 1, d.Preset
+	if d.owesSchedule() {
+		from, d.Ended = d.From, Hold{} // the schedule may happen to have the setpoint that was held
 	}
+	switch {
+	case d.owesSchedule() && len(d.Given) == 0: // it may be only half way back
+		h.echoed = preset == from && h.mayEcho(timer)
+	case held && (onItsWay || h.sentAt != 0 && timer < shownBy) && driver.EndsSchedule(d.Preset, preset):
+	case onItsWay && !h.theirs(value):
+		if d.Given[len(d.Given)-1] != d.Own { // a hold that the hub ends is not put aside
+			h.shelve(true)
+		}
+	default:
+		h.shelve(!h.theirs(value))
+		from = ""
+	}
+	// From here a setpoint leads to the preset of such a hold, so it will be there only if somebody sets it.
+	d.Shelved = slices.DeleteFunc(slices.Clone(d.Shelved), func(hold Hold) bool { return hold.From != "" && hold.From == preset })
+	d.From, d.Preset, h.presetUntil, h.keeper.dirty = from, preset, timer+flickering, true
 }
 
 // resumeSchedule returns the preset to send, if the thermostat has its resident's setpoint back but not their schedule.
 func (h *hand) resumeSchedule(timer protocol.Millis, leaving bool) string {
 	d := &h.keeper.Dial
-	if d.Schedule == "" || len(d.Given) > 0 || !h.visible || timer < h.sentAt+h.patience(leaving) {
+	if h.echoed {
+		h.echoed, h.single = false, false
+		return d.Preset
+	}
+	if !d.owesSchedule() || len(d.Given) > 0 || !h.visible || timer < h.sentAt+h.patience(leaving) {
 		return ""
 	}
 	if h.wait == longestWait && !leaving {
-		d.Schedule, h.wait, h.keeper.dirty = "", 0, true // it takes no such order
+		d.From, h.wait, h.keeper.dirty = "", 0, true // it takes no such order
 		return ""
 	}
-	h.sentAt, h.wait, h.parting = timer, backOff(h.wait), false // another setpoint would end the schedule again
-	return d.Schedule
+	h.sent(timer)
+	h.parting = false // another setpoint would end the schedule again
+	return d.From
 }

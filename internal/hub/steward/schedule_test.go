@@ -53,3 +53,38 @@ func TestAThermostatThatWillNotResumeIsLeft(t *testing.T) {
 	h.obey = func(order driver.Order) { h.Setpoint.Value = max(h.Setpoint.Value, order.Setpoint) }
 	h.expect("at its resident's setpoint", h.run(200*minute).Setpoint == 2100 && h.Left())
 }
+
+func TestAResidentWhoResumesTheirScheduleEndsTheHold(t *testing.T) {
+	for _, gap := range []protocol.Millis{-30 * protocol.Second, 0, 30 * protocol.Second} {
+		h := scheduledRoom(t, "heat/schedule", "heat/manual")
+		h.choose("heat/schedule", 2100, gap)
+		h.run(200 * minute)
+		h.choose("heat/manual", 1900, 0)
+		h.expect("a later 19 °C is theirs", h.run(minute).Setpoint == 1900 && h.Preset == "heat/manual")
+	}
+}
+
+func TestAHoldThatComesBackStillOwesTheSchedule(t *testing.T) {
+	h := scheduledRoom(t, "heat/schedule", "heat/manual")
+	h.choose("heat/away", 1600, 0)
+	h.run(200 * minute)
+	h.restart(0)
+	h.choose("heat/manual", 1900, 0)
+	h.run(minute)
+	h.expect("it is resumed", h.Preset == "heat/schedule" && h.Left())
+}
+
+func TestAScheduleIsResumedThoughAnOrderIsEchoedOrHalfTaken(t *testing.T) {
+	for _, first := range []string{"auto/Program", "auto/Manual", "heat/Program"} {
+		h, orders := scheduledRoom(t, "auto/Program", "heat/Manual"), 0
+		h.obey = func(order driver.Order) {
+			if order.Preset == "" {
+				h.Setpoint.Value = order.Setpoint
+			} else if h.Preset, orders = order.Preset, orders+1; orders == 1 {
+				h.Preset = first
+			}
+		}
+		h.run(200 * minute)
+		h.expect("it is sent again after "+first, h.Preset == "auto/Program" && orders == 2 && h.Left())
+	}
+}

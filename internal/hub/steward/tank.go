@@ -71,9 +71,9 @@ func (t *tank) floor(r *driver.Reading) protocol.CentiC {
 func (t *tank) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	k, top := t.hand.keeper, t.spec.Hot
 	t.unwatched = k.unwatched > 0 || t.unwatched && t.doubting()
-	t.hand.visible, t.hand.slack = false, 0
+	t.hand.visible, t.hand.slack, t.hand.polled = false, 0, r.Polled
 	if r.Setpoint.Known {
-		t.hand.slack, t.hand.converted, t.hand.polled = setpointSlack, r.Scale.Converted, r.Polled
+		t.hand.slack, t.hand.converted = setpointSlack, r.Scale.Converted
 		t.hand.seePreset(timer, r.Preset, int32(r.Setpoint.Value))
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.tank.Follower))
 		top = protocol.CentiC(t.hand.own())

@@ -33,7 +33,6 @@ func restrained(f *device.Follower) bool {
 
 func (t *thermostat) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	if t.hand.visible, t.hand.converted, t.hand.polled = false, r.Scale.Converted, r.Polled; r.Setpoint.Known {
-		t.hand.seeSchedule(timer, r.Preset)
 		t.hand.seePreset(timer, r.Preset, int32(r.Setpoint.Value))
 		turned = t.hand.see(timer, int32(r.Setpoint.Value), restrained(&t.setBack.Follower))
 	}
