@@ -41,7 +41,7 @@ func (c *Config) Connect(now func() time.Time) (Drivers, error) {
 	}
 	add("zigbee2mqtt", c.Zigbee.URL != "", func() (driver.Driver, error) { return zigbee.Connect(c.Zigbee) })
 	add(OCPP, c.OCPP.Listen != "", func() (driver.Driver, error) { return ocpp.New(c.OCPP, now) })
-	add(SunSpec, c.SunSpec != "", func() (driver.Driver, error) { return sunspec.New(c.SunSpec) })
+	add(SunSpec, c.SunSpec != "", func() (driver.Driver, error) { return sunspec.New(c.SunSpec, now) })
 	add(HomeAssistant, c.HomeAssistant.URL != "", func() (driver.Driver, error) { return homeassistant.New(c.HomeAssistant) })
 	for _, p := range c.Devices {
 		if drivers[p.Driver] == nil && failed == nil {

@@ -141,10 +141,14 @@ type Reading struct {
 	// Taken is the Serial of the order that a charger or a battery has, or zero if it may have lost that.
 	Taken uint32
 	Car   Car
+	// CatchingUp says that a charger may have yet to tell why its session ended while it was cut off.
+	CatchingUp bool
 
 	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
 	Charged, Reserved float64
 	HomeLoad          protocol.Watts
+	// Barred says that its owner lets a battery supply nothing. Until a Port has had an order, it takes every limit for the owner's.
+	Barred bool
 	// Limits are those that a battery has now. Own replaces that of the last order, if its owner has changed them since.
 	Limits, Own Maybe[Limits]
 }

@@ -25,6 +25,7 @@ var carIn = map[string]driver.Car{
 // request has the fields that the hub reads, of all the calls that a charger makes.
 type request struct {
 	ConnectorID   int
+	TransactionID any
 	Status        string
 	MeterValue    []moment
 	Reason, IDTag string
@@ -72,13 +73,13 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	case "StopTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
-		c.ending = r.ending(c.card)
+		c.ending, c.unstopped = r.ending(c.card), false
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r)
 		// Some chargers apply a default profile only to a transaction that was running when it came.
-		c.taken, c.ending, c.card = 0, unexplained, r.IDTag
+		c.taken, c.ending, c.card, c.unstopped = 0, unexplained, r.IDTag, true
 		return object{"idTagInfo": accepted, "transactionId": now.Unix() % (1 << 31)}, nil
 	case "StatusNotification", "MeterValues":
 		var r request
@@ -119,6 +120,9 @@ func (c *charger) hear(r *request) {
 	for _, moment := range r.MeterValue {
 		energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1)
 		if !c.queue.present(moment.Timestamp, c.time()) {
+			if r.TransactionID != nil {
+				c.behindAt, c.unstopped = c.server.now(), true
+			}
 			if energy.Value > c.reading.Energy.Value {
 				c.reading.Energy = driver.Maybe[protocol.WattHours]{} // it has moved on, to this or further
 			}
@@ -138,6 +142,8 @@ func (c *charger) hear(r *request) {
 func (c *charger) present() driver.Reading {
 	r := c.reading
 	r.Early = (!c.toldStatus || !c.toldMeter) && c.server.now().Before(c.answerBy)
+	quiet := c.server.now().Sub(c.behindAt)
+	r.CatchingUp = quiet < queueGap || c.unstopped && quiet < stopGap
 	if r.Taken = c.taken; c.server.now().Sub(c.sampledAt) > sampleLasts {
 		r.Power = driver.Maybe[protocol.Watts]{}
 	}

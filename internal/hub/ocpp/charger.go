@@ -24,6 +24,9 @@ const (
 	backdated = time.Minute
 	// clockSlack is how far the hub's time may move before the charger is asked to take it afresh.
 	clockSlack = 5 * time.Second
+	// A charger that was cut off tells its status ahead of its queue. That has ended once nothing has come
+	// of it for queueGap, or for stopGap if a session lacks its StopTransaction. Many retry only each minute.
+	queueGap, stopGap = 10 * time.Second, 90 * time.Second
 )
 
 // charger is a driver.Port.
@@ -56,6 +59,9 @@ type charger struct {
 	toldStatus, toldMeter bool
 	answerBy              time.Time
 	queue                 queue
+	// behindAt is when it connected, or last sent an old sample of a session. Unstopped says that the last session has had no StopTransaction.
+	behindAt  time.Time
+	unstopped bool
 }
 
 type abilities struct {
@@ -73,7 +79,7 @@ func (c *charger) attach(s *session) {
 	if c.session != nil {
 		c.session.conn.Close()
 	}
-	c.session, c.refused = s, ""
+	c.session, c.refused, c.behindAt = s, "", c.server.now()
 	c.forget()
 }
 

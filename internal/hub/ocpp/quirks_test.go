@@ -113,3 +113,28 @@ func TestAnyCardIsAccepted(t *testing.T) {
 		t.Error("it is refused, so close the bug:", answer)
 	}
 }
+
+func TestAChargerHasTimeToSendAQueuedStop(t *testing.T) {
+	for _, c := range []struct {
+		before, after string
+		samples, want int
+	}{{"Heartbeat", "Heartbeat", 0, 10}, {"StartTransaction", "Heartbeat", 0, 90}, {"StartTransaction", "StopTransaction", 0, 10}, {"Heartbeat", "Heartbeat", 200, 90}} {
+		now := time.Unix(1e9, 0)
+		clock := func() time.Time { return now }
+		box := &charger{server: &Server{now: clock, wall: clock}}
+		_, _ = box.answer(c.before, []byte("{}"))
+		box.attach(nil)
+		for range c.samples {
+			now = now.Add(time.Second)
+			_, _ = box.answer("MeterValues", []byte(`{"connectorId":1,"transactionId":7,"meterValue":[{"timestamp":"2001-01-01T00:00:00Z"}]}`))
+		}
+		_, _ = box.answer(c.after, []byte("{}"))
+		waited := 0
+		for ; box.present().CatchingUp && waited < 1000; waited++ {
+			now = now.Add(time.Second)
+		}
+		if waited != c.want {
+			t.Errorf("%+v: it has %d s", c, waited)
+		}
+	}
+}

@@ -25,6 +25,7 @@ type battery struct {
 	// homeLoad is all else that its home draws, and recent the readings of the last meterLag.
 	homeLoad protocol.Watts
 	recent   []flow
+	barred   bool
 }
 
 type flow struct {
@@ -42,6 +43,7 @@ func newBattery(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Foll
 // change of supply would pass for one of load, and call for another.
 func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	b.courier.see(r)
+	b.barred = r.Barred && (!b.courier.keeper.Limited || b.courier.serial != 0) // a crash may have left a limit of ours
 	power = r.Power.Value
 	b.recent = append(slices.DeleteFunc(b.recent, func(f flow) bool { return timer-f.at > meterLag }), flow{timer, power})
 	grid, least, most := r.HomeLoad+power, power, power
@@ -95,4 +97,7 @@ func (b *battery) fill(timer protocol.Millis, r *driver.Reading, report *protoco
 	b.battery.FillReport(timer, report)
 	charge := b.charge(r)
 	report.Stored, report.Reserve, report.HomeLoad = charge.Stored, charge.Reserve, charge.HomeLoad
+	if b.barred {
+		report.Reserve = b.spec.Capacity // so that no supply is counted on
+	}
 }

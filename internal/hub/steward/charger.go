@@ -26,7 +26,7 @@ type charger struct {
 	// ended says that the car was last seen with no session.
 	ended bool
 	// stalled says that a pause has left the car with no session. One was last asked for at startedAt.
-	stalled              bool
+	stalled, catchingUp  bool
 	startedAt, startWait protocol.Millis
 }
 
@@ -44,6 +44,7 @@ func (c *charger) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	}
 	power = drawOf(r, running, r.Car == driver.Charging || r.Car == driver.Untold && c.keeper.Visit.Since != 0 && c.offer > 0)
 	c.watchCar(timer, r, power)
+	c.catchingUp = r.CatchingUp
 	if c.stalled = c.keeper.Visit.Paused && sessionless(r.Car); !c.keeper.Visit.Paused {
 		c.startWait = 0
 	}
@@ -87,7 +88,7 @@ func (c *charger) order(timer protocol.Millis, leaving bool) (driver.Order, bool
 	}
 	_, changed := offers.FirstDifference(c.sent, now.Minute())
 	serial, send := c.courier.send(timer, changed, len(offers) > 0, leaving)
-	start := c.stalled && (c.offer > 0 || leaving) && timer >= c.startedAt+c.startWait
+	start := c.stalled && (c.offer > 0 && !c.catchingUp || leaving) && timer >= c.startedAt+c.startWait
 	if start {
 		serial, send, c.startedAt, c.startWait = c.courier.serial, true, timer, backOff(c.startWait)
 	}

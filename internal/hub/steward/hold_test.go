@@ -165,3 +165,13 @@ func TestAnEchoLeavesNoTankOff(t *testing.T) {
 		h.expect("it is turned on twice", h.On.Value && orders == 2)
 	}
 }
+
+func TestABatteryThatMayNotSupplyOffersNoCharge(t *testing.T) {
+	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Charged: 0.9, Reserved: 0.2, Barred: true}, minute)
+	h.expect("all of it is reserved", h.last.Reserve == 10_000)
+	h.Barred = false
+	h.expect("until the bar is lifted", h.run(minute).Reserve == 2000)
+	h.Barred = true
+	h.restart(0)
+	h.expect("a limit that a crashed hub left is no bar", h.run(1).Reserve == 2000)
+}

@@ -69,3 +69,14 @@ func TestAStopThatIsOnlyImpliedStrandsNoPausedCar(t *testing.T) {
 	h := held(t, driver.Charger, driver.Reading{Car: driver.Charging, Power: driver.Just[protocol.Watts](7200)}, 200*minute)
 	h.expect("but not for a car that was free", !h.idle(driver.PerhapsStopped, 600*minute))
 }
+
+func TestNoSessionIsBegunWhileItsChargerCatchesUp(t *testing.T) {
+	for car, want := range map[driver.Car]bool{driver.Stopped: false, driver.Finished: true} {
+		h := pausedCar(t, minute)
+		h.CatchingUp = true
+		h.Override(h.timer())
+		early := h.idle(driver.Finished, 20*protocol.Second)
+		h.CatchingUp = false
+		h.expect("the reason for the stop decides", !early && h.idle(car, 4*protocol.Second) == want)
+	}
+}

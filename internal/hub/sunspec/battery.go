@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/simonvetter/modbus"
 
@@ -34,6 +35,7 @@ var meters = []uint16{201, 202, 203, 204, 211, 212, 213, 214}
 // battery is a driver.Port.
 type battery struct {
 	place
+	now     func() time.Time
 	client  *modbus.ModbusClient // nil while it is not connected
 	models  []model
 	lease   uint16 // the seconds that its revert timer is given
@@ -88,7 +90,8 @@ func (b *battery) read() (r driver.Reading, err error) {
 	}
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
-	b.see(controlsOf(b.storage))
+	b.see(controlsOf(b.storage), b.now())
+	r.Barred = b.barred()
 	if r.Limits = b.shown.limits(); b.revised {
 		r.Own = b.own.limits()
 	}
@@ -192,7 +195,7 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		none := rate(driver.Maybe[protocol.Watts]{}, 1, 0)
 		b.own = controls{0, none, none, b.lease}
 	} else if !b.limiting {
-		b.own = controls{was[0], was[1], was[2], was[3]}
+		b.own, b.ownAt = controls{was[0], was[1], was[2], was[3]}, b.now()
 	}
 	m := b.find(storageModel)
 	if b.serial, b.earlier, b.limiting = order.Serial, b.given, c.mode != 0; !b.limiting {
@@ -201,6 +204,7 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 	}
 	c = c.within(b.own)
 	b.given = c
+	began := b.now()
 	// No limit goes in before its timer. The rates go together, since an inverter refuses a range whose ends have crossed.
 	err := m.write(b.client, rvrtTms, c.revert)
 	if err == nil {
@@ -214,6 +218,13 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 	}
 	if err == nil {
 		err = m.write(b.client, storCtlMod, c.mode)
+	}
+	if err == nil {
+		b.renewedAt = began
+		// Only from an order that was seen to stand can the owner's next change be told. If this fails, so will the next reading.
+		if storage, failed := m.read(b.client); failed == nil && controlsOf(storage) == c {
+			b.shown = c
+		}
 	}
 	return b.explain(err)
 }

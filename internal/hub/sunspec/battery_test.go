@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"reflect"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
@@ -45,7 +47,7 @@ func open(t *testing.T, maker string, points map[int]uint16) driver.Port {
 			v.serve(conn)
 		}
 	}()
-	var all Inverters
+	all := Inverters{now: func() time.Time { return time.Unix(1e9, 0) }}
 	t.Cleanup(func() { all.Close(); listener.Close() })
 	return all.Open(driver.Target{Address: listener.Addr().String()})
 }
@@ -156,6 +158,7 @@ func TestWhatAnOwnerChangesInACutIsTheirs(t *testing.T) {
 		for point, value := range c.change {
 			err = errors.Join(err, b.find(storageModel).write(b.client, uint16(point), value))
 		}
+		b.pass(driver.Lease.Duration()) // so the timer may have run out
 		own := cmp.Or(after(t, b).Own, hold.Own)
 		b.claim = claim{} // the hub restarts
 		if r := after(t, b, driver.Order{Serial: 2, Own: own}); err != nil || r.Limits.Value != c.want {
@@ -200,5 +203,103 @@ func TestAnOwnerMayWriteOnePointAtATime(t *testing.T) {
 				t.Errorf("%v under %d W: it was given back %v", c, most, r.Limits.Value)
 			}
 		}
+	}
+}
+
+// pass lets so long go by.
+func (b *battery) pass(d time.Duration) {
+	then := b.now().Add(d)
+	b.now = func() time.Time { return then }
+}
+
+// set is its owner writing some points.
+func (b *battery) set(t *testing.T, points map[uint16]uint16) {
+	for point, value := range points {
+		if err := b.find(storageModel).write(b.client, point, value); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestLimitsThatEndBeforeTheirTimerWereLifted(t *testing.T) {
+	for _, maker := range []string{"Test", "Fronius"} {
+		b := open(t, maker, map[int]uint16{storCtlMod: limitsDischarge, outWRte: 0}).(*battery)
+		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+		after(t, b, hold)
+		for range 4 {
+			b.pass(2 * time.Second)
+			after(t, b)
+		}
+		b.set(t, map[uint16]uint16{storCtlMod: 0})
+		b.pass(2 * time.Second)
+		after(t, b)
+		if r := after(t, b, hold, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value[0] != 0 {
+			t.Errorf("%s was given back %v", maker, r.Limits)
+		}
+	}
+}
+
+func TestALimitJustAfterANewOrderIsTheOwners(t *testing.T) {
+	b := open(t, "Test", nil).(*battery)
+	own := after(t, b).Limits
+	supply := func(w protocol.Watts) driver.Order {
+		return driver.Order{Serial: uint32(w), Range: driver.Range{Least: driver.Just(-w), Most: driver.Just(-w)}, Own: own}
+	}
+	after(t, b, supply(1500))
+	err := b.Write(t.Context(), supply(1800))
+	b.set(t, map[uint16]uint16{storCtlMod: limitsDischarge, outWRte: 10, inWRte: 100})
+	after(t, b)
+	if r := after(t, b, driver.Order{Serial: 2, Own: own}); err != nil || r.Limits.Value != (driver.Limits{limitsDischarge, 10, 100, 0}) {
+		t.Errorf("it was given back %v, %v", r.Limits, err)
+	}
+}
+
+func TestAnOwnersTimerRunsOnInACut(t *testing.T) {
+	for _, c := range []struct {
+		maker   string
+		seconds uint16
+		renewed bool
+		want    uint16
+	}{{"Test", 90, false, 0}, {"Test", 90, true, limitsDischarge}, {"Test", 900, false, limitsDischarge}, {"Fronius", 90, false, limitsDischarge}} {
+		b := open(t, c.maker, map[int]uint16{storCtlMod: limitsDischarge, outWRte: 0, rvrtTms: c.seconds}).(*battery)
+		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+		for range 6 {
+			if after(t, b, hold); c.renewed {
+				b.set(t, map[uint16]uint16{storCtlMod: limitsDischarge, outWRte: 0, rvrtTms: c.seconds})
+			}
+			b.pass(20 * time.Second)
+			after(t, b)
+		}
+		if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != (driver.Limits{c.want, 0, 100, c.seconds}) {
+			t.Errorf("%+v: it was given back %v", c, r.Limits)
+		}
+	}
+}
+
+func TestOnlyItsOwnerBarsABattery(t *testing.T) {
+	for mode, want := range map[uint16]bool{0: false, limitsDischarge: true} {
+		port := open(t, "Test", map[int]uint16{storCtlMod: mode, outWRte: 0})
+		free := after(t, port)
+		held := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Least: driver.Just[protocol.Watts](0)}, Own: free.Limits})
+		if free.Barred != want || held.Barred != want {
+			t.Errorf("in mode %d it reads %+v, and then %+v", mode, free, held)
+		}
+	}
+}
+
+// This shows an open bug: see journal/bugs/dead_hub_erases_owners_limit.md.
+func TestAnOwnersLastingLimitIsPutUnderTheHubsTimer(t *testing.T) {
+	port := open(t, "Test", map[int]uint16{storCtlMod: limitsCharge, inWRte: 40})
+	r := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, port).Limits})
+	if r.Limits.Value[3] == 0 {
+		t.Errorf("its limits are %v; if its owner's now outlast a dead hub, close the bug", r.Limits)
+	}
+}
+
+// This shows an open bug: see journal/bugs/limited_batteries_are_promised_in_full.md.
+func TestAPartialLimitOnSupplyIsNotPassedOn(t *testing.T) {
+	free, limited := after(t, open(t, "Test", map[int]uint16{chaSt: holding})), after(t, open(t, "Test", map[int]uint16{chaSt: holding, storCtlMod: limitsDischarge, outWRte: 10}))
+	if limited.Limits = free.Limits; !reflect.DeepEqual(limited, free) {
+		t.Errorf("it reads %+v; if the dispatcher now learns the limit, close the bug", limited)
 	}
 }

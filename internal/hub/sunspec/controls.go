@@ -1,6 +1,10 @@
 package sunspec
 
-import "northmere.example/rebound/internal/hub/driver"
+import (
+	"time"
+
+	"northmere.example/rebound/internal/hub/driver"
+)
 
 // controls are the registers that an order sets. The battery's owner uses the same ones.
 type controls struct{ mode, out, in, revert uint16 }
@@ -12,6 +16,8 @@ func controlsOf(storage block) controls {
 func (c controls) limits() driver.Maybe[driver.Limits] {
 	return driver.Just(driver.Limits{c.mode, c.out, c.in, c.revert})
 }
+
+func (c controls) lasts() time.Duration { return time.Duration(c.revert) * time.Second }
 
 // side is the limit on charge, or that on discharge.
 type side struct {
@@ -67,17 +73,21 @@ type claim struct {
 	shown, own controls
 	// limiting says that the order is a limit, and revised that own has changed since the first such.
 	limiting, revised bool
+	// renewedAt is when the hub last started the timer, and ownAt the latest that the owner can have. With readsRenew, any message starts it.
+	renewedAt, ownAt time.Time
+	readsRenew       bool
 }
 
 // see takes a reading. A side that showed the hub's order, and has left it, was changed by the owner.
-func (c *claim) see(now controls) {
+func (c *claim) see(now controls, at time.Time) {
+	ranOut := at.Sub(c.renewedAt) >= c.given.lasts()-time.Second // it may count whole seconds
 	for _, bit := range []uint16{limitsCharge, limitsDischarge} {
 		was, is, given := c.shown.side(bit), now.side(bit), c.given.side(bit)
 		if !c.limiting || was != given && (was.on || given.on) || is == given || is == c.earlier.side(bit) {
 			continue
 		}
 		// A timer that runs out ends both limits and leaves the rates. A reboot clears the timer too.
-		lapsed, retimed := now.mode == 0 && is.rate == given.rate, now.revert != c.given.revert
+		lapsed, retimed := ranOut && now.mode == 0 && is.rate == given.rate, now.revert != c.given.revert
 		if is.rate == given.rate {
 			is.rate = c.own.side(bit).rate // only the switch was moved
 		}
@@ -88,9 +98,31 @@ func (c *claim) see(now controls) {
 			c.own.revert = now.revert
 		}
 	}
+	c.runTimers(now, at)
 	if c.shown = now; now == c.given {
 		c.earlier = now // it can no longer come late
 	}
+}
+
+// runTimers ends the owner's limits when their own timer would have, since the hub's has taken its place.
+func (c *claim) runTimers(now controls, at time.Time) {
+	switch {
+	case c.readsRenew:
+		c.renewedAt = at
+	case now != c.shown && now != c.given && now.mode != 0:
+		c.ownAt = at
+	case c.limiting && c.own.mode != 0 && c.own.revert != 0 && at.Sub(c.ownAt) > c.own.lasts():
+		c.own.mode, c.revised = 0, true
+	}
+}
+
+// barred reports whether the owner allows no discharge.
+func (c *claim) barred() bool {
+	own := c.shown
+	if c.limiting {
+		own = c.own
+	}
+	return own.mode&limitsDischarge != 0 && int16(own.out) <= 0
 }
 
 // stands reports whether the battery has the order. With no limit in force, the rest means nothing.

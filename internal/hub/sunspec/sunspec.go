@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/simonvetter/modbus"
 
@@ -53,11 +54,12 @@ func (p place) String() string { return fmt.Sprintf("%s/%d/%d", p.host, p.unit, 
 type Inverters struct {
 	places []place
 	opened []*battery
+	now    func() time.Time
 }
 
 // New takes the inverters' addresses, with commas between. Modbus cannot find devices by itself.
-func New(addresses string) (*Inverters, error) {
-	var all Inverters
+func New(addresses string, now func() time.Time) (*Inverters, error) {
+	all := Inverters{now: now}
 	for address := range strings.SplitSeq(addresses, ",") {
 		p, err := parse(strings.TrimSpace(address))
 		if err != nil {
@@ -71,7 +73,7 @@ func New(addresses string) (*Inverters, error) {
 // List implements driver.Driver.
 func (all *Inverters) List(context.Context) (found []driver.Found, failed error) {
 	for _, p := range all.places {
-		b := &battery{place: p}
+		b := &battery{place: p, now: all.now}
 		if err := b.connect(); err != nil {
 			failed = errors.Join(failed, err)
 			continue
@@ -90,7 +92,7 @@ func (all *Inverters) List(context.Context) (found []driver.Found, failed error)
 // Open implements driver.Driver.
 func (all *Inverters) Open(target driver.Target) driver.Port {
 	p, _ := parse(target.Address) // List wrote it
-	all.opened = append(all.opened, &battery{place: p})
+	all.opened = append(all.opened, &battery{place: p, now: all.now})
 	return all.opened[len(all.opened)-1]
 }
 
@@ -115,7 +117,7 @@ func (b *battery) connect() error {
 		b.models, err = walk(client, b.unit)
 	}
 	if err == nil {
-		b.lease, err = b.findLease()
+		err = b.findLease()
 	}
 	if err != nil {
 		b.hangUp()
@@ -130,13 +132,14 @@ func (b *battery) connect() error {
 
 // findLease allows for Fronius, which restarts its timer at any message. The hub's readings then keep a short one
 // running, and that still runs out between another program's polls.
-func (b *battery) findLease() (seconds uint16, err error) {
+func (b *battery) findLease() error {
 	const twoReadings = 4
 	common, err := b.find(1).read(b.client)
-	if strings.Contains(strings.ToLower(common.text(0, 16)), "fronius") {
-		return twoReadings, err
+	b.lease = uint16(driver.Lease / protocol.Second)
+	if b.readsRenew = strings.Contains(strings.ToLower(common.text(0, 16)), "fronius"); b.readsRenew {
+		b.lease = twoReadings
 	}
-	return uint16(driver.Lease / protocol.Second), err
+	return err
 }
 
 func (b *battery) hangUp() {
