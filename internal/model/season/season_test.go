@@ -87,7 +87,7 @@ func TestAStatementAddsUpToItsBooks(t *testing.T) {
 			payees[i].Account = fmt.Sprint(random.IntN(len(payees)))
 		}
 		if i%7 == 0 {
-			payees[i].Former = []Tenancy{{fmt.Sprint(random.IntN(len(payees))), 3}}
+			payees[i].Former = []Tenancy{{Account: fmt.Sprint(random.IntN(len(payees))), Until: 3}}
 		}
 	}
 	tally, owed, want := NewTally(payees), map[string]Sum{}, Sum{}
@@ -130,7 +130,7 @@ func TestAStatementAddsUpToItsBooks(t *testing.T) {
 func TestAnAccountHasEveryRowOfAllItsHomes(t *testing.T) {
 	holding, page := Holding{Account: "a"}, Page{Rows: []Row{{Home: 0, Wh: 1}}}
 	for position := range int32(30) {
-		holding.Add(Payee{Account: "a", Former: []Tenancy{{"b", protocol.Minute(position)}}}, position)
+		holding.Add(Payee{Account: "a", Former: []Tenancy{{Account: "b", Until: protocol.Minute(position)}}}, position)
 		page.Rows = append(page.Rows, Row{Home: position, Wh: 1})
 	}
 	var wh int32

@@ -12,6 +12,8 @@ import (
 type Tenancy struct {
 	Account string          `wire:"1"`
 	Until   protocol.Minute `wire:"2"`
+	// ByClock means that Until was not given, but is when the change was made.
+	ByClock bool `wire:"1360,since6"`
 }
 
 // Payee says whom a home's earnings go to.
@@ -41,7 +43,7 @@ func Succeed(former []Tenancy, present string, from protocol.Minute) []Tenancy {
 	if present == "" && len(former) == 0 {
 		return nil
 	}
-	return append(slices.Clip(former), Tenancy{present, from})
+	return append(slices.Clip(former), Tenancy{Account: present, Until: from})
 }
 
 // Redate returns a home's former accounts, once its present one is known to have taken over in another minute.
@@ -50,6 +52,22 @@ func Redate(former []Tenancy, from protocol.Minute) []Tenancy {
 		return nil
 	}
 	return Succeed(former[:len(former)-1], former[len(former)-1].Account, from)
+}
+
+// Misdated reports whether a clock that was ahead dated a change of account. Right clocks differ a little too.
+func (t Tenancy) Misdated(now protocol.Minute) bool { return t.ByClock && t.Until > now+1 }
+
+// BringBack returns a home's former accounts as if the misdated changes had been made now.
+func BringBack(former []Tenancy, now protocol.Minute) (mended []Tenancy) {
+	for _, t := range former {
+		if t.Misdated(now) {
+			t.Until = now
+		}
+		if mended = Succeed(mended, t.Account, t.Until); len(mended) > 0 {
+			mended[len(mended)-1].ByClock = t.ByClock
+		}
+	}
+	return mended
 }
 
 // Line is one account's part of a statement. A home that has no account has a line to itself.

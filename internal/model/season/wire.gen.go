@@ -440,6 +440,11 @@ func (m *Tenancy) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(2, int64(m.Until))
 	}
+	if w.Has(6) {
+		if m.ByClock {
+			w.Bool(1360, bool(m.ByClock))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -450,6 +455,8 @@ func (m *Tenancy) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Account)
 		case 2:
 			wire.ReadInt(r, &m.Until)
+		case 1360:
+			wire.ReadBool(r, &m.ByClock)
 		default:
 			r.Skip()
 		}
@@ -460,6 +467,7 @@ func (m *Tenancy) ReadWire(r *wire.Reader) {
 func (m *Tenancy) ClearWire() {
 	wire.Zero(&m.Account)
 	wire.Zero(&m.Until)
+	wire.Zero(&m.ByClock)
 }
 
 // WriteWire is for package wire.

@@ -139,7 +139,7 @@ func (c *courier) current(ctx context.Context, look func(*control.State)) (bulle
 		look(s)
 		return bulletinOf(s, c.Host.Clock.Now())
 	}))
-	if err == nil && (n.edition != c.edition || !c.leadsControl()) {
+	if err == nil && (n.edition != c.edition || !c.leadsControl() || c.Host.Unwitnessed() != 0) {
 		err = errNewerEdition
 	}
 	return n, err

@@ -23,7 +23,7 @@ const (
 	noticeSurvey = 2 * protocol.OneMinute
 )
 
-var errNewerEdition = errors.New("an event or the leader has changed")
+var errNewerEdition = errors.New("an event, the leader or the time has changed")
 
 // NoticeWebhook implements api.Settings.
 func (b *Backend) NoticeWebhook(ctx context.Context) (schema.NoticeWebhook, error) {
@@ -55,7 +55,7 @@ func bulletinOf(s *control.State, now protocol.Instant) (n bulletin) {
 		n.news = s.News(now)
 	}
 	for _, e := range n.news {
-		n.edition += fmt.Sprintln(n.hook.Version, e.ID, e.Revision, e.Delivered)
+		n.edition += fmt.Sprintln(n.hook.Version, e.ID, e.Revision, e.ContinuedAs, e.Delivered)
 	}
 	return n
 }
@@ -69,6 +69,9 @@ func (b *Backend) TellResidents(ctx context.Context) {
 	b.whileLeading(ctx, noticeCheck, "tell residents of an event", func(ctx context.Context) error {
 		now := b.Host.Clock.Now()
 		n, _ := peek(b, surely(func(s *control.State) bulletin { return bulletinOf(s, now) }))
+		if b.Host.Unwitnessed() != 0 { // what is due depends on the time, and a post cannot be taken back
+			return nil
+		}
 		if n.hook.URL == "" || n.hook.Failure == "" && n.edition == finished && max(now.Sub(surveyed), surveyed.Sub(now)) < noticeSurvey {
 			return nil
 		}
@@ -109,29 +112,30 @@ func (b *Backend) tellOf(ctx context.Context, e control.News, c *courier) error 
 	if err != nil {
 		return err
 	}
-	var touched control.RowSet
+	var touched, doubted control.RowSet
 	now := b.Host.Clock.Now().Minute()
 	for _, id := range e.Shards {
-		var homes []string
+		var in, unknown []string
 		b.Host.PeekShard(id, func(s *shard.State) {
 			for i, part := 0, s.Event(e.ID); part != nil && i < len(s.Homes); i++ {
 				if s.Touches(part, &s.Homes[i], now) {
-					homes = append(homes, s.Homes[i].ID)
+					in = append(in, s.Homes[i].ID)
+				} else if s.MayHoldLostPlan(&s.Homes[i], now) {
+					unknown = append(unknown, s.Homes[i].ID)
 				}
 			}
 		})
 		b.Host.PeekControl(func(s *control.State) {
-			for _, home := range homes {
-				if _, position, known := s.Directory.Payee(home); known {
-					touched.Set(position, true)
-				}
-			}
+			markHomes(s, &touched, in)
+			markHomes(s, &doubted, unknown)
 		})
 	}
 	var due map[schema.NoticeType][]int32
 	b.Host.PeekControl(func(s *control.State) {
 		due = s.Due(e.ID, grid.Span{From: minuteOf(e.Call.Start), Until: minuteOf(e.End)}, touched, lastMove, now)
-		c.again = c.again || slices.ContainsFunc(due[schema.NoticeFree], s.Briefing(e.ID, minuteOf(e.End)).ChangedHands)
+		changedHands := s.Briefing(e.ID, minuteOf(e.End)).ChangedHands
+		due[schema.NoticeFree] = slices.DeleteFunc(due[schema.NoticeFree], func(home int32) bool { return doubted.Has(home) && !changedHands(home) })
+		c.again = c.again || slices.ContainsFunc(due[schema.NoticeFree], changedHands)
 	})
 	for _, kind := range []schema.NoticeType{schema.NoticeChanged, schema.NoticeBooked, schema.NoticeFree} {
 		if err := c.deliver(ctx, e.Event, kind, due[kind]); err != nil {
@@ -139,4 +143,12 @@ func (b *Backend) tellOf(ctx context.Context, e control.News, c *courier) error 
 		}
 	}
 	return nil
+}
+
+func markHomes(s *control.State, set *control.RowSet, homes []string) {
+	for _, home := range homes {
+		if _, position, known := s.Directory.Payee(home); known {
+			set.Set(position, true)
+		}
+	}
 }

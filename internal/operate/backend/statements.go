@@ -214,7 +214,10 @@ func (b *Backend) payable(ctx context.Context, name string, issue schema.Issue) 
 		} else if span.Until <= span.From && span.From > p.Season().From {
 			span.From = p.Season().From // so that the refusal names the statement that has paid for it
 		}
-		draft, entries, err = s.Payable(name, span, b.Host.Clock.Now())
+		now := b.Host.Clock.Now()
+		if draft, entries, err = s.Payable(name, span, now); err == nil && span.Until > now.Add(-b.Host.Unproven()).Minute() {
+			err = schema.Errorf(schema.Unavailable, "the period is over only by the servers' clocks, which devices have not borne out since they restarted; try again once they have, or give the time with 'rebound cluster set-time'")
+		}
 		return entries, err
 	})
 	return draft, entries, err

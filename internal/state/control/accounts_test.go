@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
 )
 
@@ -41,5 +42,24 @@ func TestAnAccountNumberThatHasLostItsZerosNeedsConfirming(t *testing.T) {
 	c.sync("home_id,account_number|c,0048215")
 	if review, err := c.review(rowsOf(t, "home_id,account_number|c,48215")); err != nil || review.Result.NeedsConfirming == nil {
 		t.Errorf("got %+v, %v", review, err)
+	}
+}
+
+func TestAnAccountThatWasImportedOnClocksAheadAppliesOnceTheTimeIsFound(t *testing.T) {
+	c := street(t)
+	c.sync("home_id,account_number|c,old")
+	right := c.now.Add(protocol.Hour)
+	c.now = right.Add(24 * protocol.Hour)
+	c.sync("home_id,account_number|c,slip")
+	c.now = c.now.Add(protocol.Hour)
+	c.sync("home_id,account_number|c,new")
+	c.sync("home_id,account_number,account_from|c,next," + right.Time().AddDate(0, 0, 3).Format(time.RFC3339))
+	c.state, c.now = recode(t, c.state), right
+	c.do(&control.Sweep{})
+	payee, _, _ := c.state.Directory.Payee("c")
+	for after, want := range map[protocol.Minute]string{-30: "old", 0: "new", 24*60 + 30: "new", 48 * 60: "new", 96 * 60: "next"} {
+		if got := payee.At(right.Minute() + after); got != want {
+			t.Errorf("an event %d minutes on pays %q, want %q", after, got, want)
+		}
 	}
 }

@@ -33,6 +33,30 @@ type Briefing struct {
 	latest protocol.Minute `wire:"1362,since6"`
 	// outgoing is in order of home.
 	outgoing []outgoing `wire:"1364,since6"`
+	// fate goes with End.
+	fate fate `wire:"1365,since6"`
+}
+
+// fate is what a notice says has become of an event. It can change while the end stays.
+type fate struct {
+	cancelled   bool             `wire:"1"`
+	continuedAs protocol.EventID `wire:"2"`
+}
+
+func (s *State) fateOf(event protocol.EventID) fate {
+	if e := s.event(event); e != nil && s.Level.Has(wire.Format6) {
+		return fate{e.cancelled(), e.successor}
+	}
+	return fate{}
+}
+
+// audience returns the homes that may think that they are in the event.
+func (b *Briefing) audience() RowSet {
+	homes := slices.Clone(b.Told)
+	for home := range int32(8 * len(b.Unsure)) {
+		homes.Set(home, b.Told.Has(home) || b.Unsure.Has(home))
+	}
+	return homes
 }
 
 func (b *Briefing) roundOf(kind schema.NoticeType) int {
@@ -65,11 +89,8 @@ func (s *State) Briefing(event protocol.EventID, end protocol.Minute) *Briefing 
 	b := *s.briefing(event)
 	b.Told, b.Stale, b.Unsure, b.freed = slices.Clone(b.Told), slices.Clone(b.Stale), slices.Clone(b.Unsure), slices.Clone(b.freed)
 	b.outgoing = slices.Clone(b.outgoing)
-	if b.End != end {
-		b.Stale = slices.Clone(b.Told)
-		for home := range int32(8 * len(b.Unsure)) {
-			b.Stale.Set(home, b.Told.Has(home) || b.Unsure.Has(home))
-		}
+	if present := s.fateOf(event); b.End != end || b.fate != present {
+		b.Stale, b.fate = b.audience(), present
 		if s.Level.Has(wire.Format6) {
 			b.round, b.latest = b.round+1, max(b.latest, b.End)
 		}
@@ -102,6 +123,8 @@ func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastM
 	due, b := map[schema.NoticeType][]int32{}, s.Briefing(event, cut.Until)
 	// Another end is no news once every end that a home may know of has passed.
 	awaited := max(b.latest, b.End, s.briefing(event).End) > now
+	// The homes of a suspended event stay in it until they can be told what has become of it.
+	undecided := s.event(event) != nil && s.event(event).unconfirmed(now)
 	for home := range int32(8 * max(len(touched), len(b.Told), len(b.Unsure))) {
 		told, unsure, in := b.Told.Has(home), b.Unsure.Has(home), touched.Has(home) && !b.ChangedHands(home)
 		if in && (!told || unsure) && (cut.Until > max(now, cut.From) || s.toldFree(home, cut.From, now)) {
@@ -114,7 +137,7 @@ func (s *State) Due(event protocol.EventID, cut grid.Span, touched RowSet, lastM
 		if b.Stale.Has(home) && awaited {
 			due[schema.NoticeChanged] = append(due[schema.NoticeChanged], home)
 		}
-		if in {
+		if in || undecided && !b.ChangedHands(home) {
 			continue
 		}
 		// A home that is between two shards is in neither.

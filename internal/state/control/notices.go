@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -52,17 +53,31 @@ func (w *SetNoticeWebhook) apply(s *State, c *Command) (Outcome, error) {
 	n, detail := &s.notices, "set the residents' webhook"
 	switch {
 	case w.URL == "":
-		*n, detail = notices{}, "turned the residents' webhook off"
+		*n, detail = notices{events: s.briefingsForNextReceiver()}, "turned the residents' webhook off"
 	case w.Secret == "" && n.hook.Secret == "":
 		return Outcome{}, schema.Errorf(schema.Invalid, "a new webhook needs a secret")
 	case w.Secret != "" && w.Secret != n.hook.Secret:
 		n.formerSecret, n.formerUntil, detail = n.hook.Secret, c.At.Add(day), detail+", with a new secret"
 		fallthrough
 	default:
+		if n.hook.URL == "" && s.Level.Has(wire.Format6) { // what ended long ago is no news
+			n.events = slices.DeleteFunc(n.events, func(b *Briefing) bool { return max(b.End, b.latest)+ledger.Reach < s.Passed().Minute() })
+		}
 		n.hook, n.failure = SetNoticeWebhook{w.URL, cmp.Or(w.Secret, n.hook.Secret)}, ""
 	}
 	s.note(c, action{verb: schema.VerbAdmin, detail: detail})
 	return Outcome{}, nil
+}
+
+// briefingsForNextReceiver puts in doubt all that has been told, since the next receiver may be the same or another.
+func (s *State) briefingsForNextReceiver() []*Briefing {
+	if !s.Level.Has(wire.Format6) {
+		return nil
+	}
+	for _, b := range s.notices.events {
+		b.Unsure = b.audience()
+	}
+	return s.notices.events
 }
 
 // NoticeWebhook returns the settings, and the secrets with which to sign.
@@ -97,8 +112,9 @@ func (t *Told) apply(s *State, c *Command) (Outcome, error) {
 	}
 	b := s.Briefing(t.Event, t.End)
 	raised := s.Level.Has(wire.Format6)
+	overtaken := b.fate != s.briefing(t.Event).fate
 	for _, home := range t.Homes {
-		if b.Stale.Set(home, false); !raised || t.Type != schema.NoticeChanged {
+		if b.Stale.Set(home, overtaken); !raised || t.Type != schema.NoticeChanged {
 			b.Told.Set(home, t.Type != schema.NoticeFree)
 			b.settle(home)
 		}
@@ -146,7 +162,7 @@ func (t *Telling) apply(s *State, c *Command) (Outcome, error) {
 type News struct {
 	schema.Event
 	Shards []grid.Shard
-	// Delivered means that its shards have its latest order.
+	// Delivered means that its shards have its latest order, and that no successor is still being decided.
 	Delivered bool
 }
 
@@ -157,6 +173,9 @@ func (s *State) News(now protocol.Instant) (news []News) {
 		told := slices.ContainsFunc(s.notices.events, func(b *Briefing) bool { return b.Event == id && b.open() })
 		if told || e.verdict().Stage == shard.Admitted && e.latest().end > max(now.Minute(), e.order.Start) {
 			awaited := slices.ContainsFunc(e.audience(), func(by grid.Shard) bool { return s.OrderAwaited(id, by) })
+			if next := s.event(e.successor); next != nil && next.decision == schema.Pending {
+				awaited = true
+			}
 			news = append(news, News{s.describe(e, now), e.audience(), !awaited})
 		}
 	}
@@ -170,8 +189,11 @@ func (d *Directory) Resident(position int32, start protocol.Minute) schema.Resid
 	return schema.Resident{Home: payee.Home, Account: payee.At(start)}
 }
 
-// silence follows a restore, since a drill must tell no resident anything.
-func (n *notices) silence() {
+// silence follows a restore, since a drill must tell no resident anything. Homes may have heard of changes that it has lost.
+func (n *notices) silence(level wire.Level) {
+	for i := 0; i < len(n.events) && level.Has(wire.Format6); i++ {
+		n.events[i].Stale = n.events[i].audience()
+	}
 	if n.hook.URL != "" {
 		n.hook.URL, n.failure = "", "a restore turned it off; unless this is a drill, set it again"
 	}

@@ -209,6 +209,8 @@ func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now prot
 		former := season.Succeed(payee.Former, payee.Account, cmp.Or(row.AccountFrom, now))
 		if last := len(former) - 1; !raised && last >= 0 && former[last].Account == "" {
 			return former[:last]
+		} else if raised && last >= 0 {
+			former[last].ByClock = row.AccountFrom == 0
 		}
 		return former
 	case raised && row.AccountFrom != 0:
@@ -230,6 +232,18 @@ func (d *Directory) redating(home *homeRow, account string, row *grid.HomeRow, l
 		compare(&changes, "account_from", since(payee.Former), since(formerAfter(payee, account, row, 0, level)))
 	}
 	return changes
+}
+
+// redateAccounts puts in force the accounts that took over when they were imported, if that time has proved to be ahead.
+func (s *State) redateAccounts(now protocol.Minute) {
+	d := &s.Directory
+	for i := range d.tenancies.rows {
+		if row := &d.tenancies.rows[i]; slices.ContainsFunc(row.list, func(t season.Tenancy) bool { return t.Misdated(now) }) {
+			before, _, _ := d.Payee(row.home)
+			d.tenancies.put(tenancies{row.home, season.BringBack(row.list, now)})
+			s.readdress(before)
+		}
+	}
 }
 
 func (d *Directory) setFormerAccounts(home string, former []season.Tenancy) {

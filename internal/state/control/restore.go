@@ -25,7 +25,7 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 	// Nothing tells a drill from the real thing, and a drill must wake nobody.
 	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""
 	s.settings.AlarmWebhook = ""
-	s.notices.silence()
+	s.notices.silence(s.Level)
 	s.signOn.sessions = table[SignIn, *SignIn]{} // some may have been ended since
 	s.spareRecord(now)
 	for i := 0; i < len(s.protections) && s.Level.Has(wire.Format6); i++ {

@@ -119,6 +119,7 @@ func WireMessages() []wire.Message {
 		new(document),
 		new(doneRelease),
 		new(event),
+		new(fate),
 		new(fieldChange),
 		new(filing),
 		new(followingChange),
@@ -1055,6 +1056,13 @@ func (m *Briefing) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1365)
+			m.fate.WriteWire(w)
+			w.Leave(1365, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1086,6 +1094,10 @@ func (m *Briefing) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1365:
+			end := r.Enter()
+			m.fate.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1105,6 +1117,7 @@ func (m *Briefing) ClearWire() {
 	wire.Zero(&m.latest)
 	wire.Zero(&m.wasFreed)
 	wire.Zero(&m.outgoing)
+	m.fate.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -6451,6 +6464,36 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.queued)
 	wire.Zero(&m.replacedRevision)
 	wire.Zero(&m.restored)
+}
+
+// WriteWire is for package wire.
+func (m *fate) WriteWire(w *wire.Writer) {
+	if m.cancelled {
+		w.Bool(1, bool(m.cancelled))
+	}
+	if m.continuedAs != 0 {
+		w.Uint(2, uint64(m.continuedAs))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *fate) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.cancelled)
+		case 2:
+			wire.ReadUint(r, &m.continuedAs)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *fate) ClearWire() {
+	wire.Zero(&m.cancelled)
+	wire.Zero(&m.continuedAs)
 }
 
 // WriteWire is for package wire.

@@ -25,3 +25,11 @@ func (s *State) Touches(e *Event, home *Home, now protocol.Minute) bool {
 		return !s.Devices[slot].Kind.Supplies() && s.MayHoldUntil(e, slot, now) > now
 	})
 }
+
+// MayHoldLostPlan reports whether a plan that a restore lost may hold back something that a home's resident would notice.
+func (s *State) MayHoldLostPlan(home *Home, now protocol.Minute) bool {
+	return home.Standing != Gone && slices.ContainsFunc(home.Devices, func(slot grid.Slot) bool {
+		d := &s.Devices[slot]
+		return d.UnsureUntil > now && d.FreedUntil() <= now && !d.Kind.Supplies() && s.Account(slot) != nil
+	})
+}
