@@ -83,14 +83,14 @@ func (f *Follower) capAfterOverride(timer, d protocol.Millis) protocol.Watts {
 
 // fallbackHeatsFor reports whether the no-clock rule allows heat for all of the next d.
 func (f *Follower) fallbackHeatsFor(d protocol.Millis) bool {
-	m, rule := &f.memory, f.memory.Plan.Fallback
+	m, rule := &f.memory, f.noClockRule()
 	// Each tick goes by the time at the one before, so the last need not fit.
 	return heatsThrough(rule, protocol.Minute(m.Clockless/protocol.OneMinute), protocol.Minute((m.Clockless+d-f.tick-1)/protocol.OneMinute))
 }
 
 // fallbackCap applies the plan's no-clock rule, by the time that has passed with no clock.
 func (f *Follower) fallbackCap(timer protocol.Millis, draw protocol.Watts) protocol.Watts {
-	m, rule := &f.memory, f.memory.Plan.Fallback
+	m, rule := &f.memory, f.noClockRule()
 	before := m.Clockless
 	elapsed := protocol.Minute(before / protocol.OneMinute)
 	if elapsed >= rule.Until {

@@ -54,6 +54,7 @@ type Follower struct {
 	unsaved      bool // memory is ahead of the store
 	askedForPlan bool // the next report carries it
 	pickup       pickup
+	after        afterPickup
 	reports      uint32
 	abilities    protocol.Abilities
 	memory       Memory

@@ -57,6 +57,7 @@ func NewHeater(spec HeaterSpec, boot Boot) (Heater, error) {
 func (h *Heater) Step(timer protocol.Millis, room Room) Stages {
 	t := &h.Thermostat
 	t.followUnit(timer)
+	h.after.sense(room, t.Spec.Deadband)
 	limit := h.govern(timer, max(t.Spec.Rated, t.Unit.Least))
 	h.demand = Demand{Target: room.Setpoint, Limit: limit}
 	if h.abilities.Has(protocol.Resumes) {

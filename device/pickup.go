@@ -59,7 +59,7 @@ func (f *Follower) followPickup(timer protocol.Millis) bool {
 	switch {
 	case newest == nil, f.clock.known && newest.Answers(f.pickup.lost) && f.clock.now(timer).Minute() >= newest.TakesOver:
 	case f.sincePower(timer) >= f.pickup.turns.Until:
-		f.memory.Clockless = protocol.Millis(f.memory.Plan.Fallback.Until) * protocol.OneMinute // it has stood in for the no-clock rule
+		f.outlastPickup(timer)
 	default:
 		return true
 	}

@@ -92,12 +92,19 @@ func TestAResidentAFloorOrAPlanWithNoPickupComesFirst(t *testing.T) {
 	r.expectUntil(209, chilly, 10500)
 }
 
-func TestAPickupStandsInForThePlansCapsAndItsNoClockRule(t *testing.T) {
+// newClocklessPickup has its power back at minute 16. Its pickup ends at 116, and its plan's no-clock rule at 256.
+func newClocklessPickup(t *testing.T, on protocol.Minute) *rig {
 	r, p := newRig(t), plan(1, 60)
-	p.Pickup = standing(1, 0).Pickup
+	p.Pickup, p.Fallback.Until = standing(1, 0).Pickup, 240
+	p.Pickup.Turns.On = on
 	r.offer(p)
 	r.runUntil(15, chilly)
 	r.cutPower(16, false)
+	return r
+}
+
+func TestAPickupStandsInForThePlansCapsAndItsNoClockRule(t *testing.T) {
+	r := newClocklessPickup(t, 40) // it needs every minute, so it has no turns to go on with
 	r.expectUntil(26, chilly, 0)
 	r.expectUntil(30, chilly, 3000)
 	r.runUntil(116, chilly)
@@ -105,14 +112,27 @@ func TestAPickupStandsInForThePlansCapsAndItsNoClockRule(t *testing.T) {
 }
 
 func TestAHeaterWithNoClockStillTakesTurnsAfterItsPickup(t *testing.T) {
-	r, p := newRig(t), plan(1, 60)
-	p.Pickup = standing(1, 0).Pickup
-	r.offer(p)
-	r.runUntil(15, chilly)
-	r.cutPower(16, false)
-	r.runUntil(120, chilly) // the pickup took 100 of the no-clock rule's 120 minutes
-	if r.Mode() == protocol.ModeFallback {
-		t.Fatal("this is mended: make it a plain test")
+	r, cool := newClocklessPickup(t, 15), Room{Indoor: 2040, Setpoint: 2100}
+	r.runUntil(122, chilly)
+	r.expectUntil(130, chilly, 3000) // out of its turn, but without strips
+	r.expectUntil(135, cool, 3000)
+	r.runUntil(136, Room{Indoor: 2100, Setpoint: 2100})
+	for _, from := range []protocol.Minute{136, 176, 216} {
+		r.expectUntil(from+10, cool, 0)
+		r.runUntil(from+11, cool)
+		r.expectUntil(from+25, cool, 3000)
+		r.runUntil(from+26, cool)
+		if r.expectUntil(from+40, cool, 0); r.Mode() != protocol.ModeFallback {
+			t.Errorf("its mode is %v", r.Mode())
+		}
 	}
-	t.Skip("open bug: journal/bugs/clockless_heater_runs_free_after_pickup.md")
+	r.runUntil(257, chilly)
+	r.expectUntil(270, chilly, 10500)
+}
+
+func TestTheTimeEndsTheTurnsThatFollowAPickup(t *testing.T) {
+	r := newClocklessPickup(t, 15)
+	r.runUntil(130, chilly)
+	r.sync(0, 0)
+	r.expectUntil(140, chilly, 10500)
 }
