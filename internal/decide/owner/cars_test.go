@@ -52,6 +52,19 @@ func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	}
 }
 
+// With larger needs it is still passed, as above.
+func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
+	for _, needs := range []float64{12_000, 16_000} {
+		r := newCarStreet(t)
+		r.cutPower(60, r.homes...)
+		r.plugIn(needs)
+		r.each(func(h *home) { h.deaf, h.mute = true, true })
+		if peak := r.metered(12*60, carStreetOther).peak; peak > carStreetLimit {
+			t.Errorf("with cars that need %.0f Wh, the load reached %d W", needs, peak)
+		}
+	}
+}
+
 // The aim that no car is held is expected to fail: see journal/bugs/ended_order_holds_cars_all_night.md.
 func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 	r := newCarStreet(t)

@@ -64,7 +64,7 @@ func (s *Street) Pickup(follows func(unit int) bool) []protocol.Fallback {
 			turns[i].Wait = min(turns[i].Wait+PickupPeriod, turns[i].Until)
 		}
 	}
-	s.queueCars(turns, cars, room)
+	s.queueCars(turns, cars, load, room)
 	return turns
 }
 
