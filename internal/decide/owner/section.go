@@ -140,6 +140,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 		Declared: latest.At != 0 || latest.Heard != 0 && o.state.Level.Has(wire.Format6),
 		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys,
 		Indoor:   latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve, Recalls: d.RecalledSpans(),
+		TurnsInRecalls: o.state.ProtectsThroughRecalls(d),
 	}
 }
 

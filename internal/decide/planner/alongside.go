@@ -45,11 +45,11 @@ func (r *round) claimedFrom(plan *protocol.Plan) protocol.Minute {
 	return from
 }
 
-// claimedStep returns the step in which that falls, or any minute that a cancel has freed. No event's plan may add a hold there.
+// claimedStep returns the step in which that falls, or any minute that a cancel has freed in which no hold may be added.
 func (st *protectedSite) claimedStep(u *allocate.Unit, d *Device, plan *protocol.Plan) (k int) {
 	from := st.claimedFrom(plan)
 	for _, freed := range d.Recalls {
-		if freed.Until > st.now.Minute() {
+		if freed.Until > st.now.Minute() && !d.TurnsInRecalls {
 			from = min(from, freed.From)
 		}
 	}
