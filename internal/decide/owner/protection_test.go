@@ -143,6 +143,21 @@ func TestAFreezeStopsNewProtectionAndItGoesOnAfterwards(t *testing.T) {
 	r.keepsLimit(180)
 }
 
+// The second half is expected to fail: see journal/bugs/protection_pauses_in_a_freeze.md.
+func TestProtectionLastsThroughALongFreeze(t *testing.T) {
+	r := newTightStreet(t)
+	r.protect(r.standingOrder())
+	r.keepsLimit(90)
+	r.freeze()
+	if night := r.metered(8*60, streetOther); night.peak > streetLimit || len(night.atFloor) > 0 {
+		t.Errorf("the load reached %d W, and a home fell to %.2f °C", night.peak, night.coldest)
+	}
+	peak := r.metered(40*60, streetOther).peak
+	if t.Logf("in the next 40 hours the load reached %d W of %d", peak, streetLimit); peak <= streetLimit {
+		t.Error("the limit was kept: require that, and try to close the bug")
+	}
+}
+
 func TestProtectionGoesOnAfterARestoreThatLostItsPlans(t *testing.T) {
 	r := newTightStreet(t)
 	r.freeze()

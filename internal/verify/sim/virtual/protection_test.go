@@ -103,6 +103,15 @@ timeline:
 			t.Errorf("from minute %d homes drew %.2f kW less than with no event, flicker or not, of %.2f promised", from, cut, promised)
 		}
 	}
+	// Delivery against the flickered twins alone is expected to fail: see journal/bugs/flicker_before_cut_lowers_delivery.md.
+	var cut float64
+	for m := 120; m < 150; m++ {
+		cut += (flickered.Charts.Twin[m] - flickered.Charts.Load[m]) / 30
+	}
+	promised := flickered.Events[0].Admitted
+	if t.Logf("the first half hour delivered %.2f kW of %.2f", cut, promised); cut >= promised {
+		t.Error("the promise was delivered: require that, and try to close the bug")
+	}
 }
 
 func TestProtectionAddsNoOverloadWithNoMeters(t *testing.T) {
