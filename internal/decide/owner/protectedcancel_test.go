@@ -54,7 +54,7 @@ func TestAnOrderKeepsNothingOfACancelledCut(t *testing.T) {
 		r.protect(r.standingOrder())
 		first := r.bookTwoCuts(second)[0]
 		// A thermostat that is left alone rests for 55% of the time.
-		resting := 20 * (first.End-first.Start) * 60 / 100
+		resting := 20 * (first.End - first.Start) * 60 / 100
 		if r.minutesHeld(first.Start, first.End) <= resting {
 			t.Fatal("nobody is to be cut")
 		}
