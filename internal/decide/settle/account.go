@@ -113,9 +113,9 @@ type poster struct {
 }
 
 type target struct {
-	event   *Event
-	depth   float32
-	swamped bool
+	event              *Event
+	depth, sharedDepth float32
+	swamped            bool
 	// ownFrom is its start, or the end of an earlier shed that it repeats. nextCut is when the first later event starts.
 	ownFrom, nextCut protocol.Minute
 	account          *account // nil for an event that takes a share but is not being posted to

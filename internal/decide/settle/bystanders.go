@@ -14,18 +14,32 @@ type bystanders struct {
 	luck float32 `wire:"2"`
 	// catchingUp is the watts by which the rest pass their baselines, unless another event is cutting them.
 	catchingUp float32 `wire:"3"`
+	// unshared is the load of the devices that have its plan and no other cut's, and unsharedOver the watts by which they pass it.
+	unshared     float32 `wire:"4"`
+	unsharedOver float32 `wire:"5"`
 }
 
 func (b *Book) addBystander(sum *bystanders, s *sheet, a *account, sample *forecast.Sample) {
 	holds := func(a *account) bool { return a.cutsAround(s.through) && b.roll.Role(sample.Slot, a.ID).Planned }
-	if !a.cutsAround(s.through) || holds(a) {
+	if !a.cutsAround(s.through) {
 		return
 	}
 	normal := sample.Scale * max(sample.Normal, 0)
+	shared := slices.ContainsFunc(s.accounts, func(other *account) bool { return other != a && holds(other) })
+	var over float32
+	if !shared && b.now.Sub(sample.At) <= forecast.SilentAfter {
+		over = sample.Scale * (float32(min(max(sample.Power, -sample.Most), sample.Most)) - sample.Normal)
+	}
+	if holds(a) {
+		if !shared {
+			sum.unshared, sum.unsharedOver = sum.unshared+normal, sum.unsharedOver+over
+		}
+		return
+	}
 	if sum.load += normal; sample.Alone {
 		sum.luck += normal * max(sample.Scale*sample.Running-normal, 0)
-	} else if !slices.ContainsFunc(s.accounts, holds) && b.now.Sub(sample.At) <= forecast.SilentAfter {
-		sum.catchingUp += sample.Scale * (float32(min(max(sample.Power, -sample.Most), sample.Most)) - sample.Normal)
+	} else {
+		sum.catchingUp += over
 	}
 }
 
@@ -39,7 +53,8 @@ func (a *account) takeBystanders(sum bystanders, now protocol.Minute) {
 		return
 	}
 	if was := a.bystanders; was.load > 0 && now > a.Start {
-		sum.catchingUp = was.catchingUp + (sum.catchingUp-was.catchingUp)/float32(min(now-a.Start, turnMinutes))
+		smooth := func(was, is float32) float32 { return was + (is-was)/float32(min(now-a.Start, turnMinutes)) }
+		sum.catchingUp, sum.unsharedOver = smooth(was.catchingUp, sum.catchingUp), smooth(was.unsharedOver, sum.unsharedOver)
 	}
 	a.bystanders = sum
 }

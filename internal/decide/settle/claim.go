@@ -17,33 +17,44 @@ const (
 )
 
 // depth returns the share of its held devices' draw that an event has to cut. A shed's is what the others leave.
-func (a *account) depth(others float32) float32 {
+func (a *account) depth(others float32) float32 { return a.depthWithout(others, 0, 0) }
+
+// sharedDepth is depth for the devices that it shares with another cut. If those that it has to itself pass their baselines, the shared ones must make up for that too.
+func (a *account) sharedDepth(others float32) float32 {
+	if a.bystanders.unsharedOver <= 0 || a.Admitted <= 0 {
+		return a.depth(others)
+	}
+	return a.depthWithout(others, a.bystanders.unshared, a.bystanders.unsharedOver)
+}
+
+// depthWithout leaves out held devices with so much load, which pass it by so many watts.
+func (a *account) depthWithout(others, load, over float32) float32 {
 	if a.Shed {
 		return max(1-others, leastShed)
 	}
 	promised := float32(max(a.Admitted, 1))
 	if a.Admitted > 0 { // a section's promise is net of that, so the homes that it holds make up for it
-		promised += max(a.bystanders.catchingUp, 0)
+		promised += max(a.bystanders.catchingUp, 0) + over
 	}
-	return promised / max(a.load-a.bystanders.load, promised/2)
+	return promised / max(a.load-a.bystanders.load-load, promised/2)
 }
 
 // beside works out how an event stands to the others that have a device in their scope.
 func (s *sheet) beside(one *account, e *entry) target {
 	t := target{event: &one.Event, ownFrom: one.Start, nextCut: one.until(), swamped: one.swamped()}
-	var others float32
+	var others, othersShared float32
 	for _, a := range s.accounts {
 		switch overlaps := a.Start < one.End && one.Start < a.End; {
 		case a.End <= a.Start || !a.includes(e):
 		case overlaps && !a.Shed:
-			others += a.depth(0)
+			others, othersShared = others+a.depth(0), othersShared+a.sharedDepth(0)
 		case overlaps && one.Shed && a.ID < one.ID:
 			t.ownFrom = max(t.ownFrom, min(a.End, one.End))
 		case a.Start >= one.End:
 			t.nextCut = min(t.nextCut, a.Start)
 		}
 	}
-	t.depth = one.depth(others)
+	t.depth, t.sharedDepth = one.depth(others), one.sharedDepth(othersShared)
 	return t
 }
 
@@ -72,7 +83,7 @@ func (t *target) claim(m protocol.Minute) (weight float32, r rank) {
 	case m < t.ownFrom || t.ownFrom == e.End || m >= e.End && !t.served:
 		return 1, rankNone
 	case m < e.End:
-		weight, r = t.depth*e.promisedIn(m), rankCutting
+		weight, r = t.sharedDepth*e.promisedIn(m), rankCutting
 	case m < t.nextCut:
 		weight, r = t.size(), rankRecovering
 	case t.owing(t.nextCut) == 0:

@@ -334,6 +334,12 @@ func (m *bystanders) WriteWire(w *wire.Writer) {
 	if m.catchingUp != 0 {
 		w.Float32(3, float32(m.catchingUp))
 	}
+	if m.unshared != 0 {
+		w.Float32(4, float32(m.unshared))
+	}
+	if m.unsharedOver != 0 {
+		w.Float32(5, float32(m.unsharedOver))
+	}
 }
 
 // ReadWire is for package wire.
@@ -346,6 +352,10 @@ func (m *bystanders) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.luck)
 		case 3:
 			wire.ReadFloat32(r, &m.catchingUp)
+		case 4:
+			wire.ReadFloat32(r, &m.unshared)
+		case 5:
+			wire.ReadFloat32(r, &m.unsharedOver)
 		default:
 			r.Skip()
 		}
@@ -357,6 +367,8 @@ func (m *bystanders) ClearWire() {
 	wire.Zero(&m.load)
 	wire.Zero(&m.luck)
 	wire.Zero(&m.catchingUp)
+	wire.Zero(&m.unshared)
+	wire.Zero(&m.unsharedOver)
 }
 
 // WriteWire is for package wire.
