@@ -16,9 +16,10 @@ import (
 // pitch is how a round for a new order is aimed.
 type pitch struct {
 	aim protocol.Watts
-	// ease is as in allocate.Guide. Unless it is sized, the round works it out.
-	ease  float32
-	sized bool
+	// ease and unwarmed are as in allocate.Guide. Unless it is sized, the round works them out.
+	ease     float32
+	unwarmed bool
+	sized    bool
 	// roughly means that its sample may do that alone, if the ask is well within what that gives.
 	roughly bool
 	// afresh means that what is planned for earlier cuts may change too.

@@ -137,7 +137,7 @@ func (f *firstRounds) close() {
 // sizeRoughly sizes a round. It returns what the section's sample says of the capacity, or nil if that says nothing.
 func (f *firstRounds) sizeRoughly() *Sizing {
 	f.sized = f.open(pitch{aim: everything, roughly: true})
-	whole := Offer{Capacity: f.sized.roughCapacity(), pitch: pitch{ease: f.sized.Guide.Ease, sized: true}}
+	whole := Offer{Capacity: f.sized.roughCapacity(), pitch: pitch{ease: f.sized.Guide.Ease, unwarmed: f.sized.Guide.Unwarmed, sized: true}}
 	if whole.Capacity == 0 {
 		return nil
 	}

@@ -158,10 +158,11 @@ func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool
 		return false
 	}
 	x.First, x.offering, x.Guide.Level, x.Guide.strained = false, x.First, 0, false
+	x.Guide.Unwarmed = false
 	defer func() { x.First = x.offering }()
 	m := x.sample()
 	if m == nil {
-		x.Guide.Ease = 1 - x.steadied(x.deepestShare(bound), bound)
+		x.Guide.Ease = 1 - x.unwarmedIfDeeper(x.steadied(x.deepestShare(bound), bound), bound)
 		return false
 	}
 	// An offer's first plans are flattened again, but a later round's depth is what homes get.
@@ -184,7 +185,7 @@ func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool
 	// Chance swings weigh more in a sample, so on a tight feeder it stops short by a few percent. A simulation of every home mends that.
 	x.First = false
 	if share, found = x.homeIn(share, top, first, bound); !found {
-		share = x.deepestShare(bound)
+		share = x.unwarmedIfDeeper(x.deepestShare(bound), bound)
 	}
 	x.Guide.Ease = 1 - share
 	return false

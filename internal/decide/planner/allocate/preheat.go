@@ -16,6 +16,26 @@ func (x *Section) preheats(s *Site, k int) bool {
 	return x.Guide.preheat && c != nil && 0 < c.Warming && max(c.Warming, s.warmFrom) <= k && k < c.First
 }
 
+// unwarmedIfDeeper returns the share that a search has found, or that of a deeper cut with no preheating, which the guide then rules out.
+// Warmed homes come through a short cut with heat to spare, whatever its depth. They then call together, and take the room of those that are still held.
+func (x *Section) unwarmedIfDeeper(share, bound float32) float32 {
+	if share > 0.5 || !x.Guide.preheat || len(x.Cuts) > 1 || x.some(func(u *Unit) bool { return u.Following.LiftUntil > 0 }) {
+		return share
+	}
+	level := func(share float32) float32 {
+		x.Guide.Ease = 1 - share
+		x.simulate(Sizing, x.Overrides.Rate, true)
+		return x.deepestAim(&x.Cuts[0], x.Depths[0].Level)
+	}
+	warmed, strained := level(share), x.Guide.strained
+	x.Guide.Unwarmed, x.Guide.strained = true, false
+	if other := x.deepestShare(bound); level(other) > warmed || strained && !x.Guide.strained && x.Verdict.Sag == 0 {
+		return other
+	}
+	x.Guide.Unwarmed, x.Guide.strained = false, strained
+	return share
+}
+
 // warms reports whether a unit is held for that in step k.
 func (x *Section) warms(s *Site, u *Unit, k int) bool {
 	return u.enlisted && !s.pauses && u.stocksUp() && x.preheats(s, k) && !u.Dismissed.Has(k) && (u.held || !early(&x.Steps[k]) || u.warmsEarly(&x.Steps[k]))
