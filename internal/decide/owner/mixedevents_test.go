@@ -44,14 +44,15 @@ func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 	}
 }
 
-// This is expected to fail: see journal/bugs/small_ask_beside_a_deep_one_reported_short.md. Once that is mended, assert the opposite.
-func TestASmallAskBesideADeepOneIsStillReportedShort(t *testing.T) {
-	twin, x, shown := newMix(t, 0), newMix(t, 342), false
+// In these seeds the homes that a small ask has to itself are catching up from a deep cut, and those that it shares make up for them.
+func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
+	twin := newMix(t, 0)
 	twin.pass(mixMinutes)
-	x.play()
-	x.pass(mixMinutes - len(x.loads))
-	if x.checkPromises(twin, func(string, ...any) { shown = true }); !shown {
-		t.Error("this seed's reports now pass: find another, or else close the bug")
+	for _, seed := range []int{342, 449} {
+		x := newMix(t, seed)
+		x.play()
+		x.pass(mixMinutes - len(x.loads))
+		x.checkPromises(twin, t.Errorf)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -12,10 +13,10 @@ import (
 
 // heldInTheEvening returns for how long the heaters of a morning's cut are held from 16:00 to 19:00, on average,
 // if their programme keeps them out of a cut of some scope in those hours.
-func heldInTheEvening(t *testing.T, scope schema.Scope) (minutes float64) {
+func heldInTheEvening(t *testing.T, seed string, scope schema.Scope) (minutes float64) {
 	t.Helper()
 	s := newSimulation(world.New(parse(t, `
-seed: 2
+seed: `+seed+`
 run: {start: d1 04:00, end: d1 19:00}
 `+allReachable+`
 grid:
@@ -69,11 +70,50 @@ grid:
 	return minutes
 }
 
-// This is expected to fail: see journal/bugs/kept_out_home_is_held_in_later_cut.md.
-func TestAHomeAtItsLimitIsKnownToBeHeldInALaterCut(t *testing.T) {
+func TestALaterCutHoldsAHomeAtItsLimitNoLonger(t *testing.T) {
 	t.Parallel()
-	inScope, outside := heldInTheEvening(t, nil), heldInTheEvening(t, schema.Scope{"ash"})
-	if t.Log(inScope, outside); inScope <= outside+1 {
-		t.Error("it now passes: close the bug, and take it out of the README")
+	for _, seed := range []string{"2", "3"} {
+		if inScope, outside := heldInTheEvening(t, seed, nil), heldInTheEvening(t, seed, schema.Scope{"ash"}); inScope > outside+1 {
+			t.Errorf("seed %s: heaters are held for %.1f minutes of the cut, and for %.1f if it is another feeder's", seed, inScope, outside)
+		}
+	}
+}
+
+// fleetCall returns an evening's call on the whole fleet, and its report. A morning's cut has taken four homes in five to their limit, and their feeder is protected.
+func fleetCall(t *testing.T, seed string, morning time.Duration, protected bool) (event schema.Event, report schema.Reduction) {
+	text := `
+seed: ` + seed + `
+run: {start: d1 04:00, end: d1 19:20}
+grid:
+  limit_x_nameplate: 1.0
+  feeders:
+  - {name: oak, home_mix: typical, transformers: [{count: 6, kva: 50, homes_each: 20}]}
+  - {name: ash, home_mix: typical, transformers: [{count: 3, kva: 50, homes_each: 10}]}
+`
+	start, ctx := world.New(parse(t, text)).Start.Time(), t.Context()
+	watch(t, text, func(minutes protocol.Minute, b *backend.Backend) {
+		switch minutes {
+		case 20:
+			must[any](t)(nil, b.SetProgramme(ctx, "ana", schema.Programme{Name: "winter", From: start.Add(-4 * time.Hour), Until: start.AddDate(0, 1, 0), Currency: "USD", RatePerKWh: "1", MaxHours: 3}))
+			must[schema.Event](t)(b.Call(ctx, "ana", schema.Call{RequestID: "1", Scope: schema.Scope{"oak"}, Start: start.Add(morning), DurationMin: 120, AskKWPerHome: 1}))
+			if protected {
+				must[schema.Protection](t)(b.Protect(ctx, "ana", schema.Protect{RequestID: "2", Scope: schema.Scope{"oak"}}))
+			}
+		case 760:
+			event = must[schema.Event](t)(b.Call(ctx, "ana", schema.Call{RequestID: "3", Start: start.Add(13 * time.Hour), DurationMin: 120, AskKW: 15}))
+		case 910:
+			report = must[schema.Reduction](t)(b.Reduction(ctx, event.ID, schema.ReductionQuery{}))
+		}
+	})
+	return event, report
+}
+
+func TestZFleet(t *testing.T) {
+	for _, seed := range []string{"1", "2", "3"} {
+		for _, m := range []time.Duration{time.Hour, 9*time.Hour} { for _, p := range []bool{true,false} {
+			t.Run("", func(t *testing.T) { t.Parallel()
+			e, r := fleetCall(t, seed, m, p)
+			t.Log(seed, m, p, e.AdmittedKW, r.MeanKW, r.Parts) })
+		}}
 	}
 }

@@ -1,0 +1,61 @@
+package virtual
+
+import (
+	"testing"
+	"time"
+
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+func TestAnHourOnAColdMorningIsNotRefusedForItsPreheating(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+seed: 7702
+run: {start: d1 18:00, end: d2 19:00}
+weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -16}, {at: d3 06:30, c: -16}]}}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 12, kva: 50, homes_each: 20}]}]
+timeline:
+- {at: d1 20:00, do: call_event, event: E1, operator: ana, scope: all, start: d2 06:00, duration_min: 60, ask_kw_per_home: 2.0}
+`), ledger)
+	expectKnownFailures(t, "cold-morning-hour", result)
+	if e := result.Events[0]; e.Admitted < 0.5 || *e.Firm < e.Admitted {
+		t.Errorf("%.2f kW a home were admitted: %+v", e.Admitted, e)
+	}
+}
+
+// shallowStep returns the reduction in the first hour of a shape that asks 70 kW and then 150, if it is called so many minutes ahead.
+func shallowStep(t *testing.T, notice protocol.Minute) (kW float64) {
+	const text = `
+seed: 1
+run: {start: d1 12:00, end: d1 18:20}
+grid:
+  feeders: [{name: oak, home_mix: typical, transformers: [{count: 10, kva: 50, homes_each: 10}]}]
+`
+	start := world.New(parse(t, text)).Start.Time().Add(5 * time.Hour)
+	watch(t, text, func(minutes protocol.Minute, b *backend.Backend) {
+		switch minutes {
+		case 300 - notice:
+			shape := []schema.AskStep{{ForMin: 60, AskKWPerHome: 0.7}, {ForMin: 60, AskKWPerHome: 1.5}}
+			must[schema.Event](t)(b.Call(t.Context(), "ana", schema.Call{RequestID: "1", Start: start, Shape: shape}))
+		case 370:
+			for _, point := range must[schema.Reduction](t)(b.Reduction(t.Context(), 1, schema.ReductionQuery{})).Points[:60] {
+				kW += point.ReductionKW / 60
+			}
+		}
+	})
+	return kW
+}
+
+// This is expected to fail: see journal/bugs/shallow_first_step_overshot.md.
+func TestAShapesShallowFirstStepIsStillOvershot(t *testing.T) {
+	t.Parallel()
+	preheated, sudden := shallowStep(t, 240), shallowStep(t, 5)
+	if t.Log(preheated, sudden); preheated < 1.25*70 {
+		t.Error("it now passes: close the bug, and take it out of the README")
+	}
+}
