@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -74,6 +75,34 @@ func (s *section) measureProtection() {
 	}
 	o.models.Protect(s.stored().Feeder, whole, transformers)
 	o.book.SetProtectedSince(s.stored().Feeder, since)
+	for _, e := range o.active {
+		if e.Start <= o.now.Minute() && o.now.Minute() <= e.End {
+			o.book.SetApart(s.stored().Feeder, e.Event, s.leftToProtection(whole != protocol.Free, transformers))
+		}
+	}
+}
+
+// leftToProtection returns the protected transformers on which no home is being cut, or is recovering from a cut. Under a limit on the whole section, that is all or none.
+func (s *section) leftToProtection(whole bool, protected []string) map[string]bool {
+	if !whole && len(protected) == 0 {
+		return nil
+	}
+	o, now, apart := s.owner, s.owner.now.Minute(), map[string]bool{}
+	events := slices.DeleteFunc(slices.Concat(o.recent, o.active), func(e *shard.Event) bool { return !commitment.Claim(e.Cut()).Has(now) })
+	serves := func(a ledger.Account) bool {
+		d := &o.state.Devices[a.Slot] // a restore may have lost its plan
+		return d.UnsureUntil != 0 || slices.ContainsFunc(events, func(e *shard.Event) bool { return e.Planned.Has(a.Slot) || d.LostUntil > e.Start })
+	}
+	for _, index := range s.members {
+		switch t := o.state.Transformers[index]; {
+		case !whole && !slices.Contains(protected, t.ID):
+		case !slices.ContainsFunc(t.Ledger.Accounts, serves):
+			apart[t.ID] = true
+		case whole:
+			return nil
+		}
+	}
+	return apart
 }
 
 // roll is the book's window on the state. It implements settle.Roll.

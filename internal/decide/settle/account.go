@@ -34,6 +34,8 @@ type account struct {
 	// offered is the most that its devices could give, of those that have had plans for it or may have.
 	offered    float32    `wire:"-"`
 	bystanders bystanders `wire:"1460,since6"`
+	// apart is as SetApart last gave it.
+	apart map[string]bool `wire:"-"`
 }
 
 // totals sums devices over an interval, in watt-minutes. Seven digits are saved, which is more than any meter has.
@@ -115,7 +117,7 @@ type poster struct {
 type target struct {
 	event              *Event
 	depth, sharedDepth float32
-	swamped            bool
+	swamped, apart     bool
 	// ownFrom is its start, or the end of an earlier shed that it repeats. nextCut is when the first later event starts.
 	ownFrom, nextCut protocol.Minute
 	account          *account // nil for an event that takes a share but is not being posted to

@@ -41,7 +41,7 @@ func (a *account) depthWithout(others, load, over float32) float32 {
 
 // beside works out how an event stands to the others that have a device in their scope.
 func (s *sheet) beside(one *account, e *entry) target {
-	t := target{event: &one.Event, ownFrom: one.Start, nextCut: one.until(), swamped: one.swamped()}
+	t := target{event: &one.Event, ownFrom: one.Start, nextCut: one.until(), swamped: one.swamped(), apart: one.apart[e.transformer]}
 	var others, othersShared float32
 	for _, a := range s.accounts {
 		switch overlaps := a.Start < one.End && one.Start < a.End; {
@@ -80,7 +80,7 @@ func (t *target) claim(m protocol.Minute) (weight float32, r rank) {
 	switch {
 	case m < e.Start || m >= e.until():
 		return 0, rankNone
-	case m < t.ownFrom || t.ownFrom == e.End || m >= e.End && !t.served:
+	case m < t.ownFrom || t.ownFrom == e.End || m >= e.End && !t.served || t.apart && !t.gave:
 		return 1, rankNone
 	case m < e.End:
 		weight, r = t.sharedDepth*e.promisedIn(m), rankCutting

@@ -23,6 +23,13 @@ func (b *Book) SetProtectedSince(feeder string, since protocol.Minute) {
 	}
 }
 
+// SetApart names the transformers of a feeder that only protection steers in an event's cut. They draw what they would with no event.
+func (b *Book) SetApart(feeder string, id protocol.EventID, transformers map[string]bool) {
+	if s := b.sheet(feeder); s != nil && s.account(id) != nil {
+		s.account(id).apart = transformers
+	}
+}
+
 func (p *protection) add(sample *forecast.Sample) {
 	p.minutes++
 	p.transformer += (sample.ForTransformer - p.transformer) / p.minutes

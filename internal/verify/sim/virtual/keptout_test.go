@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -80,7 +81,7 @@ func TestALaterCutHoldsAHomeAtItsLimitNoLonger(t *testing.T) {
 }
 
 // fleetCall returns an evening's call on the whole fleet, and its report. A morning's cut has taken four homes in five to their limit, and their feeder is protected.
-func fleetCall(t *testing.T, seed string, morning time.Duration, protected bool) (event schema.Event, report schema.Reduction) {
+func fleetCall(t *testing.T, seed string) (event schema.Event, report schema.Reduction) {
 	text := `
 seed: ` + seed + `
 run: {start: d1 04:00, end: d1 19:20}
@@ -95,10 +96,8 @@ grid:
 		switch minutes {
 		case 20:
 			must[any](t)(nil, b.SetProgramme(ctx, "ana", schema.Programme{Name: "winter", From: start.Add(-4 * time.Hour), Until: start.AddDate(0, 1, 0), Currency: "USD", RatePerKWh: "1", MaxHours: 3}))
-			must[schema.Event](t)(b.Call(ctx, "ana", schema.Call{RequestID: "1", Scope: schema.Scope{"oak"}, Start: start.Add(morning), DurationMin: 120, AskKWPerHome: 1}))
-			if protected {
-				must[schema.Protection](t)(b.Protect(ctx, "ana", schema.Protect{RequestID: "2", Scope: schema.Scope{"oak"}}))
-			}
+			must[schema.Event](t)(b.Call(ctx, "ana", schema.Call{RequestID: "1", Scope: schema.Scope{"oak"}, Start: start.Add(time.Hour), DurationMin: 120, AskKWPerHome: 1}))
+			must[schema.Protection](t)(b.Protect(ctx, "ana", schema.Protect{RequestID: "2", Scope: schema.Scope{"oak"}}))
 		case 760:
 			event = must[schema.Event](t)(b.Call(ctx, "ana", schema.Call{RequestID: "3", Start: start.Add(13 * time.Hour), DurationMin: 120, AskKW: 15}))
 		case 910:
@@ -108,12 +107,12 @@ grid:
 	return event, report
 }
 
-func TestZFleet(t *testing.T) {
+func TestProtectedHomesAtTheirLimitCountNeitherForNorAgainstAnEvent(t *testing.T) {
+	t.Parallel()
 	for _, seed := range []string{"1", "2", "3"} {
-		for _, m := range []time.Duration{time.Hour, 9*time.Hour} { for _, p := range []bool{true,false} {
-			t.Run("", func(t *testing.T) { t.Parallel()
-			e, r := fleetCall(t, seed, m, p)
-			t.Log(seed, m, p, e.AdmittedKW, r.MeanKW, r.Parts) })
-		}}
+		event, report := fleetCall(t, seed)
+		if oak := report.Parts[1]; math.Abs(oak.MeanKW) > 0.5 || event.AdmittedKW == 0 || report.MeanKW < event.AdmittedKW {
+			t.Errorf("seed %s: %.1f kW were admitted, and it reports %+v", seed, event.AdmittedKW, report.Parts)
+		}
 	}
 }

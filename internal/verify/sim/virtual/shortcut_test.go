@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -28,14 +29,14 @@ timeline:
 	}
 }
 
-// shallowStep returns the reduction in the first hour of a shape that asks 70 kW and then 150, if it is called so many minutes ahead.
+// shallowStep returns the kW a home in the first hour of a shape that asks 0.7 kW a home and then 1.5, if it is called so many minutes ahead.
 func shallowStep(t *testing.T, notice protocol.Minute) (kW float64) {
-	const text = `
+	text := `
 seed: 1
 run: {start: d1 12:00, end: d1 18:20}
 grid:
-  feeders: [{name: oak, home_mix: typical, transformers: [{count: 10, kva: 50, homes_each: 10}]}]
-`
+  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 20, kva: 50, homes_each: 15}]}]
+` + regexp.MustCompile(`home_model:\n( .*\n)+`).FindString(scenarioText(t, "all-electric"))
 	start := world.New(parse(t, text)).Start.Time().Add(5 * time.Hour)
 	watch(t, text, func(minutes protocol.Minute, b *backend.Backend) {
 		switch minutes {
@@ -44,7 +45,7 @@ grid:
 			must[schema.Event](t)(b.Call(t.Context(), "ana", schema.Call{RequestID: "1", Start: start, Shape: shape}))
 		case 370:
 			for _, point := range must[schema.Reduction](t)(b.Reduction(t.Context(), 1, schema.ReductionQuery{})).Points[:60] {
-				kW += point.ReductionKW / 60
+				kW += point.ReductionKW / 60 / 300
 			}
 		}
 	})
@@ -55,7 +56,7 @@ grid:
 func TestAShapesShallowFirstStepIsStillOvershot(t *testing.T) {
 	t.Parallel()
 	preheated, sudden := shallowStep(t, 240), shallowStep(t, 5)
-	if t.Log(preheated, sudden); preheated < 1.25*70 {
+	if t.Log(preheated, sudden); preheated < 1.25*0.7 {
 		t.Error("it now passes: close the bug, and take it out of the README")
 	}
 }
