@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -34,5 +35,26 @@ func TestWhatIsAvailableJustAfterAnotherEventDoesNotJumpAndComeBack(t *testing.T
 				t.Errorf("that jumps in minute %d", i-1)
 			}
 		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/first_offer_after_an_event_is_chance.md.
+func TestTheFirstOfferJustAfterAnotherEventIsStillChance(t *testing.T) {
+	t.Parallel()
+	var kW []float64
+	for wait := range 10 {
+		r := newSilentRig(t, 5, 20, func(fleet *grid.Fleet) {
+			for i := range fleet.Transformers {
+				fleet.Transformers[i].Feeder = "elm"
+			}
+		})
+		r.run(2)
+		first := r.admit(1, 180, 60, 500, func(o *shard.Order) { o.CeilingPct = 0 })
+		r.run(8 + wait)
+		next := shard.Order{Revision: 1, Start: first.End + 2, End: first.End + 62, AskPerHome: 20_000}
+		kW = append(kW, r.ask(owner.Request{Preview: &next}).Offer.Firm.KW())
+	}
+	if t.Logf("%.0f kW", kW); slices.Max(kW) < 1.25*slices.Min(kW) {
+		t.Error("it now passes: close the bug, and take it out of the README")
 	}
 }
