@@ -29,8 +29,8 @@ timeline:
 	}
 }
 
-// shallowStep returns the kW a home in the first hour of a shape that asks 0.7 kW a home and then 1.5, if it is called so many minutes ahead.
-func shallowStep(t *testing.T, notice protocol.Minute) (kW float64) {
+// shallowStep returns the kW a home in the first hour of a shape that asks 0.7 kW a home and then 1.5.
+func shallowStep(t *testing.T) (kW float64) {
 	text := `
 seed: 1
 run: {start: d1 12:00, end: d1 18:20}
@@ -40,7 +40,7 @@ grid:
 	start := world.New(parse(t, text)).Start.Time().Add(5 * time.Hour)
 	watch(t, text, func(minutes protocol.Minute, b *backend.Backend) {
 		switch minutes {
-		case 300 - notice:
+		case 60:
 			shape := []schema.AskStep{{ForMin: 60, AskKWPerHome: 0.7}, {ForMin: 60, AskKWPerHome: 1.5}}
 			must[schema.Event](t)(b.Call(t.Context(), "ana", schema.Call{RequestID: "1", Start: start, Shape: shape}))
 		case 370:
@@ -55,8 +55,8 @@ grid:
 // This is expected to fail: see journal/bugs/shallow_first_step_overshot.md.
 func TestAShapesShallowFirstStepIsStillOvershot(t *testing.T) {
 	t.Parallel()
-	preheated, sudden := shallowStep(t, 240), shallowStep(t, 5)
-	if t.Log(preheated, sudden); preheated < 1.25*0.7 {
+	kW := shallowStep(t)
+	if t.Log(kW); kW < 1.25*0.7 {
 		t.Error("it now passes: close the bug, and take it out of the README")
 	}
 }
