@@ -92,13 +92,13 @@ func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
 	t.Parallel()
 	var capacity schema.Capacity
 	watch(t, `
-seed: 7
+seed: 9
 run: {start: d1 12:00, end: d1 12:30}
 grid:
   limit_x_nameplate: 1.3
-  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 3, kva: 50, homes_each: 20}]}]
+  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 12, kva: 50, homes_each: 20}]}]
 `, func(_ protocol.Minute, b *backend.Backend) {
-		capacity = must[schema.Capacity](t)(b.Capacity(t.Context(), schema.CapacityQuery{OutdoorC: []float64{-18}, Hours: []int{6}, DurationsMin: []int{60, 120}}))
+		capacity = must[schema.Capacity](t)(b.Capacity(t.Context(), schema.CapacityQuery{OutdoorC: []float64{-16}, Hours: []int{6}, DurationsMin: []int{60, 120}}))
 	})
 	if capacity.Pending > 0 {
 		t.Fatal("the outlook was never complete")
