@@ -75,6 +75,23 @@ func TestOnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut(t *testing.T) {
 	}
 }
 
+func TestACutWhoseRowsAreFinalCannotBeShortenedToNothing(t *testing.T) {
+	c := loaded(t)
+	event := c.call(smallCall("first", "f0"))
+	c.restoreAt(c.now)
+	c.startAt((protocol.InstantOf(event.Call.Start).Minute() + 70).Start())
+	c.do(&control.FilePages{Pages: [][]byte{{1}}})
+	c.do(&control.Close{Event: event.ID, Book: control.Paper{Pages: 1}})
+	command := &control.Command{At: c.now, Change: &control.Revise{Event: event.ID, ByMin: -60}}
+	_, _, dryRun := c.state.Consider(command)
+	_, applied := c.state.Apply(command)
+	for _, err := range []error{dryRun, applied} {
+		if err == nil || !strings.Contains(err.Error(), "final") {
+			t.Errorf("the answer is %v, though the event will be paid for", err)
+		}
+	}
+}
+
 func TestASuspensionIsDatedOnlyByATimeThatDevicesBearOut(t *testing.T) {
 	c := loaded(t)
 	event := c.call(smallCall("first", "f0"))
