@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"math"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -430,5 +431,34 @@ func TestAnImportOutlastsAWrongTimeThatNothingVetoed(t *testing.T) {
 		if got, want := peakAfter(ahead, minutes), peakAfter(0, minutes); got < 0.95*want || want < 65 {
 			t.Errorf("the forecast peak is %.1f kW after a time %v ahead, and %.1f kW with no wrong time", got, ahead.Duration(), want)
 		}
+	}
+}
+
+func TestAnImportThatCannotBeKeptIsNotConfirmedAndThenReplaced(t *testing.T) {
+	r := newRig(t, 1, 4)
+	r.setLimit(100_000)
+	r.run(20)
+	start := r.minute(-80*60) / 60 * 60
+	history := func(load protocol.Watts) owner.Request {
+		h := grid.History{Transformer: "t0", Start: start, Interval: 60}
+		for hour := range protocol.Watts(72) {
+			h.Load = append(h.Load, load+hour*7%24*200)
+		}
+		return owner.Request{History: []grid.History{h}}
+	}
+	correct := r.restartAhead(-5 * protocol.Hour)
+	r.owner.SetWary(false)
+	first := history(40_000)
+	first.History = append(first.History, grid.History{Transformer: strings.Repeat("x", 16<<20-400), Start: start, Interval: 60})
+	r.ask(first)
+	confirmed := r.replies[r.send(history(70_000))].Err == nil
+	r.run(5)
+	correct()
+	if r.run(25); !confirmed {
+		r.ask(history(70_000))
+	}
+	r.run(2)
+	if peak := r.view(owner.Query{Transformers: &schema.TransformerQuery{}}).Transformers[0].PeakKW; peak < 65 {
+		t.Errorf("a correction to 70 kW was confirmed, but the forecast peak is %.1f", peak)
 	}
 }

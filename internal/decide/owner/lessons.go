@@ -17,13 +17,12 @@ func (o *Owner) learnImport(r *Request) {
 			o.learnHistory(r.ID, r.History)
 		}
 	}
-	unproven := shard.MayStepBack(o.unproven)
-	if o.relearn(); r.DryRun || !unproven && !o.state.MayReturn(o.now) || !o.state.Level.Has(wire.Format6) {
+	if o.relearn(); r.DryRun || !shard.MayStepBack(o.unproven) && !o.state.MayReturn(o.now) || !o.state.Level.Has(wire.Format6) {
 		learn()
 		return
 	}
 	o.propose(&shard.Lesson{At: o.now, Request: wire.Append(nil, r)}, func(result *shard.Result) {
-		if result.Err != nil && unproven { // a step back is more often a correction, and no reason to refuse a feed for days
+		if result.Err != nil { // if it were taken all the same, a leap could lose it, or put an older one in its place
 			o.reply(r.ID, Reply{}, result.Err)
 			return
 		}

@@ -67,6 +67,19 @@ func TestAMoveAfterTheCutChangesNoRow(t *testing.T) {
 }
 
 func TestTheRowsAddUpWhenAHomeMovesToAnotherShard(t *testing.T) {
+	if left := unsettledAfterAMove(func(*row) {}); math.Abs(left) > 0.0005 {
+		t.Errorf("the report's cut less the rows is %.4f kWh", left)
+	}
+}
+
+// Expected to fail, as an open bug: see journal/bugs/moved_homes_provisional_rows_add_up_high.md.
+func TestTheRowsStillAddUpHighWhenAHomeMovedUnderFormat4(t *testing.T) {
+	if left := unsettledAfterAMove((*row).toFormat4); left > -0.0005 {
+		t.Errorf("the report's cut less the rows is %.4f kWh; if that is nothing, close the bug", left)
+	}
+}
+
+func unsettledAfterAMove(save func(*row)) (left float64) {
 	from, to := newHomes(), newHomes()
 	from.absent, to.absent = []grid.Slot{3}, []grid.Slot{0, 1, 2}
 	from.draw = func(home int, planned protocol.Watts) protocol.Watts {
@@ -79,19 +92,21 @@ func TestTheRowsAddUpWhenAHomeMovesToAnotherShard(t *testing.T) {
 	from.book.Leave([]grid.Slot{2}, from.held)
 	from.absent = []grid.Slot{2, 3}
 
-	var left float64
 	var moved []Part
 	for _, h := range []*homes{from, to} {
 		h.runUntil(end + 5)
+		for _, e := range h.book.sheets[0].entries {
+			for i := range e.rows {
+				save(&e.rows[i])
+			}
+		}
 		rows, parts := h.book.Settlements(1, h.held)
 		moved, left = append(moved, parts...), left+h.report(1).CutKWh
 		for _, row := range rows {
 			left -= row.ReductionKWh
 		}
 	}
-	if left -= Join(moved)[0].ReductionKWh; math.Abs(left) > 0.0005 {
-		t.Errorf("the report's cut less the rows is %.4f kWh", left)
-	}
+	return left - Join(moved)[0].ReductionKWh
 }
 
 func TestAHomeThatIsEnrolledAgainWhileSilentIsPaidByItsTotals(t *testing.T) {

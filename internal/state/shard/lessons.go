@@ -34,7 +34,7 @@ func (l *Lesson) apply(a *applier) error {
 		size += len(kept.Request)
 	}
 	if size > lessonRoom {
-		return schema.Errorf(schema.Unavailable, "no more readings can be kept safe until devices have confirmed the time; try again then, or confirm it with 'rebound cluster set-time'")
+		return schema.Errorf(schema.Unavailable, "no more readings can be kept safe while the time may yet be corrected; try again later, or if it is unproven, confirm it with 'rebound cluster set-time'")
 	}
 	a.Lessons = append(a.Lessons, *l)
 	return nil
