@@ -39,6 +39,7 @@ type switching [terms + 1]float32
 type switchLog struct {
 	total, before switching
 	minutes       [switchMinutes]switching
+	made          [switchMinutes][byNameplate]float32 // in each, and not so far
 	// The minutes from since are whole, and free of plans. Under plans, silent heaters switch along with those that are heard.
 	since, until protocol.Minute
 	comparedAt   protocol.Instant
@@ -86,6 +87,7 @@ func (l *switchLog) endMinute(m protocol.Minute) {
 	for i := range l.total { // a heater that switches does so, on average, in the middle of the minute
 		l.minutes[m%switchMinutes][i] = (l.total[i] + l.before[i]) / 2
 	}
+	l.made[m%switchMinutes] = [...]float32{l.total[byRelay] - l.before[byRelay], l.total[byOthers] - l.before[byOthers]}
 	l.before, l.until = l.total, m+1
 }
 
@@ -99,7 +101,8 @@ type calibration struct {
 	// usual is the mean error of the heaters that have been seen to run, by kind.
 	usual [grid.HeatingKinds]float32 `wire:"6"`
 	// unproven is the further error that relays probably have. It is not paid for, but raises no headroom.
-	unproven float32 `wire:"7,since6"`
+	unproven float32             `wire:"7,since6"`
+	unmade   [byNameplate]unmade `wire:"8,since6"`
 	// doubts is how far each error may be out, once it seems to be more than chance. Until then watts are taken as reported.
 	doubts [terms]float32 `wire:"-"`
 
@@ -136,6 +139,9 @@ func (c *calibration) compare(t *transformer) {
 		}
 	}
 	now.rest -= now.switching[byRelay] + now.switching[byOthers] + now.switching[withinRuns]
+	if until-from == 1 {
+		c.askAbout(l, &now)
+	}
 	back := until - max(until-from, compareMinutes)
 	for _, then := range l.earlier {
 		if then.until <= back && then.until > back-(until-from) && then.until > l.since {
@@ -196,11 +202,20 @@ func (c *calibration) solve() {
 		c.misses[i] *= keep
 	}
 	c.squares, c.pairs = c.squares*keep, c.pairs*keep
+	misses := c.misses
+	var unsure [terms]float64
+	for i := range c.unmade {
+		c.unmade[i].fade(keep)
+		var share float64
+		share, unsure[i] = c.unmade[i].share()
+		// It can excuse a heater, but never says that one draws more than it reports.
+		misses[i] = min(misses[i]+share*c.products[i*terms+i], max(misses[i], 0))
+	}
 	noise := compareMinutes*c.squares/c.pairs + 1
 	var errors, precision [terms]float64
 	for range rounds {
 		for i := range terms {
-			left := c.misses[i]
+			left := misses[i]
 			for j := range terms {
 				if j != i {
 					left -= c.products[i*terms+j] * errors[j]
@@ -220,7 +235,7 @@ func (c *calibration) solve() {
 			const sure = 0.02
 			sigmas = min(max(1/math.Sqrt(precision[i])/sure, 1), sigmas)
 		}
-		chance := sigmas * sigmas * (1/precision[i] + scaleFloor*scaleFloor)
+		chance := sigmas * sigmas * (1/precision[i] + unsure[i] + scaleFloor*scaleFloor)
 		beyond := func(chance float64) float32 { return float32(e * min(max(2*(1-chance/(e*e+1e-12)), 0), 1)) }
 		c.errors[i] = beyond(chance)
 		left := e - float64(c.errors[i])

@@ -126,6 +126,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 		c.startsAt = min(offset, (c.startsAt+offset)/2)
 	}
 	neglects := count(&c.coldFor, free && off && offset < d.neglectedAt() && d.normal > 0) >= coldMinutes
+	d.watchRedemption(off)
 	otherwise := d.heatedOtherwise(usual.Loss, limit == 0)
 	c.stopped = off && (c.stopped || skips || otherwise || neglects && !d.thermometer.Blind())
 	late := free && off && offset < min(c.startsAt, -z.deadband()/2)-d.step() && d.thermometer.Step != 0 && !d.thermometer.Blind()

@@ -14,7 +14,7 @@ const shortestLag, longestLag protocol.Minute = 2, 35
 type lateness struct {
 	running bool // by its own watts
 	// Each counts the minutes running for which something has been so.
-	warmingFor, coolingFor, heldFor, overFor, steadyFor protocol.Minute
+	warmingFor, coolingFor, heldFor, overFor, steadyFor, stoppedFor protocol.Minute
 	// cooledInRun is the minutes of its present run in which its room has cooled.
 	cooledInRun protocol.Minute
 	// led counts the switches running that the room has made first, and followed those that it has not.
@@ -22,6 +22,8 @@ type lateness struct {
 	// freedAt is when its last hold ended, and vouched says that the meter has belied its present run.
 	freedAt protocol.Minute
 	vouched bool
+	// redeemed says that its present run was reported soon after it seemed to have stopped, and that its room had warmed first.
+	redeemed bool
 }
 
 // lingers reports whether a draw above its cap could be from before that cap.
@@ -82,6 +84,13 @@ func (d *device) askMeter(now protocol.Minute) {
 	if l.vouched && (!l.running || now-l.freedAt > SettleMinutes) {
 		d.infer(intake.DeviceLateFigures, now)
 	}
+}
+
+// watchRedemption finds a heater that only seemed to leave its turn unused, because its figures had yet to show it.
+func (d *device) watchRedemption(off bool) {
+	l := &d.lateness
+	l.redeemed = !off && (l.redeemed || d.conduct.stopped && l.stoppedFor < longestLag && d.conduct.warmth.warmed > 0)
+	count(&l.stoppedFor, d.conduct.stopped)
 }
 
 // watchTardiness tells a heater that keeps each hold late from one that ignores them. With a coarse or a late sensor and no prompt meter, nothing

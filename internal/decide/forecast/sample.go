@@ -232,7 +232,10 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	if sample.Need = 0; d.sameMeter > 0 && d.upkeep.hours < 2*hoursPerDay && !d.unit.stripsOnly {
 		sample.Need = d.house.Loss * d.plant.Rated
 	}
-	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy)
+	if share := d.provenShare(); share < 1 {
+		sample.Normal, sample.Luck, sample.Phase, sample.Need = share*sample.Normal, share*sample.Luck, share*sample.Phase, share*sample.Need
+	}
+	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy || d.lateness.redeemed)
 	if sample.TimedSince = 0; sample.Waits {
 		sample.TimedSince = d.appliance.car.timedSince()
 	}

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/intake"
@@ -105,8 +106,28 @@ func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held)
 			rise = 0
 		}
 		d.standIn.counted = source.Drawn.Total
+		if s, power := &d.standIn, float32(source.Power); !d.off(power) {
+			s.lowest, s.highest = min(cmp.Or(s.lowest, power), power), max(s.highest, power)
+		}
 		d.standFor(share*float32(source.Power), share*float32(rise))
 	}
+}
+
+// provenShare returns the part of its normal draw that counts as a baseline. Until a room on a shared meter has been learned,
+// that draw is a guess from its nameplate, which may be the whole outdoor unit's. So it counts as far as the meter has borne the nameplates out.
+func (d *device) provenShare() float32 {
+	const ownStep = 0.75 // of its nameplate; a meter that never runs below that shows it to be one unit's
+	s := &d.standIn
+	if s.why != intake.DeviceSharedMeter || s.heads < 2 || s.lowest > ownStep*d.plant.Rated || d.upkeep.hours >= 2*hoursPerDay {
+		return 1
+	}
+	evidence, typical := d.allEvidence(), d.transformer.zone.typical[d.plant.Kind]
+	guessed, _, _, _ := evidence.Solve(typical)
+	typical.Loss *= min(max(s.highest/d.plant.Rated, 1)/float32(s.heads), 1)
+	if proven, _, _, _ := evidence.Solve(typical); proven.Loss < guessed.Loss {
+		return proven.Loss / guessed.Loss
+	}
+	return 1
 }
 
 // watchSharing returns the earlier unit whose meter a heat pump has, or -1. The last of the plans is its own.

@@ -22,6 +22,9 @@ type standIn struct {
 	owed   float32 `wire:"7"`
 	excess float32 `wire:"8"`
 	heads  uint8   `wire:"9"` // that share its meter
+	// lowest and highest are the draws that it has shown.
+	lowest  float32 `wire:"1377,since6"`
+	highest float32 `wire:"1378,since6"`
 
 	allowedFor protocol.Minute `wire:"-"` // the minutes running for which it could have run
 }

@@ -68,6 +68,7 @@ func WireMessages() []wire.Message {
 		new(transformerMemory),
 		new(twin),
 		new(unit),
+		new(unmade),
 		new(upkeep),
 		new(use),
 		new(wallFit),
@@ -537,6 +538,15 @@ func (m *calibration) WriteWire(w *wire.Writer) {
 			w.Float32(7, float32(m.unproven))
 		}
 	}
+	if w.Has(6) {
+		if !wire.IsZero(&m.unmade) {
+			for i := range m.unmade {
+				at := w.Begin(8)
+				m.unmade[i].WriteWire(w)
+				w.End(at)
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -545,6 +555,7 @@ func (m *calibration) ReadWire(r *wire.Reader) {
 	var used2 int
 	var used5 int
 	var used6 int
+	var used8 int
 	for r.More() {
 		switch r.Field() {
 		case 1:
@@ -573,6 +584,12 @@ func (m *calibration) ReadWire(r *wire.Reader) {
 			}
 		case 7:
 			wire.ReadFloat32(r, &m.unproven)
+		case 8:
+			if next := wire.Fill(r, m.unmade[:], &used8, 1); next != nil {
+				end := r.Enter()
+				next[0].ReadWire(r)
+				r.Leave(end)
+			}
 		default:
 			r.Skip()
 		}
@@ -588,6 +605,7 @@ func (m *calibration) ClearWire() {
 	wire.Zero(&m.errors)
 	wire.Zero(&m.usual)
 	wire.Zero(&m.unproven)
+	wire.Zero(&m.unmade)
 }
 
 // WriteWire is for package wire.
@@ -4141,6 +4159,16 @@ func (m *standIn) WriteWire(w *wire.Writer) {
 	if m.heads != 0 {
 		w.Uint(9, uint64(m.heads))
 	}
+	if w.Has(6) {
+		if m.lowest != 0 {
+			w.Float32(1377, float32(m.lowest))
+		}
+	}
+	if w.Has(6) {
+		if m.highest != 0 {
+			w.Float32(1378, float32(m.highest))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4165,6 +4193,10 @@ func (m *standIn) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.excess)
 		case 9:
 			wire.ReadUint(r, &m.heads)
+		case 1377:
+			wire.ReadFloat32(r, &m.lowest)
+		case 1378:
+			wire.ReadFloat32(r, &m.highest)
 		default:
 			r.Skip()
 		}
@@ -4182,6 +4214,8 @@ func (m *standIn) ClearWire() {
 	wire.Zero(&m.owed)
 	wire.Zero(&m.excess)
 	wire.Zero(&m.heads)
+	wire.Zero(&m.lowest)
+	wire.Zero(&m.highest)
 }
 
 // WriteWire is for package wire.
@@ -4901,6 +4935,48 @@ func (m *unit) ClearWire() {
 	wire.Zero(&m.locksOut)
 	wire.Zero(&m.lockoutAt)
 	wire.Zero(&m.refused)
+}
+
+// WriteWire is for package wire.
+func (m *unmade) WriteWire(w *wire.Writer) {
+	if m.asked != 0 {
+		w.Float64(1, float64(m.asked))
+	}
+	if m.missed != 0 {
+		w.Float64(2, float64(m.missed))
+	}
+	if m.chance != 0 {
+		w.Float64(3, float64(m.chance))
+	}
+	if m.stops != 0 {
+		w.Float64(4, float64(m.stops))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *unmade) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat64(r, &m.asked)
+		case 2:
+			wire.ReadFloat64(r, &m.missed)
+		case 3:
+			wire.ReadFloat64(r, &m.chance)
+		case 4:
+			wire.ReadFloat64(r, &m.stops)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *unmade) ClearWire() {
+	wire.Zero(&m.asked)
+	wire.Zero(&m.missed)
+	wire.Zero(&m.chance)
+	wire.Zero(&m.stops)
 }
 
 // WriteWire is for package wire.

@@ -16,7 +16,9 @@ func TestNoLuckOfALinkMakesASoundDeviceForgetful(t *testing.T) {
 		at       protocol.Instant
 		sequence uint64
 	}
-	madeAt := func(sequence uint64) protocol.Instant { return protocol.Instant(1e12).Add(protocol.Millis(sequence) * gap) }
+	madeAt := func(sequence uint64) protocol.Instant {
+		return protocol.Instant(1e12).Add(protocol.Millis(sequence) * gap)
+	}
 	random, accused := rand.New(rand.NewPCG(1, 1)), 0
 	for range 200_000 {
 		var arrivals []arrival

@@ -205,10 +205,11 @@ func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 }
 
 func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
-	for _, minutes := range []int{2, 15, 45, 120} {
+	for n := range 8 {
+		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
 		r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
-			for i := range oddDevices { // each has its outdoor unit's nameplate
-				fleet.Devices[i].Home, fleet.Devices[i].Rated = fleet.Homes[i&^1].ID, 2*pump
+			for i := range oddDevices {
+				fleet.Devices[i].Home, fleet.Devices[i].Rated = fleet.Homes[i&^1].ID, plate
 			}
 		})
 		r.setLimit(72_000)
@@ -217,17 +218,19 @@ func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
 		r.admit(1, 10, 120, 1500)
 		r.run(70)
 		r.failOver()
-		r.run(60 + 715)
-		var paired, single float64
-		for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
-			if slices.ContainsFunc(r.homes[:oddDevices], func(h *home) bool { return h.id == row.Home }) {
-				paired += row.BaselineKWh / oddDevices
-			} else {
-				single += row.BaselineKWh / (20 - oddDevices)
+		for _, wait := range []int{60, 120, 240, 355} {
+			r.run(wait)
+			var paired, single float64
+			for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+				if slices.ContainsFunc(r.homes[:oddDevices], func(h *home) bool { return h.id == row.Home }) {
+					paired += row.BaselineKWh / oddDevices
+				} else {
+					single += row.BaselineKWh / (20 - oddDevices)
+				}
 			}
-		}
-		if math.Abs(paired/single-1) > 0.2 {
-			t.Errorf("after %d minutes, rooms that share a meter have baselines of %.1f kWh, and the others %.1f", minutes, paired, single)
+			if math.Abs(paired/single-1) > 0.1 {
+				t.Errorf("with nameplates of %d W and a cut after %d minutes, rooms that share a meter have baselines of %.1f kWh, and the others %.1f", plate, minutes, paired, single)
+			}
 		}
 	}
 }

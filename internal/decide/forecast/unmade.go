@@ -1,0 +1,58 @@
+package forecast
+
+import "math"
+
+// A heater whose figures are late reports switches of which its meter then shows nothing. They say nothing of anyone's scale,
+// but in a regression they pass for watts that all heaters overstate. So their share is counted, and taken out.
+
+// unmade counts the switches of one term by what a meter showed of them within minutes.
+type unmade struct {
+	asked  float64 `wire:"1"`
+	missed float64 `wire:"2"`
+	// chance are those that it overshot by as much. Other load causes as many of them as it hides switches.
+	chance float64 `wire:"3"`
+	// stops is missed less chance, of those that end a run.
+	stops float64 `wire:"4"`
+}
+
+// askAbout counts the switches of the minute before last. It is for a meter that reads by the minute.
+func (c *calibration) askAbout(l *switchLog, now *comparison) {
+	const leastWatts, within = 500, 0.25
+	minute := now.until - 2
+	before := &l.earlier[minute%compareMinutes]
+	if before.until != minute || minute <= l.since {
+		return
+	}
+	for i := range c.unmade {
+		u, change := &c.unmade[i], float64(l.made[minute%switchMinutes][i])
+		if math.Abs(change) < leastWatts {
+			continue
+		}
+		u.asked++
+		was, off := u.missed-u.chance, float64(now.rest-before.rest)/change
+		if math.Abs(off+1) < within {
+			u.missed++
+		}
+		if math.Abs(off-1-2*float64(c.errors[i])) < within {
+			u.chance++
+		}
+		if change < 0 {
+			u.stops += u.missed - u.chance - was
+		}
+	}
+}
+
+func (u *unmade) fade(keep float64) {
+	*u = unmade{keep * u.asked, keep * u.missed, keep * u.chance, keep * u.stops}
+}
+
+// share returns that of the switches which were not made when they were reported, and its variance, if it is more than chance.
+// Starts alone do not show it, since a compressor may wait for some minutes after its relay has closed.
+func (u *unmade) share() (share, variance float64) {
+	const sigmas, perStop = 2, 5
+	excess := min(u.missed-u.chance, perStop*u.stops)
+	if excess <= sigmas*math.Sqrt(u.missed+u.chance) {
+		return 0, 0
+	}
+	return excess / u.asked, (u.missed + u.chance) / (u.asked * u.asked)
+}

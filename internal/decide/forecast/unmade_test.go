@@ -1,0 +1,91 @@
+package forecast
+
+import (
+	"fmt"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// lateFigures gives a device a sensor in half degrees, and watts and totals that are 25 minutes old.
+type lateFigures []protocol.Report
+
+func (past *lateFigures) spoil(r *protocol.Report) {
+	*past = append(*past, *r)
+	old := (*past)[max(len(*past)-25, 0)]
+	r.Power, r.Drawn, r.Indoor = old.Power, old.Drawn, (r.Indoor+25)/50*50
+}
+
+func TestLateFiguresDoNotScaleDownTheirNeighbours(t *testing.T) {
+	const transformers, homes = 20, 200
+	for _, overstates := range []float64{1, 1.25} {
+		s := newStreet(homes)
+		for i := range homes {
+			id := fmt.Sprint("T", i%transformers)
+			s.SetTransformer(grid.Transformer{ID: id, Feeder: "F", WeatherZone: "z", Limit: 50_000})
+			s.SetDevice(grid.Slot(i), id, grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.Resistance, Rated: protocol.Watts(overstates * heaterWatts)})
+		}
+		var late [homes * 2 / 5]lateFigures
+		var loads [transformers]protocol.Watts
+		s.flaw = func(home int, r *protocol.Report) {
+			loads[home%transformers] += r.Power
+			r.Power, r.Drawn = protocol.Watts(overstates*float64(r.Power)), protocol.WattHours(overstates*float64(r.Drawn))
+			if home < len(late) {
+				late[home].spoil(r)
+			}
+		}
+		s.reading = func(protocol.Watts) (protocol.Watts, bool) {
+			for i, load := range loads {
+				s.ObserveMeter(s.now, grid.MeterReading{Transformer: fmt.Sprint("T", i), End: s.now, Interval: protocol.OneMinute, Load: load + protocol.Watts(9000+s.random.IntN(200))})
+			}
+			clear(loads[:])
+			return 0, false
+		}
+		for hours := 3; hours <= 12; hours += 3 {
+			s.run(180)
+			near(t, fmt.Sprintf("after %d hours, the scale of watts that are %v of the truth", hours, overstates), float64(s.sample(homes-1).Scale), 1/overstates, 0.07)
+		}
+	}
+}
+
+func TestAHeaterThatSeemedToHaveStoppedIsClearedByItsLateDraw(t *testing.T) {
+	s := newStreet(20)
+	s.learn(s.history())
+	var late [8]lateFigures
+	var void, suspected, warmed [len(late)]bool
+	s.flaw = func(home int, r *protocol.Report) {
+		if home < len(late) {
+			late[home].spoil(r)
+		}
+	}
+	s.run(30)
+	s.cut(180)
+	s.plan.Caps = protocol.Schedule{}.Then(s.now.Minute(), 0).Then(s.plan.CutEnd, 3*heaterWatts)
+	for range 240 {
+		s.run(1)
+		for i := range late {
+			sample := s.sample(grid.Slot(i))
+			void[i] = sample.StoppedAt != 0 || void[i] && !sample.Cleared
+			suspected[i] = suspected[i] || void[i]
+			if n := len(late[i]); sample.Power == 0 && s.now.Minute() > s.plan.CutEnd {
+				warmed[i] = warmed[i] || (late[i][n-1].Indoor+25)/50 > (late[i][n-2].Indoor+25)/50
+			}
+		}
+	}
+	cleared := 0
+	for i := range late {
+		if suspected[i] && void[i] == warmed[i] {
+			t.Errorf("heater %d, whose sensor showed its turn first: %v, has a void row: %v", i, warmed[i], void[i])
+		} else if suspected[i] && warmed[i] {
+			cleared++
+		}
+	}
+	if cleared == 0 {
+		t.Error("none was cleared")
+	}
+	// Expected to fail, as an open bug: see journal/bugs/late_figures_with_coarse_sensor_underpaid.md.
+	if void == [len(late)]bool{} {
+		t.Error("one whose draw shows before its sensor moves is cleared too, so update the bug")
+	}
+}
