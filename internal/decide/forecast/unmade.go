@@ -49,9 +49,10 @@ func (u *unmade) fade(keep float64) {
 // share returns that of the switches which were not made when they were reported, and its variance, if it is more than chance.
 // Starts alone do not show it, since a compressor may wait for some minutes after its relay has closed.
 func (u *unmade) share() (share, variance float64) {
-	const sigmas, perStop = 2, 5
+	const sigmas, perStop, notable = 2, 5, 0.1
 	excess := min(u.missed-u.chance, perStop*u.stops)
-	if excess <= sigmas*math.Sqrt(u.missed+u.chance) {
+	// Other load is not quite even-handed: sound heaters miss up to twice as often as they overshoot, though seldom.
+	if luck := sigmas * math.Sqrt(u.missed+u.chance); excess <= luck || excess <= min(luck+u.chance, notable*u.asked) {
 		return 0, 0
 	}
 	return excess / u.asked, (u.missed + u.chance) / (u.asked * u.asked)

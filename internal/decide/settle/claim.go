@@ -16,7 +16,7 @@ const (
 	repayMinutes = 6 * 60
 )
 
-// depth returns the share of its held devices' draw that an event has to cut. A shed's is what the others leave.
+// depth returns the share of its held devices' draw that an event has to cut. A shed's is what the others leave, or its own promise if that is more.
 func (a *account) depth(others float32) float32 { return a.depthWithout(others, 0, 0) }
 
 // sharedDepth is depth for the devices that it shares with another cut. If those that it has to itself pass their baselines, the shared ones must make up for that too.
@@ -30,7 +30,8 @@ func (a *account) sharedDepth(others float32) float32 {
 // depthWithout leaves out held devices with so much load, which pass it by so many watts.
 func (a *account) depthWithout(others, load, over float32) float32 {
 	if a.Shed {
-		return max(1-others, leastShed)
+		promised := float32(a.Admitted)
+		return max(1-others, leastShed, promised/max(a.load, promised, 1))
 	}
 	promised := float32(max(a.Admitted, 1))
 	if a.Admitted > 0 { // a section's promise is net of that, so the homes that it holds make up for it
