@@ -61,7 +61,7 @@ func (d *device) hidesFromTracker() bool {
 func (s *section) auditZone(z *zone, now protocol.Instant) {
 	a, until := &z.audit, now.Minute()/lessonMinutes*lessonMinutes
 	var houses []*device
-	const mostExact, mostCoarse = 250, 1500 // more would add little
+	const mostExact = 250 // more would add little. The others each need a diary, since only the audit shows how they are built
 	var heaters, needing, exact, held int
 	var loss mean
 	s.eachHeater(z, func(d *device) {
@@ -72,7 +72,7 @@ func (s *section) auditZone(z *zone, now protocol.Instant) {
 		if keeps && d.step() <= exactStep && !d.hidesFromTracker() {
 			needing, exact, keeps = needing+1, exact+1, exact < mostExact
 		} else if keeps {
-			needing, keeps = needing+1, needing-exact < mostCoarse
+			needing++
 		}
 		if keeps {
 			d.keepDiary(now, until != a.at)

@@ -17,15 +17,23 @@ func (d *device) taught() build {
 	return build{d.house, d.transformer.zone.walls.hours(), d.wallTemperature()}
 }
 
-// build returns what plans take the house to be. It goes by the house's tracker where it can. Lessons cannot study a unit that modulates, and learn the walls only in a cut.
+// build returns what plans take the house to be. It goes by the house's tracker where it can, and for a unit that modulates, by the audit otherwise.
+// Lessons cannot study such a unit, and learn the walls only in a cut.
 func (d *device) build() build {
 	z := d.transformer.zone
-	if !d.mirrored() || !d.tracked() || !z.mirrors.crowd.Glimpsed {
+	a := thermal.NewAir(0, 0) // any will do
+	var c thermal.Control
+	var walls float32
+	switch {
+	case d.mirrored() && d.tracked() && z.mirrors.crowd.Glimpsed:
+		c = d.trackedControl(a)
+		_, walls = d.mirror.tracker.Temperatures()
+	case d.mirrored() && !d.tracked() && d.audited() && d.steers():
+		c, walls = d.control(a), d.wallTemperature()
+		c.COP = a.COP
+	default:
 		return d.taught()
 	}
-	a := thermal.NewAir(0, 0) // any will do
-	c := d.trackedControl(a)
-	_, walls := d.mirror.tracker.Temperatures()
 	h := thermal.House{Warming: c.RiseAt(d.plant.Rated) / d.plant.Output(a), Loss: d.house.Loss, Exchange: c.Exchange}
 	if !h.Heavy() {
 		h.Exchange = 0

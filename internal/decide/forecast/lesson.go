@@ -79,6 +79,10 @@ func (d *device) miss(l lesson, a thermal.Air) float32 {
 // is accounted for, so it matters little whether it happened to be on. The sum is
 // kept linear in each house's model: dividing by a noisy estimate would bias it.
 func (d *device) surveyInto(s *survey, l lesson, a thermal.Air, typical thermal.House) {
+	if d.steers() && d.tooCoarse() && d.Mode == protocol.ModeNormal {
+		// Its unit holds the room, so its heat shows the weather. Nothing has shown how much heat a step of its sensor stands for.
+		l.rise, l.aboveWalls = 0, 0
+	}
 	fullRise := l.hours * typical.Warming * d.plant.Output(a)
 	perDegree := d.house.Loss
 	if d.plant.Kind == grid.HeatPump {
