@@ -32,7 +32,7 @@ The walls' rate is mostly a prior, of 0.3 an hour. At 0.35, `TestWallsBehindCoar
 
 ## Cost
 
-A diary is about 1 kB in memory. A feeder's zone keeps at most 250 for exact sensors and 1,500 for coarse ones. Their time was not measured.
+A diary is about 1 kB in memory. A feeder's zone keeps at most 250 for exact sensors and one for [every coarse one](bugs/coarse_inverters_miss_their_promise.md). Their time was not measured.
 
 ## Result on fresh seeds
 
