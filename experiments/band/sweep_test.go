@@ -3,7 +3,7 @@ package main
 import "testing"
 
 func TestDrawnCutsThatOnceMisledAreReportedNearTheTruth(t *testing.T) {
-	for heaters, seed := range map[string]int64{"inverters": 7035, "inverters with no walls": 14034, "baseboards": 9033, "strips in light air": 9031} {
+	for heaters, seed := range map[string]int64{"inverters": 7035, "inverters with no walls": 14034, "baseboards": 9033, "strips in light air": 9031, "frosting inverters": 14046} {
 		t.Run(heaters, func(t *testing.T) {
 			t.Parallel()
 			name, c, err := measureDrawn(t.TempDir(), seed)
@@ -18,8 +18,8 @@ func TestDrawnCutsThatOnceMisledAreReportedNearTheTruth(t *testing.T) {
 }
 
 // This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
-func TestFrostingInvertersWithCoarseSensorsAreKnownToBeUnderreported(t *testing.T) {
-	name, c, err := measureDrawn(t.TempDir(), 14046)
+func TestBaseboardsInSunAndWindAreKnownToBeOverreported(t *testing.T) {
+	name, c, err := measureDrawn(t.TempDir(), 16025)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -118,3 +118,15 @@ func TestACancelStandsWhileTheClocksAreAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestAContradictedStartIsRefusedWithAnyLevelsButHoldsUpNoCancel(t *testing.T) {
+	for _, cancel := range []*strings.Replacer{strings.NewReplacer(eight, atOnce, "PT90M", "PT0S"), strings.NewReplacer("[1]", "[0]", "[2]", "[0]")} {
+		d := newDispatcher(t)
+		d.expect(201, "POST /events", d.hourly(evening, "1, 2"))
+		d.do(&control.Revise{Event: 1, ByMin: -30})
+		body := d.readAndMoved(eight)
+		d.expect(400, "PUT /events/1", strings.Replace(body, "[1]", "[3]", 1))
+		d.expect(200, "PUT /events/1", cancel.Replace(body))
+		d.expectCuts("")
+	}
+}

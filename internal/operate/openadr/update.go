@@ -20,7 +20,7 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(sent, shown.updatedBy(update)):
 		return update, invalid("this duration shortens the event from the start that was sent, and extends it from the start that is shown; send the start too")
 	case update.repeats(l.sent) || sameDocument(shown, l.sent):
-	case update.movesOnlyThePeriod(shown):
+	case update.movesOnlyThePeriod(shown) && !sameTime(update.start(), l.sent.start()) && !l.sent.cancelledBy(sent):
 		return update, invalid("the intervals have starts of their own, which this start contradicts; move them too, or leave them out")
 	case update.repeats(shown), update.start() != "" && update.Intervals == nil && l.changedSinceSent() && (length == "" || shown.isOneInterval() && l.sent.isOneInterval()):
 		return shown.updatedBy(update), nil
@@ -75,10 +75,16 @@ func (e eventRequest) repeats(known eventRequest) bool {
 		(e.Intervals == nil || slices.EqualFunc(e.Intervals, known.Intervals, alike))
 }
 
-// movesOnlyThePeriod reports whether an update has another start than a body, but the same intervals, whose own starts would overrule it.
+// movesOnlyThePeriod reports whether an update has another start than a body, but leaves its first interval's own, which would overrule it.
 func (e eventRequest) movesOnlyThePeriod(known eventRequest) bool {
-	intervals := eventRequest{Intervals: e.Intervals}
-	return intervals.start() != "" && intervals.repeats(known) && !sameTime(e.start(), known.start())
+	own := func(e eventRequest) string { return eventRequest{Intervals: e.Intervals}.start() }
+	return own(e) != "" && sameTime(own(e), own(known)) && !e.startsNow() && !sameTime(e.start(), known.start())
+}
+
+// cancelledBy reports whether a completed update leaves nothing to cut.
+func (e eventRequest) cancelledBy(sent eventRequest) bool {
+	asked, err := signalOf(sent, time.Unix(0, 0))
+	return e.zeroedBy(sent) || err == nil && asked.value == 0
 }
 
 // givesLength reports whether an update has any duration.
@@ -164,7 +170,7 @@ func (l linked) changeTo(sent, update eventRequest, inherited []string, now time
 	switch {
 	case sent.ProgramID != l.sent.ProgramID:
 		return none, asked, invalid("programID must stay %s", l.sent.ProgramID)
-	case l.sent.zeroedBy(sent) || err == nil && asked.value == 0:
+	case l.sent.cancelledBy(sent):
 		return schema.ChangeRequest{Cancel: true}, asked, nil
 	}
 	switch err = cmp.Or(err, sent.checkForm()); {
