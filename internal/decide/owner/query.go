@@ -18,6 +18,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 	switch {
 	case q.Status:
 		view.Status = o.views.Status()
+	case q.Lasting != nil:
+		view.Alarms = o.views.Lasting(q.Lasting)
 	case q.Alarms:
 		view.Alarms, view.Unsure = o.views.Alarms()
 	case q.EventStatus != 0:
@@ -84,6 +86,16 @@ func (v viewed) Late(id protocol.EventID) int                             { retu
 func (v viewed) Progress(e *shard.Event) *commitment.Offer                { return v.progress(e) }
 func (v viewed) Outstanding(q schema.OutstandingQuery) schema.Outstanding { return v.outstanding(q) }
 func (v viewed) OverdueAlarms() []schema.Alarm                            { return v.overdueAlarms() }
+
+func (v viewed) MayBeForgetful(slot grid.Slot) bool {
+	c := &v.contacts[slot]
+	return c.fault == 0 && (c.denial != nil || c.heard == 0 && v.state.Account(slot).Held != 0)
+}
+
+func (v viewed) MayRefusePlans(slot grid.Slot) bool {
+	c := &v.contacts[slot]
+	return !v.elapsed(v.started, 2*answerTime) && (c.heard == 0 || c.offered != nil)
+}
 
 func (v viewed) Unmet(transformer int32) (slots []grid.Slot) {
 	for _, m := range v.possibleMarks(transformer) {

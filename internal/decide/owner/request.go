@@ -109,6 +109,8 @@ type Query struct {
 	Pickup       *PickupQuery             `json:",omitempty"`
 	Wear         *commitment.Span         `json:",omitempty"`
 	Needs        *NeedsQuery              `json:",omitempty"`
+	// Lasting names alarms that seem to have ended, and gives as Alarms those that may not have.
+	Lasting []string `json:",omitempty"`
 	// Heating names a transformer, or is empty for all.
 	Heating *string
 	// Settled names an event, whose settlement is added up.

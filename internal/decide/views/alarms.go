@@ -58,20 +58,14 @@ func (r *Reader) alarms() []schema.Alarm {
 		}
 	}
 	for slot := range grid.Slot(len(r.state.Devices)) {
-		if d, fault := &r.state.Devices[slot], r.owner.Fault(slot); fault != 0 && r.state.Account(slot) != nil {
-			alarms = append(alarms, faultAlarm(d.ID, &r.state.Transformers[d.Transformer].Transformer, fault))
-		} else if r.owner.Forgetful(slot) {
-			t := r.state.Transformers[d.Transformer]
-			alarms = append(alarms, schema.Alarm{
-				ID: "device_forgot:" + d.ID, Code: "device_forgot", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
-				Message: fmt.Sprintf("Device %s has lost a plan that it acknowledged. Record a factory reset for it, so that it is given a plan again.", d.ID),
-			})
-		} else if r.owner.RefusesPlans(slot) {
-			t := r.state.Transformers[d.Transformer]
-			alarms = append(alarms, schema.Alarm{
-				ID: "device_takes_no_plan:" + d.ID, Code: "device_takes_no_plan", Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID,
-				Message: fmt.Sprintf("Device %s reports, but answers no plan, so it is not counted on. Check that it subscribes to its down topic, and holds no plan from another cluster.", d.ID),
-			})
+		d := &r.state.Devices[slot]
+		switch t, fault := &r.state.Transformers[d.Transformer].Transformer, r.owner.Fault(slot); {
+		case fault != 0 && r.state.Account(slot) != nil:
+			alarms = append(alarms, faultAlarm(d.ID, t, fault))
+		case r.owner.Forgetful(slot):
+			alarms = append(alarms, forgotAlarm(d.ID, t))
+		case r.owner.RefusesPlans(slot):
+			alarms = append(alarms, refusalAlarm(d.ID, t))
 		}
 	}
 	if r.owner.ModelsLost() != nil && len(s.transformers) > 0 {
@@ -100,6 +94,19 @@ func faultAlarm(device string, t *grid.Transformer, fault protocol.Fault) schema
 	case protocol.FaultDisobeys:
 		code, message = "device_disobeys", "Device %s does not do as its hub tells it. Its whole draw is reserved until its plan ends, and it gets no new one meanwhile. Have it looked at."
 	}
+	return deviceAlarm(code, device, t, message)
+}
+
+func forgotAlarm(device string, t *grid.Transformer) schema.Alarm {
+	return deviceAlarm("device_forgot", device, t, "Device %s has lost a plan that it acknowledged. Record a factory reset for it, so that it is given a plan again.")
+}
+
+func refusalAlarm(device string, t *grid.Transformer) schema.Alarm {
+	return deviceAlarm("device_takes_no_plan", device, t,
+		"Device %s reports, but answers no plan, so it is not counted on. Check that it subscribes to its down topic, and holds no plan from another cluster.")
+}
+
+func deviceAlarm(code, device string, t *grid.Transformer, message string) schema.Alarm {
 	return schema.Alarm{
 		ID: code + ":" + device, Code: code, Severity: schema.Warning, Feeder: t.Feeder, Transformer: t.ID, Message: fmt.Sprintf(message, device),
 	}

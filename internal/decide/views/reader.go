@@ -47,6 +47,9 @@ type Owner interface {
 	Fault(slot grid.Slot) protocol.Fault
 	Forgetful(slot grid.Slot) bool
 	RefusesPlans(slot grid.Slot) bool
+	// MayBeForgetful and MayRefusePlans say that it has yet to show otherwise.
+	MayBeForgetful(slot grid.Slot) bool
+	MayRefusePlans(slot grid.Slot) bool
 	// Stranded reports whether its hub fell silent while a plan restrained it.
 	Stranded(slot grid.Slot) bool
 	// Enrolled counts a transformer's homes, and CountHomes those in which some device passes a test.

@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
@@ -49,15 +52,34 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 	for _, r := range replies {
 		b.Host.PeekControl(func(s *control.State) { alarms = append(append(alarms, r.View.Alarms...), s.Begun(r.View.Unsure)...) })
 	}
+	lasting, unanswered, err := b.lastingAlarms(ctx, reach.Shards, alarms, missing)
+	if alarms = append(alarms, lasting...); err != nil {
+		return nil, news, err
+	}
 	slices.SortFunc(alarms, func(a, b schema.Alarm) int {
 		return cmp.Or(cmp.Compare(a.Severity, b.Severity), cmp.Compare(a.Feeder, b.Feeder), cmp.Compare(a.ID, b.ID))
 	})
 	alarms = slices.CompactFunc(alarms, func(a, b schema.Alarm) bool { return a.ID == b.ID }) // shards share feeders and weather zones
 	b.Host.PeekControl(func(s *control.State) { news = s.Annotate(alarms, b.Host.Clock.Now()) })
-	if missing > 0 {
+	if unanswered > 0 {
 		news.Ended = nil
 	}
 	return alarms, news, nil
+}
+
+// lastingAlarms asks about the tracked alarms that are not among those present, and that a new owner may have yet to find.
+// It does not wait again for shards that were missing, since no alarm ends meanwhile.
+func (b *Backend) lastingAlarms(ctx context.Context, shards []grid.Shard, present []schema.Alarm, missing int) (alarms []schema.Alarm, unanswered int, err error) {
+	var ids []string
+	b.Host.PeekControl(func(s *control.State) { ids = s.Annotate(slices.Clone(present), 0).Ended })
+	if ids = slices.DeleteFunc(ids, func(id string) bool { return !views.SlowToFind(id) }); len(ids) == 0 || missing > 0 || !b.Host.Level().Has(wire.Format6) {
+		return nil, missing, nil
+	}
+	replies, unanswered, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Lasting: ids}})
+	for _, r := range replies {
+		alarms = append(alarms, r.View.Alarms...)
+	}
+	return alarms, unanswered, err
 }
 
 // AcknowledgeAlarms implements api.Operations. It passes over alarms that have ended.

@@ -89,7 +89,7 @@ func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers
 	if offer.FirmKW = mean.Firm.KW(); !round.Call.AllAvailable {
 		offer.FirmKW = min(mean.Firm, flat.Asked()).KW()
 	}
-	offer.Steps = round.Steps(round.Admissible(&offers.Offer))
+	offer.Steps = round.Steps(round.Admissible(&offers.Offer), offers.From)
 	offer.FirmKWPerHome, offer.ExpectedKW = offer.FirmKW/float64(round.Homes), mean.Firm.KW()*(1+offers.Margin.KW()/max(offers.Firm, 1).KW())
 	if offer.ExpectedKWPerHome = offer.ExpectedKW / float64(round.Homes); round.Homes >= schema.ConfidentHomes {
 		offer.ConfidencePct = 100 * schema.PromiseConfidence

@@ -109,12 +109,12 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 	if grant.Refresh == "" || !b.Host.Level().Has(wire.Format6) {
 		hours = blindSessionHours
 	}
-	token, length := identity.NewToken(), time.Duration(cmp.Or(provider.settings.SessionHours, hours))*time.Hour
-	hash, until := identity.HashToken(token), b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(length))
+	token, length := identity.NewToken(), b.Config.Cluster.Clock.Scaled(time.Duration(cmp.Or(provider.settings.SessionHours, hours))*time.Hour)
+	hash, until := identity.HashToken(token), b.Host.Clock.Now().Add(length)
 	operator := schema.Operator{Name: name, Role: member.Role}
 	err = b.change(ctx, name, &control.SignIn{
 		PutOperator: control.PutOperator{Operator: operator, TokenHash: hash[:], Until: until, Likeness: identity.Likeness(name)},
-		Settings:    provider.settings.Version, Group: member.Group, Subject: grant.Subject, Refresh: grant.Refresh, ByInfo: grant.ByInfo,
+		Settings:    provider.settings.Version, Group: member.Group, Subject: grant.Subject, Refresh: grant.Refresh, ByInfo: grant.ByInfo, Length: length,
 	})
 	if operator.Expires = until.Time(); err != nil {
 		return none, err

@@ -120,3 +120,17 @@ func TestAddingANameAgainEndsItsSessions(t *testing.T) {
 	c.do(&control.PutOperator{Operator: schema.Operator{Name: "ann", Role: schema.RoleViewer}, TokenHash: []byte("lesser")})
 	c.refuses(schema.Unauthenticated, &control.Command{By: "ann", Authority: []byte("session"), Change: admin("friend", "friend", 0)})
 }
+
+func TestASessionThatBeganOnClocksAheadLastsItsLengthOnceTheTimeIsFound(t *testing.T) {
+	c := newCluster(t, 1)
+	c.do(&control.Found{TokenHash: []byte("first")})
+	session := &control.SignIn{PutOperator: *admin("ann", "session", c.now.Add(100*protocol.Hour)), Settings: c.state.SignOn().Version, Length: protocol.Hour}
+	session.Likeness = "ann"
+	c.do(session)
+	c.do(&control.Sweep{})
+	for after, lasts := range map[protocol.Millis]bool{protocol.Hour - 1: true, protocol.Hour + protocol.OneMinute: false} {
+		if _, err := c.state.Authenticate([]byte("session"), c.now.Add(after)); (err == nil) != lasts {
+			t.Errorf("after %v: %v", after.Duration(), err)
+		}
+	}
+}

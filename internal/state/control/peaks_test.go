@@ -201,3 +201,12 @@ func TestARestoreInTheMiddleOfASeriesLeavesNoPeakWaiting(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepShowsNoMoreThanItsWorstMinuteThatPlansCanReach(t *testing.T) {
+	round := control.Round{Call: shapedCall("late", 0.2, 0.2), Homes: 30}
+	start := protocol.InstantOf(round.Call.Start).Minute()
+	promised := commitment.Flat(commitment.Span{From: start + 3, Until: start + 30}, 6000).Plus(commitment.Flat(commitment.Span{From: start + 42, Until: start + 90}, 6000))
+	if steps := round.Steps(promised, start+3); steps[0].AdmittedKW != 6 || steps[1].AdmittedKW != 0 {
+		t.Errorf("got %+v", steps)
+	}
+}

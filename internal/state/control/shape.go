@@ -96,10 +96,13 @@ func (r Round) Flattened(offer commitment.Offer) (Round, commitment.Offer) {
 	return r, offer
 }
 
-// Steps says what each step of a shape gets of a promise.
-func (r Round) Steps(promised commitment.Profile) (steps []schema.AnsweredStep) {
+// Steps says what each step of a shape gets of a promise, in its worst minute that plans can reach.
+func (r Round) Steps(promised commitment.Profile, reached protocol.Minute) (steps []schema.AnsweredStep) {
 	for span, asked := range r.steps {
-		least, _ := promised.Least(span)
+		least, from := promised.Least(span)
+		if from > max(span.From, reached) {
+			least = 0
+		}
 		steps = append(steps, schema.AnsweredStep{From: span.From.Start().Time(), Until: span.Until.Start().Time(), AskedKW: asked.KW(), AdmittedKW: least.KW()})
 	}
 	return steps
@@ -126,7 +129,7 @@ func (e *event) lastStepOn(p commitment.Profile) commitment.Profile {
 // viewShape gives the view of a shaped event its steps and its mean ask.
 func (e *event) viewShape(view *schema.Event) {
 	if round := e.round(); round.shaped() {
-		view.Steps, view.AskedKW = round.Steps(e.revision(1).offer.Shaped), round.Shape().Mean(round.cut()).KW()
+		view.Steps, view.AskedKW = round.Steps(e.revision(1).offer.Shaped, e.revision(1).offer.From), round.Shape().Mean(round.cut()).KW()
 	}
 }
 

@@ -71,6 +71,8 @@ type SignIn struct {
 	Subject string `wire:"1360,since6"`
 	Refresh string `wire:"1361,since6"`
 	ByInfo  bool   `wire:"1362,since6"`
+	// Length, unless zero, is how long it was meant to last.
+	Length protocol.Millis `wire:"1370,since6"`
 }
 
 func (i *SignIn) key() string { return string(i.TokenHash) }
@@ -156,3 +158,13 @@ func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
 
 // IsSession reports whether a token came from single sign-on.
 func (s *State) IsSession(hash []byte) bool { return s.signOn.sessions.get(string(hash)) != nil }
+
+// redateSessions shortens those that began on clocks which have proved to be ahead.
+func (s *State) redateSessions(now protocol.Instant) {
+	for _, session := range s.signOn.sessions.rows {
+		if latest := now.Add(session.Length); session.Length != 0 && session.Until.Sub(latest) > protocol.OneMinute {
+			session.Until = latest
+			s.signOn.sessions.put(session)
+		}
+	}
+}

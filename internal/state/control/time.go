@@ -29,6 +29,7 @@ func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.swept, s.unproven = c.At, w.Unproven
 	s.redateProtections(c.At)
+	s.redateSessions(c.At)
 	s.redateAccounts(c.At.Minute())
 	// Going by the earlier of two sweeps, one wild reading erases nothing.
 	now := min(before, s.Passed())

@@ -4053,6 +4053,11 @@ func (m *SignIn) WriteWire(w *wire.Writer) {
 			w.Bool(1362, bool(m.ByInfo))
 		}
 	}
+	if w.Has(6) {
+		if m.Length != 0 {
+			w.Int(1370, int64(m.Length))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4073,6 +4078,8 @@ func (m *SignIn) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Refresh)
 		case 1362:
 			wire.ReadBool(r, &m.ByInfo)
+		case 1370:
+			wire.ReadInt(r, &m.Length)
 		default:
 			r.Skip()
 		}
@@ -4087,6 +4094,7 @@ func (m *SignIn) ClearWire() {
 	wire.Zero(&m.Subject)
 	wire.Zero(&m.Refresh)
 	wire.Zero(&m.ByInfo)
+	wire.Zero(&m.Length)
 }
 
 // WriteWire is for package wire.
