@@ -63,3 +63,17 @@ func TestAnAccountThatWasImportedOnClocksAheadAppliesOnceTheTimeIsFound(t *testi
 		}
 	}
 }
+
+// Expected to fail, as an open bug: see journal/bugs/account_dated_when_time_is_found.md.
+func TestAnEventBeforeTheTimeIsFoundStillPaysTheFormerAccount(t *testing.T) {
+	c := street(t)
+	c.sync("home_id,account_number|c,old")
+	imported := c.now.Add(protocol.Hour)
+	c.now = imported.Add(24 * protocol.Hour)
+	c.sync("home_id,account_number|c,new")
+	c.now = imported.Add(protocol.Hour)
+	c.do(&control.Sweep{})
+	if payee, _, _ := c.state.Directory.Payee("c"); payee.At(imported.Minute()+30) != "old" {
+		t.Error("the new account is paid, so close the bug")
+	}
+}
