@@ -51,8 +51,16 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if name != "blind" {
 			p.refresh[name] = name + strings.TrimPrefix(spent, name) + "+"
 		}
-		text := encode([]byte(`{"alg": "EdDSA"}`)) + "." + encode(fmt.Appendf(nil, `{"iss": "https://%s", "aud": "rebound", "exp": %d, "nonce": %q, "groups": [%q], "sub": %q, "email": %[5]q}`,
-			r.Host, time.Now().Add(time.Hour).Unix(), oauth2.S256ChallengeFromVerifier("v"), p.groups[name], name))
+		if name == "unanswered" && spent != "" {
+			w.WriteHeader(http.StatusGatewayTimeout)
+			return
+		}
+		claim := "groups"
+		if name == "unlisted" && spent != "" || p.groups[name] == "none" {
+			claim = "other"
+		}
+		text := encode([]byte(`{"alg": "EdDSA"}`)) + "." + encode(fmt.Appendf(nil, `{"iss": "https://%s", "aud": "rebound", "exp": %d, "nonce": %q, %q: [%q], "sub": %q, "email": %[6]q}`,
+			r.Host, time.Now().Add(time.Hour).Unix(), oauth2.S256ChallengeFromVerifier("v"), claim, p.groups[name], name))
 		fmt.Fprintf(w, `{"access_token": "a", "refresh_token": %q, "id_token": "%s.%s"}`, p.refresh[name], text, encode(ed25519.Sign(key, []byte(text))))
 	}
 }
@@ -66,7 +74,7 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 		ended <- server.RunWith(ctx, u.Servers()[0].Dir, slog.New(slog.DiscardHandler), func(b *backend.Backend) { opened <- b })
 	}()
 	defer func() { stop(); u.check(<-ended) }()
-	b, p := <-opened, &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "demoted": "admins", "blind": "admins"}, refresh: map[string]string{}}
+	b, p := <-opened, &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "demoted": "admins", "blind": "admins", "unanswered": "admins", "unlisted": "admins", "ungrouped": "admins"}, refresh: map[string]string{}}
 	web := httptest.NewTLSServer(p)
 	defer web.Close()
 	u.check(u.admin.SetSignOn(ctx, schema.SignOn{
@@ -74,7 +82,7 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 		Roles: []schema.GroupRole{{Group: "admins", Role: schema.RoleAdmin}, {Group: "staff", Role: schema.RoleViewer}},
 	}))
 	tokens := map[string]string{}
-	for name, hours := range map[string]time.Duration{"stays": 12, "leaves": 12, "demoted": 12, "blind": 1} {
+	for name, hours := range map[string]time.Duration{"stays": 12, "leaves": 12, "demoted": 12, "blind": 1, "unanswered": 12, "unlisted": 12, "ungrouped": 12} {
 		length, before := b.Config.Cluster.Clock.Scaled(hours*time.Hour), b.Host.Clock.Now()
 		session := must(u.admin.SignIn(ctx, schema.SignOnCode{Code: name, Verifier: "v"}))(t)
 		if tokens[name] = session.Token; session.Expires.Before(before.Add(length).Time()) || session.Expires.After(b.Host.Clock.Now().Add(length).Time()) {
@@ -84,14 +92,23 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 	for round, down := range []bool{true, false, false} {
 		p.Lock()
 		p.down, p.groups["leaves"], p.groups["demoted"] = down, "", "staff"
+		if round == 2 {
+			p.groups["ungrouped"] = "none"
+		}
 		p.Unlock()
 		if err := b.ReviewSessions(ctx); (err != nil) != down {
 			t.Fatalf("round %d: %v", round, err)
 		}
-		for name, open := range map[string]bool{"stays": true, "blind": true, "leaves": down, "demoted": down} {
+		for name, open := range map[string]bool{"stays": true, "blind": true, "leaves": down, "demoted": down, "unanswered": true, "unlisted": true, "ungrouped": round < 2} {
 			if _, err := b.Authenticate(ctx, tokens[name]); (err == nil) != open {
 				t.Errorf("round %d, the session of %s: %v", round, name, err)
 			}
+		}
+	}
+	inAnHour := b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(time.Hour)).Time()
+	for name, long := range map[string]bool{"stays": true, "unanswered": false, "unlisted": false} {
+		if until := must(b.Authenticate(ctx, tokens[name]))(t).Expires; until.After(inAnHour) != long {
+			t.Errorf("the session of %s lasts until %v", name, until)
 		}
 	}
 }

@@ -114,7 +114,7 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 	operator := schema.Operator{Name: name, Role: member.Role}
 	err = b.change(ctx, name, &control.SignIn{
 		PutOperator: control.PutOperator{Operator: operator, TokenHash: hash[:], Until: until, Likeness: identity.Likeness(name)},
-		Settings:    provider.settings.Version, Group: member.Group, Subject: grant.Subject, Refresh: grant.Refresh, ByInfo: grant.ByInfo, Length: length,
+		Settings:    provider.settings.Version, Group: member.Group, Subject: grant.Subject, Refresh: grant.Refresh, Lists: grant.Lists, Length: length,
 	})
 	if operator.Expires = until.Time(); err != nil {
 		return none, err
@@ -143,16 +143,22 @@ func (b *Backend) ReviewSessions(ctx context.Context) (failure error) {
 			break
 		}
 		errs := make([]error, len(some))
-		sched.Each(b.Host, len(some), func(i int) {
-			session := &some[i]
-			refresh, lost, err := provider.Review(ctx, signon.Grant{Subject: session.Subject, Refresh: session.Refresh, ByInfo: session.ByInfo}, session.Role)
-			if errs[i] = err; lost != "" || refresh != session.Refresh {
-				errs[i] = errors.Join(err, b.change(ctx, "", &control.Reviewed{TokenHash: session.TokenHash, Refresh: refresh, Lost: lost}))
-			}
-		})
+		sched.Each(b.Host, len(some), func(i int) { errs[i] = b.reviewSession(ctx, provider, &some[i]) })
 		failure = cmp.Or(failure, cmp.Or(errs...))
 	}
 	return failure
+}
+
+func (b *Backend) reviewSession(ctx context.Context, provider *discovered, session *control.SignIn) error {
+	grant, until := signon.Grant{Subject: session.Subject, Refresh: session.Refresh, Lists: session.Lists, Unanswered: session.Unanswered}, session.Until
+	s, err := provider.Review(ctx, grant, session.Role)
+	if s.Blind && provider.settings.SessionHours == 0 {
+		until = min(until, b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(blindSessionHours*time.Hour)))
+	}
+	if s.Lost == "" && s.Grant == grant && until == session.Until {
+		return err
+	}
+	return errors.Join(err, b.change(ctx, "", &control.Reviewed{TokenHash: session.TokenHash, Refresh: s.Refresh, Lost: s.Lost, Lists: s.Lists, Unanswered: s.Unanswered, Until: until}))
 }
 
 // spelling returns a name as the record has it. A provider may spell one address in two ways, and ending that person's access must end it all.

@@ -51,8 +51,10 @@ func (p *Provider) Offer() schema.SignOnOffer {
 // Grant lets the provider be asked about a person again. Refresh is empty if the provider does not allow that.
 type Grant struct {
 	Subject, Refresh string
-	// ByInfo says that their groups came from the user info.
-	ByInfo bool
+	// Lists says that the provider is known to give their groups when it is asked again.
+	Lists bool
+	// Unanswered says that a request whose answer was lost may have spent Refresh.
+	Unanswered bool
 }
 
 // Identify returns whom a code stands for, and the first of the settings' groups that they are in. Its error can be shown to them.
@@ -76,32 +78,7 @@ func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name s
 	}
 	subject, _ := claims["sub"].(string)
 	name, member, err = p.judge(claims)
-	return name, member, Grant{subject, tokens.RefreshToken, byInfo}, err
-}
-
-// Review asks whether someone still has a role. It returns why not, if the provider says so. An error means that it did not say.
-// The refresh token that it returns replaces the grant's even then, since that may be spent.
-func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (refresh, lost string, _ error) {
-	ctx = oidc.ClientContext(ctx, p.web)
-	tokens, err := p.client("").TokenSource(ctx, &oauth2.Token{RefreshToken: grant.Refresh}).Token()
-	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode == "invalid_grant" {
-		return grant.Refresh, "the provider no longer vouches for them", nil
-	} else if err != nil {
-		return grant.Refresh, "", err
-	}
-	claims := map[string]any{"sub": grant.Subject}
-	if idToken(tokens) != "" {
-		claims, err = p.signedClaims(ctx, tokens)
-	}
-	// Providers leave out an empty list of groups. But some now give a bare ID token or none, which says nothing of them.
-	full := grant.ByInfo || claims[p.nameClaim()] != nil
-	if err == nil {
-		err = p.complete(ctx, tokens, claims)
-	}
-	if err == nil && (full || claims[p.groupsClaim()] != nil) && (claims["sub"] != grant.Subject || p.membership(claims).Role != role) {
-		lost = "their groups at the provider no longer give the role " + string(role)
-	}
-	return tokens.RefreshToken, lost, err
+	return name, member, Grant{Subject: subject, Refresh: tokens.RefreshToken, Lists: byInfo}, err
 }
 
 func (p *Provider) nameClaim() string   { return cmp.Or(p.settings.NameClaim, "email") }

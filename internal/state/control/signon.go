@@ -68,9 +68,10 @@ type SignIn struct {
 	Settings schema.Version `wire:"2"`
 	Group    string         `wire:"3"`
 	// These let the provider be asked about them again.
-	Subject string `wire:"1360,since6"`
-	Refresh string `wire:"1361,since6"`
-	ByInfo  bool   `wire:"1362,since6"`
+	Subject    string `wire:"1360,since6"`
+	Refresh    string `wire:"1361,since6"`
+	Lists      bool   `wire:"1362,since6"`
+	Unanswered bool   `wire:"1363,since6"`
 	// Length, unless zero, is how long it was meant to last.
 	Length protocol.Millis `wire:"1370,since6"`
 }
@@ -132,13 +133,16 @@ func (s *State) Reviewable(now protocol.Instant) []SignIn {
 	return slices.DeleteFunc(slices.Clone(s.signOn.sessions.rows), func(i SignIn) bool { return i.Refresh == "" || i.expired(now) })
 }
 
-// Reviewed records what the provider has said of a session: its next refresh token, or why it is Lost. Only the leader makes one.
+// Reviewed records what the provider has said of a session: what takes the place of its own fields, or why it is Lost. Only the leader makes one.
 //
 //wire:kind 1377 needs6
 type Reviewed struct {
-	TokenHash []byte `wire:"1"`
-	Refresh   string `wire:"2"`
-	Lost      string `wire:"3"`
+	TokenHash  []byte           `wire:"1"`
+	Refresh    string           `wire:"2"`
+	Lost       string           `wire:"3"`
+	Lists      bool             `wire:"4"`
+	Unanswered bool             `wire:"5"`
+	Until      protocol.Instant `wire:"6"`
 }
 
 func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
@@ -150,7 +154,7 @@ func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
 		s.signOn.sessions.remove(session.key())
 	default:
 		renewed := *session
-		renewed.Refresh = r.Refresh
+		renewed.Refresh, renewed.Lists, renewed.Unanswered, renewed.Until = r.Refresh, r.Lists, r.Unanswered, min(r.Until, session.Until)
 		s.signOn.sessions.put(renewed)
 	}
 	return Outcome{}, nil

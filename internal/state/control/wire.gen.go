@@ -3428,6 +3428,15 @@ func (m *Reviewed) WriteWire(w *wire.Writer) {
 	if m.Lost != "" {
 		w.String(3, string(m.Lost))
 	}
+	if m.Lists {
+		w.Bool(4, bool(m.Lists))
+	}
+	if m.Unanswered {
+		w.Bool(5, bool(m.Unanswered))
+	}
+	if m.Until != 0 {
+		w.Int(6, int64(m.Until))
+	}
 }
 
 // ReadWire is for package wire.
@@ -3440,6 +3449,12 @@ func (m *Reviewed) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Refresh)
 		case 3:
 			wire.ReadString(r, &m.Lost)
+		case 4:
+			wire.ReadBool(r, &m.Lists)
+		case 5:
+			wire.ReadBool(r, &m.Unanswered)
+		case 6:
+			wire.ReadInt(r, &m.Until)
 		default:
 			r.Skip()
 		}
@@ -3451,6 +3466,9 @@ func (m *Reviewed) ClearWire() {
 	wire.Zero(&m.TokenHash)
 	wire.Zero(&m.Refresh)
 	wire.Zero(&m.Lost)
+	wire.Zero(&m.Lists)
+	wire.Zero(&m.Unanswered)
+	wire.Zero(&m.Until)
 }
 
 // WriteWire is for package wire.
@@ -4049,8 +4067,13 @@ func (m *SignIn) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(6) {
-		if m.ByInfo {
-			w.Bool(1362, bool(m.ByInfo))
+		if m.Lists {
+			w.Bool(1362, bool(m.Lists))
+		}
+	}
+	if w.Has(6) {
+		if m.Unanswered {
+			w.Bool(1363, bool(m.Unanswered))
 		}
 	}
 	if w.Has(6) {
@@ -4077,7 +4100,9 @@ func (m *SignIn) ReadWire(r *wire.Reader) {
 		case 1361:
 			wire.ReadString(r, &m.Refresh)
 		case 1362:
-			wire.ReadBool(r, &m.ByInfo)
+			wire.ReadBool(r, &m.Lists)
+		case 1363:
+			wire.ReadBool(r, &m.Unanswered)
 		case 1370:
 			wire.ReadInt(r, &m.Length)
 		default:
@@ -4093,7 +4118,8 @@ func (m *SignIn) ClearWire() {
 	wire.Zero(&m.Group)
 	wire.Zero(&m.Subject)
 	wire.Zero(&m.Refresh)
-	wire.Zero(&m.ByInfo)
+	wire.Zero(&m.Lists)
+	wire.Zero(&m.Unanswered)
 	wire.Zero(&m.Length)
 }
 
