@@ -363,4 +363,10 @@ func TestSendsBackItsPlanOnlyWhenAsked(t *testing.T) {
 	if ended := r.report().Plan; ended != held {
 		t.Errorf("after its plan ended it sent %+v", ended)
 	}
+	r.disk.Memory.Plan = nil
+	r.boot(r.now())
+	ask()
+	if bare := r.report().Plan; bare.Validate() != nil || bare.Version != 1 || bare.End() != 0 {
+		t.Errorf("with only its plan's version stored, it sent %+v", bare)
+	}
 }

@@ -1,11 +1,15 @@
 package server_test
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"filippo.io/age"
+
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/protocol"
@@ -112,5 +116,20 @@ func TestABackupIsNotDatedByATimeThatIsNotKnown(t *testing.T) {
 	u.check(err)
 	if u.check(data.Close()); header.Taken.After(time.Now().Add(time.Minute)) {
 		t.Errorf("it is dated %v ahead", time.Until(header.Taken))
+	}
+
+	key := must(age.GenerateX25519Identity())(t)
+	last := func() *schema.ScheduledBackup { return must(u.admin.BackupPolicy(u.ctx))(t).Last }
+	u.check(u.admin.SetBackupPolicy(u.ctx, schema.BackupPolicy{Recipients: []string{key.Recipient().String()}, EveryHours: 4}))
+	u.eventually("the schedule takes one", func() bool { return last() != nil })
+	first := last()
+	named := must(time.Parse("rebound-20060102T150405Z.backup.age", filepath.Base(first.Path)))(t)
+	verified := must(backup.Verify(first.Path, key))(t).Taken
+	if soon := evening.Add(time.Hour); named.After(time.Now().Add(time.Minute)) || first.Taken.After(soon) || verified.After(soon) {
+		t.Errorf("it is named for %v, recorded at %v and verified as of %v", named, first.Taken, verified)
+	}
+	time.Sleep(5 * time.Second) // the schedule is looked at every two
+	if again := last(); again.Path != first.Path || !again.Taken.Equal(first.Taken) {
+		t.Errorf("the guess made another due: %+v", again)
 	}
 }

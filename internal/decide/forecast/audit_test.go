@@ -41,22 +41,41 @@ func TestCoarseSensorsShowAChangeOfWeatherAroundACut(t *testing.T) {
 	}
 }
 
-func TestAHeatPumpThatRanFlatOutUntilItWasHeldIsGivenNoFreeHeat(t *testing.T) {
-	t.Parallel()
+// freeHeats holds a street of heat pumps after so many minutes. It gives each house's own degrees of free heat, of which none has any, four times.
+func freeHeats(minutes int, each func(degrees float64, ran bool)) {
 	s := newStreet(200)
 	for i := range s.homes {
 		s.homes[i].wattHoursPerC *= 1.5
 		s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.HeatPump, Rated: heaterWatts})
 	}
 	s.learn(s.history())
-	s.run(50)
+	s.run(minutes)
 	for range 4 {
 		s.baselineErrors(1)
 		for i := range s.homes {
-			// One that has only cooled may as well be lighter as colder.
-			if y := s.devices[i].diary; slices.ContainsFunc(y.pages, func(p page) bool { return p.watts > heaterWatts*0.9 }) {
-				near(t, "a house's own degrees of free heat", float64(y.freeHeat()), 0, 3)
-			}
+			y := s.devices[i].diary
+			each(float64(y.freeHeat()), slices.ContainsFunc(y.pages, func(p page) bool { return p.watts > heaterWatts*0.9 }))
 		}
+	}
+}
+
+func TestAHeatPumpThatRanFlatOutUntilItWasHeldIsGivenNoFreeHeat(t *testing.T) {
+	t.Parallel()
+	for _, minutes := range []int{20, 35, 50, 70} {
+		freeHeats(minutes, func(degrees float64, ran bool) {
+			if ran || degrees > 0 { // the next test has the rest
+				near(t, fmt.Sprint("after ", minutes, " minutes, a house's own degrees of free heat"), degrees, 0, 3)
+			}
+		})
+	}
+}
+
+// The aim of three degrees is expected to fail: see journal/bugs/house_that_only_cooled_seems_colder.md.
+func TestAHouseThatHasOnlyCooledIsStillTakenToBeColder(t *testing.T) {
+	t.Parallel()
+	var lowest float64
+	freeHeats(50, func(degrees float64, _ bool) { lowest = min(lowest, degrees) })
+	if lowest >= -3 || lowest < -3.8 {
+		t.Errorf("a house has %.1f degrees of free heat, and -3.6 are known. If within 3, require that, and close the bug", lowest)
 	}
 }

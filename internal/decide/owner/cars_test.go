@@ -52,16 +52,29 @@ func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
 	}
 }
 
-// With larger needs it is still passed, as above.
+// peakAfterAnOutage returns the street's highest load, if every link is down and each car needs so many watt-hours.
+func peakAfterAnOutage(t *testing.T, needs float64) protocol.Watts {
+	r := newCarStreet(t)
+	r.cutPower(60, r.homes...)
+	r.plugIn(needs)
+	r.each(func(h *home) { h.deaf, h.mute = true, true })
+	return r.metered(12*60, carStreetOther).peak
+}
+
 func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
 	for _, needs := range []float64{12_000, 16_000} {
-		r := newCarStreet(t)
-		r.cutPower(60, r.homes...)
-		r.plugIn(needs)
-		r.each(func(h *home) { h.deaf, h.mute = true, true })
-		if peak := r.metered(12*60, carStreetOther).peak; peak > carStreetLimit {
+		if peak := peakAfterAnOutage(t, needs); peak > carStreetLimit {
 			t.Errorf("with cars that need %.0f Wh, the load reached %d W", needs, peak)
 		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/pickup_frees_cars_into_overload.md.
+func TestCarsThatNeed20KWhStillPassTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
+	if over := peakAfterAnOutage(t, 20_000) - carStreetLimit; over <= 0 {
+		t.Error("the limit is kept: add this case to the usual needs")
+	} else if over > 1000 {
+		t.Errorf("the limit is passed by %d W, which is more than is known", over)
 	}
 }
 

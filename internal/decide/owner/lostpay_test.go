@@ -36,17 +36,23 @@ func (r *rig) settledKWh() (sum float64) {
 	return sum
 }
 
-// newForgetfulRig has twenty homes whose devices send back only the version of a plan that has ended, as the protocol allows.
-func newForgetfulRig(t *testing.T) *rig {
+// newPayRig has twenty homes. Forgetful devices send back only the version of a plan that has ended, as the protocol allows.
+func newPayRig(t *testing.T, forgetful bool) *rig {
 	r := newRig(t, 1, 20)
 	r.each(func(h *home) {
 		h.misreport = func(report *protocol.Report) {
-			if report.Plan != nil && h.heater.Plan() == nil {
+			if forgetful && report.Plan != nil && h.heater.Plan() == nil {
 				report.Plan = &protocol.Plan{Version: report.Held, AdoptBy: 1}
 			}
 		}
 	})
 	return r
+}
+
+// withEitherDevice runs a test with devices that send back whole plans, and with forgetful ones.
+func withEitherDevice(t *testing.T, test func(t *testing.T, forgetful bool)) {
+	t.Run("whole plans", func(t *testing.T) { test(t, false) })
+	t.Run("bare versions", func(t *testing.T) { test(t, true) })
 }
 
 // payAfterALateRestore books a cut of two hours, of which some minutes are made, and restores the booking when all its plans have ended.
@@ -79,85 +85,94 @@ func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
 
 // Expected to fail: a fault that is still open.
 func TestACancelledCutIsStillPaidWhereDevicesKeepOnlyVersions(t *testing.T) {
-	if _, paid := newForgetfulRig(t).payAfterALateRestore(0); paid == 0 {
+	if _, paid := newPayRig(t, true).payAfterALateRestore(0); paid == 0 {
 		t.Error("nothing is paid,", mended)
 	}
 }
 
 func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
-	r := newForgetfulRig(t)
-	r.run(60)
-	order := r.admit(1, 20, 120, 1000)
-	r.run(3)
-	restore := r.backUp()
-	order.End, order.Revision = order.Start, order.Revision+1
-	r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
-	r.run(150)
-	if restore(); len(r.view(owner.Query{Settlement: 1}).Settlement) == 0 || r.settledKWh() > 4 {
-		t.Errorf("no home was held, and %.1f kWh is paid for", r.settledKWh())
-	}
+	withEitherDevice(t, func(t *testing.T, forgetful bool) {
+		r := newPayRig(t, forgetful)
+		r.run(60)
+		order := r.admit(1, 20, 120, 1000)
+		r.run(3)
+		restore := r.backUp()
+		order.End, order.Revision = order.Start, order.Revision+1
+		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		r.run(150)
+		if restore(); len(r.view(owner.Query{Settlement: 1}).Settlement) == 0 || r.settledKWh() > 4 {
+			t.Errorf("no home was held, and %.1f kWh is paid for", r.settledKWh())
+		}
+	})
 }
 
 func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing.T) {
-	for _, made := range []bool{false, true} {
-		r := newForgetfulRig(t)
-		r.run(60)
-		order := r.admit(1, 12*60, 120, 1000)
-		r.run(3)
-		restore := r.backUp()
-		r.run(11 * 60)
-		order.Revision++
-		if cancelled := order; !made {
-			cancelled.End = order.Start
-			r.change(&shard.Verdict{Stage: shard.Admitted, Order: cancelled})
-			r.run(300)
-		}
-		r.run(180)
-		if restore(); r.settledKWh() < 20 {
-			t.Fatalf("before the cancel, %.1f kWh is paid for", r.settledKWh())
-		}
-		order.Denied = true
-		r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
-		for _, wait := range []int{2, 13 * 60} {
-			if r.run(wait); made && r.settledKWh() < 20 || !made && r.settledKWh() != 0 {
-				t.Errorf("made: %v, and %d minutes on %.1f kWh is paid for", made, wait, r.settledKWh())
+	withEitherDevice(t, func(t *testing.T, forgetful bool) {
+		for _, made := range []bool{false, true} {
+			r := newPayRig(t, forgetful)
+			r.run(60)
+			order := r.admit(1, 12*60, 120, 1000)
+			r.run(3)
+			restore := r.backUp()
+			r.run(11 * 60)
+			order.Revision++
+			if cancelled := order; !made {
+				cancelled.End = order.Start
+				r.change(&shard.Verdict{Stage: shard.Admitted, Order: cancelled})
+				r.run(300)
+			}
+			r.run(180)
+			// Whole plans have already shown that a cut was not made.
+			if restore(); (made || forgetful) && r.settledKWh() < 20 {
+				t.Fatalf("before the cancel, %.1f kWh is paid for", r.settledKWh())
+			}
+			order.Denied = true
+			r.change(&shard.Verdict{Stage: shard.Admitted, Order: order})
+			for _, wait := range []int{2, 13 * 60} {
+				if r.run(wait); made && r.settledKWh() < 20 || !made && r.settledKWh() != 0 {
+					t.Errorf("made: %v, and %d minutes on %.1f kWh is paid for", made, wait, r.settledKWh())
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
-	for _, after := range []int{30, 600} {
-		r := newForgetfulRig(t)
-		r.run(60)
-		order := r.admit(1, 12*60, 120, 1000)
-		r.run(3)
-		restore := r.backUp()
-		r.run(14*60 + after)
-		gave, promised := r.settledKWh(), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
-		if restore(); promised < 30 || r.settledKWh() < 0.9*promised || r.settledKWh() > gave {
-			t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, r.settledKWh())
+	withEitherDevice(t, func(t *testing.T, forgetful bool) {
+		for _, after := range []int{30, 600} {
+			r := newPayRig(t, forgetful)
+			r.run(60)
+			order := r.admit(1, 12*60, 120, 1000)
+			r.run(3)
+			restore := r.backUp()
+			r.run(14*60 + after)
+			gave, promised := r.settledKWh(), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
+			if restore(); promised < 30 || r.settledKWh() < 0.9*promised || r.settledKWh() > gave {
+				t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, r.settledKWh())
+			}
 		}
-	}
+	})
 }
 
 func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
-	for _, doubt := range []int{10, 90} {
-		r := newForgetfulRig(t)
-		r.run(60)
-		r.admit(1, 12*60, 120, 1000)
-		r.run(3)
-		restore := r.backUp()
-		r.run(14*60 + 30)
-		gave := r.settledKWh()
-		r.each(func(h *home) { h.mute = true })
-		restore()
-		r.each(func(h *home) { h.mute = false })
-		r.owner.TrustClock(false)
-		r.run(doubt)
-		r.owner.TrustClock(true)
-		if r.run(10); r.settledKWh() < gave/2 {
-			t.Errorf("the homes gave %.1f kWh, and after %d minutes with no sure time %.1f is paid for", gave, doubt, r.settledKWh())
+	withEitherDevice(t, func(t *testing.T, forgetful bool) {
+		for _, doubt := range []int{10, 90} {
+			r := newPayRig(t, forgetful)
+			r.run(60)
+			r.admit(1, 12*60, 120, 1000)
+			r.run(3)
+			restore := r.backUp()
+			r.run(14*60 + 30)
+			gave := r.settledKWh()
+			r.each(func(h *home) { h.mute = true })
+			restore()
+			r.each(func(h *home) { h.mute = false })
+			r.owner.TrustClock(false)
+			r.run(doubt)
+			r.owner.TrustClock(true)
+			if r.run(10); r.settledKWh() < gave/2 {
+				t.Errorf("the homes gave %.1f kWh, and after %d minutes with no sure time %.1f is paid for", gave, doubt, r.settledKWh())
+			}
 		}
-	}
+	})
 }

@@ -145,6 +145,19 @@ func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 	}
 }
 
+// The aim that every home with room is spared is expected to fail: see journal/bugs/suspended_event_cuts_beside_many_silent.md.
+func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testing.T) {
+	const silent, normal, known = 10, 1360, 3
+	r, order := newSuspendedStreet(t, silent, 200)
+	r.run(int(order.Start - r.minute(0)))
+	other, _, _ := r.state.Transformers[0].Ledger.Headroom.Parts(order.Start)
+	fit := int((r.state.Transformers[0].Limit - other - silent*pump) / normal)
+	spared := len(slices.DeleteFunc(slices.Clone(r.homes[silent:]), func(h *home) bool { return h.heldOff(order.Start, order.End) > 0 }))
+	if spared >= fit || spared < known {
+		t.Errorf("%d homes in touch are spared the cut, and %d are known to be. There is room for %d: if all those are spared, require that", spared, known, fit)
+	}
+}
+
 // Lost plans could give every silent home a turn at once, so only what that leaves can be given back.
 func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.T) {
 	const silent = 10

@@ -57,6 +57,15 @@ func TestAChargerThatIgnoresTriggersIsReadAndStarted(t *testing.T) {
 	}
 }
 
+func TestACardOnlyImpliesAStopIfTheSessionsStartWasNotSeen(t *testing.T) {
+	box := &charger{server: &Server{now: time.Now, wall: time.Now}}
+	_, _ = box.answer("StopTransaction", []byte(`{"idTag":"home"}`))
+	_, _ = box.answer("StatusNotification", []byte(`{"connectorId":1,"status":"Finishing"}`))
+	if got := box.present().Car; got != driver.PerhapsStopped {
+		t.Errorf("it reads as %d", got)
+	}
+}
+
 func TestWhatAChargersCallsTellOfItsCar(t *testing.T) {
 	for _, c := range []struct {
 		stop, statuses string

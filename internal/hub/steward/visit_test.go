@@ -68,6 +68,7 @@ func TestAStopThatIsOnlyImpliedStrandsNoPausedCar(t *testing.T) {
 	}
 	h := held(t, driver.Charger, driver.Reading{Car: driver.Charging, Power: driver.Just[protocol.Watts](7200)}, 200*minute)
 	h.expect("but not for a car that was free", !h.idle(driver.PerhapsStopped, 600*minute))
+	h.expect("whose stop is taken as its resident's", h.keeper.Visit.Stopped)
 }
 
 func TestNoSessionIsBegunWhileItsChargerCatchesUp(t *testing.T) {

@@ -151,18 +151,23 @@ func TestWhatAnOwnerChangesInACutIsTheirs(t *testing.T) {
 		"not a timer's end":    {points{storCtlMod: limitsDischarge, outWRte: 10}, points{storCtlMod: 0}, driver.Limits{limitsDischarge, 10, 100, 0}},
 		"nor a reboot's reset": {points{storCtlMod: limitsDischarge, outWRte: 10}, points{storCtlMod: 0, outWRte: 100, inWRte: 100, rvrtTms: 0}, driver.Limits{limitsDischarge, 10, 100, 0}},
 	} {
-		b := open(t, "Test", c.before).(*battery)
-		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
-		after(t, b, hold)
-		err := b.Write(t.Context(), hold) // the change comes just after a renewal
-		for point, value := range c.change {
-			err = errors.Join(err, b.find(storageModel).write(b.client, uint16(point), value))
-		}
-		b.pass(driver.Lease.Duration()) // so the timer may have run out
-		own := cmp.Or(after(t, b).Own, hold.Own)
-		b.claim = claim{} // the hub restarts
-		if r := after(t, b, driver.Order{Serial: 2, Own: own}); err != nil || r.Limits.Value != c.want {
-			t.Errorf("%s: it was given back %v, %v", name, r.Limits.Value, err)
+		for _, wait := range []time.Duration{0, driver.Lease.Duration()} {
+			if wait == 0 && name == "not a timer's end" {
+				continue // no timer ends so soon
+			}
+			b := open(t, "Test", c.before).(*battery)
+			hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+			after(t, b, hold)
+			err := b.Write(t.Context(), hold) // the change comes just after a renewal
+			for point, value := range c.change {
+				err = errors.Join(err, b.find(storageModel).write(b.client, uint16(point), value))
+			}
+			b.pass(wait)
+			own := cmp.Or(after(t, b).Own, hold.Own)
+			b.claim = claim{} // the hub restarts
+			if r := after(t, b, driver.Order{Serial: 2, Own: own}); err != nil || r.Limits.Value != c.want {
+				t.Errorf("%s, read after %v: it was given back %v, %v", name, wait, r.Limits.Value, err)
+			}
 		}
 	}
 }

@@ -87,23 +87,35 @@ grid:
 	}
 }
 
-// This is expected to fail: see journal/bugs/cold_morning_hour_gets_less.md. Once that is mended, assert the opposite.
-func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
-	t.Parallel()
+// coldMorning returns the firm kW that streets of new homes are offered from 06:00, for one hour and for two.
+func coldMorning(t *testing.T, seed, streets string, outdoorC float64) (short, long float64) {
 	var capacity schema.Capacity
 	watch(t, `
-seed: 9
+seed: `+seed+`
 run: {start: d1 12:00, end: d1 12:30}
 grid:
   limit_x_nameplate: 1.3
-  feeders: [{name: oak, home_mix: new_build, transformers: [{count: 12, kva: 50, homes_each: 20}]}]
+  feeders: [{name: oak, home_mix: new_build, transformers: [{count: `+streets+`, kva: 50, homes_each: 20}]}]
 `, func(_ protocol.Minute, b *backend.Backend) {
-		capacity = must[schema.Capacity](t)(b.Capacity(t.Context(), schema.CapacityQuery{OutdoorC: []float64{-16}, Hours: []int{6}, DurationsMin: []int{60, 120}}))
+		capacity = must[schema.Capacity](t)(b.Capacity(t.Context(), schema.CapacityQuery{OutdoorC: []float64{outdoorC}, Hours: []int{6}, DurationsMin: []int{60, 120}}))
 	})
 	if capacity.Pending > 0 {
 		t.Fatal("the outlook was never complete")
 	}
-	if short, long := *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW; short >= long {
+	return *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW
+}
+
+func TestOnAColdMorningSixtyHomesGetAsMuchForOneHourAsForTwo(t *testing.T) {
+	t.Parallel()
+	if short, long := coldMorning(t, "7", "3", -18); short < long || long == 0 {
+		t.Errorf("one hour gets %.0f kW, and two get %.0f", short, long)
+	}
+}
+
+// This is expected to fail: see journal/bugs/cold_morning_hour_gets_less.md. Once that is mended, assert the opposite.
+func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
+	t.Parallel()
+	if short, long := coldMorning(t, "9", "12", -16); short >= long {
 		t.Errorf("the fault is mended: one hour gets %.0f kW, and two get %.0f", short, long)
 	}
 }
