@@ -79,3 +79,13 @@ func TestAHouseThatHasOnlyCooledIsStillTakenToBeColder(t *testing.T) {
 		t.Errorf("a house has %.1f degrees of free heat, and -3.6 are known. If within 3, require that, and close the bug", lowest)
 	}
 }
+
+func TestAHeldHouseMayLoseAllItsOwnFreeHeatAndFourDegreesMore(t *testing.T) {
+	for _, c := range []struct{ before, found, want float32 }{{10, 0, 0}, {10, -9, -4}, {-2, -9, -6}} {
+		y := diary{warmth: c.before}
+		y.own.Values[len(y.own.Values)-1] = c.found
+		if got := y.freeHeat(); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
