@@ -8,7 +8,7 @@ The review of 046e874a listed 19 checks that had been loosened, moved to another
 | K50 | Tests of a wrong time were deleted or reversed | Back in timekeeper's mending_test.go. [Two cases are mended](time-that-mends-itself.md) where there is a time service. A lone right device and an error of 30 s are expected failures. An unsynchronised minority and a wrong founding still need a word, and their tests say so |
 | K51 | The morning cut moved from seed 3 to 516 | Both run. Seed 3 reaches 107.3%: an expected failure, and [open again](bugs/morning_cut_raises_the_days_peak.md) |
 | K52 | `half-delivered` and `rough-night` got wider bounds | Unchanged. The old bounds were already expected failures, with [open](bugs/half_delivered_gives_less.md) [bugs](bugs/batteries_refill_beside_free_heaters.md) |
-| K53 | A suspended event beside six silent homes | Back. Six notices of seven fail: an expected failure of [an open bug](bugs/suspended_event_cuts_beside_many_silent.md) |
+| K53 | A suspended event beside six silent homes | Back, and all seven notices now pass. Beside seven silent homes none does, which is [an open bug](bugs/suspended_event_cuts_beside_many_silent.md) |
 | K54 | One street stood for overrides in a freeze, and one notice for a cancel in preheating | 20 streets must pass. Twelve overrides on a tight one are an expected failure, and [open again](bugs/late_overload_after_overrides_in_a_freeze.md). Cancels after 60, 120 and 240 minutes' notice pass |
 | K55 | Acceptance did not judge a home that is freed beside a lost plan | Its start must now fit, though not the rest of its catching up. Recovery stays allowed, since the product promises it. One `-restore` run passed, with 182 such plans |
 | K56 | After a derating, any added hold in a freeze was excused | Only in a minute in which the homes that are not held could pass the new limit. One run passed, with 12 deratings and 3 freezes. Later ends stay allowed, by design |
@@ -28,3 +28,29 @@ The runs showed two gaps in older checks of acceptance:
 
 - After a forced gate, headroom may cover devices in doubt at their rated power. The check read ratings only from that transformer's bookings, and so allowed nothing on one that had never had any. It now takes the fleet's largest there.
 - A heater with no clock heats normally once its pickup has run its length. The winter counts that as a draw past its caps, and did for six minutes in one home. That is unchanged.
+
+## Later changes, checked apart from their fixes
+
+Errors were planted in the product to see whether each changed test still fails.
+
+| The check | Verdict | Planted errors, and what was done |
+|---|---|---|
+| `TestADeviceThatSendsBackALostPlanOwes…` | Lost when its file was overwritten | Back, and passes. Of owner's tests named for restores and lost plans, only it fails if a lost plan's debt is not counted |
+| `TestAHeatPumpThatRanFlatOut…` left out heaters that had not run | Weaker. It passed with its own bug | It now tries four times of the cut, and bounds every house from above. That and one new test catch both halves of the bug. The old bound from below is [an expected failure](bugs/house_that_only_cooled_seems_colder.md) |
+| Four tests in lostpay_test.go kept to devices that send back bare versions | Weaker: they no longer ran package `device` as it is | They run with both kinds. They catch whole plans that never pay, and bare versions that always do. `TestPlansThatHaveEnded…` catches whole plans that always do |
+| Cars that need 20 kWh | Dropped because it failed | Back as [an expected failure](bugs/pickup_frees_cars_into_overload.md): 55.3 kW on 55 |
+| A suspended event beside six silent homes | Stricter | It fails if plans are not freed from the front. A neighbouring check, that every home with room is spared beside ten, had been dropped. It is back as [an expected failure](bugs/suspended_event_cuts_beside_many_silent.md): three of five are |
+| `TestSendsBackItsPlanOnlyWhenAsked` | Rightly changed with the protocol, but the bare version went unchecked | It caught a bare version for an ended plan, and a plan sent twice. It now also catches an invalid bare version |
+| `TestWhatAChargersCallsTellOfItsCar` | Rightly changed, with two gaps | It catches the same card read as a stop, or as nothing. A card whose session's start was not seen, and a hub that ignores an implied stop, both passed. Both now fail |
+| `TestWhatAnOwnerChangesInACutIsTheirs` waits a minute | Right for one case of seven | The other six also run with no wait. It catches a timer's end that is taken for the owner's change |
+| `TestOnAColdMorningOneHourStillGetsLessThanTwo` moved to another case | Right, but the mended case was dropped | That case must now pass. With preheating forced, it gets 0 kW against 27 |
+| `TestAPickupStandsInFor…` and `TestAHeaterWithNoClock…` | As strict. The first had asserted the bug | They catch a heater that runs free, a no-clock rule that starts again, and turns that fill their period being kept |
+| `TestALaterCutHoldsAHomeAtItsLimitNoLonger`, `TestASmallAskBesideADeepOne…` and band's frosting inverters | Expected failures that were inverted, with the same seeds and bounds | Each fails without its fix |
+| `TestASharedMeterIsPaidOnce…` and `TestTheRowsAddUpWhenAHomeMoves…` | Stricter, and as strict | The first fails without its fix, and the second with a credit 1% high |
+
+`TestReleasesLeaveRoom…` gained a case. Tests in season, signon and openadr only followed new fields and signatures. These were read, and nothing was planted.
+
+Two of the review's scripts:
+
+- **backup_dated_by_unknown_time** cannot finish, nor can its control. It waits until no plan has a hold in the cancelled hour, but preheating has begun, and ten homes of 20 keep 7 to 45 minutes of holds there. With 290 minutes' notice, or an ask of 0.3 kW a home, it holds, and faults with the old bug planted. `TestABackupIsNotDatedByATimeThatIsNotKnown` checked only the header. It now also checks a scheduled backup's name, its record and when the next is due, and fails with the old bug in any one of the four. Its time is unknown for want of a time service, not by devices' veto, and it restores nothing.
+- **offline_overrides_misreported** is wrong to fault on delivery. It turns that check off with a bound of zero, but a quarter hour can be negative: -8% on real servers, where the report was within its limits. The [bug](bugs/offline_overrides_misreported.md) stays open all the same, since three virtual seeds of four fail on the report.
