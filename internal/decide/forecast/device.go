@@ -79,6 +79,7 @@ type device struct {
 	normal                     float32         // watts, now
 	foreseen                   *prospect       // by its schedule; nil once its house or its twin has changed
 	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
+	ranIn                      protocol.Minute // when it last said that it was running
 
 	// Of a battery:
 	housemates *household
@@ -146,6 +147,7 @@ type deviceMemory struct {
 	sharing sharing      `wire:"761,since5"`
 	rests   restingPoint `wire:"762,since5"`
 	flow    gridFlow     `wire:"763,since5"`
+	call    keptCall     `wire:"1910,since6"`
 	// mirror is nil unless its house has walls or its heater modulates.
 	mirror *mirror `wire:"840,since5"`
 	// diary is nil unless its sensor is coarse.

@@ -210,7 +210,7 @@ func (d *device) mirrorPowerCut(now protocol.Minute) {
 	dark.Unit, dark.Thaw, dark.Balance = thermal.Unit{}, 0, c.Balance-usualGain // the appliances are off too
 	m.run(&dark, float32(min(min(d.PowerBackAt, now)-d.PowerCutAt, longestChill))/60)
 	for i := range m.phases {
-		m.phases[i].On = false
+		m.phases[i].On = m.phases[i].On && d.call.keeps
 	}
 	for at := d.PowerBackAt; at < now; at++ {
 		m.run(d.unlessResting(&c, at), 1.0/60)

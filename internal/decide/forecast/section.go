@@ -23,6 +23,7 @@ type section struct {
 	appliances []grid.Slot
 	gains      intake.Gains // of its sound meters
 	scheduled  bool         // some heater has had a schedule
+	callsShown bool         // some thermostat has just shown whether it keeps its call
 	// underPanels counts the batteries whose homes were lately seen to give power back: in the last sweep, and in this one.
 	underPanels [2]int
 	// roughness is the variance of the bursts in an hour's mean of one home's load, as a share of its square.
@@ -195,6 +196,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		whole.add(load)
 	}
 	s.protected.follow(whole, cutting)
+	s.guessCalls(now.Minute())
 	for _, z := range s.zones {
 		s.auditZone(z, now)
 		s.followMirrors(z, now, elapsed)
@@ -274,6 +276,10 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		d.followStandIn(now, plan)
 		d.watchResting(now)
 		d.watchCall(plan)
+		if d.watchReturn(now) {
+			s.callsShown = true
+			s.unsaved.outages++
+		}
 		if d.watchConduct(now, plan); !d.energy.Estimated() && !d.inferred() && !d.conduct.cooling {
 			d.watchUnit(now)
 		}

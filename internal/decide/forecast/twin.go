@@ -82,7 +82,7 @@ func (d *device) newTwin(m protocol.Minute, setpoint float32, a thermal.Air) twi
 }
 
 // powerCut takes the power away until a minute. A thermostat then
-// comes back not calling for heat, and rests its compressor first.
+// rests its compressor, and is not calling for heat unless it keeps its call.
 func (t *twin) powerCut(until protocol.Minute) { t.darkUntil, t.settledAt = until, until }
 
 // retarget gives the thermostat a new setpoint.
@@ -186,8 +186,11 @@ func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
 	const mostSwitches = 16 // bounds the work for a model that is absurd
 	var speed float32
 	for switches := 0; hours > 0 && switches < mostSwitches; switches++ {
-		p.on = !r.resting && (p.indoor <= bottom || p.on && p.indoor < top)
+		p.on = (!r.resting || r.call.keeps) && (p.indoor <= bottom || p.on && p.indoor < top)
 		watts, target := r.stage(p, bottom, top)
+		if r.resting {
+			watts = 0
+		}
 		speed = r.speed(p, watts)
 		span, from, way := hours, p.indoor, target-p.indoor
 		if needed := way / (speed - drag*way/2); !r.resting && way*speed > 0 && needed > 0 && needed < hours {

@@ -32,6 +32,7 @@ func WireMessages() []wire.Message {
 		new(importedDraws),
 		new(inertia),
 		new(kept),
+		new(keptCall),
 		new(keptHour),
 		new(leaver),
 		new(lull),
@@ -1230,6 +1231,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.Bool(1610, bool(m.heldUnheard))
 		}
 	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1910)
+			m.call.WriteWire(w)
+			w.Leave(1910, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1393,6 +1401,10 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1610:
 			wire.ReadBool(r, &m.heldUnheard)
+		case 1910:
+			end := r.Enter()
+			m.call.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1449,6 +1461,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.abilities)
 	wire.Zero(&m.diary)
 	wire.Zero(&m.heldUnheard)
+	m.call.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2256,6 +2269,36 @@ func (m *kept) ReadWire(r *wire.Reader) {
 func (m *kept) ClearWire() {
 	wire.Zero(&m.until)
 	wire.Zero(&m.hours)
+}
+
+// WriteWire is for package wire.
+func (m *keptCall) WriteWire(w *wire.Writer) {
+	if m.keeps {
+		w.Bool(1, bool(m.keeps))
+	}
+	if m.shown {
+		w.Bool(2, bool(m.shown))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *keptCall) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBool(r, &m.keeps)
+		case 2:
+			wire.ReadBool(r, &m.shown)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *keptCall) ClearWire() {
+	wire.Zero(&m.keeps)
+	wire.Zero(&m.shown)
 }
 
 // WriteWire is for package wire.
