@@ -125,11 +125,33 @@ func (r roll) Role(slot grid.Slot, event protocol.EventID) settle.Role {
 	if e == nil {
 		return settle.Role{}
 	}
-	return settle.Role{Planned: e.Planned.Has(slot), Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
+	role := settle.Role{Planned: e.Planned.Has(slot), Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
+	for _, recall := range r.state.Devices[slot].Recalls {
+		if account := r.state.Account(slot); account != nil && account.Held <= recall.Made && r.passesTo(e, recall) {
+			old := r.Role(slot, recall.Event)
+			role = settle.Role{Planned: role.Planned || old.Planned, Armed: role.Armed || old.Armed, Overrode: role.Overrode || old.Overrode}
+		}
+	}
+	return role
+}
+
+// passesTo reports whether some minutes of a recall were not given up, but went by amendments to an event, which may be nil.
+// A device that never heard of that makes the new event's cut with the old one's plan.
+func (r roll) passesTo(e *shard.Event, recall shard.Recall) bool {
+	if e == nil || !e.Cut().Overlaps(commitment.Span{From: recall.From, Until: recall.Until}) {
+		return false
+	}
+	for e != nil && e.Replaces != recall.Event {
+		e = r.state.Event(e.Replaces)
+	}
+	return e != nil
 }
 
 func (r roll) Serves(slot grid.Slot, plan *protocol.Plan, event protocol.EventID) bool {
-	return slices.Contains(r.state.EventsOf(slot, plan.Version), event)
+	events := r.state.EventsOf(slot, plan.Version)
+	return slices.Contains(events, event) || slices.ContainsFunc(r.state.Devices[slot].Recalls, func(recall shard.Recall) bool {
+		return plan.Version <= recall.Made && slices.Contains(events, recall.Event) && r.passesTo(r.state.Event(event), recall)
+	})
 }
 
 func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute) bool {
