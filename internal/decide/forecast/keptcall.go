@@ -17,11 +17,13 @@ func (d *device) watchReturn(now protocol.Instant) bool {
 		margin           = 0.15 // degrees
 	)
 	ran, m, on := d.ranIn, d.At.Minute(), !d.off(float32(d.Power))
+	rested, unheard := d.PowerBackAt+max(protocol.Minute(d.rest+0.5), usualRest)+slack, protocol.Minute(longestRestart/protocol.OneMinute)
 	if on {
 		d.ranIn = m
+	} else if m > rested+unheard {
+		d.ranIn = 0
 	}
-	rested := d.PowerBackAt + max(protocol.Minute(d.rest+0.5), usualRest) + slack
-	if ran < d.PowerCutAt-1 || ran > d.PowerCutAt || m > rested+slack || !on && m < rested {
+	if ran < d.PowerCutAt-unheard || ran > d.PowerCutAt || m > rested+unheard || !on && m < rested {
 		return false
 	}
 	if !d.undisturbed(now) || d.thermometer.Blind() || d.steers() || d.inferred() || d.conduct.leftAlone() {

@@ -28,6 +28,9 @@ func TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker(t *testing.T) {
 		s := newStreet(1000)
 		s.learn(s.history())
 		s.run(120)
+		s.silent = true // reports may be minutes apart
+		s.run(2)
+		s.silent = false
 		before := slices.Clone(s.homes)
 		s.powerCut(1)
 		for i := range s.homes {
