@@ -108,6 +108,30 @@ func (s *section) protectedUntil() protocol.Minute {
 func (s *section) noteProtectingPlans(account *ledger.Account) {
 	if slices.ContainsFunc(account.Plans, func(plan *protocol.Plan) bool { return planner.Protective(plan) || plan.Pickup != nil }) {
 		s.protection.plansEnd = max(s.protection.plansEnd, account.LastMinute())
+		s.owner.watchFlicker(account)
+	}
+}
+
+// watchFlicker has plans take over at once after a street's flicker, which leaves nobody cold. Until they do, no cut can be made there.
+func (o *Owner) watchFlicker(account *ledger.Account) {
+	const lately protocol.Minute = 5
+	now := o.now.Minute()
+	flickered := func(a *ledger.Account) bool {
+		p := a.Pickup
+		return p != nil && now <= p.Back+lately && p.Back-p.Lost < ledger.BriefCut && a.PickupEnd() == p.Until && p.Until > now
+	}
+	if !flickered(account) || account.Departed {
+		return
+	}
+	t, count := o.state.Devices[account.Slot].Transformer, 0
+	accounts := o.state.Transformers[t].Ledger.Accounts
+	for i := range accounts {
+		if flickered(&accounts[i]) {
+			count++
+		}
+	}
+	if count > 1 {
+		o.alert(t, math.MaxInt32)
 	}
 }
 

@@ -62,8 +62,8 @@ func offerIn(p Problem, order Order) Offer {
 	defer first.close()
 	n, size, plan, sizing := around(p, order), first.plans, first.plans, p.Sized
 	switch {
-	case len(near) == 0 || near[len(near)-1].Event != order.Event:
-		// Solve makes the plans of an order that is out of reach, when its time comes.
+	case len(near) == 0 || near[len(near)-1].Event != order.Event || p.awaitsPickups(&order):
+		// Solve makes the plans of an order that is out of reach, or whose devices are, when its time comes.
 		size, plan = func(at pitch) Offer { return n.weigh(order, at) }, func(at pitch) Offer { return n.try(order, at) }
 	case slices.ContainsFunc(p.Asks, order.touches):
 		beside := func(at pitch) Offer {

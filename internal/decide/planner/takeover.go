@@ -2,10 +2,12 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -34,18 +36,61 @@ func (d *Device) followsCaps(account *ledger.Account, now protocol.Minute) bool 
 	return !d.pickingUp(account, now) && (d.Mode != protocol.ModeFallback || account.PickupEnd() >= now)
 }
 
-// missesCut reports whether a device follows its schedule in place of a plan with a cut to make, and can be taken over.
-func (d *Device) missesCut(account *ledger.Account, now protocol.Minute) bool {
+// freeOfPickup returns the step from which a device that is in a pickup today will follow plans, if that is in time for the cut that is being sized.
+func (r *round) freeOfPickup(s *site, d *Device, account *ledger.Account) (step int, inTime bool) {
+	now, end := r.now.Minute(), account.PickupEnd()
+	// A round for a later day still has the mode of today's report.
+	if !r.wary || end == 0 || end < d.Heard.Minute() || d.followsCaps(account, now) {
+		return 0, false
+	}
+	end = r.problem.pickupOver(s.position, s.view.powerCut(now), account)
+	step = slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.From >= end })
+	return step, step >= 0 && end+constraint.FineStep <= r.SizedFrom
+}
+
+// pickupOver returns the minute by which a pickup will have ended or been taken over, on the transformer at a position.
+func (p *Problem) pickupOver(position int, cut powerCut, account *ledger.Account) protocol.Minute {
+	due := max(p.Now.Minute(), cut.scheduledUntil())
+	by := due.Start().Add(lookInterval).Minute() + constraint.Lead
+	if cut.waits(due) || account.Pickup.Presumed() || !cut.brief && !p.protects(position, commitment.Span{From: by, Until: by + 1}) {
+		return account.PickupEnd()
+	}
+	return min(account.PickupEnd(), by)
+}
+
+// awaitsPickups reports whether over a tenth of an order's devices can be given no plan now, but will be out of their pickups in time.
+func (p *Problem) awaitsPickups(order *Order) bool {
+	var all, awaited int
+	var t Transformer
+	for position, now := 0, p.Now.Minute(); p.Protective && position < p.Section.Len(); position++ {
+		if !order.covers(position) {
+			continue
+		}
+		p.Section.Read(position, &t)
+		cut := t.powerCut(now)
+		for _, d := range t.devices {
+			all++
+			if account := &t.Ledger.Accounts[d.Account]; d.pickingUp(account, now) && d.bookable(account, now) && p.pickupOver(position, cut, account)+constraint.FineStep <= order.Start {
+				awaited++
+			}
+		}
+	}
+	return 10*awaited > all
+}
+
+// needsTakeOver reports whether a device can be taken over, and should be even with no order: its plan has a cut to make, or the power was soon back.
+func (d *Device) needsTakeOver(account *ledger.Account, brief bool, now protocol.Minute) bool {
 	plan := account.Newest()
-	return d.pickingUp(account, now) && !account.Pickup.Presumed() && !Protective(plan) && plan.CutEnd > now &&
+	return d.pickingUp(account, now) && !account.Pickup.Presumed() && (brief || !Protective(plan) && plan.CutEnd > now) &&
 		!d.Fixed && !d.Silent && !d.Recalled && !d.overriding(now) && account.Pending() == 0
 }
 
-// owesTakeOver reports whether events' plans should now take over from schedules, even if no order protects the transformer.
+// owesTakeOver reports whether plans should now take over from schedules, even if no order protects the transformer.
 func (t *Transformer) owesTakeOver(now protocol.Minute) bool {
+	cut := t.powerCut(now)
 	for _, d := range t.devices {
-		if d.missesCut(&t.Ledger.Accounts[d.Account], now) {
-			return !t.Closed && !t.powerCut(now).waits(now)
+		if d.needsTakeOver(&t.Ledger.Accounts[d.Account], cut.brief, now) {
+			return !t.Closed && !cut.waits(now)
 		}
 	}
 	return false
@@ -86,9 +131,17 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 	return c
 }
 
+// scheduledUntil returns the minute before which no plan takes over, or zero.
+func (c powerCut) scheduledUntil() protocol.Minute {
+	if c.brief {
+		return 0
+	}
+	return c.back + pickupTime
+}
+
 // waits reports whether the transformer is to be left to its schedules for now.
 func (c powerCut) waits(now protocol.Minute) bool {
-	return c.picking+c.absent > 0 && !c.brief && now < c.back+pickupTime || c.absent > 1 && 100*(c.armed-c.absent) < quorumPct*c.armed
+	return c.picking+c.absent > 0 && now < c.scheduledUntil() || c.absent > 1 && 100*(c.armed-c.absent) < quorumPct*c.armed
 }
 
 // fit tries a plan on a draft, and reports whether it fits. If it takes over and its own caps have no room, it gets the pickup's turns, except in its cut.

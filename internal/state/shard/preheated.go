@@ -23,7 +23,12 @@ func (s *State) WarmedFrom(account *ledger.Account, e *Event) (from protocol.Min
 	// The first minutes move nobody far from their own cycle.
 	const harmless protocol.Minute = 15
 	for _, plan := range account.Plans {
-		if start := max(plan.Start(), e.WarmedFrom+harmless); s.warms(account, plan, e) && (from == 0 || start < from) {
+		start := max(plan.Start(), e.WarmedFrom+harmless)
+		// An outage that outlasts the preheating before it leaves none, and a pickup brings none.
+		if p := account.Pickup; p != nil && !p.Presumed() && p.Back-p.Lost >= p.Lost-start {
+			start = max(start, account.PickupEndUnder(plan)+harmless)
+		}
+		if s.warms(account, plan, e) && (from == 0 || start < from) {
 			from = start
 		}
 	}

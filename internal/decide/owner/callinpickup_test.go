@@ -1,0 +1,103 @@
+package owner_test
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+)
+
+// newPickingStreet is protected, and has just had its power back.
+func newPickingStreet(t *testing.T, outage int) *rig {
+	r := newKnownStreet(t, bookedStreetLimit)
+	r.each(r.upgrade)
+	r.protect(r.standingOrder())
+	r.metered(30, streetOther)
+	r.cutPower(outage, r.homes...)
+	return r
+}
+
+func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		outage, after int
+		ahead         protocol.Minute
+		ended, shed   bool
+	}{
+		{outage: 30, after: 30, ahead: 1440},
+		{outage: 30, after: 30, ahead: 360},
+		{outage: 30, after: 10, ahead: 120},
+		{outage: 30, after: 10, ahead: 300, ended: true},
+		{outage: 1, after: 2, ahead: 40},
+		{outage: 1, after: 4, ahead: 120, ended: true},
+		{outage: 1, after: 4, ahead: 2, shed: true},
+		{outage: 1, after: 40, ahead: 2, ended: true, shed: true},
+	} {
+		r, uncalled := newPickingStreet(t, c.outage), newPickingStreet(t, c.outage)
+		for _, r := range []*rig{r, uncalled} {
+			if r.metered(2, streetOther); c.ended {
+				r.protect()
+			}
+			r.metered(c.after-2, streetOther)
+		}
+		order := r.order(1)
+		if order.Start, order.End, order.AskPerHome = r.minute(c.ahead), r.minute(c.ahead+60), 1000; c.shed {
+			order.Shed = r.state.Transformers[0].ID
+		}
+		firm := r.decide(order)
+		drawn := func(r *rig) (wattHours float64) {
+			r.meteredUntil(order.Start)
+			r.each(func(h *home) { wattHours -= h.drawn })
+			r.meteredUntil(order.End)
+			r.each(func(h *home) { wattHours += h.drawn })
+			return wattHours
+		}
+		before, given, after := r.meteredUntil(order.Start), drawn(uncalled)-drawn(r), r.meteredUntil(order.End+240)
+		if firm < 5000 || given < float64(firm) || !c.ended && max(before, after) > bookedStreetLimit || len(r.refused) > 0 {
+			t.Errorf("%+v: %d W were promised and %.0f given, the load reached %d W before the cut and %d after, and the ledger refused %v", c, firm, given, before, after, r.refused)
+		}
+	}
+}
+
+// cancelInPickup cancels a cut ten minutes after an hour's outage, which came early in its preheating.
+func cancelInPickup(t *testing.T) (*rig, shard.Order) {
+	r := newKnownStreet(t, bookedStreetLimit)
+	r.each(r.upgrade)
+	r.protect(r.standingOrder())
+	r.metered(15, streetOther)
+	order := r.admit(1, 165, 60, 1000)
+	r.metered(25, streetOther)
+	r.cutPower(60, r.homes...)
+	r.metered(10, streetOther)
+	r.endCut(order)
+	return r, order
+}
+
+func TestACancelInAPickupTakesTheCutOutOfPlans(t *testing.T) {
+	r, order := cancelInPickup(t)
+	r.metered(12, streetOther)
+	var kept int
+	r.each(func(h *home) {
+		caps, m := h.store.Memory.Plan.Caps, order.Start
+		for m < order.End && caps.At(m) == 0 {
+			m++
+		}
+		if m == order.End {
+			kept++
+		}
+		if r.state.EasingOut(r.slot(h), r.minute(0)) != nil {
+			t.Errorf("%s counts as preheated, so its wait would raise no alarm", h.id)
+		}
+	})
+	if peak := r.meteredUntil(order.End + 240); kept > len(r.homes)/5 || peak > bookedStreetLimit || len(r.refused) > 0 {
+		t.Errorf("%d plans kept the cut, the load reached %d W, and the ledger refused %v", kept, peak, r.refused)
+	}
+}
+
+// This shows an open bug: journal/bugs/cancel_in_pickup_leaves_cut_in_plans.md.
+func TestACancelInAPickupStillDelaysItsTakeOver(t *testing.T) {
+	r, _ := cancelInPickup(t)
+	if r.metered(80, streetOther); r.pickingUp() == 0 {
+		t.Error("plans have taken over in time: the bug is fixed, so expect that")
+	}
+}

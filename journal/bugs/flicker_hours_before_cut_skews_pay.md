@@ -1,0 +1,9 @@
+# A flicker hours before a cut skews its pay
+
+- **Status:** fixed
+- **Found by:** an independent trial
+- **How it showed:** Three hours after a one-minute flicker, homes gave 78.8 kW. The promise was 38.9, and 49.0 was reported and paid.
+- **Cause:** The twin took every thermostat to come back at rest. Those that keep their call have no such echo.
+- **Fix:** A heater that was running when its power failed shows which kind it is, if its room is inside the deadband. The others follow a neighbour that has shown it. The answer is saved from format 6. The same trial now has 60 kW promised, 73.8 given and 68.9 paid. A first version wanted a report in the minute before the outage, and learned nothing where reports were three minutes apart.
+- **Limit:** A thermostat shows nothing under a plan or a pickup, or with a sensor that reads whole degrees. Where none in a section has ever shown it, all are still taken to come back at rest.
+- **Test:** `TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker` in internal/decide/forecast
