@@ -80,6 +80,7 @@ type device struct {
 	foreseen                   *prospect       // by its schedule; nil once its house or its twin has changed
 	poweredSince               protocol.Minute // the end of the last power cut that it has been followed through
 	ranIn                      protocol.Minute // when it last said that it was running
+	notedCutAt                 protocol.Minute // the last PowerCutAt that came from a note
 
 	// Of a battery:
 	housemates *household
@@ -254,6 +255,7 @@ func (d *device) takeNotes(r *protocol.Report, slot grid.Slot, now protocol.Inst
 	// A note that is repeated after a reboot must not hide the power cut that caused the reboot.
 	if !powered && backAt != 0 && backAt >= d.PowerCutAt-1 {
 		d.PowerCutAt, d.PowerBackAt, d.restartInDoubt = cutAt, backAt, false
+		d.notedCutAt = cutAt
 	}
 }
 

@@ -26,6 +26,9 @@ func (d *device) watchReturn(now protocol.Instant) bool {
 	if ran < d.PowerCutAt-unheard || ran > d.PowerCutAt || m > rested+unheard || !on && m < rested {
 		return false
 	}
+	if d.PowerCutAt != d.notedCutAt {
+		return false // what outlasts a restart of its software need not outlast a loss of power
+	}
 	if !d.undisturbed(now) || d.thermometer.Blind() || d.steers() || d.inferred() || d.conduct.leftAlone() {
 		return false
 	}
