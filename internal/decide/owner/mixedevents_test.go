@@ -56,6 +56,25 @@ func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
 	}
 }
 
+func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
+	twin, x := newMix(t, 0), newMix(t, 575)
+	twin.pass(mixMinutes)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	x.checkPromises(twin, t.Errorf)
+}
+
+// This is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md. Once that is mended, assert the opposite.
+func TestASmallAskBesideHomesAtTheirLimitIsStillReportedShort(t *testing.T) {
+	twin, x, shown := newMix(t, 0), newMix(t, 602), false
+	twin.pass(mixMinutes)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	if x.checkPromises(twin, func(string, ...any) { shown = true }); !shown {
+		t.Error("this seed's reports now pass: find another, or else close the bug")
+	}
+}
+
 const (
 	mixStreets, mixHomes = 4, 30
 	// Operators act for mixActive minutes, and every cut is over by mixMinutes.
