@@ -4,46 +4,43 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [An account that was imported on wrong clocks is dated only roughly](account_dated_when_time_is_found.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
-- [After a cancel, a second event's homes got no protecting turns](cancel_forbids_protecting_turns.md)
-- [A cancel in preheating does not say when its turns end](cancel_in_preheating_names_no_end.md)
-- [An event still makes up for the recovery from a cut that was cancelled](cancelled_neighbour_still_made_up_for.md)
+- [A cancel in a pickup leaves the cut in plans](cancel_in_pickup_leaves_cut_in_plans.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
-- [A heater with no clock heated freely once its pickup ended](clockless_heater_runs_free_after_pickup.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
+- [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
 - [After an outage, devices start before their hub](devices_start_before_their_hub.md)
 - [About one drawn scenario in twelve is misreported](drawn_scenarios_still_misreported.md)
-- [With no history, an early cut paid a shared meter twice](early_cut_overpays_shared_meter.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
-- [Exports that come before net readings in batches come off twice](exports_before_net_batches_come_off_twice.md)
+- [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
 - [Four checks that passed at 582dc6fa now fail](four_checks_fail_narrowly.md)
-- [In a freeze, a derated transformer may hold a home for more of a cut than it must](freeze_holds_more_than_derating_needs.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
-- [Homes that an event gave no plan count against its kW](homes_with_no_row_count_against_event.md)
+- [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
-- [A home at its programme's limit is held during a later cut](kept_out_home_is_held_in_later_cut.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [A battery with a limit on its discharge is planned as if it had none](limited_batteries_are_promised_in_full.md)
 - [Links that are lost after a call make a new peak](links_lost_between_waves.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
-- [A home's new account is not told of a booked event](new_account_is_not_told_of_booked_event.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
@@ -53,20 +50,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
+- [A promise in the echo of a flicker is too high under protection](protected_echo_overstates_promise.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
-- [A session outlasts its person at the provider, and backups are unencrypted by default](sessions_and_backups_unsafe_by_default.md)
+- [A backup that an admin takes by hand is unencrypted by default](sessions_and_backups_unsafe_by_default.md)
+- [A shape's shallow first step gives far more than it asks](shallow_first_step_overshot.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [A small ask beside a deep one can be reported as nothing](small_ask_beside_a_deep_one_reported_short.md)
+- [A small ask beside homes at their limit can be reported as nothing](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
-- [A sound device can still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
+- [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
@@ -76,6 +75,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 - [A home's story did not say why it was not in an event](absence_gives_no_reason.md)
 - [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
+- [A change of account kept a wrong time's date](account_change_keeps_wrong_date.md)
 - [An account's page missed the second row of a home that had moved](account_misses_second_row_of_old_event.md)
 - [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
 - [An id used again for another alarm acknowledged nothing](acknowledge_id_reused_is_swallowed.md)
@@ -87,16 +87,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
 - [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
+- [An amendment leaves silent homes unpaid](amendment_unpays_silent_homes.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
 - [A tank or car with no history of its own is forecast twice](appliance_with_no_history_forecast_twice.md)
 - [Under protection in deep cold, `at_risk` could stand though the turns were planned again](at_risk_outlasts_new_turns.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
+- [Away in a cut leaves a thermostat's schedule off](away_in_cut_leaves_schedule_off.md)
 - [A preset brings the hub's setpoint back for good](away_preset_keeps_hubs_setback.md)
 - [A backup was dated by a time that was not known](backup_dated_by_unknown_time.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
+- [Batteries that may not discharge are promised](barred_batteries_are_promised.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
@@ -135,9 +138,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel after preheating made a new peak](cancel_before_peak.md)
 - [A cancel was dated late if all servers restarted again](cancel_dated_late_after_second_restart.md)
 - [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
+- [After a cancel, a second event's homes got no protecting turns](cancel_forbids_protecting_turns.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
+- [A cancel in preheating did not say when its turns end](cancel_in_preheating_names_no_end.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
 - [Preheated homes that are freed at once overload transformers](cancel_in_preheating_overloads_transformer.md)
 - [Preheated homes that are freed at once pass their feeder's rating](cancel_in_preheating_passes_rating.md)
@@ -145,12 +150,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel misses homes that overrode the peak before](cancel_misses_home_overridden_in_earlier_peak.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
 - [A cancel misses devices that a later cut does not need](cancel_misses_tanks_and_cars.md)
+- [The cancel or confirming of a suspended event was never posted](cancel_of_suspended_event_untold.md)
 - [A cancel on clocks that were behind erased minutes that homes had given](cancel_on_slow_clock_erases_cut.md)
 - [A cancel on an unproven time was confirmed, and the homes were cut all the same](cancel_on_unproven_time_cuts_homes.md)
 - [A cancelled cut came back with the planner's next wave](cancel_undone_by_later_wave.md)
 - [Residents were never told of a cancel](cancel_untold_after_late_answer.md)
+- [A cancel while notices were off was never posted](cancel_while_notices_off_untold.md)
 - [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
+- [An event still made up for the recovery from a cut that was cancelled](cancelled_neighbour_still_made_up_for.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A car that arrives in a cut is taken for full](car_arriving_in_cut_taken_for_full.md)
@@ -171,7 +179,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The client went on past its patience](client_outlasts_its_patience.md)
 - [A step of the hub's clock frees a car](clock_step_frees_car.md)
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
+- [A heater with no clock heated freely once its pickup ended](clockless_heater_runs_free_after_pickup.md)
 - [A hub with no clock forbids its battery to supply the home](clockless_hub_stops_backup.md)
+- [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)
@@ -265,7 +275,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
+- [With no history, an early cut paid a shared meter twice](early_cut_overpays_shared_meter.md)
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
+- [One lost order leaves a thermostat's schedule off](echoed_resume_leaves_schedule_off.md)
+- [One lost order leaves a water heater off](echoed_switch_order_leaves_tank_off.md)
 - [An emergency cut is refused for homes at their programme's limit](emergency_cut_refused_at_limit.md)
 - [Homes at their limit are not paid for all of an emergency cut](emergency_cut_underpaid_at_limit.md)
 - [An empty charger's profile outlasts the next car's deadline](empty_chargers_profile_passes_deadline.md)
@@ -294,6 +307,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The example device declares a pickup that it never follows](example_never_follows_pickup.md)
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
+- [Exports that came before net readings in batches came off twice](exports_before_net_batches_come_off_twice.md)
 - [Exports beside a register were dropped](exports_beside_register_dropped.md)
 - [A season that is extended forgets what homes have served](extended_season_resets_homes_limits.md)
 - [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
@@ -338,6 +352,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
 - [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
+- [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
+- [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
@@ -352,6 +368,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
 - [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
+- [In a freeze, a derated transformer held a home for more of a cut than it had to](freeze_holds_more_than_derating_needs.md)
 - [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
 - [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
 - [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
@@ -390,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A heater that ran until its plan stopped it lost its credit if it was then switched off](heater_stopped_after_cut_unpaid.md)
 - [A held inverter was its own baseline](held_inverter_is_its_own_baseline.md)
 - [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
+- [A resident who chooses the held setpoint is overruled for good](held_setpoint_is_undone_for_good.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
@@ -399,6 +417,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [After a derating below their normal draw, homes came back in step](homes_return_in_step_after_deep_derating.md)
+- [Protected homes that an event gave no plan counted in its kW](homes_with_no_row_count_against_event.md)
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
 - [A time zone that no browser knows froze open consoles](host_zone_name_freezes_console.md)
 - [Coarse totals were miscounted after a silence](hourly_totals_miscounted_after_silence.md)
@@ -439,6 +458,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
 - [The judge skipped guards in silence](judge_skips_guards_in_silence.md)
 - [The judge took an old charge for a new one, where strips barely needed their last minute](judge_takes_old_charge_for_new_as_strips_stop.md)
+- [A home at its programme's limit was held longer for a later cut](kept_out_home_is_held_in_later_cut.md)
 - [A JSON key given twice passed every limit, and erased the record](key_twice_erases_record.md)
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
 - [A server that was behind in one group gave away all the others at once](lagging_server_sheds_every_shard.md)
@@ -447,6 +467,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)
 - [A late answer promised minutes that had gone](late_answer_promises_past_minutes.md)
 - [A late batch undid corrections once a meter had had 32 requests](late_batch_undoes_many_corrections.md)
+- [Late figures lowered the pay of a whole feeder](late_figures_scale_down_their_neighbours.md)
 - [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
 - [A late history undid a later meter feed](late_history_undoes_feed.md)
 - [What was left of a late history replaced all that a later one had taught](late_history_wipes_house_models.md)
@@ -471,6 +492,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut that is put off pays for the one that it replaces](later_start_pays_for_the_cut_it_replaces.md)
 - [The next day's weather moved a silent home's pay](later_weather_moves_silent_homes_pay.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
+- [A limit that is lifted by its switch alone comes back](lifted_battery_limit_comes_back.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
@@ -485,6 +507,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
 - [Plans that a forced gate had lost went on holding homes unseen](lost_plans_after_forced_gate.md)
+- [Heaters were set aside for following plans that a restore had lost](lost_plans_get_heaters_set_aside.md)
 - [A lost sensor hides a heater's draw](lost_sensor_hides_heaters_draw.md)
 - [A lost sensor reads as an empty tank](lost_sensor_reads_as_empty_tank.md)
 - [A history that read low overloaded its transformer](low_history_overloads_its_transformer.md)
@@ -534,6 +557,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Narrow roles could not follow a rotation](narrow_roles_cannot_follow_rotation.md)
 - [Exports were taken off a net reading again](net_readings_lose_exports_twice.md)
 - [A channel called "Net Usage" lost its exports twice](net_usage_rows_lose_exports_twice.md)
+- [A home's new account was not told of a booked event](new_account_is_not_told_of_booked_event.md)
 - [A new account was paid for the time in which its home had none](new_account_paid_for_time_with_none.md)
 - [Homes that were enrolled during an event were cut on top of an ask that was already whole](new_feeder_adds_to_whole_ask.md)
 - [Transformers of two regions that moved to one new feeder took the first one's region](new_feeder_merges_regions.md)
@@ -564,6 +588,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
 - [After an upgrade, any request under an old id counted as the retry](old_id_takes_any_request.md)
+- [An old import was learned again over its correction](old_import_replayed_over_newer.md)
 - [An old mode undoes a resident's setting](old_mode_undoes_residents_setting.md)
 - [An emergency cut's old number skips the check of its version](old_number_of_emergency_cut_skips_version.md)
 - [For a week after an outage, devices could not deny wrong clocks](old_outage_mutes_devices.md)
@@ -583,6 +608,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An amendment and an event of another priority added up](openadr_amendment_passes_priority.md)
 - [One client's program made every list unreadable](openadr_bad_bytes_break_others.md)
 - [One client's payload descriptor broke the schema of every list of events](openadr_bad_descriptor_served_to_all.md)
+- [An OpenADR cancel was confirmed and dropped while the clocks were ahead](openadr_cancel_lost_on_unknown_time.md)
 - [OpenADR could not move an event back](openadr_cannot_move_event_back.md)
 - [An amended event could not be shortened over OpenADR](openadr_cannot_shorten_amended_event.md)
 - [A create after a restore got 201 and cut nobody](openadr_create_after_restore_cuts_nobody.md)
@@ -604,11 +630,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [OpenADR refused a limit of a week](openadr_limit_of_a_week_is_refused.md)
 - [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [Moving an amended level gave it a minimum](openadr_move_turns_level_into_setpoint.md)
+- [An OpenADR event that was read and moved got another length](openadr_moved_as_read_gets_another_length.md)
 - [An event that OpenADR moves is shortened twice](openadr_moved_event_is_shortened_twice.md)
 - [OpenADR ignored the new end of a moved event](openadr_new_end_of_moved_event_ignored.md)
 - [A new level moved an OpenADR cut that was counted from now](openadr_new_level_delays_cut.md)
 - [A new OpenADR level undid the control room's shortening](openadr_new_level_undoes_shortening.md)
+- [An OpenADR update with no duration undid a shortening](openadr_new_level_undoes_shortening_of_moved_event.md)
+- [The new start of a shaped OpenADR event was confirmed and ignored](openadr_new_start_of_shaped_event_ignored.md)
 - [A new start by OpenADR undoes the control room's changes](openadr_new_start_undoes_shortening.md)
+- [A contradicted start was still ignored if a level changed too](openadr_new_start_with_new_level_ignored.md)
 - [A past report followed its substation's feeders](openadr_past_report_follows_substation.md)
 - [Two priorities were added up after a feeder was renamed](openadr_priority_missed_after_rename.md)
 - [Requests at once broke the rules of programs](openadr_program_checks_race.md)
@@ -622,6 +653,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
 - [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
 - [OpenADR showed a level that was not cut](openadr_shows_level_that_is_not_cut.md)
+- [The standard's cancel of a shaped event got 400](openadr_standard_cancel_refused.md)
 - [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
 - [Writing an OpenADR event back undid the control room's shortening, if its start had seconds](openadr_start_with_seconds_undoes_shortening.md)
 - [An interval of a nanosecond kept a core busy for ever](openadr_tiny_interval_spins_for_ever.md)
@@ -659,6 +691,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A panic in an owner would have stopped each server in turn](owner_panic_stops_every_server.md)
 - [A hub erases an owner's limit on a battery](owners_battery_limit_erased.md)
 - [A battery's limit that is set in two writes is erased](owners_limit_in_two_writes_erased.md)
+- [A limit that is set just after a new order is erased](owners_limit_lost_while_load_moves.md)
 - [A limit that a battery's owner sets in a cut is erased](owners_new_battery_limit_erased.md)
 - [Pairing undoes another command](pairing_undoes_other_commands.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
@@ -676,6 +709,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A pickup gave no heat to a home that had only its strips](pickup_gives_no_heat_on_strips.md)
 - [Pickup schedules ignored a feeder's limit](pickup_ignores_feeders_limit.md)
 - [A pickup schedule kept the old comfort floor](pickup_keeps_old_comfort_floor.md)
+- [A pickup refuses tomorrow's call](pickup_refuses_tomorrows_call.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
@@ -685,6 +719,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
 - [Preheating warmed rooms more than 1.5 °C above their setpoint](preheated_rooms_too_warm.md)
 - [Preheating began five hours before a cut](preheating_lasts_five_hours.md)
+- [A preset at the held setpoint is overruled for good](preset_at_held_setpoint_is_undone_for_good.md)
 - [A preset that returns in two steps keeps the hub's setback](preset_in_two_steps_keeps_hubs_setback.md)
 - [Just after another call or a cancel, a preview showed far less than the call then got](preview_differs_from_call.md)
 - [After a rename a preview did not name the event that cut it down](preview_misses_event_after_rename.md)
@@ -705,6 +740,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A dropped report was acknowledged](puback_for_dropped_report.md)
 - [The report was 0.1 kW a home too high where sensors move by a quarter of a degree](quarter_degree_rooms_overreported.md)
 - [A charger's queued samples pass for the present](queued_samples_pass_for_present.md)
+- [A session that is stopped while its charger is cut off is begun again](queued_stop_is_restarted.md)
 - [A crash just after an order undoes an override](quick_override_is_undone.md)
 - [A stray comma moved a medical flag into the notes](ragged_row_loses_medical_flag.md)
 - [An ask of 80 kW cut 350](raised_ask_cuts_four_times_over.md)
@@ -829,9 +865,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore revived an ended order in silence](restore_revives_ended_order.md)
 - [After a restore, one simulated transformer was overbooked by 765 W for five minutes](restore_seed_overbooks.md)
 - [Plans with no floor were sent after a restore](restore_sends_plans_with_no_floor.md)
+- [After a restore, silent homes were told that they were free while a lost plan held them](restore_tells_held_homes_free.md)
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
+- [A resumed schedule leaves a hold that undoes a later setting](resumed_schedule_undoes_later_setting.md)
 - [Retention dropped the actions taken during an event that it kept](retention_drops_actions_of_kept_event.md)
 - [After retention, statements looked wholly overpaid](retention_makes_statements_look_overpaid.md)
 - [Retention ended the alarm of a cluster that had never been backed up](retention_silences_backup_old.md)
@@ -844,6 +882,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A refused meter's history came back with its error codes, spikes and frozen hours](returning_meter_history_keeps_error_codes.md)
 - [A server from before a forced gate made a member exit as removed](returning_server_ends_reinvited_node.md)
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
+- [Asking the provider again ended sound sessions](review_ends_sound_sessions.md)
 - [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
 - [Firmware that was rolled back is counted on in a pickup](rolled_back_firmware_counts_in_pickup.md)
 - [Firmware that was rolled back is sent episodes](rolled_back_firmware_gets_episodes.md)
@@ -866,6 +905,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A last disk could not be salvaged if its log was damaged before its last block](salvage_stops_at_damaged_log.md)
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
 - [An amendment that changes nothing loses two thirds](same_amendment_loses_two_thirds.md)
+- [A schedule is only half resumed](schedule_half_resumed.md)
 - [After a power cut, a transformer's new schedules were refused again and again](schedules_refused_together.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
 - [The second of two cancels in a freeze was ignored](second_cancel_ignored.md)
@@ -888,17 +928,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A series books less than its preview showed](series_books_less_than_its_preview.md)
 - [A series books a peak that its prompt showed as refused](series_calls_peak_shown_as_refused.md)
 - [A peak gives way to the next until it is refused](series_shares_a_peak_below_its_minimum.md)
+- [A session outlasted its person at the provider](session_outlasts_its_person.md)
+- [A session that began on clocks which were ahead lasted that much longer](session_outlasts_wrong_clock.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [The time could be moved under protection with no force](set_time_under_protection_needs_no_force.md)
 - [A shape passes its minimum on its last step alone](shape_passes_minimum_on_its_last_step.md)
+- [A change of owner ended an alarm, and raised it again unacknowledged](shard_move_undoes_acknowledgement.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
 - [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
 - [Sheds that kept their promise were shown as short](shed_falls_short_falsely.md)
 - [A shed held homes behind other transformers for two more hours](shed_holds_other_transformers.md)
+- [An emergency cut inside a deep event was reported short](shed_inside_event_reported_short.md)
 - [A shed lifted a call's rebound ceiling](shed_lifts_feeder_ceiling.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
+- [Shortening a restored event to nothing was confirmed when it could no longer act](shortening_to_nothing_too_late_says_cancelled.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
 - [A shortfall from opt-outs was blamed on the forecast](shortfall_blames_forecast.md)
 - [A derating's shortfall was put down to the forecast](shortfall_of_derating_blames_forecast.md)
@@ -930,6 +975,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
 - [A slow time soon after the upgrade erases pay](slow_time_after_upgrade_erases_pay.md)
+- [A small ask beside a deep one could be reported as nothing](small_ask_beside_a_deep_one_reported_short.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
 - [A small ask of one transformer can be reported as nothing](small_ask_is_swamped_in_its_report.md)
 - [A small ask of a named transformer takes all of its homes](small_ask_of_a_transformer_takes_all.md)
@@ -942,16 +988,19 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
 - [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
 - [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
+- [A sound device could still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A spared home is counted in an earlier event](spared_home_counted_in_earlier_event.md)
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
+- [A statement could be issued for a period that was not over](statement_issued_by_unproven_time.md)
 - [A statement with its own request id was issued with no question](statement_issued_without_asking.md)
 - [A statement left out an event that retention had erased](statement_leaves_out_erased_event.md)
 - [A statement could have half of an import](statement_mixes_two_imports.md)
 - [A server that was cut off said that nothing was outstanding](status_outstanding_zero.md)
 - [A run that was stopped early still made its next call](step_at_the_end_of_a_run.md)
+- [A shape's step hid first minutes that were promised nothing](step_hides_minutes_with_nothing.md)
 - [Stepped limits exhausted memory](stepped_limits_exhaust_memory.md)
 - [A hub that is stopped as its settings change gives nothing back](stop_after_new_settings_gives_nothing_back.md)
 - [A session that is stopped as the hub restarts is begun again](stop_during_restart_is_undone.md)
@@ -967,6 +1016,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A stuck server went on exporting to a removed admin](stuck_server_exports_to_removed.md)
 - [After a reconnect surge, whole feeders stayed unarmed](surge_leaves_homes_unarmed.md)
 - [After a reconnect surge, silent homes were promised](surge_promises_silent_homes.md)
+- [A suspended event cut homes that had been replanned twice since the backup](suspended_cut_kept_for_lost_replans.md)
 - [An event that a restore had suspended still cut homes beside silent ones](suspended_event_still_cuts.md)
 - [After a restore, a device can be sent a later plan of a suspended event before its withdrawal](suspended_later_plan_sent_after_restore.md)
 - [A restored cluster sent the plan of a suspended event to a device that never had it](suspended_plan_sent_after_restore.md)
@@ -1025,6 +1075,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that is unenrolled or released on clocks that are behind can lose minutes that it gave](unenrolment_on_slow_clock_loses_pay.md)
 - [A home that kept its plan unheard had no row](unheard_home_gets_no_row.md)
 - [`--unit` was ignored for a column that takes none](unit_option_ignored.md)
+- [Held homes were told that they were free while the time was not known](unknown_time_tells_held_homes_free.md)
 - [Weather for zones with no transformer filled every server](unknown_weather_zones_kill_all.md)
 - [A plan sent back with unpacked caps was read as a release](unpacked_caps_read_as_release.md)
 - [A device whose hub was stopped is paid](unpaired_device_is_paid.md)
