@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -53,10 +55,22 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 // of chance, and among hundreds of feeders that run at their ceilings for hours, some would pass their peaks.
 func (p *Planner) keepInHand(r *round) {
 	const mostKept = 0.1 // of the room
+	r.easePreheating()
 	if c := r.Steps[1].Cut; r.Feeder.Homes < constraint.SmallFeeder || c == nil || c.Brief() || r.Steps[1].Ahead() {
 		return
 	}
 	for k, ceiling := range r.Recovery {
 		r.Recovery[k] -= measure.Clamp(mostKept*(ceiling-r.Feeder.Baseline[k]), 0, p.leisure*risk.Quantile*r.Feeder.Swing())
+	}
+}
+
+// easePreheating does the same for the next hours of preheating for an amended event. Old and new turns mix as its plans change.
+func (r *round) easePreheating() {
+	amended := func(o Order) bool { return o.Warmed && o.Replaces != 0 }
+	if r.Feeder.Homes < constraint.SmallFeeder || len(r.Cuts) == 0 || !slices.ContainsFunc(r.orders, amended) {
+		return
+	}
+	for k := 0; k < len(r.Steps) && r.Steps[k].From < min(r.Cuts[0].Start, r.Origin()+constraint.FineMargin); k++ {
+		r.Recovery[k] -= measure.Clamp(r.Recovery[k]-r.Feeder.Baseline[k], 0, risk.Likely*r.Feeder.Swing())
 	}
 }

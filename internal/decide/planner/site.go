@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -215,7 +216,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 				continue // a withdrawal lets it go, and adds no hold where there is no room for that yet
 			}
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: slack, First: r.First, Urgent: urgent}
-			wish.Needed = m.stale
+			wish.Needed, wish.Lingers = m.stale, s.lingers(i, plan)
 			if !u.Excluded {
 				wish.StandsBy = standsByBeside(r.orders, plan, r.now.Minute())
 			}
@@ -231,6 +232,16 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 		}
 	}
 	return wishes
+}
+
+// lingers returns until when a home whose cut has been shortened may go on with its old turns, or zero if it may not.
+// That is within the claim on it, and neighbours have different times.
+func (s *site) lingers(i int, plan *protocol.Plan) protocol.Minute {
+	m, u := &s.members[i], &s.Units[i]
+	if m.plan == nil || plan.CutEnd == 0 || plan.CutEnd >= m.plan.CutEnd || m.own != nil || !u.Felt || u.Stopped || u.Superseded {
+		return 0
+	}
+	return s.claim.Until - commitment.LeavingTime*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 }
 
 // book fits the wishes for a site into its ledger.

@@ -57,13 +57,33 @@ func (x *Section) fallsInStep(s *Site, neighbours circle, u *Unit, k int, elapse
 	for i := range neighbours {
 		crowd += neighbours[i].rhythm.at(own.middle)
 	}
-	if crowd > u.Full || x.Local || s.starved {
-		return crowd > u.Full
+	if crowd > u.Full || x.runsIntoOthers(s, u, own, k, elapsed) {
+		return true
+	}
+	if x.Local || s.starved {
+		return false
 	}
 	for k+1 < len(x.Steps) && x.Steps[k+1].Elapsed <= own.middle {
 		k++
 	}
 	return x.echo[k] > max(0, x.Recovery[k]-x.Feeder.Baseline[k])
+}
+
+// runsIntoOthers reports whether such a unit would run, up to its next run, in a step whose room freed homes have mostly taken.
+// The auction sees only the step in which it leaves. A starving site's homes wait for that once recovery is over, unless they are cold.
+func (x *Section) runsIntoOthers(s *Site, u *Unit, own rhythm, k int, elapsed float32) bool {
+	const freeShare = 0.6 // the rest is for the homes that are still held, and for errors
+	step := &x.Steps[k]
+	if !x.inStep(u, k) || s.starved && (step.Cut == nil || step.From <= step.Cut.Due+lastChance || u.Debt(k) >= 1) {
+		return false
+	}
+	for ; k < len(x.Steps) && x.Steps[k].Elapsed <= own.middle; k++ {
+		middle := x.Steps[k].Elapsed + x.Steps[k].Hours/2
+		if middle > elapsed && own.at(middle) > 0 && x.echo[k] > freeShare*max(0, x.Recovery[k]-x.Feeder.Baseline[k]) {
+			return true
+		}
+	}
+	return false
 }
 
 // exits returns how many of a site's homes may leave in step k for lack of a turn. Those that leave together finish together, and

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/protocol"
 )
 
 // A home that falls to its comfort floor runs there whatever its plan says, and the ledger has booked no room for that.
@@ -22,6 +23,8 @@ const (
 	airPace = 0.15
 	// wholePace is the same behind hubs. There the least that is owed costs a whole turn past the ceiling, so that is put off: see journal/more-behind-hubs.md.
 	wholePace = 3 * airPace
+	// dueSteps is the number of steps over which homes come due.
+	dueSteps = 8
 	// Any plan may run blind all night. It keeps this share more in hand for each hour of recovery that it looks ahead.
 	drift = 0.025
 )
@@ -60,7 +63,12 @@ func (x *Section) overspent(u *Unit, k int) bool {
 	if u.followsHeater() {
 		return x.owed(u, k) > 0
 	}
-	return step.From >= step.Cut.Due && debt > coldestKept
+	// Turns keep homes about as cold as each other, so with one due time they would all pass the ceiling at once.
+	due := step.Cut.Due
+	if x.exact(k) {
+		due += constraint.FineStep * protocol.Minute(u.Home%dueSteps-dueSteps/2)
+	}
+	return step.From >= min(due, step.Cut.Due) && debt > coldestKept+wholePace*max(0, measure.Hours(due-step.From))
 }
 
 // followsHeater reports whether a home's air can be kept just short of cold, in place of warming the whole house.

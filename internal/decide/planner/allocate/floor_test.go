@@ -72,3 +72,24 @@ func TestALongFirstStepSendsNoMoreRoomsPastTheCeiling(t *testing.T) {
 		t.Errorf("%d rooms of 20 must run in a quarter of an hour, and %d in a step of 24 minutes", usual, long)
 	}
 }
+
+func TestHomesThatAreAsColdAsEachOtherDoNotComeDueTogether(t *testing.T) {
+	x := Section{Guide: Guide{Homes: constraint.SmallFeeder}}
+	cut, due := &constraint.Cut{Due: 600}, 0
+	for from := cut.Due - 60; from <= cut.Due+60; from += constraint.FineStep {
+		before := due
+		x.Steps, due = []constraint.Step{{From: from, Hours: 0.25, Cut: cut}}, 0
+		for home := range 16 {
+			u := Unit{Home: home, Store: resource.Store{Felt: true, Turn: 3, Least: 3, Grain: 3, Mass: 2, Drain: []float32{0}}}
+			if u.Lack = coldestKept + 0.05; x.overspent(&u, 0) {
+				due++
+			}
+		}
+		if due-before > 10 {
+			t.Errorf("%d of 16 homes come due in minute %d", due-before, from)
+		}
+	}
+	if due != 16 {
+		t.Errorf("an hour late, only %d of 16 homes are due", due)
+	}
+}

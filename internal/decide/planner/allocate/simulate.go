@@ -76,6 +76,8 @@ type progress struct {
 	leeway, underCeiling float32
 	// lifeline is the leeway of a home that is nearing its floor.
 	lifeline float32
+	// refill is that of a battery.
+	refill float32
 	// lent is the part of room that is for cold homes only.
 	lent float32
 	// doubt is the room that bids which can wait must leave, and refused the strongest claim that found none.

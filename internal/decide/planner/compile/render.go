@@ -32,6 +32,8 @@ type Wish struct {
 	From protocol.Minute
 	// Until, unless it is zero, is the minute from which that plan stays as it is, since an event needs the device from then.
 	Until protocol.Minute
+	// Lingers, unless it is zero, is the minute until which it may keep the old plan's last turns, for lack of room for its own.
+	Lingers protocol.Minute
 	// StandsBy, unless it is zero, is the minute until which it may keep the pickup schedule that its device has.
 	StandsBy protocol.Minute
 	// Near means that its last cut is near enough for its restart slot to be moved out of it.

@@ -23,17 +23,11 @@ func (f *fitter) tradeTurns(a *attempt) bool {
 	}
 	optional := !a.Needed && a.old.CutEnd == a.next.CutEnd && slices.Equal(a.old.Events, a.next.Events)
 	// Neighbours can each need a turn that the other keeps. So with each wave that is answered, a plan gives up one more on trust.
-	usual := ledger.WattMinutes(a.wished.Peak()) * ledger.WattMinutes(constraint.FineStep)
+	usual := a.usualTurn()
 	// A turn that is lost in preheating is not owed, and moving it would crowd the feeder's ceiling.
 	first := max(f.origin, a.next.BoostUntil)
 	traded, counted, short := *a.next, first, -usual*ledger.WattMinutes(a.Stalled)
-	countUntil := func(until protocol.Minute) {
-		for ; counted < until; counted++ {
-			if wished, got := a.wished.At(counted), a.next.Caps.At(counted); wished > 0 && got != protocol.Free {
-				short += ledger.WattMinutes(wished - got)
-			}
-		}
-	}
+	countUntil := func(until protocol.Minute) { short, counted = short+a.lacks(counted, until), max(counted, until) }
 	shortest := f.accounts[a.Account].Nameplate.ShortestTurn()
 	for from := first; from < a.wished.End(); {
 		until := a.turnGivenUp(from, max(shortest, constraint.FineStep), optional)
@@ -68,4 +62,34 @@ func (a *attempt) turnGivenUp(from, length protocol.Minute, inCutToo bool) (unti
 		}
 	}
 	return until
+}
+
+// keepLastTurns lets a trimmed plan that is still well short go on with the old one's turns, where it would have ended.
+// A cancel lets homes leave hours sooner, but its first wave has room for few of the turns that would warm them by then.
+func (f *fitter) keepLastTurns(a *attempt) {
+	kept, end := *a.next, a.next.Caps.End()
+	if a.old == nil || a.Urgent || end <= f.origin || end >= min(a.Lingers, a.old.Caps.End()) || a.lacks(f.origin, end) <= a.usualTurn() {
+		return
+	}
+	kept.Caps = f.splice(f.splice(kept.Caps, a.old.Caps, end), nil, a.Lingers)
+	if len(kept.Caps) > protocol.MaxSteps {
+		return
+	}
+	if _, fits := f.Try(a.Account, &kept); fits {
+		*a.next = kept
+	}
+}
+
+// lacks returns how much of the wished turns the next plan lacks in some minutes.
+func (a *attempt) lacks(from, until protocol.Minute) (short ledger.WattMinutes) {
+	for m := from; m < until; m++ {
+		if wished, got := a.wished.At(m), a.next.Caps.At(m); wished > 0 && got != protocol.Free {
+			short += ledger.WattMinutes(wished - got)
+		}
+	}
+	return short
+}
+
+func (a *attempt) usualTurn() ledger.WattMinutes {
+	return ledger.WattMinutes(a.wished.Peak()) * ledger.WattMinutes(constraint.FineStep)
 }

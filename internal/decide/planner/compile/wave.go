@@ -216,6 +216,8 @@ func (f *fitter) fitTurns(a *attempt) {
 	if !fits || f.deepens(a) || !f.tradeTurns(a) || !f.keepWarm(a) {
 		f.Undo(a.Account)
 		a.next = nil
+	} else {
+		f.keepLastTurns(a)
 	}
 	a.whole = a.whole && a.next != nil && slices.Equal(wished, plan.Caps)
 }

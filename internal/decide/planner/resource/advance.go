@@ -83,7 +83,7 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 	case s.Band == 0:
 		draw, surge = min(s.UntilFull(drain, hours), s.Unbounded), s.surge(hours)
 		s.On = draw == s.Unbounded
-	case !s.Foreseen():
+	case !s.Foreseen() && (!s.InStep || s.switches >= echoSwitches):
 		need, mass := s.felt(drain, hours)
 		draw = measure.Clamp(need+s.Lack*mass/max(hours, settleHours), 0, s.Full)
 	default:

@@ -18,6 +18,8 @@ const (
 	LeastShare = 0.1
 	// lostSwitches is the number of changes after which a free thermostat can no longer be foreseen.
 	lostSwitches = 2
+	// echoSwitches is the number for which one that has been held is simulated all the same. Its own timing is lost, but it is in step with others.
+	echoSwitches = 5
 	// settleHours is how fast such a thermostat is taken to reach its setpoint, over all its possible phases.
 	settleHours = 1.5
 	// stray is the levels by which a store may lie outside its swing by chance.
@@ -114,6 +116,8 @@ type State struct {
 	sagged   float32
 	// overshoot is how far past its target a turn that began now would take it.
 	overshoot float32
+	// InStep means that a plan has set its timing, and that of its neighbours.
+	InStep bool
 	// Lift is the boost in force.
 	Lift float32
 	// On means drawing, or free to. Owing means under no cap, in a run that began below its own swing.

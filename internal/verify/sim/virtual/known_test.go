@@ -15,16 +15,13 @@ import (
 var knownFailures = map[string]map[string]float64{
 	"derated":        {"over_limit": 135},
 	"half-delivered": {"armed_by_start": 55, "delivered": 45, "reported": 0.33},
-	"rough-night":    {"added_overload": 2}, // journal/bugs/batteries_refill_beside_free_heaters.md
 
-	"night-event":     {"feeder_rebound": 103.6}, // journal/bugs/four_checks_fail_narrowly.md
-	"weak-heat-pumps": {"reported": 0.09},        // journal/bugs/frosting_heat_pumps_misreported.md
+	"weak-heat-pumps": {"reported": 0.09}, // journal/bugs/frosting_heat_pumps_misreported.md
 }
 
 // pastTheirBounds lists the known failures that an open bug has made worse than they may be, each with the worst that it does.
 var pastTheirBounds = map[string]map[string]float64{
-	"half-delivered": {"delivered": 55},     // journal/bugs/half_delivered_gives_less.md
-	"rough-night":    {"added_overload": 3}, // journal/bugs/four_checks_fail_narrowly.md
+	"half-delivered": {"delivered": 55}, // journal/bugs/half_delivered_gives_less.md
 }
 
 // comfort stands among the guards for the promise that is broken where a room is too warm or too cold.

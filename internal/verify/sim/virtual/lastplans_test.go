@@ -64,3 +64,28 @@ timeline:
 `, seed, onDayOne(12*3600+30+4.5*3600*share))
 	})
 }
+
+const heatPumpStreets = `
+grid:
+  feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
+home_model:
+  heat_loss_kw_per_c: {lognormal_median: 0.095, sigma: 0.2}
+  base_load_kw: {lognormal_median: 0.55, sigma: 0.4}
+`
+
+func TestLinksThatAreLostBetweenWavesLeaveNoPeakOnAverage(t *testing.T) {
+	t.Parallel()
+	for name, loss := range map[string]string{
+		"a minute after the call": "- {at: d1 16:51, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}",
+		"as the cut ends":         "- {at: d1 19:50, do: cut_links, scope: all, pct_of_devices: 100, for_min: 1300}\nrun: {end: d2 13:00}",
+		"just after a cancel": `- {at: d1 18:30, do: cancel_event, event: E1}
+- {at: 'd1 18:30:15', do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}`,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if pct := meanOverSeeds(t, heatPumpStreets+eveningCall+loss, 1, "feeder_rebound", 9601, 9602); pct > 103 {
+				t.Errorf("the feeder reaches %.1f%% of its peak", pct)
+			}
+		})
+	}
+}

@@ -49,9 +49,8 @@ func TestTheReportOfASecondCutThatNoServerSawIsTrue(t *testing.T) {
 func TestTheReportIsTrueOfStrips(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, load(t, "all-strips", scenario.Options{Seed: new(int64(11)), Until: "d1 20:12"}), ledger)
-	// Expected to fail its bound of 0.07: see journal/bugs/four_checks_fail_narrowly.md.
-	if got := badness("reported", result); got <= 0.07 || got > 0.0715 {
-		t.Errorf("the report was off by %.3f kW a home, and 0.071 is known; if it is within 0.07, require that again", got)
+	if got := badness("reported", result); got > 0.07 {
+		t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
 	}
 }
 
@@ -85,4 +84,13 @@ func TestTheReportOfAThinMorningIsKnownToBeOffOnMostSeeds(t *testing.T) {
 		}
 	}
 	t.Error("the report is true on four seeds. If it is mended, require that here")
+}
+
+// Expected to fail: see journal/bugs/strips_report_is_slightly_high.md.
+func TestTheReportOfStripsIsStillOffOnOneSeed(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, load(t, "all-strips", scenario.Options{Seed: new(int64(81004)), Until: "d1 20:12"}), ledger)
+	if got := badness("reported", result); got <= 0.07 || got > 0.12 {
+		t.Errorf("the report was off by %.3f kW a home, and about 0.1 is known. If it is within 0.07, close the bug", got)
+	}
 }

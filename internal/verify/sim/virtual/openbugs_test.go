@@ -3,7 +3,6 @@ package virtual
 import (
 	"os"
 	"regexp"
-	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/sim/scenario"
@@ -69,29 +68,11 @@ timeline:
 	}
 }
 
-// Expected to fail: see journal/bugs/morning_cut_raises_the_days_peak.md.
-func TestAMorningCutsRecoveryStillPassesThePeakSoFar(t *testing.T) {
-	t.Parallel()
-	_, result := simulate(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), ledger)
-	if requirePromises(t, result); !slices.Contains(result.GuardsFailed, "feeder_rebound") || badness("feeder_rebound", result) > 108 {
-		t.Errorf("the feeder reaches %.1f%% of its peak, and 103 to 108%% is known. If it is less, close the bug", badness("feeder_rebound", result))
-	}
-}
-
 // Expected to fail: see journal/bugs/links_lost_between_waves.md.
-func TestLinksThatAreLostAMinuteAfterACallStillLeaveAPeak(t *testing.T) {
+func TestLinksThatAreLostAMinuteAfterACallStillLeaveAPeakOnOneSeed(t *testing.T) {
 	t.Parallel()
-	pct := meanOverSeeds(t, `
-grid:
-  feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 50, kva: 50, homes_each: 20}]}]
-home_model:
-  heat_loss_kw_per_c: {lognormal_median: 0.095, sigma: 0.2}
-  base_load_kw: {lognormal_median: 0.55, sigma: 0.4}
-`+eveningCall+`- {at: d1 16:51, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
-`, 1, "feeder_rebound", 9601, 9602)
-	if pct <= 103 {
-		t.Error("it now passes: close the bug, and take it out of the README")
-	} else if pct > 110 {
-		t.Errorf("the feeder reaches %.1f%% of its peak, which is worse than is known", pct)
+	pct := meanOverSeeds(t, heatPumpStreets+eveningCall+"- {at: d1 16:51, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}", 1, "feeder_rebound", 82004)
+	if pct <= 103 || pct > 105 {
+		t.Errorf("the feeder reaches %.1f%% of its peak, and 103 to 105%% is known. If it is less, try twenty seeds, and close the bug if they pass", pct)
 	}
 }

@@ -56,8 +56,15 @@ func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
 	t.Parallel()
 	_, result := simulate(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), ledger)
 	requirePromises(t, result)
-	// Expected to fail its guard: see journal/bugs/four_checks_fail_narrowly.md.
-	if !slices.Contains(result.GuardsFailed, "feeder_rebound") || *result.WorstFeederReboundPct > 103.8 {
-		t.Errorf("the feeder reaches %.1f%% of its peak, and 103.7%% is known; if the guard passes, require that again", *result.WorstFeederReboundPct)
+	if slices.Contains(result.GuardsFailed, "feeder_rebound") {
+		t.Errorf("the feeder reaches %.1f%% of its peak", *result.WorstFeederReboundPct)
+	}
+}
+
+func TestAMorningCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), ledger)
+	if requirePromises(t, result); slices.Contains(result.GuardsFailed, "feeder_rebound") {
+		t.Errorf("the feeder reaches %.1f%% of its peak", badness("feeder_rebound", result))
 	}
 }
