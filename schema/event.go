@@ -230,6 +230,7 @@ type ChangeResult struct {
 	Homes       int       `json:"homes" doc:"Homes whose plans change."`
 	RecoveredBy time.Time `json:"recovered_by,omitzero" doc:"When the last plan ends, by the first round of new plans. Absent if no home is still held."`
 	ReachedBy   time.Time `json:"reachable_recovered_by,omitzero" doc:"In a dry run, the same without devices that are silent, if that is sooner. They are let go sooner if they return."`
+	IfMissedBy  time.Time `json:"if_missed_recovered_by,omitzero" doc:"In a dry run, when the last of the present plans ends, if that is later. A device that loses its link before the change arrives keeps its plan."`
 
 	FormerEnd      time.Time        `json:"former_end,omitzero" doc:"The end of the cut before the change."`
 	FormerRevision int              `json:"former_revision,omitempty" doc:"The revision that was changed. Expect it, to make the change that a dry run showed."`

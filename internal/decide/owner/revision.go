@@ -117,6 +117,10 @@ func (o *Owner) addReplanned(offer *commitment.Offer, order *shard.Order, transf
 		for _, t := range transformers {
 			last, reached := o.recoveredBy(order, t, plans)
 			offer.Add(commitment.Offer{PlannedHomes: o.concerned(e, t), RecoveredBy: last, ReachedBy: reached})
+			accounts := o.state.Transformers[t].Ledger.Accounts
+			for i := range accounts {
+				offer.IfMissedBy = max(offer.IfMissedBy, o.state.MayHoldUntil(e, accounts[i].Slot, o.now.Minute()))
+			}
 		}
 	}
 }

@@ -65,6 +65,11 @@ func (m *Offer) WriteWire(w *wire.Writer) {
 			w.Int(962, int64(m.ReachedBy))
 		}
 	}
+	if w.Has(6) {
+		if m.IfMissedBy != 0 {
+			w.Int(963, int64(m.IfMissedBy))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -99,6 +104,8 @@ func (m *Offer) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 962:
 			wire.ReadInt(r, &m.ReachedBy)
+		case 963:
+			wire.ReadInt(r, &m.IfMissedBy)
 		default:
 			r.Skip()
 		}
@@ -118,6 +125,7 @@ func (m *Offer) ClearWire() {
 	wire.Zero(&m.Margin)
 	wire.Zero(&m.Shaped)
 	wire.Zero(&m.ReachedBy)
+	wire.Zero(&m.IfMissedBy)
 }
 
 // WriteWire is for package wire.

@@ -259,5 +259,8 @@ func (s *session) writeChange(p page, change schema.ChangeRequest, result schema
 	if !result.ReachedBy.IsZero() {
 		p.row("Without silent homes", "about "+s.local(result.ReachedBy)+"; each is let go sooner if it is heard again")
 	}
+	if !result.IfMissedBy.IsZero() {
+		p.row("If a home misses this", "as late as "+s.local(result.IfMissedBy))
+	}
 	p.outstanding(result.Outstanding)
 }

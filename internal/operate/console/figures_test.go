@@ -255,6 +255,16 @@ func TestAShorteningInAFreezeSaysWhenPlansEnd(t *testing.T) {
 	b.find("main", "", "Boolean(window.endsNow) && found.textContent.includes('last plan ends ' + moment(endsNow))")
 }
 
+// The answer has no such time if a silent home has the last plan, so it is supplied. TestACancelsDryRunAllowsForHomesThatMissIt tests the figure.
+func TestACancelSaysHowLateAHomeThatMissesItMayEnd(t *testing.T) {
+	t.Parallel()
+	_, b := atTheSlowConsole(t, 8)
+	b.alter("/changes", "answer.if_missed_recovered_by = '2027-01-19T15:01:00Z'")
+	b.visit("/events/1")
+	b.click("button", "Cancel event")
+	b.await("dialog", "If a home misses thisas late as Jan 19, 10:01")
+}
+
 func TestACancelSaysHowMuchOfItsEndIsDueToSilentHomes(t *testing.T) {
 	t.Parallel()
 	town, b := atTheSlowConsole(t, 50,

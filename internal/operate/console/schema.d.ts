@@ -20,7 +20,7 @@ declare namespace API {
   interface Car { due?: string; needs_kwh?: number; state: 'wants' | 'full' | 'asleep' }
   interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; pending?: boolean; request_id: string }
   interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
-  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; unchanged?: boolean }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; unchanged?: boolean }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade }
   interface Confirmation { outstanding: Outstanding }

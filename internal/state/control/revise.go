@@ -215,6 +215,9 @@ func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeRe
 		if reached := r.offer.ReachedBy; reached != 0 && reached < r.offer.RecoveredBy {
 			result.ReachedBy = reached.Start().Time()
 		}
+		if r.offer.IfMissedBy > r.offer.RecoveredBy {
+			result.IfMissedBy = r.offer.IfMissedBy.Start().Time()
+		}
 	}
 	return result
 }

@@ -104,3 +104,63 @@ func TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown(t *testing.T) {
 		t.Errorf("the last plan ends %v from the time shown, which is worse than is known", worst)
 	}
 }
+
+// cancelBesideLostLinks extends, shortens and at 17:20 cancels an event, some of whose links are cut for a while.
+// It returns the cancel's dry run, and when the last plan is said to end five minutes later.
+func cancelBesideLostLinks(t *testing.T, seed int, cutAt string, forMin int) (shown schema.ChangeResult, ends time.Time) {
+	t.Helper()
+	s := newSimulation(world.New(parse(t, fmt.Sprintf(`seed: %d
+run: {start: d1 16:40, end: d1 17:27}
+%s
+grid:
+  limit_x_nameplate: 1.4
+  feeders:
+  - {name: oak, region: west, home_mix: typical, transformers: [{count: 3, kva: 50, homes_each: 15}]}
+timeline:
+- {at: d1 16:40:30, do: call_event, event: E1, scope: west, start: d1 16:50, duration_min: 120, ask_kw_per_home: 0.6}
+- {at: d1 16:55, do: extend_event, event: E1, by_min: 120}
+- {at: d1 %s, do: cut_links, scope: west, pct_of_devices: 10, for_min: %d}
+`, seed, allReachable, cutAt, forMin))), ledger)
+	var got schema.EventStatus
+	var last protocol.Minute
+	s.options.Progress = func(now protocol.Instant) {
+		minute := now.Minute() - s.world.Start.Minute()
+		if minute == last {
+			return
+		}
+		last = minute
+		s.tasks.Go(func() {
+			var err error
+			switch b := s.strategy.(*product).backend; minute {
+			case 25:
+				_, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "shorten", ByMin: -30})
+			case 40:
+				if shown, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "cancel", Cancel: true, DryRun: true}); err == nil {
+					_, err = b.Change(t.Context(), "ana", 1, schema.ChangeRequest{RequestID: "cancel", Cancel: true})
+				}
+			case 45:
+				got, err = b.EventStatus(t.Context(), 1)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if _, _, err := s.run(t.Context()); err != nil || shown.RecoveredBy.IsZero() || got.RecoveredBy.IsZero() {
+		t.Fatalf("it was to end at %v, and ends at %v: %v", shown.RecoveredBy, got.RecoveredBy, err)
+	}
+	return shown, got.RecoveredBy
+}
+
+// A link that failed seconds ago looks sound, so no one time can be right: see journal/bugs/last_plan_end_wanders.md.
+func TestACancelsDryRunAllowsForHomesThatMissIt(t *testing.T) {
+	t.Parallel()
+	for seed := 1; seed <= 3; seed++ {
+		if shown, ends := cancelBesideLostLinks(t, seed, "17:15", 600); !ends.Equal(shown.RecoveredBy) {
+			t.Errorf("seed %d: beside silent homes it was to end at %v, and ends at %v", seed, shown.RecoveredBy, ends)
+		}
+		if shown, ends := cancelBesideLostLinks(t, seed, "17:19:45", 600); !ends.After(shown.RecoveredBy) || ends.After(shown.IfMissedBy) {
+			t.Errorf("seed %d: it was to end at %v, or if missed by %v, and ends at %v", seed, shown.RecoveredBy, shown.IfMissedBy, ends)
+		}
+	}
+}

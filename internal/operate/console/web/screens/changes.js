@@ -34,6 +34,7 @@ async function prepareChange({ id, revision }, change) {
         'Homes replanned': number(result.homes),
         'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}. The last home waits for its thermostat’s cycle, so allow up to two hours more`,
         'Without silent homes': Boolean(result.reachable_recovered_by) && `about ${moment(result.reachable_recovered_by)}. Each is let go sooner if it is heard again`,
+        'If a home misses this': Boolean(result.if_missed_recovered_by) && `as late as ${moment(result.if_missed_recovered_by)}`,
       }),
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds, which may end many hours later.')],
     verb: uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`,
