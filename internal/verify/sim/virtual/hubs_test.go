@@ -87,6 +87,17 @@ func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
 	}
 }
 
+// This is expected to fail: see journal/bugs/hubs_give_under_half_a_kw.md.
+func TestRealHomesBehindHubsStillGiveUnderHalfAKW(t *testing.T) {
+	t.Parallel()
+	text, options := scenarioText(t, "real-homes-cold")+behindHubs, scenario.Options{Scale: 0.02, Seed: new(int64(41))}
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), ledger)
+	got := result.Events[0].Admitted
+	if t.Log(got); got >= 0.5 {
+		t.Error("it now passes: close the bug, and take it out of the README")
+	}
+}
+
 // With a turn in the first period it is 58%: see journal/strips-behind-a-dead-hub.md.
 func TestHeatAtAHubsSetpointStandsForTheFirstTurn(t *testing.T) {
 	t.Parallel()
