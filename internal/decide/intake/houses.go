@@ -231,10 +231,14 @@ func (m *houseMeter) count(runs []*grid.HouseReadings, within grid.Span, given m
 	var counted, net minuteSet
 	net.fill(m.net, within.From)
 	counted.fill(m.counted, within.From)
+	misplaced := given
 	for _, run := range slices.Backward(runs) { // of two in one request, the later stands
 		before := given
 		for r := range usable(run, within, site, refuse) {
-			m.offer(r.from-within.From, r.until-within.From, r.load, &counted, &given, offers)
+			// An export beside a net reading is no repeat: placeExports keeps it.
+			if from, until := r.from-within.From, r.until-within.From; !misplaced.covers(from, until) {
+				m.offer(from, until, r.load, &counted, &given, offers)
+			}
 		}
 		for hour := range net {
 			if minutes := given[hour] &^ before[hour]; run.Net {
@@ -420,6 +424,15 @@ func (s *minuteSet) fill(spans []grid.Span, start protocol.Minute) {
 			s[hour] |= minutesOf(from, until, hour)
 		}
 	}
+}
+
+func (s *minuteSet) covers(from, until protocol.Minute) bool {
+	for hour := from / 60; hour*60 < until; hour++ {
+		if minutesOf(from, until, hour)&^s[hour] != 0 {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *minuteSet) spans(start protocol.Minute) (spans []grid.Span) {

@@ -197,3 +197,16 @@ func TestExportsComeOffOnceInAnyOrderOfBatches(t *testing.T) {
 		}
 	}
 }
+
+func TestExportsBesideNetReadingsAreKeptAndAreNoRepeats(t *testing.T) {
+	gave, net, other := steady("m", 1000, 2), steady("m", 2000, 2), steady("other", 500, 2)
+	gave.Exported, net.Net = true, true
+	var h Billing
+	h.take(other)
+	if unused := h.take(net, gave); unused != "" {
+		t.Errorf("unused: %s", unused)
+	}
+	if h.take(steady("m", 3000, 2), other); h.loadIn(0, 2) != 2500 {
+		t.Errorf("the sum is %v W", h.loadIn(0, 2))
+	}
+}

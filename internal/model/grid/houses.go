@@ -1,6 +1,11 @@
 package grid
 
-import "northmere.example/rebound/protocol"
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
 
 // HouseDays is how far back billing meters' readings are taken.
 const HouseDays = 14
@@ -34,6 +39,27 @@ func (h *HouseReadings) Count() (n int) {
 		}
 	}
 	return n
+}
+
+// PreferNet drops what a meter exported, or else what it was delivered, wherever it has a net reading, which has counted both.
+func PreferNet(all []HouseReadings, exported bool) []HouseReadings {
+	nets := map[string][]*HouseReadings{} // in order of time
+	for i := range all {
+		if r := &all[i]; r.Net {
+			nets[r.Meter] = append(nets[r.Meter], r)
+		}
+	}
+	for _, r := range all {
+		runs := nets[r.Meter]
+		for i := 0; i < len(r.Load) && !r.Net && r.Exported == exported && runs != nil; i++ {
+			at := r.Start + r.Interval*protocol.Minute(i)
+			n, _ := slices.BinarySearchFunc(runs, at+1, func(run *HouseReadings, m protocol.Minute) int { return cmp.Compare(run.End(), m) })
+			if n < len(runs) && runs[n].Start <= at && runs[n].Load[(at-runs[n].Start)/runs[n].Interval] != Missing {
+				r.Load[i] = Missing
+			}
+		}
+	}
+	return slices.DeleteFunc(all, func(r HouseReadings) bool { return r.Count() == 0 })
 }
 
 // Street is all that one request has of the billing meters behind a transformer.

@@ -34,6 +34,9 @@ func (b *Backend) TakeHouses(ctx context.Context, readings []grid.HouseReadings,
 	if err != nil {
 		return nil, err
 	}
+	if !raised { // the shards are not told which readings are net
+		readings = grid.PreferNet(readings, true)
+	}
 	var unused intake.Refusals
 	streets := grid.Streets(b.placeHouses(readings, &unused))
 	for _, street := range streets {

@@ -1,12 +1,9 @@
 package fleetcsv
 
 import (
-	"cmp"
 	"regexp"
 	"slices"
 
-	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -39,27 +36,6 @@ func flowOf(direction string, headed flow) (_ flow, known bool) {
 		return headed, true
 	}
 	return net, saysNet(direction)
-}
-
-// preferNet drops a meter's other readings wherever it has a net one, which has counted both.
-func preferNet(all []grid.HouseReadings) []grid.HouseReadings {
-	nets := map[string][]*grid.HouseReadings{} // in order of time
-	for i := range all {
-		if r := &all[i]; r.Net {
-			nets[r.Meter] = append(nets[r.Meter], r)
-		}
-	}
-	for _, r := range all {
-		runs := nets[r.Meter]
-		for i := 0; i < len(r.Load) && !r.Net && runs != nil; i++ {
-			at := r.Start + r.Interval*protocol.Minute(i)
-			n, _ := slices.BinarySearchFunc(runs, at+1, func(run *grid.HouseReadings, m protocol.Minute) int { return cmp.Compare(run.End(), m) })
-			if n < len(runs) && runs[n].Start <= at && runs[n].Load[(at-runs[n].Start)/runs[n].Interval] != grid.Missing {
-				r.Load[i] = grid.Missing
-			}
-		}
-	}
-	return slices.DeleteFunc(all, func(r grid.HouseReadings) bool { return r.Count() == 0 })
 }
 
 // checkExports refuses exported energy beside a register if it hardly ever falls, since it may then be a register too.

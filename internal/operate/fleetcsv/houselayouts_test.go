@@ -57,7 +57,7 @@ func TestEveryLayoutGivesWhatAHomeTookLessWhatItGave(t *testing.T) {
 	} {
 		got, err := readHouses(file)
 		watts, at := 0, minute("2027-01-18 05:00")
-		for _, r := range got {
+		for _, r := range grid.PreferNet(got, true) {
 			if at < r.Start || at >= r.End() {
 				continue
 			}
@@ -75,6 +75,13 @@ func TestEveryLayoutGivesWhatAHomeTookLessWhatItGave(t *testing.T) {
 
 func TestExportsThatMayBeARunningTotalAreRefused(t *testing.T) {
 	if got, err := readHouses(hourly("register_kwh,kWh Received", "100,7", "103,8", "106,8")); err == nil || !strings.Contains(err.Error(), "running total") {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestExportsBesideNetReadingsArePassedOn(t *testing.T) {
+	got, err := readHouses(hourly("Direction,kWh", "delivered,3|received,1|net,2"))
+	if len(got) != 2 || got[0].Exported == got[1].Exported || got[0].Count() != got[1].Count() {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -218,7 +218,7 @@ func (r *Reader) Houses() (all []grid.HouseReadings, _ error) {
 		}
 	}
 	if err := r.err(); err != nil || len(all) > 0 {
-		return preferNet(all), err
+		return grid.PreferNet(all, false), err // exports stay, since a delivered reading may later replace the net one
 	}
 	return nil, schema.Errorf(schema.Invalid, "no row of %s has a reading; check that it was sent, and that the right column is mapped", h.table)
 }
