@@ -14,6 +14,8 @@ type Tenancy struct {
 	Until   protocol.Minute `wire:"2"`
 	// ByClock means that Until was not given, but is when the change was made.
 	ByClock bool `wire:"1360,since6"`
+	// Import, unless zero, names the import that made it, on a time that was in doubt.
+	Import uint64 `wire:"1361,since6"`
 }
 
 // Payee says whom a home's earnings go to.
@@ -54,20 +56,21 @@ func Redate(former []Tenancy, from protocol.Minute) []Tenancy {
 	return Succeed(former[:len(former)-1], former[len(former)-1].Account, from)
 }
 
-// Misdated reports whether a clock that was ahead dated a change of account. Right clocks differ a little too.
-func (t Tenancy) Misdated(now protocol.Minute) bool { return t.ByClock && t.Until > now+1 }
-
-// BringBack returns a home's former accounts as if the misdated changes had been made now.
-func BringBack(former []Tenancy, now protocol.Minute) (mended []Tenancy) {
+// Move returns a home's former accounts, once each change that a clock dated has the minute that date gives it.
+func Move(former []Tenancy, date func(Tenancy) protocol.Minute) (mended []Tenancy, moved bool) {
+	if !slices.ContainsFunc(former, func(t Tenancy) bool { return t.ByClock && date(t) != t.Until }) {
+		return former, false
+	}
 	for _, t := range former {
-		if t.Misdated(now) {
-			t.Until = now
+		if t.ByClock {
+			t.Until = date(t)
 		}
 		if mended = Succeed(mended, t.Account, t.Until); len(mended) > 0 {
-			mended[len(mended)-1].ByClock = t.ByClock
+			last := &mended[len(mended)-1]
+			last.ByClock, last.Import = t.ByClock, t.Import
 		}
 	}
-	return mended
+	return mended, true
 }
 
 // Line is one account's part of a statement. A home that has no account has a line to itself.

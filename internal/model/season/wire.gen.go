@@ -445,6 +445,11 @@ func (m *Tenancy) WriteWire(w *wire.Writer) {
 			w.Bool(1360, bool(m.ByClock))
 		}
 	}
+	if w.Has(6) {
+		if m.Import != 0 {
+			w.Uint(1361, uint64(m.Import))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -457,6 +462,8 @@ func (m *Tenancy) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Until)
 		case 1360:
 			wire.ReadBool(r, &m.ByClock)
+		case 1361:
+			wire.ReadUint(r, &m.Import)
 		default:
 			r.Skip()
 		}
@@ -468,6 +475,7 @@ func (m *Tenancy) ClearWire() {
 	wire.Zero(&m.Account)
 	wire.Zero(&m.Until)
 	wire.Zero(&m.ByClock)
+	wire.Zero(&m.Import)
 }
 
 // WriteWire is for package wire.

@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 func TestEachDayPaysTheAccountThatImportsGaveIt(t *testing.T) {
@@ -64,16 +65,69 @@ func TestAnAccountThatWasImportedOnClocksAheadAppliesOnceTheTimeIsFound(t *testi
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/account_dated_when_time_is_found.md.
-func TestAnEventBeforeTheTimeIsFoundStillPaysTheFormerAccount(t *testing.T) {
-	c := street(t)
-	c.sync("home_id,account_number|c,old")
-	imported := c.now.Add(protocol.Hour)
-	c.now = imported.Add(24 * protocol.Hour)
-	c.sync("home_id,account_number|c,new")
-	c.now = imported.Add(protocol.Hour)
-	c.do(&control.Sweep{})
-	if payee, _, _ := c.state.Directory.Payee("c"); payee.At(imported.Minute()+30) != "old" {
-		t.Error("the new account is paid, so close the bug")
+// changeAccount gives home c the account "new", on a time that the leader trusts.
+func (c *cluster) changeAccount(unproven protocol.Millis) {
+	c.Helper()
+	review, err := c.review(rowsOf(c.T, "home_id,account_number|c,new"))
+	if err != nil {
+		c.Fatal(err)
+	}
+	c.must(&control.Command{Change: &control.Import{Rows: review.Rows}, TrustedAt: true, Unproven: unproven, Proposed: control.Timer{Run: 7}})
+	c.state = recode(c.T, c.state)
+}
+
+// sweepAt is a Sweep by a leader whose timers know the age of changeAccount, unless that is zero.
+func (c *cluster) sweepAt(now protocol.Instant, unproven, age protocol.Millis) {
+	c.Helper()
+	c.now = now
+	c.must(&control.Command{Change: &control.Sweep{Unproven: unproven, Imports: c.state.ImportAges(func(timer control.Timer) (protocol.Millis, bool) {
+		return age, age != 0 && timer.Run == 7
+	})}})
+}
+
+func (c *cluster) wantChangeBetween(before, after protocol.Minute) {
+	c.Helper()
+	if payee, _, _ := c.state.Directory.Payee("c"); payee.At(before) != "old" || payee.At(after) != "new" {
+		c.Errorf("got %+v, want a change after minute %d and by %d", payee, before, after)
+	}
+}
+
+func TestTimersDateAnAccountThatWasImportedOnAWrongTime(t *testing.T) {
+	const hour = protocol.Hour
+	for name, wrong := range map[string]struct{ by, unproven protocol.Millis }{
+		"clocks ahead": {24 * hour, 29 * hour}, "clocks behind": {-4 * hour, hour}, "set back": {-13 * hour, 0}, "right": {0, 5 * hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := street(t)
+			c.sync("home_id,account_number|c,old")
+			c.sweepAt(c.now, 0, 0)
+			imported := c.now.Add(5 * hour)
+			c.sweepAt(imported.Add(wrong.by), wrong.unproven, 0)
+			c.changeAccount(wrong.unproven)
+			c.sweepAt(c.now.Add(hour), wrong.unproven, hour)
+			c.sweepAt(imported.Add(2*hour), 0, 2*hour)
+			c.wantChangeBetween(imported.Minute()-1, imported.Minute())
+			c.sweepAt(imported.Add(50*hour), 47*hour, 3*hour) // a leap that nothing proves
+			c.wantChangeBetween(imported.Minute()-1, imported.Minute())
+			if c.sweepAt(imported.Add(51*hour), 0, 51*hour); len(c.state.UndatedTimers()) > 0 {
+				t.Error("the timer is still followed")
+			}
+		})
+	}
+}
+
+func TestATimeThatIsSetBackGivesNoPastEventToANewAccount(t *testing.T) {
+	for _, unproven := range []protocol.Millis{0, protocol.Hour} {
+		c := street(t)
+		c.sync("home_id,account_number|c,old")
+		slip, start := c.now, c.now.Add(protocol.Hour)
+		c.must(control.CallCommand("ann", schema.Call{AskKWPerHome: 0.1, ReboundCeilingPct: 200, Start: start.Time(), DurationMin: 60})) // no shard answers, since these homes would be refused
+		imported := start.Add(12 * protocol.Hour)
+		c.sweepAt(imported, unproven, 0)
+		c.changeAccount(unproven)
+		for _, now := range []protocol.Instant{slip, imported.Add(protocol.Hour)} {
+			c.sweepAt(now, 0, 0)
+			c.wantChangeBetween(start.Minute(), imported.Minute())
+		}
 	}
 }

@@ -91,7 +91,7 @@ func (s *State) importHome(c *Command, home *homeRow, row *grid.HomeRow) {
 	changes := sourceChanges(before, after)
 	changes = append(changes, d.redating(home, after.imported.Account, row, s.Level)...)
 	payee := d.payee(home)
-	d.setFormerAccounts(home.ID, formerAfter(payee, after.imported.Account, row, c.At.Minute(), s.Level))
+	d.setFormerAccounts(home.ID, formerAfter(payee, after.imported.Account, row, c.At.Minute(), func() uint64 { return s.doubtImport(c) }, s.Level))
 	compare(&changes, "status", home.status(), home.statusAfter(row))
 	wasEnrolled := !home.unenrolled
 	d.importStatus(home, row.Status)

@@ -34,7 +34,7 @@ func (s *State) Undated() (ids []protocol.EventID) {
 	return ids
 }
 
-// UndatedTimers returns the readings at which the undated revisions were proposed.
+// UndatedTimers returns the readings at which the undated revisions and the doubted imports were proposed.
 func (s *State) UndatedTimers() (readings []Timer) {
 	for _, e := range s.events {
 		for i := range e.revisions {
@@ -42,6 +42,9 @@ func (s *State) UndatedTimers() (readings []Timer) {
 				readings = append(readings, r.dating.proposed)
 			}
 		}
+	}
+	for _, d := range s.accountDates.doubted {
+		readings = append(readings, d.proposed)
 	}
 	return readings
 }

@@ -202,15 +202,15 @@ type tenancies struct {
 func (t *tenancies) key() string { return t.home }
 
 // formerAfter returns a home's former accounts once a row has given it an account. Those are kept for the events before that took over.
-// Below format 6, no time without an account is kept, and a date counts only with a new number.
-func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now protocol.Minute, level wire.Level) []season.Tenancy {
+// now and doubt are for a row with no date. Below format 6, no time without an account is kept, and a date counts only with a new number.
+func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now protocol.Minute, doubt func() uint64, level wire.Level) []season.Tenancy {
 	switch raised := level.Has(wire.Format6); {
 	case payee.Account != account:
 		former := season.Succeed(payee.Former, payee.Account, cmp.Or(row.AccountFrom, now))
 		if last := len(former) - 1; !raised && last >= 0 && former[last].Account == "" {
 			return former[:last]
-		} else if raised && last >= 0 {
-			former[last].ByClock = row.AccountFrom == 0
+		} else if raised && last >= 0 && row.AccountFrom == 0 {
+			former[last].ByClock, former[last].Import = true, doubt()
 		}
 		return former
 	case raised && row.AccountFrom != 0:
@@ -229,21 +229,9 @@ func (d *Directory) redating(home *homeRow, account string, row *grid.HomeRow, l
 	}
 	if row.AccountFrom != 0 && level.Has(wire.Format6) {
 		payee := d.payee(home)
-		compare(&changes, "account_from", since(payee.Former), since(formerAfter(payee, account, row, 0, level)))
+		compare(&changes, "account_from", since(payee.Former), since(formerAfter(payee, account, row, 0, nil, level)))
 	}
 	return changes
-}
-
-// redateAccounts puts in force the accounts that took over when they were imported, if that time has proved to be ahead.
-func (s *State) redateAccounts(now protocol.Minute) {
-	d := &s.Directory
-	for i := range d.tenancies.rows {
-		if row := &d.tenancies.rows[i]; slices.ContainsFunc(row.list, func(t season.Tenancy) bool { return t.Misdated(now) }) {
-			before, _, _ := d.Payee(row.home)
-			d.tenancies.put(tenancies{row.home, season.BringBack(row.list, now)})
-			s.readdress(before)
-		}
-	}
 }
 
 func (d *Directory) setFormerAccounts(home string, former []season.Tenancy) {

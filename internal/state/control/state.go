@@ -51,10 +51,12 @@ type State struct {
 	swept       protocol.Instant `wire:"5"`
 	settings    SetSettings      `wire:"6"`
 	// unproven is the last Sweep's, and shortening a change of the retention that has yet to take effect.
-	unproven   protocol.Millis `wire:"80"`
-	presumed   presumption     `wire:"1630,since6"`
-	shortening shortening      `wire:"81"`
-	freeze     SetFreeze       `wire:"7"`
+	unproven protocol.Millis `wire:"80"`
+	presumed presumption     `wire:"1630,since6"`
+
+	accountDates accountDates `wire:"1366,since6"`
+	shortening   shortening   `wire:"81"`
+	freeze       SetFreeze    `wire:"7"`
 	// word and trust are nil until there has been one.
 	word  *Word        `wire:"700,since5"`
 	trust *TrustClocks `wire:"701,since5"`

@@ -20,6 +20,8 @@ const (
 type Sweep struct {
 	// Unproven is how much of the command's time may not have passed, since it rests on wall clocks alone.
 	Unproven protocol.Millis `wire:"1"`
+	// Imports is from State.ImportAges.
+	Imports []ImportAge `wire:"1366,since6"`
 }
 
 func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
@@ -30,7 +32,9 @@ func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	s.swept, s.unproven = c.At, w.Unproven
 	s.redateProtections(c.At)
 	s.redateSessions(c.At)
-	s.redateAccounts(c.At.Minute())
+	if s.Level.Has(wire.Format6) {
+		s.redateAccounts(w.Imports)
+	}
 	// Going by the earlier of two sweeps, one wild reading erases nothing.
 	now := min(before, s.Passed())
 	s.desired.sweep(now)

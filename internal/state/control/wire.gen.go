@@ -39,6 +39,7 @@ func WireMessages() []wire.Message {
 		new(Grade),
 		new(HurryImport),
 		new(Import),
+		new(ImportAge),
 		new(InviteNode),
 		new(Item),
 		new(Join),
@@ -106,6 +107,7 @@ func WireMessages() []wire.Message {
 		new(YieldWanted),
 		new(Yielded),
 		new(acceptedImport),
+		new(accountDates),
 		new(action),
 		new(alarm),
 		new(askedAction),
@@ -118,6 +120,7 @@ func WireMessages() []wire.Message {
 		new(deviceRow),
 		new(document),
 		new(doneRelease),
+		new(doubtedImport),
 		new(event),
 		new(fate),
 		new(fieldChange),
@@ -2285,6 +2288,42 @@ func (m *Import) ClearWire() {
 	wire.Zero(&m.Basis)
 	m.Tally.ClearWire()
 	wire.Zero(&m.Ahead)
+}
+
+// WriteWire is for package wire.
+func (m *ImportAge) WriteWire(w *wire.Writer) {
+	if m.Import != 0 {
+		w.Uint(1, uint64(m.Import))
+	}
+	if m.Age != 0 {
+		w.Int(2, int64(m.Age))
+	}
+	if m.Exact {
+		w.Bool(3, bool(m.Exact))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *ImportAge) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Import)
+		case 2:
+			wire.ReadInt(r, &m.Age)
+		case 3:
+			wire.ReadBool(r, &m.Exact)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *ImportAge) ClearWire() {
+	wire.Zero(&m.Import)
+	wire.Zero(&m.Age)
+	wire.Zero(&m.Exact)
 }
 
 // WriteWire is for package wire.
@@ -4531,6 +4570,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 	}
 	if w.Has(6) {
 		{
+			at := w.Enter(1366)
+			m.accountDates.WriteWire(w)
+			w.Leave(1366, at)
+		}
+	}
+	if w.Has(6) {
+		{
 			at := w.Enter(1630)
 			m.presumed.WriteWire(w)
 			w.Leave(1630, at)
@@ -4732,6 +4778,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1366:
+			end := r.Enter()
+			m.accountDates.ReadWire(r)
+			r.Leave(end)
 		case 1630:
 			end := r.Enter()
 			m.presumed.ReadWire(r)
@@ -4790,6 +4840,7 @@ func (m *State) ClearWire() {
 	m.backups.ClearWire()
 	m.keys.ClearWire()
 	wire.Zero(&m.budgets)
+	m.accountDates.ClearWire()
 	m.presumed.ClearWire()
 }
 
@@ -4920,6 +4971,16 @@ func (m *Sweep) WriteWire(w *wire.Writer) {
 	if m.Unproven != 0 {
 		w.Int(1, int64(m.Unproven))
 	}
+	if w.Has(6) {
+		if len(m.Imports) > 0 {
+			for i := range m.Imports {
+				at := w.Begin(1366)
+				m.Imports[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4928,6 +4989,11 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 		switch r.Field() {
 		case 1:
 			wire.ReadInt(r, &m.Unproven)
+		case 1366:
+			next := wire.Next(r, &m.Imports)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4937,6 +5003,7 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Sweep) ClearWire() {
 	wire.Zero(&m.Unproven)
+	wire.Zero(&m.Imports)
 }
 
 // WriteWire is for package wire.
@@ -5577,6 +5644,44 @@ func (m *acceptedImport) ClearWire() {
 // FinishWire is for package wire.
 func (m *acceptedImport) FinishWire(r *wire.Reader) {
 	m.staging.FinishWire(r)
+}
+
+// WriteWire is for package wire.
+func (m *accountDates) WriteWire(w *wire.Writer) {
+	if m.furthest != 0 {
+		w.Int(1, int64(m.furthest))
+	}
+	if len(m.doubted) > 0 {
+		for i := range m.doubted {
+			at := w.Begin(2)
+			m.doubted[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *accountDates) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.furthest)
+		case 2:
+			next := wire.Next(r, &m.doubted)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *accountDates) ClearWire() {
+	wire.Zero(&m.furthest)
+	wire.Zero(&m.doubted)
 }
 
 // WriteWire is for package wire.
@@ -6306,6 +6411,52 @@ func (m *doneRelease) ReadWire(r *wire.Reader) {
 func (m *doneRelease) ClearWire() {
 	m.askedAction.ClearWire()
 	wire.Zero(&m.at)
+}
+
+// WriteWire is for package wire.
+func (m *doubtedImport) WriteWire(w *wire.Writer) {
+	if m.id != 0 {
+		w.Uint(1, uint64(m.id))
+	}
+	{
+		at := w.Enter(2)
+		m.proposed.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.written != 0 {
+		w.Int(3, int64(m.written))
+	}
+	if m.earliest != 0 {
+		w.Int(4, int64(m.earliest))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *doubtedImport) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.id)
+		case 2:
+			end := r.Enter()
+			m.proposed.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadInt(r, &m.written)
+		case 4:
+			wire.ReadInt(r, &m.earliest)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *doubtedImport) ClearWire() {
+	wire.Zero(&m.id)
+	m.proposed.ClearWire()
+	wire.Zero(&m.written)
+	wire.Zero(&m.earliest)
 }
 
 // WriteWire is for package wire.
