@@ -30,11 +30,18 @@ func TestAcknowledgedWritesSurviveLosingTwoOfFiveForGood(t *testing.T) {
 	c.verify()
 }
 
+// lastInLine returns the follower of three that would stand last in group 0. The other rightly catches up whenever two heartbeats are late.
+func (c *cluster) lastInLine() *server {
+	if c.leader(0) == c.servers[2] {
+		return c.servers[1]
+	}
+	return c.servers[2]
+}
+
 func TestAFollowerThatPostponesStillReadsAndLeadsWithEveryWrite(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.verify()
-	leader := c.leader(0)
-	follower := c.servers[(slices.Index(c.servers, leader)+1)%3]
+	follower := c.lastInLine()
 	for _, s := range c.servers {
 		s.Postpone([]replica.GroupID{0}, time.Hour, func([]byte) bool { return false })
 	}
@@ -58,7 +65,7 @@ func TestAFollowerThatPostponesStillReadsAndLeadsWithEveryWrite(t *testing.T) {
 func TestASkimSeesPressingWritesAndLeavesLaterOnesPostponed(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.verify()
-	follower := c.servers[(slices.Index(c.servers, c.leader(0))+1)%3]
+	follower := c.lastInLine()
 	follower.Postpone([]replica.GroupID{0}, time.Hour, func(data []byte) bool { return string(data) == "pressing" })
 	c.write(2)
 	_, err := c.leader(0).Propose(c.ctx, 0, []byte("pressing"))
