@@ -28,7 +28,7 @@ func (d *device) build() build {
 	case d.mirrored() && d.tracked() && z.mirrors.crowd.Glimpsed:
 		c = d.trackedControl(a)
 		_, walls = d.mirror.tracker.Temperatures()
-	case d.mirrored() && !d.tracked() && d.audited() && d.steers():
+	case d.mirrored() && !d.tracked() && d.audited() && d.steers() && d.thermometer.Step != 0: // a reading that has never moved has shown nothing
 		c, walls = d.control(a), d.wallTemperature()
 		c.COP = a.COP
 	default:
