@@ -4,11 +4,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
-- [An account that was imported on wrong clocks is dated only roughly](account_dated_when_time_is_found.md)
-- [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
 - [A cancel in a pickup leaves the cut in plans](cancel_in_pickup_leaves_cut_in_plans.md)
+- [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
@@ -17,18 +16,20 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
 - [After an outage, devices start before their hub](devices_start_before_their_hub.md)
 - [About one drawn scenario in twelve is misreported](drawn_scenarios_still_misreported.md)
+- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
-- [Four checks that passed at 582dc6fa now fail](four_checks_fail_narrowly.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
+- [Real equipment behind hubs gives under half a kW a home](hubs_give_under_half_a_kw.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
@@ -36,10 +37,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A battery with a limit on its discharge is planned as if it had none](limited_batteries_are_promised_in_full.md)
-- [Links that are lost after a call make a new peak](links_lost_between_waves.md)
+- [Links that were lost after a call made a new peak](links_lost_between_waves.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
-- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
@@ -64,6 +64,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
+- [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
@@ -76,6 +77,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home's story did not say why it was not in an event](absence_gives_no_reason.md)
 - [The log kept for an absent server filled the others' memory](absent_server_fills_memory.md)
 - [A change of account kept a wrong time's date](account_change_keeps_wrong_date.md)
+- [An account that was imported on wrong clocks was dated only roughly](account_dated_when_time_is_found.md)
 - [An account's page missed the second row of a home that had moved](account_misses_second_row_of_old_event.md)
 - [An acknowledgement was recorded again when its home returned](ack_recorded_twice_after_reenrol.md)
 - [An id used again for another alarm acknowledged nothing](acknowledge_id_reused_is_swallowed.md)
@@ -101,6 +103,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may not discharge are promised](barred_batteries_are_promised.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
+- [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
 - [A battery got back a limit that its owner had lifted](battery_gets_back_a_lifted_limit.md)
@@ -187,6 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
+- [Cold homes all passed the ceiling as their recovery came due](cold_homes_come_due_together.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
 - [A feeder with a comma in its name broke its link to protection](comma_in_feeder_breaks_link.md)
@@ -274,7 +278,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
 - [A guard that was written wrongly in the query was dropped](dropped_parameter_makes_real_change.md)
 - [Each alarm that the receiver is slow to refuse delays all those behind it](each_slow_refusal_delays_other_alarms.md)
-- [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [With no history, an early cut paid a shared meter twice](early_cut_overpays_shared_meter.md)
 - [A heater whose slot is before its first turn keeps a cancelled cut](early_slot_keeps_cancelled_cut.md)
 - [One lost order leaves a thermostat's schedule off](echoed_resume_leaves_schedule_off.md)
@@ -308,6 +311,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An export waited for ever on a server that stood still](export_hangs_on_stalled_server.md)
 - [A battery in a home that exports was reported as drawing hundreds of kW](exporting_homes_battery_taken_to_charge.md)
 - [Exports that came before net readings in batches came off twice](exports_before_net_batches_come_off_twice.md)
+- [Exports in a file with net readings were forgotten](exports_beside_net_are_forgotten.md)
 - [Exports beside a register were dropped](exports_beside_register_dropped.md)
 - [A season that is extended forgets what homes have served](extended_season_resets_homes_limits.md)
 - [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
@@ -367,6 +371,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A forced gate could leave two histories in one cluster](forced_gate_without_leap.md)
 - [A forced release was not marked](forced_release_not_marked.md)
 - [A server ran with another cluster's secrets](foreign_secrets_accepted.md)
+- [Four checks that passed at 582dc6fa came to fail](four_checks_fail_narrowly.md)
 - [Other load that rose in a freeze never reached the ledger](freeze_hides_fallen_headroom.md)
 - [In a freeze, a derated transformer held a home for more of a cut than it had to](freeze_holds_more_than_derating_needs.md)
 - [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
@@ -415,7 +420,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
 - [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)
-- [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [After a derating below their normal draw, homes came back in step](homes_return_in_step_after_deep_derating.md)
 - [Protected homes that an event gave no plan counted in its kW](homes_with_no_row_count_against_event.md)
 - [Homes with no history were promised more than they draw](homes_without_history_overbooked.md)
@@ -497,6 +501,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
+- [Links that were lost just after a cancel in the cut left a new peak](links_lost_after_a_cancel.md)
 - [Listing the orders took a server past its memory](list_of_orders_kills_server.md)
 - [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
@@ -532,6 +537,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A mild spell stayed in the baseline](mild_spell_stays_in_baseline.md)
 - [A store without its write-ahead log started as healthy](missing_log_starts_silently.md)
 - [A missing marker file made a start delete every table](missing_marker_erases_store.md)
+- [After a cut on the next morning, a feeder can pass its no-event peak](morning_cut_raises_the_days_peak.md)
 - [Homes that moved to a renamed feeder were promised twice](move_after_rename_promises_twice.md)
 - [A home that changed shards just after a restart was measured twice, and stayed unconfirmed](move_after_restart_paid_twice.md)
 - [The date of a move was ignored once its account had been imported](move_date_for_present_account_ignored.md)
@@ -714,6 +720,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
 - [A plan puts its home in events that it was not made for](plan_joins_events_that_it_does_not_name.md)
+- [A test of postponing watched the follower that need not postpone](postponing_test_watches_the_heir.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
 - [Heat pumps beside rooms with heavy walls recovered late](preheated_rooms_recover_late.md)
@@ -1037,6 +1044,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A tight protected street passed its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [A tighter floor did not reach a home that was in touch](tighter_floor_finds_no_room.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
+- [A time that was set back gave past events to new accounts](time_set_back_redates_accounts.md)
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
 - [A feeder's timed limit ended in a new peak](timed_limit_ends_in_new_peak.md)
 - [Two outputs had the wrong time zone](times_in_wrong_zone.md)

@@ -1,5 +1,5 @@
 # A cancel in preheating holds homes on roomy transformers for an hour
-- **Status:** fixed for thermostats that resume their own call; open for version 1
+- **Status:** open for version 1, and fixed for thermostats that resume their own call
 - **Found by:** an outside check of work that was not released
 - **How it showed:** An hour's cut was called 25 minutes ahead, and cancelled 9 minutes before its start. On 150 kVA transformers that carried 45 kW, 49 of 120 homes were held at the start, 34 at minute 30, and 5 for the whole hour. Every transformer raised `not_in_force`. With 300 homes, 28 fell below the point at which their thermostats call, the coldest to 20.0 °C for a setpoint of 21.
 - **Cause:** The feeder's room is used up. A thermostat that has been held runs to the top of its swing once it is freed, so those that would have been at rest run too. With 300 homes in the owner's test rig, 135 are held halfway through the cancelled cut, and the homes draw 445 to 459 kW in each quarter of the first hour, against a peak of 451 with no event. That rig's load is level, so the feeder is always at its peak.
