@@ -47,8 +47,9 @@ Errors were planted in the product to see whether each changed test still fails.
 | `TestAPickupStandsInFor…` and `TestAHeaterWithNoClock…` | As strict. The first had asserted the bug | They catch a heater that runs free, a no-clock rule that starts again, and turns that fill their period being kept |
 | `TestALaterCutHoldsAHomeAtItsLimitNoLonger`, `TestASmallAskBesideADeepOne…` and band's frosting inverters | Expected failures that were inverted, with the same seeds and bounds | Each fails without its fix |
 | `TestASharedMeterIsPaidOnce…` and `TestTheRowsAddUpWhenAHomeMoves…` | Stricter, and as strict | The first fails without its fix, and the second with a credit 1% high |
+| The tests in callinpickup_test.go were loosened before they landed | Weaker, though both fail without their fix | The limit is now judged in every case. Three expected failures: [62.4 kW on 62](bugs/call_after_a_flicker_passes_the_limit.md), [a call that still gets nothing](bugs/pickup_refuses_tomorrows_call.md), and [6 plans of 20 that keep a cancelled cut](bugs/cancel_in_pickup_leaves_cut_in_plans.md), where the aim was 4 |
 
-`TestReleasesLeaveRoom…` gained a case. Tests in season, signon and openadr only followed new fields and signatures. These were read, and nothing was planted.
+`TestReleasesLeaveRoom…` and `TestASessionEndsWhenTheProvider…` gained cases. Tests in season, signon and openadr only followed new fields and signatures. These were read, and nothing was planted.
 
 Two of the review's scripts:
 
