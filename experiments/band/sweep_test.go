@@ -27,3 +27,19 @@ func TestBaseboardsInSunAndWindAreKnownToBeOverreported(t *testing.T) {
 		t.Errorf("the fault is mended: %s reports %.2f kW a home for %.2f", name, c.said, c.actual)
 	}
 }
+
+// This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
+func TestAWindJustBeforeACutIsKnownToUpsetAQuarterHour(t *testing.T) {
+	for cause, seed := range map[string]int64{"walls that are found late": 16012, "a swing that begins late": 16028} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			name, c, err := measureDrawn(t.TempDir(), seed)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if c.reported > 0 {
+				t.Errorf("the fault is mended: %s misses by %+.2f kW a home", name, c.misses)
+			}
+		})
+	}
+}
