@@ -98,6 +98,6 @@ func (b *battery) fill(timer protocol.Millis, r *driver.Reading, report *protoco
 	charge := b.charge(r)
 	report.Stored, report.Reserve, report.HomeLoad = charge.Stored, charge.Reserve, charge.HomeLoad
 	if b.barred {
-		report.Reserve = b.spec.Capacity // so that no supply is counted on
+		report.Reserve = max(charge.Reserve, charge.Stored) // no supply is counted on; with more, it would be expected to fill
 	}
 }

@@ -69,6 +69,7 @@ func (h *hand) recognise(timer protocol.Millis, value int32) {
 // Its bridge may show the two changes in either order, up to flickering apart.
 func (h *hand) seePreset(timer protocol.Millis, preset string, value int32) {
 	d := &h.keeper.Dial
+	h.forgetUndone(timer)
 	if h.echoed = false; preset != d.Preset {
 		h.changePreset(timer, preset, value)
 	}

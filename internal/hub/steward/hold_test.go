@@ -168,10 +168,22 @@ func TestAnEchoLeavesNoTankOff(t *testing.T) {
 
 func TestABatteryThatMayNotSupplyOffersNoCharge(t *testing.T) {
 	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Charged: 0.9, Reserved: 0.2, Barred: true}, minute)
-	h.expect("all of it is reserved", h.last.Reserve == 10_000)
+	h.expect("all that it holds is reserved, and no more", h.last.Reserve == 9000 && h.last.Stored == 9000)
 	h.Barred = false
 	h.expect("until the bar is lifted", h.run(minute).Reserve == 2000)
 	h.Barred = true
 	h.restart(0)
 	h.expect("a limit that a crashed hub left is no bar", h.run(1).Reserve == 2000)
+}
+
+func TestAPresetMaySaveAHoldWhoseEndWasLost(t *testing.T) {
+	h, lost := heldRoom(t), false
+	h.obey = func(driver.Order) { lost = true }
+	h.Override(h.timer())
+	h.run(2 * protocol.Second)
+	h.choose("away", 1600, 4*protocol.Second)
+	h.obey = nil
+	h.run(200 * minute)
+	h.choose("heat", 1900, 4*protocol.Second)
+	h.expect("21 °C comes back", lost && h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 2100)
 }

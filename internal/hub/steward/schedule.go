@@ -27,16 +27,45 @@ func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 		h.echoed = preset == from && h.mayEcho(timer)
 	case held && (onItsWay || h.sentAt != 0 && timer < shownBy) && driver.EndsSchedule(d.Preset, preset):
 	case onItsWay && !h.theirs(value):
-		if d.Given[len(d.Given)-1] != d.Own { // a hold that the hub ends is not put aside
+		if d.Given[len(d.Given)-1] != d.Own || !h.near(value, d.Own) && preset != d.From { // a hold that the hub has ended is not put aside
 			h.shelve(true)
 		}
 	default:
 		h.shelve(!h.theirs(value))
 		from = ""
 	}
-	// From here a setpoint leads to the preset of such a hold, so it will be there only if somebody sets it.
-	d.Shelved = slices.DeleteFunc(slices.Clone(d.Shelved), func(hold Hold) bool { return hold.From != "" && hold.From == preset })
+	d.Shelved = slices.Clone(d.Shelved)
+	for i, hold := range d.Shelved {
+		switch {
+		case hold.Undone:
+		case hold.From != "" && hold.From == preset:
+			d.Shelved[i].At, d.Shelved[i].Undone = h.keeper.now(timer), true
+		case hold.Preset == preset && hold.Own == d.Own && !h.theirs(value) && hold.outlasts(d.Preset):
+			from = hold.From
+		}
+	}
 	d.From, d.Preset, h.presetUntil, h.keeper.dirty = from, preset, timer+flickering, true
+}
+
+// outlasts reports whether the manual preset that a hold caused is still in force in another mode, such as Off.
+func (hold Hold) outlasts(other string) bool {
+	_, before := driver.SplitPreset(hold.From)
+	_, caused := driver.SplitPreset(hold.Preset)
+	_, shown := driver.SplitPreset(other)
+	return driver.EndsSchedule(hold.From, hold.Preset) && caused != before && caused == shown
+}
+
+// forgetUndone drops the holds whose earlier preset has returned, once that cannot be a bridge's old state.
+// From there any setpoint leads to the preset of such a hold, so it will be there only if somebody sets it.
+func (h *hand) forgetUndone(timer protocol.Millis) {
+	d := &h.keeper.Dial
+	old := func(hold Hold) bool {
+		ago := h.keeper.now(timer).Sub(hold.At)
+		return hold.Undone && (ago < 0 || ago >= restoredWithin)
+	}
+	if slices.ContainsFunc(d.Shelved, old) {
+		d.Shelved, h.keeper.dirty = slices.DeleteFunc(slices.Clone(d.Shelved), old), true
+	}
 }
 
 // resumeSchedule returns the preset to send, if the thermostat has its resident's setpoint back but not their schedule.

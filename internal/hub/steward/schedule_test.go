@@ -88,3 +88,28 @@ func TestAScheduleIsResumedThoughAnOrderIsEchoedOrHalfTaken(t *testing.T) {
 		h.expect("it is sent again after "+first, h.Preset == "auto/Program" && orders == 2 && h.Left())
 	}
 }
+
+func TestAScheduleThatWasOnlyShownLeavesNoHold(t *testing.T) {
+	for stale, want := range map[protocol.Millis]string{90 * protocol.Second: "heat/schedule", 14 * minute: "heat/schedule", 16 * minute: "heat/manual"} {
+		h := scheduledRoom(t, "heat/schedule", "heat/manual")
+		h.choose("heat/schedule", 2100, 0)
+		h.run(stale)
+		h.choose("heat/manual", 1900, 0)
+		h.run(200 * minute)
+		h.expect("it ends in "+want, h.Preset == want && h.Left())
+	}
+}
+
+func TestAThermostatThatWasOffStillOwesTheSchedule(t *testing.T) {
+	for _, off := range []protocol.Millis{2 * protocol.Second, 30 * protocol.Second, 200 * minute} {
+		for setpoint, want := range map[protocol.CentiC]string{2100: "heat/schedule", 2200: "heat/manual"} {
+			h := scheduledRoom(t, "heat/schedule", "heat/manual")
+			obey := h.obey
+			h.Preset, h.Ungoverned, h.obey = "off/manual", true, nil
+			h.run(off)
+			h.Preset, h.Ungoverned, h.obey, h.Setpoint = "heat/manual", false, obey, celsius(setpoint)
+			h.run(200 * minute)
+			h.expect("it ends in "+want, h.Preset == want && h.Left())
+		}
+	}
+}

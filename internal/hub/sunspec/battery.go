@@ -63,6 +63,7 @@ func (b *battery) Read(context.Context) (r driver.Reading, err error) {
 }
 
 func (b *battery) read() (r driver.Reading, err error) {
+	began := b.now()
 	if b.storage, err = b.find(storageModel).read(b.client); err != nil {
 		return r, err
 	}
@@ -91,6 +92,9 @@ func (b *battery) read() (r driver.Reading, err error) {
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
 	b.see(controlsOf(b.storage), b.now())
+	if b.readsRenew {
+		b.renewedAt = began // the timer may have run out since the controls were read
+	}
 	r.Barred = b.barred()
 	if r.Limits = b.shown.limits(); b.revised {
 		r.Own = b.own.limits()

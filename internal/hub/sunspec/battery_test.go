@@ -260,22 +260,23 @@ func TestALimitJustAfterANewOrderIsTheOwners(t *testing.T) {
 }
 
 func TestAnOwnersTimerRunsOnInACut(t *testing.T) {
+	const forced = 1<<16 - 100
 	for _, c := range []struct {
 		maker   string
 		seconds uint16
 		renewed bool
 		want    uint16
 	}{{"Test", 90, false, 0}, {"Test", 90, true, limitsDischarge}, {"Test", 900, false, limitsDischarge}, {"Fronius", 90, false, limitsDischarge}} {
-		b := open(t, c.maker, map[int]uint16{storCtlMod: limitsDischarge, outWRte: 0, rvrtTms: c.seconds}).(*battery)
+		b := open(t, c.maker, map[int]uint16{storCtlMod: limitsDischarge, outWRte: forced, rvrtTms: c.seconds}).(*battery)
 		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
 		for range 6 {
 			if after(t, b, hold); c.renewed {
-				b.set(t, map[uint16]uint16{storCtlMod: limitsDischarge, outWRte: 0, rvrtTms: c.seconds})
+				b.set(t, map[uint16]uint16{storCtlMod: limitsDischarge, outWRte: forced, rvrtTms: c.seconds})
 			}
 			b.pass(20 * time.Second)
 			after(t, b)
 		}
-		if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != (driver.Limits{c.want, 0, 100, c.seconds}) {
+		if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != (driver.Limits{c.want, forced, 100, c.seconds}) {
 			t.Errorf("%+v: it was given back %v", c, r.Limits)
 		}
 	}
@@ -306,5 +307,43 @@ func TestAPartialLimitOnSupplyIsNotPassedOn(t *testing.T) {
 	free, limited := after(t, open(t, "Test", map[int]uint16{chaSt: holding})), after(t, open(t, "Test", map[int]uint16{chaSt: holding, storCtlMod: limitsDischarge, outWRte: 10}))
 	if limited.Limits = free.Limits; !reflect.DeepEqual(limited, free) {
 		t.Errorf("it reads %+v; if the dispatcher now learns the limit, close the bug", limited)
+	}
+}
+
+func TestAnOwnersBarOutlastsItsTimerInACut(t *testing.T) {
+	for _, seconds := range []uint16{60, 3600, 0} { // the first changes no register
+		b := open(t, "Test", map[int]uint16{storCtlMod: limitsDischarge, outWRte: 0, rvrtTms: 60}).(*battery)
+		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+		for range 6 {
+			after(t, b, hold)
+			b.set(t, map[uint16]uint16{outWRte: 0, rvrtTms: seconds})
+			if b.pass(20 * time.Second); !after(t, b).Barred {
+				t.Fatalf("a bar that is renewed for %d s was dropped", seconds)
+			}
+		}
+		if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != (driver.Limits{limitsDischarge, 0, 100, seconds}) {
+			t.Errorf("renewed for %d s, it was given back %v", seconds, r.Limits)
+		}
+	}
+}
+
+func TestATimerThatRunsOutInAReadingLiftsNothing(t *testing.T) {
+	b := open(t, "Fronius", map[int]uint16{storCtlMod: limitsDischarge, outWRte: 0}).(*battery)
+	hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+	after(t, b, hold)
+	began := b.now()
+	b.storage, b.now = nil, func() time.Time {
+		if b.storage == nil {
+			return began
+		}
+		return began.Add(5 * time.Second) // it stalls once it has read the controls
+	}
+	if _, err := b.Read(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	b.set(t, map[uint16]uint16{storCtlMod: 0})
+	after(t, b)
+	if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits != hold.Own {
+		t.Errorf("it was given back %v", r.Limits)
 	}
 }

@@ -19,6 +19,11 @@ func (c controls) limits() driver.Maybe[driver.Limits] {
 
 func (c controls) lasts() time.Duration { return time.Duration(c.revert) * time.Second }
 
+// forces reports whether they make the battery charge or discharge.
+func (c controls) forces() bool {
+	return c.mode&limitsCharge != 0 && int16(c.in) < 0 || c.mode&limitsDischarge != 0 && int16(c.out) < 0
+}
+
 // side is the limit on charge, or that on discharge.
 type side struct {
 	on   bool
@@ -98,20 +103,23 @@ func (c *claim) see(now controls, at time.Time) {
 			c.own.revert = now.revert
 		}
 	}
+	if c.limiting && now.mode != 0 && c.shown.revert == c.given.revert && now.revert != c.given.revert {
+		c.own.revert, c.revised = now.revert, true
+	}
 	c.runTimers(now, at)
 	if c.shown = now; now == c.given {
 		c.earlier = now // it can no longer come late
 	}
 }
 
-// runTimers ends the owner's limits when their own timer would have, since the hub's has taken its place.
+// runTimers ends a forced charge or discharge when its owner's timer would have, since the hub's has taken its place.
+// A mere limit is kept: the hub's order includes it, so its renewal may change no register.
 func (c *claim) runTimers(now controls, at time.Time) {
 	switch {
-	case c.readsRenew:
-		c.renewedAt = at
+	case c.readsRenew: // the readings would have kept it running
 	case now != c.shown && now != c.given && now.mode != 0:
 		c.ownAt = at
-	case c.limiting && c.own.mode != 0 && c.own.revert != 0 && at.Sub(c.ownAt) > c.own.lasts():
+	case c.limiting && c.own.forces() && c.own.revert != 0 && at.Sub(c.ownAt) > c.own.lasts():
 		c.own.mode, c.revised = 0, true
 	}
 }
