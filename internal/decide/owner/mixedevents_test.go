@@ -248,3 +248,13 @@ func (x *mix) limit() {
 	x.limitedFrom = x.lastID + 1
 	x.tell("homes may serve %d events", limits.Events)
 }
+
+// In these seeds an amendment needs fewer homes than the event that it replaces.
+func TestAHomeThatAnAmendmentLetsGoGetsNoRow(t *testing.T) {
+	for _, seed := range []int{701, 1073, 1101} {
+		x := newMix(t, seed)
+		x.play()
+		x.pass(mixMinutes - len(x.loads))
+		x.checkRolls()
+	}
+}

@@ -127,7 +127,7 @@ func (r roll) Role(slot grid.Slot, event protocol.EventID) settle.Role {
 	}
 	role := settle.Role{Planned: e.Planned.Has(slot), Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
 	for _, recall := range r.state.Devices[slot].Recalls {
-		if account := r.state.Account(slot); account != nil && account.Held <= recall.Made && r.passesTo(e, recall) {
+		if account := r.state.Account(slot); account != nil && account.Held <= recall.Made && r.passesTo(e, recall) && settle.Restrains(account.Acknowledged(), e.Start, e.End) {
 			old := r.Role(slot, recall.Event)
 			role = settle.Role{Planned: role.Planned || old.Planned, Armed: role.Armed || old.Armed, Overrode: role.Overrode || old.Overrode}
 		}

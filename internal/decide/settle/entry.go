@@ -152,7 +152,7 @@ func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) 
 	g := gap{entry: e, sample: sample, until: sample.At}
 	// Over a long gap, only its plans can say that it was left alone throughout.
 	from, until := e.at.Minute()-forecast.SettleMinutes, sample.At.Minute()+1
-	alone := !restrains(held(e.slot), from, until) && !restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()
+	alone := !Restrains(held(e.slot), from, until) && !Restrains(e.earlier, from, until) && e.sent == nil && !e.lostPlans()
 	byPhase := p.byPhase(e.at.Minute()) || p.byPhase(sample.At.Minute())
 	p.own = (sample.Own || byPhase && sample.Alone) && (during <= shortGap || alone)
 	defer func() { p.own = false }()

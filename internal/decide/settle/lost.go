@@ -35,7 +35,7 @@ func (g *gap) standInForLostPlans() {
 		if made < until {
 			plan.Caps, plan.Discharge = overwrite(plan.Caps, made, a.until(), protocol.Free), overwrite(plan.Discharge, made, a.until(), protocol.Free)
 		}
-		gave := restrains(&plan, from, made) || restrains(g.own.last, max(from, known), a.End) && slices.Contains(g.own.last.Events, a.ID)
+		gave := Restrains(&plan, from, made) || Restrains(g.own.last, max(from, known), a.End) && slices.Contains(g.own.last.Events, a.ID)
 		r.gave = r.gave && from > a.Start || gave && !r.excused
 		r.served, r.awaited, r.estimated = r.served || r.gave, false, r.estimated || from < until
 	}

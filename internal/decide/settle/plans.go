@@ -45,8 +45,8 @@ func heaterPlan(sample *forecast.Sample, held forecast.Held) *protocol.Plan {
 	return held(sample.Heater.Slot)
 }
 
-// restrains reports whether a plan has a cap in any minute from one until another.
-func restrains(plan *protocol.Plan, from, until protocol.Minute) bool {
+// Restrains reports whether a plan has a cap in any minute from one until another.
+func Restrains(plan *protocol.Plan, from, until protocol.Minute) bool {
 	return hasCap(plan, from, until, func(limit protocol.Watts) bool { return limit != protocol.Free })
 }
 

@@ -114,7 +114,7 @@ func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Rol
 		r.excused = r.excused || from == event.Start
 		return
 	}
-	holds := func(p *protocol.Plan) bool { return restrains(p, from, until) && roll.Serves(e.slot, p, event.ID) }
+	holds := func(p *protocol.Plan) bool { return Restrains(p, from, until) && roll.Serves(e.slot, p, event.ID) }
 	r.gave = (holds(plan) || holds(e.earlier) && (plan == nil || begins(plan) > from)) &&
 		(sample.Mode != protocol.ModeOverride || sample.OverrodeAt >= from)
 	e.sheet.unsaved = e.sheet.unsaved || r.gave
