@@ -79,7 +79,7 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 		var r request
 		_ = json.Unmarshal(payload, &r)
 		// Some chargers apply a default profile only to a transaction that was running when it came.
-		c.taken, c.ending, c.card, c.unstopped = 0, unexplained, r.IDTag, true
+		c.taken, c.ending, c.card, c.unstopped, c.awaited = 0, unexplained, r.IDTag, true, false
 		return object{"idTagInfo": accepted, "transactionId": now.Unix() % (1 << 31)}, nil
 	case "StatusNotification", "MeterValues":
 		var r request
@@ -117,6 +117,9 @@ func (c *charger) hear(r *request) {
 		}
 		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
 	}
+	if r.Status == "Charging" || strings.HasPrefix(r.Status, "Suspended") {
+		c.awaited = false
+	}
 	for _, moment := range r.MeterValue {
 		energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1)
 		if !c.queue.present(moment.Timestamp, c.time()) {
@@ -143,7 +146,7 @@ func (c *charger) present() driver.Reading {
 	r := c.reading
 	r.Early = (!c.toldStatus || !c.toldMeter) && c.server.now().Before(c.answerBy)
 	quiet := c.server.now().Sub(c.behindAt)
-	r.CatchingUp = quiet < queueGap || c.unstopped && quiet < stopGap
+	r.CatchingUp = min(quiet, c.server.now().Sub(c.attachedAt)) < queueGap || c.unstopped && quiet < stopGap
 	if r.Taken = c.taken; c.server.now().Sub(c.sampledAt) > sampleLasts {
 		r.Power = driver.Maybe[protocol.Watts]{}
 	}

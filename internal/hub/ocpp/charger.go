@@ -62,6 +62,9 @@ type charger struct {
 	// behindAt is when it connected, or last sent an old sample of a session. Unstopped says that the last session has had no StopTransaction.
 	behindAt  time.Time
 	unstopped bool
+	// awaited says that it has connected since it last showed a session. Later connections get only queueGap, or a poor link would strand its car.
+	awaited    bool
+	attachedAt time.Time
 }
 
 type abilities struct {
@@ -79,7 +82,10 @@ func (c *charger) attach(s *session) {
 	if c.session != nil {
 		c.session.conn.Close()
 	}
-	c.session, c.refused, c.behindAt = s, "", c.server.now()
+	c.session, c.refused, c.attachedAt = s, "", c.server.now()
+	if !c.awaited {
+		c.behindAt, c.awaited = c.attachedAt, true
+	}
 	c.forget()
 }
 

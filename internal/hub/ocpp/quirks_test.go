@@ -147,3 +147,20 @@ func TestAChargerHasTimeToSendAQueuedStop(t *testing.T) {
 		}
 	}
 }
+
+func TestAMissingStopIsAwaitedOnlyOnce(t *testing.T) {
+	for status, want := range map[string]bool{"Preparing": false, "Finishing": false, "SuspendedEVSE": true, "Charging": true} {
+		now := time.Unix(1e9, 0)
+		clock := func() time.Time { return now }
+		box := &charger{server: &Server{now: clock, wall: clock}}
+		_, _ = box.answer("StartTransaction", []byte("{}"))
+		for range 3 {
+			box.attach(nil)
+			_, _ = box.answer("StatusNotification", []byte(`{"connectorId":1,"status":"`+status+`"}`))
+			now = now.Add(time.Minute)
+		}
+		if got := box.present().CatchingUp; got != want {
+			t.Errorf("%s: after three connections, CatchingUp is %v", status, got)
+		}
+	}
+}
