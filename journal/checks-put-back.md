@@ -50,8 +50,8 @@ Errors were planted in the product to see whether each changed test still fails.
 | The tests in callinpickup_test.go were loosened before they landed | Weaker, though both fail without their fix | The limit is now judged in every case. Three expected failures: [62.4 kW on 62](bugs/call_after_a_flicker_passes_the_limit.md), [a call that still gets nothing](bugs/pickup_refuses_tomorrows_call.md), and [6 plans of 20 that keep a cancelled cut](bugs/cancel_in_pickup_leaves_cut_in_plans.md), where the aim was 4 |
 | Two morning cuts, the report of strips, and links lost a minute after a call | Inverted, with the same seeds and bounds | All four fail without the margins in a distant recovery. `night-event` and `rough-night` only lost their allowances |
 | Two tests of `Postpone` watch the last in line | Right, since the first catches up by design, and as strict | They catch a follower that never postpones, a pressing entry that waits, a skim that catches up, and a read that does not |
-| `TestAnEventBeforeTheTimeIsFoundStillPaysTheFormerAccount` gave way to `TestTimersDateAnAccount…` | Stricter, where the leader's timers know the import's age | It fails if that age is ignored |
-| `TestEveryLayoutGives…` now calls `PreferNet` itself | Right, since that step left the reader, but a gap remains | Below format 6 the backend must make that call. With it broken, the server's tests named for houses, exports and meters still pass. No test was added |
+| `TestAnEventBeforeTheTimeIsFoundStillPaysTheFormerAccount` gave way to `TestTimersDateAnAccount…` | Stricter, where the leader's timers know the import's age | It catches eight of nine errors in accountdates.go, such as an age that is ignored, a doubtful time that is trusted, and a timer that is kept. The ninth takes a least age as exact, which `TestATimeThatIsSetBack…` catches |
+| `TestEveryLayoutGives…` now calls `PreferNet` itself | Right, since that step left the reader | It catches five of six errors in the reader and `PreferNet`. The sixth drops exports in the reader, which `TestExportsBesideNetReadingsArePassedOn` catches. The backend's call below format 6 had no test. `TestExportsBesideNetReadingsReach…` now fails if it is left out, is made at format 6, or drops the wrong channel |
 
 `TestReleasesLeaveRoom…` and `TestASessionEndsWhenTheProvider…` gained cases. Tests in season, signon and openadr only followed new fields and signatures. These were read, and nothing was planted.
 
