@@ -81,3 +81,15 @@ func TestResidentsHearWhatHappenedWhileNoticesWereOff(t *testing.T) {
 		t.Errorf("a cancel is followed by %q", got)
 	}
 }
+
+func TestWhatEndedLongBeforeNoticesAreTurnedOnAgainIsNoNews(t *testing.T) {
+	for off, want := range map[protocol.Millis]string{12 * protocol.Hour: "event.free;", 7 * 24 * protocol.Hour: ""} {
+		c := toldOfAnEvent(t)
+		c.do(&control.SetNoticeWebhook{})
+		c.sweepAt(c.now.Add(off), 0, 0)
+		c.do(&messaging)
+		if got := c.tell(false); got != want {
+			t.Errorf("after %d hours the posts are %q, want %q", off/protocol.Hour, got, want)
+		}
+	}
+}

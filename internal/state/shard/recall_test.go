@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -109,6 +110,26 @@ func TestACancelReachesBackToLongPreheatingOnlyFromFormat5(t *testing.T) {
 		slot := r.account("a").Slot
 		if unmet := state.Devices[slot].Recalls[0].Through == state.Account(slot).Issued; unmet != reaches {
 			t.Errorf("at level %v, a hold three hours before the cancelled cut is still to be withdrawn: %v", level, unmet)
+		}
+	}
+}
+
+func TestAProtectedHomeMayBeHeldInACancelledCutOnlyFromFormat6(t *testing.T) {
+	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
+		r := newReplica(t)
+		r.Level, r.RatedAlike, r.log, r.snapshots = level, false, nil, nil
+		orders := r.cutFor(now+10, now+200)
+		r.cancel(orders[0])
+		withdrawal := r.holding(orders[1:], orders[1:])
+		withdrawal.Withdrawal = true
+		r.must(withdrawal)
+		r.acknowledge("a")
+		r.must(&shard.Update{Version: 1, Settings: &shard.Settings{Protections: []protection.Order{{ID: 1, From: now, Until: protection.Standing}}}})
+		if result := r.try(r.holding(orders[1:], orders)); result.Err != nil || (len(result.Refused) == 0) != (level == wire.Format6) {
+			t.Errorf("at level %v: %v %v", level, result.Err, result.Refused)
+		}
+		if level == wire.Format5 {
+			r.log, r.snapshots = nil, nil // a new state cannot replay format 5
 		}
 	}
 }
