@@ -52,6 +52,8 @@ Errors were planted in the product to see whether each changed test still fails.
 | Two tests of `Postpone` watch the last in line | Right, since the first catches up by design, and as strict | They catch a follower that never postpones, a pressing entry that waits, a skim that catches up, and a read that does not |
 | `TestAnEventBeforeTheTimeIsFoundStillPaysTheFormerAccount` gave way to `TestTimersDateAnAccount…` | Stricter, where the leader's timers know the import's age | It catches eight of nine errors in accountdates.go, such as an age that is ignored, a doubtful time that is trusted, and a timer that is kept. The ninth takes a least age as exact, which `TestATimeThatIsSetBack…` catches |
 | `TestEveryLayoutGives…` now calls `PreferNet` itself | Right, since that step left the reader | It catches five of six errors in the reader and `PreferNet`. The sixth drops exports in the reader, which `TestExportsBesideNetReadingsArePassedOn` catches. The backend's call below format 6 had no test. `TestExportsBesideNetReadingsReach…` now fails if it is left out, is made at format 6, or drops the wrong channel |
+| `TestABatteryThatMayNotSupply…` reserves the charge, and not the capacity | Rightly changed, with one gap | It catches a bar that is ignored, one that is always assumed, and a reserve of the whole capacity. A bar that lowers the resident's reserve passed. A new test catches that |
+| `TestAnOwnersTimerRunsOnInACut` moved from a bar to a forced charge | Narrower, since a timed bar now outlasts a cut. That is [an open bug](bugs/timed_battery_limit_starts_again.md) | It catches a timer that never ends, one that ends at once, and renewals by writing or reading that are ignored. `TestAnOwnersBarOutlasts…` catches a bar that ends. A forced discharge that never ends passed. A new test catches that |
 
 `TestReleasesLeaveRoom…` and `TestASessionEndsWhenTheProvider…` gained cases. Tests in season, signon and openadr only followed new fields and signatures. These were read, and nothing was planted.
 

@@ -187,3 +187,8 @@ func TestAPresetMaySaveAHoldWhoseEndWasLost(t *testing.T) {
 	h.choose("heat", 1900, 4*protocol.Second)
 	h.expect("21 °C comes back", lost && h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 2100)
 }
+
+func TestABarDoesNotLowerABatterysReserve(t *testing.T) {
+	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Charged: 0.1, Reserved: 0.2, Barred: true}, minute)
+	h.expect("its resident's reserve stands", h.last.Reserve == 2000 && h.last.Stored == 1000)
+}

@@ -347,3 +347,19 @@ func TestATimerThatRunsOutInAReadingLiftsNothing(t *testing.T) {
 		t.Errorf("it was given back %v", r.Limits)
 	}
 }
+
+func TestAnOwnersForcedDischargeEndsWithItsTimerInACut(t *testing.T) {
+	const forced = 1<<16 - 100
+	for seconds, want := range map[uint16]uint16{90: 0, 900: limitsCharge} {
+		b := open(t, "Test", map[int]uint16{storCtlMod: limitsCharge, inWRte: forced, rvrtTms: seconds}).(*battery)
+		hold := driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}, Own: after(t, b).Limits}
+		for range 6 {
+			after(t, b, hold)
+			b.pass(20 * time.Second)
+			after(t, b)
+		}
+		if r := after(t, b, driver.Order{Serial: 2, Own: hold.Own}); r.Limits.Value != (driver.Limits{want, 100, forced, seconds}) {
+			t.Errorf("with a timer of %d s, it was given back %v", seconds, r.Limits)
+		}
+	}
+}
