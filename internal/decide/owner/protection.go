@@ -118,7 +118,7 @@ func (o *Owner) watchFlicker(account *ledger.Account) {
 	now := o.now.Minute()
 	flickered := func(a *ledger.Account) bool {
 		p := a.Pickup
-		return p != nil && now <= p.Back+lately && p.Back-p.Lost < ledger.BriefCut && a.PickupEnd() == p.Until && p.Until > now
+		return p != nil && now <= p.Back+lately && p.Brief() && a.PickupEnd() == p.Until && p.Until > now
 	}
 	if !flickered(account) || account.Departed {
 		return

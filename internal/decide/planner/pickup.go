@@ -203,7 +203,7 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 	room, takesOver := l.Standby(l.ForecastOf(&booking).Limit, now), s.handing && booking.Normal != nil
 	var draft ledger.Draft
 	var spare []protocol.Watts
-	brief := takesOver && t.powerCut(now).brief
+	harmless := takesOver && t.powerCut(now).harmless(t)
 	// Once there has been a power cut, even a plan with the same caps can change a device's charge.
 	cut := slices.ContainsFunc(l.Accounts, func(a ledger.Account) bool { return a.Pickup != nil })
 	if takesOver || cut {
@@ -238,7 +238,7 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 		switch {
 		case account.Reserved || account.Departed || account.Pending() >= maxPending:
 			continue
-		case ordered == 0 && takesOver && next != nil && d.needsTakeOver(account, brief, now):
+		case ordered == 0 && takesOver && next != nil && d.needsTakeOver(account, harmless, now):
 			next.TakesOver, next.Cut = now+constraint.Lead, account.Pickup.Lost
 		case ordered == 0 && held != nil && (picking || d.Mode == protocol.ModeFallback) && standsBy(home, now, ledger.Never) > now:
 			continue // its order is over, but cold homes must still not be freed together

@@ -7,7 +7,6 @@ import (
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
-	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -20,7 +19,9 @@ const (
 	// their transformers, and the feeder has yet to get over the homes that nobody controls.
 	pickupTime protocol.Minute = 60
 	// warmingTime is how long they have to be warm again, before the limit is given up for them.
-	warmingTime protocol.Minute = 5 * 60
+	warmingTime = ledger.WarmingTime
+	// With up to shortNotice, first plans must keep a promise by themselves, and a device in a pickup can be given none.
+	shortNotice protocol.Minute = 2 * 60
 	// Plans take over once quorumPct of a transformer's devices are back in touch, since the rest are charged for more than they draw.
 	quorumPct = 80
 )
@@ -37,25 +38,20 @@ func (d *Device) followsCaps(account *ledger.Account, now protocol.Minute) bool 
 }
 
 // freeOfPickup returns the step from which a device that is in a pickup today will follow plans, if that is in time for the cut that is being sized.
-func (r *round) freeOfPickup(s *site, d *Device, account *ledger.Account) (step int, inTime bool) {
+func (r *round) freeOfPickup(d *Device, account *ledger.Account) (step int, inTime bool) {
 	now, end := r.now.Minute(), account.PickupEnd()
 	// A round for a later day still has the mode of today's report.
-	if !r.wary || end == 0 || end < d.Heard.Minute() || d.followsCaps(account, now) {
+	if !r.wary || end == 0 || end < d.Heard.Minute() || d.followsCaps(account, now) || end > now && !outOfPickupFor(r.SizedFrom, account, now) {
 		return 0, false
 	}
-	end = r.problem.pickupOver(s.position, s.view.powerCut(now), account)
 	step = slices.IndexFunc(r.Steps, func(s constraint.Step) bool { return s.From >= end })
 	return step, step >= 0 && end+constraint.FineStep <= r.SizedFrom
 }
 
-// pickupOver returns the minute by which a pickup will have ended or been taken over, on the transformer at a position.
-func (p *Problem) pickupOver(position int, cut powerCut, account *ledger.Account) protocol.Minute {
-	due := max(p.Now.Minute(), cut.scheduledUntil())
-	by := due.Start().Add(lookInterval).Minute() + constraint.Lead
-	if cut.waits(due) || account.Pickup.Presumed() || !cut.brief && !p.protects(position, commitment.Span{From: by, Until: by + 1}) {
-		return account.PickupEnd()
-	}
-	return min(account.PickupEnd(), by)
+// outOfPickupFor reports whether a cut can count on a device that is still in its pickup.
+// That goes by the schedule's own end, since a takeover needs an order that may be ended. Homes that are still warming up give less than they seem to offer.
+func outOfPickupFor(start protocol.Minute, account *ledger.Account, now protocol.Minute) bool {
+	return start > now+shortNotice && max(account.PickupEnd()+constraint.FineStep, account.Pickup.Recovered()) <= start
 }
 
 // awaitsPickups reports whether over a tenth of an order's devices can be given no plan now, but will be out of their pickups in time.
@@ -67,10 +63,9 @@ func (p *Problem) awaitsPickups(order *Order) bool {
 			continue
 		}
 		p.Section.Read(position, &t)
-		cut := t.powerCut(now)
 		for _, d := range t.devices {
 			all++
-			if account := &t.Ledger.Accounts[d.Account]; d.pickingUp(account, now) && d.bookable(account, now) && p.pickupOver(position, cut, account)+constraint.FineStep <= order.Start {
+			if account := &t.Ledger.Accounts[d.Account]; d.pickingUp(account, now) && d.bookable(account, now) && outOfPickupFor(order.Start, account, now) {
 				awaited++
 			}
 		}
@@ -78,18 +73,19 @@ func (p *Problem) awaitsPickups(order *Order) bool {
 	return 10*awaited > all
 }
 
-// needsTakeOver reports whether a device can be taken over, and should be even with no order: its plan has a cut to make, or the power was soon back.
-func (d *Device) needsTakeOver(account *ledger.Account, brief bool, now protocol.Minute) bool {
+// needsTakeOver reports whether a device can be taken over, and should be even with no order: its plan has a cut to make, or the power cut was harmless.
+func (d *Device) needsTakeOver(account *ledger.Account, harmless bool, now protocol.Minute) bool {
 	plan := account.Newest()
-	return d.pickingUp(account, now) && !account.Pickup.Presumed() && (brief || !Protective(plan) && plan.CutEnd > now) &&
+	return d.pickingUp(account, now) && !account.Pickup.Presumed() && (harmless || !Protective(plan) && plan.CutEnd > now) &&
 		!d.Fixed && !d.Silent && !d.Recalled && !d.overriding(now) && account.Pending() == 0
 }
 
 // owesTakeOver reports whether plans should now take over from schedules, even if no order protects the transformer.
 func (t *Transformer) owesTakeOver(now protocol.Minute) bool {
 	cut := t.powerCut(now)
+	harmless := cut.harmless(t)
 	for _, d := range t.devices {
-		if d.needsTakeOver(&t.Ledger.Accounts[d.Account], cut.brief, now) {
+		if d.needsTakeOver(&t.Ledger.Accounts[d.Account], harmless, now) {
 			return !t.Closed && !cut.waits(now)
 		}
 	}
@@ -121,7 +117,7 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 		}
 		if p := account.Pickup; p != nil {
 			if cut++; p.Back > c.back {
-				c.back, c.brief = p.Back, p.Back-p.Lost < ledger.BriefCut && (!p.Undated || !t.cold())
+				c.back, c.brief = p.Back, p.Brief() && (!p.Undated || !t.cold())
 			}
 		}
 	}
@@ -130,6 +126,9 @@ func (t *Transformer) powerCut(now protocol.Minute) (c powerCut) {
 	}
 	return c
 }
+
+// harmless reports whether the transformer's homes may be freed together.
+func (c powerCut) harmless(t *Transformer) bool { return c.brief && !t.cold() }
 
 // scheduledUntil returns the minute before which no plan takes over, or zero.
 func (c powerCut) scheduledUntil() protocol.Minute {

@@ -21,10 +21,26 @@ type Pickup struct {
 	Told protocol.Minute `wire:"5"`
 	// Undated means that a restore has lost when the power went, and Lost is the latest that it can have.
 	Undated bool `wire:"1573,since6"`
+	// ColdUntil is when the home will have got over earlier power cuts, or zero.
+	ColdUntil protocol.Minute `wire:"1574,since6"`
 }
 
 // BriefCut is the length under which a power cut leaves nobody cold.
 const BriefCut protocol.Minute = 15
+
+// WarmingTime is how long homes have to be warm again after a longer one.
+const WarmingTime protocol.Minute = 5 * 60
+
+// Brief reports whether the power was soon back, in a home that had got over any earlier outage.
+func (p *Pickup) Brief() bool { return p.Back-p.Lost < BriefCut && p.Lost >= p.ColdUntil }
+
+// Recovered returns when the home will have got over this power cut and those before it, or zero if all were brief.
+func (p *Pickup) Recovered() protocol.Minute {
+	if p.Back-p.Lost < BriefCut && !p.Undated {
+		return p.ColdUntil
+	}
+	return max(p.Until, p.Back+WarmingTime)
+}
 
 // StandingBy returns a schedule that no power cut starts from some minute on. That is p itself if none does.
 func StandingBy(p *protocol.Pickup, until protocol.Minute) *protocol.Pickup {

@@ -413,6 +413,11 @@ func (m *Pickup) WriteWire(w *wire.Writer) {
 			w.Bool(1573, bool(m.Undated))
 		}
 	}
+	if w.Has(6) {
+		if m.ColdUntil != 0 {
+			w.Int(1574, int64(m.ColdUntil))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -433,6 +438,8 @@ func (m *Pickup) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Told)
 		case 1573:
 			wire.ReadBool(r, &m.Undated)
+		case 1574:
+			wire.ReadInt(r, &m.ColdUntil)
 		default:
 			r.Skip()
 		}
@@ -447,6 +454,7 @@ func (m *Pickup) ClearWire() {
 	wire.Zero(&m.Until)
 	wire.Zero(&m.Told)
 	wire.Zero(&m.Undated)
+	wire.Zero(&m.ColdUntil)
 }
 
 // WriteWire is for package wire.

@@ -11,6 +11,14 @@ import (
 // sameReturn is the most by which neighbours differ on the minute in which their power came back.
 const sameReturn protocol.Minute = 4
 
+// pickUp charges a pickup in place of any earlier one, whose cold it inherits.
+func (a *applier) pickUp(account *ledger.Account, p ledger.Pickup) {
+	if account.Pickup != nil && a.Level.Has(wire.Format6) {
+		p.ColdUntil = account.Pickup.Recovered()
+	}
+	account.PickUp(p, a.now)
+}
+
 // takePickups charges the pickup that a statement tells of, if any. It must precede the acknowledgement, which may rule out the plan that had it.
 func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool) {
 	if len(s.Notes) == 0 {
@@ -27,7 +35,7 @@ func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool
 		stoodBy := plan != nil && 0 < lost && lost < plan.Standby() && a.Devices[s.Slot].OverriddenUntil <= back
 		// Below format 5 no plan is booked with a pickup, but a device may send one back after a restore.
 		if note.Kind == protocol.NotePowerCut && stoodBy && back+protocol.LongestPickup > a.now && a.Level.Has(wire.Format5) {
-			account.PickUp(ledger.Pickup{Lost: lost, Back: back, Told: back, Turns: plan.Pickup.Turns}, a.now)
+			a.pickUp(account, ledger.Pickup{Lost: lost, Back: back, Told: back, Turns: plan.Pickup.Turns})
 			began = true
 		}
 	}
@@ -40,7 +48,7 @@ func (a *applier) recoverPickup(account *ledger.Account, s *Statement) {
 	if !s.PickingUp || plan == nil || plan.Pickup == nil || plan.Pickup.TakesOver > back || account.Pickup != nil && account.Pickup.Back >= back-sameReturn {
 		return
 	}
-	account.PickUp(ledger.Pickup{Lost: back, Back: back, Told: back, Turns: plan.Pickup.Turns, Undated: a.Level.Has(wire.Format6)}, a.now)
+	a.pickUp(account, ledger.Pickup{Lost: back, Back: back, Told: back, Turns: plan.Pickup.Turns, Undated: a.Level.Has(wire.Format6)})
 	account.Owed = max(account.Owed, lostDebt(account))
 }
 
@@ -56,7 +64,7 @@ func (a *applier) sharePickups(transformers []int32) {
 			case sameCut(account.Pickup, &cut):
 				account.Redate(cut.Back, a.now)
 			case a.Unavailable.Has(account.Slot) && plan != nil && plan.Pickup != nil && cut.Lost < plan.Standby():
-				account.PickUp(ledger.Pickup{Lost: cut.Lost, Back: cut.Back, Turns: plan.Pickup.Turns}, a.now)
+				a.pickUp(account, ledger.Pickup{Lost: cut.Lost, Back: cut.Back, Turns: plan.Pickup.Turns})
 			}
 		}
 	}
