@@ -4,6 +4,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
 - [A cancel in a pickup leaves the cut in plans](cancel_in_pickup_leaves_cut_in_plans.md)
@@ -21,6 +22,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
+- [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
@@ -47,6 +49,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
+- [A pickup refuses tomorrow's call](pickup_refuses_tomorrows_call.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
@@ -88,6 +91,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
 - [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
+- [Homes that an amendment let go got empty rows in its settlement](amendment_gives_rows_to_homes_let_go.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [An amendment leaves silent homes unpaid](amendment_unpays_silent_homes.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
@@ -96,12 +100,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Under protection in deep cold, `at_risk` could stand though the turns were planned again](at_risk_outlasts_new_turns.md)
 - [The acceptance audit found overloads that were none, and excused too much](audit_misjudges_headroom.md)
 - [A preview with no ask showed less than an ask could get](available_is_less_than_an_ask_gets.md)
+- [Away after a lost release leaves a hold](away_after_lost_release_leaves_hold.md)
 - [Away in a cut leaves a thermostat's schedule off](away_in_cut_leaves_schedule_off.md)
 - [A preset brings the hub's setpoint back for good](away_preset_keeps_hubs_setback.md)
 - [A backup was dated by a time that was not known](backup_dated_by_unknown_time.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may not discharge are promised](barred_batteries_are_promised.md)
+- [Barred batteries cancel the heat pumps' cut](barred_batteries_cancel_heat_pumps_cut.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
 - [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
@@ -133,6 +139,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A call for the next minute was promised kW that another event had](call_for_now_promises_kw_twice.md)
 - [A call for the next minute was promised minutes that no plan could change](call_for_now_promises_minutes_it_cannot_cut.md)
 - [Cancels and medical exclusions waited for a call's planning](call_holds_up_cancel_and_medical.md)
+- [A call in a pickup has no first plans](call_in_pickup_has_no_first_plans.md)
 - [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
 - [A call just after a new limit was admitted as if each feeder had all of it](call_outruns_new_limit.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
@@ -289,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An empty secret file kept the old secret](empty_secret_file_keeps_old_secret.md)
 - [Hours that end at :59 were paired with the wrong devices' hours](end_minute_59_shifts_history.md)
 - [The end of an order was lost on fast clocks](end_of_protection_lost_on_fast_clocks.md)
+- [An ended order drops a cut that was called in a pickup](ended_order_drops_cut_called_in_pickup.md)
 - [An order's end freed cold homes whose recovery protection had taken over](ended_order_dumps_rescued_homes.md)
 - [Ending an order that had just been replaced ended nothing](ended_order_goes_on_under_new_number.md)
 - [An ended order held homes all night beside another](ended_order_holds_homes_all_night.md)
@@ -313,6 +321,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Exports that came before net readings in batches came off twice](exports_before_net_batches_come_off_twice.md)
 - [Exports in a file with net readings were forgotten](exports_beside_net_are_forgotten.md)
 - [Exports beside a register were dropped](exports_beside_register_dropped.md)
+- [A battery's limit that is extended in a cut is dropped](extended_battery_limit_dropped_in_cut.md)
 - [A season that is extended forgets what homes have served](extended_season_resets_homes_limits.md)
 - [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
 - [An extension that a freeze overtook was admitted 0 kW, and was then cut in full](extension_beside_freeze_told_nothing.md)
@@ -355,9 +364,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [`fleet import --homes a.csv --homes b.csv` dropped the first file without a word](flag_given_twice_drops_first.md)
 - [Each break of a link made the next detour slower](flapping_link_holds_up_changes.md)
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
+- [A flicker after an outage frees cold homes](flicker_after_outage_frees_cold_homes.md)
 - [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
 - [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
-- [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
@@ -583,6 +592,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [NULL named a zone of weather](null_weather_zone_is_a_name.md)
 - [Samples that are numbers hide a car's draw](numeric_samples_hide_cars_draw.md)
 - [`backup policy --off=false` turned backups and their encryption off](off_false_turns_backups_off.md)
+- [Off in a cut leaves a thermostat's schedule off](off_in_cut_leaves_schedule_off.md)
 - [An offline hub counts the same hours at each restart](offline_hub_counts_hours_again.md)
 - [An override made offline before the cut was paid](offline_override_before_cut_paid.md)
 - [An offline hub undoes an override](offline_override_is_undone.md)
@@ -715,7 +725,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A pickup gave no heat to a home that had only its strips](pickup_gives_no_heat_on_strips.md)
 - [Pickup schedules ignored a feeder's limit](pickup_ignores_feeders_limit.md)
 - [A pickup schedule kept the old comfort floor](pickup_keeps_old_comfort_floor.md)
-- [A pickup refuses tomorrow's call](pickup_refuses_tomorrows_call.md)
 - [The ledger did not charge a pickup](pickups_are_not_charged.md)
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
@@ -768,6 +777,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A morning's rebound ran into the evening's event](rebound_runs_into_next_event.md)
 - [Cancelling again after a restore erases earned pay](recancel_after_restore_erases_real_pay.md)
 - [The reconciler gave and took the same turn without end](reconciler_sends_plans_without_end.md)
+- [A charger that keeps reconnecting is never restarted](reconnecting_charger_never_restarted.md)
 - [A transformer's record had nothing that imports changed](record_lacks_imports.md)
 - [Record pages held up a cancel](record_pages_delay_cancel.md)
 - [Many record pages at once killed a server](record_pages_kill.md)
@@ -819,6 +829,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A rename booked a final home again](rename_books_final_home_again.md)
 - [A rename made a doubted forecast trusted](rename_drops_weather_doubt.md)
 - [A late rename settled a silent home at nothing](rename_settles_silent_home_at_nothing.md)
+- [A battery's limit that is renewed in a cut is dropped](renewed_battery_limit_dropped_in_cut.md)
 - [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
 - [A repeat did not have the first answer](repeat_gives_another_answer.md)
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
@@ -998,7 +1009,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A sound device could still raise `device_forgot`](sound_device_said_to_forget.md)
 - [A spared home is counted in an earlier event](spared_home_counted_in_earlier_event.md)
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
+- [A bridge's old state leaves a hold for good](stale_schedule_leaves_hold_for_good.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
+- [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
 - [One server that kept standing still blocked all changes](stalling_server_blocks_changes.md)
 - [Clocks that were all ahead for seven days made retention erase recent events](standing_gap_erases_record.md)
 - [A statement could be issued for a period that was not over](statement_issued_by_unproven_time.md)
