@@ -323,3 +323,25 @@ func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
 		}
 	}
 }
+
+// Expected to fail, as an open bug: see journal/bugs/small_event_pays_nobody.md.
+func TestACallThatNoHomeMayServeIsStillPromisedALittle(t *testing.T) {
+	r := newOneFeeder(t, 3)
+	r.each(r.upgrade)
+	r.allowEvents(2)
+	r.run(2)
+	r.admit(1, 80, 120, 800)
+	r.run(320)
+	order := r.admit(2, 180, 60, 800)
+	r.run(60)
+	order.Event = 3
+	firm := r.decide(order)
+	if firm == 0 {
+		t.Fatal("it is refused: require that, and close the bug")
+	}
+	r.run(int(order.End - r.minute(0)))
+	if second, third := r.state.Event(2).Planned.Len(), r.state.Event(3).Planned.Len(); second != len(r.homes) || third > 0 {
+		t.Errorf("with a limit of two events, %d homes served the second and %d the third", second, third)
+	}
+	t.Logf("%d W are promised on no home", firm)
+}
