@@ -11,17 +11,22 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
+- [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [A hub that restarts with no clock loses the turns after a pickup](crash_after_pickup_loses_turns.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
 - [After an outage, devices start before their hub](devices_start_before_their_hub.md)
 - [About one drawn scenario in twelve is misreported](drawn_scenarios_still_misreported.md)
+- [A wind that drops in a cut leaves it short](dropping_wind_leaves_cut_short.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
+- [A failover during a review ends sound sessions](failover_in_review_ends_sessions.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
+- [A flicker in a recovery makes a new peak](flicker_in_recovery_makes_new_peak.md)
 - [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
@@ -32,6 +37,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Real equipment behind hubs gives under half a kW a home](hubs_give_under_half_a_kw.md)
+- [An import on a time that was set back erases a later account](import_on_time_behind_erases_account.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
@@ -46,6 +52,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
+- [Moving a shaped OpenADR event back is confirmed and ignored](openadr_move_back_ignored.md)
+- [Homes that take turns after a cancel in preheating raise no alarm](outstanding_homes_raise_no_alarm.md)
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
@@ -57,20 +65,27 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
+- [Delivered readings that are repeated after net ones forget the exports](repeat_after_net_forgets_exports.md)
+- [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
 - [A backup that an admin takes by hand is unencrypted by default](sessions_and_backups_unsafe_by_default.md)
 - [A shape's shallow first step gives far more than it asks](shallow_first_step_overshot.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask beside homes at their limit can be reported as nothing](small_ask_beside_kept_out_homes_reported_short.md)
+- [A call that no home may serve is promised a little, and pays nobody](small_event_pays_nobody.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
+- [A stopped charging session restarts after a second reconnection](stop_after_second_reconnection_is_restarted.md)
+- [Batteries that fill to a raised backup charge get a call refused](storm_reserve_cancels_heat_pumps_cut.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
+- [A time that is set back by mistake ends sessions](time_set_back_ends_sessions.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
+- [A schedule that shows stale twice leaves the hub's setpoint](twice_stale_schedule_leaves_hold.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
@@ -191,7 +206,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [A heater with no clock heated freely once its pickup ended](clockless_heater_runs_free_after_pickup.md)
 - [A hub with no clock forbids its battery to supply the home](clockless_hub_stops_backup.md)
-- [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)

@@ -29,3 +29,13 @@ func TestAWindThatDropsBehindCoarseSensorsStillLeavesTheCutShort(t *testing.T) {
 		t.Errorf("the worst quarter hour is %.0f%% short, and 10 to 20%% is known", short)
 	}
 }
+
+// This is expected to fail: see journal/bugs/coarse_inverters_miss_their_promise.md. Once that is mended, assert the opposite.
+func TestCoarseInvertersStillFallShortOnSomeSeeds(t *testing.T) {
+	t.Parallel()
+	options := scenario.Options{Scale: 3, Seed: new(int64(9802)), Until: "d1 18:40"}
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Load("testdata/coarse-thermostats-evening.yaml", options)), ledger)
+	if short := badness("delivered", result); short <= 10 || short > 20 {
+		t.Errorf("the worst quarter hour is %.0f%% short, and 10 to 20%% is known", short)
+	}
+}

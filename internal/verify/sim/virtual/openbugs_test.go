@@ -76,3 +76,12 @@ func TestLinksThatAreLostAMinuteAfterACallStillLeaveAPeakOnOneSeed(t *testing.T)
 		t.Errorf("the feeder reaches %.1f%% of its peak, and 103 to 105%% is known. If it is less, try twenty seeds, and close the bug if they pass", pct)
 	}
 }
+
+// This is expected to fail: see journal/bugs/some_seeds_fail_guards.md. Once that is mended, assert the opposite.
+func TestAnUntidyGridStillFailsAGuardOnSomeSeeds(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, load(t, "untidy", scenario.Options{Scale: 0.005, Seed: new(int64(9805))}), ledger)
+	if requirePromises(t, result); len(result.GuardsFailed) == 0 {
+		t.Error("this seed passes its guards: sweep others, and close the bug if they do too")
+	}
+}
