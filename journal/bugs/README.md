@@ -39,6 +39,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Real equipment behind hubs gives under half a kW a home](hubs_give_under_half_a_kw.md)
 - [An import on a time that was set back erases a later account](import_on_time_behind_erases_account.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
+- [Reading the record of a large run fails](large_record_read_fails.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
