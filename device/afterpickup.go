@@ -9,8 +9,6 @@ import "northmere.example/rebound/protocol"
 const coldBelow protocol.CentiC = 20
 
 type afterPickup struct {
-	// turns is zero unless they stand in for those of the no-clock rule.
-	turns protocol.Fallback
 	// Only a heater has a room.
 	hasRoom, cold bool
 }
@@ -23,15 +21,28 @@ func (a *afterPickup) sense(room Room, deadband protocol.CentiC) {
 // Cars, tanks and batteries have had their place in the queue, and would only catch up together later.
 func (f *Follower) outlastPickup(timer protocol.Millis) {
 	if turns := f.pickup.turns; f.after.hasRoom && !f.clock.known && 0 < turns.On && turns.On < turns.Period {
-		f.after.turns, f.memory.Clockless, f.fallback = turns, timer-f.pickup.began, timer
-		return
+		f.memory.AfterPickup, f.memory.Clockless, f.fallback = turns, timer-f.pickup.began, timer
+	} else {
+		f.memory.Clockless = protocol.Millis(f.memory.Plan.Fallback.Until) * protocol.OneMinute
 	}
-	f.memory.Clockless = protocol.Millis(f.memory.Plan.Fallback.Until) * protocol.OneMinute
+	if !f.clock.known {
+		f.save()
+	}
+}
+
+// resumeTurns must be called as the device starts. They keep their place among the neighbours' only if the time that the host was down counts.
+func (f *Follower) resumeTurns(boot Boot) {
+	switch m := &f.memory; {
+	case boot.PowerLost != 0 && !boot.Again:
+		m.AfterPickup = protocol.Fallback{}
+	case boot.Again && m.AfterPickup.Period != 0:
+		m.Clockless = max(m.Clockless, boot.PowerBackFor)
+	}
 }
 
 // noClockRule returns the turns to take with a plan and no clock.
 func (f *Follower) noClockRule() protocol.Fallback {
-	rule, own := f.after.turns, f.memory.Plan.Fallback
+	rule, own := f.memory.AfterPickup, f.memory.Plan.Fallback
 	if rule.Period == 0 {
 		return own
 	}

@@ -59,7 +59,7 @@ func (f *Follower) passTime(timer protocol.Millis) {
 	}
 	stale := planned && m.Passed/passedEvery != before/passedEvery || m.Passed < before-1
 	if stale || planned != (f.Plan() != nil) || overridden != f.overridden() || m.Clockless != 0 {
-		m.Clockless = 0
+		m.Clockless, m.AfterPickup = 0, protocol.Fallback{}
 		f.save()
 	}
 }

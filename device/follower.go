@@ -79,6 +79,7 @@ func newFollower(boot Boot) (Follower, error) {
 	}
 	f.memory.Boots++
 	f.beginPickup(boot)
+	f.resumeTurns(boot)
 	if boot.PowerLost != 0 && !boot.Again && len(f.memory.Notes) < maxPowerCutNotes {
 		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
 	}

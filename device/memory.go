@@ -31,6 +31,8 @@ type Memory struct {
 	EngagedIn protocol.Minute `json:"engaged_in,omitempty"`
 	// Outage is the power cut whose pickup is under way, for a host that starts Again.
 	Outage Outage `json:"outage,omitzero"`
+	// AfterPickup is zero unless the turns of a pickup that has ended stand in for those of the fallback.
+	AfterPickup protocol.Fallback `json:"after_pickup,omitzero"`
 	// Notes are those not known to be recorded. The newest has the number LastNote.
 	Notes    []protocol.Note `json:"notes"`
 	LastNote uint32          `json:"last_note"`

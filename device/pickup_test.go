@@ -136,3 +136,37 @@ func TestTheTimeEndsTheTurnsThatFollowAPickup(t *testing.T) {
 	r.sync(0, 0)
 	r.expectUntil(140, chilly, 10500)
 }
+
+// crash starts the host of a newClocklessPickup again in some minute. It has forgotten the power cut, whose pickup is over.
+func (r *rig) crash(until protocol.Minute) {
+	r.timer = max(r.timer, protocol.Millis(until)*protocol.OneMinute)
+	var err error
+	if r.Heater, err = NewHeater(heatPump, Boot{Timer: r.timer, Tick: tick, Store: &r.disk, Memory: r.disk.Memory, Again: true, PowerBackFor: r.timer - 16*protocol.OneMinute}); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func TestTheTurnsAfterAPickupOutlastACrashAndKeepTheirPlace(t *testing.T) {
+	r, cool := newClocklessPickup(t, 15), Room{Indoor: 2040, Setpoint: 2100}
+	r.runUntil(117, cool)
+	r.crash(137)
+	r.expectUntil(146, cool, 0)
+	r.runUntil(147, cool)
+	r.expectUntil(161, cool, 3000)
+	r.runUntil(162, cool)
+	r.crash(163)
+	r.expectUntil(170, cool, 0)
+	r.runUntil(171, chilly)
+	r.expectUntil(185, chilly, 3000)
+	if r.sync(0, 0); r.disk.Memory.AfterPickup != (protocol.Fallback{}) {
+		t.Error("they outlast the time being learned")
+	}
+}
+
+func TestACrashDoesNotHoldWhatAPickupHasFreed(t *testing.T) {
+	r := newClocklessPickup(t, 40)
+	r.runUntil(120, chilly)
+	r.crash(121)
+	r.runUntil(130, chilly)
+	r.expectUntil(180, chilly, 10500)
+}
