@@ -45,6 +45,8 @@ type Dial struct {
 	// Shelved has the hold that each preset may have put aside, and Ended the last that ended in any other way.
 	Shelved []Hold `json:"shelves,omitempty"`
 	Ended   Hold   `json:"ended,omitzero"`
+	// UndoneAt is when the present hold first seemed to be undone, if it has come back since.
+	UndoneAt protocol.Instant `json:"undone_at,omitempty"`
 }
 
 // hand turns a Dial. Whatever it may have left on the device is stored before it is sent, so any other value is the resident's.

@@ -111,5 +111,8 @@ func (h *hand) shelve(along bool) {
 func (h *hand) resume(hold *Hold) {
 	d := &h.keeper.Dial
 	d.Known, d.Own, d.Given, d.From, d.Reached = true, hold.Own, []int32{hold.Given}, hold.From, false
+	if hold.Undone {
+		d.UndoneAt = hold.At
+	}
 	*hold, h.wait, h.keeper.dirty = Hold{}, 0, true
 }

@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -18,7 +19,7 @@ func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 		shownBy = h.sentAt + echoing
 	}
 	_, held := d.hold()
-	onItsWay, from := len(d.Given) > 1, d.Preset
+	onItsWay, from, undoneAt := len(d.Given) > 1, d.Preset, h.keeper.now(timer)
 	if d.owesSchedule() {
 		from, d.Ended = d.From, Hold{} // the schedule may happen to have the setpoint that was held
 	}
@@ -26,6 +27,11 @@ func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 	case d.owesSchedule() && len(d.Given) == 0: // it may be only half way back
 		h.echoed = preset == from && h.mayEcho(timer)
 	case held && (onItsWay || h.sentAt != 0 && timer < shownBy) && driver.EndsSchedule(d.Preset, preset):
+	case onItsWay && !h.theirs(value) && d.owesSchedule() && preset == d.From:
+		// The hub has not asked for the schedule, so this may be an old state, which proves nothing of its order.
+		// But some return to it with its setpoint. Their residents must not be overruled afresh each time.
+		h.shelve(false)
+		undoneAt = cmp.Or(d.UndoneAt, undoneAt)
 	case onItsWay && !h.theirs(value):
 		if d.Given[len(d.Given)-1] != d.Own || !h.near(value, d.Own) && preset != d.From { // a hold that the hub has ended is not put aside
 			h.shelve(true)
@@ -39,7 +45,7 @@ func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 		switch {
 		case hold.Undone:
 		case hold.From != "" && hold.From == preset:
-			d.Shelved[i].At, d.Shelved[i].Undone = h.keeper.now(timer), true
+			d.Shelved[i].At, d.Shelved[i].Undone = undoneAt, true
 		case hold.Preset == preset && hold.Own == d.Own && !h.theirs(value) && hold.outlasts(d.Preset):
 			from = hold.From
 		}
@@ -62,6 +68,9 @@ func (h *hand) forgetUndone(timer protocol.Millis) {
 	old := func(hold Hold) bool {
 		ago := h.keeper.now(timer).Sub(hold.At)
 		return hold.Undone && (ago < 0 || ago >= restoredWithin)
+	}
+	if len(d.Given) == 0 || old(Hold{At: d.UndoneAt, Undone: true}) {
+		d.UndoneAt = 0
 	}
 	if slices.ContainsFunc(d.Shelved, old) {
 		d.Shelved, h.keeper.dirty = slices.DeleteFunc(slices.Clone(d.Shelved), old), true

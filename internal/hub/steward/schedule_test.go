@@ -1,6 +1,7 @@
 package steward
 
 import (
+	"fmt"
 	"testing"
 
 	"northmere.example/rebound/internal/hub/driver"
@@ -112,4 +113,41 @@ func TestAThermostatThatWasOffStillOwesTheSchedule(t *testing.T) {
 			h.expect("it ends in "+want, h.Preset == want && h.Left())
 		}
 	}
+}
+
+func TestAScheduleMayBeOnlyShownAgainAndAgain(t *testing.T) {
+	for _, gap := range []protocol.Millis{0, 4 * protocol.Second} {
+		for between, echoes := range map[protocol.Millis]bool{4 * protocol.Second: true, 6 * protocol.Second: false, minute: false, 20 * minute: false} {
+			for times := 2; times <= 4; times++ {
+				h := scheduledRoom(t, "heat/schedule", "heat/manual")
+				obey := h.obey
+				if !echoes {
+					h.obey = func(driver.Order) {}
+				}
+				for range times {
+					h.run(between)
+					h.choose("heat/schedule", 2100, gap)
+					h.run(75 * protocol.Second)
+					if times == 3 {
+						h.restart(0)
+						h.run(minute)
+					}
+					h.choose("heat/manual", 1900, gap)
+				}
+				h.obey = obey
+				h.run(200 * minute)
+				h.expect(fmt.Sprint("the schedule is resumed with ", gap, between, times), h.Preset == "heat/schedule" && h.Left())
+			}
+		}
+	}
+}
+
+func TestAScheduleThatReturnsWithItsSetpointRenewsNoHold(t *testing.T) {
+	h := namedRoom(t, map[protocol.CentiC]string{2100: "schedule", 1900: "manual"})
+	h.run(181 * minute)
+	for range 5 {
+		h.obey(driver.Order{Setpoint: 1900})
+		h.run(4 * minute)
+	}
+	h.expect("its resident's 19 °C stands", h.Setpoint.Value == 1900 && h.Left())
 }
