@@ -143,6 +143,8 @@ type Reading struct {
 	Car   Car
 	// CatchingUp says that a charger may have yet to tell why its session ended while it was cut off.
 	CatchingUp bool
+	// Unwanted says that the hub began its last session, and that somebody is said to have ended the one before.
+	Unwanted bool
 
 	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
 	Charged, Reserved float64
@@ -168,8 +170,8 @@ type Order struct {
 	Offers protocol.Schedule
 	Now    protocol.Instant
 	Dated  bool
-	// Start has a charger begin a session.
-	Start bool
+	// Start has a charger begin a session, and Stop end one.
+	Start, Stop bool
 
 	Range Range
 	// Own are the limits that a battery had before any order. It keeps within them, and gets them back with an empty Range.

@@ -73,14 +73,16 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	case "StopTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
-		c.ending, c.unstopped = r.ending(c.card), false
+		c.ending, c.unstopped = r.ending(c.last.card), false
+		c.last.stop(r.TransactionID, c.ending == byHand)
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r)
 		// Some chargers apply a default profile only to a transaction that was running when it came.
-		c.taken, c.ending, c.card, c.unstopped, c.awaited = 0, unexplained, r.IDTag, true, false
-		return object{"idTagInfo": accepted, "transactionId": now.Unix() % (1 << 31)}, nil
+		c.taken, c.ending, c.unstopped, c.awaited = 0, unexplained, true, false
+		c.last.start(now.Unix()%(1<<31), r.IDTag)
+		return object{"idTagInfo": accepted, "transactionId": c.last.id}, nil
 	case "StatusNotification", "MeterValues":
 		var r request
 		if err := json.Unmarshal(payload, &r); err != nil {
@@ -120,6 +122,9 @@ func (c *charger) hear(r *request) {
 	if r.Status == "Charging" || strings.HasPrefix(r.Status, "Suspended") {
 		c.awaited = false
 	}
+	if r.Status != "" && (wasEmpty || c.reading.Car == driver.NoCar) {
+		c.last.byHand, c.last.unwanted = false, false
+	}
 	for _, moment := range r.MeterValue {
 		energy := driver.Scaled[protocol.WattHours](total(moment.SampledValue, energyRegister), 1)
 		if !c.queue.present(moment.Timestamp, c.time()) {
@@ -144,6 +149,7 @@ func (c *charger) hear(r *request) {
 // present returns its state now. A recent sample outranks the status, which may be missing, or a fault that it charges through.
 func (c *charger) present() driver.Reading {
 	r := c.reading
+	r.Unwanted = c.last.unwanted
 	r.Early = (!c.toldStatus || !c.toldMeter) && c.server.now().Before(c.answerBy)
 	quiet := c.server.now().Sub(c.behindAt)
 	r.CatchingUp = min(quiet, c.server.now().Sub(c.attachedAt)) < queueGap || c.unstopped && quiet < stopGap

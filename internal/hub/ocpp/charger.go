@@ -46,7 +46,7 @@ type charger struct {
 	abilities abilities
 	reading   driver.Reading
 	ending    ending
-	card      string // that began the last session
+	last      transaction
 	// sampledAt is when its power last came, and countedAt when its count of energy was last known to be right.
 	sampledAt, countedAt time.Time
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
@@ -62,9 +62,10 @@ type charger struct {
 	// behindAt is when it connected, or last sent an old sample of a session. Unstopped says that the last session has had no StopTransaction.
 	behindAt  time.Time
 	unstopped bool
-	// awaited says that it has connected since it last showed a session. Later connections get only queueGap, or a poor link would strand its car.
-	awaited    bool
-	attachedAt time.Time
+	// awaited says that it has connected since it last showed a session. Later connections go on with that wait, or a poor link would strand its car.
+	// Only time in touch counts, so behindAt moves on by the time from heardAt to the next connection.
+	awaited             bool
+	attachedAt, heardAt time.Time
 }
 
 type abilities struct {
@@ -85,8 +86,17 @@ func (c *charger) attach(s *session) {
 	c.session, c.refused, c.attachedAt = s, "", c.server.now()
 	if !c.awaited {
 		c.behindAt, c.awaited = c.attachedAt, true
+	} else if !c.heardAt.IsZero() {
+		c.behindAt = c.behindAt.Add(c.attachedAt.Sub(c.heardAt))
 	}
+	c.heardAt = time.Time{}
 	c.forget()
+}
+
+func (c *charger) heard() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.heardAt = c.server.now()
 }
 
 func (c *charger) forget() { c.life, c.taken = c.life+1, 0 }
@@ -212,7 +222,16 @@ func (c *charger) Write(ctx context.Context, order driver.Order) error {
 		err = c.store(ctx, s, life, order)
 	}
 	if err == nil && order.Start {
+		c.mu.Lock()
+		c.last.unwanted, c.last.byHand = false, c.ending == byHand // what was told of earlier sessions must not end this one
+		c.mu.Unlock()
 		_, err = s.ask(ctx, "RemoteStartTransaction", object{"connectorId": 1, "idTag": idTag})
+	}
+	if err == nil && order.Stop {
+		c.mu.Lock()
+		id := c.last.id
+		c.mu.Unlock()
+		_, err = s.ask(ctx, "RemoteStopTransaction", object{"transactionId": id})
 	}
 	return err
 }

@@ -155,7 +155,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		c.attach(nil)
 	}
 	s.mu.Unlock()
-	session.serve(c.answer)
+	session.serve(c.answer, c.heard)
 }
 
 // signedIn accepts the password as text, or as the bytes that it spells in hexadecimal. Chargers differ in which they send.

@@ -76,17 +76,20 @@ func (s *session) write(parts ...any) error {
 	return errors.Join(s.conn.SetWriteDeadline(time.Now().Add(driver.Patience)), s.conn.WriteMessage(websocket.TextMessage, data))
 }
 
-// serve answers the charger's calls until the connection ends.
-func (s *session) serve(answer func(action string, payload []byte) (any, error)) {
+// serve answers the charger's calls until the connection ends. It calls heard at each sign of life.
+func (s *session) serve(answer func(action string, payload []byte) (any, error), heard func()) {
 	defer close(s.ended)
 	defer s.conn.Close()
 	alive := func(string) error { return s.conn.SetReadDeadline(time.Now().Add(lostAfter)) }
+	heard()
 	s.conn.SetReadLimit(maxMessageBytes)
-	s.conn.SetPongHandler(alive)
+	s.conn.SetPongHandler(func(string) error { heard(); return alive("") })
 	go s.ping()
 	for err := alive(""); err == nil; err = errors.Join(err, alive("")) {
 		var data []byte
-		_, data, err = s.conn.ReadMessage()
+		if _, data, err = s.conn.ReadMessage(); err == nil {
+			heard()
+		}
 		switch f, ok := parse(data); {
 		case !ok: // the standard has it ignored
 		case f.kind == typeCall:

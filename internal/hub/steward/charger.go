@@ -28,6 +28,9 @@ type charger struct {
 	// stalled says that a pause has left the car with no session. One was last asked for at startedAt.
 	stalled, catchingUp  bool
 	startedAt, startWait protocol.Millis
+	// guessed says that the session which it replaced may yet prove to be one that its resident stopped, and mistaken that it has.
+	guessed, mistaken   bool
+	stoppedAt, stopWait protocol.Millis
 }
 
 func newCharger(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Follower, error) {
@@ -91,11 +94,16 @@ func (c *charger) order(timer protocol.Millis, leaving bool) (driver.Order, bool
 	start := c.stalled && (c.offer > 0 && !c.catchingUp || leaving) && timer >= c.startedAt+c.startWait
 	if start {
 		serial, send, c.startedAt, c.startWait = c.courier.serial, true, timer, backOff(c.startWait)
+		c.guessed, c.stopWait = c.keeper.Visit.Rested, 0
+	}
+	stop := c.mistaken && timer >= c.stoppedAt+c.stopWait
+	if stop {
+		serial, send, c.stoppedAt, c.stopWait = c.courier.serial, true, timer, backOff(c.stopWait)
 	}
 	if send {
 		c.sent, c.epoch = offers, now.Add(-timer)
 	}
-	return driver.Order{Serial: serial, Offers: offers, Now: now, Dated: dated, Start: start}, send
+	return driver.Order{Serial: serial, Offers: offers, Now: now, Dated: dated, Start: start, Stop: stop}, send
 }
 
 func (c *charger) waiting() bool { return c.courier.waiting() }

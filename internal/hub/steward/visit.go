@@ -60,6 +60,7 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 		}
 	}
 	c.watchSession(timer, r.Car)
+	c.checkGuess(r)
 	switch {
 	case r.Car == driver.NoCar, v.Since == 0:
 		*v = Visit{}
@@ -103,6 +104,13 @@ func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
 		c.ended, v.Stopped, v.Rested = false, false, v.Rested || timer-c.restedAt >= endsAtOnce
 	case car != driver.Untold:
 		c.restedAt, c.ended, v.Stopped, v.Rested = 0, false, false, false
+	}
+}
+
+// checkGuess has a resident's stop stand however late it is told. No wait for a charger's queue is sure to be long enough.
+func (c *charger) checkGuess(r *driver.Reading) {
+	if c.mistaken = c.guessed && r.Unwanted; c.mistaken && sessionless(r.Car) {
+		c.keeper.Visit.Stopped, c.guessed, c.mistaken = true, false, false
 	}
 }
 

@@ -81,3 +81,27 @@ func TestNoSessionIsBegunWhileItsChargerCatchesUp(t *testing.T) {
 		h.expect("the reason for the stop decides", !early && h.idle(car, 4*protocol.Second) == want)
 	}
 }
+
+func TestAStopThatIsToldLateEndsTheHubsSession(t *testing.T) {
+	for _, running := range []driver.Car{driver.Charging, driver.Waiting} {
+		for into, residents := range map[protocol.Millis]bool{minute: true, 0: false} {
+			h := pausedCar(t, into)
+			h.idle(driver.Finished, 2*protocol.Second)
+			h.Override(h.timer())
+			h.expect("a session is begun", h.idle(driver.Finished, minute))
+			if h.Car = running; running == driver.Charging {
+				h.Power.Value = 7200
+			}
+			h.run(4 * protocol.Second)
+			h.Unwanted = true
+			h.run(2 * protocol.Second)
+			if h.expect("it is ended unless the pause ended the last", h.order.Stop == residents); !residents {
+				continue
+			}
+			h.expect("no other is begun", !h.idle(driver.Finished, 20*minute) && h.keeper.Visit.Stopped)
+			h.Car, h.order.Stop = driver.Charging, false
+			h.run(10 * minute)
+			h.expect("and the next is left alone", !h.order.Stop)
+		}
+	}
+}
