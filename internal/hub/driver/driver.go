@@ -153,6 +153,8 @@ type Reading struct {
 	Barred bool
 	// Limits are those that a battery has now. Own replaces that of the last order, if its owner has changed them since.
 	Limits, Own Maybe[Limits]
+	// Renewed says that its owner has just written over an order, and so started their timer again.
+	Renewed bool
 }
 
 // Limits are the settings of a battery that an order changes, in its driver's own form.
@@ -176,6 +178,8 @@ type Order struct {
 	Range Range
 	// Own are the limits that a battery had before any order. It keeps within them, and gets them back with an empty Range.
 	Own Maybe[Limits]
+	// OwnAge is the least time since its owner gave those.
+	OwnAge protocol.Millis
 }
 
 // Range bounds what a battery draws. Below zero it supplies.

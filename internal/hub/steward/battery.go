@@ -43,6 +43,7 @@ func newBattery(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Foll
 // change of supply would pass for one of load, and call for another.
 func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	b.courier.see(r)
+	b.dateOwnLimits(timer, r)
 	b.barred = r.Barred && (!b.courier.keeper.Limited || b.courier.serial != 0) // a crash may have left a limit of ours
 	power = r.Power.Value
 	b.recent = append(slices.DeleteFunc(b.recent, func(f flow) bool { return timer-f.at > meterLag }), flow{timer, power})
@@ -52,6 +53,23 @@ func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	}
 	b.homeLoad = min(max(b.homeLoad, grid-most), grid-least)
 	return power, false
+}
+
+// dateOwnLimits lets an owner's timer run on through a restart of the hub. The date is put a minute ahead, so that not every renewal is stored.
+func (b *battery) dateOwnLimits(timer protocol.Millis, r *driver.Reading) {
+	k := b.courier.keeper
+	if k.Limited && k.OwnBy != 0 && !r.Renewed && r.Limits != k.OwnLimits {
+		return
+	}
+	before := k.OwnBy
+	if now := k.now(timer); !k.Dated {
+		k.OwnBy = 0
+	} else if now > before || !k.Limited {
+		k.OwnBy = now.Add(protocol.OneMinute)
+	}
+	if k.Limited && k.OwnBy != before {
+		k.save()
+	}
 }
 
 func (b *battery) charge(r *driver.Reading) device.Charge {
@@ -86,7 +104,12 @@ func (b *battery) order(timer protocol.Millis, leaving bool) (driver.Order, bool
 	if send {
 		b.sent, b.sentAt = b.wanted, timer
 	}
-	return driver.Order{Serial: serial, Range: b.wanted, Own: b.courier.keeper.OwnLimits}, send
+	k := b.courier.keeper
+	order := driver.Order{Serial: serial, Range: b.wanted, Own: k.OwnLimits}
+	if k.OwnBy != 0 {
+		order.OwnAge = max(k.now(timer).Sub(k.OwnBy), 0)
+	}
+	return order, send
 }
 
 func (b *battery) waiting() bool { return b.courier.waiting() }

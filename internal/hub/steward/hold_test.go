@@ -192,3 +192,23 @@ func TestABarDoesNotLowerABatterysReserve(t *testing.T) {
 	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Charged: 0.1, Reserved: 0.2, Barred: true}, minute)
 	h.expect("its resident's reserve stands", h.last.Reserve == 2000 && h.last.Stored == 1000)
 }
+
+func TestTheAgeOfABatterysOwnLimitsOutlastsACrash(t *testing.T) {
+	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Limits: driver.Just(ownLimits)}, 2*protocol.Second)
+	about := func(age protocol.Millis) bool {
+		h.run(1)
+		return age-2*minute < h.order.OwnAge && h.order.OwnAge <= age+2*protocol.Second
+	}
+	h.Limits = driver.Just(hubsLimits)
+	h.run(10 * minute)
+	h.restart(20 * minute)
+	h.expect("it counts from the hold", about(30*minute))
+	h.Renewed = true
+	h.run(30 * protocol.Second)
+	h.Renewed = false
+	h.restart(20 * minute)
+	h.expect("or from the last renewal", about(20*minute))
+	h.Limits = driver.Just(ownLimits)
+	h.restart(20 * minute)
+	h.expect("which may have come while the hub was down", about(0))
+}

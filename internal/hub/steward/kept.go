@@ -42,6 +42,8 @@ type Kept struct {
 	Limited bool `json:"limited"`
 	// OwnLimits are those that a battery had before ours.
 	OwnLimits driver.Maybe[driver.Limits] `json:"own_limits,omitzero"`
+	// OwnBy is the latest that its owner can have given them, or zero if the time has not been known since.
+	OwnBy protocol.Instant `json:"own_by,omitempty"`
 	// EndsSessions says that the charger ends its session as soon as it is offered nothing.
 	EndsSessions bool `json:"ends_sessions,omitempty"`
 	// Water is a tank's last known temperature.

@@ -91,6 +91,7 @@ func (b *battery) read() (r driver.Reading, err error) {
 	}
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
+	r.Renewed = b.limiting && b.written(controlsOf(b.storage))
 	b.see(controlsOf(b.storage), b.now())
 	if b.readsRenew {
 		b.renewedAt = began // the timer may have run out since the controls were read
@@ -199,7 +200,8 @@ func (b *battery) Write(_ context.Context, order driver.Order) error {
 		none := rate(driver.Maybe[protocol.Watts]{}, 1, 0)
 		b.own = controls{0, none, none, b.lease}
 	} else if !b.limiting {
-		b.own, b.ownAt = controls{was[0], was[1], was[2], was[3]}, b.now()
+		b.own, b.ownAt = controls{was[0], was[1], was[2], was[3]}, b.now().Add(-order.OwnAge.Duration())
+		b.endForcing(b.now())
 	}
 	m := b.find(storageModel)
 	if b.serial, b.earlier, b.limiting = order.Serial, b.given, c.mode != 0; !b.limiting {

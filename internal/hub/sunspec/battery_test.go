@@ -363,3 +363,28 @@ func TestAnOwnersForcedDischargeEndsWithItsTimerInACut(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartedHubGivesBackNoOrderThatHasRunOut(t *testing.T) {
+	const forced = 1<<16 - 100
+	for _, c := range []struct {
+		rate, seconds uint16
+		age           protocol.Millis
+		want          uint16
+	}{{forced, 900, protocol.Hour, 0}, {forced, 900, protocol.OneMinute, limitsDischarge}, {forced, 0, protocol.Hour, limitsDischarge}, {0, 900, protocol.Hour, limitsDischarge}} {
+		port := open(t, "Test", map[int]uint16{inWRte: 0, rvrtTms: 60})
+		after(t, port)
+		r := after(t, port, driver.Order{Serial: 1, Own: driver.Just(driver.Limits{limitsDischarge, c.rate, 100, c.seconds}), OwnAge: c.age})
+		if r.Limits.Value != (driver.Limits{c.want, c.rate, 100, c.seconds}) || r.Taken != 1 {
+			t.Errorf("%+v: it was given back %v", c, r.Limits)
+		}
+	}
+}
+
+func TestOnlyItsOwnerRenewsABatterysOrder(t *testing.T) {
+	b := open(t, "Test", map[int]uint16{storCtlMod: limitsCharge, inWRte: 0, rvrtTms: 60}).(*battery)
+	left, held := after(t, b), after(t, b, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](0)}})
+	b.set(t, map[uint16]uint16{storCtlMod: limitsDischarge, outWRte: 1<<16 - 100, rvrtTms: 900})
+	if got := []bool{left.Renewed, held.Renewed, after(t, b).Renewed, after(t, b).Renewed}; !slices.Equal(got, []bool{false, false, true, false}) {
+		t.Errorf("its readings show the renewals %v", got)
+	}
+}

@@ -106,20 +106,24 @@ func (c *claim) see(now controls, at time.Time) {
 	if c.limiting && now.mode != 0 && c.shown.revert == c.given.revert && now.revert != c.given.revert {
 		c.own.revert, c.revised = now.revert, true
 	}
-	c.runTimers(now, at)
+	if c.written(now) {
+		c.ownAt = at
+	} else if c.limiting {
+		c.endForcing(at)
+	}
 	if c.shown = now; now == c.given {
 		c.earlier = now // it can no longer come late
 	}
 }
 
-// runTimers ends a forced charge or discharge when its owner's timer would have, since the hub's has taken its place.
+// written reports whether somebody else has put a limit in the controls since they were last read.
+func (c *claim) written(now controls) bool { return now != c.shown && now != c.given && now.mode != 0 }
+
+// endForcing ends a forced charge or discharge when its owner's timer would have, since the hub's has taken its place.
 // A mere limit is kept: the hub's order includes it, so its renewal may change no register.
-func (c *claim) runTimers(now controls, at time.Time) {
-	switch {
-	case c.readsRenew: // the readings would have kept it running
-	case now != c.shown && now != c.given && now.mode != 0:
-		c.ownAt = at
-	case c.limiting && c.own.forces() && c.own.revert != 0 && at.Sub(c.ownAt) > c.own.lasts():
+// With readsRenew, the readings would have kept that timer running.
+func (c *claim) endForcing(at time.Time) {
+	if !c.readsRenew && c.own.forces() && c.own.revert != 0 && at.Sub(c.ownAt) > c.own.lasts() {
 		c.own.mode, c.revised = 0, true
 	}
 }
