@@ -324,8 +324,7 @@ func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/small_event_pays_nobody.md.
-func TestACallThatNoHomeMayServeIsStillPromisedALittle(t *testing.T) {
+func TestACallThatNoHomeMayServeIsRefused(t *testing.T) {
 	r := newOneFeeder(t, 3)
 	r.each(r.upgrade)
 	r.allowEvents(2)
@@ -335,13 +334,11 @@ func TestACallThatNoHomeMayServeIsStillPromisedALittle(t *testing.T) {
 	order := r.admit(2, 180, 60, 800)
 	r.run(60)
 	order.Event = 3
-	firm := r.decide(order)
-	if firm == 0 {
-		t.Fatal("it is refused: require that, and close the bug")
+	if firm := r.decide(order); firm != 0 {
+		t.Errorf("%d W are promised on no home", firm)
 	}
 	r.run(int(order.End - r.minute(0)))
 	if second, third := r.state.Event(2).Planned.Len(), r.state.Event(3).Planned.Len(); second != len(r.homes) || third > 0 {
 		t.Errorf("with a limit of two events, %d homes served the second and %d the third", second, third)
 	}
-	t.Logf("%d W are promised on no home", firm)
 }

@@ -156,18 +156,17 @@ func (r *round) mostToCut(k int, orders allocate.Orders) (most float32) {
 	var counted int
 	for i := range r.sites {
 		s := &r.sites[i]
-		most += s.Baseline[k] - s.Other[k]
 		for j := range s.Units {
 			u := &s.Units[j]
 			given := u.Drain[k]
 			switch {
 			case u.Silent || u.Excluded || u.Overriding || !u.InScope.Has(k) || u.Orders&orders == 0 || u.Unfit != resource.Fit:
-				most -= given - u.OwnSupply(k)
 				continue
 			case u.Supply != nil:
 				given = u.Supply.Within(u.Supply.Most, k)
 				most += given
 			}
+			most += u.NoEvent(k)
 			own := u.Error * u.Error
 			if u.Felt { // the part that houses share is in the event's margin
 				own = max(0, own-r.Outlook.Unknown*r.Outlook.Unknown)

@@ -269,12 +269,12 @@ func (x *Section) credit(s *Site, k int, load float32, to func(*Scope) *float32)
 	}
 }
 
-// gives returns the kW by which a cap keeps a unit under its mean draw in step k, as far as that step has been decided.
+// gives returns the kW by which a cap keeps a unit under its part of the baseline in step k, as far as that step has been decided.
 func (u *Unit) gives(k int) float32 {
 	if !u.held && !u.deciding {
 		return 0
 	}
-	return u.Drain[k] - u.OwnSupply(k) - u.load - u.pending
+	return u.NoEvent(k) - u.load - u.pending
 }
 
 // passedBy reports whether a unit has no part in what is left, after step k, of the cut that is under way or next to come.

@@ -33,7 +33,7 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 		Surge: measure.KW(nameplate.Strips), SurgeFrom: stripsLack - model.Sag,
 		MinRun: float32(nameplate.MinRun) / float32(protocol.Hour), MinRest: float32(nameplate.MinRest) / float32(protocol.Hour),
 		Mass: model.Capacity(after) / 1000, Leak: model.Leak(), Band: measure.Degrees(model.Deadband) / 2,
-		Felt: true, Stopped: model.Stopped, Lottery: 1, Blind: model.Blind, Error: model.NormalError, Drain: times.Series(),
+		Felt: true, Stopped: model.Stopped, Lottery: 1, Blind: model.Blind, Error: model.NormalError, Drain: times.Series(), noEvent: times.Series(),
 	}
 	s.Unbounded, s.Least, s.Grain = s.Full, s.Turn, s.Turn
 	s.Bend = model.Bend(after)
@@ -68,21 +68,18 @@ func Heater(nameplate *grid.Device, floorBelow protocol.CentiC, model *forecast.
 			s.sagging[k] = min(sag, stripsLack) - min(model.Sag, stripsLack)
 		}
 		switch {
+		case model.Cooling: // it has no model for that, so it counts as running all the time
+			s.Drain[k], s.noEvent[k] = s.Full, s.Full
 		case !model.Steady():
-			baseline[k] += measure.KW(model.NoEvent(m))
+			s.noEvent[k] = measure.KW(model.NoEvent(m))
 		case k < times.After: // a cut is measured against this swing, but no room for recovery is counted on from it
-			baseline[k] += s.Drain[k] * model.Trailing(m)
+			s.noEvent[k] = s.Drain[k] * model.Trailing(m)
 		default:
-			baseline[k] += s.Drain[k]
+			s.noEvent[k] = s.Drain[k]
 		}
+		baseline[k] += s.noEvent[k]
 	}
 
-	if model.Cooling {
-		// It has no model for that, so it counts as running all the time.
-		for k := range s.Drain {
-			s.Drain[k], baseline[k] = s.Full, baseline[k]+s.Full-s.Drain[k]
-		}
-	}
 	if !reading.Fresh || model.Blind {
 		reading.Indoor, reading.Setpoint, reading.Power = model.Indoor, model.Setpoint, model.Power
 	}

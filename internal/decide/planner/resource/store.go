@@ -80,6 +80,8 @@ type Store struct {
 
 	// Drain is the mean draw that keeps it full, by step.
 	Drain []float32
+	// noEvent is what it draws with no event, by step. It is nil if that is just its Drain.
+	noEvent []float32
 	// Error is one standard deviation of its model, as a share of Drain, or of what it can supply.
 	Error float32
 	// Raised is how much its resident raises its target as each step begins, and Excused what it would then lack
@@ -161,6 +163,14 @@ type Reading struct {
 	Abilities                protocol.Abilities
 	// Withheld is the kWh that its plans have kept from it, by the ledger's reckoning.
 	Withheld float32
+}
+
+// NoEvent returns its part of its transformer's baseline in step k.
+func (s *Store) NoEvent(k int) float32 {
+	if s.noEvent != nil {
+		return s.noEvent[k]
+	}
+	return s.Drain[k] - s.OwnSupply(k)
 }
 
 // Begin moves its target, as step k begins.
