@@ -20,6 +20,8 @@ type use struct {
 	following bool `wire:"2"`
 	// fills says that it charges when it is below its reserve.
 	fills bool `wire:"3"`
+	// fillsAt is the power at which it was last seen to, or zero once it has got there.
+	fillsAt protocol.Watts `wire:"1461,since6"`
 	// spentAt is when it last would have run down to its reserve, with no event.
 	spentAt protocol.Minute `wire:"4"`
 	// limit is the most that it supplies unasked, if it has been seen to stop short of its home's load.
@@ -171,6 +173,9 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 	}
 	// One that covers its home does less of it while the heater is held.
 	leftAlone := d.undisturbed(now) && (d.habit == nil || d.heatersAre(func(h *device) bool { return h.undisturbed(now) }))
+	if heard && (leftAlone || d.binding(plan) == protocol.Free && d.charging()) {
+		d.watchFilling()
+	}
 	if d.use.own = heard && (leftAlone || d.use.exports); heard && leftAlone {
 		d.learnWish(now.Minute())
 		noEvent = d.recentPower()
@@ -178,8 +183,8 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 		charge, wish := float32(d.resting), d.wish(now.Minute()-1, d.noEventHomeLoad(now, s))
 		if d.use.own {
 			wish = d.recentPower()
-		} else if d.use.fills && d.resting < d.reserve {
-			wish = min(d.plant.Rated, float32(d.reserve-d.resting)/elapsed)
+		} else if filling := d.filling(charge, elapsed); filling > 0 {
+			wish = filling
 		}
 		noEvent = d.runUse(&charge, wish, elapsed)
 		if d.resting = protocol.WattHours(charge + 0.5); d.habit == nil && !d.use.exports && !d.use.boosted {
@@ -192,6 +197,24 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 		d.use.spentAt = now.Minute()
 	}
 	return noEvent
+}
+
+func (d *device) charging() bool { return float32(d.Power) > leastUse*d.plant.Rated }
+
+// watchFilling takes a minute in which a battery was free to charge.
+func (d *device) watchFilling() {
+	if d.use.fillsAt = 0; float32(d.reserve-d.stored) > d.margin() {
+		d.use.fills, d.use.fillsAt = d.charging() && d.homeLoad >= 0, max(d.Power, 0)
+	}
+}
+
+// filling returns the mean power that a battery would draw over some hours to get from a charge to its reserve.
+func (d *device) filling(charge, hours float32) float32 {
+	lack := float32(d.reserve) - charge
+	if !d.use.fills || lack <= 0 {
+		return 0
+	}
+	return min(cmp.Or(float32(d.use.fillsAt), d.plant.Rated), d.plant.Rated, lack/hours)
 }
 
 // watchBoost follows what a plan has put into a battery, until that is spent or the battery does something of its own.
@@ -255,9 +278,6 @@ func (d *device) learnWish(now protocol.Minute) {
 		} else if supply > (1+2*tolerance)*u.limit {
 			u.limit = 0
 		}
-	}
-	if float32(d.reserve-d.stored) > d.margin() {
-		u.fills = float32(d.Power) > little && d.homeLoad >= 0
 	}
 	if u.boosted {
 		return

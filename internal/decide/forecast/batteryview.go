@@ -14,14 +14,19 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	}
 	b.Disobeys = d.disobeys() || d.use.exports
 	b.household, b.Guessed = d.share()*d.household.or(1)/sectionSize, d.household.count == 0
-	if d.habit == nil {
+	b.Filling = d.use.fills && float32(d.reserve-b.Resting) > d.margin()
+	if d.habit == nil && !b.Filling {
 		return b
 	}
 	b.supply, b.sun = new(Blocks), d.transformer.zone.sun
+	const hours = float32(BlockMinutes) / 60
 	charge := float32(d.resting)
 	for block := range b.supply {
 		wish := d.wish(middleOf(o.Start, block), d.usualHomeLoad(float32(o.Other[block])/sectionSize))
-		usual := protocol.Watts(d.runUse(&charge, wish, float32(BlockMinutes)/60))
+		if filling := d.filling(charge, hours); b.Filling && filling > 0 {
+			wish = max(wish, filling)
+		}
+		usual := protocol.Watts(d.runUse(&charge, wish, hours))
 		b.supply[block] = -usual
 		view.Other[block] += max(usual, 0)
 		o.Load[block] += usual
@@ -41,6 +46,8 @@ type Battery struct {
 	Disobeys bool
 	// Guessed means that its home's load has yet to be read, and is taken to be its feeder's mean.
 	Guessed bool
+	// Filling means that with no event it would be charging to its reserve. Other load includes that.
+	Filling bool
 
 	household float32 // as a share of the section's other load
 	section   *Outlook
@@ -48,7 +55,7 @@ type Battery struct {
 	sun       sun
 }
 
-// Rests reports whether it has shown no programme of its own.
+// Rests reports whether it has shown no programme of its own, and is not filling.
 func (b *Battery) Rests() bool { return b.supply == nil }
 
 // Supply returns what it gives its home in minute m with no event, for its owner's own ends.

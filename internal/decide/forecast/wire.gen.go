@@ -5102,6 +5102,11 @@ func (m *use) WriteWire(w *wire.Writer) {
 			w.Bool(1460, bool(m.presumed))
 		}
 	}
+	if w.Has(6) {
+		if m.fillsAt != 0 {
+			w.Int(1461, int64(m.fillsAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5124,6 +5129,8 @@ func (m *use) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.boosted)
 		case 1460:
 			wire.ReadBool(r, &m.presumed)
+		case 1461:
+			wire.ReadInt(r, &m.fillsAt)
 		default:
 			r.Skip()
 		}
@@ -5140,6 +5147,7 @@ func (m *use) ClearWire() {
 	wire.Zero(&m.gaveBackAt)
 	wire.Zero(&m.boosted)
 	wire.Zero(&m.presumed)
+	wire.Zero(&m.fillsAt)
 }
 
 // WriteWire is for package wire.

@@ -24,6 +24,9 @@ type battery struct {
 	away bool
 	// givesGridFlow adds its own power to the load that it reports.
 	givesGridFlow bool
+	// backup is a reserve that its resident has raised, and fillsAt the power at which it charges to that.
+	backup  protocol.WattHours
+	fillsAt protocol.Watts
 }
 
 func (r *rig) addBatteries(homes []*home) { r.addBatteriesOf(homes, device.BatterySpec{Rated: 3000}) }
@@ -46,7 +49,12 @@ func (r *rig) addBatteriesOf(homes []*home, spec device.BatterySpec) {
 func (b *battery) homeLoad() protocol.Watts { return 800 + b.home.power }
 
 func (b *battery) live(r *rig) {
-	b.power = b.Step(r.timer(), device.Charge{Stored: protocol.WattHours(b.stored), Resting: 9000, Reserve: 2000, HomeLoad: b.homeLoad()})
+	charge := device.Charge{Stored: protocol.WattHours(b.stored), Resting: 9000, Reserve: max(2000, b.backup), HomeLoad: b.homeLoad()}
+	if charge.Stored < b.backup {
+		b.power = b.Follow(r.timer(), charge, b.fillsAt)
+	} else {
+		b.power = b.Step(r.timer(), charge)
+	}
 	energy := float64(b.power) * float64(tick) / float64(protocol.Hour)
 	b.stored, b.drawn, b.supplied = b.stored+energy, b.drawn+max(0, energy), b.supplied+max(0, -energy)
 	b.report(r)
@@ -55,7 +63,7 @@ func (b *battery) live(r *rig) {
 func (b *battery) report(r *rig) {
 	report := protocol.Report{
 		Power: b.power, Drawn: protocol.WattHours(b.drawn), Supplied: protocol.WattHours(b.supplied),
-		Stored: protocol.WattHours(b.stored), Reserve: 2000, HomeLoad: b.homeLoad(),
+		Stored: protocol.WattHours(b.stored), Reserve: max(2000, b.backup), HomeLoad: b.homeLoad(),
 	}
 	if b.givesGridFlow {
 		report.HomeLoad += b.power

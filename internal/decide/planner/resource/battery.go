@@ -59,8 +59,9 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 	}
 	reserve := measure.KWh(min(nameplate.Capacity, max(nameplate.Reserve, model.Reserve, reading.Reserve)))
 	levels := func(kWh float32) float32 { return max(0, kWh) / supply.efficiency / s.Mass }
-	// A battery whose reserve has been raised for a storm fills to it, and would have with no event too.
-	if storm := levels(reserve - max(resting, stored)); storm > 0 && reserve > measure.KWh(nameplate.Reserve) {
+	// A battery whose reserve has been raised for a storm may fill to it, and would have with no event too.
+	// The forecast has that once it is seen. One that is held cannot show it, so room is kept in case.
+	if storm := levels(reserve - max(resting, stored)); storm > 0 && reserve > measure.KWh(nameplate.Reserve) && reading.Held && !model.Filling {
 		s.Excused, resting = times.Series(), reserve
 		for k := range s.Excused {
 			s.Excused[k] = storm
