@@ -48,6 +48,8 @@ type Report struct {
 	Stored   WattHours `json:"stored,omitempty"`
 	Reserve  WattHours `json:"reserve,omitempty"`
 	HomeLoad Watts     `json:"home_load,omitempty"`
+	// SupplyLimit, if not zero, is the most that a battery's owner lets it supply.
+	SupplyLimit Watts `json:"supply_limit,omitempty"`
 	// AskTime, if not zero, asks for the time. The answer echoes it.
 	AskTime uint64 `json:"ask_time,omitempty"`
 	// Notes are the oldest ones not yet recorded, in order and without gaps.

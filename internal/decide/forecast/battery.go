@@ -26,6 +26,8 @@ type use struct {
 	spentAt protocol.Minute `wire:"4"`
 	// limit is the most that it supplies unasked, if it has been seen to stop short of its home's load.
 	limit float32 `wire:"5"`
+	// allowed is the most that its owner lets it supply, by its last report, or zero if they set no limit.
+	allowed protocol.Watts `wire:"1462,since6"`
 	// gaveBackAt is when its home, leaving enrolled devices aside, last gave power back.
 	gaveBackAt protocol.Minute `wire:"910,since5"`
 	// boosted says that a plan has filled it, so what it holds is no sign of where it rests.
@@ -43,11 +45,22 @@ type use struct {
 func (d *device) readCharge(r *protocol.Report) {
 	const mostLoad = 100_000 // watts, in either direction
 	d.stored, d.reserve, d.drift = min(max(r.Stored, 0), d.capacity), min(max(r.Reserve, 0), d.capacity), 0
+	d.use.allowed = max(r.SupplyLimit, 0)
 	if r.HomeLoad > -mostLoad && r.HomeLoad < mostLoad {
 		if d.homeLoad = r.HomeLoad; d.givesGridFlow() {
 			d.homeLoad -= d.Power
 		}
 	}
+}
+
+// mostSupply returns the most that a battery can be made to supply.
+func (d *device) mostSupply() float32 {
+	return min(cmp.Or(float32(d.use.allowed), d.plant.Rated), d.plant.Rated)
+}
+
+// mostUnasked returns the most that it supplies for its owner's own ends.
+func (d *device) mostUnasked() float32 {
+	return min(cmp.Or(d.use.limit, d.plant.Rated), d.mostSupply())
 }
 
 // margin is the watt-hours within which a battery counts as spent or full.
@@ -60,12 +73,12 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 		return 0
 	}
 	level, known := d.habit.at(d.wall(m))
-	power, little := min(max(level*powerStep*d.habitScale(), -d.plant.Rated), d.plant.Rated), leastUse*d.plant.Rated
+	power, little := min(max(level*powerStep*d.habitScale(), -d.mostSupply()), d.plant.Rated), leastUse*d.plant.Rated
 	if !known {
 		power = min(d.lately.value, 0)
 	}
 	if d.use.follows && power < -little || d.use.following && power <= little && (!known || !d.stoppedByClock(m)) {
-		return min(max(-homeLoad, -cmp.Or(d.use.limit, d.plant.Rated)), d.plant.Rated)
+		return min(max(-homeLoad, -d.mostUnasked()), d.plant.Rated)
 	}
 	return power
 }
@@ -139,7 +152,7 @@ func (d *device) noEventHomeLoad(now protocol.Instant, s *section) float32 {
 // coverable returns how much of a heater's mean draw a battery and its housemates could supply, on top of some load.
 // The heater draws in runs, and those of strips are more than most inverters give.
 func (d *device) coverable(heater *device, mean, load float32) float32 {
-	p, room := heater.plant.Times(heater.scale()), cmp.Or(d.use.limit, d.plant.Rated)/d.share()-load
+	p, room := heater.plant.Times(heater.scale()), d.mostUnasked()/d.share()-load
 	if mean *= heater.scale(); !p.Heats() || mean <= 0 {
 		return mean
 	}
@@ -248,7 +261,7 @@ func (d *device) watchSupply(now protocol.Minute, plan *protocol.Plan) {
 	}
 	var due float32
 	if float32(d.stored-max(d.reserve, plan.Reserve)) > slack*float32(d.capacity) {
-		due = min(max(asked, 0), max(float32(d.homeLoad), 0))
+		due = min(max(asked, 0), max(float32(d.homeLoad), 0), d.mostSupply())
 	}
 	if power > float32(limit)+little {
 		d.conduct.judge(now, true, false, power, float32(limit))

@@ -7,7 +7,7 @@ import (
 
 // battery describes a battery. What it usually draws to charge is added to its transformer's other load.
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
-	b := Battery{Slot: slot, Heard: d.heard, Power: d.lastPower(), section: o}
+	b := Battery{Slot: slot, Heard: d.heard, Power: d.lastPower(), SupplyLimit: d.use.allowed, section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
 	if d.use.boosted {
 		b.Resting = d.resting
@@ -42,6 +42,8 @@ type Battery struct {
 	// Resting is the charge that it would have now with no event. Reserve is its resident's.
 	// For a silent battery, Stored is carried forward to now by the plan that it holds.
 	Stored, Resting, Reserve protocol.WattHours
+	// SupplyLimit, if not zero, is the most that its owner lets it supply.
+	SupplyLimit protocol.Watts
 	// Disobeys means that a plan would not change its power.
 	Disobeys bool
 	// Guessed means that its home's load has yet to be read, and is taken to be its feeder's mean.

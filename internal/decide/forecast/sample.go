@@ -42,6 +42,8 @@ type Sample struct {
 	Exchange, WallRate float32
 	// HomeLoad is what a battery would have to supply to cover its home, less the heater.
 	HomeLoad protocol.Watts
+	// SupplyLimit, if not zero, is the most that its owner lets it supply.
+	SupplyLimit protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
 	Heater Partner
 	// AwaitsCar means that a battery's baseline depends on what a silent charger has yet to say.
@@ -244,7 +246,16 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Exchange, sample.WallRate = d.exchanges()
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError
 	sample.AwaitsCar = sample.Battery && d.awaitsCar(m.swept.Start())
+	sample.SupplyLimit = d.use.allowed
 	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
 		sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*t.section.perHome), d.partner()
 	}
+}
+
+// Allowed returns as much of a supply as a battery's owner allows.
+func (s *Sample) Allowed(supply protocol.Watts) protocol.Watts {
+	if s.SupplyLimit > 0 {
+		return min(supply, s.SupplyLimit)
+	}
+	return supply
 }

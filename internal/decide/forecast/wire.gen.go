@@ -5107,6 +5107,11 @@ func (m *use) WriteWire(w *wire.Writer) {
 			w.Int(1461, int64(m.fillsAt))
 		}
 	}
+	if w.Has(6) {
+		if m.allowed != 0 {
+			w.Int(1462, int64(m.allowed))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5131,6 +5136,8 @@ func (m *use) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.presumed)
 		case 1461:
 			wire.ReadInt(r, &m.fillsAt)
+		case 1462:
+			wire.ReadInt(r, &m.allowed)
 		default:
 			r.Skip()
 		}
@@ -5148,6 +5155,7 @@ func (m *use) ClearWire() {
 	wire.Zero(&m.boosted)
 	wire.Zero(&m.presumed)
 	wire.Zero(&m.fillsAt)
+	wire.Zero(&m.allowed)
 }
 
 // WriteWire is for package wire.

@@ -27,6 +27,8 @@ type battery struct {
 	// backup is a reserve that its resident has raised, and fillsAt the power at which it charges to that.
 	backup  protocol.WattHours
 	fillsAt protocol.Watts
+	// supplyLimit is its owner's, if they have set one.
+	supplyLimit protocol.Watts
 }
 
 func (r *rig) addBatteries(homes []*home) { r.addBatteriesOf(homes, device.BatterySpec{Rated: 3000}) }
@@ -55,6 +57,9 @@ func (b *battery) live(r *rig) {
 	} else {
 		b.power = b.Step(r.timer(), charge)
 	}
+	if b.supplyLimit > 0 {
+		b.power = max(b.power, -b.supplyLimit)
+	}
 	energy := float64(b.power) * float64(tick) / float64(protocol.Hour)
 	b.stored, b.drawn, b.supplied = b.stored+energy, b.drawn+max(0, energy), b.supplied+max(0, -energy)
 	b.report(r)
@@ -63,7 +68,7 @@ func (b *battery) live(r *rig) {
 func (b *battery) report(r *rig) {
 	report := protocol.Report{
 		Power: b.power, Drawn: protocol.WattHours(b.drawn), Supplied: protocol.WattHours(b.supplied),
-		Stored: protocol.WattHours(b.stored), Reserve: max(2000, b.backup), HomeLoad: b.homeLoad(),
+		Stored: protocol.WattHours(b.stored), Reserve: max(2000, b.backup), HomeLoad: b.homeLoad(), SupplyLimit: b.supplyLimit,
 	}
 	if b.givesGridFlow {
 		report.HomeLoad += b.power

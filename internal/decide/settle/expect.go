@@ -75,7 +75,7 @@ func (g *gap) expectations(yield func(expectation) bool) {
 			e.draw = min(max(baseline, 0), g.sample.Running)
 		}
 		if plan != nil && !freed {
-			e.asked = float32(plan.Discharge.At(m))
+			e.asked = float32(g.sample.Allowed(plan.Discharge.At(m)))
 		}
 		if g.cycles != nil {
 			e.draw = g.cycles[m-g.first()]
@@ -169,7 +169,7 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 	case s.Battery:
 		// A home that exports needs no supply.
 		needed := max(float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m), 0)
-		return float32(min(max(limit, 0), s.Rated)), min(float32(max(discharge, 0)), needed)
+		return float32(min(max(limit, 0), s.Rated)), min(float32(s.Allowed(max(discharge, 0))), needed)
 	case limit >= s.Rated && g.house.Known && !calling && m >= plan.BoostUntil:
 		return 0, 0
 	case limit >= s.Rated:

@@ -105,7 +105,7 @@ func (b *Book) sumOffered(s *sheet) {
 		}
 		b.source.Samples(s.feeder, func(sample *forecast.Sample) {
 			if facts := b.roll.Facts(sample.Slot); a.covers(sample.Transformer) && (facts.Unsure || facts.LostUntil > a.Start || b.roll.Role(sample.Slot, a.ID).Planned) {
-				a.offered += sample.Scale * max(sample.Normal+min(float32(sample.HomeLoad), float32(sample.Rated)), 0)
+				a.offered += sample.Scale * max(sample.Normal+min(float32(sample.HomeLoad), float32(sample.Allowed(sample.Rated))), 0)
 			}
 		})
 	}

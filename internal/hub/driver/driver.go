@@ -151,6 +151,8 @@ type Reading struct {
 	HomeLoad          protocol.Watts
 	// Barred says that its owner lets a battery supply nothing. Until a Port has had an order, it takes every limit for the owner's.
 	Barred bool
+	// SupplyLimit, if not zero, is the most that they let it supply.
+	SupplyLimit protocol.Watts
 	// Limits are those that a battery has now. Own replaces that of the last order, if its owner has changed them since.
 	Limits, Own Maybe[Limits]
 	// Renewed says that its owner has just written over an order, and so started their timer again.

@@ -25,7 +25,9 @@ type battery struct {
 	// homeLoad is all else that its home draws, and recent the readings of the last meterLag.
 	homeLoad protocol.Watts
 	recent   []flow
-	barred   bool
+	// barred and supplyLimit are its owner's.
+	barred      bool
+	supplyLimit protocol.Watts
 }
 
 type flow struct {
@@ -44,7 +46,9 @@ func newBattery(spec Spec, boot device.Boot, k *keeper) (equipment, *device.Foll
 func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power protocol.Watts, turned bool) {
 	b.courier.see(r)
 	b.dateOwnLimits(timer, r)
-	b.barred = r.Barred && (!b.courier.keeper.Limited || b.courier.serial != 0) // a crash may have left a limit of ours
+	if b.barred, b.supplyLimit = r.Barred, r.SupplyLimit; b.courier.keeper.Limited && b.courier.serial == 0 {
+		b.barred, b.supplyLimit = false, 0 // a crash may have left a limit of ours
+	}
 	power = r.Power.Value
 	b.recent = append(slices.DeleteFunc(b.recent, func(f flow) bool { return timer-f.at > meterLag }), flow{timer, power})
 	grid, least, most := r.HomeLoad+power, power, power
@@ -120,7 +124,7 @@ func (b *battery) fill(timer protocol.Millis, r *driver.Reading, report *protoco
 	b.battery.FillReport(timer, report)
 	charge := b.charge(r)
 	report.Stored, report.Reserve, report.HomeLoad = charge.Stored, charge.Reserve, charge.HomeLoad
-	if b.barred {
+	if report.SupplyLimit = b.supplyLimit; b.barred {
 		report.Reserve = max(charge.Reserve, charge.Stored) // no supply is counted on; with more, it would be expected to fill
 	}
 }

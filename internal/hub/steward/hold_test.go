@@ -188,6 +188,11 @@ func TestAPresetMaySaveAHoldWhoseEndWasLost(t *testing.T) {
 	h.expect("21 °C comes back", lost && h.run(minute).Setpoint == 2100 && h.Setpoint.Value == 2100)
 }
 
+func TestAnOwnersLimitOnSupplyIsReported(t *testing.T) {
+	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Charged: 0.9, Reserved: 0.2, SupplyLimit: 500}, minute)
+	h.expect("its limit is told, and its reserve stands", h.last.SupplyLimit == 500 && h.last.Reserve == 2000)
+}
+
 func TestABarDoesNotLowerABatterysReserve(t *testing.T) {
 	h := held(t, driver.Battery, driver.Reading{HomeLoad: 1500, Charged: 0.1, Reserved: 0.2, Barred: true}, minute)
 	h.expect("its resident's reserve stands", h.last.Reserve == 2000 && h.last.Stored == 1000)

@@ -96,7 +96,12 @@ func (b *battery) read() (r driver.Reading, err error) {
 	if b.readsRenew {
 		b.renewedAt = began // the timer may have run out since the controls were read
 	}
-	r.Barred = b.barred()
+	if rate, limited := b.ownDischarge(); limited && rate > 0 {
+		watts := float64(rate) * b.storage.factor(inOutWRteSF).Value / 100 * b.storage.unsigned(wChaMax, wChaMaxSF).Value
+		r.SupplyLimit = max(driver.Scaled[protocol.Watts](driver.Just(watts), 1).Value, 1)
+	} else {
+		r.Barred = limited
+	}
 	if r.Limits = b.shown.limits(); b.revised {
 		r.Own = b.own.limits()
 	}

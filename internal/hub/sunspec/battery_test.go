@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"reflect"
 	"slices"
 	"sync"
 	"testing"
@@ -302,11 +301,17 @@ func TestAnOwnersLastingLimitIsPutUnderTheHubsTimer(t *testing.T) {
 	}
 }
 
-// This shows an open bug: see journal/bugs/limited_batteries_are_promised_in_full.md.
-func TestAPartialLimitOnSupplyIsNotPassedOn(t *testing.T) {
-	free, limited := after(t, open(t, "Test", map[int]uint16{chaSt: holding})), after(t, open(t, "Test", map[int]uint16{chaSt: holding, storCtlMod: limitsDischarge, outWRte: 10}))
-	if limited.Limits = free.Limits; !reflect.DeepEqual(limited, free) {
-		t.Errorf("it reads %+v; if the dispatcher now learns the limit, close the bug", limited)
+func TestOnlyItsOwnersLimitOnSupplyIsPassedOn(t *testing.T) {
+	for _, percent := range []uint16{0, 10} {
+		b := open(t, "Test", map[int]uint16{storCtlMod: min(percent, 1) * limitsDischarge, outWRte: percent}).(*battery)
+		before := after(t, b)
+		hold := driver.Order{Serial: 1, Range: driver.Range{Least: driver.Just[protocol.Watts](-200), Most: driver.Just[protocol.Watts](-200)}, Own: before.Limits}
+		want := protocol.Watts(b.storage.unsigned(wChaMax, wChaMaxSF).Value * float64(percent) / 100)
+		for i, r := range []driver.Reading{before, after(t, b, hold), after(t, b, driver.Order{Serial: 2, Own: hold.Own})} {
+			if r.SupplyLimit != want || r.Barred {
+				t.Errorf("reading %d has a limit of %d W, and its owner's is %d W; barred: %v", i, r.SupplyLimit, want, r.Barred)
+			}
+		}
 	}
 }
 

@@ -128,13 +128,13 @@ func (c *claim) endForcing(at time.Time) {
 	}
 }
 
-// barred reports whether the owner allows no discharge.
-func (c *claim) barred() bool {
+// ownDischarge returns the rate of discharge that the battery's owner allows, and whether they limit it.
+func (c *claim) ownDischarge() (rate int16, limited bool) {
 	own := c.shown
 	if c.limiting {
 		own = c.own
 	}
-	return own.mode&limitsDischarge != 0 && int16(own.out) <= 0
+	return int16(own.out), own.mode&limitsDischarge != 0
 }
 
 // stands reports whether the battery has the order. With no limit in force, the rest means nothing.

@@ -30,6 +30,9 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 		Most: rated, Exports: nameplate.MayExport, efficiency: max(0.5, float32(nameplate.RoundTripPct)/100),
 		HomeLoad: times.Series(), own: times.Series(),
 	}
+	if model.SupplyLimit > 0 {
+		supply.Most = min(rated, measure.KW(model.SupplyLimit))
+	}
 	s := Store{
 		Turn: turn, Full: turn, Unbounded: rated, Least: turn / Parts, Grain: turn / Parts,
 		Mass: max(batteryLevel*capacity, 0.01), Floor: math.MaxInt16, Grace: batteryGrace, Reserve: nameplate.Reserve,

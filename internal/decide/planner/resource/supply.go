@@ -19,7 +19,7 @@ type Supply struct {
 
 // Within returns what it gives under a limit in step k, while it has the charge and its home's heater is off.
 func (s *Supply) Within(limit float32, k int) float32 {
-	if s.Exports {
+	if limit = min(limit, s.Most); s.Exports {
 		return limit
 	}
 	return min(limit, s.HomeLoad[k])
@@ -52,7 +52,7 @@ func (s *Store) Supplying(limit, load, hours float32) float32 {
 	if !s.Supply.Exports {
 		limit = min(limit, load)
 	}
-	return max(0, min(limit, s.Stock/hours))
+	return max(0, min(limit, s.Supply.Most, s.Stock/hours))
 }
 
 // Give takes a step's supply out of it.
