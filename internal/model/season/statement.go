@@ -14,7 +14,7 @@ type Tenancy struct {
 	Until   protocol.Minute `wire:"2"`
 	// ByClock means that Until was not given, but is when the change was made.
 	ByClock bool `wire:"1360,since6"`
-	// Import, unless zero, names the import that made it, on a time that was in doubt.
+	// Import, unless zero, names the import that made it, on a time that is still in doubt.
 	Import uint64 `wire:"1361,since6"`
 }
 
@@ -22,30 +22,46 @@ type Tenancy struct {
 type Payee struct {
 	Home, Account string
 	Enrolled      bool
-	// Former is oldest first.
+	// Former is in the order in which the changes were made, and each overrules those before it from its minute on.
+	// Those that a clock's date has overruled are kept, since that date may move.
 	Former []Tenancy
 }
 
 // At returns the account that is paid for an event that starts in some minute.
 func (p *Payee) At(start protocol.Minute) string {
-	for _, former := range p.Former {
-		if start < former.Until {
-			return former.Account
+	account := p.Account
+	for _, former := range slices.Backward(p.Former) {
+		if start >= former.Until {
+			break
 		}
+		account = former.Account
 	}
-	return p.Account
+	return account
 }
 
-// Succeed returns a home's former accounts, once the present one is replaced from some minute on. An earlier
-// minute than some former change corrects that too. A home's first account is paid for all its past.
+// Had reports whether an account is among a home's former ones, for some time that no later change has overruled.
+func Had(former []Tenancy, account string) bool {
+	payee := Payee{Former: former}
+	return slices.ContainsFunc(former, func(t Tenancy) bool {
+		return t.Until <= former[len(former)-1].Until && payee.At(t.Until-1) == account
+	})
+}
+
+// Succeed returns a home's former accounts, once the present one is replaced from a given minute on. An earlier
+// minute than some former change corrects that too, for good unless the date of that change is in doubt.
 func Succeed(former []Tenancy, present string, from protocol.Minute) []Tenancy {
-	if i := slices.IndexFunc(former, func(t Tenancy) bool { return t.Until >= from }); i >= 0 {
+	for i := len(former) - 1; i >= 0 && former[i].Until >= from && former[i].Import == 0; i-- {
 		former, present = former[:i], former[i].Account
 	}
-	if present == "" && len(former) == 0 {
+	return End(former, Tenancy{Account: present, Until: from})
+}
+
+// End returns a home's former accounts with one more, and forgets none. A home's first account is paid for all its past.
+func End(former []Tenancy, ended Tenancy) []Tenancy {
+	if ended.Account == "" && len(former) == 0 {
 		return nil
 	}
-	return append(slices.Clip(former), Tenancy{Account: present, Until: from})
+	return append(slices.Clip(former), ended)
 }
 
 // Redate returns a home's former accounts, once its present one is known to have taken over in another minute.
@@ -56,19 +72,16 @@ func Redate(former []Tenancy, from protocol.Minute) []Tenancy {
 	return Succeed(former[:len(former)-1], former[len(former)-1].Account, from)
 }
 
-// Move returns a home's former accounts, once each change that a clock dated has the minute that date gives it.
-func Move(former []Tenancy, date func(Tenancy) protocol.Minute) (mended []Tenancy, moved bool) {
-	if !slices.ContainsFunc(former, func(t Tenancy) bool { return t.ByClock && date(t) != t.Until }) {
+// Move returns a home's former accounts, once each change that a clock dated is as mend gives it.
+func Move(former []Tenancy, mend func(Tenancy) Tenancy) (mended []Tenancy, moved bool) {
+	if !slices.ContainsFunc(former, func(t Tenancy) bool { return t.ByClock && mend(t) != t }) {
 		return former, false
 	}
 	for _, t := range former {
 		if t.ByClock {
-			t.Until = date(t)
+			t = mend(t)
 		}
-		if mended = Succeed(mended, t.Account, t.Until); len(mended) > 0 {
-			last := &mended[len(mended)-1]
-			last.ByClock, last.Import = t.ByClock, t.Import
-		}
+		mended = append(mended, t)
 	}
 	return mended, true
 }

@@ -122,8 +122,15 @@ func (s *State) eventStarts() (starts []protocol.Minute) {
 
 func (s *State) moveAccounts(date func(season.Tenancy) protocol.Minute) {
 	d := &s.Directory
+	mend := func(t season.Tenancy) season.Tenancy {
+		t.Until = date(t)
+		if t.Import != 0 && !slices.ContainsFunc(s.accountDates.doubted, func(d doubtedImport) bool { return d.id == t.Import }) {
+			t.Import = 0
+		}
+		return t
+	}
 	for _, row := range d.tenancies.rows {
-		if list, moved := season.Move(row.list, date); moved {
+		if list, moved := season.Move(row.list, mend); moved {
 			before, _, _ := d.Payee(row.home)
 			d.tenancies.put(tenancies{row.home, list})
 			s.readdress(before)

@@ -68,7 +68,12 @@ func TestAnAccountThatWasImportedOnClocksAheadAppliesOnceTheTimeIsFound(t *testi
 // changeAccount gives home c the account "new", on a time that the leader trusts.
 func (c *cluster) changeAccount(unproven protocol.Millis) {
 	c.Helper()
-	review, err := c.review(rowsOf(c.T, "home_id,account_number|c,new"))
+	c.importAccounts("home_id,account_number|c,new", unproven)
+}
+
+func (c *cluster) importAccounts(file string, unproven protocol.Millis) {
+	c.Helper()
+	review, err := c.review(rowsOf(c.T, file))
 	if err != nil {
 		c.Fatal(err)
 	}
@@ -130,4 +135,34 @@ func TestATimeThatIsSetBackGivesNoPastEventToANewAccount(t *testing.T) {
 			c.wantChangeBetween(start.Minute(), imported.Minute())
 		}
 	}
+}
+
+func TestAnImportOnATimeThatWasSetBackErasesNoAccount(t *testing.T) {
+	const hour = protocol.Hour
+	c := street(t)
+	c.sync("home_id,account_number|c,first")
+	slip, moved, imported := c.now, c.now.Add(hour), c.now.Add(14*hour)
+	c.sync("home_id,account_number,account_from|c,old," + moved.Time().Format(time.RFC3339))
+	c.sweepAt(imported, 0, 0)
+	c.sweepAt(slip, 0, 0)
+	c.changeAccount(0)
+	c.sweepAt(slip.Add(hour), 0, hour)
+	if payee, _, _ := c.state.Directory.Payee("c"); payee.At(moved.Minute()-1) != "new" || len(c.state.Directory.HomesOf("old")) > 0 {
+		t.Errorf("while that time stands, it does not overrule the later date: %+v", payee)
+	}
+	c.sweepAt(imported.Add(2*hour), 0, 2*hour)
+	c.wantChangeBetween(moved.Minute(), imported.Minute())
+	c.wantChangeBetween(imported.Minute()-1, imported.Minute())
+}
+
+func TestADatedAccountErasesNoneThatWasImportedOnClocksAhead(t *testing.T) {
+	const hour = protocol.Hour
+	c := street(t)
+	c.sync("home_id,account_number|c,old")
+	imported := c.now.Add(hour)
+	c.sweepAt(imported.Add(24*hour), 25*hour, 0)
+	c.changeAccount(25 * hour)
+	c.importAccounts("home_id,account_number,account_from|c,next,"+imported.Add(5*hour).Time().Format(time.RFC3339), 25*hour)
+	c.sweepAt(imported.Add(hour), 0, hour)
+	c.wantChangeBetween(imported.Minute()-1, imported.Minute())
 }

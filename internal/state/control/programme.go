@@ -185,7 +185,7 @@ func (d *Directory) HomesOf(account string) (homes []string) {
 		}
 	}
 	for _, former := range d.tenancies.rows {
-		if slices.ContainsFunc(former.list, func(t season.Tenancy) bool { return t.Account == account }) {
+		if season.Had(former.list, account) {
 			homes = append(homes, former.home)
 		}
 	}
@@ -205,12 +205,16 @@ func (t *tenancies) key() string { return t.home }
 // now and doubt are for a row with no date. Below format 6, no time without an account is kept, and a date counts only with a new number.
 func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now protocol.Minute, doubt func() uint64, level wire.Level) []season.Tenancy {
 	switch raised := level.Has(wire.Format6); {
+	case payee.Account != account && raised && row.AccountFrom == 0:
+		former := season.End(payee.Former, season.Tenancy{Account: payee.Account, Until: now, ByClock: true})
+		if len(former) > 0 {
+			former[len(former)-1].Import = doubt()
+		}
+		return former
 	case payee.Account != account:
 		former := season.Succeed(payee.Former, payee.Account, cmp.Or(row.AccountFrom, now))
 		if last := len(former) - 1; !raised && last >= 0 && former[last].Account == "" {
 			return former[:last]
-		} else if raised && last >= 0 && row.AccountFrom == 0 {
-			former[last].ByClock, former[last].Import = true, doubt()
 		}
 		return former
 	case raised && row.AccountFrom != 0:
