@@ -9,7 +9,7 @@ import (
 )
 
 // An export belongs in a sum beside a reading of what was delivered, but not beside a net one. Either may come later,
-// so an export's own reading is kept until it has the first kind beside it.
+// and again, so an export's own reading is kept for as long as its hour.
 
 // houseReading is a mean load over some minutes.
 type houseReading struct {
@@ -35,15 +35,14 @@ func (h *Billing) drawingOf(export *houseMeter) (drawing houseMeter) {
 // placeExports keeps those of a request's readings that stand, and moves the kept ones into the sums or out of them.
 func (h *Billing) placeExports(m *houseMeter, readings []houseReading, stand *minuteSet) {
 	start, drawing := h.Start(), h.drawingOf(m)
-	var counted, net, unpaired, free minuteSet
+	var counted, net, free minuteSet
 	counted.fill(m.counted, start)
 	net.fill(drawing.net, start)
-	unpaired.fill(drawing.counted, start)
-	for hour := range unpaired {
-		unpaired[hour], free[hour] = ^unpaired[hour]|net[hour], ^uint64(0)
+	for hour := range free {
+		free[hour] = ^uint64(0)
 	}
 	var kept []houseReading
-	for i, r := range slices.Concat(readings, m.unpaired) {
+	for i, r := range slices.Concat(readings, m.exports) {
 		from, until := max(r.from-start, 0), min(r.until-start, HouseHours*60)
 		for hour := from / 60; hour*60 < until && from < until; hour++ {
 			minutes := minutesOf(from, until, hour) & free[hour]
@@ -54,19 +53,19 @@ func (h *Billing) placeExports(m *houseMeter, readings []houseReading, stand *mi
 			h.hours[hour].add(r.load, in)
 			h.hours[hour].remove(r.load, out)
 			counted[hour], free[hour] = counted[hour]&^out|in, free[hour]&^minutes
-			for span := range spansOf(minutes&unpaired[hour], start+60*hour) {
+			for span := range spansOf(minutes, start+60*hour) {
 				kept = append(kept, houseReading{span.From, span.Until, r.load})
 			}
 		}
 	}
-	m.counted, m.unpaired = counted.spans(start), joined(kept)
+	m.counted, m.exports = counted.spans(start), joined(kept)
 }
 
 // standing returns the minutes in which a request's exports take the place of what a meter had before it.
 func (m *houseMeter) standing(start protocol.Minute, corrected *[HouseHours]bool, overtaken bool) (minutes minuteSet) {
 	had := slices.Clone(m.counted)
-	for i := 0; overtaken && i < len(m.unpaired); i++ {
-		had = append(had, grid.Span{From: m.unpaired[i].from, Until: m.unpaired[i].until})
+	for i := 0; overtaken && i < len(m.exports); i++ {
+		had = append(had, grid.Span{From: m.exports[i].from, Until: m.exports[i].until})
 	}
 	minutes.fill(had, start)
 	for hour := range minutes {

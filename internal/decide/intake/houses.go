@@ -55,11 +55,11 @@ type houseMeter struct {
 	left bool `wire:"1360,since6"`
 	// net has those of counted whose readings had exports taken off.
 	net []grid.Span `wire:"1361,since6"`
-	// unpaired has, in order, the exports with no reading of what was delivered beside them.
-	unpaired []houseReading `wire:"1362,columns,delta,since6"`
+	// exports has, in order, the readings of a meter of exports, whether or not they are in the sums.
+	exports []houseReading `wire:"1362,columns,delta,since6"`
 }
 
-func (m houseMeter) empty() bool { return len(m.counted) == 0 && len(m.unpaired) == 0 }
+func (m houseMeter) empty() bool { return len(m.counted) == 0 && len(m.exports) == 0 }
 
 // Mark returns what stands for the id of a meter or a home.
 func Mark(id string) uint32 {
@@ -91,7 +91,7 @@ func (h *Billing) reach(now protocol.Minute) {
 	for i := range h.meters {
 		counted.fill(h.meters[i].counted, h.Start())
 		h.meters[i].counted = counted.spans(h.Start())
-		h.meters[i].unpaired = slices.DeleteFunc(slices.Clone(h.meters[i].unpaired), func(r houseReading) bool { return r.until <= h.Start() || r.from >= until })
+		h.meters[i].exports = slices.DeleteFunc(slices.Clone(h.meters[i].exports), func(r houseReading) bool { return r.until <= h.Start() || r.from >= until })
 	}
 	h.meters = slices.DeleteFunc(h.meters, houseMeter.empty)
 }
@@ -167,15 +167,15 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 	h.dropSurplus(&corrected)
 	for i := range h.meters {
 		if m := &h.meters[i]; m.left {
-			m.unpaired = nil
-		} else if m.exported && (runs[i] != nil || len(m.unpaired) > 0) {
+			m.exports = nil
+		} else if m.exported && (runs[i] != nil || len(m.exports) > 0) {
 			var readings []houseReading
 			for _, run := range slices.Backward(runs[i]) {
 				readings = slices.AppendSeq(readings, usable(run, grid.Span{From: h.Start(), Until: now}, site, func(Finding) {}))
 			}
 			stand := before[i].standing(h.Start(), &corrected, street.Overtaken)
 			h.placeExports(m, readings, &stand)
-			changed = changed || !slices.Equal(m.unpaired, before[i].unpaired)
+			changed = changed || !slices.Equal(m.exports, before[i].exports)
 		}
 	}
 	h.meters = slices.DeleteFunc(h.meters, houseMeter.empty)

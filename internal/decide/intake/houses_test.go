@@ -210,3 +210,19 @@ func TestExportsBesideNetReadingsAreKeptAndAreNoRepeats(t *testing.T) {
 		t.Errorf("the sum is %v W", h.loadIn(0, 2))
 	}
 }
+
+func TestReadingsThatAgreeGiveOneSumHoweverTheyAreRepeated(t *testing.T) {
+	took, gave, net, other := steady("m", 3000, 2), steady("m", 1000, 2), steady("m", 2000, 2), steady("other", 500, 2)
+	gave.Exported, net.Net = true, true
+	requests := [][]grid.HouseReadings{{took, other}, {net, other}, {took, gave, other}, {net, gave, other}, {took}, {net}, {gave}}
+	for order := range 7 * 7 * 7 * 7 {
+		var h Billing
+		h.take(took, gave, other)
+		sent := []int{order / 343, order / 49 % 7, order / 7 % 7, order % 7}
+		for n, i := range sent {
+			if h.take(requests[i]...); h.loadIn(0, 2) != 2500 {
+				t.Fatalf("requests %v give %v W", sent[:n+1], h.loadIn(0, 2))
+			}
+		}
+	}
+}

@@ -917,14 +917,14 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(6) {
-		if len(m.unpaired) > 0 {
+		if len(m.exports) > 0 {
 			at := w.Begin(1362)
 			{
 				at := w.Begin(1)
-				for i := range m.unpaired {
-					step := m.unpaired[i].from
+				for i := range m.exports {
+					step := m.exports[i].from
 					if i > 0 {
-						step -= m.unpaired[i-1].from
+						step -= m.exports[i-1].from
 					}
 					w.PutInt(int64(step))
 				}
@@ -932,10 +932,10 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 			}
 			{
 				at := w.Begin(2)
-				for i := range m.unpaired {
-					step := m.unpaired[i].until
+				for i := range m.exports {
+					step := m.exports[i].until
 					if i > 0 {
-						step -= m.unpaired[i-1].until
+						step -= m.exports[i-1].until
 					}
 					w.PutInt(int64(step))
 				}
@@ -943,10 +943,10 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 			}
 			{
 				at := w.Begin(3)
-				for i := range m.unpaired {
-					step := m.unpaired[i].load
+				for i := range m.exports {
+					step := m.exports[i].load
 					if i > 0 {
-						step -= m.unpaired[i-1].load
+						step -= m.exports[i-1].load
 					}
 					w.PutInt(int64(step))
 				}
@@ -988,7 +988,7 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 			for r.More() {
 				switch r.Field() {
 				case 1:
-					rows := wire.Column(&m.unpaired, r.Packed(wire.Varint))
+					rows := wire.Column(&m.exports, r.Packed(wire.Varint))
 					for i := range rows {
 						wire.ReadInt(r, &rows[i].from)
 						if i > 0 {
@@ -996,7 +996,7 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 						}
 					}
 				case 2:
-					rows := wire.Column(&m.unpaired, r.Packed(wire.Varint))
+					rows := wire.Column(&m.exports, r.Packed(wire.Varint))
 					for i := range rows {
 						wire.ReadInt(r, &rows[i].until)
 						if i > 0 {
@@ -1004,7 +1004,7 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 						}
 					}
 				case 3:
-					rows := wire.Column(&m.unpaired, r.Packed(wire.Varint))
+					rows := wire.Column(&m.exports, r.Packed(wire.Varint))
 					for i := range rows {
 						wire.ReadInt(r, &rows[i].load)
 						if i > 0 {
@@ -1032,7 +1032,7 @@ func (m *houseMeter) ClearWire() {
 	wire.Zero(&m.counted)
 	wire.Zero(&m.left)
 	wire.Zero(&m.net)
-	wire.Zero(&m.unpaired)
+	wire.Zero(&m.exports)
 }
 
 // WriteWire is for package wire.
