@@ -207,7 +207,7 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 			return event{}, err
 		}
 		l.read = sameTime(fmt.Sprint(body.Modified), l.view().Modified.Format(time.RFC3339Nano))
-		sent, err := l.completed(update)
+		sent, err := l.completed(update, s.backend.Now())
 		if err != nil {
 			return event{}, err
 		}

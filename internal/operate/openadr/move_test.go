@@ -130,3 +130,29 @@ func TestAContradictedStartIsRefusedWithAnyLevelsButHoldsUpNoCancel(t *testing.T
 		d.expectCuts("")
 	}
 }
+
+func TestNoStartThatTheIntervalsOverruleIsConfirmed(t *testing.T) {
+	for _, echoed := range []bool{false, true} {
+		for _, start := range []string{evening, atOnce, nine} {
+			t.Run(fmt.Sprint(echoed, start), func(t *testing.T) {
+				d := newDispatcher(t)
+				d.expect(201, "POST /events", d.hourly(evening, "1, 2"))
+				d.moveTo(1, eight)
+				if echoed {
+					d.expect(200, "PUT /events/1", d.readAndMoved(eight))
+				}
+				d.expect(400, "PUT /events/1", strings.Replace(d.readAndMoved(start), "[1]", "[3]", 1))
+				d.expect(400, "PUT /events/1", d.readAndMoved(start))
+				d.expectCuts("20:00-22:00")
+			})
+		}
+	}
+}
+
+func TestShownIntervalsMayKeepAStartThatMeantNow(t *testing.T) {
+	d := newDispatcher(t)
+	d.expect(201, "POST /events", d.hourly(atOnce, "1, 2"))
+	for range 2 {
+		d.expect(200, "PUT /events/1", d.readAndMoved(atOnce))
+	}
+}

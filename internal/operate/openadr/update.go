@@ -10,7 +10,7 @@ import (
 
 // completed fills in an update. The view may show the event's time in another shape than it was sent in,
 // and a period from one shape with intervals from the other would be a span that nobody asked for.
-func (l linked) completed(update eventRequest) (eventRequest, error) {
+func (l linked) completed(update eventRequest, now time.Time) (eventRequest, error) {
 	shown, sent := l.view().eventRequest, l.sent.updatedBy(update)
 	if cmp.Or(update.Period, &period{}).Start == "" && (!update.repeats(l.sent) || sent.Duration != l.sent.Duration) {
 		sent = l.followingMove(sent)
@@ -19,9 +19,10 @@ func (l linked) completed(update eventRequest) (eventRequest, error) {
 	switch {
 	case (length != "" || update.Duration != "") && len(update.Intervals) <= 1 && l.shortensOrExtends(sent, shown.updatedBy(update)):
 		return update, invalid("this duration shortens the event from the start that was sent, and extends it from the start that is shown; send the start too")
-	case update.repeats(l.sent) || sameDocument(shown, l.sent):
-	case update.movesOnlyThePeriod(shown) && !sameTime(update.start(), l.sent.start()) && !l.sent.cancelledBy(sent):
+	case update.repeats(l.sent):
+	case l.startIsOverruled(update, shown, now) && !l.sent.cancelledBy(sent):
 		return update, invalid("the intervals have starts of their own, which this start contradicts; move them too, or leave them out")
+	case sameDocument(shown, l.sent):
 	case update.repeats(shown), update.start() != "" && update.Intervals == nil && l.changedSinceSent() && (length == "" || shown.isOneInterval() && l.sent.isOneInterval()):
 		return shown.updatedBy(update), nil
 	case update.Intervals == nil && length != "" && !isZero(length) && !l.sent.isOneInterval():
@@ -75,10 +76,22 @@ func (e eventRequest) repeats(known eventRequest) bool {
 		(e.Intervals == nil || slices.EqualFunc(e.Intervals, known.Intervals, alike))
 }
 
-// movesOnlyThePeriod reports whether an update has another start than a body, but leaves its first interval's own, which would overrule it.
-func (e eventRequest) movesOnlyThePeriod(known eventRequest) bool {
+// startIsOverruled reports whether an update's period asks for a move, while its first interval keeps a start of its own, which would win.
+func (l linked) startIsOverruled(update, shown eventRequest, now time.Time) bool {
 	own := func(e eventRequest) string { return eventRequest{Intervals: e.Intervals}.start() }
-	return own(e) != "" && sameTime(own(e), own(known)) && !e.startsNow() && !sameTime(e.start(), known.start())
+	start, kept := update.start(), own(update)
+	asSent := sameTime(kept, own(l.sent))
+	switch {
+	case kept == "" || meansNow(kept) || !asSent && !sameTime(kept, own(shown)):
+		return false
+	case sameTime(start, kept) || sameTime(start, shown.start()):
+		return false
+	case sameTime(start, l.sent.start()), meansNow(start) && (l.sent.startsNow() || cmp.Or(l.sent.Period, &period{}).Start == ""):
+		// The client's own start is a move only beside intervals that show the control room's.
+		was, _ := signalOf(l.sent, l.origin(l.sent))
+		return !asSent && l.movedFrom(was.start) != 0
+	}
+	return !meansNow(start) || l.live().Call.Start.After(now.Add(immediateNotice))
 }
 
 // cancelledBy reports whether a completed update leaves nothing to cut.
