@@ -113,9 +113,7 @@ func newSetProgrammeCommand() *cobra.Command {
 		if terms.From.IsZero() || terms.Until.IsZero() || terms.RatePerKWh == "" || terms.Currency == "" {
 			return exitError{2, fmt.Errorf("no programme is named %q, and a new one needs --from, --until, --rate and --currency", args[0])}
 		}
-		if !s.command.Flags().Changed("request-id") { // or its own first attempt would have changed the version
-			s.shown = terms.Version
-		}
+		s.shown = terms.Version
 		return s.done(s.change().SetProgramme(s.ctx, terms), "Programme %s runs from %s until %s, and pays %s %s a kWh. A home's limits: %s.",
 			terms.Name, s.format(terms.From, dated), s.format(terms.Until, dated), terms.RatePerKWh, strings.ToUpper(terms.Currency), limitsOf(terms))
 	}))

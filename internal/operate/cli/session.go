@@ -37,7 +37,7 @@ type session struct {
 	now    time.Time
 	unsure bool
 
-	// The rest is for a command that is changing. shown is the version of what its question showed, and resolved has flags with their times.
+	// The rest is for a command that is changing. shown is the version of what it read or showed, and resolved has flags with their times.
 	requestID string
 	firstSent time.Time
 	shown     schema.Version

@@ -62,6 +62,7 @@ func newNoticesCommand() *cobra.Command {
 	command := changing(&cobra.Command{Use: "notices", Short: "Show the webhook that tells your messaging system of events' homes, after changing what is given"}, func(s *session, _ []string) error {
 		hook, err := s.NoticeWebhook(s.ctx)
 		if err == nil && s.editing() {
+			s.shown = hook.Version
 			if hook = (schema.NoticeWebhook{URL: cmp.Or(address, hook.URL)}); off {
 				hook.URL = ""
 			} else if hook.URL == "" {
@@ -107,6 +108,7 @@ func newSignOnCommand() *cobra.Command {
 		if err != nil || !s.editing() {
 			return s.show(settings, err, func(p page) { s.writeSignOn(p, settings) })
 		}
+		s.shown, settings.Version = settings.Version, 0
 		overlay(s, "issuer", &settings.Issuer, given.Issuer)
 		overlay(s, "client-id", &settings.ClientID, given.ClientID)
 		overlay(s, "scopes", &settings.Scopes, given.Scopes)
@@ -132,7 +134,7 @@ func newSignOnCommand() *cobra.Command {
 			return exitError{2, errors.New("single sign-on is off, so give --issuer, --client-id and --role")}
 		}
 		err = s.change().SetSignOn(s.ctx, settings)
-		settings.ClientSecret, settings.Sessions, settings.Version = "", nil, 0
+		settings.ClientSecret, settings.Sessions = "", nil
 		return s.show(settings, err, func(p page) { s.writeSignOn(p, settings) })
 	}))
 	flags := command.Flags()
@@ -167,6 +169,7 @@ func newBackupPolicyCommand() *cobra.Command {
 	command := changing(&cobra.Command{Use: "policy", Short: "Show how backups are encrypted and scheduled, after changing what is given"}, withClock(func(s *session, _ []string) error {
 		policy, err := s.BackupPolicy(s.ctx)
 		if err == nil && s.editing() {
+			s.shown = policy.Version
 			overlay(s, "recipient", &policy.Recipients, given.Recipients)
 			overlay(s, "every-hours", &policy.EveryHours, given.EveryHours)
 			overlay(s, "keep", &policy.Keep, given.Keep)

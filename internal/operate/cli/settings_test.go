@@ -44,3 +44,20 @@ func TestAnEmptyFileIsNoSecret(t *testing.T) {
 func TestAStatementWithItsOwnRequestIDIsAskedAbout(t *testing.T) {
 	unchanged(t, "{}").expect(1, "n\n", "statement issue winter --until 2027-01-15T00:00:00Z --request-id ticket-4471", "can never be changed")
 }
+
+func TestAnEditExpectsTheVersionThatItRead(t *testing.T) {
+	for _, line := range []string{"backup policy --keep 28", "sign-on --session-hours 2", "notices --url https://other.example", "settings --time-zone Europe/Oslo", "programme set winter --rate 2"} {
+		for _, id := range []string{"", " --request-id ticket-1"} {
+			scripted(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Method != http.MethodGet && r.URL.Query().Get("expected_version") != "7" {
+					t.Errorf("%s sent %s, which would undo a change made since its read", line+id, r.URL)
+				}
+				if r.URL.Path == "/v1/programmes" {
+					fmt.Fprint(w, `[{"name": "winter", "from": "2027-01-01T00:00:00Z", "until": "2027-03-01T00:00:00Z", "currency": "USD", "version": 7}]`)
+				} else {
+					fmt.Fprint(w, `{"issuer": "https://id.example", "version": 7}`)
+				}
+			}).run(line + id)
+		}
+	}
+}
