@@ -15,6 +15,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -138,12 +139,11 @@ func Split(m wire.Message, put func(piece []byte) error) error { return store.Sp
 // Join fills a message from the pieces that Split gave.
 func Join(pieces Pieces, m wire.Message) error { return store.Join(pieces, m) }
 
-func (c *Config) complete() error {
-	if c.Dir == "" || c.Name == "" || c.Address == "" || len(c.Machines) == 0 {
-		return errors.New("a server needs a data directory, a name, an address and at least one group")
-	}
-	if c.ServerTLS == nil || c.ClientTLS == nil || c.ServerTLS.ClientAuth < tls.RequireAnyClientCert {
-		return errors.New("servers must reach each other over TLS that requires client certificates")
+// checkFounders refuses a list that cannot be a cluster's first roster. For a server that is not in it,
+// it only says whom to ask, and may name both a member that was being replaced and its successor.
+func (c *Config) checkFounders() error {
+	if !slices.ContainsFunc(c.Founders, func(f Founder) bool { return f.Name == c.Name }) {
+		return nil
 	}
 	if len(c.Founders) > core.MaxMembers {
 		return fmt.Errorf("%d founders are over the limit of %d", len(c.Founders), core.MaxMembers)
@@ -154,6 +154,19 @@ func (c *Config) complete() error {
 				return fmt.Errorf("founders %s and %s share a name or an address; give each its own", other.Name, founder.Name)
 			}
 		}
+	}
+	return nil
+}
+
+func (c *Config) complete() error {
+	if c.Dir == "" || c.Name == "" || c.Address == "" || len(c.Machines) == 0 {
+		return errors.New("a server needs a data directory, a name, an address and at least one group")
+	}
+	if c.ServerTLS == nil || c.ClientTLS == nil || c.ServerTLS.ClientAuth < tls.RequireAnyClientCert {
+		return errors.New("servers must reach each other over TLS that requires client certificates")
+	}
+	if err := c.checkFounders(); err != nil {
+		return err
 	}
 	if c.Log == nil {
 		c.Log = slog.Default()
