@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
@@ -60,17 +61,29 @@ func (b *Backend) credentials(ctx context.Context, request schema.CredentialsReq
 		b.Host.PeekControl(func(s *control.State) { devices = s.Directory.DevicesIn(reach) })
 	}
 	numbers, err := b.passwordNumbers(ctx, devices)
-	if err == nil && since != 0 {
-		_, err = read(ctx, b, func(s *control.State) (struct{}, error) { return struct{}{}, s.CheckPasswordsSince(since, devices) })
+	if err != nil {
+		return err
 	}
+	secret, err := b.secretAsAt(ctx, since, devices)
 	for i := 0; err == nil && i < len(devices); i++ {
-		err = yield(b.credential(devices[i], numbers[i]))
+		err = yield(credential(secret, devices[i], numbers[i]))
 	}
 	return err
 }
 
-func (b *Backend) credential(device string, number uint64) schema.Credential {
-	return schema.Credential{Device: device, Password: b.deviceSecret().DevicePassword(device, number)}
+// secretAsAt returns the devices' secret, unless it or some devices' passwords have changed since an index that is not zero.
+func (b *Backend) secretAsAt(ctx context.Context, since uint64, devices []string) (identity.Secret, error) {
+	if since == 0 {
+		return b.deviceSecret(), nil
+	}
+	return read(ctx, b, func(s *control.State) (identity.Secret, error) {
+		_, ring := s.Rings()
+		return identity.Secret(ring.Accepted(b.Secrets.Devices)[0]), s.CheckPasswordsSince(since, devices)
+	})
+}
+
+func credential(secret identity.Secret, device string, number uint64) schema.Credential {
+	return schema.Credential{Device: device, Password: secret.DevicePassword(device, number)}
 }
 
 // passwordNumbers returns the devices' password numbers, with every acknowledged import and revocation in them.
@@ -122,14 +135,19 @@ func (b *Backend) RevokeDevice(ctx context.Context, by, device string) error {
 // ResetDevice implements api.Fleet.
 func (b *Backend) ResetDevice(ctx context.Context, by, device string) (schema.Credential, error) {
 	outcome, err := b.dispatch(ctx, control.Command{By: by, Change: &control.Revoke{Device: device, Reset: true}})
+	first := outcome.Index
 	if err == nil && outcome.Answer == "" {
 		outcome, err = b.keepPassword(ctx, device, outcome)
 	}
 	if err != nil {
 		return schema.Credential{}, err
 	}
+	secret, err := b.secretAsAt(ctx, first, nil)
+	if err != nil {
+		return schema.Credential{}, err
+	}
 	number, err := strconv.ParseUint(outcome.Answer, 10, 64)
-	return b.credential(device, number), err
+	return credential(secret, device, number), err
 }
 
 // keepPassword adds the number of its password to the outcome of a reset, so that no repeat hands out a later one.

@@ -2,6 +2,8 @@ package control
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 
 	"northmere.example/rebound/schema"
 )
@@ -91,8 +93,38 @@ func (k *RotateKey) apply(s *State, c *Command) (Outcome, error) {
 		s.keys.moved = nil
 	}
 	*ring = next
-	s.note(c, action{verb: schema.VerbAdmin, detail: fmt.Sprintf("took the step %s in rotating the key of the %s", k.Step, k.Key) + map[bool]string{true: ", by force"}[k.Force]})
+	s.note(c, action{verb: schema.VerbAdmin, detail: stepDetail(k.Key, k.Step) + map[bool]string{true: ", by force"}[k.Force]})
 	return Outcome{}, nil
+}
+
+func stepDetail(key, step string) string {
+	return fmt.Sprintf("took the step %s in rotating the key of the %s", step, key)
+}
+
+// secretChangedSince reports whether passwords may be made from another secret than at the command that had an index.
+// Only the record has the steps between, so once that has lost the command's row, any step counts.
+func (s *State) secretChangedSince(index uint64) bool {
+	if uint64(s.SecretVersion()) <= index {
+		return false
+	}
+	var recorded bool
+	var steps []string
+	for i := range s.actions {
+		a := &s.actions[i]
+		if recorded = recorded || a.index == index; a.index <= index || a.verb != schema.VerbAdmin {
+			continue
+		}
+		for _, step := range []string{schema.StepBegin, schema.StepBack, schema.StepFinish} {
+			if strings.HasPrefix(a.detail, stepDetail(schema.KeyDevices, step)) {
+				steps = append(steps, step)
+			}
+		}
+	}
+	if !recorded || len(steps) == 0 || s.keys.devices.Switched {
+		return true
+	}
+	// The secret stays if its own rotation is finished, and every later one is taken back.
+	return steps[0] == schema.StepBack || slices.Contains(steps[1:], schema.StepFinish)
 }
 
 // SawPasswords names devices that have logged in with passwords from a new secret.

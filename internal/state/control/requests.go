@@ -194,8 +194,11 @@ func (k *KeepPassword) apply(s *State, _ *Command) (Outcome, error) {
 	return Outcome{Answer: r.outcome.Answer}, nil
 }
 
-// CheckPasswordsSince refuses to repeat an export of passwords, if it would give any that the first did not.
+// CheckPasswordsSince refuses to repeat an answer with passwords, if it would give any that the first did not.
 func (s *State) CheckPasswordsSince(index uint64, devices []string) error {
+	if s.secretChangedSince(index) {
+		return schema.Errorf(schema.Conflict, "this request was carried out, but a rotation has changed every password since; export them under a new id")
+	}
 	for _, id := range devices {
 		if s.changedAt(subject{credentialSubject, id}) > index {
 			return schema.Errorf(schema.Conflict, "the password of %s has changed since this request was first answered; export again under a new id", id)
