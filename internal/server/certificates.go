@@ -31,6 +31,7 @@ type certificates struct {
 	node *node
 	host atomic.Pointer[host.Host] // nil until it is open
 
+	// mu is also held while the files of the server's certificate and authorities are written.
 	mu sync.Mutex
 	// authorities are those in the server's files, and rotated means that they follow the cluster's state.
 	authorities identity.Authorities
@@ -89,6 +90,11 @@ func (c *certificates) renewIfDue() {
 func (c *certificates) renew() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.issue()
+}
+
+// issue is renew for a caller that holds mu.
+func (c *certificates) issue() error {
 	n := c.node
 	bundle, err := c.authorities[0].IssueUntil(n.config.Subject(), n.credentials.Term().Next(c.now()))
 	if err != nil {
@@ -165,10 +171,8 @@ func (c *certificates) outdated() bool {
 	return err != nil || present != nil && present.Stamp() != c.authorities.Stamp()
 }
 
-// follow has some authorities sign from now on, and gateways take them.
+// follow has some authorities sign from now on, and gateways take them. The caller holds mu.
 func (c *certificates) follow(authorities identity.Authorities) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.authorities, c.rotated = authorities, true
 	clear(c.stamps) // one that has stopped since it spoke may have followed another step
 }

@@ -14,6 +14,7 @@ import (
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/schema"
 )
 
 const keysCheck = time.Second
@@ -25,11 +26,13 @@ func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
 		if err := b.ListGateways(ctx, n.certificates.heard()); err != nil && ctx.Err() == nil {
 			n.log.Warn("could not list a gateway; will try again", "error", err)
 		}
-		var rotated bool
+		var rotated, rotating bool
+		var step schema.Version
 		var settled []byte
 		b.Host.PeekControl(func(s *control.State) {
 			authority, devices := s.Rings()
 			rotated, settled = authority.Old != nil || devices.Old != nil, devices.Old
+			rotating, step = devices.Switched, s.SecretVersion()
 		})
 		// A replica that is still replaying its log would take the files back.
 		if !rotated || !b.Host.Ready() || followed == nil && b.Host.Sync(ctx, host.ControlGroup) != nil {
@@ -39,8 +42,8 @@ func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
 		secrets, accepted := b.PresentSecrets()
 		if settled != nil { // the file stands in for a state with no ring, which going back in history may leave
 			secrets.Devices = settled
-			name := sha256.Sum256(settled)
-			b.Server.Hub.SetSecret(binary.BigEndian.Uint64(name[:]))
+			name := sha256.Sum256(binary.BigEndian.AppendUint64(slices.Clip(settled), uint64(step)))
+			b.Server.Hub.SetSecret(binary.BigEndian.Uint64(name[:]), rotating)
 		}
 		if wanted := append(slices.Clip(accepted), secrets.Devices); !slices.EqualFunc(wanted, followed, bytes.Equal) {
 			if err = n.takeKeys(secrets, accepted); err == nil {
@@ -59,6 +62,8 @@ func (n *node) takeKeys(secrets setup.Secrets, accepted [][]byte) error {
 	if err != nil {
 		return err
 	}
+	n.certificates.mu.Lock()
+	defer n.certificates.mu.Unlock()
 	if err := n.credentials.Trust(authorities.CertificatesPEM()); err != nil {
 		return err
 	}
@@ -69,5 +74,5 @@ func (n *node) takeKeys(secrets setup.Secrets, accepted [][]byte) error {
 	if n.certificates.follow(authorities); n.credentials.Term().Keys == authorities.Stamp() {
 		return nil
 	}
-	return n.certificates.renew()
+	return n.certificates.issue()
 }

@@ -120,6 +120,8 @@ func (c *Credentials) Trust(certificatesPEM []byte) error {
 	if err != nil {
 		return fmt.Errorf("changing the authorities that this node trusts: %w", err)
 	}
+	c.mu.Lock() // or a refresh that had read the old file could store it afterwards
+	defer c.mu.Unlock()
 	return c.readTrust()
 }
 

@@ -70,19 +70,15 @@ func Start(config Config) (*Gateway, error) {
 	g.tls.SessionTicketsDisabled = true
 	g.devices = newRegistry(connections, &g.drops)
 	config.Upstream.Post.Room = connections
-	rotated := make(chan struct{}, 1)
-	config.Upstream.Rotated = func() {
-		select {
-		case rotated <- struct{}{}:
-		default:
-		}
-	}
+	rotated, forgotten := make(prompt, 1), make(prompt, 1)
+	config.Upstream.Rotated, config.Upstream.Forgotten = rotated.give, forgotten.give
 	g.relay = relay.Dial(config.Upstream, g.devices, &g.drops)
 	g.poller = poll.New(g.afterTurn)
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop = stop
 	g.running.Go(g.accept)
 	g.running.Go(func() { g.followRotations(ctx, rotated) })
+	g.running.Go(func() { g.remindServers(ctx, forgotten) })
 	return g, nil
 }
 

@@ -40,6 +40,8 @@ type Upstream struct {
 	Revoked func()
 	// Rotated, if set, is called when passwords that were accepted may no longer be good. It must not wait.
 	Rotated func()
+	// Forgotten, if set, is called when a server that is lost may not have recorded logins with new passwords. It must not wait.
+	Forgotten func()
 	// Renewed, if set, is kept fresh by the servers.
 	Renewed *identity.Credentials
 }
@@ -197,6 +199,11 @@ func (c *Client) runStream(address string) (reached bool, err error) {
 	reached = slices.Contains(c.servers, server)
 	c.servers = slices.DeleteFunc(c.servers, func(s *serverStream) bool { return s == server })
 	server.abandonLogins()
+	// This one may have stopped before it told of the rotation. If none has yet, the first to do so prompts Rotated.
+	rotating := func(s *serverStream) bool { return s.status.Rotating }
+	if reached && (rotating(server) || slices.ContainsFunc(c.servers, rotating)) && c.upstream.Forgotten != nil {
+		c.upstream.Forgotten()
+	}
 	c.chooseOwners()
 	return reached, err
 }

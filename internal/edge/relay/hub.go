@@ -34,6 +34,7 @@ type Hub struct {
 	speed    float64
 	unready  bool
 	secret   uint64
+	rotating bool
 	tenures  uint64
 	owned    map[grid.Shard]*directory
 	gateways map[*gatewayStream]struct{}
@@ -159,11 +160,12 @@ func (h *Hub) SetReady(ready bool) {
 }
 
 // SetSecret takes a number that changes whenever passwords cease to be good. Gateways then try those of their devices again.
-func (h *Hub) SetSecret(oldest uint64) {
+// rotating means that the server notes which devices log in with new passwords.
+func (h *Hub) SetSecret(name uint64, rotating bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.secret != oldest {
-		h.secret = oldest
+	if h.secret != name || h.rotating != rotating {
+		h.secret, h.rotating = name, rotating
 		h.broadcastStatus()
 	}
 }
@@ -189,7 +191,7 @@ func (h *Hub) Disown(shard grid.Shard) {
 }
 
 func (h *Hub) status() *status {
-	s := &status{Servers: h.servers, Speed: h.speed, Unready: h.unready, Secret: h.secret}
+	s := &status{Servers: h.servers, Speed: h.speed, Unready: h.unready, Secret: h.secret, Rotating: h.rotating}
 	for _, directory := range h.owned {
 		s.Claims = append(s.Claims, directory.claim)
 	}

@@ -72,8 +72,10 @@ type status struct {
 	Claims  []claim  `wire:"3"`
 	// Unready means that the server is behind its gate, or has no majority.
 	Unready bool `wire:"160"`
-	// Secret names the oldest secret whose passwords are good. It is zero until one has been rotated.
+	// Secret changes with each step in rotating the devices' secret. It is zero until the first.
 	Secret uint64 `wire:"1780,since6"`
+	// Rotating means that the server notes logins with new passwords, and loses the latest if it stops.
+	Rotating bool `wire:"1781,since6"`
 }
 
 // claim says that the sender owns a shard.

@@ -302,6 +302,11 @@ func (m *status) WriteWire(w *wire.Writer) {
 			w.Uint(1780, uint64(m.Secret))
 		}
 	}
+	if w.Has(6) {
+		if m.Rotating {
+			w.Bool(1781, bool(m.Rotating))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -322,6 +327,8 @@ func (m *status) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Unready)
 		case 1780:
 			wire.ReadUint(r, &m.Secret)
+		case 1781:
+			wire.ReadBool(r, &m.Rotating)
 		default:
 			r.Skip()
 		}
@@ -335,6 +342,7 @@ func (m *status) ClearWire() {
 	wire.Zero(&m.Claims)
 	wire.Zero(&m.Unready)
 	wire.Zero(&m.Secret)
+	wire.Zero(&m.Rotating)
 }
 
 // WriteWire is for package wire.
