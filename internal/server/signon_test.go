@@ -23,11 +23,12 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// provider takes a person's name as their code. Each of its refresh tokens works once.
+// provider takes a person's name as their code. Each of its refresh tokens works once, except that of "steady".
 type provider struct {
 	sync.Mutex
 	groups, refresh map[string]string
 	down            bool
+	asked           func(*http.Request)
 }
 
 func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -48,8 +49,11 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusBadRequest)
 		fmt.Fprint(w, `{"error": "invalid_grant"}`)
 	default:
-		if name != "blind" {
+		if name != "blind" && (name != "steady" || spent == "") {
 			p.refresh[name] = name + strings.TrimPrefix(spent, name) + "+"
+		}
+		if p.asked != nil {
+			p.asked(r)
 		}
 		if name == "unanswered" && spent != "" {
 			w.WriteHeader(http.StatusGatewayTimeout)
@@ -65,22 +69,33 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
-	u := start(t, local.Options{Servers: 1, Shards: 1})
-	u.Servers()[0].Kill()
+// runHere runs the first server in this process, until it is stopped.
+func runHere(u *utility) (*backend.Backend, func()) {
 	opened, ended := make(chan *backend.Backend, 1), make(chan error)
 	ctx, stop := context.WithCancel(u.ctx)
 	go func() {
 		ended <- server.RunWith(ctx, u.Servers()[0].Dir, slog.New(slog.DiscardHandler), func(b *backend.Backend) { opened <- b })
 	}()
-	defer func() { stop(); u.check(<-ended) }()
-	b, p := <-opened, &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "demoted": "admins", "blind": "admins", "unanswered": "admins", "unlisted": "admins", "ungrouped": "admins"}, refresh: map[string]string{}}
+	return <-opened, sync.OnceFunc(func() { stop(); u.check(<-ended) })
+}
+
+// signOnBy serves a provider, and has the cluster use it.
+func signOnBy(u *utility, p *provider) *httptest.Server {
 	web := httptest.NewTLSServer(p)
-	defer web.Close()
-	u.check(u.admin.SetSignOn(ctx, schema.SignOn{
+	u.check(u.admin.SetSignOn(u.ctx, schema.SignOn{
 		Issuer: web.URL, ClientID: "rebound", CAPEM: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: web.Certificate().Raw})),
 		Roles: []schema.GroupRole{{Group: "admins", Role: schema.RoleAdmin}, {Group: "staff", Role: schema.RoleViewer}},
 	}))
+	return web
+}
+
+func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	ctx, p := u.ctx, &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "demoted": "admins", "blind": "admins", "unanswered": "admins", "unlisted": "admins", "ungrouped": "admins"}, refresh: map[string]string{}}
+	u.Servers()[0].Kill()
+	b, stop := runHere(u)
+	defer func() { stop() }()
+	defer signOnBy(u, p).Close()
 	tokens := map[string]string{}
 	for name, hours := range map[string]time.Duration{"stays": 12, "leaves": 12, "demoted": 12, "blind": 1, "unanswered": 12, "unlisted": 12, "ungrouped": 12} {
 		length, before := b.Config.Cluster.Clock.Scaled(hours*time.Hour), b.Host.Clock.Now()
@@ -119,5 +134,53 @@ func TestWithNoRecipientABackupStillHoldsTheKeysInTheClear(t *testing.T) {
 	var backup bytes.Buffer
 	if u.check(u.admin.Backup(u.ctx, &backup)); !strings.Contains(backup.String(), `"secrets"`) {
 		t.Error("it is encrypted, so close the bug")
+	}
+}
+
+func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	p := &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "steady": "admins"}, refresh: map[string]string{}}
+	u.Servers()[0].Kill()
+	b, stop := runHere(u)
+	defer func() { stop() }()
+	defer signOnBy(u, p).Close()
+	fail := func(then func()) {
+		ctx, cancel := context.WithCancel(u.ctx)
+		defer cancel()
+		p.Lock()
+		p.asked = func(r *http.Request) { stop(); cancel(); <-r.Context().Done() }
+		p.Unlock()
+		if b.ReviewSessions(ctx) == nil {
+			t.Fatal("the review was not cut off")
+		}
+		p.Lock()
+		p.asked = nil
+		then()
+		p.Unlock()
+		b, stop = runHere(u)
+		must(u.admin.SignOn(u.ctx))(t) // the client waits for it
+		u.check(b.ReviewSessions(u.ctx))
+	}
+	signIn := func(name string) string {
+		token := must(u.admin.SignIn(u.ctx, schema.SignOnCode{Code: name, Verifier: "v"}))(t).Token
+		u.check(b.ReviewSessions(u.ctx))
+		return token
+	}
+	stays := signIn("stays")
+	fail(func() {})
+	if session, err := b.Authenticate(u.ctx, stays); err != nil || session.Expires.After(b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(time.Hour)).Time()) {
+		t.Errorf("a session whose token was spent should have an hour left: %v, %v", session.Expires, err)
+	}
+	steady := signIn("steady")
+	fail(func() { p.groups["steady"] = "" })
+	leaves := signIn("leaves")
+	p.Lock()
+	p.groups["leaves"] = ""
+	p.Unlock()
+	u.check(b.ReviewSessions(u.ctx))
+	for name, token := range map[string]string{"steady": steady, "leaves": leaves} {
+		if _, err := b.Authenticate(u.ctx, token); err == nil {
+			t.Errorf("%s was removed, and is still signed in", name)
+		}
 	}
 }

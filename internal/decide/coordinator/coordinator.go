@@ -150,7 +150,7 @@ func (k *Coordinator) sweep() {
 	stale := max(since, -since, proven)
 	if !k.suspect && (stale >= sweepEvery || stale >= busySweepEvery && k.state.Busy(k.now)) && k.timer >= k.sweepAt {
 		k.sweepAt = k.timer + lostAfter
-		k.propose(&control.Sweep{Unproven: k.unproven, Imports: k.state.ImportAges(k.ages)})
+		k.propose(&control.Sweep{Unproven: k.unproven, Imports: k.state.ImportAges(k.ages), Sessions: k.state.SessionAges(k.ages)})
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/operate/signon"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -150,15 +151,32 @@ func (b *Backend) ReviewSessions(ctx context.Context) (failure error) {
 }
 
 func (b *Backend) reviewSession(ctx context.Context, provider *discovered, session *control.SignIn) error {
-	grant, until := signon.Grant{Subject: session.Subject, Refresh: session.Refresh, Lists: session.Lists, Unanswered: session.Unanswered}, session.Until
-	s, err := provider.Review(ctx, grant, session.Role)
-	if s.Blind && provider.settings.SessionHours == 0 {
-		until = min(until, b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(blindSessionHours*time.Hour)))
+	grant := signon.Grant{Subject: session.Subject, Refresh: session.Refresh, Lists: session.Lists, Unanswered: session.Unanswered, Reusable: session.Reusable}
+	stored := grant
+	if !grant.Reusable { // the request may spend the token, and this server may not live to say so
+		stored.Unanswered = true
+		if err := b.recordReview(ctx, session, signon.Standing{Grant: stored}, 0); err != nil {
+			return err
+		}
 	}
-	if s.Lost == "" && s.Grant == grant && until == session.Until {
+	s, err := provider.Review(ctx, grant, session.Role)
+	var left protocol.Millis
+	if hour := b.Config.Cluster.Clock.Scaled(blindSessionHours * time.Hour); s.Blind && provider.settings.SessionHours == 0 && b.Host.Clock.Now().Add(hour) < session.Until {
+		left = hour
+	}
+	if s.Lost == "" && s.Grant == stored && left == 0 {
 		return err
 	}
-	return errors.Join(err, b.change(ctx, "", &control.Reviewed{TokenHash: session.TokenHash, Refresh: s.Refresh, Lost: s.Lost, Lists: s.Lists, Unanswered: s.Unanswered, Until: until}))
+	return errors.Join(err, b.recordReview(ctx, session, s, left))
+}
+
+func (b *Backend) recordReview(ctx context.Context, session *control.SignIn, s signon.Standing, left protocol.Millis) error {
+	review := &control.Reviewed{
+		TokenHash: session.TokenHash, After: session.Reviews, Lost: s.Lost, Left: left,
+		Refresh: s.Refresh, Lists: s.Lists, Unanswered: s.Unanswered, Reusable: s.Reusable,
+	}
+	session.Reviews++
+	return b.change(ctx, "", review)
 }
 
 // spelling returns a name as the record has it. A provider may spell one address in two ways, and ending that person's access must end it all.

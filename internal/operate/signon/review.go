@@ -36,6 +36,7 @@ func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (S
 		return s, err
 	}
 	ctx, s.Refresh = oidc.ClientContext(ctx, p.web), tokens.RefreshToken
+	s.Reusable = s.Refresh == grant.Refresh
 	claims := map[string]any{"sub": grant.Subject}
 	if idToken(tokens) != "" {
 		claims, err = p.signedClaims(ctx, tokens)

@@ -55,6 +55,8 @@ type Grant struct {
 	Lists bool
 	// Unanswered says that a request whose answer was lost may have spent Refresh.
 	Unanswered bool
+	// Reusable says that Refresh has been used, and that the provider did not replace it.
+	Reusable bool
 }
 
 // Identify returns whom a code stands for, and the first of the settings' groups that they are in. Its error can be shown to them.

@@ -34,7 +34,7 @@ func (s *State) Undated() (ids []protocol.EventID) {
 	return ids
 }
 
-// UndatedTimers returns the readings at which the undated revisions and the doubted imports were proposed.
+// UndatedTimers returns the readings at which the undated revisions, the doubted imports and the shortened sessions were proposed.
 func (s *State) UndatedTimers() (readings []Timer) {
 	for _, e := range s.events {
 		for i := range e.revisions {
@@ -46,7 +46,8 @@ func (s *State) UndatedTimers() (readings []Timer) {
 	for _, d := range s.accountDates.doubted {
 		readings = append(readings, d.proposed)
 	}
-	return readings
+	sessions := s.sessionTimers()
+	return append(readings, sessions[:min(len(sessions), sessionTimersTold)]...)
 }
 
 // Lag says how much later than its date an undated revision was made. It is committed as soon as the time leaps,

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -72,8 +73,15 @@ type SignIn struct {
 	Refresh    string `wire:"1361,since6"`
 	Lists      bool   `wire:"1362,since6"`
 	Unanswered bool   `wire:"1363,since6"`
-	// Length, unless zero, is how long it was meant to last.
+	Reusable   bool   `wire:"1364,since6"`
+	// Reviews counts each Reviewed that it has had.
+	Reviews uint32 `wire:"1365,since6"`
+	// Length, unless zero, is how long it is meant to last from the reading since. Its first end was later than Until by taken.
 	Length protocol.Millis `wire:"1370,since6"`
+	since  Timer           `wire:"1371,since6"`
+	taken  protocol.Millis `wire:"1372,since6"`
+	// followed says that it has once been shortened, and so goes by its timer.
+	followed bool `wire:"1373,since6"`
 }
 
 func (i *SignIn) key() string { return string(i.TokenHash) }
@@ -101,7 +109,11 @@ func (i *SignIn) apply(s *State, c *Command) (Outcome, error) {
 	if len(s.signOn.sessions.rows) >= maxOperators {
 		return Outcome{}, schema.Errorf(schema.Unavailable, "%d sessions are open, which is the limit; try again later", maxOperators)
 	}
-	s.signOn.sessions.put(*i)
+	session := *i
+	if s.Level.Has(wire.Format6) {
+		session.since = c.Proposed
+	}
+	s.signOn.sessions.put(session)
 	s.note(c, action{verb: schema.VerbAdmin, detail: fmt.Sprintf("signed in with the role %s, from the group %s", i.Role, i.Group)})
 	return Outcome{}, nil
 }
@@ -137,24 +149,35 @@ func (s *State) Reviewable(now protocol.Instant) []SignIn {
 //
 //wire:kind 1377 needs6
 type Reviewed struct {
-	TokenHash  []byte           `wire:"1"`
-	Refresh    string           `wire:"2"`
-	Lost       string           `wire:"3"`
-	Lists      bool             `wire:"4"`
-	Unanswered bool             `wire:"5"`
-	Until      protocol.Instant `wire:"6"`
+	TokenHash  []byte `wire:"1"`
+	Refresh    string `wire:"2"`
+	Lost       string `wire:"3"`
+	Lists      bool   `wire:"4"`
+	Unanswered bool   `wire:"5"`
+	Reusable   bool   `wire:"7"`
+	// Left, unless zero, is the longest that it may still last.
+	Left protocol.Millis `wire:"8"`
+	// After is the session's Reviews as they were read, so that a leader who was paused undoes nothing that the next has learned.
+	After uint32 `wire:"9"`
 }
 
 func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
 	session := s.signOn.sessions.get(string(r.TokenHash))
 	switch {
 	case session == nil:
+	case r.After != session.Reviews:
+		return Outcome{}, schema.Errorf(schema.Conflict, "another server has asked about this session meanwhile")
 	case r.Lost != "":
 		s.note(&Command{At: c.At, By: session.Name}, action{verb: schema.VerbAdmin, detail: "was signed out, since " + r.Lost})
 		s.signOn.sessions.remove(session.key())
 	default:
 		renewed := *session
-		renewed.Refresh, renewed.Lists, renewed.Unanswered, renewed.Until = r.Refresh, r.Lists, r.Unanswered, min(r.Until, session.Until)
+		renewed.Refresh, renewed.Lists, renewed.Unanswered, renewed.Reusable = r.Refresh, r.Lists, r.Unanswered, r.Reusable
+		renewed.Reviews++
+		if end := c.At.Add(r.Left); r.Left != 0 && r.Left != session.Length && end < session.Until {
+			renewed.since, renewed.Length = c.Proposed, r.Left
+			renewed.endAt(end)
+		}
 		s.signOn.sessions.put(renewed)
 	}
 	return Outcome{}, nil
@@ -162,13 +185,3 @@ func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
 
 // IsSession reports whether a token came from single sign-on.
 func (s *State) IsSession(hash []byte) bool { return s.signOn.sessions.get(string(hash)) != nil }
-
-// redateSessions shortens those that began on clocks which have proved to be ahead.
-func (s *State) redateSessions(now protocol.Instant) {
-	for _, session := range s.signOn.sessions.rows {
-		if latest := now.Add(session.Length); session.Length != 0 && session.Until.Sub(latest) > protocol.OneMinute {
-			session.Until = latest
-			s.signOn.sessions.put(session)
-		}
-	}
-}

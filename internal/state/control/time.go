@@ -22,6 +22,8 @@ type Sweep struct {
 	Unproven protocol.Millis `wire:"1"`
 	// Imports is from State.ImportAges.
 	Imports []ImportAge `wire:"1366,since6"`
+	// Sessions is from State.SessionAges.
+	Sessions []SessionAge `wire:"1367,since6"`
 }
 
 func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
@@ -31,7 +33,7 @@ func (w *Sweep) apply(s *State, c *Command) (Outcome, error) {
 	}
 	s.swept, s.unproven = c.At, w.Unproven
 	s.redateProtections(c.At)
-	s.redateSessions(c.At)
+	s.redateSessions(c.At, w.Sessions)
 	if s.Level.Has(wire.Format6) {
 		s.redateAccounts(w.Imports)
 	}

@@ -77,6 +77,7 @@ func WireMessages() []wire.Message {
 		new(RotateKey),
 		new(SawPasswords),
 		new(Series),
+		new(SessionAge),
 		new(SetBackupPolicy),
 		new(SetFreeze),
 		new(SetMedical),
@@ -3473,8 +3474,14 @@ func (m *Reviewed) WriteWire(w *wire.Writer) {
 	if m.Unanswered {
 		w.Bool(5, bool(m.Unanswered))
 	}
-	if m.Until != 0 {
-		w.Int(6, int64(m.Until))
+	if m.Reusable {
+		w.Bool(7, bool(m.Reusable))
+	}
+	if m.Left != 0 {
+		w.Int(8, int64(m.Left))
+	}
+	if m.After != 0 {
+		w.Uint(9, uint64(m.After))
 	}
 }
 
@@ -3492,8 +3499,12 @@ func (m *Reviewed) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Lists)
 		case 5:
 			wire.ReadBool(r, &m.Unanswered)
-		case 6:
-			wire.ReadInt(r, &m.Until)
+		case 7:
+			wire.ReadBool(r, &m.Reusable)
+		case 8:
+			wire.ReadInt(r, &m.Left)
+		case 9:
+			wire.ReadUint(r, &m.After)
 		default:
 			r.Skip()
 		}
@@ -3507,7 +3518,9 @@ func (m *Reviewed) ClearWire() {
 	wire.Zero(&m.Lost)
 	wire.Zero(&m.Lists)
 	wire.Zero(&m.Unanswered)
-	wire.Zero(&m.Until)
+	wire.Zero(&m.Reusable)
+	wire.Zero(&m.Left)
+	wire.Zero(&m.After)
 }
 
 // WriteWire is for package wire.
@@ -3770,6 +3783,40 @@ func (m *Series) ReadWire(r *wire.Reader) {
 func (m *Series) ClearWire() {
 	m.Weather.ClearWire()
 	wire.Zero(&m.Given)
+}
+
+// WriteWire is for package wire.
+func (m *SessionAge) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Since.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Age != 0 {
+		w.Int(2, int64(m.Age))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SessionAge) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Since.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.Age)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SessionAge) ClearWire() {
+	m.Since.ClearWire()
+	wire.Zero(&m.Age)
 }
 
 // WriteWire is for package wire.
@@ -4116,8 +4163,35 @@ func (m *SignIn) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(6) {
+		if m.Reusable {
+			w.Bool(1364, bool(m.Reusable))
+		}
+	}
+	if w.Has(6) {
+		if m.Reviews != 0 {
+			w.Uint(1365, uint64(m.Reviews))
+		}
+	}
+	if w.Has(6) {
 		if m.Length != 0 {
 			w.Int(1370, int64(m.Length))
+		}
+	}
+	if w.Has(6) {
+		{
+			at := w.Enter(1371)
+			m.since.WriteWire(w)
+			w.Leave(1371, at)
+		}
+	}
+	if w.Has(6) {
+		if m.taken != 0 {
+			w.Int(1372, int64(m.taken))
+		}
+	}
+	if w.Has(6) {
+		if m.followed {
+			w.Bool(1373, bool(m.followed))
 		}
 	}
 }
@@ -4142,8 +4216,20 @@ func (m *SignIn) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Lists)
 		case 1363:
 			wire.ReadBool(r, &m.Unanswered)
+		case 1364:
+			wire.ReadBool(r, &m.Reusable)
+		case 1365:
+			wire.ReadUint(r, &m.Reviews)
 		case 1370:
 			wire.ReadInt(r, &m.Length)
+		case 1371:
+			end := r.Enter()
+			m.since.ReadWire(r)
+			r.Leave(end)
+		case 1372:
+			wire.ReadInt(r, &m.taken)
+		case 1373:
+			wire.ReadBool(r, &m.followed)
 		default:
 			r.Skip()
 		}
@@ -4159,7 +4245,12 @@ func (m *SignIn) ClearWire() {
 	wire.Zero(&m.Refresh)
 	wire.Zero(&m.Lists)
 	wire.Zero(&m.Unanswered)
+	wire.Zero(&m.Reusable)
+	wire.Zero(&m.Reviews)
 	wire.Zero(&m.Length)
+	m.since.ClearWire()
+	wire.Zero(&m.taken)
+	wire.Zero(&m.followed)
 }
 
 // WriteWire is for package wire.
@@ -4981,6 +5072,16 @@ func (m *Sweep) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if len(m.Sessions) > 0 {
+			for i := range m.Sessions {
+				at := w.Begin(1367)
+				m.Sessions[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4994,6 +5095,11 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 1367:
+			next := wire.Next(r, &m.Sessions)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -5004,6 +5110,7 @@ func (m *Sweep) ReadWire(r *wire.Reader) {
 func (m *Sweep) ClearWire() {
 	wire.Zero(&m.Unproven)
 	wire.Zero(&m.Imports)
+	wire.Zero(&m.Sessions)
 }
 
 // WriteWire is for package wire.
