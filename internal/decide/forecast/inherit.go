@@ -24,6 +24,7 @@ func (s *section) restore(saved *savedSection) {
 	for _, z := range saved.Zones {
 		s.zone(z.Name).zoneMemory = z.zoneMemory
 	}
+	s.airNewZones()
 }
 
 // duplicate returns a copy of a section's own memory that shares nothing with it.

@@ -42,6 +42,7 @@ func (m *Models) SetWeather(w grid.Weather) {
 	*m.weatherOf(w.Zone) = w
 	for _, s := range m.sections {
 		s.prepared = false
+		s.airNewZones()
 	}
 }
 
@@ -87,6 +88,7 @@ func (m *Models) SetTransformer(row grid.Transformer) (moved bool) {
 	}
 	t.limit, t.otherHomes, t.zone = row.Limit, row.OtherHomes, s.zone(row.WeatherZone)
 	t.site.Rating, s.prepared, s.sited = float32(max(row.Nameplate, row.Limit)), false, false
+	s.airNewZones()
 	return moved
 }
 

@@ -136,8 +136,11 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	return mean + luck, luck
 }
 
+// housed reports whether it is a heater whose house has been fitted. One that was only just enrolled has none.
+func (d *device) housed() bool { return d.plant.Heats() && d.house.Warming > 0 }
+
 func (d *device) swing(z *zone) float32 {
-	if !d.plant.Heats() {
+	if !d.housed() {
 		return 0
 	}
 	rise := d.house.Warming * d.plant.Output(z.now)
@@ -163,7 +166,7 @@ func (d *device) houseState(swing float32) House {
 	if d.appliance != nil {
 		return House{Known: true, Debt: 60 * max(d.appliance.model().behind(d), 0)}
 	}
-	if d.heard == 0 || !d.plant.Heats() {
+	if d.heard == 0 || !d.housed() {
 		return House{}
 	}
 	swings := (celsius(d.setpoint) - d.temperature()) / (d.transformer.zone.deadband() / 2)

@@ -172,9 +172,8 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
 		z.rebaseAudit()
-		z.taughtNow = z.taughtAir(now.Minute()).Balance
-		z.now, z.minuteAgo, z.outdoorNow = z.air(now.Minute()), z.air(now.Minute()-1), z.outdoor(now.Minute())
-		z.minuteAgo.Balance, z.gust = z.minuteAgo.Balance+z.gust, 0
+		z.takeAir(now.Minute())
+		z.minuteAgo.Balance, z.gust, z.swept = z.minuteAgo.Balance+z.gust, 0, true
 	}
 	s.judgeRestarts()
 	s.underPanels = [2]int{s.underPanels[1], 0}

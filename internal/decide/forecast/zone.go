@@ -41,7 +41,8 @@ type zone struct {
 	// gust is how much colder houses have come to feel since the last sweep. Thermostats trail it as they do any other change.
 	gust float32
 
-	// As of the last sweep:
+	swept bool
+	// As of the last Tick, even if the zone is newer:
 	now, minuteAgo thermal.Air
 	outdoorNow     float32
 	taughtNow      float32 // the balance temperature of taughtAir
@@ -84,6 +85,20 @@ func newZone(weather *grid.Weather, index int) *zone {
 		z.typical[kind] = thermal.TypicalHouse(grid.Kind(kind))
 	}
 	return z
+}
+
+func (z *zone) takeAir(now protocol.Minute) {
+	z.taughtNow = z.taughtAir(now).Balance
+	z.now, z.minuteAgo, z.outdoorNow = z.air(now), z.air(now-1), z.outdoor(now)
+}
+
+// airNewZones gives weather to the zones that no Tick has reached, since their homes may be heard and measured before one does.
+func (s *section) airNewZones() {
+	for _, z := range s.zones {
+		if !z.swept {
+			z.takeAir(s.models.swept)
+		}
+	}
 }
 
 // checkWeather has the forecast judged. The houses feel the same whichever forecast is believed.

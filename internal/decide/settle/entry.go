@@ -81,7 +81,12 @@ type house struct {
 	Debt    float32 `wire:"3,whole"`
 }
 
-func (e *entry) afterDecode() { e.earlier = e.kept }
+func (e *entry) afterDecode() {
+	const infinite = 1 << 62 // as a whole number; format 5 and earlier have it for a heater that had no model yet
+	if e.earlier = e.kept; max(e.house.Debt, -e.house.Debt) >= infinite {
+		e.house = house{}
+	}
+}
 
 // hear takes what the state says of the device.
 func (e *entry) hear(facts *Facts) {

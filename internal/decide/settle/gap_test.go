@@ -2,6 +2,7 @@ package settle
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -244,4 +245,24 @@ func TestAMirrorsSunshineLastsThroughAGap(t *testing.T) {
 	h.silent = false
 	h.runUntil(end + 120)
 	wantWhole(t, h.report(1))
+}
+
+// Releases up to format 5 saved an infinite debt for a heater that was booked before it had a model.
+func TestASavedDebtThatWasInfiniteCountsAsUnknown(t *testing.T) {
+	estimate := func(house forecast.House) float64 {
+		h := newHomes()
+		for i := range h.samples {
+			h.samples[i].House = house
+		}
+		h.runUntil(start + 5)
+		h.silent = true
+		saved := h.book.Save("F")
+		h.book = New(h, h)
+		if err := h.book.Restore(saved); err != nil {
+			t.Fatal(err)
+		}
+		h.runUntil(restart + 30)
+		return h.report(1).ReboundKWh
+	}
+	near(t, "rebound kWh", estimate(forecast.House{Known: true, Debt: float32(math.Inf(1))}), estimate(forecast.House{}))
 }
