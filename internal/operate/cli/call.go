@@ -210,6 +210,7 @@ func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) 
 			if err != nil {
 				return err
 			}
+			id = result.Event.ID // an emergency cut may go on under another
 			if s.shown = schema.Version(result.FormerRevision); change.ByMin > 0 {
 				change.ShownKW = new(result.BookedKW + result.MovingKW)
 			}

@@ -140,8 +140,9 @@ func (s *State) Apply(c *Command) (Outcome, error) {
 
 func (s *State) carryOutCommand(c *Command) (Outcome, error) {
 	s.hurryImport(c)
+	late := s.checkFormer(c)
 	c = s.resolved(c)
-	if err := cmp.Or(s.checkAuthority(c), s.checkDocument(c), s.checkTimely(c)); err != nil {
+	if err := cmp.Or(s.checkAuthority(c), s.checkDocument(c), late, s.checkTimely(c)); err != nil {
 		return Outcome{}, err
 	}
 	if c.Refusal != nil {

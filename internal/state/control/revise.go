@@ -168,7 +168,7 @@ func (e *event) effect(r *revision, before, now protocol.Minute) (end protocol.M
 // order for the shards to preview, and a function that turns their offers into the answer.
 func (s *State) Consider(c *Command) (shard.Order, func(commitment.Offer) schema.ChangeResult, error) {
 	revised, err := c.Change.(*Revise).following(s).revised(s, c)
-	if err = cmp.Or(s.checkTimely(s.resolved(c)), err); err != nil {
+	if err = cmp.Or(s.checkFormer(c), s.checkTimely(s.resolved(c)), err); err != nil {
 		return shard.Order{}, nil, err
 	}
 	e := *revised

@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/model/commitment"
@@ -178,5 +179,38 @@ func TestARestoreMakesNoShedOfThoseThatItRefuses(t *testing.T) {
 	}
 	if c.state.Restore(1, c.now); len(c.state.ScopedEvents(c.now)) != 2 {
 		t.Errorf("two were called, and %d are listed", len(c.state.ScopedEvents(c.now)))
+	}
+}
+
+func TestALateChangeIsRefusedThoughItsShedGoesOnUnderANewNumber(t *testing.T) {
+	for _, guard := range []string{"version", "stamp"} {
+		for _, steps := range []string{"read extend takeover", "extend read takeover extend", "read takeover extend", "read takeover"} {
+			c := loaded(t)
+			for _, minutes := range []int{30, 60} {
+				c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
+				c.settle()
+			}
+			c.pass(5)
+			late := control.ReviseCommand("ann", 2, schema.ChangeRequest{RequestID: "late", ByMin: -20})
+			for i, step := range strings.Fields(steps) {
+				switch request := fmt.Sprint(step, i); {
+				case step == "extend":
+					c.must(control.ReviseCommand("bob", 2, schema.ChangeRequest{RequestID: request, ByMin: 20}))
+				case step == "takeover":
+					c.must(control.ReviseCommand("bob", 1, schema.ChangeRequest{RequestID: request, Cancel: true}))
+				case guard == "version":
+					late.Expected = schema.Version(c.event(2).Revision)
+				default:
+					late.Stamp = c.state.Index()
+				}
+				c.settle()
+			}
+			late.At = c.now
+			_, _, foreseen := c.state.Consider(late)
+			_, err := c.apply(late)
+			if stale := strings.Contains(steps, "extend"); c.event(2).ContinuedAs == 0 || stale != (err != nil) || stale != (foreseen != nil) {
+				t.Errorf("%s, by %s: the dry run gets %v, and the change %v", steps, guard, foreseen, err)
+			}
+		}
 	}
 }

@@ -39,7 +39,7 @@ async function prepareChange({ id, revision }, change) {
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds, which may end many hours later.')],
     verb: uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`,
     act: async () => {
-      const { unchanged } = await api.changeEvent({ id, revision: former_revision }, { ...change, shown_kw: extending ? addedKW : undefined });
+      const { unchanged } = await api.changeEvent({ id: event.id, revision: former_revision }, { ...change, shown_kw: extending ? addedKW : undefined });
       if (unchanged) throw new Error('the cut ended meanwhile');
     },
   };
