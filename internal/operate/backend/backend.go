@@ -136,9 +136,13 @@ func (b *Backend) gatherEach(ctx context.Context, shards []grid.Shard, request f
 func (b *Backend) gatherAll(ctx context.Context, shards []grid.Shard, request owner.Request) ([]shardReply, error) {
 	replies, missing, err := b.gather(ctx, shards, request)
 	if err == nil && missing > 0 {
-		err = schema.Errorf(schema.Unavailable, "%s did not answer; try again", schema.Count(missing, "shard"))
+		err = errMissing(missing)
 	}
 	return replies, err
+}
+
+func errMissing(shards int) error {
+	return schema.Errorf(schema.Unavailable, "%s did not answer; try again", schema.Count(shards, "shard"))
 }
 
 // query asks one shard's owner for a view.

@@ -22,7 +22,9 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	// Final figures keep the name that their feeder had then, so one that is not known now may yet be in the report.
 	unknown := b.CheckFeeder(query.Feeder)
 	if err == nil && unknown == nil {
-		shards, err = peek(b, func(s *control.State) ([]grid.Shard, error) { return narrow(s, shards, query) })
+		shards, err = peek(b, func(s *control.State) ([]grid.Shard, error) {
+			return narrow(s, shards, query, b.Now().After(event.End))
+		})
 	}
 	if err != nil {
 		return schema.Reduction{}, err
@@ -51,7 +53,10 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 		}
 	}
 	reduction := settle.Merge(parts...)
-	if reduction.Event == 0 && unknown != nil && missing == 0 {
+	if reduction.Event == 0 && query.Feeder != "" && missing > 0 {
+		return schema.Reduction{}, errMissing(missing)
+	}
+	if reduction.Event == 0 && unknown != nil {
 		return schema.Reduction{}, unknown
 	}
 	if reduction.Event == 0 {
@@ -75,14 +80,15 @@ func latest(r *schema.Reduction) float64 {
 }
 
 // narrow leaves those of an event's shards that hold what a query names.
-func narrow(s *control.State, shards []grid.Shard, query schema.ReductionQuery) ([]grid.Shard, error) {
+// Once its cut is over, a feeder's figures may be final, and so in the shards of transformers that it has since lost.
+func narrow(s *control.State, shards []grid.Shard, query schema.ReductionQuery, over bool) ([]grid.Shard, error) {
 	var holding control.Reach
 	var err error
 	switch {
 	case query.Transformer != "":
 		holding.Shards = make([]grid.Shard, 1)
 		_, holding.Shards[0], err = s.Directory.Transformer(query.Transformer)
-	case query.Feeder != "":
+	case query.Feeder != "" && !over:
 		holding, err = s.Directory.Resolve(schema.Scope{query.Feeder})
 	default:
 		return shards, nil

@@ -59,7 +59,7 @@ func (k *Amend) replacement(s *State, c *Command) (*event, error) {
 	case !old.amendable(c.At.Minute()):
 		return nil, schema.Errorf(schema.Conflict, "event %d begins within %d minutes or has begun, so only its end can be changed", k.Event, shard.Notice)
 	}
-	call := Call{Call: amended(old.call.Call, int(old.latest().end-old.order.Start), k.To)}
+	call := Call{Call: amended(s.callAgain(old).Call, int(old.latest().end-old.order.Start), k.To)}
 	call.RequestID, call.ShownKW = c.RequestID, k.ShownKW
 	e, err := call.event(s, c)
 	if err == nil {

@@ -55,7 +55,7 @@ func (s *State) importTransformer(c *Command, index uint64, row *grid.Transforme
 func (s *State) setTransformer(row grid.Transformer, in Lane) {
 	t := s.Directory.transformers.get(row.ID)
 	if row.Feeder != t.Feeder {
-		s.followTransformer(t.Feeder, row.Feeder)
+		s.followTransformer(t.ID, t.Feeder, row.Feeder)
 	}
 	if s.Level.Has(wire.Format6) {
 		s.followSpellings(&t.Transformer, &row)

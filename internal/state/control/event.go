@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -34,6 +35,8 @@ type event struct {
 	predecessor protocol.EventID `wire:"91"`
 	// carriedTo are the feeders that its transformers have joined, or been renamed to, since it was called.
 	carriedTo []string `wire:"240"`
+	// switched are those transformers, sorted.
+	switched []string `wire:"4100,since6"`
 	// asShown means that it could have had more, and was kept to the figure that its operator confirmed.
 	asShown bool `wire:"800,since5"`
 
@@ -171,7 +174,7 @@ func (s *State) followHome(from, to grid.Shard, now protocol.Minute) {
 func (e *event) feeders() []string { return slices.Concat(e.order.Feeders, e.carriedTo) }
 
 // followTransformer notes that a transformer, which stays in its events, is on another feeder.
-func (s *State) followTransformer(from, to string) {
+func (s *State) followTransformer(id, from, to string) {
 	for _, e := range s.events {
 		if max(e.lastEnd(), e.suspendedEnd()) < s.Passed().Minute() {
 			continue
@@ -179,7 +182,29 @@ func (s *State) followTransformer(from, to string) {
 		if feeders := e.feeders(); slices.Contains(feeders, from) && !slices.Contains(feeders, to) {
 			e.carriedTo = append(e.carriedTo, to)
 		}
+		if at, known := slices.BinarySearch(e.switched, id); !known && slices.Contains(e.order.Feeders, from) && s.Level.Has(wire.Format6) {
+			e.switched = slices.Insert(slices.Clone(e.switched), at, id)
+		}
 	}
+}
+
+// callAgain returns an event's call, with names that still reach its transformers if they have changed feeder.
+func (s *State) callAgain(e *event) Call {
+	call := e.call
+	if len(e.switched) == 0 {
+		return call
+	}
+	call.Scope = slices.DeleteFunc(slices.Clone(call.Scope), func(name string) bool {
+		_, _, err := s.Directory.Select(schema.Scope{name})
+		return err != nil
+	})
+	named, _, _ := s.Directory.Select(call.Scope) // each name is known
+	for _, id := range e.switched {
+		if t := s.Directory.transformers.get(id); !slices.Contains(named.Feeders, t.Feeder) {
+			call.Scope = append(call.Scope, id)
+		}
+	}
+	return call
 }
 
 func (s *State) describe(e *event, now protocol.Instant) schema.Event {

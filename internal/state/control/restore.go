@@ -171,7 +171,7 @@ func (k *Confirm) apply(s *State, c *Command) (Outcome, error) {
 	case !e.unconfirmed(c.At.Minute()):
 		return Outcome{}, schema.Errorf(schema.Conflict, "event %d is not waiting to be confirmed; call a new event instead", k.Event)
 	}
-	call, start := e.call, max(e.order.Start, c.At.Minute()+1)
+	call, start := s.callAgain(e), max(e.order.Start, c.At.Minute()+1)
 	call.RequestID, call.Start, call.DurationMin = c.RequestID, start.Start().Time(), int(e.suspendedEnd()-start)
 	call.Shape = reshaped(call.Shape, int(start-e.order.Start), int(e.suspendedEnd()-e.order.Start))
 	outcome, err := call.apply(s, c)

@@ -6664,6 +6664,14 @@ func (m *event) WriteWire(w *wire.Writer) {
 			w.Bool(1762, bool(m.restored))
 		}
 	}
+	if w.Has(6) {
+		if len(m.switched) > 0 {
+			for i := range m.switched {
+				w.String(4100, string(m.switched[i]))
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -6729,6 +6737,9 @@ func (m *event) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.replacedRevision)
 		case 1762:
 			wire.ReadBool(r, &m.restored)
+		case 4100:
+			next := wire.Next(r, &m.switched)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -6756,6 +6767,7 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.queued)
 	wire.Zero(&m.replacedRevision)
 	wire.Zero(&m.restored)
+	wire.Zero(&m.switched)
 }
 
 // WriteWire is for package wire.
