@@ -64,6 +64,18 @@ func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
 	x.checkPromises(twin, t.Errorf)
 }
 
+// In these seeds an event has no promise on one feeder, where homes warm or catch up beside another event's cut.
+func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
+	twin := newMix(t, 0)
+	twin.pass(mixMinutes)
+	for _, seed := range []int{830, 844, 990} {
+		x := newMix(t, seed)
+		x.play()
+		x.pass(mixMinutes - len(x.loads))
+		x.checkPromises(twin, t.Errorf)
+	}
+}
+
 // This is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md. Once that is mended, assert the opposite.
 func TestASmallAskBesideHomesAtTheirLimitIsStillReportedShort(t *testing.T) {
 	twin, x, shown := newMix(t, 0), newMix(t, 602), false

@@ -32,12 +32,17 @@ func (n *neighbourhood) drag(order Order) (drag commitment.Profile) {
 // excess returns by how much the last simulation has an order's transformers pass their baselines in its cut, where any order applies to them.
 func (r *round) excess(order *Order) (drag commitment.Profile) {
 	for k := 1; k < len(r.Steps); k++ {
-		var excess float32
+		var excess, inCuts float32
 		for i := range r.sites {
-			if s := &r.sites[i]; order.covers(s.position) && len(s.standing) > 0 {
+			switch s := &r.sites[i]; {
+			case !order.covers(s.position) || len(s.standing) == 0:
+			case s.Orders&r.InForce[k] != 0:
+				inCuts += s.Load(k) - s.Baseline[k]
+			default:
 				excess += s.Load(k) - s.Baseline[k]
 			}
 		}
+		excess += max(inCuts, 0) // what other orders cut is theirs, and makes up for nothing outside their scopes
 		step := commitment.Span{From: max(r.Steps[k].From, order.Start), Until: min(r.Steps[k].Until, order.End)}
 		if excess > 0 && !step.Empty() {
 			drag = drag.Plus(commitment.Flat(step, commitment.Watts(measure.Watts(excess))))

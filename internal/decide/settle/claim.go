@@ -70,6 +70,8 @@ const (
 	// Of those that recover, and of those that cut, one that held the device comes before one that pays it nothing.
 	rankRecovering
 	rankRecoveringGave
+	// It cuts, but has no promise in this section. The promises of those that have one are net of what the device does.
+	rankUnpromised
 	rankCutting
 	rankCuttingGave
 	ranks
@@ -83,6 +85,8 @@ func (t *target) claim(m protocol.Minute) (weight float32, r rank) {
 		return 0, rankNone
 	case m < t.ownFrom || t.ownFrom == e.End || m >= e.End && !t.served || t.apart && !t.gave:
 		return 1, rankNone
+	case m < e.End && e.Admitted <= 0 && !e.Shed && !t.gave:
+		return t.sharedDepth * e.promisedIn(m), rankUnpromised
 	case m < e.End:
 		weight, r = t.sharedDepth*e.promisedIn(m), rankCutting
 	case m < t.nextCut:
