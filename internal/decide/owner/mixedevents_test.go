@@ -270,3 +270,13 @@ func TestAHomeThatAnAmendmentLetsGoGetsNoRow(t *testing.T) {
 		x.checkRolls()
 	}
 }
+
+// This is expected to fail: see journal/bugs/amendment_beside_an_event_leaves_empty_rows.md. Once that is mended, add its seed to the test above.
+func TestAnAmendmentBesideAnotherEventStillLeavesEmptyRows(t *testing.T) {
+	x := newMix(t, 1204)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	if len(x.view(owner.Query{Settlement: 4}).Settlement) == x.state.Event(4).Planned.Len() {
+		t.Error("only the homes that it counts have rows,", mended)
+	}
+}
