@@ -35,3 +35,13 @@ func (a *Account) OwesUnderLost(p *protocol.Plan, unknown WattMinutes, now proto
 	follower.Owed = max(follower.Owed+unknown, a.debtor(a.Normal).swing)
 	return follower.owedUnder(p, now)
 }
+
+// MostOwed returns the most that any lost plans can have left a heater owing as minute now begins: they held it off in
+// every minute since its plans were last sure. It reports false if that says nothing.
+func (a *Account) MostOwed(now protocol.Minute) (WattMinutes, bool) {
+	if a.Sure == nil || a.Sure.OwedAt > now || !a.Nameplate.Kind.Warms() {
+		return 0, false
+	}
+	d := a.debtor(a.Normal)
+	return max(a.Sure.Owed, d.swing) + energy(d.needs, now-a.Sure.OwedAt), true
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -128,6 +129,9 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	if plan.End() > 0 && plan.Start() <= a.now {
 		owed = max(owed, lostDebt(account))
 	}
+	if most, known := account.MostOwed(a.now); known && a.Level.Has(wire.Format6) {
+		owed = min(owed, most)
+	}
 	later := slices.DeleteFunc(slices.Clone(account.Plans), func(p *protocol.Plan) bool { return p.Version <= plan.Version })
 	account.Plans, account.Owed, account.OwedAt = append([]*protocol.Plan{plan}, later...), owed, a.now
 	account.Held, account.Issued = plan.Version, max(account.Issued, plan.Version)
@@ -151,6 +155,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 			e.Planned.add(s.Slot)
 			e.Armed.add(s.Slot)
 			e.PlansEnd = max(e.PlansEnd, plan.End())
+			a.noteWarming(account, plan, e)
 		})
 		a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: plan.Version})
@@ -159,6 +164,12 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	for i := range d.Recalls {
 		r := &d.Recalls[i]
 		r.Through, r.Made, r.Needed = max(r.Through, plan.Version), max(r.Made, plan.Version), 0
+		// The backup's plan may not have preheated it. If it were freed at once, it would take the room of neighbours that wait their turn.
+		if e := a.Event(r.Event); e != nil && !e.cuts() {
+			if from := a.WarmedFrom(account, e); from != 0 {
+				r.WarmedFrom = min(cmp.Or(r.WarmedFrom, from), from)
+			}
+		}
 	}
 	a.changed(d.Transformer)
 }

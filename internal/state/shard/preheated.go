@@ -18,6 +18,16 @@ func (s *State) warms(account *ledger.Account, plan *protocol.Plan, e *Event) bo
 		account.Nameplate.Kind.Warms() && slices.Contains(plan.Events, e.Event)
 }
 
+// noteWarming keeps when an event's preheating began, given a plan that serves it.
+func (a *applier) noteWarming(account *ledger.Account, plan *protocol.Plan, e *Event) {
+	if (e.WarmedFrom == 0 || plan.Start() < e.WarmedFrom) && a.warms(account, plan, e) {
+		e.WarmedFrom = plan.Start()
+		if old := a.Event(e.Replaces); old != nil && old.WarmedFrom != 0 && old.WarmedFrom < a.now { // its homes are warm already
+			e.WarmedFrom = min(e.WarmedFrom, old.WarmedFrom)
+		}
+	}
+}
+
 // WarmedFrom returns the minute from which a device's home counts as preheated for an event, or zero if no plan that it may hold does that.
 func (s *State) WarmedFrom(account *ledger.Account, e *Event) (from protocol.Minute) {
 	// The first minutes move nobody far from their own cycle.

@@ -23,12 +23,7 @@ func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 			e.Planned.add(slot)
 		}
 		e.PlansEnd = max(e.PlansEnd, plan.End())
-		if (e.WarmedFrom == 0 || plan.Start() < e.WarmedFrom) && a.warms(a.Account(slot), plan, e) {
-			e.WarmedFrom = plan.Start()
-			if old := a.Event(e.Replaces); old != nil && old.WarmedFrom != 0 && old.WarmedFrom < a.now { // its homes are warm already
-				e.WarmedFrom = min(e.WarmedFrom, old.WarmedFrom)
-			}
-		}
+		a.noteWarming(a.Account(slot), plan, e)
 	})
 	a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 	a.result.Devices = append(a.result.Devices, slot)
