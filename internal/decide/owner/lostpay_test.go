@@ -83,6 +83,18 @@ func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
 	}
 }
 
+func TestACutThatWasShortenedAfterTheBackupIsPaidForWhatWasMade(t *testing.T) {
+	for _, limit := range []protocol.Watts{64_000, 100_000} {
+		for _, made := range []protocol.Minute{30, 60} {
+			r := newRig(t, 1, 20)
+			r.setLimit(limit)
+			if gave, paid := r.payAfterALateRestore(made); paid > gave*1.1 || paid < gave*2/3 || gave < 5 {
+				t.Errorf("under %d W, a cut of %d minutes gave %.1f kWh, and %.1f is paid for", limit, made, gave, paid)
+			}
+		}
+	}
+}
+
 // Expected to fail: a fault that is still open.
 func TestACancelledCutIsStillPaidWhereDevicesKeepOnlyVersions(t *testing.T) {
 	if _, paid := newPayRig(t, true).payAfterALateRestore(0); paid == 0 {

@@ -2,6 +2,7 @@ package settle
 
 import (
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -13,6 +14,8 @@ type gap struct {
 	// own is the device's plans, and heater those of the heater in a battery's home.
 	own, heater plans
 	until       protocol.Instant
+	// givenUp has the minutes that its last plan shows to have been taken from a cut, by a change that a restore lost.
+	givenUp commitment.Span
 	// chill is the watt-minutes by which the house was below its setpoint, before its plan withheld any.
 	chill float32
 	// build is the house that its thermostat is being run in, if any, and cycles the draw in each minute that such runs have found.
@@ -121,7 +124,7 @@ func (g *gap) fill(drawn, supplied float32, p *poster) {
 		}
 		// What its plan and its habit cannot explain was for another programme, and would have been anyway.
 		unasked := max(supply-mostScale*max(e.supply, e.asked), 0)
-		p.post(e.minute, e.part, e.baseline-unasked, e.draw-supply, confirmed)
+		p.post(e.minute, e.part, g.credited(e.minute, e.baseline-unasked, e.draw-supply), e.draw-supply, confirmed)
 	}
 }
 
@@ -163,7 +166,7 @@ func (g *gap) estimate(p *poster, overrideRate float32) {
 			overridden = min(overridden+overrideRate*e.part/60, 1)
 			watts += overridden * (g.overriddenDraw(e.baseline) - watts)
 		}
-		p.post(m, e.part, e.baseline, watts, certainty)
+		p.post(m, e.part, g.credited(m, e.baseline, watts), watts, certainty)
 	}
 }
 

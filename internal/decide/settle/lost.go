@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
@@ -30,6 +31,9 @@ func (g *gap) standInForLostPlans() {
 		r := g.row(a.ID)
 		if !r.excused && (g.earlier == nil || !slices.Contains(g.earlier.Events, a.ID)) {
 			g.addCut(&plan, a, from, until)
+		}
+		if end, told := g.toldEnd(a.ID); told && end != 0 {
+			g.givenUp = commitment.Span{From: end, Until: max(g.givenUp.Until, a.End)}
 		}
 		made := g.cutUntil(&plan, a.ID, from, until)
 		if made < until {
@@ -58,10 +62,24 @@ func (g *gap) addCut(plan *protocol.Plan, a *account, from, until protocol.Minut
 	}
 }
 
+// toldEnd returns when the cuts of the device's last plan ended, and whether that tells of an event.
+func (g *gap) toldEnd(event protocol.EventID) (protocol.Minute, bool) {
+	last := cmp.Or(g.own.last, new(protocol.Plan))
+	return last.CutEnd, max(last.End(), last.CutEnd) > 0 && slices.Contains(last.Events, event)
+}
+
+// credited returns the baseline to book for minute m. A home that rests in its recovery earns nothing by that, though the restored event is still cutting.
+func (g *gap) credited(m protocol.Minute, baseline, actual float32) float32 {
+	if g.givenUp.Has(m) {
+		return actual
+	}
+	return baseline
+}
+
 // cutUntil returns how far a cut was made, of the minutes for which a plan has it.
 func (g *gap) cutUntil(plan *protocol.Plan, event protocol.EventID, from, until protocol.Minute) protocol.Minute {
-	if last := g.own.last; last != nil && max(last.End(), last.CutEnd) > 0 && slices.Contains(last.Events, event) {
-		return max(from, min(until, last.CutEnd))
+	if end, told := g.toldEnd(event); told {
+		return max(from, min(until, end))
 	}
 	if g.sample.Mode != protocol.ModeNormal || g.sample.Battery {
 		return until
