@@ -19,7 +19,7 @@ type leaver struct {
 	// untouched means that its plan has left it free until then, and unanswered that it has a plan to answer, so it gets no other unless that is the last.
 	untouched, unanswered    bool
 	battery, medical, silent bool
-	// freedUntil, unless zero, is when an override ends that its plan's cuts outlast. No planner sees to it until then.
+	// freedUntil, unless zero, is when an override ends that its plan outlasts. No planner sees to it until then.
 	freedUntil protocol.Minute
 }
 
@@ -58,7 +58,7 @@ func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
 		Excess: excess, account: account, old: a.Newest(), unanswered: len(a.Unanswered()) > 0,
 		battery: a.Nameplate.Kind.Supplies(), silent: r.Silent(a.Slot), medical: !a.Nameplate.Kind.Supplies() && r.State.Medical(a.Slot),
 	}
-	if until := r.State.Devices[a.Slot].FreedUntil(); r.Now < until && until < min(l.old.CutEnd, l.Until) && !l.Excluded {
+	if until := r.State.Devices[a.Slot].FreedUntil(); r.Now < until && until < min(l.old.End(), l.Until) && !l.Excluded {
 		l.freedUntil = until
 	}
 	// A plan that is declined as late is made again, so one that has not begun tries for the next minute.

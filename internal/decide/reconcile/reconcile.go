@@ -82,15 +82,16 @@ func (r *Reconciler) Outstanding(marks []Mark, street Street) []Mark {
 	return marks
 }
 
-// overridden reports whether a device's resident has freed it until every cut, protecting turn and standby that it may hold is over. No withdrawal would change what it draws.
+// overridden reports whether a device's resident has freed it until every cut, protecting turn and standby that it may hold is over,
+// and after a cancel or a shortening its recovery too. No withdrawal would change what it draws.
 func (r *Reconciler) overridden(a *ledger.Account) bool {
 	d := &r.State.Devices[a.Slot]
 	outlasts := func(plan *protocol.Plan) bool {
-		cutEnd := plan.CutEnd
-		for _, recall := range d.Recalls { // a withdrawal may have ended the cut, and left its holds
-			cutEnd = max(cutEnd, recall.Until)
+		end := plan.End()
+		if len(d.Recalls) == 0 && !ledger.Slotless(plan) {
+			end = min(end, plan.CutEnd)
 		}
-		return max(min(cutEnd, plan.End()), plan.Standby()) > d.FreedUntil() || ledger.Slotless(plan) && plan.End() > d.FreedUntil()
+		return max(end, plan.Standby()) > d.FreedUntil()
 	}
 	return d.FreedUntil() > r.Now && max(d.ReleasedUntil, d.UnsureUntil) <= r.Now && !r.State.Medical(a.Slot) && !slices.ContainsFunc(a.Plans, outlasts)
 }
