@@ -92,8 +92,8 @@ func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 		if drawn := r.peakQuarterHour(15); drawn > usual*103/100 {
 			t.Errorf("the homes drew %d W, and at most %d W with no event", drawn, usual)
 		}
-		if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{Event: 1}); held > left.Reachable || r.alarmed("not_in_force", "t0") {
-			t.Fatalf("%d homes are still to be held, which must be counted and raise no alarm; outstanding: %+v", held, left)
+		if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{Event: 1}); held > left.Reachable || r.stuck("t0") {
+			t.Fatalf("%d homes are still to be held, which must be counted and raise no critical alarm; outstanding: %+v", held, left)
 		}
 		r.each(func(h *home) {
 			if h.indoor < calling && h.heldOff(r.minute(0), r.minute(1)) > 0 {

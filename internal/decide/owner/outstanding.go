@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -13,13 +14,7 @@ const InForceWithin = 5 * protocol.OneMinute
 
 // outstanding counts the homes in which some change is not yet in force.
 func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding) {
-	transformers := o.backlog
-	if o.unwitnessed || o.easingOut() || o.endingOrders() {
-		transformers = nil
-		for t := range o.transformers {
-			transformers = append(transformers, int32(t))
-		}
-	}
+	transformers := o.markable()
 	if home := o.state.FindHome(q.Home); home != nil {
 		transformers = []int32{home.Behind()}
 	} else if t, known := o.state.FindTransformer(q.Transformer); known {
@@ -36,10 +31,21 @@ func (o *Owner) outstanding(q schema.OutstandingQuery) (count schema.Outstanding
 	return count
 }
 
+// markable lists the transformers that may have marks.
+func (o *Owner) markable() (transformers []int32) {
+	if !o.unwitnessed && !o.easingOut() && !o.endingOrders() {
+		return o.backlog
+	}
+	for t := range o.transformers {
+		transformers = append(transformers, int32(t))
+	}
+	return transformers
+}
+
 // markedHomes finds a transformer's homes that have a mark which passes a test. One is silent if all such devices in it are.
 func (o *Owner) markedHomes(index int32, test func(mark) bool) (reachable []string, silent int) {
 	var inTouch, all []string
-	for _, m := range slices.Concat(o.possibleMarks(index), o.easingMarks(index), o.overstayMarks(index)) {
+	for _, m := range slices.Concat(o.possibleMarks(index), o.plannedMarks(index)) {
 		if home := o.state.Devices[m.Slot].Home; !m.Unasked && test(m) {
 			if all = append(all, home); !o.silent(m.Slot) {
 				inTouch = append(inTouch, home)
@@ -60,20 +66,64 @@ func (o *Owner) possibleMarks(index int32) (marks []mark) {
 		return o.marksOf(index)
 	}
 	for _, found := range o.reconciler.Outstanding(nil, o.street(index)) {
-		marks = append(marks, mark{found, o.now})
+		marks = append(marks, mark{Mark: found, since: o.now})
 	}
 	return marks
 }
 
+// plannedMarks returns a transformer's marks for devices that are to leave their plans as room allows.
+func (o *Owner) plannedMarks(index int32) []mark {
+	marks, known := slices.Concat(o.easingMarks(index), o.overstayMarks(index)), o.transformers[index].planned
+	for i := range marks {
+		marks[i] = mark{Mark: marks[i].Mark, since: min(o.now, o.markedSince(known, marks[i].Slot)), planned: true}
+	}
+	return marks
+}
+
+// datePlannedMarks runs once a minute. Such marks come and go with no command, on transformers that need not be listed.
+func (o *Owner) datePlannedMarks() {
+	possible := o.easingOut() || o.endingOrders()
+	for index := range o.transformers {
+		if t := &o.transformers[index]; possible {
+			t.planned = o.plannedMarks(int32(index))
+		} else {
+			t.planned = nil
+		}
+	}
+}
+
+// markedSince returns since when a device that is marked now has been so while in touch, given the marks before.
+func (o *Owner) markedSince(known []mark, slot grid.Slot) protocol.Instant {
+	if i := slices.IndexFunc(known, func(m mark) bool { return m.Slot == slot }); i >= 0 && !o.silent(slot) {
+		return known[i].since
+	}
+	return o.now
+}
+
 // overdueAlarms raises one for each transformer on which a change has not taken effect in time, in homes that are in touch.
+// It is only a warning if every such home's wait is planned.
 func (o *Owner) overdueAlarms() (alarms []schema.Alarm) {
-	for _, index := range o.backlog {
-		if overdue, _ := o.markedHomes(index, func(m mark) bool { return o.now.Sub(m.since) >= InForceWithin }); len(overdue) > 0 {
-			t := o.state.Transformers[index]
+	for _, index := range o.markable() {
+		overdue := func(planned bool) []string {
+			homes, _ := o.markedHomes(index, func(m mark) bool { return m.planned == planned && o.now.Sub(m.since) >= InForceWithin })
+			return homes
+		}
+		if soft := &o.transformers[index]; !soft.listed && len(soft.planned) == 0 {
+			continue
+		}
+		homes, severity := overdue(false), schema.Critical
+		why := "Either their devices take no new plans, or the transformer or the feeder's ceiling has no room to let them go."
+		waiting := slices.DeleteFunc(overdue(true), func(home string) bool { return slices.Contains(homes, home) })
+		if len(homes) == 0 {
+			homes, severity, why = waiting, schema.Warning, "They take turns until the transformer and the feeder have room to let them go."
+		} else if len(waiting) > 0 {
+			why += fmt.Sprintf(" Others take turns until there is room: %s.", schema.Some(waiting))
+		}
+		if t := o.state.Transformers[index]; len(homes) > 0 {
 			alarms = append(alarms, schema.Alarm{
-				ID: "not_in_force:" + t.ID, Code: "not_in_force", Severity: schema.Critical, Feeder: t.Feeder, Transformer: t.ID,
-				Message: fmt.Sprintf("A confirmed change has not taken effect after %d minutes, in %s in touch: %s. "+
-					"Either their devices take no new plans, or the transformer or the feeder's ceiling has no room to let them go.", InForceWithin/protocol.OneMinute, schema.Count(len(overdue), "home"), schema.Some(overdue)),
+				ID: "not_in_force:" + t.ID, Code: "not_in_force", Severity: severity, Feeder: t.Feeder, Transformer: t.ID,
+				Message: fmt.Sprintf("A confirmed change has not taken effect after %d minutes, in %s in touch: %s. %s",
+					InForceWithin/protocol.OneMinute, schema.Count(len(homes), "home"), schema.Some(homes), why),
 			})
 		}
 	}

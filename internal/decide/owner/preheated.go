@@ -13,7 +13,7 @@ func (o *Owner) easingOut() bool {
 	return slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Cut().Empty() && e.PlansEnd > o.now.Minute() })
 }
 
-// easingMarks returns a mark for each such device on a transformer. It is outstanding, but never overdue: its wait is planned.
+// easingMarks returns a mark for each such device on a transformer.
 func (o *Owner) easingMarks(index int32) (marks []mark) {
 	accounts := o.state.Transformers[index].Ledger.Accounts
 	for i := range accounts {
@@ -21,7 +21,7 @@ func (o *Owner) easingMarks(index int32) (marks []mark) {
 			continue
 		}
 		if events := o.state.EasingOut(accounts[i].Slot, o.now.Minute()); events != nil {
-			marks = append(marks, mark{reconcile.Mark{Slot: accounts[i].Slot, Events: events}, o.now})
+			marks = append(marks, mark{Mark: reconcile.Mark{Slot: accounts[i].Slot, Events: events}})
 		}
 	}
 	return marks

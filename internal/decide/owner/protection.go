@@ -208,7 +208,7 @@ func (o *Owner) overstayMarks(index int32) (marks []mark) {
 		if !a.Departed && slices.ContainsFunc(a.Plans, func(p *protocol.Plan) bool {
 			return planner.Protective(p) && p.End() > max(from, o.state.Devices[a.Slot].FreedUntil())
 		}) {
-			marks = append(marks, mark{reconcile.Mark{Slot: a.Slot}, o.now})
+			marks = append(marks, mark{Mark: reconcile.Mark{Slot: a.Slot}})
 		}
 	}
 	return marks

@@ -31,6 +31,8 @@ type backlog struct {
 	// marked says that marks is up to date.
 	marked bool
 	marks  []mark
+	// planned is what plannedMarks gave as the minute began.
+	planned []mark
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
@@ -44,6 +46,8 @@ type mark struct {
 	reconcile.Mark
 	// since is when it was marked, or last found silent.
 	since protocol.Instant
+	// planned means that nothing is to be withdrawn: the planner lets it go as room allows.
+	planned bool
 }
 
 // followBacklog lists the transformers on which an applied command may have left something to withdraw.
@@ -130,7 +134,9 @@ func (o *Owner) list(index int32, ordered bool) {
 func (o *Owner) reviewBacklog() {
 	now := o.now.Minute()
 	again := o.reviewedIn != now
-	o.reviewedIn = now
+	if o.reviewedIn = now; again {
+		o.datePlannedMarks()
+	}
 	for _, s := range o.sections {
 		if again {
 			s.surveyed = nil
@@ -274,11 +280,7 @@ func (o *Owner) marksOf(index int32) []mark {
 	}
 	var marks []mark
 	for _, found := range o.reconciler.Outstanding(nil, o.street(index)) {
-		m := mark{found, o.now}
-		if i := slices.IndexFunc(t.marks, func(old mark) bool { return old.Slot == m.Slot }); i >= 0 && !o.silent(m.Slot) {
-			m.since = t.marks[i].since
-		}
-		marks = append(marks, m)
+		marks = append(marks, mark{Mark: found, since: o.markedSince(t.marks, found.Slot)})
 	}
 	t.marks, t.marked = marks, true
 	return marks
