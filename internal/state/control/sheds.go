@@ -107,10 +107,10 @@ func (s *State) resolved(c *Command) *Command {
 // Each of those counted its revisions from 1, so a version that may be a stale one of theirs is refused too.
 func (s *State) checkFormer(c *Command) error {
 	r, revises := c.Change.(*Revise)
-	if !revises || !s.Level.Has(wire.Format6) {
+	if !revises {
 		return nil
 	}
-	for id, last := r.Event, r.following(s).Event; id != last; id = s.event(id).successor {
+	for id, last := r.Event, s.resolved(c).Change.(*Revise).Event; id != last; id = s.event(id).successor {
 		if had := s.event(s.event(id).successor).replacedRevision; had > 1 && c.Expected != 0 && c.Expected <= schema.Version(had) {
 			return schema.Errorf(schema.Conflict, "event %d has been changed, and goes on as event %d; nothing was changed, so read and change that one", id, last)
 		}
