@@ -149,6 +149,8 @@ type deviceMemory struct {
 	rests   restingPoint `wire:"762,since5"`
 	flow    gridFlow     `wire:"763,since5"`
 	call    keptCall     `wire:"1910,since6"`
+	// ifKept is its twin had its thermostat kept its call through power cuts. It is nil unless that is in doubt.
+	ifKept *twin `wire:"2470,since6"`
 	// mirror is nil unless its house has walls or its heater modulates.
 	mirror *mirror `wire:"840,since5"`
 	// diary is nil unless its sensor is coarse.

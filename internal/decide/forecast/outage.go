@@ -83,6 +83,7 @@ func (d *device) followOutage(now protocol.Minute) bool {
 	t := d.twinAt(d.PowerCutAt, celsius(d.setpoint))
 	t.powerCut(d.PowerBackAt)
 	d.twin, d.poweredSince = new(t), d.PowerBackAt
+	d.upsetIfKept(d.PowerCutAt, func(t *twin) { t.powerCut(d.PowerBackAt) })
 	d.foreseen = nil
 	t.catchUp(d, now)
 	d.mirrorPowerCut(now)

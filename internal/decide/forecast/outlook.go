@@ -31,7 +31,9 @@ type Outlook struct {
 	Other Blocks
 	// Load is the section's whole load had no event been called.
 	Load Blocks
-	// Passed is the no-event load in the blocks before Start, newest first. It is zero where unknown.
+	// Unproven is the part of Load that rests on thermostats coming back from a power cut at rest, where they have not shown that.
+	Unproven Blocks
+	// Passed is the proven no-event load in the blocks before Start, newest first. It is zero where unknown.
 	Passed [PassedBlocks]protocol.Watts
 	// OverrideRate is the share of homes expected to override in each hour of a cut, and OverrideError its standard deviation.
 	OverrideRate, OverrideError float64
@@ -56,7 +58,7 @@ type Outlook struct {
 // Block returns the index of the block that holds minute m, or the nearest one.
 func (o *Outlook) Block(m protocol.Minute) int { return blockIndex(o.Start, m) }
 
-// Peak returns the highest no-event load in the blocks that hold the minutes from
+// Peak returns the highest proven no-event load in the blocks that hold the minutes from
 // one through another, past or future. It is the default ceiling on recovery.
 func (o *Outlook) Peak(from, through protocol.Minute) (peak protocol.Watts) {
 	for age, load := range o.Passed {
@@ -65,7 +67,7 @@ func (o *Outlook) Peak(from, through protocol.Minute) (peak protocol.Watts) {
 		}
 	}
 	for block := o.Block(from); through >= o.Start && block <= o.Block(through); block++ {
-		peak = max(peak, o.Load[block])
+		peak = max(peak, o.Load[block]-o.Unproven[block])
 	}
 	return peak
 }
@@ -103,6 +105,8 @@ type Transformer struct {
 	Hidden Blocks
 	// Allowance is headroom to hold back while its meter or its weather is doubted. It is no part of the expected load.
 	Allowance Blocks
+	// Unproven is as in Outlook, for its own heaters.
+	Unproven Blocks
 	// Metered is the meter's last usable reading, for the interval that ended at MeteredAt.
 	Metered    protocol.Watts
 	MeteredAt  protocol.Instant
@@ -205,6 +209,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
 	}
+	m.findUnproven(o, later.Minute())
 	if later == now && m.supposed == nil {
 		m.startFromMirrors(heaters, now)
 	}

@@ -74,6 +74,7 @@ func (d *device) followSetpoint(now protocol.Instant, elapsed float32, plan *pro
 		}
 		d.twin = new(d.twinAt(changed, before))
 		d.twin.retarget(setpoint)
+		d.upsetIfKept(changed, func(t *twin) { t.retarget(setpoint) })
 		d.mirrorChange(now.Minute(), hours(min(now, d.At).Sub(changed.Start()))-elapsed)
 		d.noteUnsavedSetpoint()
 		if d.shadow.offset += before - setpoint; d.habit == nil && ordinary {
@@ -110,15 +111,19 @@ func (d *device) prospect(c *climate, now protocol.Minute) *prospect {
 	if d.twin == nil && d.habit == nil {
 		return nil
 	}
-	setpoint := celsius(d.setpoint)
-	if p := d.foreseen; p != nil && p.from <= now && p.from/lessonMinutes == now/lessonMinutes && p.setpoint[0] == setpoint {
+	if p := d.foreseen; p != nil && p.from <= now && p.from/lessonMinutes == now/lessonMinutes && p.setpoint[0] == celsius(d.setpoint) {
 		return p
 	}
-	p := &prospect{from: now}
+	return d.prospectOf(d.twin, c, now)
+}
+
+// prospectOf runs one of the heater's twins, which may be nil.
+func (d *device) prospectOf(upset *twin, c *climate, now protocol.Minute) *prospect {
+	p, setpoint := &prospect{from: now}, celsius(d.setpoint)
 	d.foreseeSetpoints(&p.setpoint, c.start, now)
 	var t twin
-	if d.twin != nil {
-		t = d.twinAt(now, setpoint)
+	if upset != nil {
+		t = d.copyAt(upset, now, setpoint)
 	}
 	for block := 0; block < BlockCount; {
 		until := p.stride(block)

@@ -196,13 +196,14 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 	}
 	s.protected.follow(whole, cutting)
 	s.guessCalls(now.Minute())
+	s.doubtCalls()
 	for _, z := range s.zones {
 		s.auditZone(z, now)
 		s.followMirrors(z, now, elapsed)
 	}
 	s.calibration.solve()
 	s.perHome = other / max(s.size(), 1)
-	s.passed.add(now.Minute()-1, other+heating)
+	s.passed.add(now.Minute()-1, other+heating-s.unprovenNow(now))
 }
 
 // sweepDevices notes what a transformer's devices drew, and returns what they would have drawn with no event.

@@ -28,6 +28,8 @@ type twin struct {
 	darkUntil protocol.Minute   `wire:"3"` // the end of its last power cut
 	setpoint  float32           `wire:"4"`
 	phases    [twinPhases]phase `wire:"5,columns"`
+	// keepsCall means that it keeps its call through a power cut, whatever its device is taken to do.
+	keepsCall bool `wire:"2471,since6"`
 }
 
 // phase is one of the places in its cycle where a house might be.
@@ -41,9 +43,13 @@ type phase struct {
 
 // twinAt returns a copy of the heater's twin in minute m, or else one that begins then, at the given setpoint.
 func (d *device) twinAt(m protocol.Minute, setpoint float32) twin {
+	return d.copyAt(d.twin, m, setpoint)
+}
+
+func (d *device) copyAt(of *twin, m protocol.Minute, setpoint float32) twin {
 	z := d.transformer.zone
-	if d.twin != nil {
-		t := *d.twin
+	if of != nil {
+		t := *of
 		if t.catchUp(d, m); t.alive() {
 			return t
 		}
@@ -146,7 +152,7 @@ func (t *twin) run(d *device, until protocol.Minute, a thermal.Air) (energy floa
 	}
 	restUntil := t.darkUntil + max(protocol.Minute(d.rest+0.5), 0)
 	for t.at < until && t.alive() {
-		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband(), wallRate: wallRate}, min(until, t.at+longest)
+		r, next := room{device: d, air: a, setpoint: t.setpoint, band: z.deadband(), wallRate: wallRate, keepsCall: t.keepsCall || d.call.keeps}, min(until, t.at+longest)
 		if t.at < t.darkUntil {
 			r.resting, next = true, min(next, t.darkUntil)
 			r.air.Balance = z.outdoor(t.at) // the appliances are off too
@@ -171,6 +177,7 @@ type room struct {
 	setpoint, band float32
 	wallRate       float32 // the share of their gap to the air that the walls close in an hour
 	resting        bool
+	keepsCall      bool
 }
 
 // step lets some hours pass. It returns the watt-hours drawn, and whether the house is on its way back to the deadband.
@@ -186,7 +193,7 @@ func (r *room) step(p *phase, hours float32) (energy float32, returning bool) {
 	const mostSwitches = 16 // bounds the work for a model that is absurd
 	var speed float32
 	for switches := 0; hours > 0 && switches < mostSwitches; switches++ {
-		p.on = (!r.resting || r.call.keeps) && (p.indoor <= bottom || p.on && p.indoor < top)
+		p.on = (!r.resting || r.keepsCall) && (p.indoor <= bottom || p.on && p.indoor < top)
 		watts, target := r.stage(p, bottom, top)
 		if r.resting {
 			watts = 0

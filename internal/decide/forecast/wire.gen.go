@@ -1238,6 +1238,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.Leave(1910, at)
 		}
 	}
+	if w.Has(6) {
+		if m.ifKept != nil {
+			at := w.Begin(2470)
+			m.ifKept.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1405,6 +1412,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.call.ReadWire(r)
 			r.Leave(end)
+		case 2470:
+			wire.New(&m.ifKept)
+			end := r.Enter()
+			m.ifKept.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1462,6 +1474,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.diary)
 	wire.Zero(&m.heldUnheard)
 	m.call.ClearWire()
+	wire.Zero(&m.ifKept)
 }
 
 // WriteWire is for package wire.
@@ -4840,6 +4853,11 @@ func (m *twin) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(6) {
+		if m.keepsCall {
+			w.Bool(2471, bool(m.keepsCall))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4883,6 +4901,8 @@ func (m *twin) ReadWire(r *wire.Reader) {
 				}
 			}
 			r.Leave(end)
+		case 2471:
+			wire.ReadBool(r, &m.keepsCall)
 		default:
 			r.Skip()
 		}
@@ -4896,6 +4916,7 @@ func (m *twin) ClearWire() {
 	wire.Zero(&m.darkUntil)
 	wire.Zero(&m.setpoint)
 	wire.Zero(&m.phases)
+	wire.Zero(&m.keepsCall)
 }
 
 // WriteWire is for package wire.

@@ -74,7 +74,7 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			margin := risk.Quantile*sigma(f.Mean(&f.Outlook.Other, k)) - peakLuck*measure.Sqrt(d.variance) - ceilingPlay*peak
 			// Bursts come with no event too, so a load that stays a little above the no-event load passes its peak by no more than that.
 			if margin > ceilingPlay*peak && step.Cut != nil && !step.Ahead() && step.From < step.Cut.End+peakAfter {
-				margin = min(margin, (1-ceilingPlay)*peak-d.Baseline[k]+risk.Likely*measure.Sqrt(d.variance))
+				margin = min(margin, (1-ceilingPlay)*peak-d.proven(f, k)+risk.Likely*measure.Sqrt(d.variance))
 			}
 			// Preheating is a choice, and the peak that it stays under is yet to come. So it leaves the play for an error in that forecast.
 			if step.Cut != nil && step.From < f.Cuts[0].Start {
@@ -84,12 +84,17 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
-			ceiling[k] = max(ceiling[k], d.Baseline[k])
+			ceiling[k] = max(ceiling[k], d.proven(f, k))
 			d.Lift[k] = max(0, d.coming(f, k)-ceiling[k])
 			ceiling[k] += d.Lift[k]
 		}
 	}
 	return ceiling
+}
+
+// proven returns the load with no event in step k, as far as a ceiling may rest on it.
+func (d *Feeder) proven(f *Frame, k int) float32 {
+	return d.Baseline[k] - f.Mean(&f.Outlook.Unproven, k)
 }
 
 // coming returns how far a recovery may rise in step k towards the load of the next hours. Held under a rising load, it could only end
@@ -101,12 +106,12 @@ func (d *Feeder) coming(f *Frame, k int) float32 {
 	}
 	var sum, hours, laterSum, laterHours, highest float32
 	for ; k < len(f.Steps) && f.Steps[k].From < step.From+peakAfter; k++ {
-		next := &f.Steps[k]
-		if sum, hours = sum+d.Baseline[k]*next.Hours, hours+next.Hours; step.From >= step.Cut.Settled() {
+		next, load := &f.Steps[k], d.proven(f, k)
+		if sum, hours = sum+load*next.Hours, hours+next.Hours; step.From >= step.Cut.Settled() {
 			highest = max(highest, sum/hours)
 		}
 		if next.From >= step.From+FineMargin {
-			laterSum, laterHours = laterSum+d.Baseline[k]*next.Hours, laterHours+next.Hours
+			laterSum, laterHours = laterSum+load*next.Hours, laterHours+next.Hours
 		}
 	}
 	return max(highest, laterSum/max(laterHours, 1))

@@ -41,6 +41,8 @@ type Transformer struct {
 	Withheld []float32
 
 	margins []float32
+	// unproven is the part of Baseline that excuses no load, since it may never have come.
+	unproven []float32
 }
 
 // Open starts a transformer's series. Its devices are then to be added to its baseline and exposure.
@@ -48,11 +50,14 @@ func (t *Transformer) Open(f *Frame, outlook *forecast.Transformer, limit protoc
 	t.Exposure, t.Limit, t.Phase, t.Headroom.Limit = risk.Exposure{}, measure.KW(limit), protocol.Minute(position%Phases), limit
 	t.Other, t.Baseline, t.Available, t.Grantable, t.Lent = f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
 	t.Calm, t.Spare, t.Harmless, t.Relief, t.Surges, t.Withheld = f.Series(), f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
+	t.unproven = f.Series()
 	for k := range f.Steps {
-		t.Other[k] = f.Mean(&outlook.Other, k)
+		t.Other[k], t.unproven[k] = f.Mean(&outlook.Other, k), f.Mean(&outlook.Unproven, k)
 		t.Baseline[k] = t.Other[k]
 	}
 }
+
+func (t *Transformer) proven(k int) float32 { return t.Baseline[k] - t.unproven[k] }
 
 func (t *Transformer) swingIn(k int) float32 { return t.SwingAt(t.Baseline[k] - t.Other[k]) }
 
@@ -67,7 +72,7 @@ func (t *Transformer) usualPeaks(f *Frame, other *forecast.Blocks, neighbours in
 	for k := range f.Steps {
 		step := &f.Steps[k]
 		if len(f.Cuts) > 0 && step.Until > f.Cuts[0].Start {
-			peak = max(peak, t.Baseline[k]+peakSigmas*t.swingIn(k))
+			peak = max(peak, t.proven(k)+peakSigmas*t.swingIn(k))
 		}
 		if len(f.Cuts) == 0 || step.Until >= f.Cuts[len(f.Cuts)-1].Due || k == len(f.Steps)-1 {
 			for ; filled <= k; filled++ {
@@ -153,13 +158,13 @@ func (t *Transformer) setRoom(f *Frame, k int, l risk.Load) {
 func (t *Transformer) setRelief(step *Step, k int, l risk.Load) {
 	surePeak, swing := max(l.Limit, l.UsualPeak)-l.Error, t.swingIn(k)
 	// However poor the forecast of other load, they may draw a little more than they usually do.
-	t.Harmless[k] = max(surePeak, t.Baseline[k]+risk.Quantile*swing)
+	t.Harmless[k] = max(surePeak, t.proven(k)+risk.Quantile*swing)
 	if step.Cut == nil || step.Ahead() && !step.Cutting {
 		return
 	}
 	late := step.From >= step.Cut.Due-60
 	// Room that is only withheld may truly be taken, so its lack is no reason to let homes go into it.
 	if t.Spare[k]+l.Withheld < 0 || surePeak-risk.Likely*swing > l.Limit || late && t.Baseline[k]+swing > l.Limit {
-		t.Relief[k] = max(surePeak, t.Baseline[k]+(1+risk.Quantile)*swing)
+		t.Relief[k] = max(surePeak, t.proven(k)+(1+risk.Quantile)*swing)
 	}
 }
