@@ -74,6 +74,7 @@ type Devices struct {
 	StuckPct         float64 `key:"pct_with_stuck_sensor" range:"0,100"`
 	IgnorePct        float64 `key:"pct_that_ignore_plans" range:"0,100"`
 	Version1Pct      float64 `key:"pct_on_version_1" range:"0,100"`
+	KeepCallPct      float64 `key:"pct_that_keep_their_call" range:"0,100"`
 	HubPct           float64 `key:"pct_behind_hubs" range:"0,100"`
 }
 

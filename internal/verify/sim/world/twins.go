@@ -14,8 +14,8 @@ type twins struct {
 }
 
 type twinRoom struct {
-	phases  [twinCount]plainRoom
-	stopped bool
+	phases             [twinCount]plainRoom
+	stopped, keepsCall bool
 }
 
 // twinLoads holds each twin's load in each tick of a minute.
@@ -51,7 +51,9 @@ func (r *twinRoom) stepMinute(p *physics, timer timer, elapsed protocol.Millis, 
 				continue
 			}
 			if r.stopped {
+				calling := r.keepsCall && phase.thermostat.Calling
 				restart(&phase.thermostat, now)
+				phase.thermostat.Calling = calling
 			}
 			_, draw := phase.step(p, now)
 			loads[position][i] += draw
@@ -94,7 +96,7 @@ func (t *twins) followHome(h *home, elapsed protocol.Millis, mains tickSet, watt
 	for i := range h.rooms {
 		timer, powered := timer{}, mains
 		if r := &h.rooms[i]; r.node != nil {
-			timer, powered = r.node.timer, r.powered
+			timer, powered, t.rooms[i].keepsCall = r.node.timer, r.powered, r.node.keepsCall
 		}
 		t.rooms[i].stepMinute(&h.physics, timer, elapsed, mains, powered, &loads)
 	}
