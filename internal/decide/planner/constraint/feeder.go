@@ -94,7 +94,7 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 
 // proven returns the load with no event in step k, as far as a ceiling may rest on it.
 func (d *Feeder) proven(f *Frame, k int) float32 {
-	return d.Baseline[k] - f.Mean(&f.Outlook.Unproven, k)
+	return d.Baseline[k] - f.unproven(&f.Outlook.Unproven, k)
 }
 
 // coming returns how far a recovery may rise in step k towards the load of the next hours. Held under a rising load, it could only end

@@ -88,6 +88,14 @@ func (f *Frame) Mean(blocks *forecast.Blocks, k int) float32 {
 	return measure.KW(blocks[f.block(s.From+third)]+blocks[f.block(s.Until-1-third)]) / 2
 }
 
+// unproven is Mean for load that gives a recovery no room. Until the first cut it is zero: homes that could not catch up then would be too cold to cut.
+func (f *Frame) unproven(blocks *forecast.Blocks, k int) float32 {
+	if len(f.Cuts) == 0 || f.Steps[k].From < f.Cuts[0].Start {
+		return 0
+	}
+	return f.Mean(blocks, k)
+}
+
 // Sure returns the share of a simulated reduction in step k that a promise may count on.
 func (f *Frame) Sure(k int) float32 {
 	const least = 0.01

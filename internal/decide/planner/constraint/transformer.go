@@ -41,7 +41,7 @@ type Transformer struct {
 	Withheld []float32
 
 	margins []float32
-	// unproven is the part of Baseline that excuses no load, since it may never have come.
+	// unproven is the part of Baseline that excuses no load, since it may never have come. Nil is none.
 	unproven []float32
 }
 
@@ -52,12 +52,17 @@ func (t *Transformer) Open(f *Frame, outlook *forecast.Transformer, limit protoc
 	t.Calm, t.Spare, t.Harmless, t.Relief, t.Surges, t.Withheld = f.Series(), f.Series(), f.Series(), f.Series(), f.Series(), f.Series()
 	t.unproven = f.Series()
 	for k := range f.Steps {
-		t.Other[k], t.unproven[k] = f.Mean(&outlook.Other, k), f.Mean(&outlook.Unproven, k)
+		t.Other[k], t.unproven[k] = f.Mean(&outlook.Other, k), f.unproven(&outlook.Unproven, k)
 		t.Baseline[k] = t.Other[k]
 	}
 }
 
-func (t *Transformer) proven(k int) float32 { return t.Baseline[k] - t.unproven[k] }
+func (t *Transformer) proven(k int) float32 {
+	if t.unproven == nil {
+		return t.Baseline[k]
+	}
+	return t.Baseline[k] - t.unproven[k]
+}
 
 func (t *Transformer) swingIn(k int) float32 { return t.SwingAt(t.Baseline[k] - t.Other[k]) }
 
