@@ -68,6 +68,16 @@ func (m *Models) findUnproven(o *Outlook, now protocol.Minute) {
 	}
 }
 
+// UnprovenPeak returns the highest Load that is partly unproven, from one minute through another, or zero.
+func (o *Outlook) UnprovenPeak(from, through protocol.Minute) (peak protocol.Watts) {
+	for block := o.Block(from); through >= o.Start && block <= o.Block(through); block++ {
+		if o.Unproven[block] > 0 {
+			peak = max(peak, o.Load[block])
+		}
+	}
+	return peak
+}
+
 // unprovenNow returns the unproven part of what the last sweep took heaters to draw with no event.
 func (s *section) unprovenNow(now protocol.Instant) (watts float32) {
 	for _, z := range s.zones {

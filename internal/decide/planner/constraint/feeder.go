@@ -68,6 +68,9 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		}
 		pct := pctAt(step.From)
 		peak := f.peak(from, until)
+		if f.uncut(k) {
+			peak = max(peak, measure.KW(f.Outlook.UnprovenPeak(from, until)))
+		}
 		if ceiling[k] = peak * float32(pct) / 100; d.Homes < SmallFeeder {
 			ceiling[k] += coincidentTurns * d.LargestTurn
 		} else {

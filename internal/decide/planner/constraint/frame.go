@@ -88,13 +88,16 @@ func (f *Frame) Mean(blocks *forecast.Blocks, k int) float32 {
 	return measure.KW(blocks[f.block(s.From+third)]+blocks[f.block(s.Until-1-third)]) / 2
 }
 
-// unproven is Mean for load that gives a recovery no room. Until the first cut it is zero: homes that could not catch up then would be too cold to cut.
+// unproven is Mean for load that gives a recovery no room.
 func (f *Frame) unproven(blocks *forecast.Blocks, k int) float32 {
-	if len(f.Cuts) == 0 || f.Steps[k].From < f.Cuts[0].Start {
+	if f.uncut(k) {
 		return 0
 	}
 	return f.Mean(blocks, k)
 }
+
+// uncut reports whether step k comes before any cut. Unproven load counts there, or homes that an outage has chilled would stay too cold to cut.
+func (f *Frame) uncut(k int) bool { return len(f.Cuts) == 0 || f.Steps[k].From < f.Cuts[0].Start }
 
 // Sure returns the share of a simulated reduction in step k that a promise may count on.
 func (f *Frame) Sure(k int) float32 {
