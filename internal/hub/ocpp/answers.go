@@ -73,7 +73,7 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	case "StopTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
-		c.ending, c.unstopped = r.ending(c.last.card), false
+		c.ending, c.unstopped = r.ending(c.last.cardOf(r.TransactionID)), false
 		c.last.stop(r.TransactionID, c.ending == byHand)
 		return object{"idTagInfo": accepted}, nil
 	case "StartTransaction":

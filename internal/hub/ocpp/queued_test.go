@@ -86,3 +86,30 @@ func TestASessionIsStoppedByItsNumber(t *testing.T) {
 		t.Errorf("it was not stopped: %v", err)
 	}
 }
+
+func TestALateStopsCardIsComparedWithItsOwnSessions(t *testing.T) {
+	for _, c := range []struct {
+		began []string
+		ended string
+		want  bool
+	}{
+		{[]string{"home", idTag}, "HOME", false},
+		{[]string{"home", idTag}, "guest", true},
+		{[]string{"", idTag}, "home", false}, // the hub has restarted since the first began
+		{[]string{"home", idTag, idTag}, "home", false},
+	} {
+		now := time.Unix(1e9, 0)
+		clock := func() time.Time { return now }
+		box := &charger{server: &Server{now: clock, wall: clock}}
+		for _, card := range c.began {
+			if card != "" {
+				_, _ = box.answer("StartTransaction", fmt.Appendf(nil, `{"idTag":%q}`, card))
+			}
+			now = now.Add(time.Minute)
+		}
+		_, _ = box.answer("StopTransaction", fmt.Appendf(nil, `{"transactionId":1000000000,"idTag":%q}`, c.ended))
+		if got := box.present().Unwanted; got != c.want {
+			t.Errorf("after %q, a stop of the first by %q leaves Unwanted %v", c.began, c.ended, got)
+		}
+	}
+}
