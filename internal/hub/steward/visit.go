@@ -110,7 +110,8 @@ func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
 // checkGuess has a resident's stop stand however late it is told. No wait for a charger's queue is sure to be long enough.
 func (c *charger) checkGuess(r *driver.Reading) {
 	if c.mistaken = c.guessed && r.Unwanted; c.mistaken && sessionless(r.Car) {
-		c.keeper.Visit.Stopped, c.guessed, c.mistaken = true, false, false
+		c.keeper.Visit.Stopped, c.mistaken = true, false
+		c.guessed = c.stopWait == 0 // until the hub has ended its session, that may have yet to show
 	}
 }
 

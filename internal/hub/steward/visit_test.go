@@ -105,3 +105,18 @@ func TestAStopThatIsToldLateEndsTheHubsSession(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnwantedSessionIsEndedThoughItIsSlowToShow(t *testing.T) {
+	for _, shown := range []driver.Car{driver.Parked, driver.Finished, driver.Stopped} {
+		h := pausedCar(t, minute)
+		h.idle(driver.Finished, 2*protocol.Second)
+		h.Override(h.timer())
+		h.expect("a session is begun", h.idle(driver.Finished, minute))
+		h.Unwanted = true
+		h.expect("and no other", !h.idle(shown, minute))
+		h.Car, h.Power.Value, h.order.Stop = driver.Charging, 7200, false
+		h.run(2 * protocol.Second)
+		h.expect("it is ended once it shows", h.order.Stop)
+		h.expect("and stays so", !h.idle(driver.Finished, 20*minute) && h.keeper.Visit.Stopped)
+	}
+}
