@@ -20,6 +20,9 @@ func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 	}
 	_, held := d.hold()
 	onItsWay, from, undoneAt := len(d.Given) > 1, d.Preset, h.keeper.now(timer)
+	ended := onItsWay && d.Given[len(d.Given)-1] == d.Own
+	// The end of a hold is believed unless that hold has come back before, or has outlasted an order.
+	doubted := d.UndoneAt != 0 || h.wait > repeatAfter && !h.near(h.shown, d.Own)
 	if d.owesSchedule() {
 		from, d.Ended = d.From, Hold{} // the schedule may happen to have the setpoint that was held
 	}
@@ -27,13 +30,13 @@ func (h *hand) changePreset(timer protocol.Millis, preset string, value int32) {
 	case d.owesSchedule() && len(d.Given) == 0: // it may be only half way back
 		h.echoed = preset == from && h.mayEcho(timer)
 	case held && (onItsWay || h.sentAt != 0 && timer < shownBy) && driver.EndsSchedule(d.Preset, preset):
-	case onItsWay && !h.theirs(value) && d.owesSchedule() && preset == d.From:
+	case onItsWay && !h.theirs(value) && d.owesSchedule() && preset == d.From && (!ended || doubted):
 		// The hub has not asked for the schedule, so this may be an old state, which proves nothing of its order.
 		// But some return to it with its setpoint. Their residents must not be overruled afresh each time.
 		h.shelve(false)
 		undoneAt = cmp.Or(d.UndoneAt, undoneAt)
 	case onItsWay && !h.theirs(value):
-		if d.Given[len(d.Given)-1] != d.Own || !h.near(value, d.Own) && preset != d.From { // a hold that the hub has ended is not put aside
+		if !ended || !h.near(value, d.Own) && preset != d.From { // a hold that the hub has ended is not put aside
 			h.shelve(true)
 		}
 	default:

@@ -151,3 +151,20 @@ func TestAScheduleThatReturnsWithItsSetpointRenewsNoHold(t *testing.T) {
 	}
 	h.expect("its resident's 19 °C stands", h.Setpoint.Value == 1900 && h.Left())
 }
+
+func TestAScheduleThatReturnsAfterACutRevivesNoHold(t *testing.T) {
+	for _, freed := range []string{"manual", "schedule"} {
+		names := map[protocol.CentiC]string{2100: "schedule", 1900: "manual"}
+		h := namedRoom(t, names)
+		names[2100] = freed
+		for end := h.now.Add(200 * minute); h.Setpoint.Value != 2100 && h.now < end; {
+			h.run(1)
+		}
+		h.run(3 * protocol.Second)
+		h.choose("heat/schedule", 2100, 0)
+		h.run(90 * protocol.Second)
+		h.choose("heat/manual", 1900, 0)
+		h.run(5 * minute)
+		h.expect("its resident's 19 °C stands after "+freed, h.Setpoint.Value == 1900 && h.Left())
+	}
+}
