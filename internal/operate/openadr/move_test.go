@@ -156,3 +156,43 @@ func TestShownIntervalsMayKeepAStartThatMeantNow(t *testing.T) {
 		d.expect(200, "PUT /events/1", d.readAndMoved(atOnce))
 	}
 }
+
+func TestAPeriodIsComparedWithWhereItsIntervalsBegin(t *testing.T) {
+	const seven, six = "2027-01-18T19:00:00Z", "2027-01-18T18:00:00Z"
+	for name, c := range map[string]struct{ start, hours, newStart, newHours, want string }{
+		"an earlier one is appended": {seven, "19=1", six, "19=1 18=1", "18:00-20:00"},
+		"the earliest is dropped":    {seven, "21=1 20=1 19=1", eight, "21=1 20=1", "20:00-22:00"},
+		"the first is zeroed":        {seven, "19=1 20=1", eight, "19=0 20=1", "20:00-21:00"},
+		"a zero is filled":           {eight, "20=1 19=0", seven, "20=1 19=1", "19:00-21:00"},
+		"the second zero is filled":  {eight, "18=0 19=0 20=1", seven, "18=0 19=1 20=1", "19:00-21:00"},
+		"an earlier zero is added":   {seven, "19=1", six, "19=1 18=0", "19:00-20:00"},
+		"shortened, start unset":     {seven, "19=1 20=1", atOnce, "19=1", "19:00-20:00"},
+		"the period is left out":     {seven, "20=1 19=1", "", "20=1 19=1 21=1", "19:00-22:00"},
+		"only the period is moved":   {seven, "20=1 19=1", eight, "20=1 19=1", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDispatcher(t)
+			body := func(start, hours string) string {
+				var list []string
+				for field := range strings.FieldsSeq(hours) {
+					hour, level, _ := strings.Cut(field, "=")
+					list = append(list, fmt.Sprintf(`{"id": %s, "intervalPeriod": {"start": "2027-01-18T%[1]s:00:00Z", "duration": "PT1H"}, "payloads": [{"type": "SIMPLE", "values": [%s]}]}`, hour, level))
+				}
+				fields := []string{`"intervals": [` + strings.Join(list, ",") + `]`}
+				if start != "" {
+					fields = append(fields, startAt(start))
+				}
+				return d.part(fields...)
+			}
+			d.expect(201, "POST /events", body(c.start, c.hours))
+			if c.want == "" {
+				d.expect(400, "PUT /events/1", body(c.newStart, c.newHours))
+				return
+			}
+			for range 2 {
+				d.expect(200, "PUT /events/1", body(c.newStart, c.newHours))
+				d.expectCuts(c.want)
+			}
+		})
+	}
+}

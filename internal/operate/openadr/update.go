@@ -79,19 +79,29 @@ func (e eventRequest) repeats(known eventRequest) bool {
 // startIsOverruled reports whether an update's period asks for a move, while its first interval keeps a start of its own, which would win.
 func (l linked) startIsOverruled(update, shown eventRequest, now time.Time) bool {
 	own := func(e eventRequest) string { return eventRequest{Intervals: e.Intervals}.start() }
-	start, kept := update.start(), own(update)
+	start, kept, whole := update.start(), own(update), l.sent.updatedBy(update)
 	asSent := sameTime(kept, own(l.sent))
 	switch {
 	case kept == "" || meansNow(kept) || !asSent && !sameTime(kept, own(shown)):
 		return false
-	case sameTime(start, kept) || sameTime(start, shown.start()):
+	case cmp.Or(update.Period, &period{}).Start == "" || whole.beginsAt(start, now) || sameTime(start, shown.start()):
 		return false
 	case sameTime(start, l.sent.start()), meansNow(start) && (l.sent.startsNow() || cmp.Or(l.sent.Period, &period{}).Start == ""):
 		// The client's own start is a move only beside intervals that show the control room's.
 		was, _ := signalOf(l.sent, l.origin(l.sent))
 		return !asSent && l.movedFrom(was.start) != 0
 	}
-	return !meansNow(start) || l.live().Call.Start.After(now.Add(immediateNotice))
+	// Many clients write an unset time as the start that means now, and that must not hold up a shortening.
+	asked, _ := signalOf(whole, now)
+	return !meansNow(start) || l.live().Call.Start.After(now.Add(immediateNotice)) && !schema.NextMinute(asked.end).Before(l.live().End)
+}
+
+// beginsAt reports whether a start is that of the event's earliest interval, or of the earliest that asks for anything.
+func (e eventRequest) beginsAt(start string, now time.Time) bool {
+	at, err := time.Parse(time.RFC3339, start)
+	parts, _ := partsOf(e, now)
+	cut := slices.IndexFunc(parts, func(part signal) bool { return part.value > 0 })
+	return err == nil && cut >= 0 && (at.Equal(parts[0].start) || at.Equal(parts[cut].start))
 }
 
 // cancelledBy reports whether a completed update leaves nothing to cut.
