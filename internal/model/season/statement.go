@@ -23,7 +23,7 @@ type Payee struct {
 	Home, Account string
 	Enrolled      bool
 	// Former is in the order in which the changes were made, and each overrules those before it from its minute on.
-	// Those that a clock's date has overruled are kept, since that date may move.
+	// Those that a doubted date has overruled are kept, since that date may move.
 	Former []Tenancy
 }
 
@@ -50,14 +50,15 @@ func Had(former []Tenancy, account string) bool {
 // Succeed returns a home's former accounts, once the present one is replaced from a given minute on. An earlier
 // minute than some former change corrects that too, for good unless the date of that change is in doubt.
 func Succeed(former []Tenancy, present string, from protocol.Minute) []Tenancy {
-	for i := len(former) - 1; i >= 0 && former[i].Until >= from && former[i].Import == 0; i-- {
-		former, present = former[:i], former[i].Account
-	}
 	return End(former, Tenancy{Account: present, Until: from})
 }
 
-// End returns a home's former accounts with one more, and forgets none. A home's first account is paid for all its past.
+// End returns a home's former accounts with one more. It forgets the changes that this overrules for good, because
+// neither date is in doubt or both move together. A home's first account is paid for all its past.
 func End(former []Tenancy, ended Tenancy) []Tenancy {
+	for i := len(former) - 1; i >= 0 && former[i].Until >= ended.Until && former[i].Import == ended.Import; i-- {
+		former, ended.Account = former[:i], former[i].Account
+	}
 	if ended.Account == "" && len(former) == 0 {
 		return nil
 	}
@@ -73,15 +74,20 @@ func Redate(former []Tenancy, from protocol.Minute) []Tenancy {
 }
 
 // Move returns a home's former accounts, once each change that a clock dated is as mend gives it.
-func Move(former []Tenancy, mend func(Tenancy) Tenancy) (mended []Tenancy, moved bool) {
+// proven are the imports whose dates have just become sure.
+func Move(former []Tenancy, mend func(Tenancy) Tenancy, proven []uint64) (mended []Tenancy, moved bool) {
 	if !slices.ContainsFunc(former, func(t Tenancy) bool { return t.ByClock && mend(t) != t }) {
 		return former, false
 	}
 	for _, t := range former {
-		if t.ByClock {
-			t = mend(t)
+		switch {
+		case !t.ByClock:
+			mended = append(mended, t)
+		case slices.Contains(proven, t.Import):
+			mended = End(mended, mend(t))
+		default:
+			mended = append(mended, mend(t))
 		}
-		mended = append(mended, t)
 	}
 	return mended, true
 }

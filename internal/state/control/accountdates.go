@@ -74,6 +74,7 @@ func (s *State) redateAccounts(ages []ImportAge) {
 	a.furthest = max(a.furthest, s.swept)
 	made, earliest := map[uint64]grid.Span{}, map[uint64]protocol.Minute{}
 	var open []doubtedImport
+	var proven []uint64
 	for _, d := range a.doubted {
 		var age ImportAge
 		if i := slices.IndexFunc(ages, func(age ImportAge) bool { return age.Import == d.id }); i >= 0 {
@@ -87,11 +88,13 @@ func (s *State) redateAccounts(ages []ImportAge) {
 		made[d.id], earliest[d.id] = within, d.earliest
 		if age.Import == 0 || s.unproven > 0 || s.swept < a.furthest && age.Age < doubtedImportAge {
 			open = append(open, d)
+		} else if age.Exact {
+			proven = append(proven, d.id)
 		}
 	}
 	a.doubted = open
 	starts := s.eventStarts()
-	s.moveAccounts(func(t season.Tenancy) protocol.Minute {
+	s.moveAccounts(proven, func(t season.Tenancy) protocol.Minute {
 		within, sure := grid.Span{Until: now}, t.Until
 		if span, doubted := made[t.Import]; doubted {
 			within, sure = span, min(sure, earliest[t.Import])
@@ -120,7 +123,7 @@ func (s *State) eventStarts() (starts []protocol.Minute) {
 	return starts
 }
 
-func (s *State) moveAccounts(date func(season.Tenancy) protocol.Minute) {
+func (s *State) moveAccounts(proven []uint64, date func(season.Tenancy) protocol.Minute) {
 	d := &s.Directory
 	mend := func(t season.Tenancy) season.Tenancy {
 		t.Until = date(t)
@@ -130,7 +133,7 @@ func (s *State) moveAccounts(date func(season.Tenancy) protocol.Minute) {
 		return t
 	}
 	for _, row := range d.tenancies.rows {
-		if list, moved := season.Move(row.list, mend); moved {
+		if list, moved := season.Move(row.list, mend, proven); moved {
 			before, _, _ := d.Payee(row.home)
 			d.tenancies.put(tenancies{row.home, list})
 			s.readdress(before)

@@ -166,3 +166,34 @@ func TestADatedAccountErasesNoneThatWasImportedOnClocksAhead(t *testing.T) {
 	c.sweepAt(imported.Add(hour), 0, hour)
 	c.wantChangeBetween(imported.Minute()-1, imported.Minute())
 }
+
+func TestACorrectedDatePaysNoAccountThatNeverHeldTheHome(t *testing.T) {
+	const hour = protocol.Hour
+	for name, test := range map[string]struct {
+		booked, provenLater bool
+		unproven            protocol.Millis
+	}{
+		"mistyped": {}, "mistyped in doubt": {unproven: hour},
+		"booked": {booked: true}, "booked in doubt": {booked: true, provenLater: true, unproven: hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := street(t)
+			c.sync("home_id,account_number|c,old")
+			imported := c.now.Add(hour)
+			dated := func(account string, after protocol.Millis) {
+				c.importAccounts("home_id,account_number,account_from|c,"+account+","+imported.Add(after).Time().Format(time.RFC3339), 0)
+			}
+			if c.sweepAt(imported, test.unproven, 0); test.booked {
+				dated("never", 5*hour)
+			} else {
+				c.importAccounts("home_id,account_number|c,never", test.unproven)
+			}
+			if c.changeAccount(test.unproven); test.provenLater {
+				c.sweepAt(imported.Add(hour), 0, hour)
+			}
+			dated("new", 24*hour)
+			moved := imported.Add(24 * hour).Minute()
+			c.wantChangeBetween(moved-1, moved)
+		})
+	}
+}

@@ -206,11 +206,10 @@ func (t *tenancies) key() string { return t.home }
 func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now protocol.Minute, doubt func() uint64, level wire.Level) []season.Tenancy {
 	switch raised := level.Has(wire.Format6); {
 	case payee.Account != account && raised && row.AccountFrom == 0:
-		former := season.End(payee.Former, season.Tenancy{Account: payee.Account, Until: now, ByClock: true})
-		if len(former) > 0 {
-			former[len(former)-1].Import = doubt()
+		if payee.Account == "" && len(payee.Former) == 0 { // a first account has no date to doubt
+			return nil
 		}
-		return former
+		return season.End(payee.Former, season.Tenancy{Account: payee.Account, Until: now, ByClock: true, Import: doubt()})
 	case payee.Account != account:
 		former := season.Succeed(payee.Former, payee.Account, cmp.Or(row.AccountFrom, now))
 		if last := len(former) - 1; !raised && last >= 0 && former[last].Account == "" {
