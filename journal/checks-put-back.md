@@ -54,6 +54,11 @@ Errors were planted in the product to see whether each changed test still fails.
 | `TestEveryLayoutGives…` now calls `PreferNet` itself | Right, since that step left the reader | It catches five of six errors in the reader and `PreferNet`. The sixth drops exports in the reader, which `TestExportsBesideNetReadingsArePassedOn` catches. The backend's call below format 6 had no test. `TestExportsBesideNetReadingsReach…` now fails if it is left out, is made at format 6, or drops the wrong channel |
 | `TestABatteryThatMayNotSupply…` reserves the charge, and not the capacity | Rightly changed, with one gap | It catches a bar that is ignored, one that is always assumed, and a reserve of the whole capacity. A bar that lowers the resident's reserve passed. A new test catches that |
 | `TestAnOwnersTimerRunsOnInACut` moved from a bar to a forced charge | Narrower, since a timed bar now outlasts a cut. That is [an open bug](bugs/timed_battery_limit_starts_again.md) | It catches a timer that never ends, one that ends at once, and renewals by writing or reading that are ignored. `TestAnOwnersBarOutlasts…` catches a bar that ends. A forced discharge that never ends passed. A new test catches that |
+| `TestPreheatedHomesLeaveACancelledEvent…` forbids only a critical `not_in_force` | Rightly changed, since five minutes outstanding must raise the alarm, but weaker | It caught a critical alarm. A missing warning and a false one both passed. It now requires a warning on just those transformers where homes wait, and catches all three. Acceptance allows this warning. It forbids one under an order that nobody has changed, which c9743357 raised after a failover |
+| `TestASessionEndsWhenTheProvider…` shares its setup | As strict | It catches an ignored removal or demotion, an outage that ends sessions, a spent token that is kept, and a session that cannot be checked and is not shortened |
+| `TestACallThatNoHomeMayServeIsRefused` and `TestOnlyItsOwnersLimitOnSupplyIsPassedOn` | Expected failures that were inverted | The first fails without its fix, at 1,262 W. The second catches a limit that is dropped, and the hub's taken for the owner's |
+| Owner's test battery, and control's `changeAccount` | As strict | They gained options whose defaults do as before. Nothing was planted |
+| Band's expected failure moved from seed 14046 to 16025 | Stricter: 14046 must now pass, and does | It fails on the product of ee12bac2, with 0.57 kW a home for 0.68. It still passes without b721ccee and f121ee9e's changes to the audit and lessons, so it does not guard those |
 
 `TestReleasesLeaveRoom…` and `TestASessionEndsWhenTheProvider…` gained cases. Tests in season, signon and openadr only followed new fields and signatures. These were read, and nothing was planted.
 

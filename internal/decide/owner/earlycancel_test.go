@@ -81,6 +81,17 @@ func TestNoResumingThermostatWaitsInTheColdAfterACancelInPreheating(t *testing.T
 	}
 }
 
+func wantWarningsExactlyWhereHomesWait(t *testing.T, r *rig) {
+	t.Helper()
+	for _, transformer := range r.state.Transformers {
+		id := transformer.ID
+		left := r.outstanding(schema.OutstandingQuery{Transformer: id})
+		if raised := r.alarmed("not_in_force", id); raised != (left.Reachable > 0) || r.stuck(id) {
+			t.Fatalf("%s has not_in_force: %t, and critical: %t; outstanding: %+v", id, raised, r.stuck(id), left)
+		}
+	}
+}
+
 func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 	const calling = 20.45 // the bottom of the swing, less a few minutes' notice
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
@@ -95,6 +106,7 @@ func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 		if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{Event: 1}); held > left.Reachable || r.stuck("t0") {
 			t.Fatalf("%d homes are still to be held, which must be counted and raise no critical alarm; outstanding: %+v", held, left)
 		}
+		wantWarningsExactlyWhereHomesWait(t, r)
 		r.each(func(h *home) {
 			if h.indoor < calling && h.heldOff(r.minute(0), r.minute(1)) > 0 {
 				t.Fatalf("%s is held at %.2f °C", h.id, h.indoor)
@@ -107,6 +119,7 @@ func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 	if left := r.outstanding(schema.OutstandingQuery{}); !left.InForce() {
 		t.Errorf("after twelve hours, outstanding: %+v", left)
 	}
+	wantWarningsExactlyWhereHomesWait(t, r)
 }
 
 func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T) {
