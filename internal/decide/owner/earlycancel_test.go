@@ -221,3 +221,22 @@ func TestACancelsAnswerNamesTheEndOfThePlansThatItBrings(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierCutDoesNotChangeHowPreheatedHomesLeave(t *testing.T) {
+	leave := func(earlier bool) (outstanding int, peak protocol.Watts) {
+		r := newRoomyFeeder(t, true)
+		if earlier {
+			r.admit(1, 10, 30, 800, func(order *shard.Order) { order.CeilingPct = 0 })
+		}
+		order := r.admit(2, 400, 120, 1500, func(order *shard.Order) { order.CeilingPct = 0 })
+		r.run(310)
+		r.endCut(order)
+		r.run(10)
+		return r.outstanding(schema.OutstandingQuery{}).Reachable, r.peakQuarterHour(240)
+	}
+	alone, peakAlone := leave(false)
+	after, peak := leave(true)
+	if after < alone*9/10 || peak > peakAlone*103/100 {
+		t.Errorf("%d homes take turns and draw %d W; with no earlier cut, %d draw %d W", after, peak, alone, peakAlone)
+	}
+}

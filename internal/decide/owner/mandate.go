@@ -41,7 +41,11 @@ func (s *section) followFreeze() {
 func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 	o, now := s.owner, s.owner.now.Minute()
 	cancelled := slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Cut().Empty() && o.state.Covers(&e.Order, s.index) })
+	easing := cancelled && slices.ContainsFunc(s.members, o.easesOut)
 	claims := func(order planner.Order) bool {
+		if easing && order.End <= now { // its recovery leaves no time for theirs
+			return false
+		}
 		if cancelled { // homes that are held this early may be so for that one
 			order.Preheat = 0
 		}
@@ -112,7 +116,10 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 	s.onErrand.Read(position, into)
 	state, now := s.owner.state, s.owner.now.Minute()
 	t := state.Transformers[s.members[position]]
-	ordered := slices.ContainsFunc(s.orders, func(o planner.Order) bool { return o.Only == nil || slices.Contains(o.Only, position) })
+	easing := s.owner.easesOut(s.members[position])
+	ordered := slices.ContainsFunc(s.orders, func(o planner.Order) bool {
+		return (o.Only == nil || slices.Contains(o.Only, position)) && (!easing || o.End > now)
+	})
 	unsure := state.Barred(t, now)
 	into.Closed = s.barred() || unsure && !state.Level.Has(wire.Format6)
 	if into.Recovering = !ordered || into.Closed || unsure; into.Recovering {

@@ -13,6 +13,9 @@ func (o *Owner) easingOut() bool {
 	return slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Cut().Empty() && e.PlansEnd > o.now.Minute() })
 }
 
+// easesOut reports whether a transformer has such a home. A cut that is over then has no say in how they leave.
+func (o *Owner) easesOut(index int32) bool { return o.easingOut() && len(o.easingMarks(index)) > 0 }
+
 // easingMarks returns a mark for each such device on a transformer.
 func (o *Owner) easingMarks(index int32) (marks []mark) {
 	accounts := o.state.Transformers[index].Ledger.Accounts
