@@ -35,8 +35,9 @@ type event struct {
 	predecessor protocol.EventID `wire:"91"`
 	// carriedTo are the feeders that its transformers have joined, or been renamed to, since it was called.
 	carriedTo []string `wire:"240"`
-	// switched are those transformers, sorted.
+	// switched are those transformers, and visitors the others that have come onto its feeders.
 	switched []string `wire:"4100,since6"`
+	visitors []string `wire:"4101,since6"`
 	// asShown means that it could have had more, and was kept to the figure that its operator confirmed.
 	asShown bool `wire:"800,since5"`
 
@@ -182,9 +183,19 @@ func (s *State) followTransformer(id, from, to string) {
 		if feeders := e.feeders(); slices.Contains(feeders, from) && !slices.Contains(feeders, to) {
 			e.carriedTo = append(e.carriedTo, to)
 		}
-		if at, known := slices.BinarySearch(e.switched, id); !known && slices.Contains(e.order.Feeders, from) && s.Level.Has(wire.Format6) {
-			e.switched = slices.Insert(slices.Clone(e.switched), at, id)
+		if s.Level.Has(wire.Format6) {
+			e.noteSwitch(id, from, to)
 		}
+	}
+}
+
+func (e *event) noteSwitch(id, from, to string) {
+	switch {
+	case slices.Contains(e.switched, id), slices.Contains(e.visitors, id):
+	case slices.Contains(e.order.Feeders, from):
+		e.switched = append(slices.Clip(e.switched), id)
+	case slices.Contains(e.order.Feeders, to):
+		e.visitors = append(slices.Clip(e.visitors), id)
 	}
 }
 
@@ -199,6 +210,11 @@ func (s *State) callAgain(e *event) Call {
 		return err != nil
 	})
 	named, _, _ := s.Directory.Select(call.Scope) // each name is known
+	for _, feeder := range e.order.Feeders {
+		if !slices.Contains(named.Feeders, feeder) && s.Directory.CheckFeeder(feeder) == nil {
+			call.Scope, named.Feeders = append(call.Scope, feeder), append(named.Feeders, feeder)
+		}
+	}
 	for _, id := range e.switched {
 		if t := s.Directory.transformers.get(id); !slices.Contains(named.Feeders, t.Feeder) {
 			call.Scope = append(call.Scope, id)

@@ -32,3 +32,28 @@ func TestAnEventThatIsCalledAgainKeepsTransformersThatChangedFeeder(t *testing.T
 		}
 	}
 }
+
+func TestAnAmendmentHasNeitherMoreNorFewerTransformersAfterSwitching(t *testing.T) {
+	for _, story := range []string{"a visitor", "a renamed region"} {
+		c, fleet, call := loaded(t), town(3, 2), smallCall("first")
+		switchTo := func(transformer int, feeder, region string) {
+			fleet.Transformers[transformer].Feeder, fleet.Transformers[transformer].Region = feeder, region
+			c.do(&control.Import{Rows: fleet.Rows()})
+		}
+		c.do(&control.Import{Rows: fleet.Rows()})
+		call.Scope, call.Start = schema.Scope{"r1"}, call.Start.AddDate(0, 0, 1)
+		old := c.call(call)
+		if story == "a visitor" {
+			switchTo(0, "f1", "r1")
+			switchTo(0, "f0", "r0")
+		} else {
+			switchTo(2, "f0", "r0")
+			switchTo(3, "f1", "renamed")
+		}
+		if id, err := c.amend(old.ID, schema.Amendment{DurationMin: 45}); err != nil {
+			t.Errorf("after %s: %v", story, err)
+		} else if homes := c.event(id).Homes; homes != 20 {
+			t.Errorf("after %s, it has %d homes instead of 20", story, homes)
+		}
+	}
+}

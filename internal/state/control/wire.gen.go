@@ -6672,6 +6672,14 @@ func (m *event) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(6) {
+		if len(m.visitors) > 0 {
+			for i := range m.visitors {
+				w.String(4101, string(m.visitors[i]))
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -6740,6 +6748,9 @@ func (m *event) ReadWire(r *wire.Reader) {
 		case 4100:
 			next := wire.Next(r, &m.switched)
 			wire.ReadString(r, next)
+		case 4101:
+			next := wire.Next(r, &m.visitors)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -6768,6 +6779,7 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.replacedRevision)
 	wire.Zero(&m.restored)
 	wire.Zero(&m.switched)
+	wire.Zero(&m.visitors)
 }
 
 // WriteWire is for package wire.
