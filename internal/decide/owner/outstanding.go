@@ -76,6 +76,9 @@ func (o *Owner) plannedMarks(index int32) []mark {
 	marks, known := slices.Concat(o.easingMarks(index), o.overstayMarks(index)), o.transformers[index].planned
 	for i := range marks {
 		marks[i] = mark{Mark: marks[i].Mark, since: min(o.now, o.markedSince(known, marks[i].Slot)), planned: true}
+		if marks[i].Events == nil && o.protects(index) {
+			marks[i].since = o.now // a new owner also ends turns that an order which stands no longer needs
+		}
 	}
 	return marks
 }

@@ -111,7 +111,8 @@ func (s *State) checkFormer(c *Command) error {
 		return nil
 	}
 	for id, last := r.Event, s.resolved(c).Change.(*Revise).Event; id != last; id = s.event(id).successor {
-		if had := s.event(s.event(id).successor).replacedRevision; had > 1 && c.Expected != 0 && c.Expected <= schema.Version(had) {
+		had := schema.Version(s.event(s.event(id).successor).replacedRevision)
+		if neverChanged := had == 1 && c.Expected == 1; c.Expected != 0 && c.Expected <= had+1 && !neverChanged { // being replaced is a revision too
 			return schema.Errorf(schema.Conflict, "event %d has been changed, and goes on as event %d; nothing was changed, so read and change that one", id, last)
 		}
 		if err := s.checkStamp(c, subjectOfEvent(id)); err != nil {

@@ -184,7 +184,7 @@ func TestARestoreMakesNoShedOfThoseThatItRefuses(t *testing.T) {
 
 func TestALateChangeIsRefusedThoughItsShedGoesOnUnderANewNumber(t *testing.T) {
 	for _, guard := range []string{"version", "stamp"} {
-		for _, steps := range []string{"read extend takeover", "extend read takeover extend", "read takeover extend", "read takeover"} {
+		for _, steps := range []string{"read extend takeover", "extend read takeover extend", "read takeover extend", "takeover read extend", "read takeover"} {
 			c := loaded(t)
 			for _, minutes := range []int{30, 60} {
 				c.must(control.ShedCommand("ann", "f0-t0", schema.Shed{RequestID: fmt.Sprint(minutes), DurationMin: minutes}))
