@@ -221,7 +221,23 @@ func (s *session) changeEvent(id protocol.EventID, change schema.ChangeRequest) 
 		}
 	}
 	result, err := send().Change(s.ctx, id, change)
+	if schema.CodeOf(err) == schema.Conflict && s.command.Flags().Changed("request-id") {
+		// A repeat has no preview, which may have led the first attempt to the cut's new number.
+		events, _ := s.Events(s.ctx) // without them, the conflict stands
+		for _, event := range events {
+			if s.changed(event) && continues(events, id, event.ID) && schema.CodeOf(err) == schema.Conflict {
+				result, err = send().Change(s.ctx, event.ID, change)
+			}
+		}
+	}
 	return s.show(result, err, func(p page) { s.writeChange(p, change, result) })
+}
+
+// continues reports whether an event goes on as a later one, directly or through others.
+func continues(events []schema.Event, id, as protocol.EventID) bool {
+	return slices.ContainsFunc(events, func(e schema.Event) bool {
+		return e.ID == id && e.ContinuedAs > id && (e.ContinuedAs == as || continues(events, e.ContinuedAs, as))
+	})
 }
 
 func (s *session) writeChange(p page, change schema.ChangeRequest, result schema.ChangeResult) {

@@ -77,3 +77,22 @@ func TestACancelByNumberNeedsNoListOfEvents(t *testing.T) {
 		fmt.Fprint(w, `{"event":{"id":7,"cancelled":true}}`)
 	}).run("event cancel 7 --yes", "Event 7 is cancelled")
 }
+
+func TestARepeatedChangeFindsTheNumberThatItWasSentTo(t *testing.T) {
+	term := scripted(t, func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case "/v1/events":
+			fmt.Fprint(w, `[{"id": 3, "changes": [{"request_id": "lost"}]}, {"id": 2, "continued_as": 3}]`)
+		case "/v1/status":
+			_ = json.NewEncoder(w).Encode(schema.Status{Now: afternoon})
+		case "/v1/events/3/changes":
+			fmt.Fprint(w, `{"event": {"id": 3, "changes": [{"request_id": "lost"}]}}`)
+		default:
+			w.WriteHeader(http.StatusConflict)
+			fmt.Fprint(w, `{"code": "conflict", "message": "used for a different request"}`)
+		}
+	})
+	term.run("event extend 2 20m --request-id lost", "Event 3 is changed")
+	term.run("event extend 2 20m --request-id lost --yes", "Event 3 is changed")
+	term.expect(1, "", "event extend 2 20m --request-id other --yes", "different request")
+}
