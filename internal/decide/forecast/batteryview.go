@@ -19,15 +19,22 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 		return b
 	}
 	b.supply, b.sun = new(Blocks), d.transformer.zone.sun
+	if b.Filling {
+		b.toReserve = new(Blocks)
+	}
 	const hours = float32(BlockMinutes) / 60
 	charge := float32(d.resting)
 	for block := range b.supply {
 		wish := d.wish(middleOf(o.Start, block), d.usualHomeLoad(float32(o.Other[block])/sectionSize))
+		programme := protocol.Watts(max(wish, 0))
 		if filling := d.filling(charge, hours); b.Filling && filling > 0 {
 			wish = max(wish, filling)
 		}
 		usual := protocol.Watts(d.runUse(&charge, wish, hours))
 		b.supply[block] = -usual
+		if b.Filling {
+			b.toReserve[block] = max(usual-programme, 0)
+		}
 		view.Other[block] += max(usual, 0)
 		o.Load[block] += usual
 	}
@@ -54,6 +61,7 @@ type Battery struct {
 	household float32 // as a share of the section's other load
 	section   *Outlook
 	supply    *Blocks // negative while it charges, and nil if it rests
+	toReserve *Blocks // the part of its charging that is only to reach its reserve, and nil unless Filling
 	sun       sun
 }
 
@@ -69,11 +77,16 @@ func (b *Battery) Supply(m protocol.Minute) protocol.Watts {
 }
 
 // NightCharge returns what it draws in minute m with no event, unless that may be sunshine. Other load includes it.
+// Filling to its reserve is left out: one setting ends that in every home at once, so no cut may count on putting it off.
 func (b *Battery) NightCharge(m protocol.Minute) protocol.Watts {
 	if b.supply == nil || b.supply[b.section.Block(m)] >= 0 || b.sun.dark(hourOf(m)) < 1 {
 		return 0
 	}
-	return -b.supply[b.section.Block(m)]
+	charge := -b.supply[b.section.Block(m)]
+	if b.toReserve != nil {
+		charge -= b.toReserve[b.section.Block(m)]
+	}
+	return charge
 }
 
 // HomeLoad returns its home's expected load in minute m, less the heating devices. Several batteries share it by their ratings.

@@ -82,3 +82,32 @@ func TestABatteryThatIsHeldAsItFillsIsCreditedAtItsOwnPace(t *testing.T) {
 		t.Errorf("4 kW of filling were put off, and reported as %.1f", more)
 	}
 }
+
+func TestNoHeaterIsFreedForFillingThatIsOnlyPutOff(t *testing.T) {
+	// heating returns the heaters' mean kW in the quarter of an hour after the backup charge is lowered again.
+	heating := func(fillsAt protocol.Watts) (kW float64) {
+		r := newRig(t, 1, 20)
+		r.addBatteries(r.homes[:10])
+		r.setLimit(150_000)
+		r.run(90)
+		r.admit(1, 15, 90, 1500)
+		r.run(8)
+		for _, b := range r.batteries {
+			b.backup, b.fillsAt = 10_000, fillsAt
+		}
+		r.run(17)
+		for _, b := range r.batteries {
+			b.backup, b.fillsAt = 0, 0
+		}
+		for range 15 {
+			r.run(1)
+			r.each(func(h *home) { kW += float64(h.power) / 1000 / 15 })
+		}
+		return kW
+	}
+	usual, got := heating(0), heating(1000)
+	t.Logf("the heaters draw %.1f kW; with no filling, %.1f", got, usual)
+	if got > usual+1 {
+		t.Error("the cut leant on the filling")
+	}
+}
