@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"northmere.example/rebound/internal/decide/forecast/thermal"
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -40,7 +41,7 @@ type switchLog struct {
 	total, before switching
 	minutes       [switchMinutes]switching
 	made          [switchMinutes][byNameplate]float32 // in each, and not so far
-	// The minutes from since are whole, and free of plans. Under plans, silent heaters switch along with those that are heard.
+	// The minutes from since are whole, and free of plans and power cuts. Under plans, silent heaters switch along with those that are heard.
 	since, until protocol.Minute
 	comparedAt   protocol.Instant
 	earlier      [compareMinutes]comparison // by minute
@@ -59,11 +60,22 @@ type comparison struct {
 // note takes a heater's change of power since the last sweep. One that is reported late would be laid to the wrong minute.
 func (l *switchLog) note(d *device, now protocol.Instant) {
 	const prompt = 40 * protocol.Second
-	if d.Mode != protocol.ModeNormal {
+	if d.Mode != protocol.ModeNormal || d.comingBack(now.Minute()) {
 		l.since = now.Minute() + 1
 	}
-	change := float32(d.lastPower() - d.sweptPower)
-	if change == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() || d.inferred() {
+	change, said := float32(d.lastPower()-d.sweptPower), float32(d.energy.Power-d.sweptClaim)
+	d.sweptClaim = d.energy.Power
+	if change == 0 && said == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() {
+		return
+	}
+	// A switch that two units report may be one or two, and so says nothing of a scale. It is counted once if they have been alike.
+	if echoes := d.sharing.suspected() && d.hasSibling(); echoes || d.mayBeEchoed() {
+		if (!echoes || d.sharing.alike == 0) && (!d.inferred() || d.standIn.why == intake.DeviceSharedMeter) {
+			l.total[withinRuns] += said
+		}
+		return
+	}
+	if change == 0 || d.inferred() {
 		return
 	}
 	level, rated := float32(max(d.lastPower(), d.sweptPower)), d.nameplate.Rated
@@ -78,6 +90,15 @@ func (l *switchLog) note(d *device, now protocol.Instant) {
 	default:
 		l.total[byOthers] += change
 	}
+}
+
+// comingBack reports whether a heater has just had a power cut. Its stop went unheard, and all the street's load starts again with it.
+func (d *device) comingBack(now protocol.Minute) bool {
+	back := d.PowerBackAt
+	if back >= d.quietFrom {
+		back = max(back, d.quietUntil) // its link may take longer than its power
+	}
+	return d.PowerBackAt != 0 && now >= d.PowerCutAt && now <= d.restedBy(back)
 }
 
 func (l *switchLog) endMinute(m protocol.Minute) {

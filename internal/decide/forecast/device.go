@@ -57,6 +57,7 @@ type device struct {
 	sweptAt     protocol.Instant   // At, as of the last sweep
 	sweptEnergy protocol.WattHours // Drawn less Supplied, at that time
 	sweptPower  protocol.Watts
+	sweptClaim  protocol.Watts // a heater's own figure, even if it has a stand-in
 	// Its reports have been unbroken since quietUntil, after a silence from quietFrom.
 	quietFrom, quietUntil protocol.Minute
 	restartInDoubt        bool    // it restarted in a silence that may have been the link's
@@ -151,6 +152,8 @@ type deviceMemory struct {
 	call    keptCall     `wire:"1910,since6"`
 	// ifKept is its twin had its thermostat kept its call through power cuts. It is nil unless that is in doubt.
 	ifKept *twin `wire:"2470,since6"`
+	// interruptedUntil is the end of a power cut that found it running, until it has shown whether it kept its call.
+	interruptedUntil protocol.Minute `wire:"1911,since6"`
 	// mirror is nil unless its house has walls or its heater modulates.
 	mirror *mirror `wire:"840,since5"`
 	// diary is nil unless its sensor is coarse.

@@ -10,24 +10,46 @@ type keptCall struct {
 	shown bool `wire:"2"`
 }
 
-// watchReturn learns from a heater that was running when its power failed, and reports whether it learned anything new.
-func (d *device) watchReturn(now protocol.Instant) bool {
-	const (
-		usualRest, slack = 5, 3 // minutes
-		margin           = 0.15 // degrees
-	)
-	ran, m, on := d.ranIn, d.At.Minute(), !d.off(float32(d.Power))
-	rested, unheard := d.PowerBackAt+max(protocol.Minute(d.rest+0.5), usualRest)+slack, protocol.Minute(longestRestart/protocol.OneMinute)
-	if on {
+// unheardMinutes is how far from a power cut, or from the rest after it, a report still speaks for it.
+const unheardMinutes = protocol.Minute(longestRestart / protocol.OneMinute)
+
+// restedBy returns when a heater that calls for heat is sure to be running again, if its power came back in a minute.
+func (d *device) restedBy(back protocol.Minute) protocol.Minute {
+	const usualRest, slack = 5, 3
+	return back + max(protocol.Minute(d.rest+0.5), usualRest) + slack
+}
+
+// watchInterruption notes a power cut that found a heater running, and reports whether that is news.
+// What outlasts a restart of its software need not outlast a loss of power, so only a noted one counts.
+func (d *device) watchInterruption() bool {
+	before := d.interruptedUntil
+	switch noted := d.PowerCutAt == d.notedCutAt; {
+	case noted && d.ranIn != 0 && d.ranIn >= d.PowerCutAt-unheardMinutes && d.ranIn <= d.PowerCutAt:
+		d.interruptedUntil = d.PowerBackAt
+	case !noted || d.PowerCutAt > d.interruptedUntil:
+		d.interruptedUntil = 0
+	}
+	if m := d.At.Minute(); !d.off(float32(d.Power)) {
 		d.ranIn = m
-	} else if m > rested+unheard {
+	} else if m > d.restedBy(d.PowerBackAt)+unheardMinutes {
 		d.ranIn = 0
 	}
-	if ran < d.PowerCutAt-unheard || ran > d.PowerCutAt || m > rested+unheard || !on && m < rested {
+	return d.interruptedUntil > before
+}
+
+// watchReturn learns from a heater that was running when its power failed, and reports whether it learned anything new.
+func (d *device) watchReturn(now protocol.Instant) bool {
+	const margin = 0.15 // degrees
+	if d.interruptedUntil == 0 {
 		return false
 	}
-	if d.PowerCutAt != d.notedCutAt {
-		return false // what outlasts a restart of its software need not outlast a loss of power
+	m, on, rested := d.At.Minute(), !d.off(float32(d.Power)), d.restedBy(d.interruptedUntil)
+	tooLate := m > rested+unheardMinutes
+	if on || tooLate {
+		d.interruptedUntil = 0
+	}
+	if tooLate || !on && m < rested {
+		return false
 	}
 	if !d.undisturbed(now) || d.thermometer.Blind() || d.steers() || d.inferred() || d.conduct.leftAlone() {
 		return false

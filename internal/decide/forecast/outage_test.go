@@ -41,3 +41,45 @@ func TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker(t *testing.T) {
 		near(t, fmt.Sprintf("with %d%% keeping their call, the error in the baseline", keepingPct), s.baselineError(4), 0, 190) // three times the luck of 1,000 phases
 	}
 }
+
+func TestANewOwnerLearnsHowThermostatsComeBackFromAFlicker(t *testing.T) {
+	for _, keeps := range []bool{true, false} {
+		for _, after := range []int{0, 1, 3} { // minutes of the compressors' rest that the old owner saw
+			s := newStreet(200)
+			s.learn(s.history())
+			s.run(120)
+			s.flicker(keeps, func(minute int) {
+				if minute == after || minute == 4 {
+					s.handOver(t)
+				}
+			})
+			s.run(10)
+			var shown, keeping int
+			for i := range s.homes {
+				if call := s.devices[i].call; call.shown {
+					if shown++; call.keeps {
+						keeping++
+					}
+				}
+			}
+			if shown < 20 || keeps && keeping < shown*9/10 || !keeps && keeping > shown/10 {
+				t.Errorf("keeps %v, new owner after %d minutes: %d of %d are seen to keep their call", keeps, after, keeping, shown)
+			}
+		}
+	}
+}
+
+// flicker takes the power for a minute, after which heaters rest for five. It calls resting before each of those.
+func (s *street) flicker(keepCalls bool, resting func(minute int)) {
+	before := slices.Clone(s.homes)
+	s.powerCut(1)
+	s.resting = true
+	for minute := range 5 {
+		resting(minute)
+		s.run(1)
+	}
+	s.resting = false
+	for i := range s.homes {
+		s.homes[i].on = keepCalls && before[i].on
+	}
+}

@@ -223,6 +223,9 @@ func (m *Models) restoreDevice(from *savedDevice) {
 	if d.heard != 0 {
 		d.sweptSetpoint = d.setpoint
 	}
+	if d.plant.Heats() && !d.off(float32(d.Power)) {
+		d.ranIn = d.heard.Minute()
+	}
 	if d.twin != nil {
 		d.poweredSince = d.twin.darkUntil
 	}

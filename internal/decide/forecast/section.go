@@ -276,6 +276,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		d.followStandIn(now, plan)
 		d.watchResting(now)
 		d.watchCall(plan)
+		if d.watchInterruption() {
+			s.unsaved.outages++
+		}
 		if d.watchReturn(now) {
 			s.callsShown = true
 			s.unsaved.outages++

@@ -58,6 +58,21 @@ func (d *device) hasSibling() bool {
 	return slices.ContainsFunc(d.transformer.splits, func(s []grid.Slot) bool { return len(s) > 1 && devices[s[0]].home == d.home })
 }
 
+// suspected reports whether a heat pump has lately reported the same as an earlier one, and has not been shown to draw that as well.
+func (s *sharing) suspected() bool { return s.with != "" && !s.second.shown() }
+
+// mayBeEchoed reports whether another heat pump is suspected of reporting its meter.
+func (d *device) mayBeEchoed() bool {
+	for _, split := range d.transformer.splits {
+		for _, slot := range split {
+			if s := &d.transformer.section.models.devices[slot].sharing; s.with == d.id && s.suspected() {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // shareMeters finds which of a home's heat pumps have one meter, and gives each its part.
 func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held) {
 	var units [mostHeads]*device

@@ -26,6 +26,7 @@ type street struct {
 	sensor   protocol.CentiC
 	plan     *protocol.Plan
 	silent   bool
+	resting  bool // no heater runs, though none has a plan
 	reading  func(load protocol.Watts) (protocol.Watts, bool)
 	setpoint func(protocol.Minute) float64
 	deadband float64
@@ -102,7 +103,7 @@ func (s *street) run(minutes int) {
 		load := s.other
 		for i := range s.homes {
 			h := &s.homes[i]
-			watts := s.step(h, s.now.Minute()-1, held)
+			watts := s.step(h, s.now.Minute()-1, held || s.resting)
 			load += watts
 			h.sequence++
 			report := protocol.Report{

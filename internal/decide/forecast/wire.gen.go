@@ -1239,6 +1239,11 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(6) {
+		if m.interruptedUntil != 0 {
+			w.Int(1911, int64(m.interruptedUntil))
+		}
+	}
+	if w.Has(6) {
 		if m.ifKept != nil {
 			at := w.Begin(2470)
 			m.ifKept.WriteWire(w)
@@ -1412,6 +1417,8 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.call.ReadWire(r)
 			r.Leave(end)
+		case 1911:
+			wire.ReadInt(r, &m.interruptedUntil)
 		case 2470:
 			wire.New(&m.ifKept)
 			end := r.Enter()
@@ -1474,6 +1481,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.diary)
 	wire.Zero(&m.heldUnheard)
 	m.call.ClearWire()
+	wire.Zero(&m.interruptedUntil)
 	wire.Zero(&m.ifKept)
 }
 
