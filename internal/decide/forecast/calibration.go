@@ -45,6 +45,7 @@ type switchLog struct {
 	since, until protocol.Minute
 	comparedAt   protocol.Instant
 	earlier      [compareMinutes]comparison // by minute
+	steps        steps
 }
 
 // switchMinutes covers a quarter-hour reading and its lag. Longer ones blur the switches away.
@@ -65,6 +66,7 @@ func (l *switchLog) note(d *device, now protocol.Instant) {
 	}
 	change, said := float32(d.lastPower()-d.sweptPower), float32(d.energy.Power-d.sweptClaim)
 	d.sweptClaim = d.energy.Power
+	l.steps.report(l.until, change)
 	if change == 0 && said == 0 || now.Sub(d.At) > prompt || now.Sub(d.sweptAt) > protocol.OneMinute+prompt || d.energy.Estimated() {
 		return
 	}

@@ -115,6 +115,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback && (plan != nil || d.Mode != protocol.ModePlan) // a restore may have lost its plan
 	count(&c.idleFor, off)
+	d.watchRedemption(now.Minute(), off)
 	d.watchLull(now.Minute(), off, limit == 0)
 	usual := d.usualHouse()
 	if c.skipped += usual.Warming * usual.Loss * (celsius(d.setpoint) - z.now.Balance) / 60; !off || !free || offset > z.deadband() || d.livesOnWalls() {
@@ -126,7 +127,6 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 		c.startsAt = min(offset, (c.startsAt+offset)/2)
 	}
 	neglects := count(&c.coldFor, free && off && offset < d.neglectedAt() && d.normal > 0) >= coldMinutes
-	d.watchRedemption(off)
 	otherwise := d.heatedOtherwise(usual.Loss, limit == 0)
 	c.stopped = off && (c.stopped || skips || otherwise || neglects && !d.thermometer.Blind())
 	late := free && off && offset < min(c.startsAt, -z.deadband()/2)-d.step() && d.thermometer.Step != 0 && !d.thermometer.Blind()

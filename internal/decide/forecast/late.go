@@ -14,7 +14,7 @@ const shortestLag, longestLag protocol.Minute = 2, 35
 type lateness struct {
 	running bool // by its own watts
 	// Each counts the minutes running for which something has been so.
-	warmingFor, coolingFor, heldFor, overFor, steadyFor, stoppedFor protocol.Minute
+	warmingFor, coolingFor, heldFor, overFor, steadyFor protocol.Minute
 	// cooledInRun is the minutes of its present run in which its room has cooled.
 	cooledInRun protocol.Minute
 	// led counts the switches running that the room has made first, and followed those that it has not.
@@ -22,7 +22,7 @@ type lateness struct {
 	// freedAt is when its last hold ended, and vouched says that the meter has belied its present run.
 	freedAt protocol.Minute
 	vouched bool
-	// redeemed says that its present run was reported soon after it seemed to have stopped, and that its room had warmed first.
+	// redeemed says that its present run was reported soon after its room began to warm, while it seemed to have stopped.
 	redeemed bool
 }
 
@@ -87,10 +87,11 @@ func (d *device) askMeter(now protocol.Minute) {
 }
 
 // watchRedemption finds a heater that only seemed to leave its turn unused, because its figures had yet to show it.
-func (d *device) watchRedemption(off bool) {
-	l := &d.lateness
-	l.redeemed = !off && (l.redeemed || d.conduct.stopped && l.stoppedFor < longestLag && d.conduct.warmth.warmed > 0)
-	count(&l.stoppedFor, d.conduct.stopped)
+// One that comes back from gas looks alike, but has gone without for longer than any lag. A fine sensor needs no such guess: it shows a lag at the next switch.
+func (d *device) watchRedemption(now protocol.Minute, off bool) {
+	l, c := &d.lateness, &d.conduct
+	lagged := now-c.lull.missedAt <= longestLag && !d.seesFinely()
+	l.redeemed = !off && (l.redeemed || c.stopped && lagged && c.warmth.warmed > 0)
 }
 
 // watchTardiness tells a heater that keeps each hold late from one that ignores them. With a coarse or a late sensor and no prompt meter, nothing

@@ -3,6 +3,7 @@ package forecast
 import (
 	"cmp"
 
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -52,8 +53,12 @@ type Sample struct {
 	Scale float32
 	// Echoes is how many heat pumps report the meter that it does, if its home has several, and else zero.
 	Echoes uint8
+	// Shared says that its meter serves other heat pumps too, whether or not they report it.
+	Shared bool
 	// Need is what its normal draw is in proportion to, if it has Echoes and its room is still being learned, and else zero.
 	Need float32
+	// PerNeed is its mean draw over whole cycles, for each unit of Need.
+	PerNeed float32
 	// Own means that no plan has altered what it drew in the last minute, so that is its baseline.
 	Own bool
 	// Defiant means that it ignores plans, and Raised that its setpoint has been raised since an event was called.
@@ -234,8 +239,10 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 		sample.Started = d.At.Add(-d.uptime)
 	}
 	sample.Raised, sample.StoppedAt, sample.Echoes = d.raised(), d.conduct.stoppedAt(), d.sameMeter
-	if sample.Need = 0; d.sameMeter > 0 && d.upkeep.hours < 2*hoursPerDay && !d.unit.stripsOnly {
+	sample.Shared = d.standIn.why == intake.DeviceSharedMeter
+	if sample.Need, sample.PerNeed = 0, 0; d.sameMeter > 0 && d.upkeep.hours < 2*hoursPerDay && !d.unit.stripsOnly {
 		sample.Need = d.house.Loss * d.plant.Rated
+		sample.PerNeed = d.normal / max(sample.Need, 1)
 	}
 	if share := d.provenShare(); share < 1 {
 		sample.Normal, sample.Luck, sample.Phase, sample.Need = share*sample.Normal, share*sample.Luck, share*sample.Phase, share*sample.Need

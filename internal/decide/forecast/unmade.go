@@ -4,6 +4,10 @@ import "math"
 
 // A heater whose figures are late reports switches of which its meter then shows nothing. They say nothing of anyone's scale,
 // but in a regression they pass for watts that all heaters overstate. So their share is counted, and taken out.
+// A relay that calls on a gas furnace does overstate, and is told apart because its meter has not shown the switch earlier either.
+
+// leastSwitch is in watts. A step that is within sameSwitch of a switch's size may be that switch.
+const leastSwitch, sameSwitch = 500, 0.25
 
 // unmade counts the switches of one term by what a meter showed of them within minutes.
 type unmade struct {
@@ -12,28 +16,30 @@ type unmade struct {
 	// chance are those that it overshot by as much. Other load causes as many of them as it hides switches.
 	chance float64 `wire:"3"`
 	// stops is missed less chance, of those that end a run.
-	stops float64 `wire:"4"`
+	stops     float64   `wire:"4"`
+	foreshown foreshown `wire:"5"`
 }
 
 // askAbout counts the switches of the minute before last. It is for a meter that reads by the minute.
 func (c *calibration) askAbout(l *switchLog, now *comparison) {
-	const leastWatts, within = 500, 0.25
 	minute := now.until - 2
 	before := &l.earlier[minute%compareMinutes]
 	if before.until != minute || minute <= l.since {
 		return
 	}
+	l.steps.measure(minute, now.rest-before.rest)
 	for i := range c.unmade {
 		u, change := &c.unmade[i], float64(l.made[minute%switchMinutes][i])
-		if math.Abs(change) < leastWatts {
+		if math.Abs(change) < leastSwitch {
 			continue
 		}
 		u.asked++
 		was, off := u.missed-u.chance, float64(now.rest-before.rest)/change
-		if math.Abs(off+1) < within {
+		if math.Abs(off+1) < sameSwitch {
 			u.missed++
+			u.foreshown.lookBack(&l.steps, minute, float32(change))
 		}
-		if math.Abs(off-1-2*float64(c.errors[i])) < within {
+		if math.Abs(off-1-2*float64(c.errors[i])) < sameSwitch {
 			u.chance++
 		}
 		if change < 0 {
@@ -43,7 +49,8 @@ func (c *calibration) askAbout(l *switchLog, now *comparison) {
 }
 
 func (u *unmade) fade(keep float64) {
-	*u = unmade{keep * u.asked, keep * u.missed, keep * u.chance, keep * u.stops}
+	*u = unmade{keep * u.asked, keep * u.missed, keep * u.chance, keep * u.stops, u.foreshown}
+	u.foreshown.fade(float32(keep))
 }
 
 // share returns that of the switches which were not made when they were reported, and its variance, if it is more than chance.
@@ -55,5 +62,6 @@ func (u *unmade) share() (share, variance float64) {
 	if luck := sigmas * math.Sqrt(u.missed+u.chance); excess <= luck || excess <= min(luck+u.chance, notable*u.asked) {
 		return 0, 0
 	}
-	return excess / u.asked, (u.missed + u.chance) / (u.asked * u.asked)
+	late := float64(u.foreshown.share())
+	return late * excess / u.asked, late * (u.missed + u.chance) / (u.asked * u.asked)
 }

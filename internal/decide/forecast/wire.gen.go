@@ -25,6 +25,7 @@ func WireMessages() []wire.Message {
 		new(days),
 		new(deviceMemory),
 		new(diary),
+		new(foreshown),
 		new(frost),
 		new(gainsPart),
 		new(gridFlow),
@@ -1716,6 +1717,50 @@ func (m *diary) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *foreshown) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.net) {
+		at := w.Begin(1)
+		for i := range m.net {
+			w.PutFloat32(float32(m.net[i]))
+		}
+		w.End(at)
+	}
+	if m.found != 0 {
+		w.Float32(2, float32(m.found))
+	}
+	if m.looks != 0 {
+		w.Float32(3, float32(m.looks))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *foreshown) ReadWire(r *wire.Reader) {
+	var used1 int
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Fill(r, m.net[:], &used1, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		case 2:
+			wire.ReadFloat32(r, &m.found)
+		case 3:
+			wire.ReadFloat32(r, &m.looks)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *foreshown) ClearWire() {
+	wire.Zero(&m.net)
+	wire.Zero(&m.found)
+	wire.Zero(&m.looks)
+}
+
+// WriteWire is for package wire.
 func (m *frost) WriteWire(w *wire.Writer) {
 	if m.given != 0 {
 		w.Float32(1, float32(m.given))
@@ -2515,6 +2560,21 @@ func (m *lull) WriteWire(w *wire.Writer) {
 			w.Bool(760, bool(m.overdue))
 		}
 	}
+	if w.Has(6) {
+		if m.missedAt != 0 {
+			w.Int(1790, int64(m.missedAt))
+		}
+	}
+	if w.Has(6) {
+		if m.coldest != 0 {
+			w.Int(1791, int64(m.coldest))
+		}
+	}
+	if w.Has(6) {
+		if m.coldestAt != 0 {
+			w.Int(1792, int64(m.coldestAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2529,6 +2589,12 @@ func (m *lull) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.drawn)
 		case 760:
 			wire.ReadBool(r, &m.overdue)
+		case 1790:
+			wire.ReadInt(r, &m.missedAt)
+		case 1791:
+			wire.ReadInt(r, &m.coldest)
+		case 1792:
+			wire.ReadInt(r, &m.coldestAt)
 		default:
 			r.Skip()
 		}
@@ -2541,6 +2607,9 @@ func (m *lull) ClearWire() {
 	wire.Zero(&m.seenAt)
 	wire.Zero(&m.drawn)
 	wire.Zero(&m.overdue)
+	wire.Zero(&m.missedAt)
+	wire.Zero(&m.coldest)
+	wire.Zero(&m.coldestAt)
 }
 
 // WriteWire is for package wire.
@@ -5023,6 +5092,11 @@ func (m *unmade) WriteWire(w *wire.Writer) {
 	if m.stops != 0 {
 		w.Float64(4, float64(m.stops))
 	}
+	{
+		at := w.Enter(5)
+		m.foreshown.WriteWire(w)
+		w.Leave(5, at)
+	}
 }
 
 // ReadWire is for package wire.
@@ -5037,6 +5111,10 @@ func (m *unmade) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.chance)
 		case 4:
 			wire.ReadFloat64(r, &m.stops)
+		case 5:
+			end := r.Enter()
+			m.foreshown.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -5049,6 +5127,7 @@ func (m *unmade) ClearWire() {
 	wire.Zero(&m.missed)
 	wire.Zero(&m.chance)
 	wire.Zero(&m.stops)
+	m.foreshown.ClearWire()
 }
 
 // WriteWire is for package wire.

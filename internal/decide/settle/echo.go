@@ -1,6 +1,9 @@
 package settle
 
-import "northmere.example/rebound/internal/decide/forecast"
+import (
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+)
 
 // Heat pumps that each report their one meter may be found out only after a cut, and it then takes hours to learn what each room needs.
 // Until then each has been booked for the whole meter, or by the nameplate of the whole outdoor unit.
@@ -17,7 +20,15 @@ func (e *entry) followEchoes(r *row, a *account, sample *forecast.Sample) {
 	} else if sample.Echoes == 1 { // the finding may have been withdrawn
 		r.actual, r.echoed = r.actual+r.echoed, 0
 	}
-	if r.shared = r.shared || sample.Echoes > 1; r.shared && r.need > 0 && sample.Need > 0 {
+	if booked := min(e.at, a.End.Start()).Sub(max(r.perNeedAt, a.Start.Start())); booked > 0 && r.perNeedAt != 0 {
+		r.perNeed += sample.PerNeed * float32(booked) / float32(protocol.OneMinute)
+	}
+	r.perNeedAt = max(r.perNeedAt, min(e.at, a.End.Start()))
+	// Where only one unit reports the meter, each has been booked by cycles that were not its own. No factor mends that.
+	if !r.shared && sample.Shared && sample.Echoes == 1 && r.perNeed*sample.Need*sample.Scale > 0 && !r.freed {
+		r.baseline, r.need = r.perNeed*sample.Need*sample.Scale, sample.Need
+	}
+	if r.shared = r.shared || sample.Shared || sample.Echoes > 1; r.shared && r.need > 0 && sample.Need > 0 {
 		r.baseline *= sample.Need / r.need
 	}
 	if r.echoes = sample.Echoes; r.shared || e.at < a.End.Start() {

@@ -42,11 +42,14 @@ type row struct {
 	brought  *figure `wire:"842,since5"`
 	// unproven says that it was overdue to start before the cut, and has drawn nothing since.
 	unproven bool `wire:"760,since5"`
-	// echoes and need are the sample's that its figures rest on. shared says that it has had echoes, and echoed is the draw that was theirs.
+	// echoes and need are the sample's that its figures rest on. shared says that it has shared a meter, and echoed is the draw that was its echoes'.
 	echoes uint8   `wire:"1762,since6"`
 	need   float32 `wire:"1763,since6"`
 	shared bool    `wire:"1764,since6"`
 	echoed float32 `wire:"1765,since6"`
+	// perNeed is the baseline that each unit of need would have had, as far as perNeedAt.
+	perNeed   float32          `wire:"1766,since6"`
+	perNeedAt protocol.Instant `wire:"1767,since6"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {

@@ -866,6 +866,16 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Float32(1765, float32(m.echoed))
 		}
 	}
+	if w.Has(6) {
+		if m.perNeed != 0 {
+			w.Float32(1766, float32(m.perNeed))
+		}
+	}
+	if w.Has(6) {
+		if m.perNeedAt != 0 {
+			w.Int(1767, int64(m.perNeedAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -925,6 +935,10 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.shared)
 		case 1765:
 			wire.ReadFloat32(r, &m.echoed)
+		case 1766:
+			wire.ReadFloat32(r, &m.perNeed)
+		case 1767:
+			wire.ReadInt(r, &m.perNeedAt)
 		default:
 			r.Skip()
 		}
@@ -958,6 +972,8 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.need)
 	wire.Zero(&m.shared)
 	wire.Zero(&m.echoed)
+	wire.Zero(&m.perNeed)
+	wire.Zero(&m.perNeedAt)
 }
 
 // WriteWire is for package wire.
