@@ -25,3 +25,7 @@ Seven fail one guard on more than one seed: `cold-week`, `untidy`, three with ev
 | [No notice on a doubted time](bugs/unknown_time_tells_held_homes_free.md) | Notices wait for the time, cancels too |
 | [Sessions that end with their person](bugs/session_outlasts_its_person.md) | One request to the provider a minute for each session. With no refresh tokens, a session lasts an hour |
 | [A diary for every coarse house](bugs/coarse_inverters_miss_their_promise.md) | About 1 kB each |
+| [No peak after a flicker in a recovery](bugs/flicker_in_recovery_makes_new_peak.md) | Where thermostats do come back at rest, a recovery uses 85% of their peak, against 97% |
+| [Exports that outlast repeated readings](bugs/repeat_after_net_forgets_exports.md) | With 2,000 exporting meters and 13 days of five-minute readings, a server peaked at 430 MiB against 149, in one run |
+| [Sessions that outlast a failover](bugs/failover_in_review_ends_sessions.md) | A second log entry a minute for each, and [some go unreviewed](bugs/removed_person_keeps_an_hour_after_failover.md) |
+| [Whole reports for feeders](bugs/final_feeder_report_loses_transformer.md) | After a cut, each asks all of its event's shards |

@@ -4,6 +4,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [An amendment beside another event can leave empty rows in its settlement](amendment_beside_an_event_leaves_empty_rows.md)
+- [A server that stalls as a rotation begins ends sound devices' sessions](begin_beside_pause_ends_good_sessions.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
@@ -13,7 +15,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
 - [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
-- [A hub that restarts with no clock loses the turns after a pickup](crash_after_pickup_loses_turns.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
@@ -22,39 +23,35 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A wind that drops in a cut leaves it short](dropping_wind_leaves_cut_short.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
-- [A failover during a review ends sound sessions](failover_in_review_ends_sessions.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
-- [A flicker in a recovery makes a new peak](flicker_in_recovery_makes_new_peak.md)
+- [A flicker before a cut lifts preheating's ceiling](flicker_lifts_preheating_ceiling.md)
 - [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
+- [Homes that burnt gas through a cut were paid for it](heater_back_from_gas_is_paid.md)
 - [Hours after a cancel in preheating, homes run in step](homes_in_step_after_cancel_in_preheating.md)
 - [A house that has only cooled is taken to be colder than it is](house_that_only_cooled_seems_colder.md)
 - [A hub gives back only the setpoint that it saw](hub_gives_back_only_what_it_saw.md)
 - [A hub cannot see a change to the very setpoint that it has given](hub_misses_its_own_setpoint.md)
 - [Real equipment behind hubs gives under half a kW a home](hubs_give_under_half_a_kw.md)
-- [An import on a time that was set back erases a later account](import_on_time_behind_erases_account.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
-- [Reading the record of a large run fails](large_record_read_fails.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
 - [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
-- [A battery with a limit on its discharge is planned as if it had none](limited_batteries_are_promised_in_full.md)
 - [Links that were lost after a call made a new peak](links_lost_between_waves.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
+- [A shared meter that only one unit reports was paid over twice](mute_unit_on_shared_meter_paid_twice.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
-- [Moving a shaped OpenADR event back is confirmed and ignored](openadr_move_back_ignored.md)
-- [Homes that take turns after a cancel in preheating raise no alarm](outstanding_homes_raise_no_alarm.md)
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
@@ -65,28 +62,27 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A promise in the echo of a flicker is too high under protection](protected_echo_overstates_promise.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
+- [Correcting an account's date pays an account that never held the home](redating_pays_overruled_account.md)
+- [Relays that burn gas were excused as late figures](relays_on_gas_are_reported_as_cut.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
-- [Delivered readings that are repeated after net ones forget the exports](repeat_after_net_forgets_exports.md)
+- [After a failover in a review, a removed person keeps their session for a time](removed_person_keeps_an_hour_after_failover.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
+- [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A backup that an admin takes by hand is unencrypted by default](sessions_and_backups_unsafe_by_default.md)
 - [A shape's shallow first step gives far more than it asks](shallow_first_step_overshot.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask beside homes at their limit can be reported as nothing](small_ask_beside_kept_out_homes_reported_short.md)
-- [A call that no home may serve is promised a little, and pays nobody](small_event_pays_nobody.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
 - [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
-- [A stopped charging session restarts after a second reconnection](stop_after_second_reconnection_is_restarted.md)
-- [Batteries that fill to a raised backup charge get a call refused](storm_reserve_cancels_heat_pumps_cut.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [A time that is set back by mistake ends sessions](time_set_back_ends_sessions.md)
+- [Thermostats that restart by their setpoint are overpaid after a flicker](thermostats_that_restart_by_setpoint_overpaid.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
 - [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
-- [A schedule that shows stale twice leaves the hub's setpoint](twice_stale_schedule_leaves_hold.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
@@ -107,6 +103,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
 - [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
+- [An amendment cut a transformer that had only visited its feeder](amendment_cuts_visiting_transformer.md)
+- [An amendment dropped a transformer that had changed feeder](amendment_drops_switched_transformer.md)
+- [An amendment forgot a renamed region](amendment_forgets_renamed_region.md)
 - [Homes that an amendment let go got empty rows in its settlement](amendment_gives_rows_to_homes_let_go.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
 - [An amendment leaves silent homes unpaid](amendment_unpays_silent_homes.md)
@@ -119,6 +118,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Away after a lost release leaves a hold](away_after_lost_release_leaves_hold.md)
 - [Away in a cut leaves a thermostat's schedule off](away_in_cut_leaves_schedule_off.md)
 - [A preset brings the hub's setpoint back for good](away_preset_keeps_hubs_setback.md)
+- [Taking a rotation back left the discarded passwords' sessions open](back_keeps_discarded_passwords_connected.md)
 - [A backup was dated by a time that was not known](backup_dated_by_unknown_time.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
@@ -159,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With no device speaking after a restart, a call beside plans waited 20 s and was refused for good](call_on_unwitnessed_time_refused_for_good.md)
 - [A call just after a new limit was admitted as if each feeder had all of it](call_outruns_new_limit.md)
 - [An owner crashed when a look at a protected feeder was called off](called_off_look_crashes_owner.md)
+- [A cancel in preheating made a new peak if the homes had a cut hours before](cancel_after_earlier_cut_makes_new_peak.md)
 - [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
 - [A cancel after preheating made a new peak](cancel_before_peak.md)
@@ -185,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Plans for a later event held homes through a cancelled cut](cancelled_cut_returns_for_later_event.md)
 - [A cancelled event showed as ended while it held 196 homes off](cancelled_event_ended_while_holding.md)
 - [An event still made up for the recovery from a cut that was cancelled](cancelled_neighbour_still_made_up_for.md)
+- [A cancelled plan held a home once its override ended](cancelled_recovery_outlasts_override.md)
 - [Cancelling a shed leaves a gap before the one that follows it](cancelled_shed_leaves_gap.md)
 - [A suspended event that was cancelled before its start later got a cut and rows](cancelled_suspension_gets_a_cut.md)
 - [A car that arrives in a cut is taken for full](car_arriving_in_cut_taken_for_full.md)
@@ -259,6 +261,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A correction of indoor temperatures alone changed nothing](corrected_temperatures_are_ignored.md)
 - [A corrected history never moved or removed a home's setback](corrected_times_keep_old_setback.md)
 - [A correction of hours that were learned live counted its devices twice](correction_counts_live_hours_twice.md)
+- [A hub that restarts with no clock loses the turns after a pickup](crash_after_pickup_loses_turns.md)
+- [A restart forgot logins with new passwords](crash_forgets_new_passwords_logins.md)
 - [A crash in a pickup changes its turns](crash_in_pickup_swaps_turns.md)
 - [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
 - [A cut that ended during an outage could be marked cancelled](cut_ended_in_outage_marked_cancelled.md)
@@ -349,15 +353,18 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore that filled its disk could not be tried again](failed_restore_blocks_retry.md)
 - [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
 - [A server whose tables could not be written stayed healthy](failed_table_writes_go_unseen.md)
+- [A failover just after a flicker halves a later cut, which is paid in full](failover_after_flicker_gives_false_echo.md)
 - [A change of owner just after an outage left homes unpaid for the whole cut](failover_after_outage_unpays_cut.md)
 - [A failover or a move changed the pay of a home that overrode while offline](failover_changes_pay_of_offline_override.md)
 - [A change of owner forgot the load of homes that had just left](failover_forgets_unenrolled_load.md)
 - [A new owner counted on devices that were set aside as unmeasured](failover_forgets_unmeasured_devices.md)
+- [A failover during a review ends sound sessions](failover_in_review_ends_sessions.md)
 - [A new owner counted on silent neighbours to yield to a release](failover_lets_releases_overload.md)
 - [A failover lost meter readings, and did not list them](failover_loses_meter_unlisted.md)
 - [A failover lost an override from the settlement](failover_loses_override_in_settlement.md)
 - [A failover paged an alarm for every meter](failover_pages_false_alarms.md)
 - [After a failover or a silence, a heater that had stopped was paid after all](failover_pays_stopped_heater.md)
+- [A failover under an order that stands raised `not_in_force`](failover_raises_false_not_in_force.md)
 - [A failover took up the save of a wrong time](failover_takes_save_of_wrong_time.md)
 - [A failover unmarked a release](failover_unmarks_release.md)
 - [An event that can give nothing goes on expecting a little](fall_to_zero_is_no_news.md)
@@ -370,6 +377,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A feeder lost its region with the transformer that named it](feeder_loses_region.md)
 - [A renamed feeder's report lost the cut before the rename](feeder_report_lost_in_rename.md)
 - [A few homes can be admitted slightly more than they have](few_homes_admitted_more_than_they_have.md)
+- [A feeder's final report lost a transformer that was later switched away](final_feeder_report_loses_transformer.md)
 - [Final rows changed after a failover](final_rows_change_after_failover.md)
 - [A rename changed final rows' feeders](final_rows_change_after_rename.md)
 - [On their first evening, batteries are paid for their own supply](first_evening_pays_batteries_own_supply.md)
@@ -382,6 +390,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A flicker after an outage frees cold homes](flicker_after_outage_frees_cold_homes.md)
 - [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
 - [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
+- [A flicker in a recovery makes a new peak](flicker_in_recovery_makes_new_peak.md)
+- [A flicker makes true watts count as overstated](flicker_scales_down_sound_watts.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
 - [Withdrawals in a freeze carried a floor under 12 °C](floor_under_12_sent_in_freeze.md)
 - [force-gate named nobody when asked of a server that had never stopped](force_gate_names_nobody.md)
@@ -401,6 +411,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, nothing made room for overrides](freeze_ignores_overrides.md)
 - [A freeze leaves a gap between two emergency cuts](freeze_leaves_gap_between_emergency_cuts.md)
 - [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
+- [A renewal undid a step in rotating the authority](fresh_certificates_undo_rotation_step.md)
 - [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
 - [Inverters that frost were underpaid](frosting_inverters_underpaid.md)
 - [A cut of ten minutes held homes all night after a cancel in a freeze](frozen_cancel_holds_all_night.md)
@@ -477,10 +488,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A refusal listed only one kind of faulty row](import_lists_only_some_faulty_rows.md)
 - [An import on a wrong time that nothing vetoed was lost](import_on_accepted_wrong_time_is_lost.md)
 - [An import is lost when a slow time is corrected](import_on_slow_time_is_lost.md)
+- [An import on a time that was set back erases a later account](import_on_time_behind_erases_account.md)
 - [An import on an unknown time was confirmed and lost](import_on_unknown_time_is_lost.md)
 - [A limit that could not be kept did harm](impossible_limit_does_harm.md)
 - [Inverters were overpaid as a cold snap eased](inverters_overpaid_as_a_snap_eases.md)
 - [Inverters' rests mislead the audit of the weather](inverters_rests_mislead_the_audit.md)
+- [A server that was invited during another's replacement could not start](invitation_during_replacement_cannot_start.md)
 - [Homes at their programme's limit are cut, unpaid, by an event that joins another](joined_cut_passes_limits_unpaid.md)
 - [The judge called a sound booking overbooked](judge_blames_the_minute_before_a_hold.md)
 - [The judge counted a debt twice when a booking committed late](judge_counts_late_bookings_debt_twice.md)
@@ -491,10 +504,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Correcting a device's kind dropped its strips](kind_change_drops_strips.md)
 - [A server that was behind in one group gave away all the others at once](lagging_server_sheds_every_shard.md)
 - [An account of over 20 homes was shown no correction](large_account_hides_correction.md)
+- [One new heater could make a feeder's report unreadable](large_record_read_fails.md)
 - [A larger promise leaves less to spare for a derating](larger_promise_leaves_less_for_faults.md)
 - [A full battery was held for hours, so an event's last plan end jumped](last_plan_end_jumps_between_replans.md)
 - [A late answer promised minutes that had gone](late_answer_promises_past_minutes.md)
 - [A late batch undid corrections once a meter had had 32 requests](late_batch_undoes_many_corrections.md)
+- [A late change undid the extension of an emergency cut](late_change_follows_emergency_cut.md)
 - [Late figures lowered the pay of a whole feeder](late_figures_scale_down_their_neighbours.md)
 - [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
 - [A late history undid a later meter feed](late_history_undoes_feed.md)
@@ -507,6 +522,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A late note listed an override twice](late_note_lists_override_twice.md)
 - [An override just before its plan's end gave no heat, if an extension crossed it](late_override_gets_no_heat.md)
 - [A late note missed the settlement](late_override_note_missed_in_settlement.md)
+- [A charger's own stop, told late, strands its car](late_own_stop_strands_car.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
 - [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
 - [A slow move of shards undid a later one](late_shard_move_undoes_newer.md)
@@ -524,6 +540,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
+- [A battery with a limit on its discharge is planned as if it had none](limited_batteries_are_promised_in_full.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
 - [Links that were lost just after a cancel in the cut left a new peak](links_lost_after_a_cancel.md)
 - [Listing the orders took a server past its memory](list_of_orders_kills_server.md)
@@ -661,6 +678,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [OpenADR refused a limit of a week](openadr_limit_of_a_week_is_refused.md)
 - [An OpenADR update with a longer duration than the one shown shortened the event](openadr_longer_duration_shortens.md)
 - [OpenADR lost an event that was confirmed after a restore](openadr_loses_confirmed_event.md)
+- [Moving a shaped OpenADR event back is confirmed and ignored](openadr_move_back_ignored.md)
 - [Moving an amended level gave it a minimum](openadr_move_turns_level_into_setpoint.md)
 - [An OpenADR event that was read and moved got another length](openadr_moved_as_read_gets_another_length.md)
 - [An event that OpenADR moves is shortened twice](openadr_moved_event_is_shortened_twice.md)
@@ -684,6 +702,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A setpoint got 201 with 86% admitted](openadr_setpoint_rounded_down.md)
 - [A setpoint at short notice was accepted for minutes that had no promise](openadr_setpoint_too_soon.md)
 - [OpenADR showed a level that was not cut](openadr_shows_level_that_is_not_cut.md)
+- [OpenADR refuses a move whose period and intervals agree](openadr_sound_move_refused.md)
 - [The standard's cancel of a shaped event got 400](openadr_standard_cancel_refused.md)
 - [A `PUT` that brought an event forward to now got 200](openadr_start_now_ignored.md)
 - [Writing an OpenADR event back undid the control room's shortening, if its start had seconds](openadr_start_with_seconds_undoes_shortening.md)
@@ -700,6 +719,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A thermostat's other mode keeps the hub's setback](other_mode_keeps_hubs_setback.md)
 - [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
 - [An outage after a corrected time erases pay](outage_returns_to_save_of_wrong_time.md)
+- [Homes that take turns after a cancel in preheating raise no alarm](outstanding_homes_raise_no_alarm.md)
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
 - [Outstanding read zero while a home was between shards](outstanding_zero_while_moving.md)
 - [A refusal for a programme's hours blames other events](overlap_refusal_hides_programme_limit.md)
@@ -744,6 +764,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device with a keep-alive of one or two seconds lost its reports](pings_use_up_reports.md)
 - [A plan was fitted twice in one wave, and the ledger refused its booking](plan_fitted_twice.md)
 - [A plan puts its home in events that it was not made for](plan_joins_events_that_it_does_not_name.md)
+- [An edit of the backup policy undid another admin's new key](policy_edit_undoes_new_backup_key.md)
 - [A test of postponing watched the follower that need not postpone](postponing_test_watches_the_heir.md)
 - [A power cut dated 1970 stalled its shard](power_cut_note_1970_stalls_shard.md)
 - [Power cuts filled a device's flash with temporary files](power_cuts_leave_temp_files.md)
@@ -846,10 +867,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A late rename settled a silent home at nothing](rename_settles_silent_home_at_nothing.md)
 - [A battery's limit that is renewed in a cut is dropped](renewed_battery_limit_dropped_in_cut.md)
 - [A repeated export or weather import was recorded twice](repeat_acts_twice.md)
+- [Delivered readings that are repeated after net ones forget the exports](repeat_after_net_forgets_exports.md)
 - [A repeat did not have the first answer](repeat_gives_another_answer.md)
 - [The repeat of a call said that its start had passed](repeated_call_says_start_passed.md)
+- [The printed repeat of a change to a renumbered emergency cut is refused](repeated_change_of_emergency_cut_refused.md)
 - [A repeated change is answered with a later shortfall](repeated_change_shows_later_shortfall.md)
 - [The repeat of a confirmed derating got 409](repeated_derate_is_refused.md)
+- [A repeated export gave out rotated passwords](repeated_export_gives_rotated_passwords.md)
 - [An import that was repeated after a restore paid the former tenant](repeated_import_pays_former_tenant.md)
 - [Net hours that were sent again as two channels lost their exports twice](repeated_net_hours_lose_exports_twice.md)
 - [A copy of a refused rating replaced a confirmed one](repeated_rating_is_judged_afresh.md)
@@ -857,6 +881,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The repeat of a reset handed out a later password](repeated_reset_gives_next_password.md)
 - [Repeating a series with its printed flags called each peak twice](repeated_series_calls_peaks_twice.md)
 - [A replaced thermostat was paid twice](replaced_device_paid_twice.md)
+- [The version of a replaced emergency cut passed for its successor's](replaced_emergency_cuts_version_passes.md)
 - [After devices were replaced, a repeat of their neighbours' history dropped them from the sum](replacement_lets_repeat_erase_others.md)
 - [A crash during a replacement at a new address shut the gate for good](replacement_stalls_on_a_crash.md)
 - [With no server up through two cuts, the second is reported 0.15 kW a home low](report_guesses_across_long_outage.md)
@@ -902,6 +927,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A lost plan was counted for a later event with the same id](restore_twice_counts_homes_armed.md)
 - [A restore that used a removed name let the removed server back in](restore_unrevokes_removed_server.md)
 - [A restored shard threw away what devices had told it, when its clock came to be trusted](restored_owner_dropped_what_it_heard.md)
+- [A resident's setting after a cut is undone](resumed_schedule_revives_ended_hold.md)
 - [A resumed schedule leaves a hold that undoes a later setting](resumed_schedule_undoes_later_setting.md)
 - [Retention dropped the actions taken during an event that it kept](retention_drops_actions_of_kept_event.md)
 - [After retention, statements looked wholly overpaid](retention_makes_statements_look_overpaid.md)
@@ -967,6 +993,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The time could be moved under protection with no force](set_time_under_protection_needs_no_force.md)
 - [A shape passes its minimum on its last step alone](shape_passes_minimum_on_its_last_step.md)
 - [A change of owner ended an alarm, and raised it again unacknowledged](shard_move_undoes_acknowledgement.md)
+- [Shared meters lower sound neighbours' pay](shared_meters_scale_down_neighbours.md)
 - [Sheds were admitted at next to nothing](shed_admitted_at_nothing.md)
 - [A shed of one transformer had calls on its whole feeder refused](shed_blocks_calls_on_its_feeder.md)
 - [Sheds that kept their promise were shown as short](shed_falls_short_falsely.md)
@@ -1007,6 +1034,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Exports that nobody read killed a server](slow_record_readers_kill.md)
 - [An alarm that the receiver was slow to refuse held up the others for minutes](slow_refusal_holds_up_alarms.md)
 - [Alarms that the receiver was slow to refuse still delayed the others by minutes](slow_refusals_delay_other_alarms.md)
+- [A late stop is dropped if the new session is still Preparing](slow_status_keeps_unwanted_session.md)
 - [A slow time soon after the upgrade erases pay](slow_time_after_upgrade_erases_pay.md)
 - [A small ask beside a deep one could be reported as nothing](small_ask_beside_a_deep_one_reported_short.md)
 - [An ask of 4 kW held 200 homes](small_ask_holds_many_homes.md)
@@ -1016,6 +1044,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a small cancel broke another event's promise](small_cancel_breaks_other_promise.md)
 - [A small change just after an order is undone](small_change_after_order_is_undone.md)
 - [A small correction dropped a whole history that was on its way](small_correction_drops_whole_history.md)
+- [A call that no home may serve is promised a little, and pays nobody](small_event_pays_nobody.md)
 - [Until it ends, a small event uses up homes that it does not take](small_event_uses_up_every_home.md)
 - [Three hours of a meter's history erased two shelved weeks](small_meter_file_erases_shelved_history.md)
 - [A small run said that no guard had failed, and not that three were never applied](small_run_hides_unjudged_guards.md)
@@ -1038,11 +1067,14 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A shape's step hid first minutes that were promised nothing](step_hides_minutes_with_nothing.md)
 - [Stepped limits exhausted memory](stepped_limits_exhaust_memory.md)
 - [A hub that is stopped as its settings change gives nothing back](stop_after_new_settings_gives_nothing_back.md)
+- [A stopped charging session restarts after a second reconnection](stop_after_second_reconnection_is_restarted.md)
 - [A session that is stopped as the hub restarts is begun again](stop_during_restart_is_undone.md)
 - [A stopping hub gives its last order only once](stop_orders_only_once.md)
 - [A stopped backup blocked the next](stopped_backup_blocks_the_next.md)
 - [A heater that was off at the unit, or had changed to gas, was paid for a cut](stopped_heater_is_paid.md)
 - [On a tight transformer, a heater that never ran was paid](stopped_heater_paid_on_tight_transformer.md)
+- [Batteries that fill to a raised backup charge get a call refused](storm_reserve_cancels_heat_pumps_cut.md)
+- [A storm watch that ends in a cut empties it for a quarter of an hour](storm_watch_ending_empties_cut.md)
 - [After a feeder's rename, a story put a home outside an event that it was in](story_puts_renamed_feeder_out_of_scope.md)
 - [Handshakes on the relay port were bounded only by time](strangers_fill_relay_port.md)
 - [One stray reading voided a week of history](stray_reading_voids_history.md)
@@ -1072,6 +1104,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A tight protected street passed its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [A tighter floor did not reach a home that was in touch](tighter_floor_finds_no_room.md)
 - [A tighter floor was ignored in a freeze](tighter_floor_ignored_in_freeze.md)
+- [A time that is set back by mistake ends sessions](time_set_back_ends_sessions.md)
 - [A time that was set back gave past events to new accounts](time_set_back_redates_accounts.md)
 - [Setting the time zone, or upgrading, in summer time moved every learned load an hour early](time_zone_in_summer_time_shifts_forecast.md)
 - [A feeder's timed limit ended in a new peak](timed_limit_ends_in_new_peak.md)
@@ -1087,6 +1120,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Inverters that were turned up miss their promise](turned_up_inverters_miss_promise.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
+- [A schedule that shows stale twice leaves the hub's setpoint](twice_stale_schedule_leaves_hold.md)
 - [Two sound heat pumps were paid as one](twinned_heat_pumps_paid_as_one.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
 - [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
