@@ -4,12 +4,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
+- [An event's `admitted_kw` can be above the mean of its steps](admitted_kw_above_its_steps.md)
+- [Every server came to doubt the time as shards moved](all_servers_doubt_time_as_shards_move.md)
 - [An amendment beside another event can leave empty rows in its settlement](amendment_beside_an_event_leaves_empty_rows.md)
 - [A server that stalls as a rotation begins ends sound devices' sessions](begin_beside_pause_ends_good_sessions.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
+- [A cancel in preheating between two other cuts makes a new peak](cancel_before_tomorrows_cut_makes_new_peak.md)
 - [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
 - [A cancel in a pickup leaves the cut in plans](cancel_in_pickup_leaves_cut_in_plans.md)
+- [Two homes were not told of a cancel during an upgrade](cancel_notice_lost_in_upgrade.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
@@ -44,6 +48,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
+- [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [Links that were lost after a call made a new peak](links_lost_between_waves.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
@@ -52,6 +57,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
+- [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
 - [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
@@ -62,6 +68,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A promise in the echo of a flicker is too high under protection](protected_echo_overstates_promise.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
+- [Light houses on a level load rebound far above their peak](recovery_deadline_makes_new_peak.md)
 - [Correcting an account's date pays an account that never held the home](redating_pays_overruled_account.md)
 - [Relays that burn gas were excused as late figures](relays_on_gas_are_reported_as_cut.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
@@ -539,7 +546,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A limit that is lifted by its switch alone comes back](lifted_battery_limit_comes_back.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
-- [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [A battery with a limit on its discharge is planned as if it had none](limited_batteries_are_promised_in_full.md)
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
 - [Links that were lost just after a cancel in the cut left a new peak](links_lost_after_a_cancel.md)

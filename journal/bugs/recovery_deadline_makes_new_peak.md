@@ -1,0 +1,8 @@
+# Light houses on a level load rebound far above their peak
+
+- **Status:** open
+- **Found by:** the final check of 46424c50
+- **How it showed:** One cut of two hours, of 400 similar light houses on a level load, rebounded to 158% with no fault. A smaller ask reached 101%. The default houses, or the default shape of load, stayed within 104% in virtual runs. 1dd69348 does the same.
+- **Cause:** Not traced.
+- **Fix:** None was tried.
+- **Test:** knownbugs/plans/recovery_deadline_makes_new_peak.py
