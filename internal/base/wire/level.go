@@ -21,8 +21,10 @@ const (
 	Format5 Level = 5
 	// Format6 corrects rules of format 5.
 	Format6 Level = 6
+	// Format7 has not been released, so its fields and rules may still change.
+	Format7 Level = 7
 	// CurrentFormat is the latest that this release knows, and that of a new cluster.
-	CurrentFormat = Format6
+	CurrentFormat = Format7
 
 	// oldestFormat is the first whose messages are read as they are. Later formats only add to its layouts.
 	oldestFormat = 3
