@@ -9,6 +9,24 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// ownerClock is the part of an Owner that knows how far its time can be trusted.
+type ownerClock struct {
+	suspect bool // the host doubts its clock
+	timers  Timers
+	// dating means that a Date is on its way.
+	dating bool
+	// unproven is how much of now may not have passed.
+	unproven protocol.Millis
+	// unwitnessed means that no device, in any shard, has spoken for that part, and that plans may be in force here.
+	unwitnessed bool
+	// unlogged is how far the time was beyond the log's when this owner took over.
+	unlogged protocol.Millis
+	// datesChecked means that the dates that redate corrects have been checked since the time was last in doubt.
+	datesChecked bool
+	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
+	witnesses int
+}
+
 // One rule covers every time that may be wrong. While timeInDoubt, an owner books nothing, since a plan names absolute
 // minutes and leaves out those that are taken to be over. All else is judged by commandTime, which errs early.
 

@@ -22,6 +22,17 @@ const (
 	armingTime = 5 * protocol.Second
 )
 
+// ownerDelivery is the part of an Owner that sends plans to devices and takes their reports.
+type ownerDelivery struct {
+	contacts []contact // by slot
+	ahead    generationsAhead
+	mail     mailbag
+	// reportGap is the usual time between a device's reports.
+	reportGap protocol.Millis
+	// absencesAt is when it last compared who is unavailable with what the state says.
+	absencesAt protocol.Instant
+}
+
 // delivery is the state of one device's offered plan.
 type delivery struct {
 	// owedSince is when it was sent the first of the plans that it has yet to answer.

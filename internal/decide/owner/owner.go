@@ -15,19 +15,24 @@
 //   - carries out what Take returns, and proposes the commands in order;
 //   - runs each Errand that it is handed, side by side with the owner and with other errands;
 //   - drops the Owner when the term ends, and fails its open requests.
+//
+// Its work has five parts. Each has the files that begin with its name, and its own fields of Owner and section:
+//
+//   - call answers calls, previews and revisions with what each section can promise;
+//   - planning gives the planner its turns, and withdraws what may no longer be held;
+//   - booking turns their plans into bookings, and is the only way by which a plan reaches the log;
+//   - delivery sends committed plans, and takes devices' reports;
+//   - measuring learns from readings, saves the models, and works out reports and settlements.
 package owner
 
 import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
-	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
-	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -38,71 +43,24 @@ type Owner struct {
 	epoch   uint64
 	started protocol.Instant
 	now     protocol.Instant // of the call in progress
-	suspect bool             // the host doubts its clock
-	timers  Timers
-	// dating means that a Date is on its way.
-	dating bool
-	// unproven is how much of now may not have passed.
-	unproven protocol.Millis
-	// unwitnessed means that no device, in any shard, has spoken for that part, and that plans may be in force here.
-	unwitnessed bool
-	// unlogged is how far the time was beyond the log's when this owner took over.
-	unlogged protocol.Millis
-	// datesChecked means that the dates that redate corrects have been checked since the time was last in doubt.
-	datesChecked bool
-	// relearning means that it is saving the imports that a wrong time left behind.
-	relearning bool
-	// witnesses is how many more of this minute's reports bear a doubted clock out than contradict it.
-	witnesses int
+	// secondAt is when it last did the work of each second.
+	secondAt protocol.Instant
 
-	contacts     []contact // by slot
 	transformers []transformer
 	sections     []*section
-	models       *forecast.Models
-	book         *settle.Book
 	// active lists the admitted events whose cut or plans have yet to end, and recent those of the last days.
 	active, recent []*shard.Event
 
-	// backlog lists the transformers on which some change may not be in force.
-	backlog []int32
-	// level is the one at which every transformer was last looked at for that.
-	level      wire.Level
-	reviewedIn protocol.Minute
-	reconciler reconcile.Reconciler
+	ownerClock
+	ownerCalls
+	ownerPlanning
+	ownerBooking
+	ownerDelivery
+	ownerMeasuring
 
-	ahead generationsAhead
-	mail  mailbag
-	// Previews wait apart from other jobs, and come after all else.
-	jobs, previews []*job
-	aside          func(*Errand)
-	expecting      *Errand
-	bookkeeper     ledger.Bookkeeper
-	proposals      []proposal // in flight, in order
-	proposed       uint64
-	views          *views.Reader
-	draft          ledger.Draft
-	filing         filing
-
-	// forecasts counts the weather and histories that it has been given.
-	forecasts int
-
-	// reportGap is the usual time between a device's reports.
-	reportGap protocol.Millis
-	// reportsSaved says that the saved models have heard from some device.
-	reportsSaved bool
-
-	// absencesAt is when it last compared who is unavailable with what the state says.
-	absencesAt protocol.Instant
-
-	// calledAt is when it was last at work on a call, or a wide cancel.
-	calledAt protocol.Instant
-
-	secondAt, learnedAt, sweptAt protocol.Instant
-	minute                       protocol.Minute
-	// awaitsDates means that the minute was not measured, since cuts were undated.
-	awaitsDates bool
-	// modelsLost is why saved models could not be read, if they could not.
-	modelsLost error
+	proposals []proposal // in flight, in order
+	proposed  uint64
+	views     *views.Reader
 
 	effects, taken Effects
 	stats          Stats
@@ -140,7 +98,8 @@ var errDropped = errors.New("the log did not take the command")
 
 // New takes over a shard in the given term.
 func New(state *shard.State, term uint64, now protocol.Instant, from Inheritance) *Owner {
-	o := &Owner{state: state, epoch: term, started: now, now: now, sweptAt: now.Add(firstHearing - sweepEvery), models: forecast.New()}
+	o := &Owner{state: state, epoch: term, started: now, now: now}
+	o.sweptAt, o.models = now.Add(firstHearing-sweepEvery), forecast.New()
 	o.unlogged = max(0, now.Sub(state.Clock))
 	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
 	o.views = views.New(state, o.models, viewed{o})

@@ -14,60 +14,14 @@ import (
 
 // section is the soft side of a section, and the planner's window on it.
 type section struct {
-	// awaitingSave has the requests that are answered once its models are committed, oldest first.
-	awaitingSave []func(error)
-
 	owner   *Owner
 	index   int32
 	members []int32 // its transformers
-	planner *planner.Crew
 
-	// replanning is the errand that has the planner, and touched the transformers to tell that of once it is back.
-	replanning *Errand
-	touched    []int32
-	// offering makes first plans for a call. It needs no planner, so a cancel can be planned beside it.
-	offering *Errand
-	// redone is the last event whose offer was made again, because the section had changed under it.
-	redone  protocol.EventID
-	quotes  []*quote // oldest first
-	weighed []weighed
-	// joiners is nil unless its latest first plans left homes out, and no whole round has come since.
-	joiners *joiners
-	// sounded is its answer to the latest sounding, or nil.
-	sounded *sounding
-
-	// booking is true until lastBook is no longer in flight. Plans are issued only on applied state.
-	booking  bool
-	lastBook *shard.Book
-	// answering means that lastBook has the plans for a revision, which an earlier booking has already answered.
-	answering bool
-	// urgent asks for a replan without waiting for its turn.
-	urgent                         bool
-	plannedAt, savedAt, totalledAt protocol.Instant
-	// modelsDue asks for a save that lasts, and routineDue for one that may only be lent.
-	modelsDue, routineDue, totalsDue bool
-	// inherited says that an earlier owner saved its models.
-	inherited bool
-	kept      kept
-	// saving counts its saves in flight.
-	saving int
-	// joined says that it has a transformer whose models are saved only with another section's.
-	joined bool
-	// reconcileDue says that some transformer's backlog is due, and deferred that one will be once the planner has had its turn.
-	reconcileDue, deferred bool
-	// plansEnd is no earlier than the end of its last plan.
-	plansEnd protocol.Minute
-	// wasFrozen says that the planner's last turn was in a freeze.
-	wasFrozen bool
-	// surveyed is the forecast that survey has made in this minute, or nil.
-	surveyed *forecast.Outlook
-	// pause is how long after plannedAt its turn comes.
-	pause protocol.Millis
-	// failedAt is when the log last lost or refused a booking for no reason of ours.
-	failedAt   protocol.Instant
-	protection protectionNotes
-	// expected has an entry for each of its commitments whose cut is not over.
-	expected []expectation
+	sectionCalls
+	sectionPlanning
+	sectionBooking
+	sectionMeasuring
 }
 
 // newSection starts each section at its own phase, so that their periodic work is spread out.
@@ -75,9 +29,9 @@ func newSection(o *Owner, index int32) *section {
 	const phases, stride = 16, 7
 	phase := protocol.Millis(index * stride % phases)
 	return &section{
-		owner: o, index: index, planner: new(planner.Crew), pause: replanEvery,
-		plannedAt: o.now.Add(-replanEvery * phase / phases),
-		savedAt:   o.now.Add(-saveEvery * phase / phases),
+		owner: o, index: index,
+		sectionPlanning:  sectionPlanning{planner: new(planner.Crew), pause: replanEvery, plannedAt: o.now.Add(-replanEvery * phase / phases)},
+		sectionMeasuring: sectionMeasuring{savedAt: o.now.Add(-saveEvery * phase / phases)},
 	}
 }
 

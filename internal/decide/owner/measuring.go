@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -18,6 +19,44 @@ const (
 	// firstHearing is how long it takes for most devices to report.
 	firstHearing = 15 * protocol.Second
 )
+
+// ownerMeasuring is the part of an Owner that learns from readings, and measures what homes gave.
+type ownerMeasuring struct {
+	models *forecast.Models
+	book   *settle.Book
+	draft  ledger.Draft
+	filing filing
+
+	// forecasts counts the weather and histories that it has been given.
+	forecasts int
+	// relearning means that it is saving the imports that a wrong time left behind.
+	relearning bool
+	// reportsSaved says that the saved models have heard from some device.
+	reportsSaved bool
+	// modelsLost is why saved models could not be read, if they could not.
+	modelsLost error
+
+	learnedAt, sweptAt protocol.Instant
+	minute             protocol.Minute
+	// awaitsDates means that the minute was not measured, since cuts were undated.
+	awaitsDates bool
+}
+
+// sectionMeasuring is the part of a section that saves its models and totals.
+type sectionMeasuring struct {
+	savedAt, totalledAt protocol.Instant
+	// modelsDue asks for a save that lasts, and routineDue for one that may only be lent.
+	modelsDue, routineDue, totalsDue bool
+	// inherited says that an earlier owner saved its models.
+	inherited bool
+	kept      kept
+	// saving counts its saves in flight.
+	saving int
+	// awaitingSave has the requests that are answered once its models are committed, oldest first.
+	awaitingSave []func(error)
+	// joined says that it has a transformer whose models are saved only with another section's.
+	joined bool
+}
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
 func (o *Owner) upkeep() {

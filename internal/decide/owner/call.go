@@ -1,0 +1,23 @@
+package owner
+
+import "northmere.example/rebound/protocol"
+
+// ownerCalls is the part of an Owner that answers calls and previews.
+type ownerCalls struct {
+	// Previews wait apart from other jobs, and come after all else.
+	jobs, previews []*job
+	// calledAt is when it was last at work on a call, or a wide cancel.
+	calledAt protocol.Instant
+}
+
+// sectionCalls is the part of a section that makes its offers.
+type sectionCalls struct {
+	// offering makes first plans for a call. It needs no planner, so a cancel can be planned beside it.
+	offering *Errand
+	// redone is the last event whose offer was made again, because the section had changed under it.
+	redone  protocol.EventID
+	quotes  []*quote // oldest first
+	weighed []weighed
+	// sounded is its answer to the latest sounding, or nil.
+	sounded *sounding
+}
