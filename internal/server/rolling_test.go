@@ -73,7 +73,7 @@ func TestARunningClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	killed.Binary = released
 	u.check(killed.Start())
 	u.awaitExit(killed, 1)
-	u.awaitLogged(killed, "it is version 6 and this release reads")
+	u.awaitLogged(killed, refusedVersion)
 }
 
 func TestRowsThatBecomeFinalDuringAnUpgradeOutlastARollback(t *testing.T) {
@@ -125,7 +125,7 @@ func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	}
 	must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{WithoutAbsent: true}))(t)
 	u.check(newFeature())
-	u.eventually("the earlier release refuses a backup by its version", func() bool { return strings.Contains(u.verifyBackupWith(released), "it is version 6") })
+	u.eventually("the earlier release refuses a backup by its version", func() bool { return strings.Contains(u.verifyBackupWith(released), refusedVersion) })
 	must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleViewer}))(t)
 
 	u.check(absent.Start())
@@ -191,7 +191,7 @@ func (u *upgrade) expectUnfinished(upgraded *local.Process, behind ...string) {
 	u.Helper()
 	admin := u.via(upgraded)
 	u.eventually(fmt.Sprint("the upgrade lacks only ", behind), func() bool {
-		return reflect.DeepEqual(must(admin.Cluster(u.ctx))(u).Upgrade, schema.Upgrade{Level: 5, Latest: 6, Behind: behind})
+		return reflect.DeepEqual(must(admin.Cluster(u.ctx))(u).Upgrade, schema.Upgrade{Level: int(wire.CurrentFormat) - 1, Latest: int(wire.CurrentFormat), Behind: behind})
 	})
 	_, err := admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{WithoutAbsent: true})
 	u.expect(schema.Conflict, err)
@@ -213,7 +213,7 @@ func (u *upgrade) killAsTheLevelRises() *local.Process {
 		_, err := admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{})
 		return err
 	})
-	u.eventually("the level rises", func() bool { return must(witness.Cluster(u.ctx))(u).Upgrade.Level > 5 })
+	u.eventually("the level rises", func() bool { return must(witness.Cluster(u.ctx))(u).Upgrade.Level == int(wire.CurrentFormat) })
 	leader.Kill()
 	delaySyncs(0)
 	u.check(finishing.Wait())

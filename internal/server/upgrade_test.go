@@ -24,6 +24,7 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -37,8 +38,12 @@ const releasesDir = "REBOUND_TEST_RELEASES"
 // These releases can run beside this one, and stoppedReleases cannot.
 const (
 	format4Release = "982751f3"
-	lastRelease    = "046e874a"
+	format5Release = "046e874a"
+	lastRelease    = "5446114d"
 )
+
+// refusedVersion is what an earlier release says of data at today's level.
+var refusedVersion = fmt.Sprintf("it is version %d and this release reads", wire.CurrentFormat)
 
 var stoppedReleases = []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"}
 
@@ -51,7 +56,7 @@ func releasedProgram(t *testing.T, commit string) string {
 }
 
 func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
-	eachOf(t, append(slices.Clip(stoppedReleases), format4Release, lastRelease), test)
+	eachOf(t, append(slices.Clip(stoppedReleases), format4Release, format5Release, lastRelease), test)
 }
 
 func eachOf(t *testing.T, commits []string, test func(t *testing.T, program string)) {
@@ -217,7 +222,7 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		putBack() // so that only the store can stop it
 		u.check(behind.Start())
 		u.awaitExit(behind, 1)
-		u.awaitLogged(behind, "it is version 6 and this release reads")
+		u.awaitLogged(behind, refusedVersion)
 	})
 }
 

@@ -29,7 +29,7 @@ func TestOnlyAnEntryFromALaterReleaseStopsTheServer(t *testing.T) {
 		data  string
 		stops bool
 	}{
-		"a later format":  {"\x08\x07", true},
+		"a later format":  {string([]byte{0x08, byte(wire.CurrentFormat + 1)}), true},
 		"an unknown kind": {"\x08\x03\x32\x03\xc2\x3e\x00", true},
 		"damage":          {"\x08\x03\x10", false},
 	} {

@@ -128,8 +128,5 @@ func TestAProtectedHomeMayBeHeldInACancelledCutOnlyFromFormat6(t *testing.T) {
 		if result := r.try(r.holding(orders[1:], orders)); result.Err != nil || (len(result.Refused) == 0) != (level == wire.Format6) {
 			t.Errorf("at level %v: %v %v", level, result.Err, result.Refused)
 		}
-		if level == wire.Format5 {
-			r.log, r.snapshots = nil, nil // a new state cannot replay format 5
-		}
 	}
 }

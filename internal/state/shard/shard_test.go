@@ -57,7 +57,7 @@ func (r *replica) apply(command *shard.Command) *shard.Result {
 }
 
 func (r *replica) try(change shard.Change) *shard.Result {
-	return r.apply(&shard.Command{Epoch: term, At: r.at.Start(), Change: change})
+	return r.apply(&shard.Command{Level: r.Level, Epoch: term, At: r.at.Start(), Change: change})
 }
 
 func (r *replica) must(change shard.Change) *shard.Result {
