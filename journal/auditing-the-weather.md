@@ -2,7 +2,7 @@
 
 ## The problem
 
-Reports had twice been tuned to known scenarios. `go run ./experiments/band -random` draws new ones of 1,000 homes, across heaters, sensors' steps, mass, sun, wind, time of day, tanks and cars.
+Reports had twice been tuned to known scenarios. `go run ./internal/verify/band -random` draws new ones of 1,000 homes, across heaters, sensors' steps, mass, sun, wind, time of day, tanks and cars.
 On seeds 1 to 60 the whole cut was within 10% or 0.07 kW a home in 45, and the truth was inside the band in 59% of quarter hours. Most misses had a coarse sensor, or a change of weather near the cut.
 
 ## The idea

@@ -4,7 +4,7 @@
 // plans and certificates that experiments/edge uses. It is a module of its own,
 // so that the product does not depend on its libraries. From this directory:
 //
-//	go run .
+//	go run -C experiments ./coap
 //
 // The server only decodes and counts. It has no login, relay, rate limit or
 // retransmission, so its figures are a floor for a gateway built this way.

@@ -36,7 +36,7 @@ func (t *trial) startEdge(design, dir string) (address string) {
 		t.edge = rig.Start(*threads, self, "-role=gateway", dir, startOwners(""))
 	case "goroutines":
 		program := filepath.Join(dir, design)
-		run("go", "build", "-tags=goroutines", "-overlay=experiments/edge/goroutines/overlay.json", "-o", program, "./experiments/edge")
+		run("go", "build", "-tags=goroutines", "-overlay=edge/goroutines/overlay.json", "-o", program, "./edge")
 		t.edge = rig.Start(*threads, program, "-role=gateway", dir, startOwners(""))
 	case "broker":
 		t.edge, address = startBroker(dir)

@@ -4,7 +4,7 @@
 // devices, messages and certificates in front of the gateway, the gateway built
 // with a goroutine for each connection, and Mosquitto. From the repository's root:
 //
-//	go run ./experiments/edge
+//	go run -C experiments ./edge
 //
 // The devices live in this process. The edge under test and the owners behind it
 // each have their own, so that the system can say what each spent.

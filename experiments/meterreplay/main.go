@@ -4,7 +4,7 @@
 //	git apply experiments/meterreplay/dump.patch
 //	READINGS=night.jsonl go run ./cmd/rebound sim run scenarios/northmere.yaml --out out --scale 0.034
 //	git apply -R experiments/meterreplay/dump.patch
-//	go run ./experiments/meterreplay night.jsonl
+//	go run -C experiments ./meterreplay night.jsonl
 package main
 
 import (

@@ -2,7 +2,7 @@
 // product's block for each transformer and log entry, and a row for each fact,
 // keyed by home, with a second row to find it by event. journal/record-layout.md has the results.
 //
-//	go run ./experiments/recordlayout DIR
+//	go run -C experiments ./recordlayout DIR
 package main
 
 import (

@@ -1,7 +1,7 @@
 // Command soak runs a long scenario in virtual time. Each day it prints the live heap
 // that the dispatcher's packages allocated, and the size of the record in a real Pebble store.
 //
-//	go run ./experiments/soak scenarios/month.yaml DIR
+//	go run -C experiments ./soak ../scenarios/month.yaml DIR
 package main
 
 import (

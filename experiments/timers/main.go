@@ -1,6 +1,6 @@
 // Timers shows how late a timer can be while a large heap is collected and every processor has work.
 //
-//	taskset -c 0-7 go run ./experiments/timers -processors 8
+//	taskset -c 0-7 go run -C experiments ./timers -processors 8
 package main
 
 import (

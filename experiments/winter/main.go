@@ -1,6 +1,6 @@
 // Command winter founds a cluster of one server on a past that really ran, so that its screens can be timed.
 //
-//	go run ./experiments/winter -scale 0.2 experiments/winter/wide.yaml DIR
+//	go run -C experiments ./winter -scale 0.2 winter/wide.yaml DIR
 //	rebound server --dir DIR/server1
 //
 // The past runs in virtual time to the scenario's end, where the server's clock then stands. No device connects.

@@ -4,7 +4,7 @@
 // overlay.json, to build the gateway with a goroutine for each connection.
 // Everything else, the batching towards the servers included, stays the same.
 // It is fit only for the benchmark: it has no Close, and its writes can block.
-package readiness
+package poll
 
 import (
 	"sync/atomic"

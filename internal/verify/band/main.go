@@ -1,8 +1,8 @@
 // Command band runs scenarios on several seeds, and measures the reduction report against the simulator's truth:
 // how often the truth lies inside the error band, and how many runs pass the guards on reports and on delivery.
 //
-//	go run ./experiments/band -seeds 10 -scale 0.3 scenarios/real-homes.yaml
-//	go run ./experiments/band -random -seeds 60
+//	go run ./internal/verify/band -seeds 10 -scale 0.3 scenarios/real-homes.yaml
+//	go run ./internal/verify/band -random -seeds 60
 //
 // The truth is the whole fleet's, so homes outside an event's scope add noise that its band does not allow for.
 package main

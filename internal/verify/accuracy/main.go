@@ -2,7 +2,7 @@
 // simulator's truth. It cuts a scenario's first event with fixed plans, and
 // compares each design with the one it was chosen over.
 //
-//	go run ./experiments/accuracy -scale 0.05 scenarios/northmere.yaml
+//	go run ./internal/verify/accuracy -scale 0.05 scenarios/northmere.yaml
 package main
 
 import (

@@ -10,7 +10,7 @@ import (
 
 // In deep cold most inverters fall behind, and their strips join in only as their houses sag.
 func TestAColdNightInRealHomesIsForeseenAtTheCall(t *testing.T) {
-	file, err := scenario.Load("../../scenarios/real-homes-cold.yaml", scenario.Options{Scale: 0.1})
+	file, err := scenario.Load("../../../scenarios/real-homes-cold.yaml", scenario.Options{Scale: 0.1})
 	if err != nil {
 		t.Fatal(err)
 	}
