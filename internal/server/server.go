@@ -20,6 +20,7 @@ import (
 
 	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/quiet"
+	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -63,6 +64,9 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	}
 	if n.config.Cluster.Clock.Simulated() {
 		b.Faults = &backend.Faults{Disk: fault.NewDisk(vfs.Default), Network: fault.NewNetwork()}
+	}
+	if err := (backup.Shelf{Dir: setup.BackupsDir(dir), Server: n.config.Name}).Sweep(ctx); err != nil {
+		n.log.Warn("could not remove unfinished backups", "error", err)
 	}
 	if b.Server, err = n.openHost(b.Secrets, b.Faults); err != nil {
 		return err

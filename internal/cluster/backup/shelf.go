@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -20,7 +22,19 @@ const (
 	shelvedName = "rebound-20060102T150405Z.backup.age"
 	// abandonedAfter is when a half-written file is surely no other server's, in a directory that they share.
 	abandonedAfter = 6 * time.Hour
+	// unverified follows the name of a backup that is not finished. A hyphen and its server's name come next.
+	unverified = ".unverified"
+	// sweepPatience is how long storage that hangs can hold up a server's start.
+	sweepPatience = 2 * time.Second
 )
+
+// Shelf is the directory in which a server keeps its scheduled backups. Several servers may share one.
+type Shelf struct {
+	Dir, Server string
+	// Store is the server's data. A backup fails rather than leave its disk less than Spare bytes.
+	Store string
+	Spare uint64
+}
 
 // Encrypt has write's backup encrypted to some recipients, or left plain if there are none.
 func Encrypt(to io.Writer, recipients []age.Recipient, write func(io.Writer) error) error {
@@ -37,9 +51,10 @@ func Encrypt(to io.Writer, recipients []age.Recipient, write func(io.Writer) err
 	return encrypted.Close()
 }
 
-// Shelve saves an encrypted backup in dir, reads it back as a restore would, and only then removes all but the newest so many.
-// It gives up if dir stops answering. A path means that the backup is saved, even with an error, which is then of the old ones.
-func Shelve(ctx context.Context, dir string, keep int, now time.Time, recipients []age.Recipient, write func(io.Writer) error) (string, int64, error) {
+// Shelve saves an encrypted backup, reads it back as a restore would, and only then removes all but the newest so many.
+// It gives up if the shelf stops answering. A path means that the backup is saved, even with an error, which is then of the old ones.
+func (s Shelf) Shelve(ctx context.Context, keep int, now time.Time, recipients []age.Recipient, write func(io.Writer) error) (string, int64, error) {
+	dir := s.Dir
 	ctx, cancel := context.WithTimeoutCause(ctx, abandonedAfter, fmt.Errorf("a backup to %s was not done after %v", dir, abandonedAfter))
 	defer cancel()
 	ctx, stop := whileAnswering(ctx, dir)
@@ -48,11 +63,11 @@ func Shelve(ctx context.Context, dir string, keep int, now time.Time, recipients
 	path := filepath.Join(dir, now.UTC().Format(shelvedName))
 	var size int64
 	store := func(plain io.Reader) (err error) {
-		size, err = save(path, recipients, plain)
+		size, err = s.save(path, recipients, plain)
 		return err
 	}
 	err := relay(ctx, write, store)
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, errNoRoom) {
 		// Those that the policy would not keep even without this one must not stand in its way, nor any that a stop left unfinished.
 		stuck := detached(ctx, func() error { return prune(dir, keep, path, now) })
 		if err = relay(ctx, write, store); err != nil {
@@ -84,7 +99,7 @@ func relay(ctx context.Context, write func(io.Writer) error, store func(io.Reade
 
 // save gives the file its name once it has been read back.
 // The server holds none of the recipients' keys, so it is also encrypted to one that is made for that reading, and then forgotten.
-func save(path string, recipients []age.Recipient, plain io.Reader) (size int64, _ error) {
+func (s Shelf) save(path string, recipients []age.Recipient, plain io.Reader) (size int64, _ error) {
 	reader, err := readingKey(recipients[0])
 	if err = errors.Join(err, durable.MkdirAll(filepath.Dir(path))); err != nil {
 		return 0, err
@@ -93,19 +108,46 @@ func save(path string, recipients []age.Recipient, plain io.Reader) (size int64,
 		_, err := io.Copy(w, plain)
 		return err
 	}
-	unverified := path + ".unverified"
-	defer os.Remove(unverified)
-	if err := durable.Write(unverified, func(w io.Writer) error { return Encrypt(w, append(slices.Clip(recipients), reader.Recipient), write) }); err != nil {
-		return 0, err
-	}
-	if _, err := Verify(unverified, reader.Identity); err != nil {
-		return 0, err
-	}
-	info, err := os.Stat(unverified)
+	draft := path + s.draftSuffix()
+	defer os.Remove(draft)
+	err = durable.Write(draft, func(w io.Writer) error {
+		return Encrypt(&sparing{shelf: s, to: w}, append(slices.Clip(recipients), reader.Recipient), write)
+	})
 	if err != nil {
 		return 0, err
 	}
-	return info.Size(), durable.Rename(unverified, path)
+	if _, err := Verify(draft, reader.Identity); err != nil {
+		return 0, err
+	}
+	info, err := os.Stat(draft)
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), durable.Rename(draft, path)
+}
+
+// draftSuffix ends with a character that no server's name has, so that it is the start of no other server's.
+func (s Shelf) draftSuffix() string { return unverified + "-" + s.Server + "~" }
+
+// Sweep removes the backups that this server left unfinished when it last stopped, which may be what filled its disk.
+// Earlier versions did not name the server, so theirs go too.
+func (s Shelf) Sweep(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepPatience)
+	defer cancel()
+	return detached(ctx, func() error {
+		entries, err := os.ReadDir(s.Dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		for _, entry := range entries {
+			_, suffix, ours := parseName(entry.Name())
+			nameless := suffix == unverified || strings.HasPrefix(suffix, unverified+".")
+			if ours && (nameless || strings.HasPrefix(suffix, s.draftSuffix())) {
+				err = errors.Join(err, os.Remove(filepath.Join(s.Dir, entry.Name())))
+			}
+		}
+		return err
+	})
 }
 
 type keyPair struct {
@@ -134,21 +176,23 @@ func readingKey(like age.Recipient) (keyPair, error) {
 func prune(dir string, keep int, newest string, abandonedBefore time.Time) error {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range slices.Backward(entries) {
-		name, path := entry.Name(), filepath.Join(dir, entry.Name())
-		taken, foreign := time.Parse(shelvedName, name[:min(len(name), len(shelvedName))])
-		whole := len(name) == len(shelvedName)
+		path := filepath.Join(dir, entry.Name())
+		taken, suffix, ours := parseName(entry.Name())
+		whole := suffix == ""
 		switch {
-		case foreign != nil || path == newest:
+		case !ours || path == newest:
 		case whole && keep > 0:
 			keep--
-		case whole || unfinished(name[len(shelvedName):]) && taken.Before(abandonedBefore):
+		case whole || strings.HasPrefix(suffix, unverified) && taken.Before(abandonedBefore):
 			err = errors.Join(err, os.Remove(path))
 		}
 	}
 	return err
 }
 
-func unfinished(suffix string) bool {
-	matched, _ := filepath.Match(".unverified*", suffix) // the pattern is sound
-	return matched
+// parseName reports whether a file's name begins as Shelve's do, and returns the time in it and what follows.
+func parseName(name string) (taken time.Time, suffix string, ours bool) {
+	end := min(len(name), len(shelvedName))
+	taken, err := time.Parse(shelvedName, name[:end])
+	return taken, name[end:], err == nil
 }

@@ -109,7 +109,8 @@ func (b *Backend) takeBackup(ctx context.Context, policy schema.BackupPolicy) (o
 	dir, unknown := filepath.Abs(setup.BackupsDir(b.Dir))
 	recipients, err := recipientsOf(policy)
 	if err = cmp.Or(err, unknown); err == nil {
-		saved.Path, saved.Bytes, err = backup.Shelve(ctx, dir, policy.Keep, b.Host.WitnessedMachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
+		shelf := backup.Shelf{Dir: dir, Server: b.Config.Name, Store: setup.StoreDir(b.Dir), Spare: b.DiskWarning()}
+		saved.Path, saved.Bytes, err = shelf.Shelve(ctx, policy.Keep, b.Host.WitnessedMachineTime(), recipients, func(w io.Writer) error { return b.writeBackup(ctx, w) })
 	}
 	if saved.Path != "" {
 		outcomes = append(outcomes, &saved)
