@@ -9,7 +9,10 @@ import (
 	"strings"
 	"testing"
 
+	"filippo.io/age"
+
 	"northmere.example/rebound/internal/cluster/backup"
+	"northmere.example/rebound/internal/cluster/setup"
 )
 
 type fullDisk struct{}
@@ -38,7 +41,11 @@ func TestSalvageWritesNothingToTheStore(t *testing.T) {
 	u := simulated(t, 1)
 	u.load()
 	server := u.Servers()[0]
-	if err := backup.Salvage(server.Dir, t.TempDir(), io.Discard); err == nil || !strings.Contains(err.Error(), "in use") {
+	salvage := func() error {
+		_, err := backup.Salvage(server.Dir, t.TempDir(), io.Discard, func([]age.Recipient, backup.Credential) []age.Recipient { return nil })
+		return err
+	}
+	if err := salvage(); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("salvaging a running server gave %v", err)
 	}
 	server.Kill()
@@ -51,8 +58,50 @@ func TestSalvageWritesNothingToTheStore(t *testing.T) {
 	// Root can write to any file, so the test is of whether the lock's was opened for writing, which empties it.
 	lock := filepath.Join(server.StoreDir(), "LOCK")
 	u.check(os.WriteFile(lock, []byte("kept"), 0o400))
-	u.check(backup.Salvage(server.Dir, t.TempDir(), io.Discard))
+	u.check(salvage())
 	if !bytes.Equal(must(os.ReadFile(lock))(t), []byte("kept")) {
 		t.Error("the store was written to")
 	}
+}
+
+// It is not parallel, since it changes where the user's key is kept.
+func TestABackupByHandIsEncryptedAndOutlivesTheLossOfEitherKey(t *testing.T) {
+	u := simulated(t, 1)
+	server, path, policyKey := u.Servers()[0], filepath.Join(t.TempDir(), "backup"), filepath.Join(t.TempDir(), "key")
+	take := []string{"cluster", "backup", path, "--profile", u.ProfilePath()}
+	salvage := []string{"backup", "salvage", path, "--dir", server.Dir, "--accept-loss"}
+	plain := func(command ...string) bool {
+		u.run(0, command...)
+		return bytes.Contains(must(os.ReadFile(path))(t), []byte(`"secrets"`))
+	}
+	try := func(command []string, credential, other string) {
+		t.Setenv("XDG_CONFIG_HOME", t.TempDir())
+		if !plain(append(command, "--plain")...) || plain(command...) {
+			t.Errorf("%s: the keys are not in the clear with --plain, and only then", command[1])
+		}
+		u.run(0, "backup", "verify", path)
+
+		t.Setenv("XDG_CONFIG_HOME", t.TempDir()) // another machine
+		u.run(1, "backup", "verify", path)
+		u.run(1, "backup", "verify", path, "--key", other)
+		u.run(0, "restore", path, "--key", credential, "--dir", filepath.Join(t.TempDir(), "restored"), "--server", "a=127.0.0.1")
+
+		t.Setenv("XDG_CONFIG_HOME", os.DevNull) // a user with no home
+		if plain(command...) {
+			t.Errorf("%s: the keys are in the clear for a user who can keep no key", command[1])
+		}
+		u.run(0, "backup", "verify", path, "--key", credential)
+	}
+	try(take, u.ProfilePath(), setup.SecretsPath(server.Dir))
+	server.Kill()
+	try(salvage, setup.SecretsPath(server.Dir), u.ProfilePath())
+
+	u.check(server.Start())
+	u.run(0, "backup", "policy", "--recipient", strings.TrimSpace(u.run(0, "backup", "keygen", policyKey)), "--profile", u.ProfilePath())
+	u.run(0, take...)
+	u.run(0, "backup", "verify", path, "--key", policyKey)
+	server.Kill()
+	u.run(0, salvage...)
+	u.run(1, "backup", "verify", path, "--key", setup.SecretsPath(server.Dir))
+	u.run(0, "backup", "verify", path, "--key", policyKey)
 }

@@ -75,7 +75,7 @@ func TestASalvageIsDatedByItsShardsToo(t *testing.T) {
 	u.awaitArmed(event.ID)
 	u.Servers()[0].Kill()
 	path := filepath.Join(t.TempDir(), "backup")
-	u.run(0, "backup", "salvage", path, "--dir", u.Servers()[0].Dir, "--accept-loss")
+	u.run(0, "backup", "salvage", path, "--dir", u.Servers()[0].Dir, "--accept-loss", "--plain")
 	if taken := must(backup.Verify(path))(t).Taken; !taken.After(event.CalledAt) {
 		t.Errorf("it is dated %v, by the last action, though its shards have acknowledgements from later", taken)
 	}
@@ -89,7 +89,7 @@ func TestASalvageOfAServerThatWasDownShowsThatTheBackupIsNewer(t *testing.T) {
 	down.Kill()
 	u.check(u.admin.SetMedical(u.ctx, lateHome, true))
 	daily := must(backup.Verify(u.saveBackup()))(t)
-	said := u.run(0, "backup", "salvage", path, "--dir", down.Dir, "--accept-loss")
+	said := u.run(0, "backup", "salvage", path, "--dir", down.Dir, "--accept-loss", "--plain")
 	if salvaged := must(backup.Verify(path))(t); !salvaged.Taken.Before(daily.Taken) || strings.Contains(said, "or later") || !strings.Contains(said, "restore the latest") {
 		t.Errorf("the backup is of %v, and the salvage says:\n%s", daily.Taken, said)
 	}

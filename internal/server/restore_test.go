@@ -108,7 +108,7 @@ func TestOneDiskOfThreeBecomesABackup(t *testing.T) {
 		p.Kill()
 	}
 	old.run(2, "backup", "salvage", path, "--dir", last.Dir)
-	old.run(0, "backup", "salvage", path, "--dir", last.Dir, "--accept-loss")
+	old.run(0, "backup", "salvage", path, "--dir", last.Dir, "--accept-loss", "--plain")
 	u, _ := old.restoreAt(path, last.Peer)
 	if devices := u.connect(u.Servers()...); len(devices) != 60 || must(u.admin.Status(u.ctx))(t).Freeze.Reason != "last words" {
 		t.Errorf("%d devices came back, or the last change did not", len(devices))

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/base64"
@@ -129,14 +128,6 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 }
 
 // Expected to fail, as an open bug: see journal/bugs/sessions_and_backups_unsafe_by_default.md.
-func TestWithNoRecipientABackupStillHoldsTheKeysInTheClear(t *testing.T) {
-	u := start(t, local.Options{Servers: 1, Shards: 1})
-	var backup bytes.Buffer
-	if u.check(u.admin.Backup(u.ctx, &backup)); !strings.Contains(backup.String(), `"secrets"`) {
-		t.Error("it is encrypted, so close the bug")
-	}
-}
-
 func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) {
 	u := start(t, local.Options{Servers: 1, Shards: 1})
 	p := &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "steady": "admins"}, refresh: map[string]string{}}

@@ -53,6 +53,14 @@ func Rename(from, to string) error {
 	return syncDir(filepath.Dir(to))
 }
 
+// Link gives a file a second name in its directory, unless that name is taken, and returns once that is on disk.
+func Link(from, to string) error {
+	if err := os.Link(from, to); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(to))
+}
+
 // RemoveUnfinished removes, as far as it can, what crashes in WriteFile have left beside path. Nothing may be writing to path.
 func RemoveUnfinished(path string) {
 	dir := filepath.Dir(path)

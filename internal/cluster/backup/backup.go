@@ -2,11 +2,14 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
+	"path/filepath"
 	"time"
 
 	"filippo.io/age"
@@ -47,6 +50,8 @@ type Contents struct {
 	Latest protocol.Instant `json:"-"`
 	// founderNumber is described on control.State.
 	founderNumber func(name string) uint64
+	// recipients are those of the cluster's policy for backups.
+	recipients []string
 }
 
 // Verify reads all of a backup as a restore would, and fails unless it is whole.
@@ -56,10 +61,18 @@ func Verify(path string, keys ...age.Identity) (Contents, error) {
 		return Contents{}, err
 	}
 	defer data.Close()
+	contents, err := read(header, data)
+	if err != nil {
+		return Contents{}, fmt.Errorf("%s: %w; use another copy of it, or an earlier backup", path, err)
+	}
+	return contents, nil
+}
+
+func read(header setup.BackupHeader, data io.Reader) (Contents, error) {
 	contents := Contents{RealTime: header.Taken, Undated: header.Taken.IsZero(), Salvaged: header.Salvaged}
 	config := offline(header.Cluster)
 	state := new(control.State)
-	err = replica.ReadBackup(data, len(config.Machines), config.Converter, func(group replica.GroupID, image *replica.Image) error {
+	err := replica.ReadBackup(data, len(config.Machines), config.Converter, func(group replica.GroupID, image *replica.Image) error {
 		held := new(shard.State)
 		into := wire.Message(held)
 		if group == host.ControlGroup {
@@ -75,10 +88,11 @@ func Verify(path string, keys ...age.Identity) (Contents, error) {
 		})
 	})
 	if err != nil {
-		return Contents{}, fmt.Errorf("%s: %w; use another copy of it, or an earlier backup", path, err)
+		return Contents{}, err
 	}
 	contents.describe(state, host.Restore{Taken: header.Taken, Latest: contents.Latest}.BackupTime(state, header.Cluster.Clock))
-	if contents.founderNumber = state.FounderNumber; contents.Undated && !header.Cluster.Clock.Simulated() {
+	contents.founderNumber, contents.recipients = state.FounderNumber, state.BackupPolicy().Recipients
+	if contents.Undated && !header.Cluster.Clock.Simulated() {
 		contents.RealTime = contents.Taken
 	}
 	return contents, nil
@@ -135,27 +149,48 @@ func CheckScratch(dir, scratch string) error {
 }
 
 // Salvage writes a backup from the directory of a stopped server, which it leaves as it is. It copies the data into scratch to work on.
-func Salvage(dir, scratch string, w io.Writer) error {
+// choose says to whom the backup is encrypted. It is given the recipients of the cluster's policy, and the server's own credential.
+func Salvage(dir, scratch string, w io.Writer, choose func(policy []age.Recipient, server Credential) []age.Recipient) (Contents, error) {
 	node, err := setup.LoadConfig(dir)
 	if err != nil {
-		return err
+		return Contents{}, err
 	}
 	secrets, err := setup.LoadSecrets(dir)
 	if err != nil {
-		return err
-	}
-	config := offline(node.Cluster)
-	config.Dir = setup.StoreDir(dir)
-	// The disk may have stopped hearing of changes long before its last write, so the backup goes undated.
-	if err := setup.WriteBackupHeader(w, setup.BackupHeader{Cluster: node.Cluster, Secrets: secrets, Salvaged: true}); err != nil {
-		return err
+		return Contents{}, err
 	}
 	work, err := os.MkdirTemp(scratch, "salvage-")
 	if err != nil {
-		return err
+		return Contents{}, err
 	}
 	defer os.RemoveAll(work)
-	return replica.Salvage(config, work, w)
+	// The policy is in the data, so that is made first.
+	data, err := os.Create(filepath.Join(work, "data"))
+	if err != nil {
+		return Contents{}, err
+	}
+	defer data.Close()
+	config, copied := offline(node.Cluster), filepath.Join(work, "store")
+	config.Dir = setup.StoreDir(dir)
+	if err := errors.Join(replica.Salvage(config, copied, data), os.RemoveAll(copied)); err != nil {
+		return Contents{}, err
+	}
+	// The disk may have stopped hearing of changes long before its last write, so the backup goes undated.
+	header := setup.BackupHeader{Cluster: node.Cluster, Secrets: secrets, Salvaged: true}
+	contents, err := read(header, io.NewSectionReader(data, 0, math.MaxInt64))
+	if err != nil {
+		return Contents{}, err
+	}
+	policy, err := ParseRecipients(contents.recipients)
+	if err != nil {
+		return Contents{}, err
+	}
+	return contents, Encrypt(w, choose(policy, secrets.Devices), func(w io.Writer) error {
+		if err := setup.WriteBackupHeader(w, header); err != nil {
+			return err
+		}
+		return copying(io.NewSectionReader(data, 0, math.MaxInt64))(w)
+	})
 }
 
 // offline returns state machines that can apply entries of any release, and lead nothing.

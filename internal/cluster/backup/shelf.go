@@ -36,21 +36,6 @@ type Shelf struct {
 	Spare uint64
 }
 
-// Encrypt has write's backup encrypted to some recipients, or left plain if there are none.
-func Encrypt(to io.Writer, recipients []age.Recipient, write func(io.Writer) error) error {
-	if len(recipients) == 0 {
-		return write(to)
-	}
-	encrypted, err := age.Encrypt(to, recipients...)
-	if err != nil {
-		return err
-	}
-	if err := write(encrypted); err != nil {
-		return err
-	}
-	return encrypted.Close()
-}
-
 // Shelve saves an encrypted backup, reads it back as a restore would, and only then removes all but the newest so many.
 // It gives up if the shelf stops answering. A path means that the backup is saved, even with an error, which is then of the old ones.
 func (s Shelf) Shelve(ctx context.Context, keep int, now time.Time, recipients []age.Recipient, write func(io.Writer) error) (string, int64, error) {
@@ -104,14 +89,10 @@ func (s Shelf) save(path string, recipients []age.Recipient, plain io.Reader) (s
 	if err = errors.Join(err, durable.MkdirAll(filepath.Dir(path))); err != nil {
 		return 0, err
 	}
-	write := func(w io.Writer) error {
-		_, err := io.Copy(w, plain)
-		return err
-	}
 	draft := path + s.draftSuffix()
 	defer os.Remove(draft)
 	err = durable.Write(draft, func(w io.Writer) error {
-		return Encrypt(&sparing{shelf: s, to: w}, append(slices.Clip(recipients), reader.Recipient), write)
+		return Encrypt(&sparing{shelf: s, to: w}, append(slices.Clip(recipients), reader.Recipient), copying(plain))
 	})
 	if err != nil {
 		return 0, err

@@ -17,7 +17,7 @@ import (
 // Salvage writes a backup from the data directory of a stopped server. It uses only the configuration's Dir, Machines,
 // Converter and Log. Unlike Backup's, its groups need not be of one moment, and it lacks what this server had yet to receive.
 //
-// The last good disk is too precious to write to, so the work is done on a copy in scratch, which must be empty.
+// The last good disk is too precious to write to, so the work is done on a copy in scratch, which must be empty or absent.
 func Salvage(config Config, scratch string, w io.Writer) (err error) {
 	if err := copyStopped(config.Dir, scratch); err != nil {
 		return err

@@ -23,6 +23,7 @@ const (
 	backupMagic    = "rebound backup 1"
 	encryptedMagic = "age-encryption.org/"
 	maxHeaderBytes = 64 << 10
+	giveKey        = "give the file of its secret key with --key, or for one taken by hand, the profile or secrets.json that it was taken with"
 )
 
 // BackupHeader is the first line of a backup. The replicated data follows it.
@@ -82,17 +83,23 @@ func OpenBackup(path string, keys ...age.Identity) (header BackupHeader, data *B
 	return header, &BackupData{rest, file}, nil
 }
 
+// Encrypted reports whether the backup that is about to be read is encrypted.
+func Encrypted(backup *bufio.Reader) bool {
+	start, _ := backup.Peek(len(encryptedMagic)) // a short one fails as its header is read
+	return string(start) == encryptedMagic
+}
+
 func decrypt(file io.Reader, keys []age.Identity) (*bufio.Reader, error) {
 	stored := bufio.NewReaderSize(file, maxHeaderBytes)
-	if start, _ := stored.Peek(len(encryptedMagic)); string(start) != encryptedMagic { // a short one fails as its header is read
+	if !Encrypted(stored) {
 		return stored, nil
 	}
 	if len(keys) == 0 {
-		return nil, errors.New("the backup is encrypted; give the file of its secret key with --key")
+		return nil, errors.New("the backup is encrypted; " + giveKey)
 	}
 	plain, err := age.Decrypt(stored, keys...)
 	if err != nil {
-		return nil, fmt.Errorf("the backup is damaged, or that is not its key: %w", err)
+		return nil, fmt.Errorf("the backup is damaged, or that is not its key (%w); %s", err, giveKey)
 	}
 	return bufio.NewReaderSize(plain, maxHeaderBytes), nil
 }

@@ -38,6 +38,9 @@ const (
 // StoreDir returns where the server in dir keeps its replicated data.
 func StoreDir(dir string) string { return filepath.Join(dir, "store") }
 
+// SecretsPath returns where the server in dir keeps the cluster's keys.
+func SecretsPath(dir string) string { return filepath.Join(dir, secretsFile) }
+
 // Config describes one node.
 type Config struct {
 	Name string            `json:"name"`
@@ -184,7 +187,7 @@ func LoadConfig(dir string) (config Config, err error) {
 
 // LoadSecrets reads the secrets of the server in dir.
 func LoadSecrets(dir string) (secrets Secrets, err error) {
-	path := filepath.Join(dir, secretsFile)
+	path := SecretsPath(dir)
 	data, err := os.ReadFile(path)
 	if err == nil && (decodeJSON(data, &secrets) != nil || !secrets.Checksum.admits(secrets.sum()) || !secrets.sound()) {
 		err = fmt.Errorf("%s is damaged; copy it from another server", path)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"filippo.io/age"
@@ -28,7 +27,7 @@ func recipientsOf(policy schema.BackupPolicy) ([]age.Recipient, error) {
 	if len(policy.Recipients) == 0 {
 		return nil, nil
 	}
-	recipients, err := age.ParseRecipients(strings.NewReader(strings.Join(policy.Recipients, "\n")))
+	recipients, err := backup.ParseRecipients(policy.Recipients)
 	if err != nil { // its words may repeat a secret key that was pasted by mistake
 		return nil, schema.Errorf(schema.Invalid, "a recipient is a public key that starts with age1; 'rebound backup keygen' makes one")
 	}

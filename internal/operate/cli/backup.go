@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"filippo.io/age"
 	"github.com/spf13/cobra"
 
 	"northmere.example/rebound/internal/cluster/backup"
@@ -27,14 +28,31 @@ func newBackupCommand() *cobra.Command {
 		newBackupPolicyCommand(), newKeygenCommand(), newVerifyCommand(), newSalvageCommand())
 }
 
+func newTakeBackupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "backup FILE", Short: "Save an encrypted backup"}
+	seal := newSealer(command)
+	return remote(command, func(s *session, args []string) error {
+		recipients := func() []age.Recipient {
+			return seal.recipients(backup.Credential(s.config.Token), profilePath(s.command))
+		}
+		err := s.SaveBackup(s.ctx, func(write func(io.Writer) error) error {
+			return saveWhole(args[0], func(w io.Writer) error { return backup.Seal(s.ctx, w, recipients, write) })
+		})
+		if err != nil {
+			return err
+		}
+		return s.done(nil, "The backup is in %s. %s", args[0], seal.outcome)
+	})
+}
+
 func newVerifyCommand() *cobra.Command {
 	var asJSON bool
 	command := &cobra.Command{
 		Use: "verify BACKUP", Short: "Check every byte of a backup, and say what a restore would bring back", Args: cobra.ExactArgs(1),
 	}
-	readKeys := keyFlag(command)
+	givenKeys := keyFlag(command)
 	command.RunE = func(command *cobra.Command, args []string) error {
-		keys, err := readKeys()
+		keys, err := givenKeys()
 		if err != nil {
 			return err
 		}
@@ -54,27 +72,35 @@ func newSalvageCommand() *cobra.Command {
 
 Changes that the others confirmed without this server are lost. One that was never confirmed may take effect.
 The server's directory is left as it is. Beside BACKUP there must be room for a copy of it, too.`,
-		RunE: func(command *cobra.Command, args []string) error {
-			if !acceptLoss {
-				return exitError{2, fmt.Errorf("one disk may lack changes that were confirmed, revocations and cancellations among them; if no majority of disks is left, add --accept-loss")}
-			}
-			if err := backup.CheckScratch(dir, filepath.Dir(args[0])); err != nil {
-				return err
-			}
-			if err := saveWhole(args[0], func(w io.Writer) error { return backup.Salvage(dir, filepath.Dir(args[0]), w) }); err != nil {
-				return err
-			}
-			contents, err := backup.Verify(args[0])
-			if err != nil {
-				return err
-			}
-			return writePage(command.OutOrStdout(), func(p page) {
-				writeContents(p, contents)
-				p.gap()
-				p.line("The backup is in %s, for 'rebound restore'. It holds the cluster's secrets.", args[0])
-				p.line("If this server was down or cut off, a backup or another disk may be newer. Compare their times, with 'rebound backup verify', and restore the latest.")
-			})
-		},
+	}
+	seal := newSealer(command)
+	choose := func(policy []age.Recipient, server backup.Credential) []age.Recipient {
+		if len(policy) > 0 && !seal.plain {
+			return policy
+		}
+		return seal.recipients(server, setup.SecretsPath(dir))
+	}
+	command.RunE = func(command *cobra.Command, args []string) error {
+		if !acceptLoss {
+			return exitError{2, fmt.Errorf("one disk may lack changes that were confirmed, revocations and cancellations among them; if no majority of disks is left, add --accept-loss")}
+		}
+		if err := backup.CheckScratch(dir, filepath.Dir(args[0])); err != nil {
+			return err
+		}
+		var contents backup.Contents
+		err := saveWhole(args[0], func(w io.Writer) (err error) {
+			contents, err = backup.Salvage(dir, filepath.Dir(args[0]), w, choose)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		return writePage(command.OutOrStdout(), func(p page) {
+			writeContents(p, contents)
+			p.gap()
+			p.line("The backup is in %s, for 'rebound restore'. %s", args[0], seal.outcome)
+			p.line("If this server was down or cut off, a backup or another disk may be newer. Compare their times, with 'rebound backup verify', and restore the latest.")
+		})
 	}
 	command.Flags().StringVar(&dir, "dir", "", "the server's `directory`")
 	command.Flags().BoolVar(&acceptLoss, "accept-loss", false, "go ahead, though confirmed changes may be lost")
@@ -91,9 +117,9 @@ passwords. No new cut is planned on a transformer until its devices have said wh
 Events that had not begun wait to be confirmed, and both webhooks are turned off, so a drill tells nobody.`,
 	}
 	clockIsRight := command.Flags().Bool("clock-is-right", false, "go ahead though the backup is dated later than now")
-	readKeys := keyFlag(command)
+	givenKeys := keyFlag(command)
 	founding(command, func(dir string, founders []setup.Founder, args []string) error {
-		keys, err := readKeys()
+		keys, err := givenKeys()
 		if err != nil {
 			return err
 		}

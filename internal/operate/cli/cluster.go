@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 
@@ -27,7 +26,7 @@ func newClusterCommand() *cobra.Command {
 		confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
 		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(), newFinishUpgradeCommand(),
 		newSetTimeCommand(), newTrustClocksCommand(), newKeysCommand(), newRotateCommand(),
-		remote(&cobra.Command{Use: "backup FILE", Short: "Save a backup, which holds the cluster's secrets"}, backUp),
+		newTakeBackupCommand(),
 		remote(&cobra.Command{Use: "rotate-certificates", Short: "Give every server a fresh certificate"}, func(s *session, _ []string) error {
 			return s.done(s.RotateCertificates(s.ctx), "Every server has a fresh certificate.")
 		}),
@@ -184,9 +183,4 @@ func newForceGateCommand() *cobra.Command {
 func writeGateAdvice(p page) {
 	p.line("If a disk that is present is an old copy, going on loses what only it and the missing servers held.")
 	p.line("Devices follow their plans meanwhile. Bring the servers back if you can. If not, repeat this with --accept-loss.")
-}
-
-func backUp(s *session, args []string) error {
-	err := s.SaveBackup(s.ctx, func(write func(io.Writer) error) error { return saveWhole(args[0], write) })
-	return s.done(err, "The backup is in %s. It holds the cluster's secrets.", args[0])
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"filippo.io/age"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -181,7 +180,7 @@ func newBackupPolicyCommand() *cobra.Command {
 			}
 		}
 		return s.show(policy, err, func(p page) {
-			p.row("Encrypted to", cmp.Or(strings.Join(policy.Recipients, ", "), "nobody: backups are plain"))
+			p.row("Encrypted to", cmp.Or(strings.Join(policy.Recipients, ", "), "no key of the cluster's, so only to the keys of whoever takes one"))
 			if policy.EveryHours == 0 {
 				p.row("Schedule", "none")
 			} else {
@@ -199,45 +198,4 @@ func newBackupPolicyCommand() *cobra.Command {
 	command.Flags().IntVar(&given.EveryHours, "every-hours", 0, "how often the cluster takes one, up to 24; 0 for never")
 	command.Flags().IntVar(&given.Keep, "keep", 0, "how many to keep in a server's directory backups/ (default 14)")
 	return offFlag(command, &off, "recipient", "every-hours", "keep")
-}
-
-func newKeygenCommand() *cobra.Command {
-	return &cobra.Command{
-		Use: "keygen FILE", Short: "Make a key for backups: save its secret half in FILE, and print the public one", Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, args []string) error {
-			if _, err := os.Lstat(args[0]); err == nil {
-				return fmt.Errorf("%s exists, and may be the only key to some backups; name another file", args[0])
-			}
-			recipient, err := makeBackupKey(args[0])
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), recipient)
-			}
-			return err
-		},
-	}
-}
-
-// makeBackupKey saves a new secret key, and returns the public one.
-func makeBackupKey(path string) (string, error) {
-	key, err := age.GenerateX25519Identity()
-	if err != nil {
-		return "", err
-	}
-	return key.Recipient().String(), durable.WriteFile(path, fmt.Appendf(nil, "# public key: %s\n%s\n", key.Recipient(), key))
-}
-
-// keyFlag adds --key, and returns what reads it.
-func keyFlag(command *cobra.Command) func() ([]age.Identity, error) {
-	path := command.Flags().String("key", "", "the `file` of a secret key to which the backup is encrypted")
-	return func() ([]age.Identity, error) {
-		text, err := readText(*path, "")
-		if *path == "" || err != nil {
-			return nil, err
-		}
-		keys, err := age.ParseIdentities(strings.NewReader(text))
-		if err != nil {
-			return nil, fmt.Errorf("%s is not a secret key from 'rebound backup keygen': %w", *path, err)
-		}
-		return keys, nil
-	}
 }

@@ -4,6 +4,7 @@ package apitest
 import (
 	"context"
 	_ "embed"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -40,7 +41,17 @@ func Main(m *testing.M) {
 		ctx, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
 		os.Exit(cli.Run(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 	}
-	os.Exit(m.Run())
+	os.Exit(runApart(m))
+}
+
+// runApart keeps the key that a backup makes out of the user's own settings.
+func runApart(m *testing.M) int {
+	dir, err := os.MkdirTemp("", "rebound-settings-")
+	if err = errors.Join(err, os.Setenv("XDG_CONFIG_HOME", dir)); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(dir)
+	return m.Run()
 }
 
 // Town is the fleet of town.yaml on three servers.
