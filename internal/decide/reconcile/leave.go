@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -77,7 +78,7 @@ func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
 func (r *Reconciler) untouched(a *ledger.Account, m protocol.Minute) bool {
 	plan := a.Newest()
 	borne := func(recall shard.Recall) bool { return recall.BorneBy(a, r.Now) }
-	return shard.Untouched(a, plan, m, r.Now) ||
+	return permit.Untouched(a, plan, m, r.Now) ||
 		r.hadLostPlans(*a) && m <= plan.Start() && m < plan.CutEnd && !slices.ContainsFunc(r.State.Devices[a.Slot].Recalls, borne)
 }
 

@@ -157,6 +157,8 @@ type Event struct {
 	Copied commitment.Profile `wire:"581"`
 	// WarmedFrom, unless zero, is the earliest start of the plans that have been issued to preheat homes for it.
 	WarmedFrom protocol.Minute `wire:"1590,since6"`
+	// FormerEnd, unless zero, is the latest End that a cancel or a shortening has taken back.
+	FormerEnd protocol.Minute `wire:"2100,since7"`
 }
 
 // Void reports whether its cut has been denied, and no plan shows that it was made.

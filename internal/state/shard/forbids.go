@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -32,7 +33,7 @@ func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal
 	if !withdrawal && len(restricted) == 0 && !excluded {
 		for _, r := range d.Recalls {
 			for _, part := range s.appendRecalled(nil, account, r, plan, false, now) {
-				if !keepsWithin(&held, plan, false, part.From, min(part.Until, plan.End())) {
+				if !permit.KeepsWithin(&held, plan, false, part.From, min(part.Until, plan.End())) {
 					return fmt.Errorf("plan would hold a home in minutes that event %d has given up", r.Event)
 				}
 			}
@@ -49,13 +50,13 @@ func (s *State) Forbids(account *ledger.Account, plan *protocol.Plan, withdrawal
 	case later && !mayPutOff:
 		return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
 	case mayPutOff && s.Level.Has(wire.Format5):
-		until = min(until, nextHeld(&held, now)) // a free home stays so until then, and from then on a cap only paces its recovery
+		until = min(until, permit.NextHeld(&held, now)) // a free home stays so until then, and from then on a cap only paces its recovery
 	case mayPutOff && s.Frozen:
 		until = min(until, begins(&held)) // from then on, a cap only puts off a battery's refill
 	case later:
 		until = now // its neighbour's catching up has put it off, and it only makes the same recovery longer
 	}
-	if plan.CutEnd > cutEnd || !keepsWithin(&held, plan, excluded, now, until) || !keepsWithin(&held, &protocol.Plan{Discharge: plan.Discharge}, excluded, now, plan.End()) {
+	if plan.CutEnd > cutEnd || !permit.KeepsWithin(&held, plan, excluded, now, until) || !permit.KeepsWithin(&held, &protocol.Plan{Discharge: plan.Discharge}, excluded, now, plan.End()) {
 		return errors.New("plan would start a new cut, which a restriction or a freeze forbids")
 	}
 	return nil
@@ -68,38 +69,6 @@ func begins(account *ledger.Account) protocol.Minute {
 		first = min(first, cmp.Or(plan.Start(), ledger.Never))
 	}
 	return first
-}
-
-// nextHeld returns the first minute from now on in which any plan that a device may hold has a cap, or ledger.Never.
-// A home that is let go for a while in its recovery has not been freed, so for that it is now.
-func nextHeld(account *ledger.Account, now protocol.Minute) protocol.Minute {
-	first := ledger.Never
-	for _, plan := range account.Plans {
-		m := now
-		for recovering := plan.CutEnd <= now && now < plan.End(); !recovering && m < first && plan.Caps.At(m) == protocol.Free; {
-			m = nextStep(plan, m)
-		}
-		first = min(first, m)
-	}
-	return first
-}
-
-// keepsWithin reports whether a plan withholds heat or spends charge only in minutes in which one that the device may hold does.
-// Unless strictly, it may also take away their turns.
-func keepsWithin(account *ledger.Account, plan *protocol.Plan, strictly bool, from, until protocol.Minute) bool {
-	for m := from; m < until; {
-		capped, spends, next := false, false, nextStep(plan, m)
-		for _, old := range account.Plans {
-			limit := old.Caps.At(m)
-			capped = capped || restrains(account, limit) || !strictly && limit != protocol.Free
-			spends, next = spends || old.Discharge.At(m) > 0, min(next, nextStep(old, m))
-		}
-		if restrains(account, plan.Caps.At(m)) && !capped || plan.Discharge.At(m) > 0 && !spends {
-			return false
-		}
-		m = next
-	}
-	return true
 }
 
 // issueReserved lets a reserved plan be served, unless a restriction has overtaken it.

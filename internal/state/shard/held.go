@@ -10,10 +10,16 @@ import (
 // HeldUntil returns until when a plan holds its device on one order's account, or zero if it never does.
 // A plan may serve several events. Those that overlap share their recovery, and a later cut takes the home over when it begins.
 func (s *State) HeldUntil(order *Order, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) protocol.Minute {
-	if !slices.Contains(serves, order.Event) || s.Devices[slot].FreedUntil() > now || s.Devices[slot].Astray.Cause == Forgot || plan.Start() > max(order.End, now+Notice) {
+	until := s.boundUntil(order, slot, plan, serves, now)
+	if until != 0 && order.End <= order.Start && s.heldOnlyForOthers(order.Event, slot, plan, serves, now) {
 		return 0
 	}
-	if order.End <= order.Start && s.heldOnlyForOthers(order.Event, slot, plan, serves, now) {
+	return until
+}
+
+// boundUntil is HeldUntil for a device that is known to have been cut or preheated for the order.
+func (s *State) boundUntil(order *Order, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) protocol.Minute {
+	if !slices.Contains(serves, order.Event) || s.Devices[slot].FreedUntil() > now || s.Devices[slot].Astray.Cause == Forgot || plan.Start() > max(order.End, now+Notice) {
 		return 0
 	}
 	limit := plan.End()
@@ -71,4 +77,15 @@ func (s *State) Holds(e *Event, now protocol.Minute) bool {
 		}
 	}
 	return false
+}
+
+// takesTurnsUntil is MayHoldUntil for a device that is known to have been cut or preheated for the event.
+func (s *State) takesTurnsUntil(e *Event, slot grid.Slot, now protocol.Minute) (until protocol.Minute) {
+	account := s.Account(slot)
+	for _, plan := range [...]*protocol.Plan{account.Acknowledged(), account.Newest()} {
+		if plan != nil && e.Planned.Has(slot) {
+			until = max(until, s.boundUntil(&e.Order, slot, plan, s.EventsOf(slot, plan.Version), now))
+		}
+	}
+	return until
 }

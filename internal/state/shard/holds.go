@@ -3,6 +3,7 @@ package shard
 import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -10,7 +11,7 @@ import (
 
 // Withholds reports whether a plan can still keep heat or charge from its device, or spend its charge, once a new one could have arrived.
 func (s *State) Withholds(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) bool {
-	return withholds(account, plan, now+Notice, ledger.Never) || s.scheduleEnd(account, plan, now) > now+Notice
+	return permit.Withholds(account, plan, now+Notice, ledger.Never) || s.scheduleEnd(account, plan, now) > now+Notice
 }
 
 // HoldEnd returns the minute from which a plan leaves its device alone, unless the power fails later than now.
@@ -50,29 +51,3 @@ func (s *State) AllowedPickup(account *ledger.Account, plan *protocol.Plan, now 
 
 // releasedFrom reports whether a plan is from before the device's last release. Its schedule can outlast that, since nobody knows when power will return.
 func (d *Device) releasedFrom(plan *protocol.Plan) bool { return plan.AdoptBy < d.ReleasedUntil }
-
-// withholds reports whether a plan's caps keep heat or charge from a device, or it spends its charge, between two minutes.
-func withholds(account *ledger.Account, plan *protocol.Plan, from, until protocol.Minute) bool {
-	for m := from; m < until; m = nextStep(plan, m) {
-		if restrains(account, plan.Caps.At(m)) || plan.Discharge.At(m) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// restrains reports whether a cap is less than a turn. A battery charges at any rate.
-func restrains(account *ledger.Account, limit protocol.Watts) bool {
-	return limit == 0 || !account.Nameplate.Kind.Supplies() && limit != protocol.Free && limit < account.Draws()
-}
-
-// nextStep returns the first minute after m in which either of a plan's schedules changes, or ledger.Never.
-func nextStep(plan *protocol.Plan, m protocol.Minute) protocol.Minute {
-	next := ledger.Never
-	for _, s := range [...]protocol.Schedule{plan.Caps, plan.Discharge} {
-		if i := s.Index(m) + 1; i < len(s) {
-			next = min(next, s[i].From)
-		}
-	}
-	return next
-}

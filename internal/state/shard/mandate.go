@@ -3,17 +3,14 @@ package shard
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
 // This file says what each device may be held for. The owner withdraws the rest, and every replica refuses to add to it: see forbids.go.
-
-// Notice is the time that a new plan is given to reach its device. What an old plan does within it is past changing.
-const Notice protocol.Minute = 3
 
 // Excess is a part of a plan that nothing justifies any more.
 type Excess struct {
@@ -38,59 +35,6 @@ func (e Excess) Withdrawn(discharge protocol.Schedule) protocol.Schedule {
 	})
 }
 
-// Excluded reports whether a device must be left out of a plan that serves the given events, and applies between two minutes.
-func (s *State) Excluded(slot grid.Slot, events []protocol.EventID, from, until protocol.Minute) bool {
-	return s.Exempt(slot, events, from, until) || s.OverriddenBeside(slot, from)
-}
-
-// Exempt is Excluded by what operators have entered alone.
-func (s *State) Exempt(slot grid.Slot, events []protocol.EventID, from, until protocol.Minute) bool {
-	d := &s.Devices[slot]
-	home := &s.Homes[d.home]
-	if d.Standing != Enrolled || home.Medical || d.ReleasedUntil > from {
-		return true
-	}
-	return len(home.OptOuts) > 0 && (home.OptOuts.Overlaps(from, until) || slices.ContainsFunc(events, func(id protocol.EventID) bool {
-		e := s.Event(id)
-		return e != nil && e.cuts() && e.End > from && home.OptOuts.Overlaps(e.Start, e.End)
-	}))
-}
-
-// OverriddenBeside reports whether a resident's override of another device in the home lasts past a minute, and has not freed this one.
-// Many homes override all their devices at once, so this one is given Notice to say so.
-func (s *State) OverriddenBeside(slot grid.Slot, m protocol.Minute) bool {
-	d := &s.Devices[slot]
-	devices := s.Homes[d.home].Devices
-	if len(devices) < 2 || !s.Level.Has(wire.Format6) {
-		return false
-	}
-	recent := func(e grid.Episode) bool { return e.Kind == grid.Overridden && s.Clock.Minute() < e.By+Notice }
-	return slices.ContainsFunc(devices, func(slot grid.Slot) bool {
-		other := &s.Devices[slot]
-		return other.OverriddenUntil > m && other.FreedUntil() > m && d.FreedUntil() <= m && !slices.ContainsFunc(other.Episodes, recent)
-	})
-}
-
-// cuts reports whether an event has a cut, past or to come.
-func (e *Event) cuts() bool { return e.Stage != Refused && e.Start < e.End }
-
-// Medical reports whether a device is in a home that must have heat, whatever room there is.
-func (s *State) Medical(slot grid.Slot) bool { return s.Homes[s.Devices[slot].home].Medical }
-
-// Floor returns the deepest floor that a device's plans may have, or zero if it does not heat the home.
-func (s *State) Floor(slot grid.Slot) protocol.CentiC {
-	if d := &s.Devices[slot]; d.Kind.Warms() {
-		return s.Homes[d.home].FloorBelow
-	}
-	return 0
-}
-
-// TooDeep reports whether a plan would let its home grow colder than the resident now allows.
-func (s *State) TooDeep(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
-	floor := s.Floor(slot)
-	return 0 < floor && floor < plan.FloorBelow && s.Withholds(s.Account(slot), plan, now)
-}
-
 // Excesses appends the parts of a plan, from Notice ahead, for which its device may not be held. They may overlap.
 // A plan with no version is judged as a withdrawal of the device's newest.
 func (s *State) Excesses(found []Excess, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []Excess {
@@ -111,10 +55,10 @@ func (s *State) appendRestricted(found []Excess, slot grid.Slot, plan *protocol.
 		return found
 	}
 	// Even a turn keeps a medical home from its strips, and from its heat if the device loses its clock.
-	if s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()) && (withholds(account, plan, soon, ledger.Never) || s.Medical(slot) && !account.Nameplate.Kind.Supplies()) {
+	if s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()) && (permit.Withholds(account, plan, soon, ledger.Never) || s.Medical(slot) && !account.Nameplate.Kind.Supplies()) {
 		found = append(found, Excess{Until: ledger.Never, Excluded: true})
 	}
-	if excess, until := s.pastItsCuts(account, plan, now); withholds(account, plan, max(soon, excess.From), until) {
+	if excess, until := s.pastItsCuts(account, plan, now); permit.Withholds(account, plan, max(soon, excess.From), until) {
 		found = append(found, excess)
 	}
 	return found

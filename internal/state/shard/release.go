@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -185,7 +186,7 @@ func (f *FreeHome) holdNeighbours(a *applier, trial *ledger.Ledger, slots []grid
 				account.Suppose(a.now, 0, a.now) // what it is charged for a lost plan is no room of its own
 			}
 		case a.Yields(account, a.now) && !slices.Contains(f.Silent, d.ID):
-			account.Suppose(nextHeld(account, a.now), 0, a.now)
+			account.Suppose(permit.NextHeld(account, a.now), 0, a.now)
 		case d.UnsureUntil > a.now && d.OverriddenUntil <= a.now && slices.Contains(f.Lost, d.ID):
 			// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
 			// So they count as they have drawn together: one's turn begins about as another's ends.

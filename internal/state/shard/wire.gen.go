@@ -56,6 +56,7 @@ func WireMessages() []wire.Message {
 		new(Password),
 		new(PastOverrides),
 		new(Promise),
+		new(Rebooking),
 		new(Recall),
 		new(Receipt),
 		new(Redate),
@@ -1287,6 +1288,11 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Int(1590, int64(m.WarmedFrom))
 		}
 	}
+	if w.Has(7) {
+		if m.FormerEnd != 0 {
+			w.Int(2100, int64(m.FormerEnd))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1355,6 +1361,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1590:
 			wire.ReadInt(r, &m.WarmedFrom)
+		case 2100:
+			wire.ReadInt(r, &m.FormerEnd)
 		default:
 			r.Skip()
 		}
@@ -1380,6 +1388,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.HomesAtCall)
 	wire.Zero(&m.Copied)
 	wire.Zero(&m.WarmedFrom)
+	wire.Zero(&m.FormerEnd)
 }
 
 // WriteWire is for package wire.
@@ -2910,6 +2919,16 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 			w.Int(1360, int64(m.LostUntil))
 		}
 	}
+	if w.Has(7) {
+		if len(m.Rebookings) > 0 {
+			for i := range m.Rebookings {
+				at := w.Begin(2100)
+				m.Rebookings[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2958,6 +2977,11 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1360:
 			wire.ReadInt(r, &m.LostUntil)
+		case 2100:
+			next := wire.Next(r, &m.Rebookings)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2981,6 +3005,7 @@ func (m *Papers) ClearWire() {
 	m.Diary.ClearWire()
 	m.Astray.ClearWire()
 	wire.Zero(&m.LostUntil)
+	wire.Zero(&m.Rebookings)
 }
 
 // WriteWire is for package wire.
@@ -3277,6 +3302,54 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Steps)
 	wire.Zero(&m.Unneeded)
 	wire.Zero(&m.Drag)
+}
+
+// WriteWire is for package wire.
+func (m *Rebooking) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.CutEnd != 0 {
+		w.Int(2, int64(m.CutEnd))
+	}
+	if m.MetFrom != 0 {
+		w.Uint(3, uint64(m.MetFrom))
+	}
+	if m.Replanned {
+		w.Bool(4, bool(m.Replanned))
+	}
+	if m.Borne != 0 {
+		w.Uint(5, uint64(m.Borne))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rebooking) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.CutEnd)
+		case 3:
+			wire.ReadUint(r, &m.MetFrom)
+		case 4:
+			wire.ReadBool(r, &m.Replanned)
+		case 5:
+			wire.ReadUint(r, &m.Borne)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rebooking) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.CutEnd)
+	wire.Zero(&m.MetFrom)
+	wire.Zero(&m.Replanned)
+	wire.Zero(&m.Borne)
 }
 
 // WriteWire is for package wire.

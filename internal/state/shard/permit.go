@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
+	"northmere.example/rebound/protocol"
+)
+
+// Notice is the time that a new plan is given to reach its device.
+const Notice = permit.Notice
+
+// Permit returns when a device that has an account may be held, and for what.
+func (s *State) Permit(slot grid.Slot, now protocol.Minute) permit.Permit {
+	return s.PermitIf(nil, slot, now)
+}
+
+// Supposing returns an event as it would be under an order that the shard does not have yet. It is only for PermitIf.
+func (s *State) Supposing(order *Order) *Event {
+	supposed := Event{Order: *order}
+	if e := s.Event(order.Event); e != nil {
+		supposed = *e
+		supposed.Order, supposed.FormerEnd = *order, max(e.FormerEnd, e.End)
+	}
+	return &supposed
+}
+
+// PermitIf is Permit with one event supposed, unless that is nil.
+func (s *State) PermitIf(supposed *Event, slot grid.Slot, now protocol.Minute) permit.Permit {
+	d, account := &s.Devices[slot], s.Account(slot)
+	p := permit.Permit{Exclusions: s.exclusions(slot)}
+	var room [8]*Event
+	cuts := room[:0]
+	consider := func(e *Event) {
+		booked := e.Planned.Has(slot) || names(account, e.Event)
+		if g, some := s.givenUp(e, slot, booked, now); some {
+			p.GivenUp = append(p.GivenUp, g)
+		}
+		if e.cuts() && (booked || now < e.End+protocol.Horizon && s.InScope(&e.Order, d.Transformer)) {
+			cuts = append(cuts, e)
+		}
+	}
+	oldest := oldestNamed(account)
+	for _, e := range s.Events {
+		matters := now < max(e.End, e.FormerEnd)+ledger.Reach || e.Event >= oldest && names(account, e.Event)
+		if matters && (supposed == nil || e.Event != supposed.Event) {
+			consider(e)
+		}
+	}
+	if supposed != nil {
+		consider(supposed)
+	}
+	slices.SortStableFunc(cuts, func(a, b *Event) int { return cmp.Compare(a.Start, b.Start) })
+	p.Spans = make([]permit.Span, 0, 3*len(cuts))
+	for _, e := range cuts {
+		p.AddCut(permit.Span{Span: e.Cut(), Event: e.Event, Booked: e.Planned.Has(slot), Emergency: e.Shed != ""})
+	}
+	s.permitGivenUp(&p, supposed, slot, now)
+	s.permitLost(&p, account)
+	s.permitProtection(&p, account, now)
+	return p
+}
+
+// names reports whether any plan that a device may hold names an event.
+func names(account *ledger.Account, event protocol.EventID) bool {
+	for _, plan := range account.Plans {
+		if slices.Contains(plan.Events, event) {
+			return true
+		}
+	}
+	return false
+}
+
+// oldestNamed returns the lowest id in such a plan. It spares a search of the plans for each of a year's events.
+func oldestNamed(account *ledger.Account) protocol.EventID {
+	oldest := ^protocol.EventID(0)
+	for _, plan := range account.Plans {
+		for _, id := range plan.Events {
+			oldest = min(oldest, id)
+		}
+	}
+	return oldest
+}
+
+// permitGivenUp leaves a recovery to a device that was cut or preheated for minutes which were given up.
+func (s *State) permitGivenUp(p *permit.Permit, supposed *Event, slot grid.Slot, now protocol.Minute) {
+	for _, g := range p.GivenUp {
+		if !g.Cancelled || g.Borne == permit.None {
+			continue
+		}
+		from := g.From - commitment.LongPreheat
+		p.Spans = append(p.Spans, permit.Span{Span: commitment.Span{From: from, Until: g.Until + protocol.Horizon}, Purpose: permit.Recovery, Event: g.Event})
+		e := s.Event(g.Event)
+		if supposed != nil && supposed.Event == g.Event {
+			e = supposed
+		}
+		if until := s.takesTurnsUntil(e, slot, now); g.Borne == permit.Preheat && until > now+Notice {
+			p.Spans = append(p.Spans, permit.Span{Span: commitment.Span{From: from, Until: until}, Purpose: permit.Leaving, Event: g.Event})
+		}
+	}
+}
+
+// permitLost lets plans run their course whose events a restore has lost. The ids of those are given out again.
+func (s *State) permitLost(p *permit.Permit, account *ledger.Account) {
+	for _, plan := range account.Plans {
+		for _, id := range plan.Events {
+			if s.knowsEventOf(plan, id) {
+				continue
+			}
+			cut := permit.Span{Span: commitment.Span{From: plan.Start(), Until: plan.CutEnd}, Purpose: permit.Cut, Event: id, LostBefore: permit.AnyGeneration}
+			if reused := s.Event(id); reused != nil {
+				cut.LostBefore = reused.Generation
+			}
+			recovery := cut
+			recovery.Purpose, recovery.Span = permit.Recovery, commitment.Span{From: plan.CutEnd, Until: max(plan.CutEnd+protocol.Horizon, plan.End())}
+			p.Spans = append(p.Spans, cut, recovery)
+		}
+	}
+}
+
+// permitProtection adds the orders that cover a device's transformer, and its pickup. An order that is ended
+// leaves the shard at once, so the recovery from it goes by the turns that the device has.
+func (s *State) permitProtection(p *permit.Permit, account *ledger.Account, now protocol.Minute) {
+	t := &s.Transformers[s.Devices[account.Slot].Transformer].Transformer
+	for i := range s.Protections {
+		if order := &s.Protections[i]; order.Scope.Covers(t) {
+			after := commitment.Span{From: order.Until, Until: min(order.Until, ledger.Never-protocol.Horizon) + protocol.Horizon}
+			p.Spans = append(p.Spans, permit.Span{Span: order.Span(), Purpose: permit.Protection, Order: order.ID}, permit.Span{Span: after, Purpose: permit.Recovery, Order: order.ID})
+		}
+	}
+	turnsEnd := account.PickupEnd()
+	if turnsEnd > now {
+		p.Spans = append(p.Spans, permit.Span{Span: commitment.Span{From: account.Pickup.Back, Until: turnsEnd}, Purpose: permit.Pickup})
+	}
+	for _, plan := range account.Plans {
+		if len(plan.Events) == 0 {
+			turnsEnd = max(turnsEnd, plan.End())
+		}
+	}
+	if turnsEnd > now {
+		p.Spans = append(p.Spans, permit.Span{Span: commitment.Span{From: now, Until: turnsEnd + 2*ledger.LongestCatchUp}, Purpose: permit.Recovery})
+	}
+}
+
+// cuts reports whether an event has a cut, past or to come.
+func (e *Event) cuts() bool { return e.Stage != Refused && e.Start < e.End }
