@@ -18,4 +18,4 @@
   The last moved the fault rather than mended it: one street that had been sound ran to 52 kW in the cut itself, with 15 kW granted and nine sound heaters running.
   Room for 2.5 was [worse still](../the-room-as-a-witness.md#what-failed). A cure probably needs the planner to go on rotating a street whose room is less than its homes' mean draw.
   The script now prints the same streets with no event. In one run they were over the limit for 63 minutes, with a quarter hour of 55.1 kW, against no minutes and 47.5 kW with the event. A second run was over for 3. So the event takes away nearly all of an overload that would be there anyway.
-- **Test:** `knownbugs/plans/garbage_devices.py`, which is expected to fail. `TestRoomIsKeptForAllThatAnUnmeasuredHeaterCanDraw` in internal/decide/forecast checks only the room.
+- **Test:** `TestHeatersThatReportNonsenseStillLetATightStreetPassItsLimit` in internal/decide/owner, which is expected to fail. `TestRoomIsKeptForAllThatAnUnmeasuredHeaterCanDraw` in internal/decide/forecast checks only the room.

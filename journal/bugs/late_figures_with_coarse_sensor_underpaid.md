@@ -9,4 +9,4 @@
   On real servers, seed 1 is now within the script's limits. Seeds 2, 5 and 7 are credited 104, 67 and 82%.
   Three faults remain. After only 80 minutes of reports, calibration can still be a fifth low. A heater whose draw shows before its sensor moves keeps a void row. And one that is not found to be late is booked in the cut for what it drew before.
   Going by the last move of a coarse reading found only 2 to 5 of 8 such heaters, and was not kept.
-- **Test:** `TestAMeterTellsLateFiguresFromAHeaterThatGoesOnRunning` in internal/decide/forecast. `TestAHeaterThatSeemedToHaveStoppedIsClearedByItsLateDraw`, beside it, also shows the void row that remains. knownbugs/measure/late_figures_with_coarse_sensor_underpaid.py holds on its usual seed, and is expected to fail with `--seed 5`
+- **Test:** `TestAMeterTellsLateFiguresFromAHeaterThatGoesOnRunning` in internal/decide/forecast. `TestAHeaterThatSeemedToHaveStoppedIsClearedByItsLateDraw`, beside it, also shows the void row that remains.

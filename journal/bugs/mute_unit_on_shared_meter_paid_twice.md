@@ -6,4 +6,4 @@
 - **Cause:** A row was corrected only if several units reported the meter.
 - **Fix:** When such a meter is found, each unit's baseline is worked out again from its mean draw, and then follows what is learned. Two hours after a cut, baselines are 0.96 to 1.05 of like rooms', where they were up to 1.59. Only scaling what had been booked gave as little as 0.46.
   What remains is that the silent unit's room is then learned to need too little, for a reason that is not known. Final baselines are 0.73 to 1.09 of like rooms'.
-- **Test:** `TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut` in internal/decide/owner, which also shows what remains. knownbugs/measure/mute_unit_on_shared_meter_paid_twice.py checks only the overpay
+- **Test:** `TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut` in internal/decide/owner, which also shows what remains

@@ -7,5 +7,4 @@
 - **Fix:** A gap follows air and walls apart, from the air's last reading, and its baseline runs from the mirror's at one end to the mirror's at the other.
   The fourth cause remains. Giving silent mirrors the mean drift of those that are heard gained 0.01 here, but put `real-homes-cold` 0.02 higher, and was not kept.
   On real servers, the cut was reported as 0.65 kW a home for 0.59, and the worst quarter hour was 0.14 out. In four virtual runs the cut was 0.05 to 0.09 high, and the worst quarter hour 0.12 to 0.21 out.
-- **Test:** `TestAMirrorsSunshineLastsThroughAGap` in internal/decide/settle, and knownbugs/measure/offline_overrides_misreported.py.
-  That script is still expected to fail. It also requires the true cut to be above zero in every quarter hour, and with half of the homes catching up unheard it is -4 to -13% of the promise. That is the script's error: it says that it does not judge the promise, and none is made through a wave of overrides.
+- **Test:** `TestAMirrorsSunshineLastsThroughAGap` in internal/decide/settle, and `TestOverridesMadeOfflineAreStillMisreported` in internal/verify/sim/virtual, which is expected to fail

@@ -8,4 +8,4 @@
 - **What is left:** The script counts holds, whether or not the home wants heat. In two runs, 4 and 7 homes were held for 75 minutes or more, and the coldest was at 20.4 °C on a setpoint of 21. The feeder gave 18 to 20 kW, where it gave 20 to 24, silent homes included.
   In the first quarter hour of preheating, homes are freed outright. On a tight street, the last two or three then find no room, and one fell to 20.1 °C.
 - **Tried for that:** Counting homes as preheated from the first minute took such minutes from 1,080 to 27 beside three silent homes, but from 382 to 1,286 beside six. Giving turns to any home that is still held as the cut starts made both worse.
-- **Test:** `TestARestoreInPreheatingKeepsHeatFromNoHomeInTouch` and `TestAPlanThatComesBackOwesNoMoreThanTheTimeSinceTheBackupAllows` in internal/decide/owner. knownbugs/plans/restore_in_preheating_keeps_cut.py is expected to fail
+- **Test:** `TestARestoreInPreheatingKeepsHeatFromNoHomeInTouch` and `TestAPlanThatComesBackOwesNoMoreThanTheTimeSinceTheBackupAllows` in internal/decide/owner. `TestARestoreInPreheatingStillHoldsHomesThroughTheSuspendedCut`, beside them, is expected to fail

@@ -24,7 +24,7 @@ func TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards(t *testing.T) {
 // This is expected to fail: see journal/bugs/dropping_wind_leaves_cut_short.md. Once that is mended, assert the opposite.
 func TestAWindThatDropsBehindCoarseSensorsStillLeavesTheCutShort(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Load("../../../../knownbugs/measure/scenarios/wind-drops.yaml", scenario.Options{})), ledger)
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Load("testdata/wind-drops.yaml", scenario.Options{})), ledger)
 	if short := badness("delivered", result); short <= 10 || short > 20 {
 		t.Errorf("the worst quarter hour is %.0f%% short, and 10 to 20%% is known", short)
 	}

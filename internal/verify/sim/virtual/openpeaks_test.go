@@ -1,0 +1,59 @@
+package virtual
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+)
+
+// These tests are expected to fail: each shows a fault that is still open, over several seeds. Once one is mended, assert the opposite.
+
+// overSeeds plays a file of testdata on the first seeds, and returns the mean and the most of a figure.
+func overSeeds(t *testing.T, name string, seeds int64, figure func(*judge.Result) float64) (mean, most float64) {
+	t.Helper()
+	for seed := range seeds {
+		s := must[*scenario.Scenario](t)(scenario.Load("testdata/"+name+".yaml", scenario.Options{Seed: new(seed + 1)}))
+		_, result := simulate(t, s, ledger)
+		requirePromises(t, result)
+		mean, most = mean+figure(result)/float64(seeds), max(most, figure(result))
+	}
+	t.Logf("the mean is %.3f, and the most %.3f", mean, most)
+	return mean, most
+}
+
+func feederPeakPct(r *judge.Result) float64 { return *r.WorstFeederReboundPct }
+
+func reportError(r *judge.Result) float64 { return *r.Events[0].ReportError }
+
+// See journal/bugs/recovery_deadline_makes_new_peak.md.
+func TestLightHousesOnALevelLoadStillReboundPastTheirPeak(t *testing.T) {
+	t.Parallel()
+	if mean, most := overSeeds(t, "level-load", 4, feederPeakPct); mean <= 103 || most > 165 {
+		t.Error("a mean of about 145% of the no-event peak is known, and 158% at most")
+	}
+}
+
+// See journal/bugs/cancel_before_tomorrows_cut_makes_new_peak.md. It shows on about one seed in six.
+func TestACancelBetweenTwoCutsStillMakesANewPeak(t *testing.T) {
+	t.Parallel()
+	if _, most := overSeeds(t, "cancel-between-cuts", 12, feederPeakPct); most <= 108 || most > 140 {
+		t.Error("up to 134% of the no-event peak is known. If no seed passes 108%, try forty, and close the bug if none of them does")
+	}
+}
+
+// See journal/bugs/offline_overrides_misreported.md.
+func TestOverridesMadeOfflineAreStillMisreported(t *testing.T) {
+	t.Parallel()
+	if mean, _ := overSeeds(t, "offline-overrides", 4, reportError); mean <= 0.1 || mean > 0.22 {
+		t.Error("the worst quarter hour is known to be about 0.16 kW a home out")
+	}
+}
+
+// See journal/bugs/preheated_whole_degree_homes_underreported.md.
+func TestPreheatedHomesThatReadWholeDegreesAreStillUnderreported(t *testing.T) {
+	t.Parallel()
+	if mean, _ := overSeeds(t, "preheated-whole-degrees", 4, reportError); mean <= 0.12 || mean > 0.33 {
+		t.Error("the worst quarter hour is known to be about 0.23 kW a home out")
+	}
+}
