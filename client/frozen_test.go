@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func noEvents(w http.ResponseWriter, _ *http.Request) {
@@ -24,6 +26,7 @@ func TestTheNextRequestPassesAServerThatUsedUpTheLast(t *testing.T) {
 }
 
 func TestARequestPassesThreeFrozenServers(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	frozen, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {

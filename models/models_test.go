@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 var thorough = flag.Bool("thorough", false, "also run the searches that take minutes")
@@ -83,6 +85,7 @@ var (
 )
 
 func TestModels(t *testing.T) {
+	short.Skip(t)
 	for _, program := range []string{"spin", "gcc"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip(program + " is not installed")

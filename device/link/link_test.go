@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/internal/edge/gateway/gatewaytest"
 	"northmere.example/rebound/internal/edge/mqtt"
 	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -113,6 +114,7 @@ func TestAWrongPasswordIsReported(t *testing.T) {
 }
 
 func TestAGatewayThatStopsAnsweringIsLeft(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	credentials := must(gatewaytest.NewCredentials(t.TempDir()))
 	listener := must(tls.Listen("tcp", "127.0.0.1:0", credentials.PublicTLS()))
@@ -173,6 +175,7 @@ func TestHurryCutsShortALongWait(t *testing.T) {
 }
 
 func TestALinkPingsWhileItsLoginIsUnanswered(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	credentials := must(gatewaytest.NewCredentials(t.TempDir()))
 	listener := must(tls.Listen("tcp", "127.0.0.1:0", credentials.PublicTLS()))

@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/verify/conform"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 const passwordVariable = "REBOUND_DEVICE_PASSWORD"
@@ -24,6 +25,7 @@ func TestMain(m *testing.M) {
 
 // It takes minutes, since the device and the bench keep real time.
 func TestTheExampleConforms(t *testing.T) {
+	short.Skip(t)
 	dir := t.TempDir()
 	bench, err := conform.Listen(t.Context(), dir, "127.0.0.1:0", []string{"127.0.0.1"})
 	if err != nil {

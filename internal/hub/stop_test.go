@@ -11,6 +11,8 @@ import (
 	"path"
 	"sync"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // heldRooms runs a hub whose thermostats it left at 19 °C for their residents' 21, and returns their setpoints once it has stopped.
@@ -47,6 +49,7 @@ func heldRooms(ctx context.Context, t *testing.T, dir Dir, hear func(room string
 }
 
 func TestAHubThatCannotMakeItsSocketGivesBack(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	dir := released(t)
 	if err := os.MkdirAll(dir.path("socket", "in the way"), 0o700); err != nil {
@@ -59,6 +62,7 @@ func TestAHubThatCannotMakeItsSocketGivesBack(t *testing.T) {
 }
 
 func TestAHubThatIsStoppedAsItUnpairsGivesAllBack(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	dir, orders := released(t), 0
 	ctx, stop := context.WithCancel(t.Context())

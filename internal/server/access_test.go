@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -28,6 +29,7 @@ func (u *utility) refused(dir, address string) bool {
 }
 
 func TestRemovedAndReplacedNodesAreTurnedAway(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Gateways: 1})
 	kept, removed, replaced, gateway := u.Nodes()[0], u.Nodes()[1], u.Nodes()[2], u.Nodes()[3]

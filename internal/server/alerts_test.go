@@ -10,9 +10,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestEachAlertFiresForOneClusterBesideAHealthyOne(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	if _, err := exec.LookPath("promtool"); err != nil {
 		t.Skip("it needs promtool")

@@ -8,9 +8,11 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestNodesThatWereOffPastTheirExpiryRenewThemselves(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1, Gateways: 1})
 	authority := must(identity.ParseAuthority(must(setup.LoadSecrets(u.Servers()[0].Dir))(t).Authority))(t)

@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/cli"
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -86,6 +87,7 @@ func TestARemovalEndsRequestsUnderWay(t *testing.T) {
 }
 
 func TestAConfirmedRemovalHoldsOnALaggingServer(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	token := u.addOperator("eve", schema.RoleAdmin)
@@ -149,6 +151,7 @@ func TestATokenForPrometheusReadsOnlyMetricsAndALinkWorksOnce(t *testing.T) {
 }
 
 func TestADeadGatewayIsAnAlarmAndARenewedOneKeepsItsSettings(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1, Gateways: 1})
 	gateway := u.Nodes()[1]
@@ -189,6 +192,7 @@ func TestAProfileNamesServersThatJoinedLaterAndARefusalNamesTheServer(t *testing
 }
 
 func TestTheWebhookGoesOnThroughAChangeOfLeader(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const transformers, beforeOutage = 250, 50
 	var mu sync.Mutex

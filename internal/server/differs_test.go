@@ -7,11 +7,13 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func TestAnOwnerWhoseStateDiffersRaisesAnAlarmAndReloads(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Shards: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 60}})
 	u.spoilt = true

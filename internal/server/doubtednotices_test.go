@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -28,6 +29,7 @@ func toldOfACut(t *testing.T) (*utility, *messaging) {
 }
 
 func TestNoHomeIsFreedNorPeriodPaidByATimeThatIsNotKnown(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u, m := toldOfACut(t)
 	night := schema.Issue{Programme: "winter", From: evening.Add(6 * time.Hour), Until: evening.Add(12 * time.Hour)}
@@ -48,6 +50,7 @@ func TestNoHomeIsFreedNorPeriodPaidByATimeThatIsNotKnown(t *testing.T) {
 }
 
 func TestAHomeThatMayHoldALostPlanIsNotToldThatItIsFree(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	old, m := simulated(t, 1), &messaging{key: strings.Repeat("a", 32), last: map[string]string{}}
 	receiver := httptest.NewServer(m)

@@ -12,10 +12,12 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestAnEventRunsThroughAnyServer(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -149,6 +151,7 @@ func TestACancelInAFreezeIsOutstandingUntilItIsInForce(t *testing.T) {
 }
 
 func TestAFaultyImportChangesNothing(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1})
 	fleet := town(2, 2)
@@ -171,6 +174,7 @@ func TestAFaultyImportChangesNothing(t *testing.T) {
 }
 
 func TestANewAlarmIsPostedToTheWebhook(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var mu sync.Mutex
 	var posted []string

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/cluster/identity"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -123,6 +124,7 @@ var keepNothing = map[string]string{
 }
 
 func TestEveryChangeKeepsItsPlaceAndItsFirstAnswer(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 3)
 	u.load()
 	u.connect(u.Servers()...)

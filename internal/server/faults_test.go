@@ -12,6 +12,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -28,6 +29,7 @@ func (u *utility) destroy(p *local.Process) {
 }
 
 func TestAcknowledgedEventsSurviveTheLossOfAnyMinority(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 5)
 	u.load()
@@ -55,6 +57,7 @@ func TestAcknowledgedEventsSurviveTheLossOfAnyMinority(t *testing.T) {
 }
 
 func TestAWholeClusterPowerLossNeedsEveryServerOrAnAdmin(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -84,6 +87,7 @@ func TestAWholeClusterPowerLossNeedsEveryServerOrAnAdmin(t *testing.T) {
 }
 
 func TestForcingTheGateAgainReachesAServerThatStartedLate(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -109,6 +113,7 @@ func TestForcingTheGateAgainReachesAServerThatStartedLate(t *testing.T) {
 }
 
 func TestAServerThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -135,6 +140,7 @@ func TestAServerThatIsCutOffGivesNoStaleAnswer(t *testing.T) {
 }
 
 func TestAServerWhoseClockJumpsIsNamedAndKeepsTheTime(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -150,6 +156,7 @@ func TestAServerWhoseClockJumpsIsNamedAndKeepsTheTime(t *testing.T) {
 }
 
 func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	old := simulated(t, 1)
 	old.load()
@@ -189,6 +196,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 }
 
 func TestAServerWithAFullDiskStopsAndLosesNothing(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -211,6 +219,7 @@ func TestAServerWithAFullDiskStopsAndLosesNothing(t *testing.T) {
 }
 
 func TestADeafServerIsNotCountedOn(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	asked, other, deaf := u.Servers()[0], u.Servers()[1], u.Servers()[2]
@@ -243,6 +252,7 @@ func TestADeafServerIsNotCountedOn(t *testing.T) {
 }
 
 func TestAReleaseIsConfirmedOnlyOnceItHasReachedTheHome(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -278,6 +288,7 @@ func TestAReleaseIsConfirmedOnlyOnceItHasReachedTheHome(t *testing.T) {
 }
 
 func TestATokenThatWasJustReplacedIsKnownToGatedServers(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	replaced := u.Profile.Token

@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -46,6 +47,7 @@ type answers struct {
 }
 
 func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	fixtures := must(filepath.Glob("testdata/format*.zip"))(t)
 	for _, path := range fixtures {

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestARemovedAdminCannotForceTheGateThroughAServerThatMissedIt(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	gone := must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "gone", Role: schema.RoleAdmin}))(t).Token

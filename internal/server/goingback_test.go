@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -20,6 +21,7 @@ func (u *utility) recorded(detail string) bool {
 }
 
 func TestAGateForcedOverAnOldDiskStartsAGeneration(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -112,6 +114,7 @@ func TestARemovalThatIsCutShortStillRevokes(t *testing.T) {
 }
 
 func TestAFounderThatWasRemovedWhileOffExits(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1})
 	founder, second := u.Servers()[0], must(u.Add(u.ctx, "second", identity.Server))(t)
@@ -143,6 +146,7 @@ func TestAnotherClustersSecretsAreRefused(t *testing.T) {
 }
 
 func TestALocalClusterStartsAgainAfterARemoval(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3})
 	u.awaitHealthy(3)
@@ -153,6 +157,7 @@ func TestALocalClusterStartsAgainAfterARemoval(t *testing.T) {
 }
 
 func TestAServerFromBeforeAForcingEndsNoNodeThatWasInvitedSince(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Gateways: 1})
 	present, missing, first := u.Servers()[:2], u.Servers()[2], u.Nodes()[3]
@@ -184,6 +189,7 @@ func TestAServerFromBeforeAForcingEndsNoNodeThatWasInvitedSince(t *testing.T) {
 }
 
 func TestARefusedRemovalSaysWhyAndStaysRefused(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3})
 	u.awaitHealthy(3)

@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -26,6 +27,7 @@ func (u *utility) leaderAndFollower() (leader, follower *local.Process) {
 }
 
 func TestARequestHeldUpAtAServerUndoesNoLaterOne(t *testing.T) {
+	short.Skip(t)
 	for name, hold := range map[string]func(u *utility, server *local.Process) (release func()){
 		"paused": func(_ *utility, server *local.Process) func() {
 			server.Pause()
@@ -65,6 +67,7 @@ func TestARequestHeldUpAtAServerUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestAServerThatLagsRefusesNoRequestThatFollowsAnother(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 3)
 	u.load()
 	leader, lagging := u.leaderAndFollower()

@@ -13,9 +13,11 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/openadr"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestOfOpenADREventsPostedTogetherOnlyOnePriorityIsCalled(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Clock: fastClock})
 	u.load()

@@ -11,10 +11,12 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/server"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestServersAreAddedDrainedRemovedAndRebuilt(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -47,6 +49,7 @@ func TestServersAreAddedDrainedRemovedAndRebuilt(t *testing.T) {
 }
 
 func TestARollingRestartWithFreshCertificatesLosesNothing(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -124,6 +127,7 @@ func TestAServerThatCannotCheckATokenDoesNotCallItBad(t *testing.T) {
 }
 
 func TestAServerWhoseDiskHasHungSendsCallersToAnother(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.awaitHealthy(3)

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/device/link"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -86,6 +87,7 @@ func TestTakingARotationBackEndsTheSessionsOfItsPasswords(t *testing.T) {
 }
 
 func TestLoginsWithNewPasswordsOutliveTheServersThatSawThem(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Gateways: 1})
 	u.load()

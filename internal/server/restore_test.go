@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -49,6 +50,7 @@ func vacantAddress(t *testing.T) string {
 }
 
 func TestAnEventThatHadNotBegunWaitsAfterARestore(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	old := simulated(t, 1)
 	old.load()
@@ -96,6 +98,7 @@ func TestAnEventThatHadNotBegunWaitsAfterARestore(t *testing.T) {
 }
 
 func TestOneDiskOfThreeBecomesABackup(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	old := simulated(t, 3)
 	old.load()
@@ -133,6 +136,7 @@ func TestOneDiskOfThreeBecomesABackup(t *testing.T) {
 }
 
 func TestARunningGatewayFollowsARestoreToNewAddresses(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	old := start(t, local.Options{Servers: 1, Gateways: 1})
 	old.load()

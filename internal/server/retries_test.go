@@ -13,6 +13,7 @@ import (
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -29,6 +30,7 @@ func (u *utility) cutOff(server *local.Process) {
 }
 
 func TestARetryKeepsItsPlaceThroughAChangeOfLeaderAndARestart(t *testing.T) {
+	short.Skip(t)
 	for name, fault := range map[string]func(*utility){
 		"the leader dies": func(u *utility) {
 			leader, _ := u.leaderAndFollower()
@@ -59,6 +61,7 @@ func TestARetryKeepsItsPlaceThroughAChangeOfLeaderAndARestart(t *testing.T) {
 
 // Servers' times may differ by as much as their wall clocks do within tolerance.
 func TestARetryKeepsItsPlaceUnderALeaderWithAnotherTime(t *testing.T) {
+	short.Skip(t)
 	for _, ahead := range []float64{-1.5, 0, 1.5} {
 		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
 			t.Parallel()
@@ -86,6 +89,7 @@ func TestARetryKeepsItsPlaceUnderALeaderWithAnotherTime(t *testing.T) {
 }
 
 func TestAServerThatIsCutOffSaysWhatItCannotKnow(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 3)
 	u.load()
 	leader, server := u.leaderAndFollower()
@@ -102,6 +106,7 @@ func TestAServerThatIsCutOffSaysWhatItCannotKnow(t *testing.T) {
 }
 
 func TestAStuckServerGoesOnWithNoExport(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 3)
 	must(u.admin.ImportFleet(u.ctx, fleetcsv.WriteFleet(town(3, 2000)), schema.ImportOptions{}))(t)
 	token := must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "leaver", Role: schema.RoleAdmin}))(t).Token
@@ -191,6 +196,7 @@ func TestAConfirmationIsBoundToTheFigureShown(t *testing.T) {
 }
 
 func TestAPausedServerDropsTheReadingsThatWaited(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 3)
 	u.load()
 	_, server := u.leaderAndFollower()
@@ -225,6 +231,7 @@ func TestALateInvitationOrRemovalUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestACallIsAnsweredOnlyOnceItsShardsHaveIt(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 1)
 	u.load()
 	u.connect(u.Servers()...)

@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -85,6 +86,7 @@ func withRooms(fleet *grid.Fleet, home string) {
 }
 
 func TestAHomeWithRoomsAndTwoBatteries(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const stays, moves = "f0-t0-h0", "f0-t0-h1"
 	u, fleet := simulated(t, 3), town(2, 1)

@@ -20,6 +20,7 @@ import (
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -42,6 +43,7 @@ func (u *utility) trustedBy(node *local.Process, authorities string) bool {
 }
 
 func TestTheAuthorityIsReplacedWhileNodesComeAndGo(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Gateways: 1})
 	u.load()
@@ -103,6 +105,7 @@ func TestTheAuthorityIsReplacedWhileNodesComeAndGo(t *testing.T) {
 }
 
 func TestOldPasswordsWorkUntilTheSecretsRotationIsFinished(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := simulated(t, 3)
 	u.load()
@@ -148,6 +151,7 @@ func (u *utility) awaitKeys() {
 }
 
 func TestAServerThatIsDownIsNeverTakenToHaveFollowedAStep(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3})
 	u.check(u.stepAuthority(schema.StepBegin))
@@ -184,6 +188,7 @@ func TestEveryRoleCanFollowARotationAndTheFilesKeepTheSettledSecret(t *testing.T
 }
 
 func TestAServerThatIsCutOffTakesNoGatewayBack(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Gateways: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 1}})
 	rest, apart, gateway, old := u.Servers()[:2], u.Servers()[2], u.Nodes()[3], u.Profile.CAPEM
@@ -205,6 +210,7 @@ func TestAServerThatIsCutOffTakesNoGatewayBack(t *testing.T) {
 }
 
 func TestAGatewayWithANewKeyFollowsARotation(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1, Gateways: 1})
 	gateway := u.Nodes()[1]
@@ -226,6 +232,7 @@ func TestAGatewayThatTheBackupLacksIsListedOnceItServes(t *testing.T) {
 }
 
 func TestAGatewayStartsAgainAfterTheServersOfItsInvitationHaveGone(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1, Gateways: 1})
 	first, gateway := u.Nodes()[0], u.Nodes()[1]
@@ -245,6 +252,7 @@ func TestAGatewayStartsAgainAfterTheServersOfItsInvitationHaveGone(t *testing.T)
 }
 
 func TestFinishingARotationEndsTheSessionsOfOldPasswords(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Gateways: 1})
 	u.load()
@@ -279,6 +287,7 @@ func TestFinishingARotationEndsTheSessionsOfOldPasswords(t *testing.T) {
 }
 
 func TestFinishingARotationEndsTheLinksOfOldCertificates(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1})
 	server, copied := u.Servers()[0], t.TempDir()

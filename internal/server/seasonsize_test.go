@@ -24,6 +24,7 @@ import (
 	"northmere.example/rebound/internal/operate/fleetcsv"
 	"northmere.example/rebound/internal/server"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -36,6 +37,7 @@ var (
 
 // No simulation can run a season at full size, so the events are admitted by hand and their books made up. All that follows is real.
 func TestALargeSeasonAddsUp(t *testing.T) {
+	short.Skip(t)
 	u := start(t, local.Options{Servers: 1, Shards: min(32, *seasonHomes/3000), Clock: clock.Clock{Start: protocol.InstantOf(evening), Speed: 30}})
 	u.ctx = t.Context()
 	u.Servers()[0].Kill()

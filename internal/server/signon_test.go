@@ -19,6 +19,7 @@ import (
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/server"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -129,6 +130,7 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 
 // Expected to fail, as an open bug: see journal/bugs/sessions_and_backups_unsafe_by_default.md.
 func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) {
+	short.Skip(t)
 	u := start(t, local.Options{Servers: 1, Shards: 1})
 	p := &provider{groups: map[string]string{"stays": "admins", "leaves": "admins", "steady": "admins"}, refresh: map[string]string{}}
 	u.Servers()[0].Kill()

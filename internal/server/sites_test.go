@@ -8,11 +8,13 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/local"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func TestTheClusterKnowsWhichSitesItWouldOutlive(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{
 		Servers: 5, Gateways: 1, Sites: []int{2, 2, 1}, RoundTripMs: 40,

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/fleetcsv"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -23,6 +24,7 @@ func TestARefusedStatementMayBeCorrectedUnderItsID(t *testing.T) {
 }
 
 func TestAStatementHasAllOfAnImportOrNone(t *testing.T) {
+	short.Skip(t)
 	u := simulated(t, 1)
 	u.load()
 	u.check(u.admin.SetProgramme(u.ctx, schema.Programme{Name: "autumn", From: evening.AddDate(0, -3, 0), Until: evening.AddDate(0, -2, 0), Currency: "JPY", RatePerKWh: "80"}))

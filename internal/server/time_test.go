@@ -12,11 +12,13 @@ import (
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 3, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})
 	u.load()
@@ -70,6 +72,7 @@ func TestUnsynchronisedServersTakeACancelAndWaitForAWord(t *testing.T) {
 }
 
 func TestACancelKeepsItsDateWhenAllServersRestartAgain(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	running := clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 30}
 	u := start(t, local.Options{Servers: 1, Clock: running})
@@ -101,6 +104,7 @@ func TestACancelKeepsItsDateWhenAllServersRestartAgain(t *testing.T) {
 }
 
 func TestABackupIsNotDatedByATimeThatIsNotKnown(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	u := start(t, local.Options{Servers: 1, Clock: clock.Clock{Origin: time.Now(), Start: protocol.InstantOf(evening), Speed: 6}})
 	u.load()

@@ -27,6 +27,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -69,6 +70,7 @@ func (m *messaging) knows(want map[string]int) func() bool {
 func secretOf(key string) string { return "whsec_" + base64.StdEncoding.EncodeToString([]byte(key)) }
 
 func TestResidentsAreToldThroughAnOutageAndAFailover(t *testing.T) {
+	short.Skip(t)
 	u, m := simulated(t, 3), &messaging{key: strings.Repeat("a", 32), last: map[string]string{}}
 	receiver := httptest.NewServer(m)
 	defer receiver.Close()
@@ -99,6 +101,7 @@ func TestResidentsAreToldThroughAnOutageAndAFailover(t *testing.T) {
 }
 
 func TestAScheduledBackupIsEncryptedAndBringsBackAStatement(t *testing.T) {
+	short.Skip(t)
 	u, key, stranger := simulated(t, 1), must(age.GenerateX25519Identity())(t), must(age.GenerateX25519Identity())(t)
 	u.load()
 	u.check(u.admin.SetProgramme(u.ctx, schema.Programme{Name: "autumn", From: evening.AddDate(0, -3, 0), Until: evening.AddDate(0, -2, 0), Currency: "JPY", RatePerKWh: "80"}))
@@ -168,6 +171,7 @@ func TestABackupCountsThoughAnOldOneCannotBeRemoved(t *testing.T) {
 }
 
 func TestTheUtilitysCertificateServesItsOwnNames(t *testing.T) {
+	short.Skip(t)
 	u, authority := simulated(t, 1), must(identity.NewAuthority("utility"))(t)
 	server := u.Servers()[0]
 	offered := func() (serial string) {

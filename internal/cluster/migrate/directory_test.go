@@ -16,6 +16,7 @@ import (
 	oldreplica "northmere.example/rebound/internal/cluster/migrate/old/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -113,6 +114,7 @@ func (d *dying) NewBatch() store.Batch {
 }
 
 func TestACrashAtAnyWriteLeavesTheOldFormatOrTheNew(t *testing.T) {
+	short.Skip(t)
 	for batches, crashed := 0, true; crashed; batches++ {
 		kv := oldDisk(t)
 		err := oneShard.Directory(oldreplica.Version, &dying{kv, batches}, roomy)

@@ -14,6 +14,7 @@ import (
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
 	oldgrid "northmere.example/rebound/internal/cluster/migrate/old/grid"
 	oldshard "northmere.example/rebound/internal/cluster/migrate/old/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -34,6 +35,7 @@ type backlog struct {
 // An old cluster stops at a random moment, with heads of queues that are applied but not yet confirmed.
 // Converted, its shards must come to what the old release would have brought them to.
 func TestQueuedChangesAndHalfDoneMovesArriveAfterConversion(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(300) {
 		b := &backlog{T: t, random: rand.New(rand.NewPCG(seed, 0)), control: oldcontrol.New(queuedShards), serials: map[string]uint32{}}
 		var fleet oldgrid.Fleet

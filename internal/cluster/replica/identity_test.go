@@ -10,10 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // The fork is shorter or longer than what was lost, or so long that only a snapshot is left of it.
 func TestADiskFromAnotherHistoryIsNeverBelieved(t *testing.T) {
+	short.Skip(t)
 	for name, since := range map[string]int{"shorter": 0, "longer": 5, "compacted": 60} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, 3, 1)
@@ -67,6 +69,7 @@ func TestADiskOfAnotherClusterIsRefused(t *testing.T) {
 }
 
 func TestALoneFounderNeverFoundsAgain(t *testing.T) {
+	short.Skip(t)
 	c := startCluster(t, 1, 1)
 	founder := c.servers[0]
 	c.start(c.add(), c.add())

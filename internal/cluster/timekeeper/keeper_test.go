@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -360,6 +361,7 @@ func TestClocksThatCreepMoveNoTime(t *testing.T) {
 }
 
 func TestTheTimeFollowsATimersDrift(t *testing.T) {
+	short.Skip(t)
 	r := newRoom(t, 3, true)
 	for range 1000 {
 		r.now = r.now.Add(20 * time.Millisecond)

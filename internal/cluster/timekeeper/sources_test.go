@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -76,6 +77,7 @@ func TestDeviceClocksThatWereAllResetStopNothing(t *testing.T) {
 }
 
 func TestUnsynchronisedClocksGiveNoTimeWhateverDevicesAndMetersSay(t *testing.T) {
+	short.Skip(t)
 	const outage = 30 * time.Minute
 	for _, ahead := range []time.Duration{-outage, -10 * time.Minute, 0, 10 * time.Minute, time.Hour} {
 		for _, clocks := range []uint32{0, 1, 2, 8, 20} {

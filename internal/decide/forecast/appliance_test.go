@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -156,6 +157,7 @@ func expectNear(t *testing.T, what string, got, want, share float64) {
 }
 
 func TestAWeeksHistoryForetellsAnEveningOfTanksAndCars(t *testing.T) {
+	short.Skip(t)
 	m := newMews(400)
 	m.runUntil(17)
 	var foretold [2]float64
@@ -234,6 +236,7 @@ func TestACarComesOnceADayAndIsDueWithItsNeighbours(t *testing.T) {
 }
 
 func TestTheBaselineOfAHeldApplianceIsWhatItsTwinDraws(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		upset  func(*mews)
 		within float64

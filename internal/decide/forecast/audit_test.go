@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestCoarseSensorsShowAChangeOfWeatherAroundACut(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		street      func(int) *street
 		step        protocol.CentiC
@@ -60,6 +62,7 @@ func freeHeats(minutes int, each func(degrees float64, ran bool)) {
 }
 
 func TestAHeatPumpThatRanFlatOutUntilItWasHeldIsGivenNoFreeHeat(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, minutes := range []int{20, 35, 50, 70} {
 		freeHeats(minutes, func(degrees float64, ran bool) {

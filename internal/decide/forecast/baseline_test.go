@@ -5,6 +5,7 @@ import (
 	"math"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -45,6 +46,7 @@ func (s *street) baselineErrors(halfHours int) (ratios []float64) {
 }
 
 func TestCoarseSensorsShowTheirHousesCapacityWithinTheHour(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStreet(3000)
 	s.learn(s.history())
@@ -58,6 +60,7 @@ func TestCoarseSensorsShowTheirHousesCapacityWithinTheHour(t *testing.T) {
 }
 
 func TestCoarseSensorsGiveLightHousesNoWalls(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStreet(1000)
 	s.learn(s.history())
@@ -70,6 +73,7 @@ func TestCoarseSensorsGiveLightHousesNoWalls(t *testing.T) {
 }
 
 func TestWallsBehindCoarseSensorsAreNotTakenForAThaw(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := lightAirStreet(1000)
 	s.learn(s.history())
@@ -81,6 +85,7 @@ func TestWallsBehindCoarseSensorsAreNotTakenForAThaw(t *testing.T) {
 }
 
 func TestHeavyHousesShowAWarmSpellsEndWhilePlansDisturbThem(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := lightAirStreet(1000)
 	s.learn(s.history())
@@ -111,6 +116,7 @@ func TestBrightDaysInAHistoryAreNoEvents(t *testing.T) {
 }
 
 func TestTheBaselineOfHeavyHousesFollowsThemThroughSunset(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := lightAirStreet(1000)
 	s.free = sunshine
@@ -123,6 +129,7 @@ func TestTheBaselineOfHeavyHousesFollowsThemThroughSunset(t *testing.T) {
 }
 
 func TestHeavyHousesShowAWindThatRisesInADeepCut(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		after protocol.Minute
 		watts float64 // 315 are worth 4.5 degrees

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -20,6 +21,7 @@ func zoneNamed(t *testing.T, name string) *time.Location {
 func minuteOf(at time.Time) protocol.Minute { return protocol.Minute(at.Unix() / 60) }
 
 func TestHabitsFollowTheClocksFromTheMorningThatTheyChange(t *testing.T) {
+	short.Skip(t)
 	zone := zoneNamed(t, "America/New_York")
 	for _, sunday := range []time.Time{time.Date(2027, 3, 14, 0, 0, 0, 0, zone), time.Date(2027, 11, 7, 0, 0, 0, 0, zone)} {
 		s := newStreet(40)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -27,6 +28,7 @@ func (s *street) cut(minutes protocol.Minute) {
 
 // Each flaw is given to one device of a street, beside a twin street that has none.
 func TestAFlawedDeviceIsNamedMendedAndCostsNoOther(t *testing.T) {
+	short.Skip(t)
 	random := rand.New(rand.NewPCG(5, 6))
 	for reason, flaw := range map[string]func(*protocol.Report){
 		"":               func(r *protocol.Report) { r.Sequence, r.Uptime = uint64(r.At)*1e6, 0 }, // the protocol allows that
@@ -68,6 +70,7 @@ func TestAFlawedDeviceIsNamedMendedAndCostsNoOther(t *testing.T) {
 }
 
 func TestADeviceThatGivesNothingIsSetAside(t *testing.T) {
+	short.Skip(t)
 	random := rand.New(rand.NewPCG(5, 6))
 	for reason, flaw := range map[string]func(*protocol.Report){
 		"ignores_plans": func(r *protocol.Report) {

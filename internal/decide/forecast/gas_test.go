@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestOnlySwitchesThatAMeterShowedEarlierAreExcused(t *testing.T) {
+	short.Skip(t)
 	const transformers, homes, odd = 20, 200, 60
 	for _, c := range []struct {
 		name            string
@@ -59,6 +61,7 @@ func TestOnlySwitchesThatAMeterShowedEarlierAreExcused(t *testing.T) {
 }
 
 func TestAHeaterThatComesBackFromGasIsNotCleared(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		sensor           protocol.CentiC
 		held, handedOver bool // held says that the cut holds the furnace too

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -59,6 +60,7 @@ func (s *street) baselineError(hours int) (worst float64) {
 }
 
 func TestASetbackIsForeseenOnWeekdaysAndWeekends(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(200)
 	s.setpoint = nightSetback
 	s.learn(s.history())
@@ -69,6 +71,7 @@ func TestASetbackIsForeseenOnWeekdaysAndWeekends(t *testing.T) {
 }
 
 func TestASetbackIsLearnedFromReportsAlone(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(200)
 	s.setpoint = func(m protocol.Minute) float64 { return nightSetback(m % day) }
 	s.run(int(2*day + 4*60))
@@ -110,6 +113,7 @@ func TestAScheduledHomesOutlookIsNeverStale(t *testing.T) {
 }
 
 func TestTheBaselineFollowsASetback(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(300)
 	s.setpoint = nightSetback
 	s.learn(s.history())
@@ -129,6 +133,7 @@ func TestAThermostatsOwnSwingIsNoSchedule(t *testing.T) {
 }
 
 func TestTheBaselineHasTheEchoOfAPowerCut(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(1000)
 	s.learn(s.history())
 	s.run(120)

@@ -10,10 +10,12 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestHousesAreLearned(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		name             string
 		history          bool
@@ -104,6 +106,7 @@ func TestThePeakKnowsWhichHeatersWillBeOn(t *testing.T) {
 }
 
 func TestOverrideRateIsLearnedThoughTheOwnerKeepsChanging(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(2000)
 	plan := &protocol.Plan{CutEnd: dawn + 120}
 	var saved []byte

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -126,6 +127,7 @@ func (s *suburb) knowsAs(t *testing.T, what string, want *suburb, tolerance floa
 }
 
 func TestAnyRunOfImportsTeachesWhatTheLatestFiguresWould(t *testing.T) {
+	short.Skip(t)
 	const devices = suburbHomes + suburbBatteries
 	for seed := range uint64(120) {
 		random := rand.New(rand.NewPCG(seed, 0))

@@ -3,10 +3,12 @@ package forecast
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestHeavyHousesShowASlowOrWeakWindInADeepCut(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		watts float64 // 315 are worth 4.5 degrees
 		over  protocol.Minute
@@ -47,6 +49,7 @@ func TestAWindowOpenedInACutEarnsLittle(t *testing.T) {
 }
 
 func TestANewOwnerGoesOnWithTheMirrors(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := lightAirStreet(400)
 	s.learn(s.history())

@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 // A meter that was installed with the wrong multiplier has no sound past to differ from.
 func TestAMeterThatWasAlwaysWronglyScaledIsNamedAndReturns(t *testing.T) {
+	short.Skip(t)
 	for _, scale := range []float64{0.45, 2, 2.5} {
 		s := newStreet(20)
 		s.scaleMeter(scale)
@@ -33,6 +35,7 @@ func TestAMeterThatWasAlwaysWronglyScaledIsNamedAndReturns(t *testing.T) {
 
 // Devices that all misjudge their watts move every meter alike. A wrong multiplier moves one.
 func TestAMeterIsJudgedBesideItsNeighbours(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct{ first, others float64 }{{1.4, 1}, {0.6, 1}, {1.4, 1.4}, {0.8, 0.8}, {1.1, 1}} {
 		s := newStreet(120)
 		for i := range s.homes {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -63,6 +64,7 @@ func TestACorrectedRatingLeavesNoFalseMassBehind(t *testing.T) {
 }
 
 func TestDoubtsThatCameOfAWrongRatingEndWithIt(t *testing.T) {
+	short.Skip(t)
 	for _, wrong := range []protocol.Watts{heaterWatts / 10, heaterWatts / 3, heaterWatts * 10} {
 		for _, minutes := range []int{0, 3, 20, 240} {
 			s := newStreet(40)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -24,6 +25,7 @@ func TestARestartIsSeenInAReportMadeAsTheDeviceStarts(t *testing.T) {
 }
 
 func TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker(t *testing.T) {
+	short.Skip(t)
 	for _, keepingPct := range []int{0, 50, 100} {
 		s := newStreet(1000)
 		s.learn(s.history())
@@ -43,6 +45,7 @@ func TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker(t *testing.T) {
 }
 
 func TestANewOwnerLearnsHowThermostatsComeBackFromAFlicker(t *testing.T) {
+	short.Skip(t)
 	for _, keeps := range []bool{true, false} {
 		for _, after := range []int{0, 1, 3} { // minutes of the compressors' rest that the old owner saw
 			s := newStreet(200)

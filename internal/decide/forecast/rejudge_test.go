@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -42,6 +43,7 @@ func (s *street) foreseesAs(t *testing.T, want *street) {
 }
 
 func TestAnyRunOfImportsIsJudgedAsTheLatestFiguresWouldBe(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(200) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
@@ -70,6 +72,7 @@ func TestAnyRunOfImportsIsJudgedAsTheLatestFiguresWouldBe(t *testing.T) {
 }
 
 func TestAWrongMetersHistoryIsSetAsideInWhateverPartsItComes(t *testing.T) {
+	short.Skip(t)
 	for _, wrong := range []struct {
 		late    int
 		percent protocol.Watts

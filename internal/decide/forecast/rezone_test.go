@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -51,6 +52,7 @@ func (s clockStreet) checkNextDay(t *testing.T) {
 }
 
 func TestWhatWasLearnedKeepsItsTimeUnderAnotherZone(t *testing.T) {
+	short.Skip(t)
 	zone := zoneNamed(t, "America/New_York")
 	ways := map[string]func(*testing.T, *street){
 		"the zone is set": func(_ *testing.T, s *street) { s.SetTimeZone(zone) },
@@ -98,6 +100,7 @@ func TestWhatWasLearnedKeepsItsTimeUnderAnotherZone(t *testing.T) {
 }
 
 func TestAMovedDeviceKeepsTheTimeOfItsHabit(t *testing.T) {
+	short.Skip(t)
 	zone := zoneNamed(t, "America/New_York")
 	for _, told := range []*time.Location{nil, zone} {
 		s := newClockStreet(time.Date(2027, 10, 19, 23, 0, 0, 0, zone), told)
@@ -111,6 +114,7 @@ func TestAMovedDeviceKeepsTheTimeOfItsHabit(t *testing.T) {
 }
 
 func TestADeviceThatWasAwayKeepsTheTimeOfItsHabit(t *testing.T) {
+	short.Skip(t)
 	zone := zoneNamed(t, "America/New_York")
 	s := newClockStreet(time.Date(2027, 10, 19, 23, 0, 0, 0, zone), time.UTC)
 	s.NoteRetired(0, "H0", s.now.Minute())
@@ -123,6 +127,7 @@ func TestADeviceThatWasAwayKeepsTheTimeOfItsHabit(t *testing.T) {
 }
 
 func TestATakeoverUnderTheSameZoneChangesNothing(t *testing.T) {
+	short.Skip(t)
 	zone := zoneNamed(t, "America/New_York")
 	s := newClockStreet(time.Date(2027, 3, 15, 23, 0, 0, 0, zone), zone)
 	learned := func() []any {
@@ -140,6 +145,7 @@ func TestATakeoverUnderTheSameZoneChangesNothing(t *testing.T) {
 }
 
 func TestPooledHoursKeepTheirTimeUnderAnotherZone(t *testing.T) {
+	short.Skip(t)
 	zone := zoneNamed(t, "America/New_York")
 	until := time.Date(2027, 10, 19, 23, 0, 0, 0, zone)
 	late, always := newClockStreet(until, time.UTC), newClockStreet(until, zone)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -18,6 +19,7 @@ func (past *lateFigures) spoil(r *protocol.Report) {
 }
 
 func TestLateFiguresDoNotScaleDownTheirNeighbours(t *testing.T) {
+	short.Skip(t)
 	const transformers, homes = 20, 200
 	for _, overstates := range []float64{1, 1.25} {
 		s := newStreet(homes)

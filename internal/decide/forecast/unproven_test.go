@@ -3,10 +3,12 @@ package forecast
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestAFlickerOfHeldThermostatsRaisesNoPeak(t *testing.T) {
+	short.Skip(t)
 	for _, outage := range []int{1, 120} { // after the longer, both kinds surge
 		s := newStreet(1000)
 		s.learn(s.history())

@@ -3,6 +3,8 @@ package forecast
 import (
 	"fmt"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // needed returns the mean of the other load that is forecast for the next six hours, and the most of that with its reserve.
@@ -16,6 +18,7 @@ func (s *street) needed() (load, reserved float64) {
 }
 
 func TestAMetersHistoryWithoutAllOfItsDevicesIsNoWorseThanNone(t *testing.T) {
+	short.Skip(t)
 	for _, homes := range []int{5, 8, 20} {
 		for _, recorded := range []int{0, homes / 2, homes - 1} {
 			none, s := newStreet(homes), newStreet(homes)

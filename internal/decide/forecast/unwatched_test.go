@@ -2,9 +2,12 @@ package forecast
 
 import (
 	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestAPeakThatPassedUnwatchedStillCounts(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct{ kept, lost int }{"the owner keeps changing": {1, 2}, "no server runs": {0, 120}} {
 		t.Run(name, func(t *testing.T) {
 			s := newStreet(400)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -212,6 +213,7 @@ func TestExportsBesideNetReadingsAreKeptAndAreNoRepeats(t *testing.T) {
 }
 
 func TestReadingsThatAgreeGiveOneSumHoweverTheyAreRepeated(t *testing.T) {
+	short.Skip(t)
 	took, gave, net, other := steady("m", 3000, 2), steady("m", 1000, 2), steady("m", 2000, 2), steady("other", 500, 2)
 	gave.Exported, net.Net = true, true
 	requests := [][]grid.HouseReadings{{took, other}, {net, other}, {took, gave, other}, {net, gave, other}, {took}, {net}, {gave}}

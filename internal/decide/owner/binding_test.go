@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -23,6 +24,7 @@ func newKnownStreet(t *testing.T, limit protocol.Watts) *rig {
 }
 
 func TestTheHoursBeforeALaterEventAreProtected(t *testing.T) {
+	short.Skip(t)
 	const limit = 62_000
 	for _, orderFirst := range []bool{true, false} {
 		r := newKnownStreet(t, limit)
@@ -46,6 +48,7 @@ func TestTheHoursBeforeALaterEventAreProtected(t *testing.T) {
 }
 
 func TestAnEndedOrderTakesItsTurnsOutOfAnEventsPlans(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, 62_000)
 	r.protect(r.standingOrder())
 	r.metered(20, streetOther)
@@ -84,6 +87,7 @@ func (r *rig) suppliedAhead() (sum protocol.Watts) {
 }
 
 func TestSupplyStaysWhileSilentHeatersTurnsRestOnIt(t *testing.T) {
+	short.Skip(t)
 	for name, change := range map[string]func(*rig){
 		"nothing else":     func(*rig) {},
 		"the order's end":  func(r *rig) { r.protect() },
@@ -109,6 +113,7 @@ func (r *rig) removeBatteries() {
 }
 
 func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
+	short.Skip(t)
 	for _, frozen := range []bool{false, true} {
 		r := newSuppliedStreet(t)
 		r.change(&shard.Freeze{Frozen: frozen})
@@ -120,6 +125,7 @@ func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
 }
 
 func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
+	short.Skip(t)
 	r := newSuppliedStreet(t)
 	r.admit(1, 3, 30, 3000, func(o *shard.Order) { o.Shed = "t0" })
 	r.metered(33, streetOther)
@@ -133,6 +139,7 @@ func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
 }
 
 func TestAFeedersLimitEndsInNoNewPeak(t *testing.T) {
+	short.Skip(t)
 	const usual = streetOther + 40*1360
 	for _, standing := range []bool{false, true} {
 		r, order := limitedFeeder(t, 62_000)
@@ -154,6 +161,7 @@ func TestAFeedersLimitEndsInNoNewPeak(t *testing.T) {
 }
 
 func TestAnEndedOrderFreesHomesThatNoOtherNeeds(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		ahead    protocol.Minute
 		failOver bool
@@ -199,6 +207,7 @@ func TestAnOrdersEndReachesATransformerThatWasSwitchedToAnotherFeeder(t *testing
 }
 
 func TestTurnsArePlannedForAColderForecastThatHousesHaveYetToConfirm(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)
 	r.setLimit(74_000)
@@ -238,6 +247,7 @@ func TestABatteryInTouchHidesNoOutageFromThePickupForecast(t *testing.T) {
 }
 
 func TestOneStreetIsNotHeldForAFeederThatHasOthers(t *testing.T) {
+	short.Skip(t)
 	for _, partial := range []bool{false, true} {
 		r, _ := limitedFeeder(t, 0)
 		order, share := r.standingOrder(), budget.NewShare(budget.Section{Feeder: "elm"}, 1, 1)
@@ -274,6 +284,7 @@ func TestNoPlanLosesItsFloorWhenARestoreLosesTheOrder(t *testing.T) {
 }
 
 func TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake(t *testing.T) {
+	short.Skip(t)
 	r := newSuppliedStreet(t)
 	for _, h := range r.homes[:3] {
 		r.upgrade(h)
@@ -289,6 +300,7 @@ func TestNewSchedulesLeaveTurnsTheRoomThatBatteriesMake(t *testing.T) {
 }
 
 func TestAnOrdersEndLeavesTheTurnsThatAnotherNeedsLater(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, 62_000)
 	later := protection.Order{ID: 2, From: r.minute(6 * 60), Until: protection.Standing}
 	r.protect(r.standingOrder(), later)
@@ -301,6 +313,7 @@ func TestAnOrdersEndLeavesTheTurnsThatAnotherNeedsLater(t *testing.T) {
 }
 
 func TestAnOrdersEndDoesNotCutARecoveryShort(t *testing.T) {
+	short.Skip(t)
 	r := newSuppliedStreet(t)
 	r.admit(1, 3, 60, 3000, func(o *shard.Order) { o.Shed = "t0" })
 	r.metered(80, streetOther)
@@ -312,6 +325,7 @@ func TestAnOrdersEndDoesNotCutARecoveryShort(t *testing.T) {
 }
 
 func TestAnEventsReplansLeaveTheTurnsBeforeItAlone(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, 62_000)
 	r.protect(r.standingOrder())
 	r.metered(20, streetOther)

@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -91,6 +92,7 @@ func TestAPreviewDuringACutPredictsItsLoad(t *testing.T) {
 }
 
 func TestAPreviewOfAChangeInAFreezeSaysWhenItsLastPlanEnds(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{100_000, 75_000} {
 		for _, into := range []int{-5, 4, 30} {
 			for _, by := range []protocol.Minute{30, 60, 120} {

@@ -7,11 +7,13 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 // The figures may rise for good, as these new homes' models are learned.
 func TestWhatIsAvailableJustAfterAnotherEventDoesNotJumpAndComeBack(t *testing.T) {
+	short.Skip(t)
 	r := newSilentRig(t, 5, 20, func(fleet *grid.Fleet) {
 		for i := range fleet.Transformers {
 			fleet.Transformers[i].Feeder = "elm"
@@ -40,6 +42,7 @@ func TestWhatIsAvailableJustAfterAnotherEventDoesNotJumpAndComeBack(t *testing.T
 
 // This is expected to fail: see journal/bugs/first_offer_after_an_event_is_chance.md.
 func TestTheFirstOfferJustAfterAnotherEventIsStillChance(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var kW []float64
 	for wait := range 10 {

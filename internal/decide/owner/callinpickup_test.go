@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -18,6 +19,7 @@ func newPickingStreet(t *testing.T, outage int) *rig {
 }
 
 func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, c := range []struct {
 		outage, after int
@@ -65,6 +67,7 @@ func TestACutThatIsCalledInAPickupIsPromisedAndMade(t *testing.T) {
 
 // This shows an open bug: journal/bugs/pickup_refuses_tomorrows_call.md.
 func TestACallForTwoHoursIntoAPickupIsStillOfferedNothing(t *testing.T) {
+	short.Skip(t)
 	r := newPickingStreet(t, 30)
 	r.metered(10, streetOther)
 	order := r.order(1)
@@ -89,6 +92,7 @@ func cancelInPickup(t *testing.T) (*rig, shard.Order) {
 }
 
 func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
+	short.Skip(t)
 	r, order := cancelInPickup(t)
 	r.metered(12, streetOther)
 	var kept int
@@ -115,6 +119,7 @@ func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
 
 // This shows an open bug: journal/bugs/cancel_in_pickup_leaves_cut_in_plans.md.
 func TestACancelInAPickupStillDelaysItsTakeOver(t *testing.T) {
+	short.Skip(t)
 	r, _ := cancelInPickup(t)
 	if r.metered(80, streetOther); r.pickingUp() == 0 {
 		t.Error("plans have taken over in time: the bug is fixed, so expect that")
@@ -122,6 +127,7 @@ func TestACancelInAPickupStillDelaysItsTakeOver(t *testing.T) {
 }
 
 func TestAFlickerAfterAnOutageLeavesColdHomesToTheirSchedules(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, ended := range []bool{false, true} {
 		r := newPickingStreet(t, 120)
@@ -139,6 +145,7 @@ func TestAFlickerAfterAnOutageLeavesColdHomesToTheirSchedules(t *testing.T) {
 }
 
 func TestAPromiseInAPickupNeedsNeitherTheOrderNorAtShortNoticeTheLinks(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, c := range [][2]int{{30, 115}, {30, 150}, {10, 240}, {10, 295}, {30, 330}} {
 		after, ahead := c[0], protocol.Minute(c[1])
@@ -170,6 +177,7 @@ func TestAPromiseInAPickupNeedsNeitherTheOrderNorAtShortNoticeTheLinks(t *testin
 
 // This shows an open bug: journal/bugs/pickup_refuses_tomorrows_call.md.
 func TestAPickupStillRefusesACallForTheNextHours(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		outage, after int
 		ahead         protocol.Minute
@@ -185,6 +193,7 @@ func TestAPickupStillRefusesACallForTheNextHours(t *testing.T) {
 
 // This shows an open bug: journal/bugs/flicker_refuses_emergency_cut.md.
 func TestAShedJustAfterAFlickerIsStillOfferedNothing(t *testing.T) {
+	short.Skip(t)
 	r := newPickingStreet(t, 1)
 	r.metered(1, streetOther)
 	order := r.order(1)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -26,6 +27,7 @@ func newCarStreet(t *testing.T) *rig {
 
 // The aim of at most 60 minutes over the limit is expected to fail: see journal/bugs/pickup_frees_cars_into_overload.md.
 func TestCarsQueueAfterAnOutageWithNoLinks(t *testing.T) {
+	short.Skip(t)
 	r := newCarStreet(t)
 	r.cutPower(60, r.homes...)
 	r.each(func(h *home) { h.deaf, h.mute = true, true })
@@ -62,6 +64,7 @@ func peakAfterAnOutage(t *testing.T, needs float64) protocol.Watts {
 }
 
 func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
+	short.Skip(t)
 	for _, needs := range []float64{12_000, 16_000} {
 		if peak := peakAfterAnOutage(t, needs); peak > carStreetLimit {
 			t.Errorf("with cars that need %.0f Wh, the load reached %d W", needs, peak)
@@ -71,6 +74,7 @@ func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/pickup_frees_cars_into_overload.md.
 func TestCarsThatNeed20KWhStillPassTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
+	short.Skip(t)
 	if over := peakAfterAnOutage(t, 20_000) - carStreetLimit; over <= 0 {
 		t.Error("the limit is kept: add this case to the usual needs")
 	} else if over > 1000 {
@@ -91,6 +95,7 @@ func TestHeatersLeaveAnEndedOrderBeforeCars(t *testing.T) {
 }
 
 func TestHomesThatOverstayAnEndedOrderAreOutstanding(t *testing.T) {
+	short.Skip(t)
 	r := newCarStreet(t)
 	r.homes[11].deaf, r.homes[11].mute = true, true
 	r.protect()

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -311,6 +312,7 @@ func (t trueTimers) Age(made shard.Timer) protocol.Millis {
 }
 
 func TestAHomeThatLeavesWhileTheTimeIsInDoubtIsPaidAsOnAKnownTime(t *testing.T) {
+	short.Skip(t)
 	for name, leave := range map[string]func(home string) shard.Change{
 		"unenrolled": func(home string) shard.Change { return &shard.Unenrol{Home: home} },
 		"released":   func(home string) shard.Change { return &shard.FreeHome{Home: home, Force: true} },

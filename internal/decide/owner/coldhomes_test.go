@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -31,6 +32,7 @@ var disarmings = map[string]func(*rig){
 }
 
 func TestOnlyAnExclusionEndsAPickupWithNoRoom(t *testing.T) {
+	short.Skip(t)
 	streets := map[string]func(*testing.T) *rig{"with turns": newStandingStreet, "with none": func(t *testing.T) *rig { return newRoomyStandingStreet(t, 3000) }}
 	for name, disarm := range disarmings {
 		for kind, newStreet := range streets {
@@ -90,6 +92,7 @@ func TestAShorterOrderKeepsItsSchedulesInAFreeze(t *testing.T) {
 }
 
 func TestAnExclusionOutlastsAnyOutage(t *testing.T) {
+	short.Skip(t)
 	for name, exclude := range exclusions {
 		for _, hours := range []int{7, 60} {
 			r := newRoomyStandingStreet(t, 9000)

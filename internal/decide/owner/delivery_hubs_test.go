@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -149,6 +150,7 @@ func TestAWithdrawalsTurnCoversTheStripsOfAHeaterThatRunsThem(t *testing.T) {
 }
 
 func TestADeadHubIsNamedLongAfterItsPlan(t *testing.T) {
+	short.Skip(t)
 	for last, want := range map[protocol.Abilities]bool{0: true, protocol.GivenBack: false} {
 		r := newSilentRig(t, 1, 20)
 		r.each(func(h *home) { h.misreport = tethered })

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -57,6 +58,7 @@ func cancelAmongLostPlans(t *testing.T, limit protocol.Watts, into int, deaf boo
 
 // The turns in lost plans were fitted beside their neighbours being off, and may begin long after a neighbour is lifted.
 func TestACancelAmongLostPlansAddsNoOverload(t *testing.T) {
+	short.Skip(t)
 	const otherLoad, night = 30_000, 13 * 60
 	for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
 		for _, into := range []int{15, 60, 100} {

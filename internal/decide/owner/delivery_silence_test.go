@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -108,6 +109,7 @@ func (r *rig) rename(feeder string) {
 }
 
 func TestADeviceThatTakesNoPlanIsNotPromisedAgainUntilItAnswersOne(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 20)
 	r.run(120)
 	offered := func() commitment.Watts {

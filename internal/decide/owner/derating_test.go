@@ -5,12 +5,14 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 // Such a transformer passes its limit with no event, so no turn can repay its homes. They must
 // be let go all the same, with nothing granted past the headroom, and without restarting together.
 func TestHomesAreLetGoInTurnBehindATransformerDeratedBelowTheirNormalDraw(t *testing.T) {
+	short.Skip(t)
 	usual := newRig(t, 1, 20).peakQuarterHour(12 * 60)
 	r := newRig(t, 1, 20)
 	r.run(120)
@@ -40,6 +42,7 @@ func (r *rig) peakQuarterHour(minutes int) (peak protocol.Watts) {
 
 // The rig has no history and no meters, so it sees little room at any hour.
 func TestShortCutOnTheFirstDayIsOverWithinSixHours(t *testing.T) {
+	short.Skip(t)
 	for limit := protocol.Watts(60_000); limit <= 66_000; limit += 2000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -38,6 +39,7 @@ func (r *rig) cancelInPreheating() shard.Order {
 func noEventPeak(t *testing.T) protocol.Watts { return newRoomyFeeder(t, false).peakQuarterHour(330) }
 
 func TestHomesWaitAfterACancelInPreheatingOnlyWhileTheFeederIsFull(t *testing.T) {
+	short.Skip(t)
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	r.cancelInPreheating()
 	r.run(int(shard.Notice))
@@ -49,6 +51,7 @@ func TestHomesWaitAfterACancelInPreheatingOnlyWhileTheFeederIsFull(t *testing.T)
 }
 
 func TestCancelInPreheatingFreesResumingThermostatsAtOnceAndMakesNoPeak(t *testing.T) {
+	short.Skip(t)
 	usual, r := noEventPeak(t), newRoomyFeeder(t, true)
 	r.cancelInPreheating()
 	if held, left := r.heldHomes(r.minute(shard.Notice), r.minute(protocol.Horizon)), r.outstanding(schema.OutstandingQuery{}); held > 0 || !left.InForce() {
@@ -93,6 +96,7 @@ func wantWarningsExactlyWhereHomesWait(t *testing.T, r *rig) {
 }
 
 func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
+	short.Skip(t)
 	const calling = 20.45 // the bottom of the swing, less a few minutes' notice
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	order := r.admit(1, 60, 60, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
@@ -123,6 +127,7 @@ func TestPreheatedHomesLeaveACancelledEventWithNoPeakAndNoCold(t *testing.T) {
 }
 
 func TestACancelAfterLongPreheatingOfResumingThermostatsMakesNoPeak(t *testing.T) {
+	short.Skip(t)
 	for _, notice := range []protocol.Minute{60, 120, 240} {
 		t.Run(fmt.Sprint(notice), func(t *testing.T) {
 			t.Parallel()
@@ -167,6 +172,7 @@ func TestPreheatedHomesAreFreedAtOnceOnlyWhereThereIsRoom(t *testing.T) {
 }
 
 func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
+	short.Skip(t)
 	r := newRoomyFeeder(t, false)
 	order := r.admit(1, 60, 240, 1300, func(order *shard.Order) { order.CeilingPct = 0 })
 	r.run(50)
@@ -190,6 +196,7 @@ func TestACancelInPreheatingSaysWhenTheTurnsEnd(t *testing.T) {
 
 // The control group asks as soon as the shard has the cancel, so the owner may answer between any two entries.
 func TestACancelsAnswerNamesTheEndOfThePlansThatItBrings(t *testing.T) {
+	short.Skip(t)
 	for _, obstacle := range []string{"healthy", "frozen", "reserving"} {
 		for _, after := range []int{50, 80} {
 			t.Run(fmt.Sprint(obstacle, " ", after), func(t *testing.T) {
@@ -223,6 +230,7 @@ func TestACancelsAnswerNamesTheEndOfThePlansThatItBrings(t *testing.T) {
 }
 
 func TestAnEarlierCutDoesNotChangeHowPreheatedHomesLeave(t *testing.T) {
+	short.Skip(t)
 	leave := func(earlier bool) (outstanding int, peak protocol.Watts) {
 		r := newRoomyFeeder(t, true)
 		if earlier {

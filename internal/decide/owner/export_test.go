@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -17,6 +18,7 @@ func (r *rig) supplied() (sum protocol.Watts) {
 }
 
 func TestDeratingReachesBatteriesThatExport(t *testing.T) {
+	short.Skip(t)
 	const limit = 40_000
 	for _, name := range []string{"healthy", "frozen"} {
 		for _, away := range []int{0, 5} {
@@ -64,6 +66,7 @@ func newBatteryStreet(t *testing.T, exports bool, minutes int) *rig {
 }
 
 func TestBatteriesRefillWithinADeratedLimit(t *testing.T) {
+	short.Skip(t)
 	const limit = 64_000
 	for _, name := range []string{"healthy", "frozen"} {
 		r := newBatteryStreet(t, true, 30)
@@ -77,6 +80,7 @@ func TestBatteriesRefillWithinADeratedLimit(t *testing.T) {
 
 // Thermostats with no cap count at their mean here, since no plan says when they run.
 func TestRefillsArePutOffUntilThereIsRoomInAFreeze(t *testing.T) {
+	short.Skip(t)
 	const mean = 1364
 	for _, limit := range []protocol.Watts{64_000, 72_000} {
 		for _, after := range []int{3, 30, 65, 100} {

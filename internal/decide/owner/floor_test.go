@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -21,6 +22,7 @@ func (r *rig) atFloor(minutes int) int {
 }
 
 func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
+	short.Skip(t)
 	for limit := protocol.Watts(62_000); limit <= 68_000; limit += 1000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)
@@ -36,6 +38,7 @@ func TestFirstPlansAloneTakeNoHomeToItsFloor(t *testing.T) {
 }
 
 func TestDeratingBelowTheNormalDrawTakesNoHomeToItsFloor(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		after int
 		limit protocol.Watts
@@ -69,6 +72,7 @@ func TestNoPlanIsIssuedWithAFloorUnderTwelveDegrees(t *testing.T) {
 }
 
 func TestSecondPlansOnATightTransformerKeepHomesWarm(t *testing.T) {
+	short.Skip(t)
 	const setpoint, deepest = 21, 1.95
 	for limit := protocol.Watts(66_000); limit <= 72_000; limit += 2000 {
 		r := newRig(t, 1, 20)

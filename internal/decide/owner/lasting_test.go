@@ -6,12 +6,14 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 // Under a standing order a ledger never empties, so nothing may wait for that.
 
 func TestAPeakOfDaysAgoGivesNoRoom(t *testing.T) {
+	short.Skip(t)
 	r := newTightStreet(t)
 	r.protect(r.standingOrder())
 	r.metered(120, streetOther)
@@ -25,6 +27,7 @@ func TestAPeakOfDaysAgoGivesNoRoom(t *testing.T) {
 }
 
 func TestADeratingIsOverOnceProtectingTurnsFitUnderIt(t *testing.T) {
+	short.Skip(t)
 	r := newStandingStreet(t)
 	r.setLimit(streetLimit - 100)
 	if r.metered(24*60, streetOther); r.state.Squeezed(r.state.Transformers[0], r.minute(0)) {
@@ -33,6 +36,7 @@ func TestADeratingIsOverOnceProtectingTurnsFitUnderIt(t *testing.T) {
 }
 
 func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
 	r.metered(int(shard.Notice), streetOther) // no plan applies sooner, and every heater is running
@@ -45,6 +49,7 @@ func TestOneSilentDeviceEndsNoProtectionAfterARestore(t *testing.T) {
 }
 
 func TestManySilentDevicesLeaveNoProtectedHomeColdAfterARestore(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, streetLimit)
 	r.protect(r.standingOrder())
 	r.metered(int(shard.Notice), streetOther) // no plan applies sooner, and every heater is running
@@ -59,6 +64,7 @@ func TestManySilentDevicesLeaveNoProtectedHomeColdAfterARestore(t *testing.T) {
 }
 
 func TestProtectionTakesItsHomesBackSoonAfterACancel(t *testing.T) {
+	short.Skip(t)
 	for late := range 3 {
 		r := newKnownStreet(t, 62_000)
 		r.protect(r.standingOrder())
@@ -72,6 +78,7 @@ func TestProtectionTakesItsHomesBackSoonAfterACancel(t *testing.T) {
 }
 
 func TestSchedulesKeepToAFeedersLimit(t *testing.T) {
+	short.Skip(t)
 	var minutes [2]protocol.Minute
 	for i, limit := range []protocol.Watts{120_000, 64_000} {
 		r, order := limitedFeeder(t, limit)
@@ -122,6 +129,7 @@ func TestADeviceThatStraysMakesNoChangeOutstanding(t *testing.T) {
 }
 
 func TestAReleaseInAPickupStarvesNoNeighbour(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, 50_000)
 	r.each(r.upgrade)
 	r.protect(r.standingOrder())
@@ -145,6 +153,7 @@ func TestAReleaseInAPickupStarvesNoNeighbour(t *testing.T) {
 }
 
 func TestARestoreInAPickupLeavesItsFirstHour(t *testing.T) {
+	short.Skip(t)
 	r := newKnownStreet(t, 62_000)
 	r.each(r.upgrade)
 	r.protect(r.standingOrder())

@@ -7,10 +7,12 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestASilentHomeThatMovesAsItLeavesIsSettledOnItsTrueDraw(t *testing.T) {
+	short.Skip(t)
 	unenrol := func(r *rig, h *home) { r.change(&shard.Unenrol{Home: h.id}) }
 	for name, leave := range map[string]func(*twoShards, *home){
 		"to another shard": func(c *twoShards, h *home) {
@@ -73,6 +75,7 @@ func TestAHomeThatIsEnrolledAgainIsNotSettledForItsTimeOut(t *testing.T) {
 }
 
 func TestASilentHomeCountsOnlyUntilItIsUnenrolled(t *testing.T) {
+	short.Skip(t)
 	type story struct{ silentFirst, enrolledAgain, failsOver bool }
 	baseline := func(s story, returns bool) float64 {
 		c := newTwoShards(t)
@@ -103,6 +106,7 @@ func TestASilentHomeCountsOnlyUntilItIsUnenrolled(t *testing.T) {
 }
 
 func TestASilentHomeThatIsUnenrolledByMistakeLosesOnlyItsTimeOut(t *testing.T) {
+	short.Skip(t)
 	paid := func(outFrom, outFor protocol.Minute) float64 {
 		c := newTwoShards(t)
 		h := c.all[0]

@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -39,6 +40,7 @@ func (r *rig) runMetered(minutes int) (loads []protocol.Watts) {
 }
 
 func TestANightsLedgerStaysAsItWasThroughADeratingAndNewOwners(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 8)
 	r.setLimit(60_000)
 	r.runMetered(28)

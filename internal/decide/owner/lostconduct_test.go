@@ -5,10 +5,12 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/views"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestNoHeaterIsSetAsideForFollowingAPlanThatARestoreLost(t *testing.T) {
+	short.Skip(t)
 	for _, backupHasPlans := range []bool{false, true} {
 		r := newRig(t, 1, 20)
 		r.each(func(h *home) { h.keepsPlanToItself = true })

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -72,6 +73,7 @@ func (r *rig) payAfterALateRestore(made protocol.Minute) (gave, paid float64) {
 }
 
 func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{64_000, 100_000} {
 		for _, made := range []protocol.Minute{0, 120} {
 			r := newRig(t, 1, 20)
@@ -84,6 +86,7 @@ func TestPlansThatHaveEndedTellACancelledCutFromARealOne(t *testing.T) {
 }
 
 func TestACutThatWasShortenedAfterTheBackupIsPaidForWhatWasMade(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{64_000, 100_000} {
 		for _, made := range []protocol.Minute{30, 60} {
 			r := newRig(t, 1, 20)
@@ -97,6 +100,7 @@ func TestACutThatWasShortenedAfterTheBackupIsPaidForWhatWasMade(t *testing.T) {
 
 // Expected to fail: a fault that is still open.
 func TestACancelledCutIsStillPaidWhereDevicesKeepOnlyVersions(t *testing.T) {
+	short.Skip(t)
 	if _, paid := newPayRig(t, true).payAfterALateRestore(0); paid == 0 {
 		t.Error("nothing is paid,", mended)
 	}
@@ -119,6 +123,7 @@ func TestACutThatWasCancelledAfterTheBackupIsNotPaid(t *testing.T) {
 }
 
 func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing.T) {
+	short.Skip(t)
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, made := range []bool{false, true} {
 			r := newPayRig(t, forgetful)
@@ -150,6 +155,7 @@ func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing
 }
 
 func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
+	short.Skip(t)
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, after := range []int{30, 600} {
 			r := newPayRig(t, forgetful)
@@ -167,6 +173,7 @@ func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 }
 
 func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
+	short.Skip(t)
 	withEitherDevice(t, func(t *testing.T, forgetful bool) {
 		for _, doubt := range []int{10, 90} {
 			r := newPayRig(t, forgetful)

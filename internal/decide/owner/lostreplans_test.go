@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -36,6 +37,7 @@ func suspendAfterReplans(t *testing.T, silent int, prepare func(*rig)) *rig {
 }
 
 func TestHomesThatWereReplannedAfterTheBackupAreFreedOfASuspendedCut(t *testing.T) {
+	short.Skip(t)
 	for silent := range 5 {
 		for cool := range 3 {
 			r := suspendAfterReplans(t, silent, func(r *rig) {

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -65,6 +66,7 @@ func (r *rig) checked() (text string) {
 }
 
 func TestAChangeOfFeedersLeavesAPastEventsCheck(t *testing.T) {
+	short.Skip(t)
 	for _, renamed := range []bool{false, true} {
 		r := billedEvent(t)
 		before, row := r.checked(), r.state.Transformers[0].Transformer

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -23,6 +24,7 @@ func (c *twoShards) rowOf(h *home) schema.Settlement {
 }
 
 func TestAHomeThatKeptItsPlanUnheardIsPaid(t *testing.T) {
+	short.Skip(t)
 	c := newTwoShards(t)
 	next := c.rig.order(2)
 	c.runUntil(c.order.End + 600)
@@ -86,6 +88,7 @@ func TestServersThatAreLostJustAfterACallLoseNoEnergy(t *testing.T) {
 
 // The house's temperature when it fell silent decides for how long it heats after the override, and the models forget that.
 func TestAFailoverChangesNoRowOfAHomeThatOverrodeUnheard(t *testing.T) {
+	short.Skip(t)
 	rowsWith := func(meanwhile func(*twoShards)) []schema.Settlement {
 		c := newTwoShards(t)
 		c.runUntil(c.order.Start - 3)

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -37,6 +38,7 @@ func (r *rig) requireUncapped(homes ...*home) {
 }
 
 func TestMedicalHomeGetsNoCapAndNoFallback(t *testing.T) {
+	short.Skip(t)
 	eachObstacle(t, func(_ *testing.T, r *rig, _ shard.Order, obstruct func()) {
 		r.run(70)
 		obstruct()

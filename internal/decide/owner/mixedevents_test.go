@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -25,6 +26,7 @@ var (
 
 // Events of any scope overlap, nest and touch, and are changed in every way, beside a programme's limits.
 func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
+	short.Skip(t)
 	twin := newMix(t, 0)
 	twin.pass(mixMinutes)
 	for seed := *mixedFirst; seed < *mixedFirst+*mixedSeeds; seed++ {
@@ -46,6 +48,7 @@ func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 
 // In these seeds the homes that a small ask has to itself are catching up from a deep cut, and those that it shares make up for them.
 func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
+	short.Skip(t)
 	twin := newMix(t, 0)
 	twin.pass(mixMinutes)
 	for _, seed := range []int{342, 449} {
@@ -57,6 +60,7 @@ func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
 }
 
 func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
+	short.Skip(t)
 	twin, x := newMix(t, 0), newMix(t, 575)
 	twin.pass(mixMinutes)
 	x.play()
@@ -66,6 +70,7 @@ func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
 
 // In these seeds an event has no promise on one feeder, where homes warm or catch up beside another event's cut.
 func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
+	short.Skip(t)
 	twin := newMix(t, 0)
 	twin.pass(mixMinutes)
 	for _, seed := range []int{830, 844, 990} {
@@ -78,6 +83,7 @@ func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md. Once that is mended, assert the opposite.
 func TestASmallAskBesideHomesAtTheirLimitIsStillReportedShort(t *testing.T) {
+	short.Skip(t)
 	twin, x, shown := newMix(t, 0), newMix(t, 602), false
 	twin.pass(mixMinutes)
 	x.play()
@@ -263,6 +269,7 @@ func (x *mix) limit() {
 
 // In these seeds an amendment needs fewer homes than the event that it replaces.
 func TestAHomeThatAnAmendmentLetsGoGetsNoRow(t *testing.T) {
+	short.Skip(t)
 	for _, seed := range []int{701, 1073, 1101} {
 		x := newMix(t, seed)
 		x.play()
@@ -273,6 +280,7 @@ func TestAHomeThatAnAmendmentLetsGoGetsNoRow(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/amendment_beside_an_event_leaves_empty_rows.md. Once that is mended, add its seed to the test above.
 func TestAnAmendmentBesideAnotherEventStillLeavesEmptyRows(t *testing.T) {
+	short.Skip(t)
 	x := newMix(t, 1204)
 	x.play()
 	x.pass(mixMinutes - len(x.loads))

@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -116,6 +117,7 @@ func (c *twoShards) wantOneRowAHome(when string, baselines map[string]float64) {
 }
 
 func TestMovedHomeKeepsOneRowAndItsOverride(t *testing.T) {
+	short.Skip(t)
 	still, baselines := newTwoShards(t), map[string]float64{}
 	still.runUntil(still.order.End + 1)
 	_, rows := still.figures()

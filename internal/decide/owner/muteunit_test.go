@@ -6,10 +6,12 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut(t *testing.T) {
+	short.Skip(t)
 	lowest := 1.0
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own

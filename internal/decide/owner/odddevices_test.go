@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -127,6 +128,7 @@ func withBatteries(gridFlow bool) func(*rig) {
 }
 
 func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		flawed, sound  func(*rig)
 		named          string
@@ -172,6 +174,7 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 }
 
 func TestAHeaterThatSeemsToKeepEachHoldLateIsPaidAndWarmed(t *testing.T) {
+	short.Skip(t)
 	got, want := oddEvening(t, 6*60, false, inHalfDegrees(lateFigures)), oddEvening(t, 6*60, false, nil)
 	if got.paidOdd < 0.6*want.paidOdd || got.paidOdd > want.paidOdd || got.coldest < 19.6 {
 		t.Errorf("%+v, and with no flaw %+v", got, want)
@@ -179,6 +182,7 @@ func TestAHeaterThatSeemsToKeepEachHoldLateIsPaidAndWarmed(t *testing.T) {
 }
 
 func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
+	short.Skip(t)
 	standby := always(func(r *protocol.Report) { r.Power = max(r.Power, 120) })
 	if got := oddEvening(t, 16*60, false, standby); got.named["averaged_power"] > 0 {
 		t.Errorf("with a standby draw that the total leaves out: %+v", got)
@@ -195,6 +199,7 @@ func TestSoundDevicesThatLookOddKeepTheirOwnFigures(t *testing.T) {
 
 // This is expected to fail: it shows a fault that is still open. Once that is mended, assert the opposite.
 func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
+	short.Skip(t)
 	got, want := oddEvening(t, 1000, false, always(func(r *protocol.Report) { r.Indoor -= 200 })), oddEvening(t, 1000, false, nil)
 	if got.named["offset_sensor"] != oddDevices || got.coldest < want.coldest-0.2 {
 		t.Errorf("they are not named, or a home is cold: %+v", got)
@@ -205,6 +210,7 @@ func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 }
 
 func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
+	short.Skip(t)
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
 		r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -11,6 +12,7 @@ import (
 const mended = "so the fault is mended: take it out of the README's known issues"
 
 func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
+	short.Skip(t)
 	r := newRoomyFeeder(t, false)
 	order := r.cancelInPreheating()
 	r.run(int(order.Start + 30 - r.minute(0)))
@@ -21,6 +23,7 @@ func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
 }
 
 func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
+	short.Skip(t)
 	usual, r := noEventPeak(t), newRoomyFeeder(t, false)
 	r.cancelInPreheating()
 	r.run(120)
@@ -31,6 +34,7 @@ func TestHomesStillRunInStepHoursAfterACancelInPreheating(t *testing.T) {
 }
 
 func TestTwelveOverridesInAFreezeStillOverloadATightStreet(t *testing.T) {
+	short.Skip(t)
 	var worst protocol.Watts
 	for _, limit := range []protocol.Watts{60_000, 62_000} {
 		worst = max(worst, afterOverridesInAFreeze(t, limit, 140, 12).peak-limit)

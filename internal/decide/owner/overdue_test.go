@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -59,6 +60,7 @@ func TestHomesThatOverstayAnEndedOrderRaiseTheAlarm(t *testing.T) {
 
 // An override lasts as long as the plan that the device then had. One that crossed it can have the same cut, and a longer recovery.
 func TestACancelTakesBackTheRecoveryThatOutlastsAnOverride(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{68_000, 100_000} {
 		r := newSilentRig(t, 1, 20)
 		r.setLimit(limit)

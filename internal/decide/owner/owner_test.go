@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -340,6 +341,7 @@ func TestFactoryResetStartsNotesAgain(t *testing.T) {
 }
 
 func TestRestoreGrantsNothingUntilLostPlansAreOver(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 2, 20)
 	r.each(func(h *home) { h.keepsPlanToItself = true })
 	backup := roundTrip(t, r.state)
@@ -404,6 +406,7 @@ func TestHostileReportsChangeNothingButTheirOwnNotes(t *testing.T) {
 }
 
 func TestMemoryStaysFlatAndOldEventsAreArchivedThenDropped(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 6)
 	var sizes, rows []int
 	for day := range protocol.EventID(30) {

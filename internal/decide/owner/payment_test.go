@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -212,6 +213,7 @@ func settleEvenings(t *testing.T, seed uint64) (*evenings, []*home) {
 }
 
 func TestRowsAreWhatHomesDidWhateverBefallsThem(t *testing.T) {
+	short.Skip(t)
 	// In these an offline overrider ran for most of the cut and little after it, or the other way round.
 	hardest := []uint64{208, 348, 375}
 	for seed := range max(uint64(*paymentSeeds), slices.Max(hardest)+1) {

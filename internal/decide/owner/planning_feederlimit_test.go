@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -34,6 +35,7 @@ func (r *rig) feederAlarmed() bool {
 }
 
 func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
+	short.Skip(t)
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
 	preview := r.view(owner.Query{Overloads: &owner.OverloadQuery{Order: order, Budget: budgetsOf(order)[0]}}).Loads[0]
@@ -62,6 +64,7 @@ func TestAFeederIsHeldUnderItsOrdersLimitThroughANewOwner(t *testing.T) {
 }
 
 func TestAFeederLimitThatWouldLeaveHomesColdIsGivenUpAndNamed(t *testing.T) {
+	short.Skip(t)
 	r, order := limitedFeeder(t, 25_000)
 	order.Until = protection.Standing
 	r.protect(order)
@@ -71,6 +74,7 @@ func TestAFeederLimitThatWouldLeaveHomesColdIsGivenUpAndNamed(t *testing.T) {
 }
 
 func TestAFeederLimitThatIsNotNearHoldsNobody(t *testing.T) {
+	short.Skip(t)
 	r, order := limitedFeeder(t, 120_000)
 	r.protect(order)
 	if r.metered(180, streetOther); r.plansSent() > 0 {
@@ -79,6 +83,7 @@ func TestAFeederLimitThatIsNotNearHoldsNobody(t *testing.T) {
 }
 
 func TestASectionGivesWattsUpOnlyOnceItsDevicesHaveTheirTurns(t *testing.T) {
+	short.Skip(t)
 	const limit = 60_000
 	r, order := limitedFeeder(t, limit)
 	booked := func() protocol.Watts {

@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -43,6 +44,7 @@ func (h *home) withoutHeat(from protocol.Minute) (minutes protocol.Minute) {
 }
 
 func TestAHeaterThatWasNeverSeenRunningGetsTurnsThatItCanUse(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		draws, limit protocol.Watts
 		frozen       bool
@@ -117,6 +119,7 @@ func TestAHomeThatOptsOutGetsATurnThatItCanUseOrIsOutstanding(t *testing.T) {
 }
 
 func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
+	short.Skip(t)
 	for _, minutes := range []protocol.Millis{15, 30, 60} {
 		for _, cancelled := range []bool{false, true} {
 			r := newSilentRig(t, 1, 20)
@@ -148,6 +151,7 @@ func TestTurnsAreLongEnoughForACompressorsShortestRun(t *testing.T) {
 }
 
 func TestAHeaterThatComesToNeedMoreThanAnyTurnIsLetGoBeforeItsFloor(t *testing.T) {
+	short.Skip(t)
 	for _, draws := range []protocol.Watts{3600, 7000} {
 		for _, frozen := range []bool{false, true} {
 			t.Run(fmt.Sprint(draws, " W, frozen ", frozen), func(t *testing.T) {

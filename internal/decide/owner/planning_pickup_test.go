@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -98,6 +99,7 @@ func TestColdHomesTakeTurnsWhenPowerReturnsUntilPlansTakeOver(t *testing.T) {
 }
 
 func TestAFlickerOrOneHomesPowerCutIsSoonOver(t *testing.T) {
+	short.Skip(t)
 	for _, homes := range []int{1, 20} {
 		r := newStandingStreet(t)
 		r.cutPower(0, r.homes[:homes]...)
@@ -109,6 +111,7 @@ func TestAFlickerOrOneHomesPowerCutIsSoonOver(t *testing.T) {
 }
 
 func TestSchedulesStandByOnlyWhileTheOrderDoesAndCostFewPlans(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)
 	r.protect(r.standingOrder())
@@ -129,6 +132,7 @@ func TestSchedulesStandByOnlyWhileTheOrderDoesAndCostFewPlans(t *testing.T) {
 }
 
 func TestEndingAnOrderDoesNotFreeColdHomesTogether(t *testing.T) {
+	short.Skip(t)
 	r := newStandingStreet(t)
 	r.cutPower(120, r.homes...)
 	r.metered(10, streetOther)
@@ -165,6 +169,7 @@ func TestExclusionsAndReleasesComeBeforeAPickup(t *testing.T) {
 }
 
 func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
+	short.Skip(t)
 	r := newStandingStreet(t)
 	r.cutPower(120, r.homes...)
 	r.metered(45, streetOther)
@@ -191,6 +196,7 @@ func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 
 // No turns can warm these homes in time, so they get the margin under the limit too. Freed together they would draw 76 kW.
 func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
+	short.Skip(t)
 	// Ten that take no new plan leave their schedules for turns that were planned before the outage.
 	for missing, over := range map[int]protocol.Watts{0: 0, 4: 0, 10: pump} {
 		r := newStandingStreet(t)
@@ -207,6 +213,7 @@ func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 
 // A device may hold its old caps or the plan that repeats its pickup's turns. On a street with little other load, the two came to more than the limit.
 func TestTakingOverFromPickupsNeverCommitsMoreThanTheLimit(t *testing.T) {
+	short.Skip(t)
 	const other, limit = 3_000, 42_000
 	r := newRig(t, 1, 20)
 	r.each(r.upgrade)

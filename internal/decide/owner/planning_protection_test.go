@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -52,6 +53,7 @@ func (r *rig) planEnds() (ends []protocol.Minute) {
 }
 
 func TestProtectionKeepsALimitThatThermostatsWouldPassThroughNewOwners(t *testing.T) {
+	short.Skip(t)
 	if night := newTightStreet(t).metered(240, streetOther); night.peak <= streetLimit {
 		t.Fatalf("with no order the load reached only %d W", night.peak)
 	}
@@ -145,6 +147,7 @@ func TestAFreezeStopsNewProtectionAndItGoesOnAfterwards(t *testing.T) {
 
 // The second half is expected to fail: see journal/bugs/protection_pauses_in_a_freeze.md.
 func TestProtectionLastsThroughALongFreeze(t *testing.T) {
+	short.Skip(t)
 	r := newTightStreet(t)
 	r.protect(r.standingOrder())
 	r.keepsLimit(90)
@@ -159,6 +162,7 @@ func TestProtectionLastsThroughALongFreeze(t *testing.T) {
 }
 
 func TestProtectionGoesOnAfterARestoreThatLostItsPlans(t *testing.T) {
+	short.Skip(t)
 	r := newTightStreet(t)
 	r.freeze()
 	r.protect(r.standingOrder())
@@ -193,6 +197,7 @@ func TestExclusionsAndOverridesComeBeforeProtection(t *testing.T) {
 }
 
 func TestAnEventRunsOnTopOfProtectionAndRecoversUnderIt(t *testing.T) {
+	short.Skip(t)
 	const limit = 62_000 // with no history, a tighter street is not known to have room to recover
 	r := newTightStreet(t)
 	r.setLimit(limit)

@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -101,6 +102,7 @@ func eachObstacle(t *testing.T, test func(t *testing.T, r *rig, order shard.Orde
 }
 
 func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
+	short.Skip(t)
 	for name, obstacle := range obstacles {
 		for _, limit := range []protocol.Watts{100_000, 72_000, 66_000} {
 			t.Run(fmt.Sprint(name, " ", limit), func(t *testing.T) {
@@ -121,6 +123,7 @@ func TestCancelBeforeTheStartLeavesNoCutInAnyPlan(t *testing.T) {
 }
 
 func TestCancelInPreheatingFreesHomesAsThereIsRoomAndCountsTheRest(t *testing.T) {
+	short.Skip(t)
 	test := func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
 		obstruct()
 		r.endCut(order)
@@ -167,6 +170,7 @@ func (r *rig) heldHomes(from, until protocol.Minute) (n int) {
 }
 
 func TestCancelInMidCutBringsHeatBackInWaves(t *testing.T) {
+	short.Skip(t)
 	eachObstacle(t, func(t *testing.T, r *rig, order shard.Order, obstruct func()) {
 		r.run(70)
 		obstruct()
@@ -226,6 +230,7 @@ func TestCancelInAFreezeKeepsUnderTheFeedersPeak(t *testing.T) {
 }
 
 func TestExcludedHomeIsBroughtOutInAnyPhase(t *testing.T) {
+	short.Skip(t)
 	exclusions := []func(*rig, *home){
 		func(r *rig, h *home) { r.edit(h, func(row *grid.Home) { row.Medical = true }) },
 		func(r *rig, h *home) { r.change(&shard.Unenrol{Home: h.id}) },
@@ -318,6 +323,7 @@ func TestDeratingInAFreezeTakesBackTheTurnsThatNoLongerFit(t *testing.T) {
 }
 
 func TestHomesAreLetGoInAFreezeBehindATransformerDeratedBelowTheirNormalDraw(t *testing.T) {
+	short.Skip(t)
 	// With no event they reach about 40 kW, and their old plans had turns of 54 kW. A cancel frees them on
 	// the ledger's estimate of their debt, which is too low here, so it only does no worse than those plans.
 	for cancelled, most := range map[bool]protocol.Watts{false: 14 * pump, true: 18 * pump} {

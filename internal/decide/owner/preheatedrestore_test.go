@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -22,6 +23,7 @@ func newPreheatedStreet(t *testing.T, limit protocol.Watts, minutes int) (r *rig
 }
 
 func TestARestoreInPreheatingKeepsHeatFromNoHomeInTouch(t *testing.T) {
+	short.Skip(t)
 	const silent, calling = 3, 20.45 // the bottom of the swing, less a few minutes' notice
 	for _, limit := range []protocol.Watts{68_000, 70_000} {
 		for _, minutes := range []int{21, 31, 43} {

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -114,6 +115,7 @@ func TestRefusedEventIsNoticedByNoHome(t *testing.T) {
 }
 
 func TestEveryDispatchLeavesARecord(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 2, 20)
 	r.call(1)
 	r.run(20)
@@ -183,6 +185,7 @@ func TestReductionIsReportedWithinFiveMinutesAcrossAFailover(t *testing.T) {
 }
 
 func TestLearningIsSavedByOwnersThatLastTwoMinutes(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 1, 20)
 	r.call(1)
 	for range 3 {
@@ -232,6 +235,7 @@ func (r *rig) checkHeadroom() {
 }
 
 func TestPromisesHoldThroughRandomFaults(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(12) {
 		r := newRig(t, 4, 8)
 		r.random = rand.New(rand.NewPCG(seed, 3))

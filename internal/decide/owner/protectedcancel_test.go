@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -21,6 +22,7 @@ func (r *rig) bookTwoCuts(second protocol.Minute) (events []shard.Order) {
 }
 
 func TestASecondEventsHomesTakeTurnsInTheMinutesOfACancelledCut(t *testing.T) {
+	short.Skip(t)
 	const limit = 56_000
 	for _, second := range []protocol.Minute{420, 600, 900} {
 		t.Run(fmt.Sprint(second), func(t *testing.T) {
@@ -46,6 +48,7 @@ func TestASecondEventsHomesTakeTurnsInTheMinutesOfACancelledCut(t *testing.T) {
 }
 
 func TestAnOrderKeepsNothingOfACancelledCut(t *testing.T) {
+	short.Skip(t)
 	for _, second := range []protocol.Minute{420, 600, 900} {
 		r := newRig(t, 1, 20)
 		r.each(r.upgrade)

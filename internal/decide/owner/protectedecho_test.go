@@ -1,9 +1,14 @@
 package owner_test
 
-import "testing"
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
+)
 
 // This shows an open bug: journal/bugs/protected_echo_overstates_promise.md.
 func TestAPromiseInAProtectedEchoIsStillTooHigh(t *testing.T) {
+	short.Skip(t)
 	var drawn [2]float64
 	var firm float64
 	for i := range drawn {

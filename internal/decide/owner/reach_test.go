@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestOnlyHomesWhosePlansReachACutAreInIt(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	r := newRig(t, 4, 20)
 	r.admit(1, 10, 120, 1500)

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -63,6 +64,7 @@ func frozenOrNot(t *testing.T, test func(t *testing.T, r *rig, obstruct func()))
 }
 
 func TestSmallEventKeepsOnlyItsShareOfACancelledCut(t *testing.T) {
+	short.Skip(t)
 	frozenOrNot(t, func(t *testing.T, r *rig, obstruct func()) {
 		const usual = 200 * 1360 // what the houses lose
 		r.admit(1, 12, 120, 100)
@@ -99,6 +101,7 @@ func TestEachOfSeveralCancelledCutsLeavesThePlans(t *testing.T) {
 }
 
 func TestCancelledCutLeavesThePlansOfAnEarlierOne(t *testing.T) {
+	short.Skip(t)
 	frozenOrNot(t, func(t *testing.T, r *rig, obstruct func()) {
 		r.each(r.upgrade) // version 1 gets no plan for the later cut yet
 		r.run(1)
@@ -181,6 +184,7 @@ func TestCancelFollowsAHomeOutOfItsEventsScope(t *testing.T) {
 }
 
 func TestReconcilerComesToRest(t *testing.T) {
+	short.Skip(t)
 	for limit := protocol.Watts(68_000); limit <= 84_000; limit += 4000 {
 		r := newRig(t, 1, 20)
 		r.setLimit(limit)
@@ -203,6 +207,7 @@ func TestReconcilerComesToRest(t *testing.T) {
 }
 
 func TestWithdrawalsMakeNoNewPeakOnTheFeeder(t *testing.T) {
+	short.Skip(t)
 	for name, withdraw := range map[string]func(*rig, shard.Order){
 		"in a freeze, before a later event": func(r *rig, order shard.Order) {
 			later := r.admit(2, 6*60, 60, 300)
@@ -280,6 +285,7 @@ func TestExtensionIntoAnOptOutBringsTheHomeOut(t *testing.T) {
 }
 
 func TestTighterFloorReachesThePlanAtOnce(t *testing.T) {
+	short.Skip(t)
 	eachObstacle(t, func(t *testing.T, r *rig, _ shard.Order, obstruct func()) {
 		r.run(40)
 		obstruct()

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -113,6 +114,7 @@ func TestAHomeReleasedInTheCutIsMarkedInSettlement(t *testing.T) {
 
 // The homes catch up for hours, and their neighbours' plans end meanwhile on a transformer that their normal draw all but fills.
 func TestAReleaseIsNotRefusedForLoadThatCanStillBePutOff(t *testing.T) {
+	short.Skip(t)
 	r := newMeteredStreet(t, 90_000, 180)
 	r.metered(60, usualOther)
 	for _, h := range r.homes[:3] {

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -101,6 +102,7 @@ func TestAnOverrideOutlastsTheThermostatThatItWasMadeOn(t *testing.T) {
 }
 
 func TestACancelHoldsNoOverriddenHomeThatWasResetUnannounced(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		obstacle      string
 		before, after int // the minutes between the reset and the cancel, and then until it must be free

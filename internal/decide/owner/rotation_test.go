@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -24,6 +25,7 @@ func (r *rig) runAtLeast(run protocol.Millis) {
 
 // The cut runs from minute 15 to minute 135, and the street's normal load is 47 kW.
 func TestAfterADeepDeratingHomesNeitherChillNorComeBackInStep(t *testing.T) {
+	short.Skip(t)
 	const coldestAllowed = 19
 	quiet := newRig(t, 1, 20)
 	quiet.metered(8*60, usualOther)

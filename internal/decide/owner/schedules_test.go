@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -78,6 +79,7 @@ func TestAnExclusionInAnOutageIsOutstandingUntilPowerReturns(t *testing.T) {
 }
 
 func TestATighterFloorReachesAScheduleEvenInAFreeze(t *testing.T) {
+	short.Skip(t)
 	r := newRoomyStandingStreet(t, 3000)
 	near, away := r.homes[0], r.homes[1]
 	away.deaf, away.mute = true, true
@@ -203,6 +205,7 @@ func TestEveryPlanAfterATakeOverNamesThePowerCut(t *testing.T) {
 }
 
 func TestAnExclusionEndsAPickupThatARestoreLost(t *testing.T) {
+	short.Skip(t)
 	for name, exclude := range exclusions {
 		for _, outage := range []int{60, 300} {
 			r := newRoomyStandingStreet(t, 30)

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -35,6 +36,7 @@ func (r *rig) allowEvents(events int32) {
 }
 
 func TestAnEventOnNamedTransformersIsGivenByThemBesideTheirNeighboursEvent(t *testing.T) {
+	short.Skip(t)
 	for _, around := range []protocol.Minute{0, 30} {
 		r, twin := newOneFeeder(t, 8), newOneFeeder(t, 8)
 		order := r.admit(1, 45, 60, 700, naming("t0"))
@@ -145,6 +147,7 @@ func replacing(event protocol.EventID) func(*shard.Order) {
 }
 
 func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
+	short.Skip(t)
 	r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
 	for _, r := range []*rig{r, fresh} {
 		for _, h := range r.homes[10:] {
@@ -252,6 +255,7 @@ func TestLimitsThatAreSetWeeksAfterAnEventCountIt(t *testing.T) {
 }
 
 func TestAnEventOnOneTransformerInsideAWiderOneIsReportedInFull(t *testing.T) {
+	short.Skip(t)
 	for _, named := range []protocol.EventID{1, 2} {
 		r := newOneFeeder(t, 8)
 		for id := protocol.EventID(1); id <= 2; id++ {
@@ -280,6 +284,7 @@ func TestASmallAskOfOneTransformerTakesFewOfItsHomes(t *testing.T) {
 }
 
 func TestHomesAtTheirLimitRecoverThroughAnEventThatSparesThem(t *testing.T) {
+	short.Skip(t)
 	var drawn [2]float64
 	for i := range drawn {
 		r := newOneFeeder(t, 6)
@@ -308,6 +313,7 @@ func TestAnUnenrolledHomeIsBookedForNoLaterEvent(t *testing.T) {
 }
 
 func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
+	short.Skip(t)
 	r := newOneFeeder(t, 6)
 	r.allowEvents(2)
 	r.admit(1, 5, 60, 3000, naming("t0", "t1"))
@@ -325,6 +331,7 @@ func TestWhatSharedHomesMakeUpIsReportedForTheEventThatNeedsIt(t *testing.T) {
 }
 
 func TestACallThatNoHomeMayServeIsRefused(t *testing.T) {
+	short.Skip(t)
 	r := newOneFeeder(t, 3)
 	r.each(r.upgrade)
 	r.allowEvents(2)

@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -102,6 +103,7 @@ func (r *rig) drawnBy(from, until protocol.Minute) (quarters []protocol.Watts) {
 }
 
 func TestCancelInAFreezeLeavesAnOverlappingPromiseWhole(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		standing, cancelled protocol.Watts
 		batteries           int

@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 // A new owner ends turns that are no longer needed, as it would those of an ended order.
 func TestANewOwnerRaisesNoNotInForceUnderAnOrderThatStands(t *testing.T) {
+	short.Skip(t)
 	for _, less := range []protocol.Watts{0, carStreetOther / 2, carStreetOther} {
 		t.Run(fmt.Sprint(less), func(t *testing.T) {
 			t.Parallel()

@@ -8,10 +8,12 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestAHeaterThatHadStoppedBeforeTheCutIsNotPaid(t *testing.T) {
+	short.Skip(t)
 	for _, minutesBefore := range []int{5, 60, 180} {
 		t.Run(fmt.Sprint(minutesBefore), func(t *testing.T) {
 			t.Parallel()
@@ -43,6 +45,7 @@ func TestAHeaterThatHadStoppedBeforeTheCutIsNotPaid(t *testing.T) {
 }
 
 func TestHeatersThatAreSwitchedOffInACutLeaveTheirTurnsToNeighbours(t *testing.T) {
+	short.Skip(t)
 	for name, c := range map[string]struct {
 		before, within int
 		highest        protocol.Watts
@@ -95,6 +98,7 @@ func TestHeatersThatAreSwitchedOffInACutLeaveTheirTurnsToNeighbours(t *testing.T
 }
 
 func TestAStoppedHeaterIsLetGoAndNotPaidWhereTurnsAreScarce(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{65_000, 68_000, 72_000} {
 		for _, ranBefore := range []int{0, 30, 6 * 60} {
 			t.Run(fmt.Sprint(limit, " W, after ", ranBefore), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // callShortCut admits a cut of 20 minutes that is deep enough to need most of the homes.
@@ -32,6 +33,7 @@ func (r *rig) credit(h *home) float64 {
 }
 
 func TestAStoppedHeaterIsNotPaidForMinutesThatWentUnseen(t *testing.T) {
+	short.Skip(t)
 	for name, mishap := range map[string]func(*rig, []*home){
 		"a failover": func(r *rig, _ []*home) { r.failOver() },
 		"silence": func(r *rig, stopped []*home) {
@@ -68,6 +70,7 @@ func TestAStoppedHeaterIsNotPaidForMinutesThatWentUnseen(t *testing.T) {
 }
 
 func TestAHeaterThatRanUntilItWasHeldKeepsItsCredit(t *testing.T) {
+	short.Skip(t)
 	for name, mishap := range map[string]func(*rig){"no mishap": func(*rig) {}, "a failover": (*rig).failOver} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -96,6 +99,7 @@ func TestAHeaterThatRanUntilItWasHeldKeepsItsCredit(t *testing.T) {
 }
 
 func TestAFailoverDoesNotLoseAStopThatCameJustBeforeTheCut(t *testing.T) {
+	short.Skip(t)
 	for sinceSave := 0; sinceSave < 15; sinceSave += 3 {
 		t.Run(fmt.Sprint(sinceSave), func(t *testing.T) {
 			t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -26,6 +27,7 @@ func newStormStreet(t *testing.T, backup protocol.WattHours, fillsAt protocol.Wa
 }
 
 func TestFillingForAStormNeitherAddsToACutNorTakesFromIt(t *testing.T) {
+	short.Skip(t)
 	for _, fillsAt := range []protocol.Watts{3000, 1000, 0} {
 		for _, c := range []struct {
 			after    int

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -17,6 +18,7 @@ func (r *rig) limitSupply(limit protocol.Watts) {
 }
 
 func TestABatteryIsPromisedOnlyWhatItsOwnerLetsItSupply(t *testing.T) {
+	short.Skip(t)
 	type outcome struct{ promised, reported float64 }
 	play := func(t *testing.T, spec device.BatterySpec, before, during func(*rig)) outcome {
 		r := newRig(t, 1, 20)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -21,6 +22,7 @@ func (r *rig) suspendWhole(orders ...shard.Order) {
 
 // These streets have no room to free every home at once, but have room for turns.
 func TestASuspensionReachesWarmHomesThatAreWellIntoTheCut(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{66_000, 72_000, 80_000} {
 		for _, into := range []int{20, 50} {
 			t.Run(fmt.Sprint(limit, " ", into), func(t *testing.T) {

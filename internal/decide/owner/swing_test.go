@@ -6,11 +6,13 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 // A neighbour under no plan draws its whole rating, not its mean, for as long as its thermostat calls.
 func TestReleasesLeaveRoomForAFreeThermostatToRun(t *testing.T) {
+	short.Skip(t)
 	for limit := protocol.Watts(66_000); limit < 69_000; limit += 1000 {
 		r, order := newStreet(t, limit)
 		r.edit(r.homes[0], func(row *grid.Home) { row.Medical = true })

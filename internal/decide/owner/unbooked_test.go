@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -97,6 +98,7 @@ func (r *rig) restoreAndSuspend(order shard.Order) {
 }
 
 func TestARestoreInPreheatingOverloadsNoTransformer(t *testing.T) {
+	short.Skip(t)
 	for limit := protocol.Watts(60_800); limit < 70_000; limit += 2000 {
 		for _, before := range []int{15, 25, 35} {
 			r := newRig(t, 1, 20)
@@ -127,6 +129,7 @@ func heldBesideSilent(t *testing.T, silent int) (notices []protocol.Minute) {
 }
 
 func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
+	short.Skip(t)
 	for silent := 3; silent <= 6; silent++ {
 		if notices := heldBesideSilent(t, silent); len(notices) > 0 {
 			t.Errorf("beside %d silent homes, some are held off after %v minutes' notice", silent, notices)
@@ -136,6 +139,7 @@ func TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes(t *testing.T) {
 
 // Expected to fail: a fault that is still open. Once no home in touch is held, assert that instead.
 func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
+	short.Skip(t)
 	r, order := newSuspendedStreet(t, 10, 200)
 	r.run(int(order.Start - r.minute(0)))
 	if !slices.ContainsFunc(r.homes[10:], func(h *home) bool { return h.heldOff(order.Start, order.End) > 60 }) {
@@ -147,6 +151,7 @@ func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 
 // The aim that every home with room is spared is expected to fail: see journal/bugs/suspended_event_cuts_beside_many_silent.md.
 func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testing.T) {
+	short.Skip(t)
 	const silent, normal, known = 10, 1360, 3
 	r, order := newSuspendedStreet(t, silent, 200)
 	r.run(int(order.Start - r.minute(0)))
@@ -160,6 +165,7 @@ func TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom(t *testi
 
 // Lost plans could give every silent home a turn at once, so only what that leaves can be given back.
 func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.T) {
+	short.Skip(t)
 	const silent = 10
 	r, order := newSuspendedStreet(t, silent, 200)
 	if r.run(2); !r.alarmed("not_in_force", "t0") {
@@ -173,6 +179,7 @@ func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.
 }
 
 func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
+	short.Skip(t)
 	for limit := protocol.Watts(66_000); limit <= 78_000; limit += 2000 {
 		for _, wait := range []int{0, 10, 25, 60} {
 			r := newRestoredStreet(t, limit, false)

@@ -16,6 +16,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/story"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -121,6 +122,7 @@ func (r *rig) readEverything(event protocol.EventID) {
 }
 
 func TestNonsenseFromDevicesAndMetersStopsNoShard(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(*wildSeeds) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -46,6 +47,7 @@ func (s *street) garble(tr *testTransformer, home *testHome, flaw func(*protocol
 
 // Each seed runs twin streets, and corrupts one heater behind each transformer of one.
 func TestACorruptDeviceIsNamedAndCostsOnlyItsOwnKW(t *testing.T) {
+	short.Skip(t)
 	const rated, watched = 3000, 300 // watts; minutes, which hold a whole cycle of any thermostat
 	for seed := range uint64(*corruptionSeeds / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

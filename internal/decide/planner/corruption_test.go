@@ -11,6 +11,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -161,6 +162,7 @@ type rise struct {
 
 // Each seed runs twin streets, and corrupts either the forecast or half of the meters of one.
 func TestCorruptDataRaisesNoHeadroomAndIsNamed(t *testing.T) {
+	short.Skip(t)
 	for seed := range max(uint64(*corruptionSeeds), slices.Max(slightlyLow)+1) {
 		known := slices.Contains(slightlyLow, seed)
 		if seed >= uint64(*corruptionSeeds) && !known && !slices.Contains(hiddenSurges, seed) {

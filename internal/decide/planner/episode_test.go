@@ -3,10 +3,12 @@ package planner
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestOnlyDevicesThatKnowEpisodesGetASecondCutBeforeTheFirstIsOver(t *testing.T) {
+	short.Skip(t)
 	for name, every := range map[string]int{"all": 1, "half": 2, "none": 1000} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

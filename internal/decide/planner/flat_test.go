@@ -1,8 +1,13 @@
 package planner
 
-import "testing"
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
+)
 
 func TestASectionThatGivesNothingDoesNotRecoverInTheCut(t *testing.T) {
+	short.Skip(t)
 	s, twin := newStreet(t, 10, roomy, 0), newStreet(t, 10, roomy, 0)
 	first := s.order(10, 90, 1000)
 	s.call(first)

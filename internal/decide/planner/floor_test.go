@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -36,6 +37,7 @@ func callOnce(t *testing.T, limit protocol.Watts, length protocol.Minute) (s *st
 }
 
 func TestALatecomersOnlyPlanTakesNoHomeToItsFloor(t *testing.T) {
+	short.Skip(t)
 	for length, least := range map[protocol.Minute]protocol.Watts{60: 800, 180: 300} {
 		s, firm := callOnce(t, 49_000, length)
 		var chilled int
@@ -51,6 +53,7 @@ func TestALatecomersOnlyPlanTakesNoHomeToItsFloor(t *testing.T) {
 }
 
 func TestHomesThatAreLetGoDoNotComeBackInStep(t *testing.T) {
+	short.Skip(t)
 	s, firm := callOnce(t, 45_000, 60)
 	twin := newStreet(t, 20, 45_000, 0, alike)
 	twin.coastUntil(s.now)
@@ -61,6 +64,7 @@ func TestHomesThatAreLetGoDoNotComeBackInStep(t *testing.T) {
 }
 
 func TestOnATightStreetNoAskGetsLessThanASmallerOrALargerCould(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, 48_000, 0, alike)
 	for _, notice := range []protocol.Minute{10, 150} {
 		var asks, got []protocol.Watts
@@ -77,6 +81,7 @@ func TestOnATightStreetNoAskGetsLessThanASmallerOrALargerCould(t *testing.T) {
 }
 
 func TestATransformerWithHundredsOfHomesCutsAndRecovers(t *testing.T) {
+	short.Skip(t)
 	const homes = 300
 	s := buildStreetOf(t, 1, homes, homes*3500, 10)
 	s.runUntil(evening)
@@ -99,6 +104,7 @@ func (s littleKnown) Outlook() *forecast.Outlook {
 }
 
 func TestUnknownHomesLeaveFirstPlansOneByOne(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 20, 48_000, 0, alike)
 	order := s.order(10, 180, 1500)
 	var plans, early int

@@ -3,10 +3,12 @@ package planner
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestWhatHomesWouldDoAnywayIsNotPromised(t *testing.T) {
+	short.Skip(t)
 	for name, habit := range map[string]func(*testHome){
 		"batteries cover the evening":            func(h *testHome) { h.ownUse = 1000 },
 		"homes warm up during the cut":           func(h *testHome) { h.awayFrom, h.awayUntil = 8*60, 18*60 },
@@ -52,6 +54,7 @@ func (h *testHome) ownPower(m protocol.Minute, load, charging protocol.Watts) pr
 }
 
 func TestABatterysNightChargingWaitsForColdHomes(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStreet(t, 10, 52_000, 10, func(h *testHome) { h.ownUse = 5000 })
 	order := s.order(10, 180, 3000)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -32,6 +33,7 @@ func TestNoPlanWithholdsHeatBelowTwelveDegrees(t *testing.T) {
 }
 
 func TestOneHomeThatIsFarTooColdCostsOnlyItsOwnPower(t *testing.T) {
+	short.Skip(t)
 	offer := func(cold bool) protocol.Watts {
 		s := newStreet(t, 2, roomy, 0)
 		if cold {
@@ -46,6 +48,7 @@ func TestOneHomeThatIsFarTooColdCostsOnlyItsOwnPower(t *testing.T) {
 }
 
 func TestEveryBoostHasAHoldAfterIt(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	order := s.order(90, 180, 3000)
 	s.call(order)

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestARecoveryWithTimeToSpareStaysFurtherUnderThePeak(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s := newStreet(t, 40, roomy, 5)
 	order := s.order(10, 180, 1000)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -22,6 +23,7 @@ func (s *street) shed(position int, length protocol.Minute) Offer {
 }
 
 func TestNoAskGetsMuchLessThanAnotherCould(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, 49_000, 0, flatLoad)
 	check := func(notice, length protocol.Minute) {
 		asks := []protocol.Watts{100, 300, 500, 600, 700, 800, 1000, 1200, 100_000}
@@ -46,6 +48,7 @@ func TestNoAskGetsMuchLessThanAnotherCould(t *testing.T) {
 }
 
 func TestNoticeDoesNotLowerAnOffer(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, 49_000, 0, flatLoad)
 	if short, long := s.offer(s.order(10, 120, 1500)).Firm, s.offer(s.order(150, 120, 1500)).Firm; long < short*97/100 {
 		t.Errorf("%d W are offered in ten minutes, and %d W in 150", short, long)
@@ -53,6 +56,7 @@ func TestNoticeDoesNotLowerAnOffer(t *testing.T) {
 }
 
 func TestATinyAskHoldsOnlyAFewHomes(t *testing.T) {
+	short.Skip(t)
 	for length, most := range map[protocol.Minute]int{30: 3, 180: 12} {
 		s := newStreet(t, 2, roomy, 0)
 		order := s.order(10, length, 10)
@@ -74,6 +78,7 @@ func TestATinyAskHoldsOnlyAFewHomes(t *testing.T) {
 }
 
 func TestARefusalNamesTheCeilingThatCausedIt(t *testing.T) {
+	short.Skip(t)
 	for _, token := range []bool{false, true} {
 		s := newStreet(t, 5, roomy, 0, flatLoad)
 		if token {
@@ -89,6 +94,7 @@ func TestARefusalNamesTheCeilingThatCausedIt(t *testing.T) {
 }
 
 func TestNoOtherOrderLiftsACeiling(t *testing.T) {
+	short.Skip(t)
 	for name, other := range map[string]func(*street){
 		"a shed that ends with it": func(s *street) { s.shed(0, 39) },
 		"a longer shed":            func(s *street) { s.shed(0, 90) },
@@ -105,6 +111,7 @@ func TestNoOtherOrderLiftsACeiling(t *testing.T) {
 }
 
 func TestAShedLeavesTheRestOfItsFeederToOtherCalls(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 25, roomy, 0, flatLoad)
 	s.shed(0, 120)
 	s.runUntil(s.now + 2)
@@ -117,6 +124,7 @@ func TestAShedLeavesTheRestOfItsFeederToOtherCalls(t *testing.T) {
 }
 
 func TestAShedPutsOffNoOtherTransformersRecovery(t *testing.T) {
+	short.Skip(t)
 	free := func(shed bool) (sum protocol.Minute) {
 		s := newStreet(t, 10, 58_000, 0, flatLoad)
 		s.call(s.order(6, 30, 1000))
@@ -139,6 +147,7 @@ func TestAShedPutsOffNoOtherTransformersRecovery(t *testing.T) {
 }
 
 func TestAShedIsPromisedAndExpectedWhatItsOwnHomesGive(t *testing.T) {
+	short.Skip(t)
 	for position := range 6 {
 		s := newStreet(t, 6, roomy, 0, flatLoad)
 		s.runUntil(evening + 7*protocol.Minute(position))
@@ -185,6 +194,7 @@ func TestNewHomesAreNotPromisedAllThatTheDefaultModelDraws(t *testing.T) {
 }
 
 func TestAPromiseGoesByTheWarmerOfTwoForecasts(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	s.models.SetWeather(grid.Weather{Zone: "zone", Points: []grid.Temperature{{At: s.now, Outdoor: outdoors * 100}, {At: s.now + 3000, Outdoor: outdoors * 100}}})
 	earlier := s.order(6*60, 30, 800)
@@ -204,6 +214,7 @@ func TestAPromiseGoesByTheWarmerOfTwoForecasts(t *testing.T) {
 }
 
 func TestAnOptOutTakesAHomeOnlyOutOfTheEventsThatItTouches(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	tonight, later := s.order(15, 30, 900), s.order(11*60, 60, 200)
 	away := grid.Span{From: later.End + 30, Until: later.Start + protocol.Horizon}
@@ -231,6 +242,7 @@ func TestAnOptOutTakesAHomeOnlyOutOfTheEventsThatItTouches(t *testing.T) {
 }
 
 func TestBatteriesAreNotPromisedTheBurstsThatTheirLimitsCutOff(t *testing.T) {
+	short.Skip(t)
 	bursty := func(h *testHome) { h.bursty = true }
 	s, twin := newStreet(t, 10, 2*roomy, 1, bursty), newStreet(t, 10, 2*roomy, 1, bursty)
 	order := s.order(10, 60, 1700)
@@ -246,6 +258,7 @@ func TestBatteriesAreNotPromisedTheBurstsThatTheirLimitsCutOff(t *testing.T) {
 
 // An overriding home draws extra only until it has caught up, however long the cut goes on.
 func TestAVeryLongCutIsOfferedWhatItDelivers(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	order := s.order(10, 12*60, 200)
 	promised := float64(s.call(order).Firm) / float64(s.homes())
@@ -257,6 +270,7 @@ func TestAVeryLongCutIsOfferedWhatItDelivers(t *testing.T) {
 }
 
 func TestWhereAnotherEventLeavesLittleNoAskGetsMoreThanIsAvailable(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		limit, standing protocol.Watts
 		before, length  protocol.Minute
@@ -281,6 +295,7 @@ func TestWhereAnotherEventLeavesLittleNoAskGetsMoreThanIsAvailable(t *testing.T)
 
 // A new owner, or one that has stalled, has heard only from a few devices when it makes its first round.
 func TestHomesThatReturnFromSilenceAreHeldOnlyIfNeeded(t *testing.T) {
+	short.Skip(t)
 	for _, ask := range []protocol.Watts{10, 100} {
 		planned := func(silence bool) (count int) {
 			s := newStreet(t, 10, roomy, 0)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -15,6 +16,7 @@ import (
 // sees, with a linear program that knows every house. The program may also run a heater
 // at part power and needs no reserve, so no controller can beat it.
 func TestFirmCutIsNearTheOptimum(t *testing.T) {
+	short.Skip(t)
 	if _, err := exec.LookPath("cbc"); err != nil {
 		t.Skip("needs the cbc solver")
 	}

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -19,6 +20,7 @@ const (
 )
 
 func TestEventDeliversAboutWhatWasAsked(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 20, roomy, 7)
 	order := s.order(10, 120, 600)
 	if offer := s.call(order); offer.Firm != order.Ask {
@@ -36,6 +38,7 @@ func TestEventDeliversAboutWhatWasAsked(t *testing.T) {
 }
 
 func TestTooLargeAnAskIsScaledDownToWhatIsDelivered(t *testing.T) {
+	short.Skip(t)
 	for _, transformers := range []int{5, 20, constraint.SmallFeeder / 20} {
 		t.Run(fmt.Sprint(20*transformers, " homes"), func(t *testing.T) { testScaledDown(t, transformers) })
 	}
@@ -64,6 +67,7 @@ func testScaledDown(t *testing.T, transformers int) {
 }
 
 func TestFirstPlansKeepThePromiseIfTheyAreTheLast(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{roomy, tight} {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) { testFirstPlansAlone(t, newStreet(t, 10, limit, 7)) })
 	}
@@ -81,6 +85,7 @@ func testFirstPlansAlone(t *testing.T, s *street) {
 }
 
 func TestRestartsAndEndsAreStaggered(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	for _, p := range s.call(s.order(10, 120, 1500)).Proposals {
 		restarts, ends := map[protocol.Minute]int{}, map[protocol.Minute]int{}
@@ -102,6 +107,7 @@ func TestRestartsAndEndsAreStaggered(t *testing.T) {
 }
 
 func TestOfferChangesNothing(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 3, roomy, 7)
 	order := s.order(10, 120, 900)
 	first := s.planner.Offer(s.now.Start(), s, nil, order)
@@ -111,6 +117,7 @@ func TestOfferChangesNothing(t *testing.T) {
 }
 
 func TestExcludedHomesGetNoPlan(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 2, roomy, 1)
 	order := s.order(10, 120, 3000)
 	homes := s.transformers[0].homes
@@ -127,6 +134,7 @@ func TestExcludedHomesGetNoPlan(t *testing.T) {
 }
 
 func TestTransformerWithNoRoomToRepayIsLeftAlone(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 6, roomy, 0)
 	s.transformers[0].limit = 36_000
 	order := s.order(10, 120, 500)
@@ -140,6 +148,7 @@ func TestTransformerWithNoRoomToRepayIsLeftAlone(t *testing.T) {
 }
 
 func TestReturningDeviceJoinsWithinAMinute(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	home := s.transformers[1].homes[3]
 	home.silent = true
@@ -156,6 +165,7 @@ func TestReturningDeviceJoinsWithinAMinute(t *testing.T) {
 }
 
 func TestReturningDeviceDoesNotWaitForItsNeighboursWaves(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, tight, 0)
 	home := s.transformers[1].homes[3]
 	home.silent = true
@@ -174,6 +184,7 @@ func TestReturningDeviceDoesNotWaitForItsNeighboursWaves(t *testing.T) {
 }
 
 func TestExtensionMovesEverySlotInWaves(t *testing.T) {
+	short.Skip(t)
 	for limit := tight - 2000; limit <= tight+4000; limit += 2000 {
 		t.Run(fmt.Sprint(limit), func(t *testing.T) { testExtension(t, newStreet(t, 10, limit, 0)) })
 	}
@@ -199,6 +210,7 @@ func testExtension(t *testing.T, s *street) {
 }
 
 func TestCancellationStartsRecoveryAtOnce(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	s.call(s.order(10, 180, 900))
 	s.runUntil(evening + 130)
@@ -213,6 +225,7 @@ func TestCancellationStartsRecoveryAtOnce(t *testing.T) {
 }
 
 func TestCancellationBeforeTheStartReleasesEveryDevice(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, tight, 5)
 	s.call(s.order(30, 120, 900))
 	s.runUntil(evening + 15)
@@ -228,6 +241,7 @@ func TestCancellationBeforeTheStartReleasesEveryDevice(t *testing.T) {
 }
 
 func TestOverlappingAsksAddUpAndNothingIsPromisedTwice(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 20, roomy, 0)
 	first := s.call(s.order(10, 120, 400))
 	s.runUntil(evening + 30)
@@ -241,6 +255,7 @@ func TestOverlappingAsksAddUpAndNothingIsPromisedTwice(t *testing.T) {
 }
 
 func TestShedHoldsOneTransformerOnly(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 3, roomy, 0)
 	order := s.order(0, 45, 0)
 	order.Only, order.Shed = []int{1}, true
@@ -256,6 +271,7 @@ func TestShedHoldsOneTransformerOnly(t *testing.T) {
 }
 
 func TestDeratingWithdrawsTurns(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	order := s.order(10, 120, 900)
 	s.call(order)
@@ -270,6 +286,7 @@ func TestDeratingWithdrawsTurns(t *testing.T) {
 }
 
 func TestBurdenedHomesGiveLess(t *testing.T) {
+	short.Skip(t)
 	coldest := func(burden protocol.Minute) (sum float64) {
 		s := newStreet(t, 5, roomy, 0)
 		for _, tr := range s.transformers {
@@ -302,6 +319,7 @@ func BenchmarkOffer(b *testing.B) {
 }
 
 func TestNoticeIsUsedToPreheat(t *testing.T) {
+	short.Skip(t)
 	firm := func(notice protocol.Minute) float64 {
 		s := newStreet(t, 10, roomy, 0)
 		s.runUntil(evening + 23*60 - notice)
@@ -319,6 +337,7 @@ func TestNoticeIsUsedToPreheat(t *testing.T) {
 }
 
 func TestTomorrowCanBeOfferedDuringTodaysEvent(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	s.call(s.order(10, 120, 500))
 	s.runUntil(evening + 70)
@@ -335,6 +354,7 @@ func TestTomorrowCanBeOfferedDuringTodaysEvent(t *testing.T) {
 }
 
 func TestSmallAskLeavesMostHomesAlone(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 40, roomy, 0)
 	order := s.order(10, 60, 100)
 	if offer := s.call(order); offer.Firm != order.Ask || s.plans > s.homes()/2 {
@@ -349,6 +369,7 @@ func TestSmallAskLeavesMostHomesAlone(t *testing.T) {
 }
 
 func TestHomeThatBecomesMedicalIsBroughtOut(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	s.call(s.order(10, 180, 3000))
 	s.runUntil(evening + 100)
@@ -362,6 +383,7 @@ func TestHomeThatBecomesMedicalIsBroughtOut(t *testing.T) {
 }
 
 func TestShortCutIsNotTakenWhereRoomToRepayItComesTooLate(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, tight-10_000, 4)
 	if offer := s.call(s.order(10, 20, 3000)); offer.Firm != 0 || offer.Shares[0].Bound != BoundHeadroom {
 		t.Errorf("%d W are offered, and the limit is %v", offer.Firm, offer.Shares[0].Bound)
@@ -369,6 +391,7 @@ func TestShortCutIsNotTakenWhereRoomToRepayItComesTooLate(t *testing.T) {
 }
 
 func TestShortCutEarnsOnlyAShortHold(t *testing.T) {
+	short.Skip(t)
 	for limit := tight - 5000; limit <= tight; limit += 5000 {
 		s := newStreet(t, 10, limit, 4)
 		order := s.order(10, 20, 3000)
@@ -391,6 +414,7 @@ func TestShortCutEarnsOnlyAShortHold(t *testing.T) {
 }
 
 func TestNoticeGivesAFourHourCutItsDepthWhereNobodyOverrides(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	s.models.SetPastOverrides(0, 20_000)
 	s.runUntil(evening + 20*60)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -31,6 +32,7 @@ func (s *street) wantGivenFrom(order Order, from protocol.Minute) {
 }
 
 func TestHomesThatReturnWithStalePlansKeepThePromise(t *testing.T) {
+	short.Skip(t)
 	changes := map[string]func(orders []Order) []Order{
 		"extension": func(orders []Order) []Order {
 			o := &orders[0]
@@ -65,6 +67,7 @@ func TestHomesThatReturnWithStalePlansKeepThePromise(t *testing.T) {
 }
 
 func TestAMildDeratingKeepsThePromise(t *testing.T) {
+	short.Skip(t)
 	for _, minute := range []protocol.Minute{-5, 5, 14, 20, 27} {
 		for _, limit := range []protocol.Watts{50_000, 52_000, 55_000} {
 			t.Run(fmt.Sprint(minute, "/", limit), func(t *testing.T) {
@@ -86,6 +89,7 @@ func TestAMildDeratingKeepsThePromise(t *testing.T) {
 
 // The plans that homes return with hold many of them off for longer than they could bear on top of a longer cut.
 func TestAPromiseKeepsNoHeatFromAReturningHomeThatNeedsIt(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 4, roomy, 0)
 	s.call(s.order(10, 180, 3000))
 	order := &s.orders[0]
@@ -109,6 +113,7 @@ func TestAPromiseKeepsNoHeatFromAReturningHomeThatNeedsIt(t *testing.T) {
 
 // With no event these transformers carry about 44 kW all night, so the new limits leave no room to warm homes again.
 func TestADeratingCallsOffACutThatCannotBeRepaid(t *testing.T) {
+	short.Skip(t)
 	cases := []struct {
 		length, minute protocol.Minute
 		limit          protocol.Watts
@@ -128,6 +133,7 @@ func TestADeratingCallsOffACutThatCannotBeRepaid(t *testing.T) {
 }
 
 func TestComfortComesBeforeThePromiseWhereADeratingLeavesLittleRoom(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{46_000, 47_000, 48_000} {
 		if fall := fallAfterDerating(t, 120, -5, limit); fall > 1.95 {
 			t.Errorf("under a limit of %d W, a home fell by %.2f °C", limit, fall)

@@ -4,12 +4,14 @@ import (
 	"reflect"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func (s *street) problem() Problem { return Problem{Now: s.now.Start(), Section: s, Asks: s.orders} }
 
 func TestAShapedAskIsCutToItsShape(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	order := s.order(10, 120, 900)
 	middle := order.Start + 60
@@ -25,6 +27,7 @@ func TestAShapedAskIsCutToItsShape(t *testing.T) {
 }
 
 func TestLimitsBoundRecovery(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	order := s.order(10, 180, 0)
 	whole, _ := Capacity(s.problem(), order)
@@ -42,6 +45,7 @@ func TestLimitsBoundRecovery(t *testing.T) {
 }
 
 func TestAnAskGetsTheLesserOfItselfAndOneCapacityAfterFewSimulations(t *testing.T) {
+	short.Skip(t)
 	const mostSimulations = 24
 	for _, limit := range []protocol.Watts{49_000, roomy} {
 		s := newStreet(t, 10, limit, 4)
@@ -58,6 +62,7 @@ func TestAnAskGetsTheLesserOfItselfAndOneCapacityAfterFewSimulations(t *testing.
 }
 
 func TestAnOfferToAnotherAskIsTheSameWithTheSizingOfTheFirstAndTakesLessWork(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{49_000, roomy} {
 		s := newStreet(t, 10, limit, 4)
 		sized := s.problem()

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -14,6 +15,7 @@ func (s *street) forecastDays(days protocol.Minute) {
 }
 
 func TestASectionOfALargeEventKeepsLessInHandThanItWouldAlone(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	s.models.SetPastOverrides(0, 20_000)
 	order := s.order(10, 60, 100_000)
@@ -26,6 +28,7 @@ func TestASectionOfALargeEventKeepsLessInHandThanItWouldAlone(t *testing.T) {
 }
 
 func TestTheMarginGrowsWithTheForecastsRange(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	share := func(days protocol.Minute) float64 {
 		offer := s.offer(s.order(days*protocol.Horizon+10, 120, 100_000))

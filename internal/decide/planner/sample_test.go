@@ -3,10 +3,12 @@ package planner
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestASectionOfALargeEventOffersAsMuchAfterSearchingOnASample(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, limit := range []protocol.Watts{49_000, roomy} {
 		s := newStreet(t, 60, limit, 4)

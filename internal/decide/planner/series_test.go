@@ -5,10 +5,12 @@ import (
 
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
 func TestPeaksAskedForTogetherShareWhatThereIs(t *testing.T) {
+	short.Skip(t)
 	promise := func(together bool) (a, b protocol.Watts) {
 		s := newStreet(t, 5, tight, 0)
 		first, second := s.order(24*60, 180, 2000), s.order(28*60, 180, 2000)
@@ -26,6 +28,7 @@ func TestPeaksAskedForTogetherShareWhatThereIs(t *testing.T) {
 }
 
 func TestAPeerThatWantsLittleCostsNothing(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	first := s.order(20*60, 180, 2000)
 	alone := Propose(s.problem(), first)
@@ -36,6 +39,7 @@ func TestAPeerThatWantsLittleCostsNothing(t *testing.T) {
 }
 
 func TestAPeakIsPromisedOnItsOwnDaysWeatherWhateverComesBeforeIt(t *testing.T) {
+	short.Skip(t)
 	promise := func(thaw protocol.CentiC) protocol.Watts {
 		s := newStreet(t, 5, roomy, 0)
 		before, order := s.order(34*60, 240, 200), s.order(49*60, 240, 2000)
@@ -52,6 +56,7 @@ func TestAPeakIsPromisedOnItsOwnDaysWeatherWhateverComesBeforeIt(t *testing.T) {
 }
 
 func TestAReplanJustBeforeACutKeepsItsBoost(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	order := s.order(150, 300, 2000)
 	s.call(order)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -17,6 +18,7 @@ func (s *street) wantGiven(order Order) {
 }
 
 func TestAPromiseIsExpectedInEveryMinuteOfPreheating(t *testing.T) {
+	short.Skip(t)
 	for _, longer := range []protocol.Millis{0, 10 * protocol.OneMinute} {
 		for _, notice := range []protocol.Minute{25, 30} {
 			t.Run(fmt.Sprint(longer, "/", notice), func(t *testing.T) {
@@ -36,6 +38,7 @@ func TestAPromiseIsExpectedInEveryMinuteOfPreheating(t *testing.T) {
 }
 
 func TestAnExtensionJustBeforeACutTakesNothingFromItsStart(t *testing.T) {
+	short.Skip(t)
 	for ahead := protocol.Minute(3); ahead < 10; ahead++ {
 		t.Run(fmt.Sprint(ahead), func(t *testing.T) {
 			t.Parallel()
@@ -50,6 +53,7 @@ func TestAnExtensionJustBeforeACutTakesNothingFromItsStart(t *testing.T) {
 }
 
 func TestACancelJustBeforeAnOverlappingCutTakesNothingFromThat(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 3, roomy, 0)
 	s.call(s.order(25, 60, 500))
 	s.runUntil(s.now + 2)

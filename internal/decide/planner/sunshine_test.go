@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -34,6 +35,7 @@ func (s snowed) LaterOutlook(at protocol.Instant) *forecast.Outlook {
 }
 
 func TestSunshineThatIsHeldBackIsCountedOnce(t *testing.T) {
+	short.Skip(t)
 	var room [2]protocol.Watts
 	for i, solar := range []protocol.Watts{20_000, 35_000} {
 		s := newStreet(t, 1, 60_000, 0, flatLoad)
@@ -53,6 +55,7 @@ func TestSunshineThatIsHeldBackIsCountedOnce(t *testing.T) {
 }
 
 func TestAStreetRecoversAloneUnderItsLimitThoughMuchRoomIsHeldBack(t *testing.T) {
+	short.Skip(t)
 	for _, limit := range []protocol.Watts{52_000, 56_000} {
 		s := newStreet(t, 1, limit, 0, flatLoad)
 		order := s.order(20, 150, 1200)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -22,6 +23,7 @@ func (s *street) wantKept(order Order) {
 }
 
 func TestTomorrowIsPromisedOnceWhileTodaysEventRuns(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	s.forecastDays(2)
 	s.call(s.order(10, 120, 500))
@@ -53,6 +55,7 @@ func TestAPromiseThatBeginsInACallsLastMinutesIsNotMadeAgain(t *testing.T) {
 }
 
 func TestEarlierCallLeavesALaterPromiseItsHeat(t *testing.T) {
+	short.Skip(t)
 	// The night has no peak to recover under, so the ceiling is raised.
 	all := func(s *street, notice protocol.Minute) Order {
 		order := s.order(notice, 180, 3000)
@@ -74,6 +77,7 @@ func TestEarlierCallLeavesALaterPromiseItsHeat(t *testing.T) {
 }
 
 func TestCallThatLowersNothingIsNotCapped(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	s.call(s.order(13*60, 120, 600))
 	order := s.order(10, 120, 600)
@@ -98,6 +102,7 @@ func TestPlansNameTheEventsThatMatterSoonest(t *testing.T) {
 }
 
 func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	offer := s.call(s.order(5*60, 120, 900))
 	s.runUntil(evening + 30)
@@ -126,6 +131,7 @@ func TestExpectationFallsWhenHomesAreTakenOut(t *testing.T) {
 }
 
 func TestCallBeyondWhatCanBeSimulatedIsRefusedWithThatReason(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 5, roomy, 0)
 	s.call(s.order(120, 720, 100))
 	s.call(s.order(49*60+30, 720, 100))
@@ -164,6 +170,7 @@ func BenchmarkOfferBeside(b *testing.B) {
 }
 
 func TestTodaysCallIsDeliveredWhateverIsBookedForLater(t *testing.T) {
+	short.Skip(t)
 	for _, notice := range []protocol.Minute{9 * 60, 13 * 60, 23 * 60} {
 		s := newStreet(t, 10, roomy, 0)
 		later := s.order(notice, 120, 500)
@@ -182,6 +189,7 @@ func TestTodaysCallIsDeliveredWhateverIsBookedForLater(t *testing.T) {
 }
 
 func TestEventThatIsNotTouchedAddsNothingToAnOffer(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 10, roomy, 0)
 	order := s.order(17*60, 120, 3000)
 	order.Event = 2
@@ -193,6 +201,7 @@ func TestEventThatIsNotTouchedAddsNothingToAnOffer(t *testing.T) {
 }
 
 func TestAShedIsNotPromisedWhatAWiderEventHasTakenAlready(t *testing.T) {
+	short.Skip(t)
 	promised := func(besideEvent bool) protocol.Watts {
 		s := newStreet(t, 20, roomy, 0)
 		if besideEvent {
@@ -210,6 +219,7 @@ func TestAShedIsNotPromisedWhatAWiderEventHasTakenAlready(t *testing.T) {
 }
 
 func TestShedsPromiseOnlyWhatTheirOwnTransformerGives(t *testing.T) {
+	short.Skip(t)
 	s := newStreet(t, 20, roomy, 0)
 	s.call(s.order(10, 120, 300))
 	s.runUntil(evening + 30)

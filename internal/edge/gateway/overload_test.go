@@ -17,6 +17,7 @@ import (
 	"northmere.example/rebound/internal/edge/mqtt"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -110,6 +111,7 @@ func TestAGatewayWithNoServerSaysSo(t *testing.T) {
 }
 
 func TestIdleSocketsAreBoundedAndCannotLockDevicesOut(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 0)
 	const limit = 4
 	r.lobby.mu.Lock()
@@ -133,6 +135,7 @@ func TestIdleSocketsAreBoundedAndCannotLockDevicesOut(t *testing.T) {
 
 // Each device needs longer than anyone may stand in a full lobby, and newcomers never stop.
 func TestAStormOfSlowDevicesDrains(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t, 0)
 	r.lobby.mu.Lock()
 	r.lobby.limit = 2

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestOnlyPresentSamplesCountHoweverTheyAreWritten(t *testing.T) {
@@ -38,6 +39,7 @@ func TestAStepOfTheComputersClockDoesNotReachTheCharger(t *testing.T) {
 }
 
 func TestAChargerThatIgnoresTriggersIsReadAndStarted(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	started := make(chan bool, 1)
 	port := played(t, func(call frame) object {

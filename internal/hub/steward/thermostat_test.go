@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/hub/driver"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -74,6 +75,7 @@ func (w *wall) follow(t *testing.T, floorBelow protocol.CentiC, check func(proto
 }
 
 func TestAThermostatThatRoundsKeepsItsFloorAndItsResidentsSetting(t *testing.T) {
+	short.Skip(t)
 	for name, kind := range map[string]wall{
 		"whole °C in °F":         {scale: fahrenheit, takes: stepsOf(1, math.Round)},
 		"whole °C in °F, polled": {scale: fahrenheit, takes: stepsOf(1, math.Round), echo: protocol.OneMinute},

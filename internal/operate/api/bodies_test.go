@@ -8,10 +8,12 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestABodyThatCanOnlyBeRefusedCostsLittle(t *testing.T) {
+	short.Skip(t)
 	const size = 1<<20 - 100
 	list := func(item string, bytes int) string {
 		return "[" + strings.Repeat(item+",", bytes/(len(item)+1)) + item + "]"
@@ -40,6 +42,7 @@ func TestABodyThatCanOnlyBeRefusedCostsLittle(t *testing.T) {
 }
 
 func TestAStalledUploadDelaysNoOther(t *testing.T) {
+	short.Skip(t)
 	r := newRig(t)
 	r.importFleet = func(grid.Rows, bool) (schema.ImportResult, error) { return schema.ImportResult{}, nil }
 	const head = "--X\r\nContent-Disposition: form-data; name=\"transformers\"\r\n\r\ntransformer_id,feeder,kva\nt,f,50\n"

@@ -20,6 +20,7 @@ import (
 	"northmere.example/rebound/internal/operate/callers"
 	"northmere.example/rebound/internal/operate/openadr"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -49,6 +50,7 @@ func (w stalledReader) Write(p []byte) (int, error) {
 }
 
 func TestEveryReadWaitsForATurnAndACancelForNone(t *testing.T) {
+	short.Skip(t)
 	const flood = 300
 	_, text := newRig(t).send("GET /openapi.json", "", "")
 	bodies := map[string]string{"POST /v1/events/{event}/changes": `{"request_id":"r","by_min":5,"dry_run":true}`, "POST /v1/credentials": "{}"}

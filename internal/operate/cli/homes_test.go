@@ -5,9 +5,11 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestAnswersAboutHomesAndTransformers(t *testing.T) {
+	short.Skip(t)
 	admin := terminal{t, apitest.Start(t).ProfilePath()}
 	// The east's transformers are t3 to t5, with a nameplate of 49 kW, and h50 is behind one of them.
 	admin.expect(1, "", "transformer derate t3 --limit-kw 637", "637 kW is 13 times the 49 kW nameplate", "nothing was changed")

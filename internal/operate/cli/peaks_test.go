@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestDaysOfPeaksFromTheCommandLine(t *testing.T) {
+	short.Skip(t)
 	ana := terminal{t, apitest.Start(t).ProfilePath()}
 	ana.run("preview --scope east --start 19:00 --shape 30m=0.1,1h=0.009MW", "4.5 kW of the 4.5 kW asked", "9.0 kW of the 9.0 kW asked")
 	ana.expect(1, "", "event call --shape 1h", `"1h" is not a step`)

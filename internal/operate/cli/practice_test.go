@@ -13,10 +13,12 @@ import (
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestThePracticeFleetHasAPastAndGoesOnFromIt(t *testing.T) {
+	short.Skip(t)
 	t.Setenv(apitest.AsProgram, "1")
 	ctx, stop := context.WithCancel(t.Context())
 	out := t.TempDir()

@@ -8,11 +8,13 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 // The steps follow docs/protection.md.
 func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
+	short.Skip(t)
 	town := apitest.Start(t)
 	admin := terminal{t, town.ProfilePath()}
 	admin.run("transformer derate t4 --limit-kw 42 --yes", "is changed")

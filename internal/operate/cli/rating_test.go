@@ -5,10 +5,12 @@ import (
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
 func TestARatingIsAnsweredOnceAndGuardsOnlyWhatItNames(t *testing.T) {
+	short.Skip(t)
 	admin := apitest.Start(t).Admin
 	all, err := admin.Ratings(t.Context())
 	if err != nil {

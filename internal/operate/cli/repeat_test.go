@@ -18,6 +18,7 @@ import (
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -118,6 +119,7 @@ func (meanwhile slowYes) Read(p []byte) (int, error) {
 }
 
 func TestAYesIsForWhatWasShown(t *testing.T) {
+	short.Skip(t)
 	town := apitest.Start(t)
 	admin := terminal{t, town.ProfilePath()}
 	ratings, err := town.Admin.Ratings(t.Context())

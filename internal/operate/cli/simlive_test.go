@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/cli"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 const shortEvening = `
@@ -24,6 +25,7 @@ timeline:
 `
 
 func TestLiveRunSurvivesPowerLossAndItsHistoryChecks(t *testing.T) {
+	short.Skip(t)
 	t.Setenv(apitest.AsProgram, "1")
 	out := t.TempDir()
 	file := filepath.Join(out, "short.yaml")

@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/api/apitest"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestNoFlagDropsTheFirstOfTwoValues(t *testing.T) {
+	short.Skip(t)
 	admin := terminal{t, apitest.Start(t).ProfilePath()}
 	const transformers = " --transformers ../../../examples/fleet/transformers.csv"
 	admin.expect(2, "", "fleet import --transformers lost.csv"+transformers, "--transformers takes one value", "lost.csv")

@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -46,6 +47,7 @@ func (term terminal) run(line string, says ...string) string {
 
 // The steps follow docs/operator.md.
 func TestFromLoadingAFleetToSettlement(t *testing.T) {
+	short.Skip(t)
 	town, dir := apitest.Start(t), t.TempDir()
 	admin, ana := terminal{t, town.ProfilePath()}, terminal{t, filepath.Join(dir, "ana.json")}
 

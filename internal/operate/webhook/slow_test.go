@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // slowToRefuse is a receiver that takes this long to refuse any post with the first alarm, and takes the rest at once.
@@ -150,6 +151,7 @@ func TestNewAlarmsPassThoseThatHaveLongBeenRefusedSlowly(t *testing.T) {
 }
 
 func TestAlarmsKeepTheirOrderThroughAnOutageOfTimeouts(t *testing.T) {
+	short.Skip(t)
 	for outage := range time.Duration(300) {
 		synctest.Test(t, func(t *testing.T) {
 			mended := time.Now().Add(outage * time.Second)

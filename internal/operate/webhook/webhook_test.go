@@ -11,6 +11,7 @@ import (
 
 	"northmere.example/rebound/internal/operate/webhook"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestEveryAlarmThatAReceiverTakesArrivesOnceAndInOrder(t *testing.T) {
@@ -110,6 +111,7 @@ func TestARunOfRefusedAlarmsHoldsUpNoOtherForLong(t *testing.T) {
 
 // Behind a balancer, some of a receiver's machines may be down while others work.
 func TestAReceiverThatIsPartlyDownGetsEveryAlarmInOrder(t *testing.T) {
+	short.Skip(t)
 	const alarms = 60
 	for _, status := range []int{http.StatusBadGateway, http.StatusBadRequest} {
 		for machines := 2; machines <= 5; machines++ {

@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -29,6 +30,7 @@ func (c *cluster) expectStage(id protocol.EventID, want shard.Stage) {
 }
 
 func TestAnAdmissionIsFinishedAfterACrashAtAnyStep(t *testing.T) {
+	short.Skip(t)
 	atEveryStep(t, func(c *cluster) { c.must(control.CallCommand("ann", smallCall("first"))) }, func(c *cluster) {
 		if event := c.event(1); event.Decision != schema.Admitted || event.AdmittedKW != 3 {
 			c.Errorf("got %+v, want all of 3 kW admitted", event)
@@ -38,6 +40,7 @@ func TestAnAdmissionIsFinishedAfterACrashAtAnyStep(t *testing.T) {
 }
 
 func TestFeedersWithRoomMakeUpForATightOneAfterACrashAtAnyStep(t *testing.T) {
+	short.Skip(t)
 	atEveryStep(t, func(c *cluster) {
 		excluded := grid.Fleet{Homes: town(1, 1).Homes}
 		for i := range excluded.Homes {
@@ -62,6 +65,7 @@ func TestFeedersWithRoomMakeUpForATightOneAfterACrashAtAnyStep(t *testing.T) {
 }
 
 func TestARefusalReachesNoHomeAfterACrashAtAnyStep(t *testing.T) {
+	short.Skip(t)
 	greedy := smallCall("greedy")
 	greedy.AskKWPerHome, greedy.MinKWPerHome = 10, 9
 	atEveryStep(t, func(c *cluster) { c.must(control.CallCommand("ann", greedy)) }, func(c *cluster) {
@@ -76,6 +80,7 @@ func TestARefusalReachesNoHomeAfterACrashAtAnyStep(t *testing.T) {
 }
 
 func TestAChangeReachesEveryShardAfterACrashAtAnyStep(t *testing.T) {
+	short.Skip(t)
 	atEveryStep(t, func(c *cluster) {
 		c.must(control.ReviseCommand("bob", c.call(smallCall("first")).ID, schema.ChangeRequest{RequestID: "longer", ByMin: 30}))
 	}, func(c *cluster) {

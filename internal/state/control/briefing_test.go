@@ -9,12 +9,14 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 // The receiver drops repeats, and any post may be lost, refused or left unanswered.
 func TestResidentsEndUpKnowingHowAnEventStands(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(200) {
 		c, random := newCluster(t, 1), rand.New(rand.NewPCG(seed, 1))
 		fleet := town(1, 4)

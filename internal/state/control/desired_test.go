@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -176,6 +177,7 @@ func TestWeatherGoesOnlyToShardsThatUseTheZone(t *testing.T) {
 }
 
 func TestBulkWorkGoesInBatchesAndIsNotHeldTwice(t *testing.T) {
+	short.Skip(t)
 	c, fleet := newCluster(t, 2), town(2, 600)
 	c.quiet = true
 	c.submit(&control.Import{Rows: fleet.Rows()})

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/model/season"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -38,6 +39,7 @@ func (c *cluster) owed() (kW float64) {
 }
 
 func TestAnEventMakesUpForARecoveryOnlyWhileThatIsExpected(t *testing.T) {
+	short.Skip(t)
 	for name, change := range map[string]*control.Revise{"cancelled": {Event: 1, Cancel: true}, "shortened": {Event: 1, ByMin: -115}} {
 		t.Run(name, func(t *testing.T) {
 			c := besideARecovery(t)

@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -83,6 +84,7 @@ func (c *cluster) live(r *rand.Rand) (moments []moment) {
 }
 
 func TestGroupsThatGoBackToDifferentMomentsComeToAgree(t *testing.T) {
+	short.Skip(t)
 	const generation = 7
 	for seed := range *tears {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/schema"
 )
 
@@ -115,6 +116,7 @@ func TestARegionThatHasPartOfAFeederIsNotCalled(t *testing.T) {
 }
 
 func TestAMedicalListGoesAheadOfALargeImportThatIsAccepted(t *testing.T) {
+	short.Skip(t)
 	c, fleet, _, moved := deepened(t)
 	c.must(c.stage(fleet))
 	list := &control.Import{Ahead: true, Rows: rowsOf(t, "home_id,medical|"+moved.ID+",yes")}

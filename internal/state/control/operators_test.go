@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -67,6 +68,7 @@ func (c *cluster) track(alarms []schema.Alarm) {
 }
 
 func TestMoreAlarmsThanTheQueueHoldsArePostedOnceAndInOrder(t *testing.T) {
+	short.Skip(t)
 	c := newCluster(t, 1)
 	c.do(&control.SetSettings{Settings: schema.Settings{AlarmWebhook: "https://pager.example"}})
 	c.track([]schema.Alarm{{ID: "0"}}) // it ends before it can be posted

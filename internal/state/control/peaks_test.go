@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -157,6 +158,7 @@ func TestAnAmendmentThatFailsChangesNothing(t *testing.T) {
 }
 
 func TestASeriesAndAnAmendmentAreWholeAfterACrashAtAnyStep(t *testing.T) {
+	short.Skip(t)
 	expect := func(c *cluster, want ...commitment.Watts) {
 		for i := range want {
 			e, promised := c.event(protocol.EventID(i+1)), commitment.Watts(0)

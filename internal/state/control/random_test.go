@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -25,6 +26,7 @@ type clerk struct {
 }
 
 func TestShardsFollowTheDirectoryThroughAnyEditsAndCrashes(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			k := clerk{loaded(t), rand.New(rand.NewPCG(seed, 0)), town(3, 1), map[string]uint32{}}

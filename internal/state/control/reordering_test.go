@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -46,6 +47,7 @@ type askedChange struct {
 }
 
 func TestNoDeliveryUndoesALaterOneAndOneShardHoldsEachHome(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			s := &storm{

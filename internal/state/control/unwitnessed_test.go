@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -19,6 +20,7 @@ func (c *cluster) reviseUnwitnessed(ahead protocol.Millis, change schema.ChangeR
 }
 
 func TestAChangeOnAnUnwitnessedTimeEndsTheCutAsOneOnTheRightTimeDoes(t *testing.T) {
+	short.Skip(t)
 	for name, changes := range map[string][]schema.ChangeRequest{
 		"cancel": {{Cancel: true}}, "shorten": {{ByMin: -30}}, "shorten to nothing": {{ByMin: -90}}, "shorten and cancel": {{ByMin: -10}, {Cancel: true}},
 	} {
@@ -94,6 +96,7 @@ func TestTheLogKeepsUpWithTheTimeWhileAnEventIsInForce(t *testing.T) {
 }
 
 func TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes(t *testing.T) {
+	short.Skip(t)
 	const behind, unheard = 20 * protocol.OneMinute, 7 * protocol.OneMinute
 	for name, changes := range map[string][]schema.ChangeRequest{
 		"cancel": {{Cancel: true}}, "shorten": {{ByMin: -30}}, "shorten to nothing": {{ByMin: -90}}, "shorten and cancel": {{ByMin: -10}, {Cancel: true}},

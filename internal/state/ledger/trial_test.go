@@ -11,6 +11,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -253,6 +254,7 @@ func requireBothAnswers(t *testing.T, accepted int, refused map[ledger.Bound]int
 }
 
 func TestLedgerAgreesWithNaiveTwin(t *testing.T) {
+	short.Skip(t)
 	accepted, refused := 0, map[ledger.Bound]int{}
 	for seed := range uint64(120) {
 		r := newTrial(t, seed, refused)
@@ -267,6 +269,7 @@ func TestLedgerAgreesWithNaiveTwin(t *testing.T) {
 }
 
 func TestJudgeAcceptsAllThatTheLedgerDoes(t *testing.T) {
+	short.Skip(t)
 	accepted, refused := 0, map[ledger.Bound]int{}
 	for seed := range uint64(300) {
 		r := newTrial(t, seed, refused)

@@ -4,11 +4,13 @@ import (
 	"math"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
 )
 
 func TestReportsAndPeaksAreCloseToTheTruth(t *testing.T) {
+	short.Skip(t)
 	for _, name := range []string{"warm-forecast", "electric"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -4,12 +4,14 @@ import (
 	"math"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
 )
 
 // In deep cold most inverters fall behind, and their strips join in only as their houses sag.
 func TestAColdNightInRealHomesIsForeseenAtTheCall(t *testing.T) {
+	short.Skip(t)
 	file, err := scenario.Load("../../../scenarios/real-homes-cold.yaml", scenario.Options{Scale: 0.1})
 	if err != nil {
 		t.Fatal(err)

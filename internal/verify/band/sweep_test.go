@@ -1,8 +1,13 @@
 package main
 
-import "testing"
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/verify/short"
+)
 
 func TestDrawnCutsThatOnceMisledAreReportedNearTheTruth(t *testing.T) {
+	short.Skip(t)
 	for heaters, seed := range map[string]int64{"inverters": 7035, "inverters with no walls": 14034, "baseboards": 9033, "strips in light air": 9031, "frosting inverters": 14046} {
 		t.Run(heaters, func(t *testing.T) {
 			t.Parallel()
@@ -19,6 +24,7 @@ func TestDrawnCutsThatOnceMisledAreReportedNearTheTruth(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
 func TestBaseboardsInSunAndWindAreKnownToBeOverreported(t *testing.T) {
+	short.Skip(t)
 	name, c, err := measureDrawn(t.TempDir(), 16025)
 	if err != nil {
 		t.Fatal(err)
@@ -30,6 +36,7 @@ func TestBaseboardsInSunAndWindAreKnownToBeOverreported(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/drawn_scenarios_still_misreported.md. Once that is mended, assert the opposite.
 func TestAWindJustBeforeACutIsKnownToUpsetAQuarterHour(t *testing.T) {
+	short.Skip(t)
 	for cause, seed := range map[string]int64{"walls that are found late": 16012, "a swing that begins late": 16028} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()

@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/verify/messages/sample"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -60,6 +61,7 @@ func chunksOf(m wire.Message, limit int) (chunks [][]byte) {
 }
 
 func TestEveryMessageReadsBackWholeOrInChunks(t *testing.T) {
+	short.Skip(t)
 	eachFilled(t, func(t *testing.T, _ string, m wire.Message) {
 		readsAs(t, m, wire.Append(nil, m))
 		readsAs(t, m, chunksOf(m, 1)...)
@@ -69,6 +71,7 @@ func TestEveryMessageReadsBackWholeOrInChunks(t *testing.T) {
 }
 
 func TestUnknownFieldsAreSkipped(t *testing.T) {
+	short.Skip(t)
 	unknown := []byte{0xc0, 0x3e, 7, 0xca, 0x3e, 2, 0xff, 0xff} // numbers 1000 and 1001
 	eachFilled(t, func(t *testing.T, _ string, m wire.Message) { readsAs(t, m, append(wire.Append(nil, m), unknown...)) })
 }
@@ -184,6 +187,7 @@ func checkStable(t *testing.T, like wire.Message, data []byte) {
 }
 
 func TestDamageIsRefusedOrHarmless(t *testing.T) {
+	short.Skip(t)
 	eachFilled(t, func(t *testing.T, _ string, m wire.Message) {
 		data := wire.Append(nil, m)
 		for i := 0; i < len(data); i += 1 + len(data)/40 {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/types/dynamicpb"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func compileDescriptions(t *testing.T) *protoregistry.Files {
@@ -44,6 +45,7 @@ func compileDescriptions(t *testing.T) *protoregistry.Files {
 }
 
 func TestTheProtobufLibraryReadsAndWritesEveryMessage(t *testing.T) {
+	short.Skip(t)
 	files := compileDescriptions(t)
 	eachFilled(t, func(t *testing.T, folder string, m wire.Message) {
 		file, err := files.FindFileByPath(folder + "/wire.gen.proto")

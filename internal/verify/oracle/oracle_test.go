@@ -14,6 +14,7 @@ import (
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/oracle"
 	"northmere.example/rebound/internal/verify/oracle/replay"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/cluster"
 )
 
@@ -64,6 +65,7 @@ func reporter(t *testing.T) func(where any, err error) {
 }
 
 func TestStoredCasesGiveWhatTheReleaseGave(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var today replay.Replayer
 	report := reporter(t)

@@ -5,9 +5,12 @@ import (
 	"strings"
 	"testing"
 	"testing/fstest"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestGeneratedFilesAreCurrent(t *testing.T) {
+	short.Skip(t)
 	changes, err := outdated(os.DirFS("../../../.."))
 	if err != nil {
 		t.Fatal(err)

@@ -12,6 +12,7 @@ import (
 
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // forgettable is a connection whose writes vanish once a firewall has forgotten it.
@@ -79,6 +80,7 @@ func (l *loop) dialled() []*forgettable {
 }
 
 func TestAStreamWhoseConnectionHasDiedIsOpenedAgain(t *testing.T) {
+	short.Skip(t)
 	const large = 1 << 20
 	l := newLoop(t, nil)
 	l.Send(core.Outbound{Address: l.address, Lane: 1, Envelope: &core.Envelope{Beacon: &core.Beacon{Address: string(make([]byte, large))}}})

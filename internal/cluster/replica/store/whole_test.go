@@ -12,6 +12,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"northmere.example/rebound/internal/verify/short"
 )
 
 const lastEntry = 12
@@ -139,6 +141,7 @@ func TestErrorsThatPassStopNothing(t *testing.T) {
 }
 
 func TestAFailedFlushIsReported(t *testing.T) {
+	short.Skip(t)
 	fs := &failingTables{FS: vfs.NewMem()}
 	var reported atomic.Bool
 	db, err := OpenPebble(fs, "data", slog.New(slog.DiscardHandler), func(err error) {

@@ -17,6 +17,7 @@ import (
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/operate/cli"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/live"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
@@ -88,6 +89,7 @@ func Run(t *testing.T, text string) Town {
 // RunAfter is Run, with the first part of the scenario played in virtual time.
 func RunAfter(t *testing.T, text string, past time.Duration) Town {
 	t.Helper()
+	short.Skip(t)
 	s, err := scenario.Parse([]byte(text), "", scenario.Options{})
 	if err != nil {
 		t.Fatal(err)

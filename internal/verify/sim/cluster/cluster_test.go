@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/cluster"
 )
 
@@ -24,22 +25,44 @@ var (
 	enough = flag.Int("enough", 5, "how many failures end a run")
 )
 
-func TestSeeds(t *testing.T) { runSeeds(t, cluster.Run, cmp.Or(*seeds, 100)) }
+func TestSeeds(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.Run, cmp.Or(*seeds, 100))
+}
 
-func TestMoves(t *testing.T) { runSeeds(t, cluster.RunMoves, cmp.Or(*seeds, 60)) }
+func TestMoves(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunMoves, cmp.Or(*seeds, 60))
+}
 
-func TestForks(t *testing.T) { runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60)) }
+func TestForks(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunForks, cmp.Or(*seeds, 60))
+}
 
-func TestOrders(t *testing.T) { runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 70)) }
+func TestOrders(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunOrders, cmp.Or(*seeds, 70))
+}
 
-func TestUpgrades(t *testing.T) { runSeeds(t, cluster.RunUpgrades, cmp.Or(*seeds, 12)) }
+func TestUpgrades(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunUpgrades, cmp.Or(*seeds, 12))
+}
 
-func TestProtection(t *testing.T) { runSeeds(t, cluster.RunProtection, cmp.Or(*seeds, 16)) }
+func TestProtection(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunProtection, cmp.Or(*seeds, 16))
+}
 
-func TestSpoiled(t *testing.T) { runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60)) }
+func TestSpoiled(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60))
+}
 
 // Expected to fail: see journal/bugs/spoiled_leader_spreads_its_state.md.
 func TestASpoiledLeaderStillSpreadsItsState(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(60) {
 		if _, err := cluster.RunSpreading(seed+1, nil); err != nil {
 			return
@@ -48,12 +71,19 @@ func TestASpoiledLeaderStillSpreadsItsState(t *testing.T) {
 	t.Error("no seed fails, so the fault is mended: take it out of the README's known issues")
 }
 
-func TestOvertakenOrders(t *testing.T) { runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20)) }
+func TestOvertakenOrders(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20))
+}
 
-func TestRushedOrders(t *testing.T) { runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20)) }
+func TestRushedOrders(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20))
+}
 
 // See journal/bugs/few_homes_admitted_more_than_they_have.md.
 func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
+	short.Skip(t)
 	for _, seed := range []uint64{169, 383, 474, 692} {
 		if _, err := cluster.RunRushedOrders(seed, nil); err != nil {
 			t.Error(err)
@@ -66,6 +96,7 @@ func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
 
 // These seeds once left a home held against a confirmed change, or admitted too much.
 func TestOrdersThatOnceFailed(t *testing.T) {
+	short.Skip(t)
 	for _, seed := range []uint64{76, 380, 727, 731, 963, 1054, 1120, 1234, 1434, 1713, 2017, 2366, 4657, 4796, 5969, 7201, 7690, 8427, 9142, 21000349, 21000840, 22001514, 22003016, 23001122, 26000237, 42002134, 77110493} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -77,6 +108,7 @@ func TestOrdersThatOnceFailed(t *testing.T) {
 }
 
 func TestProtectionThatOnceFailed(t *testing.T) {
+	short.Skip(t)
 	for _, seed := range []uint64{126, 178, 205, 239, 295, 304, 471, 1087, 1133} {
 		if _, err := cluster.RunProtection(seed, nil); err != nil {
 			t.Error(err)
@@ -85,6 +117,7 @@ func TestProtectionThatOnceFailed(t *testing.T) {
 }
 
 func TestEveryServerIsLentTheOwnersModels(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(10) {
 		if result, err := cluster.RunOrders(seed+1, nil); err != nil {
 			t.Fatal(err)
@@ -133,6 +166,7 @@ func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error),
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(12) {
 		run := cluster.Run
 		if seed >= 8 {
@@ -156,6 +190,7 @@ func TestAQuickReplacementDoesNotVoteBesideTheDeadServer(t *testing.T) {
 }
 
 func TestRestoreThatOnceFailed(t *testing.T) {
+	short.Skip(t)
 	for _, seed := range []uint64{601960, 9801265, 20000893} {
 		if _, err := cluster.RunRestores(seed, nil); err != nil {
 			t.Error(err)

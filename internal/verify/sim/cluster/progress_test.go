@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 const forever millis = 1 << 40
@@ -214,6 +215,7 @@ func TestALinkThatKeepsBreakingIsGoneRoundAsQuicklyEachTime(t *testing.T) {
 }
 
 func TestTheLogKeptForAnAbsentServerHasABudget(t *testing.T) {
+	short.Skip(t)
 	for megabytes, snapshots := range map[int]int{10: 0, 20: 1} {
 		tell(t, 3, func(s story) {
 			leader := s.leader()

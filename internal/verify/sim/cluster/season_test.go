@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/cluster"
 )
 
-func TestSeason(t *testing.T) { runSeeds(t, cluster.RunSeason, cmp.Or(*seeds, 10)) }
+func TestSeason(t *testing.T) {
+	short.Skip(t)
+	runSeeds(t, cluster.RunSeason, cmp.Or(*seeds, 10))
+}

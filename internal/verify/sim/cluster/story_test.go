@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 // These stories script failures that are too rare for random faults to find. The monitor judges them.
@@ -276,6 +277,7 @@ func TestADeafServerHoldsUpNoRemoval(t *testing.T) {
 }
 
 func TestTwoSurvivorsElectOneAfterAHandOverThatFailed(t *testing.T) {
+	short.Skip(t)
 	for seed := range uint64(300) {
 		tellWith(t, seed, nil, 3, func(s story) {
 			leader := s.leader()

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 func TestAThousandPartsMergeOnlyIfAllAreThereOnce(t *testing.T) {
+	short.Skip(t)
 	const parts = 1000
 	dirs := []string{t.TempDir(), t.TempDir()}
 	for i := range parts {

@@ -3,6 +3,7 @@ package virtual
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
 )
@@ -18,6 +19,7 @@ timeline:
 	if err != nil {
 		t.Fatal(err)
 	}
+	short.Skip(t)
 	_, result, err := Run(t.Context(), world.New(s), Options{Strategy: ShapedSetback})
 	if err != nil {
 		t.Fatal(err)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
 )
@@ -42,6 +43,7 @@ func parse(t testing.TB, text string) *scenario.Scenario {
 
 func simulate(t testing.TB, s *scenario.Scenario, options Options) (*judge.Run, *judge.Result) {
 	t.Helper()
+	short.Skip(t)
 	run, result, err := Run(t.Context(), world.New(s), options)
 	if err != nil {
 		t.Fatal(err)

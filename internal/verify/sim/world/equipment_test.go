@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -31,6 +32,7 @@ const (
 )
 
 func TestEquipmentDrawsWhatItsPhysicsGives(t *testing.T) {
+	short.Skip(t)
 	// In a defrost it takes 17.2% of 6 kW, so an hour's run gives 0.9 × 6 − 0.1 × 1.032 kWh.
 	const frosted = 0.9*6 - 0.1*1.032
 	for _, c := range []struct {
@@ -140,6 +142,7 @@ func followFor(w *World, minutes int, plan protocol.Plan, caps ...protocol.Watts
 }
 
 func TestACapLetsRunOnlyWhatItCovers(t *testing.T) {
+	short.Skip(t)
 	for _, c := range []struct {
 		homeType, more string
 		limit          protocol.Watts
@@ -179,6 +182,7 @@ func TestABoostBreachesComfortIfItIsTooHighOrForNothing(t *testing.T) {
 }
 
 func TestBurstsKeepTheMeanAndUnforecastWeatherIsInNoForecast(t *testing.T) {
+	short.Skip(t)
 	const homes = `
 run: {end: d2 16:00}
 grid: {feeders: [{name: oak, home_mix: heat_pumps, transformers: [{count: 1, kva: 50, homes_each: 100}]}]}
