@@ -29,6 +29,9 @@ type provider struct {
 	groups, refresh map[string]string
 	down            bool
 	asked           func(*http.Request)
+	// failure, unless zero, is the status of every request for tokens, and excuse its error code.
+	failure int
+	excuse  string
 }
 
 func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -45,6 +48,9 @@ func (p *provider) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		fmt.Fprintf(w, `{"keys": [{"kty": "OKP", "crv": "Ed25519", "x": %q}]}`, encode(key[ed25519.SeedSize:]))
 	case r.URL.Path != "/token":
 		fmt.Fprintf(w, `{"issuer": "https://%s", "token_endpoint": "https://%[1]s/token", "jwks_uri": "https://%[1]s/keys", "id_token_signing_alg_values_supported": ["EdDSA"]}`, r.Host)
+	case p.failure != 0:
+		w.WriteHeader(p.failure)
+		fmt.Fprintf(w, `{"error": %q}`, p.excuse)
 	case p.groups[name] == "" || spent != p.refresh[name]:
 		w.WriteHeader(http.StatusBadRequest)
 		fmt.Fprint(w, `{"error": "invalid_grant"}`)
@@ -80,10 +86,10 @@ func runHere(u *utility) (*backend.Backend, func()) {
 }
 
 // signOnBy serves a provider, and has the cluster use it.
-func signOnBy(u *utility, p *provider) *httptest.Server {
+func signOnBy(u *utility, p *provider, sessionHours int) *httptest.Server {
 	web := httptest.NewTLSServer(p)
 	u.check(u.admin.SetSignOn(u.ctx, schema.SignOn{
-		Issuer: web.URL, ClientID: "rebound", CAPEM: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: web.Certificate().Raw})),
+		Issuer: web.URL, ClientID: "rebound", SessionHours: sessionHours, CAPEM: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: web.Certificate().Raw})),
 		Roles: []schema.GroupRole{{Group: "admins", Role: schema.RoleAdmin}, {Group: "staff", Role: schema.RoleViewer}},
 	}))
 	return web
@@ -95,7 +101,7 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 	u.Servers()[0].Kill()
 	b, stop := runHere(u)
 	defer func() { stop() }()
-	defer signOnBy(u, p).Close()
+	defer signOnBy(u, p, 0).Close()
 	tokens := map[string]string{}
 	for name, hours := range map[string]time.Duration{"stays": 12, "leaves": 12, "demoted": 12, "blind": 1, "unanswered": 12, "unlisted": 12, "ungrouped": 12} {
 		length, before := b.Config.Cluster.Clock.Scaled(hours*time.Hour), b.Host.Clock.Now()
@@ -111,7 +117,7 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 			p.groups["ungrouped"] = "none"
 		}
 		p.Unlock()
-		if err := b.ReviewSessions(ctx); (err != nil) != down {
+		if err := b.ReviewSessions(ctx); (err != nil) != (round < 2) { // the answer for "unanswered" is lost in round 1
 			t.Fatalf("round %d: %v", round, err)
 		}
 		for name, open := range map[string]bool{"stays": true, "blind": true, "leaves": down, "demoted": down, "unanswered": true, "unlisted": true, "ungrouped": round < 2} {
@@ -136,7 +142,7 @@ func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) 
 	u.Servers()[0].Kill()
 	b, stop := runHere(u)
 	defer func() { stop() }()
-	defer signOnBy(u, p).Close()
+	defer signOnBy(u, p, 24).Close()
 	fail := func(then func()) {
 		ctx, cancel := context.WithCancel(u.ctx)
 		defer cancel()
@@ -161,8 +167,8 @@ func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) 
 	}
 	stays := signIn("stays")
 	fail(func() {})
-	if session, err := b.Authenticate(u.ctx, stays); err != nil || session.Expires.After(b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(time.Hour)).Time()) {
-		t.Errorf("a session whose token was spent should have an hour left: %v, %v", session.Expires, err)
+	if session, err := b.Authenticate(u.ctx, stays); err != nil || session.Expires.After(b.Host.Clock.Now().Add(b.Config.Cluster.Clock.Scaled(5*time.Minute)).Time()) {
+		t.Errorf("a session whose token was spent should have five minutes left: %v, %v", session.Expires, err)
 	}
 	steady := signIn("steady")
 	fail(func() { p.groups["steady"] = "" })
@@ -174,6 +180,46 @@ func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) 
 	for name, token := range map[string]string{"steady": steady, "leaves": leaves} {
 		if _, err := b.Authenticate(u.ctx, token); err == nil {
 			t.Errorf("%s was removed, and is still signed in", name)
+		}
+	}
+}
+
+func TestAccessOutlivesTheProvidersLastYesOnlyWhileItIsDown(t *testing.T) {
+	u := start(t, local.Options{Servers: 1, Shards: 1})
+	p := &provider{groups: map[string]string{"ann": "admins"}, refresh: map[string]string{}}
+	u.Servers()[0].Kill()
+	b, stop := runHere(u)
+	defer stop()
+	defer signOnBy(u, p, 24).Close()
+	session := must(u.admin.SignIn(u.ctx, schema.SignOnCode{Code: "ann", Verifier: "v"}))(t)
+	review := func(failure int, excuse string) time.Time {
+		p.Lock()
+		p.failure, p.excuse = failure, excuse
+		p.Unlock()
+		if err := b.ReviewSessions(u.ctx); (err == nil) != (failure == 0) {
+			t.Errorf("%d %s gave %v", failure, excuse, err)
+		}
+		return must(b.Authenticate(u.ctx, session.Token))(t).Expires
+	}
+	for _, c := range []struct {
+		status int
+		code   string
+		left   time.Duration
+	}{
+		{400, "invalid_request", 5 * time.Minute}, {403, "access_denied", 5 * time.Minute}, {200, "bad_refresh_token", 5 * time.Minute},
+		{500, "invalid_request", time.Hour}, {401, "invalid_client", time.Hour}, {404, "", time.Hour},
+		{503, "", 0}, {429, "slow_down", 0},
+	} {
+		left, before := b.Config.Cluster.Clock.Scaled(c.left), b.Host.Clock.Now()
+		until := review(c.status, c.code)
+		if c.left == 0 && !until.Equal(session.Expires) || c.left != 0 && (until.Before(before.Add(left).Time()) || until.After(b.Host.Clock.Now().Add(left).Time())) {
+			t.Errorf("after %d %s, the session lasts %v more", c.status, c.code, until.Sub(before.Time()))
+		}
+		if again := review(c.status, c.code); !again.Equal(until) {
+			t.Errorf("%d %s moved the end again, from %v to %v", c.status, c.code, until, again)
+		}
+		if until := review(0, ""); !until.Equal(session.Expires) {
+			t.Errorf("a yes after %d %s left the session until %v, not %v", c.status, c.code, until, session.Expires)
 		}
 	}
 }

@@ -19,12 +19,14 @@ import (
 
 const (
 	usualSessionHours = 12
-	// blindSessionHours is the usual length of a session about which the provider cannot be asked again.
+	// blindSessionHours is how long a session lasts while the provider says neither yes nor no.
 	blindSessionHours = 1
-	sessionReview     = time.Minute
-	reviewsAtOnce     = 8
-	longestName       = 254
-	discoveryLife     = time.Hour
+	// refusedSessionLength lets someone whom the provider may have refused by mistake finish what they are doing, and sign in again.
+	refusedSessionLength = 5 * time.Minute
+	sessionReview        = time.Minute
+	reviewsAtOnce        = 8
+	longestName          = 254
+	discoveryLife        = time.Hour
 )
 
 // discovered is a provider, as some version of the settings has it.
@@ -128,8 +130,7 @@ func (b *Backend) WatchSessions(ctx context.Context) {
 	b.whileLeading(ctx, sessionReview, "ask the provider about those who are signed in", b.ReviewSessions)
 }
 
-// ReviewSessions ends those of people whom the provider has removed, or given another role. A provider that is down ends none,
-// since the storm that took it down is when operators are needed.
+// ReviewSessions asks the provider about everyone who is signed in, and leaves each session what timeLeft allows.
 func (b *Backend) ReviewSessions(ctx context.Context) (failure error) {
 	sessions, err := read(ctx, b, surely(func(s *control.State) []control.SignIn { return s.Reviewable(b.Host.Clock.Now()) }))
 	if len(sessions) == 0 {
@@ -160,19 +161,31 @@ func (b *Backend) reviewSession(ctx context.Context, provider *discovered, sessi
 		}
 	}
 	s, err := provider.Review(ctx, grant, session.Role)
-	var left protocol.Millis
-	if hour := b.Config.Cluster.Clock.Scaled(blindSessionHours * time.Hour); s.Blind && provider.settings.SessionHours == 0 && b.Host.Clock.Now().Add(hour) < session.Until {
-		left = hour
+	left := b.Config.Cluster.Clock.Scaled(timeLeft(s.Verdict, provider.settings))
+	if b.Host.Clock.Now().Add(left) >= session.Until {
+		left = 0
 	}
-	if s.Lost == "" && s.Grant == stored && left == 0 {
+	if s.Lost == "" && s.Grant == stored && left == 0 && (s.Verdict != signon.Vouched || !session.Doubted()) {
 		return err
 	}
 	return errors.Join(err, b.recordReview(ctx, session, s, left))
 }
 
+// timeLeft returns how long access outlives the provider's last yes once it has given another verdict, or zero for no new limit.
+// A provider that is down sets none: nobody can be removed there, and the storm that took it down is when operators are needed.
+func timeLeft(verdict signon.Verdict, settings schema.SignOn) time.Duration {
+	switch {
+	case verdict == signon.Refused:
+		return refusedSessionLength
+	case verdict == signon.Unclear, verdict == signon.Unlisted && settings.SessionHours == 0:
+		return blindSessionHours * time.Hour
+	}
+	return 0
+}
+
 func (b *Backend) recordReview(ctx context.Context, session *control.SignIn, s signon.Standing, left protocol.Millis) error {
 	review := &control.Reviewed{
-		TokenHash: session.TokenHash, After: session.Reviews, Lost: s.Lost, Left: left,
+		TokenHash: session.TokenHash, After: session.Reviews, Lost: s.Lost, Left: left, Vouched: s.Verdict == signon.Vouched,
 		Refresh: s.Refresh, Lists: s.Lists, Unanswered: s.Unanswered, Reusable: s.Reusable,
 	}
 	session.Reviews++

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"net/url"
+	"slices"
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
@@ -12,31 +14,51 @@ import (
 	"northmere.example/rebound/schema"
 )
 
+// Verdict is what a provider's answer means for a session.
+type Verdict uint8
+
+// The verdicts, from the one that says least.
+const (
+	// Down is no answer, or one that says to come back later.
+	Down Verdict = iota
+	// Unclear is an answer that is neither yes nor no. Some providers fail in this way for a person whom they cannot find.
+	Unclear
+	// Unlisted vouches for the person, but the provider gives their groups only at sign-in.
+	Unlisted
+	// Refused is a no that may have another cause than the person's removal, such as a token that a lost request has spent.
+	Refused
+	// Removed is a certain no.
+	Removed
+	// Vouched is a yes, for the person and their role.
+	Vouched
+)
+
 // Standing is what the provider says of someone who is signed in.
 type Standing struct {
 	// Grant replaces the one that was used, even beside an error.
 	Grant
-	// Lost is why they no longer have their role. Blind says that this cannot be found out.
-	Lost  string
-	Blind bool
+	Verdict Verdict
+	// Lost is the reason for the verdict Removed.
+	Lost string
 }
 
-// Review asks whether someone still has a role. An error means that the provider did not say.
+// Review asks whether someone still has a role. The standing holds beside an error, which says why the provider gave no plain answer.
 func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (Standing, error) {
-	s, web, route := Standing{Grant: grant}, *p.web, &watched{RoundTripper: p.web.Transport}
-	web.Transport = route
-	tokens, err := p.client("").TokenSource(oidc.ClientContext(ctx, &web), &oauth2.Token{RefreshToken: grant.Refresh}).Token()
-	s.Unanswered = err != nil && (s.Unanswered || route.unanswered)
+	s, ctx := Standing{Grant: grant}, oidc.ClientContext(ctx, p.web)
+	tokens, err := p.askForTokens("", func(client *oauth2.Config) (*oauth2.Token, error) {
+		return client.TokenSource(ctx, &oauth2.Token{RefreshToken: grant.Refresh}).Token()
+	})
 	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok && refusal.ErrorCode == "invalid_grant" {
-		if s.Refresh, s.Blind = "", s.Unanswered; !s.Blind {
-			s.Lost = "the provider no longer vouches for them"
+		if s.Unanswered {
+			return Standing{Verdict: Refused}, nil
 		}
-		return s, nil
-	} else if err != nil {
+		return Standing{Verdict: Removed, Lost: "the provider no longer vouches for them"}, nil
+	}
+	if err != nil {
+		s.Verdict, s.Unanswered = verdictOf(err), s.Unanswered || mayHaveSpent(err)
 		return s, err
 	}
-	ctx, s.Refresh = oidc.ClientContext(ctx, p.web), tokens.RefreshToken
-	s.Reusable = s.Refresh == grant.Refresh
+	s.Refresh, s.Unanswered, s.Reusable = tokens.RefreshToken, false, tokens.RefreshToken == grant.Refresh
 	claims := map[string]any{"sub": grant.Subject}
 	if idToken(tokens) != "" {
 		claims, err = p.signedClaims(ctx, tokens)
@@ -44,29 +66,45 @@ func (p *Provider) Review(ctx context.Context, grant Grant, role schema.Role) (S
 	if err == nil {
 		err = p.complete(ctx, tokens, claims)
 	}
-	if err != nil {
-		return s, err
-	}
 	// Providers leave out an empty list of groups, but some give none at all after the sign-in.
-	s.Lists = s.Lists || claims[p.groupsClaim()] != nil
-	if s.Blind = !s.Lists; s.Lists && (claims["sub"] != grant.Subject || p.membership(claims).Role != role) {
-		s.Lost = "their groups at the provider no longer give the role " + string(role)
+	s.Lists = s.Lists || err == nil && claims[p.groupsClaim()] != nil
+	switch {
+	case err != nil:
+		s.Verdict = Unclear
+	case !s.Lists:
+		s.Verdict = Unlisted
+	case claims["sub"] != grant.Subject || p.membership(claims).Role != role:
+		s.Verdict, s.Lost = Removed, "their groups at the provider no longer give the role "+string(role)
+	default:
+		s.Verdict = Vouched
 	}
-	return s, nil
+	return s, err
 }
 
-// watched notes a request that may have been carried out though no answer says so. The library may try twice, and tells only of the second.
-type watched struct {
-	http.RoundTripper
-	unanswered bool
+var comeBackLater = []int{http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout}
+
+// verdictOf judges a request for tokens that failed. Providers disagree on the code for a dead token, so any is a refusal unless it is known to be about something else.
+func verdictOf(err error) Verdict {
+	refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
+	_, unreached := errors.AsType[*url.Error](err)
+	switch {
+	case !answered && unreached:
+		return Down
+	case !answered:
+		return Unclear
+	case slices.Contains(comeBackLater, refusal.Response.StatusCode), refusal.ErrorCode == "temporarily_unavailable":
+		return Down
+	case refusal.Response.StatusCode >= http.StatusInternalServerError, slices.Contains([]string{"", "invalid_client", "server_error"}, refusal.ErrorCode):
+		return Unclear
+	}
+	return Refused
 }
 
-func (w *watched) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := w.RoundTripper.RoundTrip(request)
-	if err == nil {
-		w.unanswered = w.unanswered || response.StatusCode >= http.StatusInternalServerError && response.StatusCode != http.StatusServiceUnavailable
-	} else if failure, ok := errors.AsType[*net.OpError](err); !ok || failure.Op != "dial" {
-		w.unanswered = true
+// mayHaveSpent reports whether a request that failed may have been carried out all the same.
+func mayHaveSpent(err error) bool {
+	if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		return refusal.Response.StatusCode >= http.StatusInternalServerError && refusal.Response.StatusCode != http.StatusServiceUnavailable
 	}
-	return response, err
+	failure, ok := errors.AsType[*net.OpError](err)
+	return !ok || failure.Op != "dial"
 }

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -27,6 +28,8 @@ type Provider struct {
 	settings schema.SignOn
 	web      *http.Client
 	oidc     *oidc.Provider
+	// prefersForm says that it has been seen to want the secret in the form, and not in the header.
+	prefersForm atomic.Bool
 }
 
 // Discover reads a provider's own description.
@@ -63,7 +66,9 @@ type Grant struct {
 func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name string, member schema.GroupRole, grant Grant, _ error) {
 	ctx = oidc.ClientContext(ctx, p.web)
 	var claims map[string]any
-	tokens, err := p.client(code.RedirectURI).Exchange(ctx, code.Code, oauth2.VerifierOption(code.Verifier))
+	tokens, err := p.askForTokens(code.RedirectURI, func(client *oauth2.Config) (*oauth2.Token, error) {
+		return client.Exchange(ctx, code.Code, oauth2.VerifierOption(code.Verifier))
+	})
 	if err == nil {
 		claims, err = p.signedClaims(ctx, tokens)
 	}
@@ -76,7 +81,7 @@ func (p *Provider) Identify(ctx context.Context, code schema.SignOnCode) (name s
 		err = p.complete(ctx, tokens, claims)
 	}
 	if err != nil {
-		return "", member, grant, schema.Errorf(schema.Unauthenticated, "the provider did not vouch for you: %.300v", err)
+		return "", member, grant, schema.Errorf(schema.Unauthenticated, "the provider did not vouch for you: %.600v", err)
 	}
 	subject, _ := claims["sub"].(string)
 	name, member, err = p.judge(claims)
@@ -116,26 +121,6 @@ func (p *Provider) judge(claims map[string]any) (name string, _ schema.GroupRole
 		return name, member, nil
 	}
 	return "", schema.GroupRole{}, schema.Errorf(schema.Forbidden, "%v", err)
-}
-
-// endpoint says how to send the client's secret, if the provider takes it in only one way. A wrong guess would spend the code.
-func (p *Provider) endpoint() oauth2.Endpoint {
-	var described struct {
-		Methods []string `json:"token_endpoint_auth_methods_supported"`
-	}
-	_ = p.oidc.Claims(&described) // it need not say
-	endpoint := p.oidc.Endpoint()
-	switch header, form := slices.Contains(described.Methods, "client_secret_basic"), slices.Contains(described.Methods, "client_secret_post"); {
-	case header && !form && p.settings.ClientSecret != "":
-		endpoint.AuthStyle = oauth2.AuthStyleInHeader
-	case form && !header:
-		endpoint.AuthStyle = oauth2.AuthStyleInParams
-	}
-	return endpoint
-}
-
-func (p *Provider) client(redirect string) *oauth2.Config {
-	return &oauth2.Config{ClientID: p.settings.ClientID, ClientSecret: p.settings.ClientSecret, Endpoint: p.endpoint(), RedirectURL: redirect}
 }
 
 func idToken(tokens *oauth2.Token) string {

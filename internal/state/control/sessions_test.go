@@ -92,3 +92,25 @@ func TestALeaderThatWasPausedUndoesNoLaterReview(t *testing.T) {
 		}
 	}
 }
+
+func TestTheProvidersYesGivesBackWhatItsDoubtsTookAndNoMore(t *testing.T) {
+	const hour = protocol.Hour
+	c, hash := signedIn(t, 0), []byte("session")
+	c.after(hour, 0, &control.Reviewed{TokenHash: hash, Left: hour})
+	c.after(hour+hour/4, 0, &control.Reviewed{TokenHash: hash, Left: hour / 4, After: 1})
+	c.wantEnd(hour + hour/2)
+	for after := range uint32(2) {
+		c.after(hour+hour/3, 0, &control.Reviewed{TokenHash: hash, Vouched: true, After: 2 + after})
+		c.sweepAfter(hour+hour/3, 0)
+		c.wantEnd(12 * hour)
+	}
+}
+
+// Expected to fail, as an open bug: see journal/bugs/session_begun_on_wrong_time_ends_early.md.
+func TestASessionThatBeganWhileTheTimeWasSetBackStillEndsWhenThatIsPutRight(t *testing.T) {
+	c := signedIn(t, -13*protocol.Hour)
+	c.sweepAfter(protocol.OneMinute, 0)
+	if _, err := c.state.Authenticate([]byte("session"), c.now); err == nil {
+		t.Error("it has its 12 hours, so close the bug")
+	}
+}

@@ -82,7 +82,12 @@ type SignIn struct {
 	taken  protocol.Millis `wire:"1372,since6"`
 	// followed says that it has once been shortened, and so goes by its timer.
 	followed bool `wire:"1373,since6"`
+	// withheld is what reviews have taken from its length, and the provider's next yes gives back.
+	withheld protocol.Millis `wire:"1374,since7"`
 }
+
+// Doubted reports whether the provider's next yes would lengthen it.
+func (i *SignIn) Doubted() bool { return i.withheld > 0 }
 
 func (i *SignIn) key() string { return string(i.TokenHash) }
 
@@ -159,6 +164,8 @@ type Reviewed struct {
 	Left protocol.Millis `wire:"8"`
 	// After is the session's Reviews as they were read, so that a leader who was paused undoes nothing that the next has learned.
 	After uint32 `wire:"9"`
+	// Vouched says that the provider said yes, which undoes every earlier Left.
+	Vouched bool `wire:"10,since7"`
 }
 
 func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
@@ -175,8 +182,15 @@ func (r *Reviewed) apply(s *State, c *Command) (Outcome, error) {
 		renewed.Refresh, renewed.Lists, renewed.Unanswered, renewed.Reusable = r.Refresh, r.Lists, r.Unanswered, r.Reusable
 		renewed.Reviews++
 		if end := c.At.Add(r.Left); r.Left != 0 && r.Left != session.Length && end < session.Until {
+			if s.Level.Has(wire.Format7) { // a time that is set back must not pass for more of its length
+				renewed.withheld += max(0, min(session.Until.Sub(end), session.Length-r.Left))
+			}
 			renewed.since, renewed.Length = c.Proposed, r.Left
 			renewed.endAt(end)
+		}
+		if r.Vouched && renewed.Doubted() {
+			renewed.endAt(renewed.Until.Add(renewed.withheld))
+			renewed.Length, renewed.withheld = renewed.Length+renewed.withheld, 0
 		}
 		s.signOn.sessions.put(renewed)
 	}

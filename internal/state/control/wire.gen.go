@@ -3483,6 +3483,11 @@ func (m *Reviewed) WriteWire(w *wire.Writer) {
 	if m.After != 0 {
 		w.Uint(9, uint64(m.After))
 	}
+	if w.Has(7) {
+		if m.Vouched {
+			w.Bool(10, bool(m.Vouched))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3505,6 +3510,8 @@ func (m *Reviewed) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Left)
 		case 9:
 			wire.ReadUint(r, &m.After)
+		case 10:
+			wire.ReadBool(r, &m.Vouched)
 		default:
 			r.Skip()
 		}
@@ -3521,6 +3528,7 @@ func (m *Reviewed) ClearWire() {
 	wire.Zero(&m.Reusable)
 	wire.Zero(&m.Left)
 	wire.Zero(&m.After)
+	wire.Zero(&m.Vouched)
 }
 
 // WriteWire is for package wire.
@@ -4194,6 +4202,11 @@ func (m *SignIn) WriteWire(w *wire.Writer) {
 			w.Bool(1373, bool(m.followed))
 		}
 	}
+	if w.Has(7) {
+		if m.withheld != 0 {
+			w.Int(1374, int64(m.withheld))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4230,6 +4243,8 @@ func (m *SignIn) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.taken)
 		case 1373:
 			wire.ReadBool(r, &m.followed)
+		case 1374:
+			wire.ReadInt(r, &m.withheld)
 		default:
 			r.Skip()
 		}
@@ -4251,6 +4266,7 @@ func (m *SignIn) ClearWire() {
 	m.since.ClearWire()
 	wire.Zero(&m.taken)
 	wire.Zero(&m.followed)
+	wire.Zero(&m.withheld)
 }
 
 // WriteWire is for package wire.
