@@ -219,7 +219,7 @@ func (d *day) run() {
 // Run more with: go test ./internal/hub/steward -run RoughDay -seed 1000 -seeds 2000
 func TestARoughDay(t *testing.T) {
 	short.Skip(t)
-	all := []uint64{1530, 2517, 4519, 11301, 40958, 50621, 60034} // which have each found a bug
+	all := []uint64{1530, 2517, 4519, 11301, 40958, 50621, 60034, 7700470} // which have each found a bug
 	for i := range *seeds {
 		all = append(all, *firstSeed+i)
 	}

@@ -273,7 +273,11 @@ func (s *Steward) Report(timer protocol.Millis) *protocol.Report {
 }
 
 // Leave has the steward give the device back to its resident, since the hub is about to stop.
-func (s *Steward) Leave() { s.leaving = true }
+// That is stored at once. A computer that shuts down may kill the hub before Stop, and its time off would then pass for a power cut.
+func (s *Steward) Leave() {
+	s.leaving, s.keeper.Stopped = true, true
+	s.keeper.save()
+}
 
 // Left reports whether the device is as its resident had it.
 func (s *Steward) Left() bool { return !s.keeper.Altered() }
@@ -281,7 +285,7 @@ func (s *Steward) Left() bool { return !s.keeper.Altered() }
 // Settled reports whether it has been so for too long for that to be its bridge's echo.
 func (s *Steward) Settled() bool { return s.Left() && !s.keeper.Dial.Ended.Unsure }
 
-// Stop records that the hub has stopped on purpose, so that its next start is not taken for the end of a power cut.
+// Stop stores the last state of a hub that has stopped on purpose.
 func (s *Steward) Stop() {
 	k := &s.keeper
 	k.Stopped, k.Drawn.Ceiling, k.Supplied.Ceiling = true, k.Drawn.shown, k.Supplied.shown
