@@ -149,6 +149,9 @@ type Reading struct {
 	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
 	Charged, Reserved float64
 	HomeLoad          protocol.Watts
+	// Output, if above zero, is what a battery and its panels give together, where the inverter does not tell them apart.
+	// Power is then the most that the battery can be supplying, and Forced the least.
+	Output, Forced protocol.Watts
 	// Barred says that its owner lets a battery supply nothing. Until a Port has had an order, it takes every limit for the owner's.
 	Barred bool
 	// SupplyLimit, if not zero, is the most that they let it supply.

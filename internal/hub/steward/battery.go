@@ -19,6 +19,7 @@ type battery struct {
 	spec    Spec
 	battery device.Battery
 	courier courier
+	panels  panels
 
 	wanted, sent driver.Range
 	sentAt       protocol.Millis
@@ -49,9 +50,9 @@ func (b *battery) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	if b.barred, b.supplyLimit = r.Barred, r.SupplyLimit; b.courier.keeper.Limited && b.courier.serial == 0 {
 		b.barred, b.supplyLimit = false, 0 // a crash may have left a limit of ours
 	}
-	power = r.Power.Value
+	power = b.panels.power(timer, r, b.spec.Capacity)
 	b.recent = append(slices.DeleteFunc(b.recent, func(f flow) bool { return timer-f.at > meterLag }), flow{timer, power})
-	grid, least, most := r.HomeLoad+power, power, power
+	grid, least, most := r.HomeLoad+r.Power.Value, power, power
 	for _, f := range b.recent {
 		least, most = min(least, f.power), max(most, f.power)
 	}

@@ -76,7 +76,7 @@ func (b *battery) read() (r driver.Reading, err error) {
 	case revert == math.MaxUint16:
 		return r, errors.New("it has no revert timer, so a dead hub would leave it limited")
 	}
-	power, err := b.power()
+	power, output, err := b.power()
 	if err != nil {
 		return r, err
 	}
@@ -90,6 +90,9 @@ func (b *battery) read() (r driver.Reading, err error) {
 		return r, fmt.Errorf("there is no grid meter at unit %d or %d; give its unit in --sunspec", b.unit, b.meter)
 	}
 	r.Power, r.HomeLoad = driver.Scaled[protocol.Watts](power, 1), driver.Scaled[protocol.Watts](driver.Just(grid.Value-power.Value), 1).Value
+	if r.Power.Value < 0 {
+		r.Output, r.Forced = driver.Scaled[protocol.Watts](output, 1).Value, protocol.Watts(b.leastSupplied())
+	}
 	r.Charged, r.Reserved = min(charged.Value/100, 1), min(b.storage.unsigned(minRsvPct, minRsvPctSF).Value/100, 1)
 	r.Renewed = b.limiting && b.written(controlsOf(b.storage))
 	b.see(controlsOf(b.storage), b.now())
@@ -127,13 +130,13 @@ func (b *battery) watts(m model) (driver.Maybe[float64], error) {
 	return points.signed(45, 61), err
 }
 
-// power returns what the battery draws. Model 124 does not say, and a hybrid inverter's own figure includes its panels.
-func (b *battery) power() (driver.Maybe[float64], error) {
+// power returns what the battery draws, which model 124 does not say. If only the inverter's output is given, which includes its panels, it returns that too.
+func (b *battery) power() (drawn, output driver.Maybe[float64], _ error) {
 	const bankModel, inputsModel = 802, 160
 	source := b.find(bankModel)
 	if source.id == 0 && b.find(inputsModel).id != 0 {
 		inputs, err := b.find(inputsModel).read(b.client)
-		return storageInputs(inputs), err
+		return storageInputs(inputs), output, err
 	} else if source.id == 0 {
 		source = b.find(101, 102, 103, 111, 112, 113)
 	}
@@ -141,13 +144,14 @@ func (b *battery) power() (driver.Maybe[float64], error) {
 	if source.id == bankModel {
 		supplied.Value = bankSupplies(supplied.Value, b.storage[chaSt])
 	} else {
+		output = supplied
 		supplied.Value = min(supplied.Value, b.mostSupplied()) // the rest comes from the panels
 	}
 	if state, _ := b.storage.at(chaSt); state == off || state == holding {
 		supplied.Known = true // some give no figure while they sleep
 	}
 	supplied.Value = -supplied.Value
-	return supplied, err
+	return supplied, output, err
 }
 
 // bankSupplies takes the direction of a bank's power from its state where that tells, so as not to rest on its maker's choice of sign.
@@ -170,6 +174,14 @@ func (b *battery) mostSupplied() float64 {
 		return max(b.storage.signed(outWRte, inOutWRteSF).Value, 0) / 100 * b.storage.unsigned(wChaMax, wChaMaxSF).Value
 	}
 	return math.Inf(1)
+}
+
+// leastSupplied returns what a negative rate of charge makes the battery supply.
+func (b *battery) leastSupplied() float64 {
+	if b.storage[storCtlMod]&limitsCharge == 0 {
+		return 0
+	}
+	return max(-b.storage.signed(inWRte, inOutWRteSF).Value, 0) / 100 * b.storage.unsigned(wChaMax, wChaMaxSF).Value
 }
 
 // storageInputs finds the battery among an inverter's inputs, where it is one that charges and one that discharges.

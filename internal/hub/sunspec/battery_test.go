@@ -112,6 +112,27 @@ func TestPanelsAddNothingToALimitedSupply(t *testing.T) {
 	}
 }
 
+func TestAnOutputThatMayIncludePanelsIsMarked(t *testing.T) {
+	const forced = 1<<16 - 20
+	if r := after(t, open(t, "Test", map[int]uint16{chaSt: discharging, storCtlMod: limitsCharge, inWRte: forced})); r.Output != 3000 || r.Forced != 1000 {
+		t.Errorf("it gives %d W, of which %d are forced", r.Output, r.Forced)
+	}
+	if r := after(t, open(t, "Test", map[int]uint16{chaSt: holding})); r.Output != 0 {
+		t.Errorf("at rest it may be supplying %d W", r.Output)
+	}
+}
+
+// Expected to fail, as an open bug: see journal/bugs/polled_battery_keeps_dead_hubs_limit.md.
+func TestALimitStillRestsOnATimerThatFasterPollingKeepsRunning(t *testing.T) {
+	const polledEvery = 1 // second, by another program
+	port := open(t, "Fronius", nil)
+	own := after(t, port).Limits
+	r := after(t, port, driver.Order{Serial: 1, Range: driver.Range{Most: driver.Just[protocol.Watts](-1500)}, Own: own})
+	if mode, seconds := r.Limits.Value[0], r.Limits.Value[3]; mode == 0 || seconds <= polledEvery {
+		t.Errorf("its limits are %v; if they now end between polls, close the bug", r.Limits)
+	}
+}
+
 func TestATimerThatAnyMessageRestartsEndsBetweenPolls(t *testing.T) {
 	port := open(t, "Fronius", nil)
 	after(t, port)
