@@ -153,7 +153,7 @@ func (a *appliance) pairFlags() []string {
 		flags = append(flags, "--kind", "resistance")
 	}
 	if a.Kind == driver.Charger {
-		flags = append(flags, "--charger")
+		flags = append(flags, "--charger", "--allow-ws")
 	}
 	if a.pairing.TemperatureSensor != "" {
 		flags = append(flags, "--temperature-sensor", a.pairing.TemperatureSensor, "--restarts-at-c", "45")

@@ -99,11 +99,14 @@ func newShift(dir Dir, config Config, staying []*unit, machine *Machine, log *sl
 		var u *unit
 		if i := slices.IndexFunc(staying, func(u *unit) bool { return u.is(p) }); i >= 0 {
 			u = staying[i]
-			u.with(func(s *steward.Steward, _ protocol.Millis) { s.SetReadyBy(p.ReadyBy) })
 		} else if u, err = newUnit(dir, p, machine, log); err != nil {
 			s.close()
 			return nil, fmt.Errorf("device %s: %w", p.ID, err)
 		}
+		u.with(func(s *steward.Steward, _ protocol.Millis) {
+			s.SetReadyBy(p.ReadyBy)
+			u.Access, p.Learned = p.Access, s.Learned()
+		})
 		u.port, s.units = s.drivers[p.Driver].Open(p.Target), append(s.units, u)
 	}
 	return s, nil

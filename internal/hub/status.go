@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -25,6 +26,9 @@ type Status struct {
 	Offline string `json:"offline,omitempty"`
 	// Misrated says which of its ratings seems to be wrong.
 	Misrated string `json:"misrated,omitempty"`
+	// Cards are those that start a charge, if not all do. RefusedCard is the last that was turned away.
+	Cards       string `json:"cards,omitempty"`
+	RefusedCard string `json:"refused_card,omitempty"`
 	// Report is the last, unless the device is out of reach.
 	Report  *protocol.Report `json:"report,omitempty"`
 	PlanEnd protocol.Minute  `json:"plan_end,omitempty"`
@@ -47,6 +51,9 @@ func (u *unit) status() Status {
 		}
 		if err := s.Misrated(); err != nil {
 			status.Misrated = err.Error()
+		}
+		if u.Locked {
+			status.Cards, status.RefusedCard = cmp.Or(u.Cards, s.Learned().Card), s.RefusedCard()
 		}
 		if plan := s.Holds(); plan != nil {
 			status.PlanEnd = plan.End()

@@ -194,7 +194,7 @@ func (u *unit) has(ask func(*steward.Steward) bool) (answer bool) {
 
 // is reports whether a pairing is this unit's, but for what can change while it runs.
 func (u *unit) is(p Pairing) bool {
-	if p.ReadyBy = u.ReadyBy; p.Driver == SunSpec {
+	if p.ReadyBy, p.Access = u.ReadyBy, u.Access; p.Driver == SunSpec {
 		p.Address = u.Address
 	}
 	return p == u.Pairing

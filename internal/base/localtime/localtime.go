@@ -34,12 +34,21 @@ func Resolve(wall time.Time, zone *time.Location) (time.Time, error) {
 		zone, found[0].Format("-07:00"), found[1].Format("-07:00"))
 }
 
+// Wall returns the date and time that clocks in zone show at a moment, as a time in UTC. Days can be added to that with no change of clocks in the way.
+func Wall(at time.Time, zone *time.Location) time.Time {
+	_, offset := at.In(zone).Zone()
+	return at.UTC().Add(time.Duration(offset) * time.Second)
+}
+
 // StartOfDay returns the first moment in zone that has the date which midnight has in UTC. Where clocks change at midnight, a day has two or none.
-func StartOfDay(midnight time.Time, zone *time.Location) time.Time {
-	if found := Moments(midnight, zone); len(found) > 0 {
+func StartOfDay(midnight time.Time, zone *time.Location) time.Time { return Reached(midnight, zone) }
+
+// Reached returns the first moment at which clocks in zone show wall or a later time. For a time that they skip, that is when they change.
+func Reached(wall time.Time, zone *time.Location) time.Time {
+	if found := Moments(wall, zone); len(found) > 0 {
 		return found[0]
 	}
-	_, change := midnight.Add(-24 * time.Hour).In(zone).ZoneBounds()
+	_, change := wall.Add(-24 * time.Hour).In(zone).ZoneBounds()
 	return change
 }
 

@@ -23,7 +23,7 @@ func New(name string) *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	root.PersistentFlags().String("dir", "rebound-home", "the hub's folder")
-	root.AddCommand(newInit(), newList(), newPair(), newRun(), newStatus(), newOverride(), newReadyBy(), newUnpair())
+	root.AddCommand(newInit(), newList(), newPair(), newRun(), newStatus(), newOverride(), newReadyBy(), newCards(), newUnpair())
 	return root
 }
 

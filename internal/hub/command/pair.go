@@ -29,6 +29,8 @@ func newPair() *cobra.Command {
 	command.Flags().String("password-file", "", "a file with its password, or what 'rebound credential export' wrote; - is standard input")
 	command.Flags().Bool("charger", false, "DEVICE is a car charger's OCPP identity")
 	command.Flags().String("charger-password-file", "", "a password for the charger to sign in with, if it cannot take one of 32 characters")
+	command.Flags().String("cards", "", "the cards that may start a charge, with commas between, or any (default: the first that the charger is shown)")
+	command.Flags().Bool("allow-ws", false, "let a charger that cannot use wss send its password in the clear (default with --charger-password-file)")
 	addNameplateFlags(command)
 	for _, flag := range []string{"id", "password-file", "kw"} {
 		cobra.CheckErr(command.MarkFlagRequired(flag))
@@ -72,9 +74,14 @@ func runPair(command *cobra.Command, name string) error {
 		if p.Secret, err = chargerKey(command); err != nil {
 			return err
 		}
+		if p.Access, err = chargerAccess(command); err != nil {
+			return err
+		}
 		if authority, err = dir.SecureChargers(&config); err != nil {
 			return err
 		}
+	} else if command.Flags().Changed("cards") || command.Flags().Changed("allow-ws") {
+		return errors.New("--cards and --allow-ws are only for a charger")
 	} else if err := try(ctx, drivers[p.Driver].Open(p.Target), &p); err != nil {
 		return fmt.Errorf("%s cannot be paired: %w", p.Name, err)
 	}
@@ -89,15 +96,24 @@ func runPair(command *cobra.Command, name string) error {
 	if command.Printf("%s is paired as %s.\n", p.Name, id); unchecked != nil {
 		command.Printf("Its password could not be tried: %v. If the network is up, check --gateways and --ca.\n", unchecked)
 	}
+	if isCharger {
+		printChargerSettings(command, &config, &p, authority)
+	}
+	return nil
+}
+
+func printChargerSettings(command *cobra.Command, config *hub.Config, p *hub.Pairing, authority string) {
 	var root string
 	if authority != "" {
 		root = "  root CA   " + authority + "\n"
-		command.Println("A charger that cannot take a root CA needs ws:// for wss://. Its password then crosses the home's network in the clear.")
+		if p.SecureOnly {
+			command.Println("A charger that cannot take a root CA must be paired with --allow-ws.")
+		} else {
+			command.Println("A charger that cannot take a root CA needs ws:// for wss://. Its password then crosses the home's network in the clear.")
+		}
 	}
-	if isCharger {
-		command.Printf("Give the charger these, and run the hub:\n  address   %s\n%s  identity  %s\n  password  %s\n", config.OCPP.URL(), root, p.Address, p.Secret)
-	}
-	return nil
+	command.Println(describeCards(p))
+	command.Printf("Give the charger these, and run the hub:\n  address   %s\n%s  identity  %s\n  password  %s\n", config.OCPP.URL(), root, p.Address, p.Secret)
 }
 
 // choose finds the one device that has a name or an address.

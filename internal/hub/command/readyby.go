@@ -2,13 +2,10 @@ package command
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"northmere.example/rebound/internal/hub"
-	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/internal/hub/steward"
 )
 
@@ -24,9 +21,9 @@ func newReadyBy() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			i := slices.IndexFunc(config.Devices, func(p hub.Pairing) bool { return p.ID == id && p.Kind == driver.Charger })
-			if i < 0 {
-				return fmt.Errorf("no charger is paired as %q", id)
+			p, err := pairedCharger(&config, id)
+			if err != nil {
+				return err
 			}
 			if args[1] != "none" {
 				if _, err := time.Parse(steward.TimeOfDay, args[1]); err != nil {
@@ -34,7 +31,7 @@ func newReadyBy() *cobra.Command {
 				}
 				readyBy, due = args[1], "at "+args[1]+time.Now().Format(" MST")
 			}
-			config.Devices[i].ReadyBy = readyBy
+			p.ReadyBy = readyBy
 			if err := dir.Save(&config); err != nil {
 				return err
 			}

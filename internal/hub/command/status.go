@@ -46,7 +46,13 @@ func newStatus() *cobra.Command {
 			if asJSON {
 				return errors.Join(json.NewEncoder(command.OutOrStdout()).Encode(all), wrong)
 			}
-			return errors.Join(printTable(command.OutOrStdout(), rows), wrong)
+			err = printTable(command.OutOrStdout(), rows)
+			for _, s := range all {
+				if s.RefusedCard != "" {
+					command.Printf("%s refused the card %.64q. If it is the household's, list it beside %.300q with the command cards.\n", s.ID, s.RefusedCard, s.Cards)
+				}
+			}
+			return errors.Join(err, wrong)
 		},
 	}
 	command.Flags().BoolVar(&asJSON, "json", false, "print JSON")

@@ -52,10 +52,42 @@ type Target struct {
 	// Secret is what a device that connects to the hub signs in with.
 	Secret string `json:"secret,omitempty"`
 	Supply Supply `json:"supply,omitzero"`
+	Access
+	// Learned is what the last Reading had.
+	Learned Learned `json:"-"`
 	// The sensors that go with a device which has none of its own.
 	TemperatureSensor string `json:"temperature_sensor,omitempty"`
 	PowerSensor       string `json:"power_sensor,omitempty"`
 }
+
+// Access says who may use a charger. The zero value, which older pairings have, lets everyone.
+type Access struct {
+	// Locked says that only Cards start a charge. They have commas between, and if there are none, the first that it is shown is the one.
+	Locked bool   `json:"locked,omitempty"`
+	Cards  string `json:"cards,omitempty"`
+	// SecureOnly says that it may not sign in without TLS.
+	SecureOnly bool `json:"secure_only,omitempty"`
+}
+
+// Learned is what a charger has shown of itself since it was paired.
+type Learned struct {
+	// Card is the first that it was shown.
+	Card string `json:"card,omitempty"`
+	// Secure says that it has signed in by TLS, and so never needs to do without.
+	Secure bool `json:"secure,omitempty"`
+}
+
+// Entry says what a car needs before the hub may begin a session for it.
+type Entry uint8
+
+// The entries.
+const (
+	Unguarded  Entry = iota // the charger begins sessions by itself, for anyone
+	AwaitsHub               // it is not known to begin any
+	NeedsCard               // none has been shown in this stay, as far as the driver knows
+	Admitted                // one has been accepted
+	TurnedAway              // its last session began with one that was refused
+)
 
 // Supply is a charger's wiring. Volts and Amps are for each phase.
 type Supply struct {
@@ -145,6 +177,12 @@ type Reading struct {
 	CatchingUp bool
 	// Unwanted says that the hub began its last session, and that somebody is said to have ended the one before.
 	Unwanted bool
+	// Interrupted says that a reboot or a loss of power ended its last session.
+	Interrupted bool
+	Entry       Entry
+	Learned     Learned
+	// RefusedCard is the last that was turned away since the hub took up its settings.
+	RefusedCard string
 
 	// Charged and Reserved are shares of a battery's capacity. HomeLoad is all else that its home draws.
 	Charged, Reserved float64

@@ -39,6 +39,7 @@ const (
 	byHand
 	perhapsByHand
 	unplugged
+	interrupted
 )
 
 // ending reads a StopTransaction. The standard lets Local be left out, but so do chargers that give no reasons,
@@ -47,6 +48,8 @@ func (r *request) ending(began string) ending {
 	switch card := r.Reason == "" && r.IDTag != "" && r.IDTag != idTag; {
 	case r.Reason == "EVDisconnected":
 		return unplugged
+	case slices.Contains([]string{"PowerLoss", "Reboot", "HardReset", "SoftReset"}, r.Reason):
+		return interrupted
 	case slices.Contains([]string{"Local", "Remote", "EmergencyStop", "UnlockCommand"}, r.Reason), card && began != "" && !strings.EqualFold(r.IDTag, began):
 		return byHand
 	case card:
@@ -57,11 +60,11 @@ func (r *request) ending(began string) ending {
 
 func stamp(t time.Time) string { return t.UTC().Format("2006-01-02T15:04:05Z") }
 
-// answer takes one of the charger's calls. The hub is no gatekeeper: whoever can plug in may charge.
+// answer takes one of the charger's calls.
 func (c *charger) answer(action string, payload []byte) (any, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, accepted := c.time(), object{"status": "Accepted"}
+	now := c.time()
 	switch action {
 	case "BootNotification":
 		c.forget()
@@ -69,20 +72,24 @@ func (c *charger) answer(action string, payload []byte) (any, error) {
 	case "Heartbeat":
 		return object{"currentTime": stamp(now)}, nil
 	case "Authorize":
-		return object{"idTagInfo": accepted}, nil
+		var r request
+		if err := json.Unmarshal(payload, &r); err != nil {
+			return nil, err
+		}
+		return object{"idTagInfo": idTagInfo(c.gate.authorize(r.IDTag))}, nil
 	case "StopTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r) // a charger repeats one that is refused
 		c.ending, c.unstopped = r.ending(c.last.cardOf(r.TransactionID)), false
 		c.last.stop(r.TransactionID, c.ending == byHand)
-		return object{"idTagInfo": accepted}, nil
+		return object{"idTagInfo": idTagInfo(r.IDTag == "" || c.gate.allows(r.IDTag))}, nil // the charger may cache this
 	case "StartTransaction":
 		var r request
 		_ = json.Unmarshal(payload, &r)
 		// Some chargers apply a default profile only to a transaction that was running when it came.
 		c.taken, c.ending, c.unstopped, c.awaited = 0, unexplained, true, false
 		c.last.start(now.Unix()%(1<<31), r.IDTag)
-		return object{"idTagInfo": accepted, "transactionId": c.last.id}, nil
+		return object{"idTagInfo": idTagInfo(c.gate.begin(r.IDTag)), "transactionId": c.last.id}, nil
 	case "StatusNotification", "MeterValues":
 		var r request
 		if err := json.Unmarshal(payload, &r); err != nil {
@@ -117,6 +124,9 @@ func (c *charger) hear(r *request) {
 		if car == driver.NoCar || car == driver.Charging || wasEmpty {
 			c.ending, c.countedAt = unexplained, c.server.now()
 		}
+		if car == driver.NoCar {
+			c.gate.carLeft()
+		}
 		c.reading.Car, c.reading.Power = car, driver.Maybe[protocol.Watts]{}
 	}
 	if r.Status == "Charging" || strings.HasPrefix(r.Status, "Suspended") {
@@ -149,7 +159,8 @@ func (c *charger) hear(r *request) {
 // present returns its state now. A recent sample outranks the status, which may be missing, or a fault that it charges through.
 func (c *charger) present() driver.Reading {
 	r := c.reading
-	r.Unwanted = c.last.unwanted
+	r.Unwanted, r.Interrupted = c.last.unwanted, c.ending == interrupted
+	r.Entry, r.Learned, r.RefusedCard = c.gate.entry(), c.gate.learned, c.gate.refused
 	r.Early = (!c.toldStatus || !c.toldMeter) && c.server.now().Before(c.answerBy)
 	quiet := c.server.now().Sub(c.behindAt)
 	r.CatchingUp = min(quiet, c.server.now().Sub(c.attachedAt)) < queueGap || c.unstopped && quiet < stopGap

@@ -47,6 +47,7 @@ type charger struct {
 	reading   driver.Reading
 	ending    ending
 	last      transaction
+	gate      gate
 	// sampledAt is when its power last came, and countedAt when its count of energy was last known to be right.
 	sampledAt, countedAt time.Time
 	// taken is the order that it has stored, and renewAt when that runs out, if it had room for only a part.
@@ -105,6 +106,15 @@ func (c *charger) refuse(why string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.refused = why
+}
+
+// admit reports whether it may sign in with or without TLS. Its password has been sent either way, so a refusal guards
+// nothing by itself. But it is noticed, where a charger that had quietly fallen back to ws would go on sending it.
+func (c *charger) admit(secure bool) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.gate.learned.Secure = c.gate.learned.Secure || secure
+	return secure || !c.gate.SecureOnly && !c.gate.learned.Secure
 }
 
 // connected returns its session and present life, or why it has none.
@@ -224,8 +234,14 @@ func (c *charger) Write(ctx context.Context, order driver.Order) error {
 	if err == nil && order.Start {
 		c.mu.Lock()
 		c.last.unwanted, c.last.byHand = false, c.ending == byHand // what was told of earlier sessions must not end this one
+		c.gate.invited = true
 		c.mu.Unlock()
-		_, err = s.ask(ctx, "RemoteStartTransaction", object{"connectorId": 1, "idTag": idTag})
+		var status string
+		if status, err = s.ask(ctx, "RemoteStartTransaction", object{"connectorId": 1, "idTag": idTag}); status == "Rejected" {
+			c.mu.Lock()
+			c.gate.invited = false
+			c.mu.Unlock()
+		}
 	}
 	if err == nil && order.Stop {
 		c.mu.Lock()

@@ -117,14 +117,6 @@ func TestAnOldCountIsNotGivenForAChargingCar(t *testing.T) {
 	}
 }
 
-// This shows an open bug: see journal/bugs/charger_in_the_clear_takes_any_card.md.
-func TestAnyCardIsAccepted(t *testing.T) {
-	box := &charger{server: &Server{now: time.Now, wall: time.Now}}
-	if answer, _ := box.answer("Authorize", []byte(`{"idTag":"a stranger's"}`)); !strings.Contains(fmt.Sprint(answer), "Accepted") {
-		t.Error("it is refused, so close the bug:", answer)
-	}
-}
-
 func TestAChargerHasTimeToSendAQueuedStop(t *testing.T) {
 	for _, c := range []struct {
 		before, after string

@@ -29,7 +29,7 @@ type Settings struct {
 	// Certificate and Key, in PEM, make it wss.
 	Certificate string `json:"certificate,omitempty"`
 	Key         string `json:"key,omitempty"`
-	// Without them, the hub's own Authority vouches for it, and ws is served too.
+	// Without them, the hub's own Authority vouches for it, and ws is served too, to chargers that are paired for it.
 	Authority    string `json:"authority,omitempty"`
 	AuthorityKey string `json:"authority_key,omitempty"`
 }
@@ -66,7 +66,7 @@ func New(settings Settings, now func() time.Time) (*Server, error) {
 		return nil, errors.New("--ocpp must be this computer's address in the home and a port, like 192.168.1.20:9000")
 	}
 	s := &Server{settings: settings, now: now, wall: time.Now, chargers: map[string]*charger{}}
-	s.http = http.Server{Handler: s, ReadHeaderTimeout: driver.Patience, IdleTimeout: driver.Patience, MaxHeaderBytes: 8 << 10, ErrorLog: log.New(io.Discard, "", 0)}
+	s.http = http.Server{Handler: s, ReadHeaderTimeout: driver.Patience, IdleTimeout: driver.Patience, MaxHeaderBytes: 8 << 10, ErrorLog: log.New(io.Discard, "", 0), ConnContext: withConn}
 	s.tls, err = settings.tls()
 	return s, err
 }
@@ -105,7 +105,7 @@ func (s *Server) List(context.Context) ([]driver.Found, error) {
 func (s *Server) Open(target driver.Target) driver.Port {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := &charger{server: s, target: target}
+	c := &charger{server: s, target: target, gate: gate{Access: target.Access, learned: target.Learned}}
 	s.chargers[target.Address] = c
 	return c
 }
@@ -136,6 +136,11 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		w.Header().Set("WWW-Authenticate", `Basic realm="rebound"`)
 		http.Error(w, "sign in", http.StatusUnauthorized)
+		return
+	}
+	if !c.admit(secure(r)) {
+		c.refuse("it came by ws, which sends its password in the clear; pair it again for a new password, and give it the wss address or add --allow-ws")
+		http.Error(w, "use wss", http.StatusForbidden)
 		return
 	}
 	// Some chargers send an Origin of their own invention. The password is what keeps a web page out.

@@ -3,6 +3,7 @@ package ocpp
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"crypto"
 	"crypto/ecdsa"
 	"crypto/elliptic"
@@ -14,6 +15,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 )
@@ -107,7 +109,7 @@ func leafFor(hello *tls.ClientHelloInfo, root *tls.Certificate, newKey func() (c
 	return &tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
 }
 
-// eitherWay serves wss and ws on one port. To refuse ws would guard no password, which comes with the first request.
+// eitherWay serves wss and ws on one port.
 type eitherWay struct {
 	net.Listener
 	tls *tls.Config
@@ -136,6 +138,21 @@ type undecided struct {
 
 func (c undecided) Read(p []byte) (int, error)  { return c.stream().Read(p) }
 func (c undecided) Write(p []byte) (int, error) { return c.stream().Write(p) }
+
+type connKey struct{}
+
+func withConn(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, conn)
+}
+
+// secure reports whether a request came by TLS. Package http cannot see that through an undecided connection.
+func secure(r *http.Request) bool {
+	if conn, ok := r.Context().Value(connKey{}).(undecided); ok {
+		_, ok = conn.stream().(*tls.Conn)
+		return ok
+	}
+	return r.TLS != nil
+}
 
 type peeked struct {
 	net.Conn

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
 )
@@ -23,9 +24,11 @@ type charger struct {
 	// drewAt is when the car last drew power, restedAt when its session was suspended, and learnedAt when its end taught EndsSessions.
 	// untoldAt is when the charger ceased to say whether there is a car. Each may be zero.
 	drewAt, restedAt, learnedAt, untoldAt protocol.Millis
+	// unservedAt is since when a car has had no session at a charger that begins none, or zero.
+	unservedAt protocol.Millis
 	// ended says that the car was last seen with no session.
 	ended bool
-	// stalled says that a pause has left the car with no session. One was last asked for at startedAt.
+	// stalled says that the car waits for the hub to begin a session. One was last asked for at startedAt.
 	stalled, catchingUp  bool
 	startedAt, startWait protocol.Millis
 	// guessed says that the session which it replaced may yet prove to be one that its resident stopped, and mistaken that it has.
@@ -48,7 +51,7 @@ func (c *charger) observe(timer protocol.Millis, r *driver.Reading) (power proto
 	power = drawOf(r, running, r.Car == driver.Charging || r.Car == driver.Untold && c.keeper.Visit.Since != 0 && c.offer > 0)
 	c.watchCar(timer, r, power)
 	c.catchingUp = r.CatchingUp
-	if c.stalled = c.keeper.Visit.Paused && sessionless(r.Car); !c.keeper.Visit.Paused {
+	if c.stalled = c.wantsSession(timer, r); !c.keeper.Visit.Paused && c.unservedAt == 0 {
 		c.startWait = 0
 	}
 	return power, false
@@ -76,12 +79,19 @@ func (c *charger) dueIn(came, now protocol.Instant) (protocol.Millis, bool) {
 	if err != nil {
 		return 0, false
 	}
-	since := came.Time().Local()
-	due := time.Date(since.Year(), since.Month(), since.Day(), clock.Hour(), clock.Minute(), 0, 0, time.Local)
-	if due.Before(since) {
-		due = due.AddDate(0, 0, 1)
+	return protocol.InstantOf(nextTimeOfDay(clock, came.Time(), time.Local)).Sub(now), true
+}
+
+// nextTimeOfDay returns when clocks first reach a time of day, from a moment on.
+func nextTimeOfDay(clock, from time.Time, zone *time.Location) time.Time {
+	year, month, day := from.In(zone).Date()
+	for wall := time.Date(year, month, day, clock.Hour(), clock.Minute(), 0, 0, time.UTC); ; wall = wall.AddDate(0, 0, 1) {
+		for _, at := range append([]time.Time{localtime.Reached(wall, zone)}, localtime.Moments(wall, zone)...) {
+			if !at.Before(from) {
+				return at
+			}
+		}
 	}
-	return protocol.InstantOf(due).Sub(now), true
 }
 
 func (c *charger) order(timer protocol.Millis, leaving bool) (driver.Order, bool) {

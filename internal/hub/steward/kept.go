@@ -46,6 +46,8 @@ type Kept struct {
 	OwnBy protocol.Instant `json:"own_by,omitempty"`
 	// EndsSessions says that the charger ends its session as soon as it is offered nothing.
 	EndsSessions bool `json:"ends_sessions,omitempty"`
+	// Learned is kept for a charger's driver.
+	Learned driver.Learned `json:"learned,omitzero"`
 	// Water is a tank's last known temperature.
 	Water driver.Maybe[protocol.CentiC] `json:"water_centi_c,omitzero"`
 	// CarMost is the most that the last car took when it could have had more, or zero.
@@ -88,7 +90,7 @@ func (k *Kept) Attach(equipment string) {
 		k.Dial, k.Limited, k.OwnLimits = Dial{Ended: hold}, false, driver.Maybe[driver.Limits]{}
 	}
 	k.RunsStrips, k.EndsSessions, k.CarMost, k.Visit, k.Water = false, false, 0, Visit{}, driver.Maybe[protocol.CentiC]{}
-	k.Drawn = Tally{Total: k.Drawn.Total, Ceiling: k.Drawn.Ceiling}
+	k.Learned, k.Drawn = driver.Learned{}, Tally{Total: k.Drawn.Total, Ceiling: k.Drawn.Ceiling}
 	k.Equipment, k.PowerLost, k.Stopped = equipment, 0, true
 }
 

@@ -299,6 +299,12 @@ func (s *Steward) SetReadyBy(readyBy string) {
 	}
 }
 
+// Learned returns what a charger's driver must be told again when it is opened.
+func (s *Steward) Learned() driver.Learned { return s.keeper.Learned }
+
+// RefusedCard returns the last card that a charger turned away, if any.
+func (s *Steward) RefusedCard() string { return s.reading.RefusedCard }
+
 // Unheld says why the hub leaves the device alone whatever its plan, if it does.
 func (s *Steward) Unheld() error {
 	switch {

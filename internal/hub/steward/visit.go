@@ -13,6 +13,8 @@ const (
 	// A session that ends within endsWithin of a pause was ended by it, unless somebody is said to have stopped it.
 	// Some chargers say that of every session, so it is not believed within endsAtOnce.
 	endsWithin, endsAtOnce = 30 * protocol.Second, 6 * protocol.Second
+	// A car that waits with no session gets one from the hub after awaitsCard, in which its charger could have begun one.
+	awaitsCard = 20 * protocol.Second
 	// In shortestTrip a car can go and come back, or another take its place.
 	shortestTrip = 15 * protocol.OneMinute
 	// A car that came while nobody watched is taken to have come at once, but no more than longestUnseenStay ago.
@@ -37,6 +39,8 @@ type Visit struct {
 	Stopped bool `json:"stopped,omitempty"`
 	// Rested says that its session has been suspended for endsAtOnce, and has not ended with that.
 	Rested bool `json:"rested,omitempty"`
+	// Admitted says that it has had a session, or a card that was accepted.
+	Admitted bool `json:"admitted,omitempty"`
 }
 
 // stint is a time in which a car has charged under one offer.
@@ -61,6 +65,7 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 	}
 	c.watchSession(timer, r.Car)
 	c.checkGuess(r)
+	c.watchEntry(r)
 	switch {
 	case r.Car == driver.NoCar, v.Since == 0:
 		*v = Visit{}
@@ -80,7 +85,7 @@ func (c *charger) watchCar(timer protocol.Millis, r *driver.Reading, power proto
 	}
 	c.learnEnding(timer, r.Car)
 	c.measureCar(timer, r)
-	if k.dirty || v.Rested != before.Rested || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
+	if k.dirty || v.Admitted != before.Admitted || v.Rested != before.Rested || v.Stopped != before.Stopped || v.Since != before.Since || v.Paused != before.Paused || v.Declined != before.Declined || before.Most == 0 && v.Most != 0 {
 		k.save()
 	}
 }
@@ -105,6 +110,30 @@ func (c *charger) watchSession(timer protocol.Millis, car driver.Car) {
 	case car != driver.Untold:
 		c.restedAt, c.ended, v.Stopped, v.Rested = 0, false, false, false
 	}
+}
+
+// watchEntry notes whether the car has been let in, and stores what the driver has learned.
+func (c *charger) watchEntry(r *driver.Reading) {
+	k := c.keeper
+	hasHadSession := r.Car != driver.NoCar && r.Car != driver.Parked && r.Car != driver.Untold
+	anotherCar := k.unwatched > shortestTrip && r.Car == driver.Parked && r.Entry == driver.AwaitsHub
+	k.Visit.Admitted = r.Entry != driver.TurnedAway && (k.Visit.Admitted && !anotherCar || hasHadSession || r.Entry == driver.Admitted)
+	if r.Learned != k.Learned {
+		k.Learned, k.dirty = r.Learned, true
+	}
+}
+
+// wantsSession reports whether the car will not charge unless the hub begins a session.
+func (c *charger) wantsSession(timer protocol.Millis, r *driver.Reading) bool {
+	v := &c.keeper.Visit
+	unserved := r.Entry == driver.AwaitsHub && sessionless(r.Car) && !v.Stopped && (!v.Admitted || r.Interrupted)
+	if !unserved {
+		c.unservedAt = 0
+	} else if c.unservedAt == 0 {
+		c.unservedAt = timer
+	}
+	shutOut := r.Entry == driver.TurnedAway || r.Entry == driver.NeedsCard && !v.Admitted
+	return v.Paused && sessionless(r.Car) && !shutOut || unserved && timer-c.unservedAt >= awaitsCard
 }
 
 // checkGuess has a resident's stop stand however late it is told. No wait for a charger's queue is sure to be long enough.

@@ -2,6 +2,7 @@ package steward
 
 import (
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/hub/driver"
 	"northmere.example/rebound/protocol"
@@ -118,5 +119,62 @@ func TestAnUnwantedSessionIsEndedThoughItIsSlowToShow(t *testing.T) {
 		h.run(2 * protocol.Second)
 		h.expect("it is ended once it shows", h.order.Stop)
 		h.expect("and stays so", !h.idle(driver.Finished, 20*minute) && h.keeper.Visit.Stopped)
+	}
+}
+
+// free returns a home with no plan, whose empty charger has an entry.
+func free(t *testing.T, entry driver.Entry) *home {
+	h := held(t, driver.Charger, driver.Reading{Entry: entry}, 800*minute)
+	h.Receive(h.timer(), protocol.Downlink{Plan: &protocol.Plan{Version: 2, AdoptBy: h.now.Minute() + 2}})
+	return h
+}
+
+func TestAChargerThatWaitsForItsCentralSystemIsStarted(t *testing.T) {
+	h := free(t, driver.AwaitsHub)
+	h.expect("its charger has time to begin a session", !h.idle(driver.Parked, 10*protocol.Second))
+	h.expect("then the hub asks for one", h.idle(driver.Parked, 20*protocol.Second))
+	h.expect("and again", h.idle(driver.Parked, minute))
+	h.idle(driver.Declining, minute)
+	h.restart(0)
+	h.expect("one that has ended is not begun again", !h.idle(driver.Parked, 30*minute))
+	h.Interrupted = true
+	h.expect("unless the charger lost power", h.idle(driver.Finished, minute))
+	h.Interrupted = false
+	h.idle(driver.NoCar, minute)
+	h.expect("the next car gets one too", h.idle(driver.Parked, minute))
+	for _, entry := range []driver.Entry{driver.Unguarded, driver.NeedsCard, driver.TurnedAway} {
+		h := free(t, entry)
+		h.expect("a charger that takes cards is left to them", !h.idle(driver.Parked, 30*minute))
+	}
+}
+
+func TestTheEndOfACutLetsInOnlyACarThatHadACard(t *testing.T) {
+	for entry, want := range map[driver.Entry]bool{driver.Admitted: true, driver.NeedsCard: false, driver.TurnedAway: false} {
+		h := held(t, driver.Charger, driver.Reading{Entry: driver.NeedsCard}, minute)
+		h.Entry = entry
+		h.idle(driver.Parked, minute)
+		if h.restart(0); entry == driver.Admitted {
+			h.Entry = driver.NeedsCard // the driver has forgotten
+		}
+		h.expect("only that one gets a session", h.idle(driver.Parked, 200*minute) == want)
+	}
+}
+
+func TestACarIsDueAtItsOwnTimeAroundAChangeOfClocks(t *testing.T) {
+	zone, err := time.LoadLocation("America/New_York")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range [][3]string{
+		{"02:30", "2027-03-13T20:00:00-05:00", "2027-03-14T03:00:00-04:00"},
+		{"02:30", "2027-03-14T20:00:00-04:00", "2027-03-15T02:30:00-04:00"},
+		{"01:30", "2027-11-06T20:00:00-04:00", "2027-11-07T01:30:00-04:00"},
+		{"01:30", "2027-11-07T01:45:00-04:00", "2027-11-07T01:30:00-05:00"},
+	} {
+		clock, _ := time.Parse(TimeOfDay, c[0])
+		came, _ := time.Parse(time.RFC3339, c[1])
+		if due := nextTimeOfDay(clock, came, zone).Format(time.RFC3339); due != c[2] {
+			t.Errorf("a car that comes at %s is due at %s, not %s", c[1], due, c[2])
+		}
 	}
 }

@@ -179,7 +179,11 @@ func (s *session) resolveSeries(typed *seriesFlags) (series schema.Series, err e
 	for day := range typed.days {
 		for _, start := range starts {
 			peak := typed.Peak()
-			if peak.Start = start.In(s.zone).AddDate(0, 0, day).UTC(); peak.Name != "" {
+			at, unfit := daysLater(start, day, s.zone)
+			if unfit != nil {
+				return series, unfit
+			}
+			if peak.Start = at.UTC(); peak.Name != "" {
 				peak.Name = fmt.Sprint(peak.Name, " ", len(series.Peaks)+1)
 			}
 			series.Peaks = append(series.Peaks, peak)

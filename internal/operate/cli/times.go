@@ -54,6 +54,19 @@ func parseMoment(text string, now time.Time, zone *time.Location) (time.Time, er
 	return time.Time{}, fmt.Errorf("%q is not a time; write %s", text, timeForms)
 }
 
+// daysLater returns the same local time on a later day. Like a time that is typed, it must happen exactly once.
+func daysLater(first time.Time, days int, zone *time.Location) (time.Time, error) {
+	if days == 0 {
+		return first, nil
+	}
+	wall := localtime.Wall(first, zone).AddDate(0, 0, days)
+	at, err := localtime.Resolve(wall, zone)
+	if err != nil {
+		return at, fmt.Errorf("--days reaches %s, which %w, in a --start for each day", wall.Format("2006-01-02 15:04"), err)
+	}
+	return at, nil
+}
+
 // moment reads the time in a flag. One with no offset of its own rests on the cluster's clock and zone, so it waits for a server that is sure of them.
 func (s *session) moment(flag string) (time.Time, error) {
 	text, _ := s.command.Flags().GetString(flag)
