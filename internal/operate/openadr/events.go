@@ -75,11 +75,13 @@ func (s *server) createEvent(ctx context.Context, r request) (event, error) {
 	if err := r.decode(&sent); err != nil {
 		return event{}, err
 	}
+	sent.tidyTimes()
 	// The standard has no request id, and overlapping asks add up, so the same body counts as a retry while its event is open.
 	body, _ := json.Marshal(sent) // it was read from JSON
 	digest := sha256.Sum256(body)
 	idPrefix := fmt.Sprintf("openadr-%x-", digest[:12])
 	return transact(ctx, s, func(st stored) (event, error) {
+		sent := st.withProgramsUnits(sent, sent)
 		if sent.isLimit() {
 			return s.createLimit(ctx, r.by, st, sent, idPrefix)
 		}
@@ -131,7 +133,7 @@ func (s *server) call(ctx context.Context, by string, st stored, sent eventReque
 	}
 	call.RequestID = idPrefix + rand.Text()
 	made, err := s.commit(ctx, st, control.CallCommand(by, call), control.DocumentWrite{
-		Key: control.EventDocuments + call.RequestID, Value: encode(sent),
+		Key: control.EventDocuments + call.RequestID, Value: encode(eventDocument{sent, reportFeeders(sent, call.Scope, fleet, nil)}),
 		Needs: []string{programPrefix + sent.ProgramID}, Beside: control.EventDocuments, Replaces: st.lastCalled(idPrefix),
 	})
 	if err != nil {
@@ -197,15 +199,16 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 	if err := r.decode(&body); err != nil {
 		return event{}, err
 	}
-	update := body.eventRequest
+	body.tidyTimes()
 	return transact(ctx, s, func(st stored) (event, error) {
 		if l, found := st.limit(r.PathValue("id")); found {
-			return s.updateLimit(ctx, r.by, st, l, update)
+			return s.updateLimit(ctx, r.by, st, l, st.withProgramsUnits(body.eventRequest, l.sent))
 		}
 		l, err := st.event(r.PathValue("id"))
 		if err != nil {
 			return event{}, err
 		}
+		update := st.withProgramsUnits(body.eventRequest, l.sent)
 		l.read = sameTime(fmt.Sprint(body.Modified), l.view().Modified.Format(time.RFC3339Nano))
 		sent, err := l.completed(update, s.backend.Now())
 		if err != nil {
@@ -224,11 +227,12 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 			if err := cmp.Or(err, checkReports(sent, l.first().Call.Scope, fleet)); err != nil {
 				return event{}, err
 			}
+			l.reportFeeders = reportFeeders(sent, l.first().Call.Scope, fleet, l.reportFeeders)
 		}
 		if change.Amend != nil {
 			return s.amend(ctx, r.by, st, l, sent, asked)
 		}
-		write := control.DocumentWrite{Value: encode(sent)}
+		write := control.DocumentWrite{Value: encode(eventDocument{sent, l.reportFeeders})}
 		if change.ByMin > 0 || !samePriority(sent.Priority, l.sent.Priority) {
 			if err := s.checkUpdatedPriority(ctx, st, l, sent.Priority, change.ByMin); err != nil {
 				return event{}, err
@@ -271,7 +275,7 @@ func (s *server) amend(ctx context.Context, by string, st stored, l linked, sent
 	change := schema.ChangeRequest{RequestID: amendmentPrefix + rand.Text(), Amend: &schema.Amendment{
 		Start: call.Start, DurationMin: call.DurationMin, AskKW: call.AskKW, AskKWPerHome: call.AskKWPerHome, Shape: call.Shape, MinKW: call.MinKW,
 	}}
-	write := control.DocumentWrite{Key: control.EventDocuments + change.RequestID, Value: encode(sent), Needs: []string{l.key()}, Beside: control.EventDocuments}
+	write := control.DocumentWrite{Key: control.EventDocuments + change.RequestID, Value: encode(eventDocument{sent, l.reportFeeders}), Needs: []string{l.key()}, Beside: control.EventDocuments}
 	made, err := s.commit(ctx, st, control.AmendCommand(by, l.live().ID, change), write)
 	if err != nil {
 		return event{}, err

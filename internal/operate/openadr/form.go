@@ -147,3 +147,17 @@ func (p *period) checkForm() error {
 	}
 	return nil
 }
+
+// tidy spells a start's t and z as capitals. RFC 3339 allows either, and package time and many clients only those.
+func (p *period) tidy() {
+	if p != nil {
+		p.Start = strings.ToUpper(p.Start)
+	}
+}
+
+func (e eventRequest) tidyTimes() {
+	e.Period.tidy()
+	for _, interval := range e.Intervals {
+		interval.Period.tidy()
+	}
+}

@@ -16,7 +16,7 @@ func (l limit) order(inherited []string, now time.Time) (schema.Protect, error) 
 	switch err = cmp.Or(err, sent.checkForm()); {
 	case err != nil:
 		return schema.Protect{}, err
-	case !slices.ContainsFunc(sent.PayloadDescriptors, func(d descriptor) bool { return d.PayloadType == payloadLimit && d.Units == "KW" }):
+	case !sent.inKW(payloadLimit):
 		return schema.Protect{}, invalid("%s needs a payload descriptor with the units KW", payloadLimit)
 	case len(sent.ReportDescriptors) > 0:
 		return schema.Protect{}, invalid("a limit has no report; leave reportDescriptors out")

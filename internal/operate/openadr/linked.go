@@ -13,12 +13,21 @@ import (
 type linked struct {
 	sent     eventRequest
 	modified time.Time
+	// reportFeeders is as in eventDocument.
+	reportFeeders map[string][]string
 	// line is the event that was called, and then each that was made of it by amending it, or confirming it after a restore.
 	line []control.ScopedEvent
 	// documented is the position in line of the event that sent is stored with.
 	documented int
 	// read is whether the update in hand shows that its sender has read the event as it now stands.
 	read bool
+}
+
+// eventDocument is what is stored of an event.
+type eventDocument struct {
+	eventRequest
+	// ReportFeeders has the event's feeders in each target of its report, as of when that was named. A substation or a region may later have others.
+	ReportFeeders map[string][]string `json:"reboundReportFeeders,omitempty"`
 }
 
 // first gives the event its identity, and live its cut.

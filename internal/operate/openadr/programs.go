@@ -73,6 +73,7 @@ func (s *server) programIn(ctx context.Context, r request) (sent programRequest,
 	if err := r.decode(&sent); err != nil {
 		return sent, err
 	}
+	sent.Period.tidy()
 	if err := sent.checkForm(); err != nil {
 		return sent, err
 	}

@@ -65,7 +65,6 @@ func (s *server) reduction(ctx context.Context, l linked, feeder string) (whole 
 
 // sumOver adds up, minute by minute, what an event has given on the feeders that some targets name.
 func (s *server) sumOver(ctx context.Context, l linked, targets schema.Scope) (sum schema.Reduction, _ error) {
-	// A substation or a region may have other feeders by now than it had in the event.
 	if scope := l.first().Call.Scope; len(targets) == 0 || len(scope) > 0 && !slices.ContainsFunc(scope, func(name string) bool { return !slices.Contains(targets, name) }) {
 		return s.reduction(ctx, l, "")
 	}
@@ -73,9 +72,11 @@ func (s *server) sumOver(ctx context.Context, l linked, targets schema.Scope) (s
 	if err != nil {
 		return sum, err
 	}
-	for _, feeder := range feedersIn(fleet, targets) {
+	for _, feeder := range l.feedersOf(targets, fleet) {
 		own, err := s.reduction(ctx, l, feeder)
-		if err != nil {
+		if code := schema.CodeOf(err); (code == schema.Invalid || code == schema.NotFound) && !slices.Contains(feedersIn(fleet, nil), feeder) {
+			continue // it gave nothing, and has since left the fleet
+		} else if err != nil {
 			return sum, err
 		}
 		sum.AsOf = earlier(cmp.Or(sum.AsOf, own.AsOf), own.AsOf)
@@ -89,6 +90,18 @@ func (s *server) sumOver(ctx context.Context, l linked, targets schema.Scope) (s
 		}
 	}
 	return sum, nil
+}
+
+// feedersOf returns the feeders that some targets of its report had. A document of format 6 does not say, so today's stand in.
+func (l linked) feedersOf(targets schema.Scope, fleet schema.Fleet) (feeders []string) {
+	for _, target := range targets {
+		had, known := l.reportFeeders[target]
+		if !known {
+			had = feedersIn(fleet, schema.Scope{target})
+		}
+		feeders = append(feeders, had...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(feeders)))
 }
 
 func (s *server) reportOn(ctx context.Context, l linked) (report, error) {

@@ -184,8 +184,7 @@ func (s signal) then(next signal) (signal, error) {
 
 // check refuses what an event says beyond its signal, if that cannot be honoured.
 func check(e eventRequest, asked signal) error {
-	inKW := func(d descriptor) bool { return d.PayloadType == payloadRelative && d.Units == "KW" }
-	if asked.payload == payloadRelative && !slices.ContainsFunc(e.PayloadDescriptors, inKW) {
+	if asked.payload == payloadRelative && !e.inKW(payloadRelative) {
 		return invalid("%s needs a payload descriptor with the units KW", payloadRelative)
 	}
 	return nil

@@ -65,10 +65,11 @@ func (s *server) read(ctx context.Context) (st stored, err error) {
 			}
 		}
 		if document, ok := st.shelf.Documents[l.key()]; ok && e.Decision != schema.Refused && e.Replaces == 0 {
-			if err := st.decode(l.key(), &l.sent); err != nil {
+			var kept eventDocument
+			if err := st.decode(l.key(), &kept); err != nil {
 				return st, err
 			}
-			l.modified = document.Modified
+			l.sent, l.reportFeeders, l.modified = kept.eventRequest, kept.ReportFeeders, document.Modified
 			st.events = append(st.events, l)
 		}
 	}

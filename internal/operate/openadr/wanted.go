@@ -3,7 +3,9 @@ package openadr
 import (
 	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
+	"strings"
 
 	jsonv2 "github.com/go-json-experiment/json"
 
@@ -41,7 +43,9 @@ func absentOrOneOf(given *string, choices ...string) bool {
 
 // check refuses what the report cannot give. That holds every minute so far whenever it is read, so any timing is met.
 func (w wanted) check(intervals int) error {
-	at := slices.IndexFunc(reported, func(d descriptor) bool { return d.PayloadType == w.PayloadType && absentOrOneOf(w.Units, d.Units) })
+	at := slices.IndexFunc(reported, func(d descriptor) bool {
+		return d.PayloadType == w.PayloadType && (w.Units == nil || strings.EqualFold(*w.Units, d.Units))
+	})
 	whole := w.NumIntervals <= 0 || w.Repeat < 0 || int(w.NumIntervals)*int(max(w.Repeat, 1)) >= intervals
 	switch {
 	case at < 0:
@@ -109,6 +113,20 @@ func checkReports(e eventRequest, scope schema.Scope, fleet schema.Fleet) error 
 		return invalid("an event has one report, with one sum; give the descriptors that aggregate the same targets")
 	}
 	return nil
+}
+
+// reportFeeders returns an event's feeders in each target of its report. Those that are known already stay as they were.
+func reportFeeders(e eventRequest, scope schema.Scope, fleet schema.Fleet, known map[string][]string) map[string][]string {
+	all, cut := map[string][]string{}, feedersIn(fleet, scope)
+	maps.Copy(all, known)
+	for _, p := range partsOfReport(e) {
+		for _, target := range p.targets {
+			if all[target] == nil {
+				all[target] = slices.DeleteFunc(feedersIn(fleet, schema.Scope{target}), func(feeder string) bool { return !slices.Contains(cut, feeder) })
+			}
+		}
+	}
+	return all
 }
 
 func feedersIn(fleet schema.Fleet, scope schema.Scope) (names []string) {
