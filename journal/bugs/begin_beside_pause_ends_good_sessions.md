@@ -1,8 +1,8 @@
-# A server that stalls as a rotation begins ends sound devices' sessions
+# A server that stalled as a rotation began ended sound devices' sessions
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** the review of 21ecb349
 - **How it showed:** One of three servers was paused for 10 s just after `rotate devices begin`. A gateway ended 3 or 4 of 150 sessions, in two runs of three.
-- **Cause:** By reading: `Gateway.recheck` ends a session whose check got no answer.
-- **Fix:** None was tried.
-- **Test:** knownbugs/access/begin_beside_pause_ends_good_sessions.py
+- **Cause:** `Gateway.recheck` ended a session the first time that a server could not judge it.
+- **Fix:** Such sessions are put aside, so that they hold up no other, and are tried again each second. They end only if ten tries bring no verdict.
+- **Test:** `TestAServerThatCannotJudgeForAMomentEndsOnlyRetiredSessions` in internal/edge/gateway

@@ -187,3 +187,10 @@ func TestADeviceThatIsAskedForAnotherKeyShareLogsIn(t *testing.T) {
 		t.Error("it was not asked, so this tests nothing")
 	}
 }
+
+func TestAClientThatCouldNotTakeItsConnackIsRefused(t *testing.T) {
+	r := newRig(t, 0)
+	connect := connectOf(1, 0)
+	connect.MaximumPacketSize = 10
+	r.dial(r.Gateway, 1).connect(connect, mqtt.PacketTooLarge)
+}

@@ -75,7 +75,9 @@ func (g *Gateway) welcome(v *visitor) {
 	}
 	if reason, ok := errors.AsType[mqtt.Reason](err); ok {
 		g.count(reason)
-		_ = conn.Send(connect.Version.AppendConnack(nil, mqtt.Connack{Reason: reason})) // it is closed either way
+		if refusal := connect.Version.AppendConnack(nil, mqtt.Connack{Reason: reason}); connect.Takes(refusal) {
+			_ = conn.Send(refusal) // it is closed either way
+		}
 	} else {
 		g.drops.Add(DropHandshakeFailed, 1)
 	}
@@ -111,6 +113,9 @@ func (g *Gateway) logIn(conn *poll.Conn, connect mqtt.Connect) error {
 	connack := mqtt.Connack{KeepAliveSeconds: min(cmp.Or(connect.KeepAliveSeconds, longest), longest)}
 	if connect.ClientID == "" {
 		connack.AssignedClientID = rand.Text()
+	}
+	if !connect.Takes(connect.Version.AppendConnack(nil, connack)) { // [MQTT-3.1.2-24]
+		return mqtt.PacketTooLarge
 	}
 	s := &session{
 		gateway: g, conn: conn, grant: grant, version: connect.Version, clientID: connect.ClientID, user: connect.UserName, password: connect.Password,

@@ -16,6 +16,8 @@ const (
 	// rechecksAtOnce is few, so that new logins are not kept waiting.
 	rechecksAtOnce = 32
 	recheckPause   = time.Second
+	// recheckTries outlasts the election that follows when a server stalls.
+	recheckTries = 10
 )
 
 // prompt asks for one more pass over the sessions, however often it is given meanwhile.
@@ -36,12 +38,12 @@ func (g *Gateway) followRotations(ctx context.Context, rotated <-chan struct{}) 
 			return
 		case <-rotated:
 		}
-		for some := range slices.Chunk(g.devices.sessions(), rechecksAtOnce) {
-			var checks sync.WaitGroup
-			for _, s := range some {
-				checks.Go(func() { g.recheck(ctx, s) })
-			}
-			checks.Wait()
+		due := g.sift(ctx, g.devices.sessions(), g.recheck)
+		for try := 1; try < recheckTries && len(due) > 0 && clock.Sleep(ctx, recheckPause); try++ {
+			due = g.sift(ctx, due, g.recheck)
+		}
+		for _, s := range due { // no server vouches for it, so it must log in again
+			s.end(mqtt.AdministrativeAction)
 		}
 	}
 }
@@ -57,13 +59,13 @@ func (g *Gateway) remindServers(ctx context.Context, forgotten <-chan struct{}) 
 		default:
 		}
 		if len(due) > 0 && g.Served() {
-			due = g.remind(ctx, due)
+			due = g.sift(ctx, due, g.remind)
 		}
 	}
 }
 
-// remind returns the sessions that are still open, and on which no server has decided.
-func (g *Gateway) remind(ctx context.Context, due []*session) []*session {
+// sift checks some sessions, and returns those that are still open, and on which no server has decided.
+func (g *Gateway) sift(ctx context.Context, due []*session, check func(context.Context, *session) (decided bool)) []*session {
 	for some := range slices.Chunk(due, rechecksAtOnce) {
 		var checks sync.WaitGroup
 		for i, s := range some {
@@ -71,7 +73,7 @@ func (g *Gateway) remind(ctx context.Context, due []*session) []*session {
 				continue
 			}
 			checks.Go(func() {
-				if _, err := g.relay.Authenticate(s.user, s.password); err != nil && !errors.Is(err, relay.ErrRefused) {
+				if !check(ctx, s) {
 					some[i] = s
 				}
 			})
@@ -83,17 +85,26 @@ func (g *Gateway) remind(ctx context.Context, due []*session) []*session {
 
 func (g *Gateway) holds(s *session) bool { return slices.Contains(g.devices.lookUp(s.grant.Route), s) }
 
-func (g *Gateway) recheck(ctx context.Context, s *session) {
+func (g *Gateway) remind(_ context.Context, s *session) (decided bool) {
+	_, err := g.relay.Authenticate(s.user, s.password)
+	return err == nil || errors.Is(err, relay.ErrRefused)
+}
+
+// recheck ends a session whose password is refused. It waits while no server could answer for anyone.
+func (g *Gateway) recheck(ctx context.Context, s *session) (decided bool) {
 	for ctx.Err() == nil && g.holds(s) {
 		_, err := g.relay.Authenticate(s.user, s.password)
 		switch {
 		case err == nil:
-			return
+			return true
+		case errors.Is(err, relay.ErrRefused):
+			s.end(mqtt.AdministrativeAction)
+			return true
 		case errors.Is(err, relay.ErrBusy), g.unavailable(), !g.Served():
 			clock.Sleep(ctx, recheckPause)
-		default: // one for which no server vouches logs in again, and holds up no other
-			s.end(mqtt.AdministrativeAction)
-			return
+		default:
+			return false
 		}
 	}
+	return true
 }

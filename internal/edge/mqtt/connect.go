@@ -23,6 +23,11 @@ type Connect struct {
 	Version Version
 }
 
+// Takes reports whether a packet is within the client's limit.
+func (c Connect) Takes(packet []byte) bool {
+	return c.MaximumPacketSize == 0 || uint32(len(packet)) <= c.MaximumPacketSize
+}
+
 // AppendConnect appends a CONNECT for a clean start.
 func AppendConnect(b []byte, c Connect) []byte {
 	body := append(appendString(nil, "MQTT"), byte(V5), flagUserName|flagPassword|flagCleanStart)
@@ -35,14 +40,18 @@ func AppendConnect(b []byte, c Connect) []byte {
 	return appendPacket(b, TypeConnect, appendString(appendString(appendString(body, c.ClientID), c.UserName), c.Password))
 }
 
-// ParseConnect parses a connection's first packet. Version is set even with an error.
+// ParseConnect parses a connection's first packet. Even with an error, Version is the one in which to answer.
 func ParseConnect(p Packet) (Connect, error) {
 	r := reader{rest: p.Body}
 	r.require(p.Type == TypeConnect, ProtocolError) // [MQTT-3.1.0-1]
 	name := string(r.text())
 	c := Connect{Version: Version(r.byte())}
+	known := name == "MQTT" && (c.Version == V5 || c.Version == V311) || name == "MQIsdp" && c.Version == V31
+	if !known && c.Version != V5 && p.Type == TypeConnect {
+		c.Version = V311 // a client that tries another level first, as a bridge does, falls back only on this form of refusal [MQTT-3.1.2-2]
+	}
 	r.version = c.Version
-	r.require(name == "MQTT" && (c.Version == V5 || c.Version == V311) || name == "MQIsdp" && c.Version == V31, UnsupportedVersion)
+	r.require(known, UnsupportedVersion)
 	flags := r.byte()
 	r.require(flags&flagReserved == 0, MalformedPacket) // [MQTT-3.1.2-3]
 	c.KeepAliveSeconds = r.uint16()

@@ -104,6 +104,17 @@ func TestWhatTheStandardForbidsIsRefused(t *testing.T) {
 	}
 }
 
+func TestAnUnknownLevelIsRefusedInTheFormThatEveryClientReads(t *testing.T) {
+	const bridge = 0x80
+	for _, level := range []byte{0, 6, bridge | 3, bridge | 4} {
+		c, err := ParseConnect(whole(t, appendPacket(nil, TypeConnect, append(appendString(nil, "MQTT"), level, 2, 0, 0, 0, 0))))
+		reason, _ := errors.AsType[Reason](err)
+		if answer := c.Version.AppendConnack(nil, Connack{Reason: reason}); string(answer) != "\x20\x02\x00\x01" {
+			t.Errorf("level %#x gets % x", level, answer)
+		}
+	}
+}
+
 func TestParsingAPublishDoesNotAllocate(t *testing.T) {
 	p := whole(t, V5.AppendPublish(nil, "v1/device/up", 1, make([]byte, 60)))
 	if allocations := testing.AllocsPerRun(100, func() { _, _ = ParsePublish(p) }); allocations != 0 {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/edge/relay"
@@ -42,6 +43,8 @@ type Server struct {
 	*relay.Hub
 	Address string
 	owner   Owner
+	// Doubts is how many more logins it will be unable to judge.
+	Doubts  atomic.Int32
 	serials sync.Map // by route; zero if absent
 }
 
@@ -75,6 +78,9 @@ func (s *Server) serial(route grid.Route) uint32 {
 
 // Authenticate implements relay.Cluster.
 func (s *Server) Authenticate(device, password string) (relay.Grant, error) {
+	if s.Doubts.Load() > 0 && s.Doubts.Add(-1) >= 0 {
+		return relay.Grant{}, relay.ErrUnavailable
+	}
 	n, _ := strconv.Atoi(strings.TrimPrefix(device, "device-"))
 	grant := relay.Grant{Route: Route(n), Serial: s.serial(Route(n))}
 	if device != DeviceID(n) || password != Password(n, grant.Serial) {
