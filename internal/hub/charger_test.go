@@ -57,7 +57,12 @@ func (g *garage) restart() {
 	ctx, cancel := context.WithCancel(g.Context())
 	ended := make(chan error)
 	go func() { ended <- hub.Run(ctx, hub.Dir(g.folder), hub.ThisMachine(), slog.New(slog.DiscardHandler)) }()
-	g.stop = func() { cancel(); <-ended }
+	g.stop = func() {
+		cancel()
+		if err := <-ended; err != nil {
+			g.Error(err)
+		}
+	}
 }
 
 // eventually waits for something that follows from the hub's next readings.
@@ -73,15 +78,18 @@ func (g *garage) eventually(what string, holds func() bool) {
 // show connects and shows a card. It returns the card's status, or the HTTP status with which the charger is turned away.
 func (g *garage) show(url, card string) string {
 	var conn *websocket.Conn
-	var response *http.Response
+	var refusal string
 	g.eventually("the hub listens", func() bool {
-		if conn, response, _ = g.dialer.Dial(url+"/box", g.login); response != nil {
-			response.Body.Close()
+		opened, response, _ := g.dialer.Dial(url+"/box", g.login)
+		if response == nil {
+			return false
 		}
-		return response != nil
+		defer response.Body.Close()
+		conn, refusal = opened, response.Status
+		return true
 	})
 	if conn == nil {
-		return response.Status
+		return refusal
 	}
 	status := make(chan string, 1)
 	_ = conn.WriteJSON([]any{2, "card", "Authorize", map[string]string{"idTag": card}})

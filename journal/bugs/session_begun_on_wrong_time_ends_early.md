@@ -5,4 +5,4 @@
 - **How it showed:** The time was set 13 hours back, an admin signed in, and the time was corrected. That session then got 401.
 - **Cause:** By reading: its first end comes from the wrong time, and no later dating passes that.
 - **Fix:** None was tried.
-- **Test:** knownbugs/access/session_begun_on_wrong_time_ends_early.py
+- **Test:** `TestASessionThatBeganWhileTheTimeWasSetBackStillEndsWhenThatIsPutRight` in internal/state/control expects the fault

@@ -36,3 +36,20 @@ func TestTypedTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestLaterDaysOfASeriesAreNotGuessed(t *testing.T) {
+	zone, err := time.LoadLocation("America/New_York")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for first, want := range map[string]string{
+		"2027-03-13T02:30:00-05:00": "2027-03-14 02:30, which does not exist",
+		"2027-03-13T03:30:00-05:00": "2027-03-14T03:30:00-04:00",
+		"2027-11-06T01:30:00-04:00": "happens twice",
+	} {
+		start, _ := time.Parse(time.RFC3339, first)
+		if at, err := daysLater(start, 1, zone); !strings.Contains(fmt.Sprint(at.Format(time.RFC3339), err), want) {
+			t.Errorf("a day after %s is %v, %v", first, at, err)
+		}
+	}
+}
