@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -72,6 +73,7 @@ grid:
 }
 
 func TestALaterCutHoldsAHomeAtItsLimitNoLonger(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, seed := range []string{"2", "3"} {
 		if inScope, outside := heldInTheEvening(t, seed, nil), heldInTheEvening(t, seed, schema.Scope{"ash"}); inScope > outside+1 {
@@ -108,6 +110,7 @@ grid:
 }
 
 func TestProtectedHomesAtTheirLimitCountNeitherForNorAgainstAnEvent(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, seed := range []string{"1", "2", "3"} {
 		event, report := fleetCall(t, seed)

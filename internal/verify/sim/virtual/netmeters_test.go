@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -14,6 +15,7 @@ import (
 
 // A shard that is not told which readings are net would take their exports off twice.
 func TestExportsBesideNetReadingsReachTheShardsOnlyFromFormat6(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	const impossible = 900_000 // so the shard's answer counts the exports that it got
 	for level, want := range map[wire.Level]int{wire.Format5: 1, wire.Format6: 3} {

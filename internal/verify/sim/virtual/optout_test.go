@@ -9,6 +9,7 @@ import (
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -54,6 +55,7 @@ timeline:
 }
 
 func TestAHomeServesTheCutBeforeItsOptOut(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	// Of a whole street only a third can, or their catching up would overload it.
 	for nth, c := range map[int]struct {
@@ -68,6 +70,7 @@ func TestAHomeServesTheCutBeforeItsOptOut(t *testing.T) {
 }
 
 func TestAHomeServesTheCutAfterItsOptOut(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	served := 0
 	watch(t, `

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -14,6 +15,7 @@ import (
 var outlookOf = flag.String("outlook", "", "compare the week ahead with previews on the scenario in this `file`, with the usual sample")
 
 func TestTheWeekAheadAgreesWithPreviews(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	text, sample, compared := `
 run: {start: d1 12:00, end: d1 13:10}
@@ -67,6 +69,7 @@ timeline:
 }
 
 func TestInDeepColdAShortCutGetsNoLessThanALongOne(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var capacity schema.Capacity
 	watch(t, `
@@ -106,6 +109,7 @@ grid:
 }
 
 func TestOnAColdMorningSixtyHomesGetAsMuchForOneHourAsForTwo(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	if short, long := coldMorning(t, "7", "3", -18); short < long || long == 0 {
 		t.Errorf("one hour gets %.0f kW, and two get %.0f", short, long)
@@ -114,6 +118,7 @@ func TestOnAColdMorningSixtyHomesGetAsMuchForOneHourAsForTwo(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/cold_morning_hour_gets_less.md. Once that is mended, assert the opposite.
 func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	if short, long := coldMorning(t, "9", "12", -16); short >= long {
 		t.Errorf("the fault is mended: one hour gets %.0f kW, and two get %.0f", short, long)

@@ -8,11 +8,13 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func TestAPaymentIsCorrectedOnlyWhileAllItsEventsAreKept(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	seen := map[int]bool{} // by the number of events that were kept
 	watch(t, `

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 )
 
@@ -29,6 +30,7 @@ timeline:
 
 // Turns keep the load level, and what was left of the heaters' steps had sound meters read as a third of the truth.
 func TestTurnsCastNoDoubtOnSoundMeters(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	watch(t, `
 run: {start: d1 12:00, end: d1 22:00}
@@ -61,6 +63,7 @@ timeline:
 
 // Turns count on neighbours' plans. Where one went unanswered, a critical alarm stood for hours, and nothing was planned again.
 func TestTurnsThatHaveLostTheirRoomArePlannedAgain(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	stood := map[string]int{}
 	watch(t, `

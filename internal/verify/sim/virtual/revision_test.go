@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -69,6 +70,7 @@ timeline:
 }
 
 func TestAShorteningEndsPlansWhenItsPreviewSays(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for at := protocol.Minute(9); at <= 14; at++ {
 		if late := lastPlanLateness(t, 1, at, 0, allReachable); late.Abs() > 15*time.Minute {
@@ -83,6 +85,7 @@ func TestAShorteningEndsPlansWhenItsPreviewSays(t *testing.T) {
 
 // In each, one of the two rounds leaves a battery with too little in doubt for another turn.
 func TestNoFullBatteryPutsOffTheEndOfAShortenedEvent(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for seed, previewAt := range map[int]protocol.Minute{103: 10, 122: 9, 133: 12} {
 		if slip := lastPlanSlip(t, seed, previewAt); slip > 15*time.Minute {
@@ -93,6 +96,7 @@ func TestNoFullBatteryPutsOffTheEndOfAShortenedEvent(t *testing.T) {
 
 // This is expected to fail: see journal/bugs/last_plan_end_wanders.md.
 func TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var worst time.Duration
 	for seed := 101; seed <= 110; seed++ {
@@ -154,6 +158,7 @@ timeline:
 
 // A link that failed seconds ago looks sound, so no one time can be right: see journal/bugs/last_plan_end_wanders.md.
 func TestACancelsDryRunAllowsForHomesThatMissIt(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for seed := 1; seed <= 3; seed++ {
 		if shown, ends := cancelBesideLostLinks(t, seed, "17:15", 600); !ends.Equal(shown.RecoveredBy) {

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -42,6 +43,7 @@ func listed(t *testing.T, b *backend.Backend) []schema.Transformer {
 }
 
 func TestADarkTransformerShowsNoLoadAndWhatItWillPickUp(t *testing.T) {
+	short.Skip(t)
 	foreseen, compared := map[string]float64{}, 0
 	watch(t, `
 run: {start: d1 14:00, end: d1 19:00}

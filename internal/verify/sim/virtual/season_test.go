@@ -12,6 +12,7 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -49,6 +50,7 @@ func settledHomes(t *testing.T, b *backend.Backend, event protocol.EventID) (hom
 
 // The west uses up its day in the morning, so the evening is left to the east. The next day is fresh, and the last of the season.
 func TestNoHomeServesMoreThanItsProgrammeAllows(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	result := watch(t, `
 run: {start: d1 05:00, end: d2 12:00}
@@ -108,6 +110,7 @@ timeline:
 
 // Either extension fits in the day's hours, and the two together do not.
 func TestOfTwoExtensionsAtOnceOnlyOneTakesTheHoursThatAreLeft(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, events := range [][]protocol.EventID{{1, 1}, {1, 2}} {
 		s := newSimulation(world.New(parse(t, `
@@ -147,6 +150,7 @@ timeline:
 }
 
 func TestAStatementPaysTheEventsRowsAndNeverChanges(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	var issued schema.Statement
 	var lines []schema.StatementLine
@@ -271,6 +275,7 @@ timeline:
 }
 
 func TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	if admitted, cut := besideTheDaysOnlyEvent(t, "16:00", 180); admitted > 0 || cut > 0.1 {
 		t.Errorf("%.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
@@ -278,6 +283,7 @@ func TestHomesAtTheirLimitAreNotCutSoonerForAnEventThatJoinsTheirs(t *testing.T)
 }
 
 func TestHomesAtTheirLimitServeNoEventInsideTheirOwn(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	if admitted, cut := besideTheDaysOnlyEvent(t, "17:30", 270); admitted > 0 || cut >= 0.9 {
 		t.Errorf("%.2f kW a home were admitted, and homes gave %.2f", admitted, cut)
@@ -285,6 +291,7 @@ func TestHomesAtTheirLimitServeNoEventInsideTheirOwn(t *testing.T) {
 }
 
 func TestAnExtensionAndACallAtOnceDoNotTakeTheSameHours(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	s, next := newSimulation(world.New(parse(t, "run: {start: d1 05:00, end: d1 06:00}"+unequalFeeders+`
 timeline: [{at: d1 05:20, do: call_event, event: morning, start: d1 07:00, duration_min: 60, ask_kw_per_home: 2}]

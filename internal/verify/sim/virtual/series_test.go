@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -43,6 +44,7 @@ func withSeries(t *testing.T, do func(kW func(dryRun bool, minimums ...float64) 
 }
 
 func TestASeriesIsBookedAsItWasPreviewed(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	withSeries(t, func(kW func(bool, ...float64) []float64) {
 		shown, booked := kW(true, 0, 0, 0), kW(false, 0, 0, 0)
@@ -53,6 +55,7 @@ func TestASeriesIsBookedAsItWasPreviewed(t *testing.T) {
 }
 
 func TestAPeakGivesUpNeitherItsMinimumNorAnythingForOneThatIsRefused(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for _, shares := range [][2]float64{{0.95, 0}, {0, 1.2}} {
 		withSeries(t, func(kW func(bool, ...float64) []float64) {
@@ -65,6 +68,7 @@ func TestAPeakGivesUpNeitherItsMinimumNorAnythingForOneThatIsRefused(t *testing.
 }
 
 func TestAPromiseAllowsForHomesInItsScopeThatCatchUpAndMayNotBeCut(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	watch(t, "run: {start: d1 14:00, end: d1 18:00}"+unequalFeeders+`
 timeline:

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -32,6 +33,7 @@ timeline:
 }
 
 func TestAnEmergencyCutInsideAnEventIsReportedWithWhatItPromised(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	for seed, ask := range map[int]float64{4: 0.3, 5: 0.8, 9: 1.5} {
 		if status, report := shedInside(t, seed, ask); report.MeanKW < 0.9*status.Event.AdmittedKW || report.MeanKW <= 0 {

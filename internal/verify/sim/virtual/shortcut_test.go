@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/world"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -54,6 +55,7 @@ grid:
 
 // This is expected to fail: see journal/bugs/shallow_first_step_overshot.md.
 func TestAShapesShallowFirstStepIsStillOvershot(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	kW := shallowStep(t)
 	if t.Log(kW); kW < 1.25*0.7 {

@@ -6,11 +6,13 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
 func TestInARecoveryTonightsListAndTheAlarmsAgree(t *testing.T) {
+	short.Skip(t)
 	t.Parallel()
 	fleet, _, _ := strings.Cut(scenarioText(t, "living-fleet"), "timeline:")
 	var disagreements int
