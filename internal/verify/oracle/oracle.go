@@ -25,10 +25,10 @@ import (
 
 const (
 	// Commit is the last release, and Level its format.
-	Commit = "046e874a"
-	Level  = wire.Format5
+	Commit = "5446114d"
+	Level  = wire.Format6
 	// StoredCases is their file, from this package's folder.
-	StoredCases = "testdata/format5-cases.gob.gz"
+	StoredCases = "testdata/format6-cases.gob.gz"
 	// ReleasesDir names the setting that gives the folder which .ci/releases has filled.
 	ReleasesDir = "REBOUND_TEST_RELEASES"
 )

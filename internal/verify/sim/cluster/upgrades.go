@@ -15,7 +15,7 @@ import (
 func RunUpgrades(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
-		f.watch, f.foundLevel = newInForce(f), wire.Format4
+		f.watch, f.foundLevel = newInForce(f), wire.Format6
 		s.after(s.between(10*second, outagesFor), func() { f.office.submit("the raising of the level", raiseLevel, must) })
 		f.takeOrders(upgraded{f})
 	})
