@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -63,6 +64,7 @@ func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
 			if u.alarmed("models_lost") {
 				t.Error("the learned models or the settlement's totals could not be read")
 			}
+			u.finishUpgradeAndCompare(want.Bodies)
 			// It also goes on from there.
 			u.connect(u.Servers()...)
 			must(u.admin.Change(u.ctx, want.Events[0].ID, schema.ChangeRequest{RequestID: "upgraded", ByMin: -5}))(t)
@@ -88,8 +90,23 @@ func TestStoredBackupsAreRestored(t *testing.T) {
 			if u.compare(got, want); u.alarmed("models_lost") {
 				t.Error("the learned models or the settlement's totals could not be read")
 			}
+			u.finishUpgradeAndCompare(want.Bodies)
 		})
 	}
+}
+
+// finishUpgradeAndCompare requires the same answers under the latest rules, also from owners that begin under those.
+func (u *utility) finishUpgradeAndCompare(bodies map[string][]any) {
+	if upgrade := must(u.admin.Cluster(u.ctx))(u).Upgrade; upgrade.Level != int(wire.OldestRunning) {
+		u.Errorf("it serves at %+v", upgrade)
+	}
+	must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{}))(u)
+	u.compareBodies(bodies)
+	server := u.Servers()[0]
+	server.Kill()
+	u.check(server.Start())
+	u.check(server.WaitReady(u.ctx))
+	u.compareBodies(bodies)
 }
 
 // restoreFixture starts a server from a fixture's backup, with new keys and ports. Its clock stands at the time of the answers.

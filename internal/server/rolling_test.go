@@ -67,6 +67,7 @@ func TestARunningClusterIsUpgradedOneNodeAtATime(t *testing.T) {
 	if rows := u.settle(u.cutting); len(rows) == 0 {
 		t.Error("the event that ran through the upgrade has no rows")
 	}
+	u.expectPaid(before)
 	u.expectOneRecord()
 
 	killed.Stop()
@@ -99,7 +100,7 @@ func TestRowsThatBecomeFinalDuringAnUpgradeOutlastARollback(t *testing.T) {
 }
 
 func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
-	released, this := releasedProgram(t, format4Release), must(os.Executable())(t)
+	released, this := releasedProgram(t, lastRelease), must(os.Executable())(t)
 	t.Parallel()
 	u := startEarlier(t, local.Options{Servers: 3, Binary: released})
 	u.load()
@@ -112,19 +113,10 @@ func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	if _, err := u.once(upgraded[0], u.Profile.Token).FinishUpgrade(u.ctx, schema.FinishUpgrade{}); err == nil || !strings.Contains(err.Error(), absent.Name) {
 		t.Fatalf("got %v, want a refusal that names %s", err, absent.Name)
 	}
-	newFeature := func() error { return u.admin.TrustClocks(u.ctx, schema.TimeTrust{Trust: "hosts"}) }
-	if err := newFeature(); schema.CodeOf(err) != schema.Conflict || !strings.Contains(err.Error(), "finish-upgrade") {
-		t.Errorf("a new feature got %v, want a refusal with the reason", err)
-	}
-	charger := map[string][]byte{schema.TableDevices: []byte("device_id,home_id,kind,rated_kw\nC1,H1,car_charger,7.2\n")}
-	if _, err := u.admin.ImportFleet(u.ctx, charger, schema.ImportOptions{DryRun: true}); err == nil || !strings.Contains(err.Error(), "a car charger needs format 5") {
-		t.Errorf("a new kind of device got %v, want a refusal with the reason", err)
-	}
 	if verdict := u.verifyBackupWith(released); !strings.Contains(verdict, "whole") {
 		t.Errorf("before the level rose, the earlier release said of a backup: %s", verdict)
 	}
 	must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{WithoutAbsent: true}))(t)
-	u.check(newFeature())
 	u.eventually("the earlier release refuses a backup by its version", func() bool { return strings.Contains(u.verifyBackupWith(released), refusedVersion) })
 	must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleViewer}))(t)
 
@@ -226,6 +218,7 @@ func (u *upgrade) expectSettledAsBefore(before kept) {
 	if lost := lacks(kept{Settled: after.Settled, Passwords: after.Passwords}, kept{Settled: before.Settled, Passwords: before.Passwords}); lost != "" {
 		u.Errorf("the upgrade changed what was final: %s", lost)
 	}
+	u.expectPaid(before)
 	u.expectRecorded(after.Record, before.Record)
 }
 

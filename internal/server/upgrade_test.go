@@ -35,7 +35,7 @@ import (
 // releasesDir names the setting that gives a directory of released programs, each named after its commit.
 const releasesDir = "REBOUND_TEST_RELEASES"
 
-// These releases can run beside this one, and stoppedReleases cannot.
+// Only lastRelease can work beside this one. The two before it speak the same protocol between servers, and convertedReleases do not.
 const (
 	format4Release = "982751f3"
 	format5Release = "046e874a"
@@ -45,7 +45,7 @@ const (
 // refusedVersion is what an earlier release says of data at today's level.
 var refusedVersion = fmt.Sprintf("it is version %d and this release reads", wire.CurrentFormat)
 
-var stoppedReleases = []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"}
+var convertedReleases = []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"}
 
 func releasedProgram(t *testing.T, commit string) string {
 	dir := os.Getenv(releasesDir)
@@ -56,7 +56,7 @@ func releasedProgram(t *testing.T, commit string) string {
 }
 
 func eachRelease(t *testing.T, test func(t *testing.T, program string)) {
-	eachOf(t, append(slices.Clip(stoppedReleases), format4Release, format5Release, lastRelease), test)
+	eachOf(t, append(slices.Clip(convertedReleases), format4Release, format5Release, lastRelease), test)
 }
 
 func eachOf(t *testing.T, commits []string, test func(t *testing.T, program string)) {
@@ -163,6 +163,8 @@ type upgrade struct {
 	settled, cutting schema.Event
 	// ana has the token of an operator.
 	ana string
+	// paid lists the paths whose answers are final.
+	paid []string
 }
 
 // kept is what an upgrade must leave as it was.
@@ -172,6 +174,8 @@ type kept struct {
 	Limits    []schema.Limit
 	Settled   []schema.Settlement
 	Moved     schema.Home
+	// Paid has the answers at an upgrade's paid paths. Unlike the other fields, not even a zero in them may change.
+	Paid map[string][]any
 }
 
 const (
@@ -214,6 +218,7 @@ func TestServersKilledInMidEventWithUnequalLogsAreUpgraded(t *testing.T) {
 		}
 		must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{}))(t)
 		u.finishEvent()
+		u.expectPaid(before)
 
 		behind.Kill()
 		behind.Binary = released
@@ -274,12 +279,14 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 			before.Operators[i].Version = 0 // a restore gives new ones
 		}
 		u.expectKept(before)
+		must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{}))(t)
 		u.finishEvent()
+		u.expectPaid(before)
 	})
 }
 
 func TestNodesOfTwoFormatsRefuseEachOther(t *testing.T) {
-	eachOf(t, stoppedReleases, func(t *testing.T, released string) {
+	eachOf(t, convertedReleases, func(t *testing.T, released string) {
 		u := startEarlier(t, local.Options{Servers: 3, Binary: released})
 		u.admin = u.viaEarlier(u.Servers()[1:]...)
 		u.load()
@@ -316,10 +323,18 @@ func beginUpgrade(t *testing.T, options local.Options) *upgrade {
 	u.admin = u.viaEarlier(u.Servers()...)
 	u.load()
 	u.ana = must(u.admin.PutOperator(u.ctx, schema.Operator{Name: "ana", Role: schema.RoleOperator}))(t).Token
+	hasStatements := slices.Contains([]string{format5Release, lastRelease}, filepath.Base(options.Binary))
+	if hasStatements {
+		u.beginProgramme()
+	}
 	u.devices = u.connect(u.Nodes()...)
 	go keepReporting(t.Context(), u.devices)
 	u.settled = u.cutSoon("settled", 15)
 	u.settle(u.settled)
+	u.paid = []string{fmt.Sprintf("/v1/events/%d/settlement", u.settled.ID)}
+	if hasStatements {
+		u.paid = append(u.paid, "/v1/statements", "/v1/statements/"+u.issueStatement(u.settled.End).ID+"/accounts")
+	}
 
 	u.makeCold()
 	u.check(u.admin.RevokeDevice(u.ctx, revokedDevice))
@@ -330,6 +345,27 @@ func beginUpgrade(t *testing.T, options local.Options) *upgrade {
 		return err == nil && home.Transformer == "f1-t0"
 	})
 	return u
+}
+
+// beginProgramme gives each home an account, which is paid for its cuts.
+func (u *upgrade) beginProgramme() {
+	homes := []byte("home_id,account_number\n")
+	for i, home := range town(3, 2).Homes {
+		homes = fmt.Appendf(homes, "%s,a%d\n", home.ID, i/2)
+	}
+	must(u.admin.ImportFleet(u.ctx, map[string][]byte{schema.TableHomes: homes}, schema.ImportOptions{Confirm: true}))(u)
+	u.check(u.admin.SetProgramme(u.ctx, schema.Programme{Name: "winter", From: evening.AddDate(0, -1, 0), Until: evening.AddDate(0, 2, 0), Currency: "USD", RatePerKWh: "55"}))
+}
+
+func (u *utility) issueStatement(until time.Time) (statement schema.Statement) {
+	u.eventually("the event is paid for", func() bool {
+		var err error
+		if statement, err = u.admin.IssueStatement(u.ctx, schema.Issue{Programme: "winter", Until: until}, false); err != nil {
+			time.Sleep(time.Second)
+		}
+		return err == nil
+	})
+	return statement
 }
 
 // cutSoon calls an event, and waits until its cut has been measured for some minutes.
@@ -392,6 +428,10 @@ func (u *upgrade) gatherGroupsOn(leader *local.Process) {
 
 func (u *upgrade) kept() kept {
 	k := kept{answers: u.answers(), Settled: u.settlement(u.settled.ID), Limits: must(u.admin.EventLimits(u.ctx, u.cutting.ID))(u)}
+	k.Paid = map[string][]any{}
+	for _, path := range u.paid {
+		k.Paid[path] = u.body(path)
+	}
 	k.Moved = must(u.admin.Home(u.ctx, movedHome))(u)
 	u.check(u.admin.Credentials(u.ctx, schema.CredentialsRequest{}, func(c schema.Credential) error {
 		k.Passwords = append(k.Passwords, c)
@@ -409,7 +449,8 @@ func (u *upgrade) expectKept(want kept) {
 			u.Errorf("the ledger has %s holding %+v, and it held %+v", id, is, was)
 		}
 	}
-	want.Record, want.Holdings, want.Moved = nil, nil, schema.Home{ID: want.Moved.ID, Transformer: want.Moved.Transformer}
+	u.expectPaid(want)
+	want.Record, want.Holdings, want.Paid, want.Moved = nil, nil, nil, schema.Home{ID: want.Moved.ID, Transformer: want.Moved.Transformer}
 	if lost := lacks(got, want); lost != "" {
 		u.Errorf("the cluster's answers have changed: %s", lost)
 	}
@@ -419,6 +460,12 @@ func (u *upgrade) expectKept(want kept) {
 	ana := must(client.New(client.Config{Servers: []string{u.Servers()[0].URL()}, Token: u.ana, CAPEM: u.Profile.CAPEM}))(u)
 	defer ana.Close()
 	must(ana.Me(u.ctx))(u)
+}
+
+// expectPaid requires final rows and issued statements to be as they were.
+func (u *upgrade) expectPaid(want kept) {
+	u.Helper()
+	u.compareBodies(want.Paid)
 }
 
 func (u *upgrade) expectRecorded(got, want []schema.Entry) {
@@ -503,7 +550,7 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 		reporting, silence := context.WithCancel(t.Context())
 		defer silence()
 		go keepReporting(reporting, u.devices)
-		rolls := !slices.Contains(stoppedReleases, filepath.Base(released))
+		rolls := !slices.Contains(convertedReleases, filepath.Base(released))
 		if heard := u.now(); rolls { // those start a home's baseline from nothing, if it is called in the minute of its first report
 			u.eventually("that release has modelled the homes", func() bool { return u.now().After(heard.Add(2 * time.Minute)) })
 		}

@@ -127,13 +127,7 @@ func (u *utility) payForAnEvent(devices map[string]*thermostat) []string {
 	if report := must(u.admin.Reduction(u.ctx, event.ID, schema.ReductionQuery{}))(u); report.MeanKW < 1 {
 		u.Fatalf("the cut gave %.1f kW", report.MeanKW)
 	}
-	var statement schema.Statement
-	u.eventually("the event is paid for", func() bool {
-		time.Sleep(time.Second)
-		var err error
-		statement, err = u.admin.IssueStatement(u.ctx, schema.Issue{Programme: "winter", Until: event.End}, false)
-		return err == nil
-	})
+	statement := u.issueStatement(event.End)
 	return []string{"/v1/statements", "/v1/statements/" + statement.ID + "/accounts", "/v1/accounts/a10", fmt.Sprintf("/v1/events/%d/settlement", event.ID)}
 }
 

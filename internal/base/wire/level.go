@@ -15,7 +15,7 @@ import (
 type Level uint8
 
 const (
-	// Format4 is the oldest level that this release can work at.
+	// Format4 is the oldest level whose log entries this release applies as they are.
 	Format4 Level = 4
 	// Format5 is the first that a running cluster can be raised to.
 	Format5 Level = 5
@@ -23,6 +23,8 @@ const (
 	Format6 Level = 6
 	// Format7 has not been released, so its fields and rules may still change.
 	Format7 Level = 7
+	// OldestRunning is the oldest level at which a cluster runs. Older data is raised to it before anything is served.
+	OldestRunning = Format6
 	// CurrentFormat is the latest that this release knows, and that of a new cluster.
 	CurrentFormat = Format7
 

@@ -43,6 +43,11 @@ func (g *controlGroup) coordinate(ctx context.Context, term uint64) {
 			h.pause(ctx, idleStep, g.wake)
 			continue
 		}
+		if h.needsRaising() {
+			g.raiseOldLevel(ctx, term)
+			h.pause(ctx, rollCallEvery, g.wake)
+			continue
+		}
 		effects, idle := g.step(k)
 		for _, command := range effects.Proposals {
 			h.submit(ControlGroup, term, command, func(any, error) {})
@@ -108,6 +113,9 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 	}
 	if core.ForcedSince(g.forcedTerm.Load(), term) {
 		return control.Outcome{}, errForced
+	}
+	if g.host.needsRaising() {
+		return control.Outcome{}, errNotReady
 	}
 	command.At, command.TrustedAt, command.Proposed = g.host.commandTime(), g.host.Clock.Trusted(), g.host.readTimer()
 	if command.Unproven, command.Unwitnessed = g.host.Unproven(), g.host.Unwitnessed(); command.NeedsTrustedClock() && !command.TrustedAt {

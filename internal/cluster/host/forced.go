@@ -39,7 +39,7 @@ func (g *controlGroup) forcing(term uint64) *control.Command {
 // unsettled reports whether the shard must commit something before it may have an owner. The caller holds mu.
 func (g *Shard) unsettled() bool {
 	c := g.host.control
-	return g.failed || core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() ||
+	return g.failed || g.needsRaising() || core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() ||
 		g.owner == nil && (g.mayDateDoubt() || g.state.Forgotten() != nil)
 }
 
@@ -54,17 +54,17 @@ func (g *Shard) settle() {
 		return
 	}
 	g.settling = true
-	h, term, failed := g.host, g.term, g.failed
+	h, term, failed, old := g.host, g.term, g.failed, g.needsRaising()
 	h.Go(func() {
 		ctx, cancel := h.WithTimeout(context.Background(), askTimeout)
 		defer cancel()
 		mended := false
 		if failed {
-			// The next owner numbers its commands afresh, so it waits for an entry that follows the last one's, and does nothing.
+			// The next owner numbers its commands afresh, so it waits for an entry that follows the last one's.
 			h.pause(ctx, failureRest, nil)
-			nothing := &shard.Command{Epoch: term, Change: new(shard.Reports)}
-			h.PeekShard(g.id, func(s *shard.State) { nothing.At = s.Clock })
-			mended = g.commit(ctx, nothing)
+			mended = g.commitNothing(ctx, term)
+		} else if old {
+			g.commitNothing(ctx, term) // any entry raises the level
 		} else if change := g.settlement(ctx, term); change != nil {
 			g.commit(ctx, &shard.Command{Epoch: term, At: g.clock.Now(), Change: change})
 		}
@@ -74,6 +74,13 @@ func (g *Shard) settle() {
 		g.settling, g.failed = false, g.failed && !mended
 		signal(g.wake)
 	})
+}
+
+// commitNothing is commit for an entry that changes nothing, not even the shard's time.
+func (g *Shard) commitNothing(ctx context.Context, term uint64) bool {
+	nothing := &shard.Command{Epoch: term, Change: new(shard.Reports)}
+	g.host.PeekShard(g.id, func(s *shard.State) { nothing.At = s.Clock })
+	return g.commit(ctx, nothing)
 }
 
 // commit proposes a command that is no owner's, and reports whether it was applied.

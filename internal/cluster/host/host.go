@@ -129,6 +129,8 @@ type Host struct {
 	logged  atomic.Uint64
 	peers   peers
 	pauses  pauses
+	// whyAside holds a string.
+	whyAside atomic.Value
 
 	takeovers takeovers
 	// previews are the places for those that operators ask of this server.
@@ -195,7 +197,7 @@ func (h *Host) synchronize(ctx context.Context) {
 			return
 		}
 	}
-	if h.AwaitControl(ctx, (*control.State).Founded) != nil {
+	if h.AwaitControl(ctx, (*control.State).Founded) != nil || !h.awaitRunningLevel(ctx) {
 		return
 	}
 	if h.with.Keeper != nil {

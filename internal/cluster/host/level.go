@@ -12,6 +12,7 @@ import (
 
 // A group's level is the highest in its log. Founding and an administrator raise the control
 // group's, and its updates carry that to the shards. Every other entry is written at the level that its group has.
+// For a level too old to run at, see oldlevels.go.
 
 // firstLevel is that of a group with no entries, since its log may have been begun by an earlier release.
 const firstLevel = wire.Format4
@@ -33,7 +34,7 @@ func (h *Host) setLevel(group replica.GroupID, command wire.Message) {
 	case *control.Command:
 		c.Level = max(c.Level, h.levelOf(group))
 	case *shard.Command:
-		c.Level = h.levelOf(group)
+		c.Level = max(h.levelOf(group), wire.OldestRunning)
 		if update, ok := c.Change.(*shard.Update); ok {
 			c.Level = max(c.Level, update.Level)
 		}

@@ -142,17 +142,25 @@ func (h *Host) DescribeAll(ctx context.Context) (relays []string, complete bool)
 // RollCall returns the status with only those members ready that answer now. One that has just stopped would still seem to be.
 // Their descriptions are then fresh too.
 func (h *Host) RollCall(ctx context.Context) replica.Status {
+	status, _ := h.rollCall(ctx)
+	return status
+}
+
+// rollCall also returns what each member said.
+func (h *Host) rollCall(ctx context.Context) (replica.Status, []Description) {
 	ctx, cancel := h.WithTimeout(ctx, rollCallTimeout)
 	defer cancel()
 	status := h.Node.Status()
 	status.Members = slices.Clone(status.Members)
+	said := make([]Description, len(status.Members))
 	sched.Each(h, len(status.Members), func(i int) {
 		if m := &status.Members[i]; m.Ready {
 			a, err := h.call(ctx, m.ID, &call{})
 			if m.Ready = err == nil; m.Ready {
-				h.peers.note(m.ID, *a.Description)
+				said[i] = *a.Description
+				h.peers.note(m.ID, said[i])
 			}
 		}
 	})
-	return status
+	return status, said
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/model/grid"
@@ -72,7 +73,7 @@ func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, 
 			}
 			// A shard can be ahead of the control group, since devices can raise its generation.
 			state.Generation = max(state.Generation, r.generationAfter(state.Generation)-1)
-			return errors.Join(state.Apply(&shard.Command{At: now, Change: overrule}, 0, 0).Err, replica.Split(state, put))
+			return errors.Join(state.Apply(&shard.Command{Level: wire.OldestRunning, At: now, Change: overrule}, 0, 0).Err, replica.Split(state, put))
 		}
 		restored = new(control.State)
 		if err := replica.Join(pieces, restored); err != nil {
@@ -80,6 +81,9 @@ func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, 
 		}
 		taken := r.BackupTime(restored, base)
 		now = startedAt(base, restored.ClockOrigin()).At(r.At)
+		// An older backup is raised first, so that it is restored by today's rules.
+		old := !restored.Level.Has(wire.OldestRunning)
+		restored.Level = max(restored.Level, wire.OldestRunning)
 		restored.Refound(r.Founders)
 		restored.Restore(r.generationAfter(restored.Generation()), now)
 		if restored.Suspend(taken, now); r.Salvaged {
@@ -87,6 +91,9 @@ func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, 
 		}
 		admin := &control.PutOperator{Operator: schema.Operator{Name: control.FirstAdmin, Role: schema.RoleAdmin}, TokenHash: r.AdminHash}
 		_, err := restored.Apply(&control.Command{At: now, By: "restore", Change: admin})
+		if old && err == nil {
+			_, err = restored.Apply(raiseCommand(now))
+		}
 		return errors.Join(err, replica.Split(restored, put))
 	}
 }

@@ -125,7 +125,7 @@ func (g *Shard) takeOver() {
 		g.runErrands()
 		g.owner.SetTimers(ownersTimers{g.host})
 		g.host.with.Link.Own(g.id, g.term)
-		g.host.log.Info("took over a shard", "shard", g.id, "epoch", g.term, "took", g.host.Elapsed()-began)
+		g.host.log.Info("took over a shard", "shard", g.id, "epoch", g.term, "format", g.state.Level, "took", g.host.Elapsed()-began)
 	}
 }
 

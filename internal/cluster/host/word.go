@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/state/control"
@@ -99,7 +98,7 @@ func (h *Host) timeLog(s *control.State) timekeeper.Log {
 
 // requireSynchronised ends the trust in unsynchronised clocks, once the hosts have shown that they have a time service.
 func (h *Host) requireSynchronised(ctx context.Context) {
-	due := h.control.term.Load() != 0 && h.with.Keeper.Synchronised() && h.Level().Has(wire.Format5)
+	due := h.control.term.Load() != 0 && h.with.Keeper.Synchronised()
 	h.PeekControl(func(s *control.State) { due = due && !s.ClockTrustChosen() })
 	if due {
 		ctx, cancel := h.WithTimeout(ctx, clockTimeout)

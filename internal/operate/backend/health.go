@@ -37,6 +37,8 @@ func (b *Backend) Health() schema.Health {
 		problem(schema.Down, "this server is behind its start-up gate, and waits for a leader or for %s", strings.Join(status.Waiting, ", "))
 	case b.Host.Hung():
 		problem(schema.Down, "this server can store nothing")
+	case b.Host.WhyAside() != "":
+		problem(schema.Down, "%s", b.Host.WhyAside())
 	case !status.Ready || !b.Host.Ready():
 		problem(schema.Down, "this server is catching up")
 	case ready < replica.Majority(voters):

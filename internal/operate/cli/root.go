@@ -48,7 +48,7 @@ func newRoot() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "rebound",
 		Short:         "Cut peaks with heat pumps, thermostats, batteries, water heaters and cars, without overloading a transformer afterwards",
-		Version:       fmt.Sprintf("%s (formats %d to %d)", build.This().Version, wire.Format4, build.This().Format),
+		Version:       fmt.Sprintf("%s (formats %d to %d)", build.This().Version, wire.OldestRunning, build.This().Format),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
