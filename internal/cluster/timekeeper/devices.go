@@ -43,14 +43,6 @@ const (
 	given
 )
 
-// stage allows for a server of format 4, which names none.
-func (r *Reading) stage() stage {
-	if r.Stage == 0 && r.Unproven == 0 {
-		return firm
-	}
-	return max(unheard, stage(r.Stage))
-}
-
 // Statement is what a device or a meter last said.
 type Statement struct {
 	Who uint32 `wire:"1"`

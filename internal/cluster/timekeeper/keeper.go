@@ -207,7 +207,6 @@ func (k *Keeper) bound() time.Duration {
 func (k *Keeper) Jumps() uint64 { return k.found.Load().jumps }
 
 // Reading is what a server tells the others of the time. Its moments are nanoseconds from 1970, on the machines' time.
-// A server of format 4 sends no field above 11, and needs none.
 type Reading struct {
 	Wall int64 `wire:"1"`
 	// Bound is how far off Wall may be, or zero unless it is synchronised.

@@ -68,7 +68,7 @@ func (k *Keeper) newCheck(last *finding, peers []Peer, servers int, log Log) *ch
 		theirs := wall{estimate{epoch(p.Wall) - read, margin}, time.Duration(p.Bound)}
 		if c.walls, c.word = append(c.walls, theirs), max(c.word, p.Word); p.Kept != 0 {
 			kept := estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}
-			c.kept = append(c.kept, timeline{kept, p.stage(), time.Duration(p.Unproven), time.Duration(p.Gap), p.Word})
+			c.kept = append(c.kept, timeline{kept, stage(p.Stage), time.Duration(p.Unproven), time.Duration(p.Gap), p.Word})
 			c.theirs = append(c.theirs, theirs)
 			c.anySure = c.anySure || time.Duration(p.Margin) <= c.real(protocol.ClockTolerance)
 		}

@@ -214,20 +214,6 @@ func TestTheFirstDeviceToDisagreeIsNotToldBeforeOthersCanVeto(t *testing.T) {
 	}
 }
 
-func TestServersOfFormat4GiveTheTimeToo(t *testing.T) {
-	r := newRoom(t, 3, true)
-	r.ahead[0], r.ahead[1] = year, year
-	r.start(0)
-	r.start(1)
-	now := r.keepers[2].Reading()
-	old := &timekeeper.Reading{Wall: now.Wall, Kept: now.Kept}
-	r.keepers[0].Check([]timekeeper.Peer{{Reading: r.keepers[1].Reading(), Asked: r.timer, Answered: r.timer}, {Reading: old, Asked: r.timer, Answered: r.timer}}, 3, r.log)
-	r.keepers = r.keepers[:1]
-	if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0) {
-		t.Error("it waits for devices")
-	}
-}
-
 func TestDelaysDoNotAddUpAsServersPassTheTimeOn(t *testing.T) {
 	r := newRoom(t, 2, true)
 	r.setAll(-day)

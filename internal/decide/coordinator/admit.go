@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -68,7 +67,7 @@ func (k *Coordinator) begin(e *control.Task) {
 		k.shedIn = append(k.shedIn, e.Shards...)
 		return
 	}
-	a.sounding = Sounds(e.Round, k.state.Level)
+	a.sounding = Sounds(e.Round)
 	if old := k.calling; old.isFor(e) {
 		a.began, a.beganIn, a.sounding, a.sounded = old.began, old.beganIn, old.sounding, old.sounded
 		for i, to := range e.Shards {
@@ -178,9 +177,6 @@ func (k *Coordinator) conclude(a *admission, e *control.Task) control.Change {
 		offers.Firm = 0
 	}
 	decide := &control.Decide{Event: a.event, Round: a.raises, Offer: offers.Offer, Missing: offers.Missing, Limits: offers.Short(e.Round)}
-	if !k.state.Level.Has(wire.Format5) {
-		decide.Missing += offers.partial // no limit says so there
-	}
 	if decide.Answer = k.state.Answer(e.Round, &e.Order, decide, now); e.Round.Call.AllAvailable && decide.Answer.Decision == schema.Admitted {
 		decide.Limits = nil // each transformer was asked only for what it has
 	}

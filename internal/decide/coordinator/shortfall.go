@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
@@ -36,8 +35,8 @@ func spread(ask protocol.Watts, shortfall float64, roomyHomes int) protocol.Watt
 }
 
 // Sounds reports whether a round may be followed by a raise, and so begins by asking the shards only what they would offer.
-func Sounds(round control.Round, level wire.Level) bool {
-	return round.Raises == 0 && !round.Call.AllAvailable && level.Has(wire.Format5)
+func Sounds(round control.Round) bool {
+	return round.Raises == 0 && !round.Call.AllAvailable
 }
 
 // Next returns the round that would make up for these offers. It reports false if theirs should be the last.

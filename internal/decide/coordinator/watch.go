@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
@@ -44,7 +43,7 @@ func (k *Coordinator) askBalances() {
 	for _, e := range k.state.Committed(now.Minute()) {
 		k.watch.changes[e.Order.Event], k.watch.shortSince[e.Order.Event] = last.changes[e.Order.Event], last.shortSince[e.Order.Event]
 		// Until the shards have a change, they speak of another cut than the control group does.
-		delivered, eases := k.state.EventDelivered(e.Order.Event), k.state.Level.Has(wire.Format6)
+		delivered := k.state.EventDelivered(e.Order.Event)
 		sum, waiting := &owner.Balance{Unsure: !delivered}, len(e.Audience)
 		for _, to := range e.Audience {
 			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event}}, func(reply *owner.Reply) {
@@ -58,7 +57,7 @@ func (k *Coordinator) askBalances() {
 						sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
 					}
 					k.makeUp(e, sum)
-					if eases && k.ease(e, sum) {
+					if k.ease(e, sum) {
 						return // what the shards expect is about to change
 					}
 					if k.reassess(e, sum); delivered {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/resource"
@@ -113,9 +112,6 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 		compile.DropIdleBoost(g.Plan, account.Nameplate.Rated, o.now.Minute())
 		o.keepUnprovenMinutes(account, g.Plan)
 		o.keepAboveLowestFloor(account.Slot, g.Plan)
-		if ledger.Slotless(g.Plan) && !o.state.Level.Has(wire.Format5) { // it follows one that came back after an older backup was restored
-			g.Plan.Restart = ledger.FirstTurn(g.Plan, 0)
-		}
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
 		o.state.SparePickup(&account, g.Plan, o.now.Minute())

@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/shard"
 )
 
@@ -12,7 +11,7 @@ import (
 // shedWaits reports whether the section has yet to make its offer to a shed.
 func (s *section) shedWaits() bool {
 	o := s.owner
-	return o.state.Level.Has(wire.Format5) && slices.ContainsFunc(o.jobs, func(j *job) bool {
+	return slices.ContainsFunc(o.jobs, func(j *job) bool {
 		return j.reserves != nil && j.reserves.Reserve.Shed != "" && o.state.Covers(j.reserves.Reserve, s.index)
 	})
 }
@@ -23,7 +22,7 @@ func (s *section) makeWay(shed *shard.Order) {
 	if s.replanning.open() && s.replanning.Rank() == Routine {
 		s.replanning.stop()
 	}
-	if s.idle() && o.state.Level.Has(wire.Format5) && o.state.Overtakes(shed.Event, s.index) {
+	if s.idle() && o.state.Overtakes(shed.Event, s.index) {
 		s.booking = true
 		o.propose(&shard.Unreserve{Section: s.index, Shed: shed.Event}, func(result *shard.Result) {
 			if s.booking = s.lastBook != nil; result.Err != nil {

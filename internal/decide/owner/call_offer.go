@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -55,8 +54,7 @@ func (o *Owner) reserved(r *Request) *Reply {
 func (s *section) unplanned(order *shard.Order) (limits []shard.Limit) {
 	o := s.owner
 	for _, t := range s.members {
-		// A server of format 4 would put other words to the reason than its peers.
-		if o.state.InScope(order, t) && o.state.Level.Has(wire.Format5) {
+		if o.state.InScope(order, t) {
 			limits = append(limits, shard.Limit{Transformer: t, Asked: askOf(0, order.AskPerHome, o.transformers[t].enrolled), Reason: schema.ReasonUnplanned})
 		}
 	}

@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -60,9 +59,6 @@ func (o *Owner) withEpisodes(slot grid.Slot, d planner.Device) planner.Device {
 		if d.CutEnd = plan.CutEnd; len(plan.Earlier) > 0 && d.Abilities == 0 && !d.Declared {
 			d.Abilities = protocol.Episodes // it has yet to be heard by this owner
 		}
-	}
-	if !o.state.Level.Has(wire.Format5) {
-		d.Abilities &^= protocol.Episodes
 	}
 	return d
 }

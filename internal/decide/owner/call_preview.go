@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
@@ -120,9 +119,8 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 		}
 		shaped := commitment.Flat(order.Cut(), commitment.Watts(offer.Firm)).Under(offer.Steps)
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm), Shaped: shaped, From: now.Minute() + shard.Notice, Beside: beside})
-		if s.addShared(total, asked); o.state.Level.Has(wire.Format6) {
-			total.Drag = offer.Drag
-		}
+		s.addShared(total, asked)
+		total.Drag = offer.Drag
 		if r.Sounding {
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -162,9 +161,7 @@ func (s *section) pledge(promise *shard.Promise, offer *planner.Offer) bool {
 	o := s.owner
 	promise.Firm, promise.Beside, promise.Capped = offer.Firm, offer.Beside, offer.Capped
 	promise.Steps = offer.Steps
-	if o.state.Level.Has(wire.Format6) {
-		promise.Unneeded, promise.Drag = o.unneeded(&promise.Order, offer), offer.Drag
-	}
+	promise.Unneeded, promise.Drag = o.unneeded(&promise.Order, offer), offer.Drag
 	if o.state.Allows(promise, s.index, o.now.Minute()) == nil {
 		return true
 	}

@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -147,7 +146,7 @@ func (s *section) appendRoom(rooms []Room, asked planner.Order, homes int) []Roo
 // addShared adds what the section's offer to an order has given up for its peers, if that is known.
 func (s *section) addShared(reply *Reply, asked planner.Order) {
 	for _, q := range slices.Backward(s.quotes) {
-		if len(asked.Peers) > 0 && s.owner.state.Level.Has(wire.Format6) && q.answers(asked) {
+		if len(asked.Peers) > 0 && q.answers(asked) {
 			part := Reply{Offer: new(commitment.Offer), Shared: commitment.Watts(q.offer.Shared)}
 			for _, gets := range q.offer.PeersGet {
 				part.PeersGet = append(part.PeersGet, commitment.Watts(gets))

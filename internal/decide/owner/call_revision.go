@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -103,7 +102,7 @@ func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Rep
 	}
 	return work, func() {
 		total.Offer.Add(commitment.Offer{Moving: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice})
-		if offer.Firm == 0 && o.state.Level.Has(wire.Format6) { // as Owner.revised will
+		if offer.Firm == 0 { // as Owner.revised will
 			drag, _ := offer.Drag.Within(added).Peak()
 			total.Offer.Moving -= drag
 		}

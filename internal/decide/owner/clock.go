@@ -3,7 +3,6 @@ package owner
 import (
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -95,7 +94,7 @@ func (o *Owner) SetTimers(timers Timers) { o.timers = timers }
 
 // undatedAt returns what a command is to be dated by later, or nil if its own time will do.
 func (o *Owner) undatedAt() *shard.Timer {
-	if !o.timeInDoubt() || o.timers == nil || !o.state.Level.Has(wire.Format5) {
+	if !o.timeInDoubt() || o.timers == nil {
 		return nil
 	}
 	return new(o.timers.Timer())

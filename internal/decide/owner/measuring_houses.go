@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/settle"
@@ -66,7 +65,7 @@ func (o *Owner) learnHouses(r *Request) {
 // withMovedHomes adds to a request the homes that have left a transformer on which their meters still count.
 func (o *Owner) withMovedHomes(streets []grid.Street) []grid.Street {
 	streets = slices.Clone(streets)
-	for i := 0; i < len(o.state.Homes) && o.state.Level.Has(wire.Format6); i++ {
+	for i := range o.state.Homes {
 		home := &o.state.Homes[i]
 		for _, former := range home.Transformers {
 			if home.Standing != shard.Gone && former == home.Transformers[len(home.Transformers)-1] {

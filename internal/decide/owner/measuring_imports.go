@@ -17,7 +17,7 @@ func (o *Owner) learnImport(r *Request) {
 			o.learnHistory(r.ID, r.History)
 		}
 	}
-	if o.relearn(); r.DryRun || !shard.MayStepBack(o.unproven) && !o.state.MayReturn(o.now) || !o.state.Level.Has(wire.Format6) {
+	if o.relearn(); r.DryRun || !shard.MayStepBack(o.unproven) && !o.state.MayReturn(o.now) {
 		learn()
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/patch"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -122,23 +121,21 @@ func (s *section) lend() {
 	})
 }
 
-// proposeLearn proposes a whole save, as patches if the format allows.
+// proposeLearn proposes a whole save, as patches.
 func (s *section) proposeLearn(learn *shard.Learn, done func(*shard.Result)) {
 	stored, models := s.stored(), learn.Models
-	if s.owner.state.Level.Has(wire.Format5) {
-		var base, totals []byte
-		if s.patchable() {
-			totals = stored.Totals
-		}
-		if len(learn.Totals) > 0 {
-			learn.Totals, learn.TotalsPatch = nil, patch.Make(totals, learn.Totals)
-		}
-		if chain := s.kept.chain; len(models) > 0 && s.patchable() && chain == stored.Kept && chain.Links > 0 && chain.Links < longestChain {
-			base, learn.After = s.kept.models, chain
-		}
-		if len(models) > 0 {
-			learn.Models, learn.ModelsPatch = nil, patch.Make(base, models)
-		}
+	var base, totals []byte
+	if s.patchable() {
+		totals = stored.Totals
+	}
+	if len(learn.Totals) > 0 {
+		learn.Totals, learn.TotalsPatch = nil, patch.Make(totals, learn.Totals)
+	}
+	if chain := s.kept.chain; len(models) > 0 && s.patchable() && chain == stored.Kept && chain.Links > 0 && chain.Links < longestChain {
+		base, learn.After = s.kept.models, chain
+	}
+	if len(models) > 0 {
+		learn.Models, learn.ModelsPatch = nil, patch.Make(base, models)
 	}
 	s.saving++
 	s.owner.propose(learn, func(result *shard.Result) {

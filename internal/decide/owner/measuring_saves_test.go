@@ -1,12 +1,11 @@
 package owner_test
 
 import (
-	"bytes"
 	"strings"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -83,23 +82,22 @@ func TestSavesInFlightTogetherOrLostLeaveModelsThatCanBeRead(t *testing.T) {
 	r.checkReplicas()
 }
 
-func TestFormat4LogsModelsWholeAndAnUpgradeMovesThemToRows(t *testing.T) {
+func TestModelsThatFormat4LoggedWholeAreMovedToRows(t *testing.T) {
 	r := newSilentRig(t, 1, 3)
-	r.state.Level, r.follower.Level = wire.Format4, wire.Format4
 	r.run(40)
-	section := r.state.Sections[0]
-	before := section.Models
-	if r.run(15); len(before) == 0 || bytes.Equal(before, section.Models) || r.modelRows() > 0 || len(r.loans) > 0 {
-		t.Fatalf("format 4 has %d bytes of models, %d rows and %d loans", len(section.Models), r.modelRows(), len(r.loans))
+	whole, err := r.state.Sections[0].Kept.Read(r.record.scan, 0)
+	if err != nil {
+		t.Fatal(err)
 	}
-	r.state.Level, r.follower.Level = wire.Format5, wire.Format5
+	r.change(&shard.Learn{Models: whole, Totals: r.state.Sections[0].Totals, At: r.now})
+	if clear(r.loans); r.modelRows() > 0 || r.modelsAge() > 61*protocol.OneMinute {
+		t.Fatalf("there are %d rows, and the whole models are %v old", r.modelRows(), r.modelsAge().Duration())
+	}
 	for range 3 {
 		r.failOver()
-		if r.run(8); r.modelsAge() > 16*protocol.OneMinute {
-			t.Fatalf("the models are %v old", r.modelsAge().Duration())
-		}
+		r.run(8)
 	}
-	if section = r.state.Sections[0]; section.Models != nil || r.modelRows() == 0 {
-		t.Errorf("format 5 has %d bytes of models and %d rows", len(section.Models), r.modelRows())
+	if section := r.state.Sections[0]; section.Models != nil || r.modelRows() == 0 || r.modelsAge() > 16*protocol.OneMinute {
+		t.Errorf("there are %d bytes of models and %d rows, which are %v old", len(section.Models), r.modelRows(), r.modelsAge().Duration())
 	}
 }

@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -11,16 +10,13 @@ import (
 
 // A new owner starts from models that are up to an hour old, and must not take their meters for the present.
 
-// recentMinutes reaches back to the start of the quarter hour in which the models were last saved for good. Format 4 saves them more often.
-const recentMinutes, recentMinutes4 = 75, 30
+// recentMinutes reaches back to the start of the quarter hour in which the models were last saved for good.
+const recentMinutes = 75
 
 // recentReadings returns a File of the minutes that have lately been metered, and reports whether it would change the state's.
 func (o *Owner) recentReadings() (file shard.File, changes bool) {
-	known, from := o.state.Recent, o.minute-recentMinutes4
-	if o.state.Level.Has(wire.Format5) {
-		from = o.minute - recentMinutes
-		file.RecentFrom = from
-	}
+	known, from := o.state.Recent, o.minute-recentMinutes
+	file.RecentFrom = from
 	for i, t := range o.state.Transformers {
 		for m := from; m < o.minute; m++ {
 			load, read := o.models.Metered(t.ID, m)
@@ -28,13 +24,10 @@ func (o *Owner) recentReadings() (file shard.File, changes bool) {
 			for len(known) > 0 && known[0].Compare(reading) < 0 {
 				known = known[1:]
 			}
-			if read && (file.RecentFrom == 0 || len(known) == 0 || known[0] != reading) {
+			if read && (len(known) == 0 || known[0] != reading) {
 				file.Recent = append(file.Recent, reading)
 			}
 		}
-	}
-	if file.RecentFrom == 0 {
-		return file, !slices.Equal(file.Recent, o.state.Recent)
 	}
 	return file, len(file.Recent) > 0 || slices.ContainsFunc(o.state.Recent, func(r shard.MeterMinute) bool { return r.Minute < from })
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/hotspot"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/record"
@@ -54,7 +53,7 @@ func (o *Owner) correctedWear(meters protocol.Minute) []record.Page {
 
 // wearPages is pages for whole periods of wear.
 func (o *Owner) wearPages(from, until protocol.Minute, add func(page *record.Page, transformer int32, from, until protocol.Minute)) (pages []record.Page) {
-	for start := from; start < until && o.state.Level.Has(wire.Format5); start += record.WearPeriod {
+	for start := from; start < until; start += record.WearPeriod {
 		for _, page := range o.pages(start, start+record.WearPeriod, add) {
 			page.Run += record.WearRuns
 			pages = append(pages, page)
@@ -77,7 +76,7 @@ func (o *Owner) addWear(page *record.Page, transformer int32, from, until protoc
 
 // importedWear returns the pages for those hours of some histories that have been filed already. The models remember the rest.
 func (o *Owner) importedWear(histories []grid.History) (pages []record.Page) {
-	for i := 0; i < len(histories) && o.state.Level.Has(wire.Format5); i++ {
+	for i := range histories {
 		t, known := o.state.FindTransformer(histories[i].Transformer)
 		if !known {
 			continue
@@ -99,9 +98,6 @@ func (o *Owner) importedWear(histories []grid.History) (pages []record.Page) {
 // unfiledWear returns what there is of it in some minutes.
 func (o *Owner) unfiledWear(from, until protocol.Minute) *UnfiledWear {
 	unfiled := &UnfiledWear{From: wearFiled(o.unfiled().Meters)}
-	if !o.state.Level.Has(wire.Format5) {
-		unfiled.From = 0
-	}
 	for _, page := range o.pages(max(from, unfiled.From), min(until, o.now.Minute()), o.addWear) {
 		unfiled.Wear = append(unfiled.Wear, page.Wear...)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -121,7 +120,7 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 		return (o.Only == nil || slices.Contains(o.Only, position)) && (!easing || o.End > now)
 	})
 	unsure := state.Barred(t, now)
-	into.Closed = s.barred() || unsure && !state.Level.Has(wire.Format6)
+	into.Closed = s.barred()
 	if into.Recovering = !ordered || into.Closed || unsure; into.Recovering {
 		into.Ledger = new(ledger.Ledger)
 		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)

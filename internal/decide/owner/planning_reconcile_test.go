@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -69,10 +68,6 @@ func (r *rig) outstanding(query schema.OutstandingQuery) schema.Outstanding {
 var obstacles = map[string]func(*rig){
 	"healthy": func(*rig) {},
 	"frozen":  func(r *rig) { r.change(&shard.Freeze{Frozen: true}) },
-	"frozen at format 4": func(r *rig) {
-		r.state.Level, r.follower.Level = wire.Format4, wire.Format4
-		r.change(&shard.Freeze{Frozen: true})
-	},
 	"reserving": func(r *rig) {
 		next := r.order(2)
 		next.Start, next.End = r.minute(10*60), r.minute(11*60)

@@ -43,9 +43,8 @@ type Request struct {
 	// Estimate goes with the Preview of a call.
 	Estimate *Estimate `wire:"1060,since5"`
 	// Houses are billing meters' readings. Unless DryRun goes with them, they are committed before the reply, which has Unused.
-	// An owner of format 5 does that only if Lasting is set.
-	Houses  []grid.Street `wire:"1240,since5"`
-	Lasting bool          `wire:"1241,since5"`
+	Houses []grid.Street `wire:"1240,since5"`
+	_      struct{}      `wire:"1241"`
 	// Sounding goes with Reserve or Preview, and asks only what the offer and its Rooms would be. Nothing is booked.
 	Sounding bool `wire:"1180,since5"`
 	// Supposed goes with the Preview of a series' peak, and has those before it.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
@@ -233,24 +232,9 @@ func TestPlansTakeOverFromAPickupThatARestoreLost(t *testing.T) {
 	}
 }
 
-func TestAFloorThatWasTightenedBeforeAnUpgradeReachesAPickupAfterIt(t *testing.T) {
-	r := newRoomyStandingStreet(t, 30)
-	r.state.Level, r.follower.Level = wire.Format5, wire.Format5
-	r.cutPower(60, r.homes...)
-	h := r.homes[19]
-	r.metered(5, streetOther)
-	r.edit(h, func(row *grid.Home) { row.FloorBelow = 80 })
-	r.metered(5, streetOther)
-	r.state.Level, r.follower.Level = wire.Format6, wire.Format6
-	if r.metered(10, streetOther); h.store.Memory.Plan.FloorBelow != 80 {
-		t.Errorf("it holds %v", h.store.Memory.Plan)
-	}
-}
-
-func TestProtectingPlansAreWithdrawnAfterABackupOfFormat4IsRestored(t *testing.T) {
+func TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored(t *testing.T) {
 	r := newTightStreet(t)
 	backup := roundTrip(t, r.state)
-	backup.Level = wire.Format4
 	r.protect(r.standingOrder())
 	r.keepsLimit(30)
 	r.restoreTo(backup)

@@ -3,7 +3,6 @@ package owner
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/grid"
@@ -91,7 +90,7 @@ func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
 	return planner.Device{
 		Nameplate: &d.Device, Account: int(d.Account), Mandate: planner.Mandate{Fixed: barred || o.fixed(slot)}, Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, Abilities: latest.Abilities,
-		Declared: latest.At != 0 || latest.Heard != 0 && o.state.Level.Has(wire.Format6),
+		Declared: latest.At != 0 || latest.Heard != 0,
 		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys,
 		Indoor:   latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve, Recalls: d.RecalledSpans(),
 		TurnsInRecalls: o.state.ProtectsThroughRecalls(d),

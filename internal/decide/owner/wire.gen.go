@@ -367,11 +367,6 @@ func (m *Request) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
-	if w.Has(5) {
-		if m.Lasting {
-			w.Bool(1241, bool(m.Lasting))
-		}
-	}
 	if w.Has(6) {
 		if len(m.Supposed) > 0 {
 			for i := range m.Supposed {
@@ -441,8 +436,6 @@ func (m *Request) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
-		case 1241:
-			wire.ReadBool(r, &m.Lasting)
 		case 1300:
 			next := wire.Next(r, &m.Supposed)
 			end := r.Enter()
@@ -471,7 +464,6 @@ func (m *Request) ClearWire() {
 	wire.Zero(&m.Estimate)
 	wire.Zero(&m.Sounding)
 	wire.Zero(&m.Houses)
-	wire.Zero(&m.Lasting)
 	wire.Zero(&m.Supposed)
 }
 

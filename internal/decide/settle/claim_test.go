@@ -74,7 +74,7 @@ func TestTheRowsAddUpWhenAHomeMovesToAnotherShard(t *testing.T) {
 
 // Expected to fail, as an open bug: see journal/bugs/moved_homes_provisional_rows_add_up_high.md.
 func TestTheRowsStillAddUpHighWhenAHomeMovedUnderFormat4(t *testing.T) {
-	if left := unsettledAfterAMove((*row).toFormat4); left > -0.0005 {
+	if left := unsettledAfterAMove(func(r *row) { r.handedOn, r.brought = false, nil }); left > -0.0005 {
 		t.Errorf("the report's cut less the rows is %.4f kWh; if that is nothing, close the bug", left)
 	}
 }

@@ -3,7 +3,6 @@ package settle
 import (
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/protocol"
 )
@@ -51,29 +50,18 @@ func (b *Book) conclude(s *sheet, a *account, held forecast.Held) {
 	b.eachUnbooked(s, a, a.until().Start(), func(e *entry, sample *forecast.Sample) {
 		b.estimateForGood(e, a, sample, a.until().Start(), held)
 	})
-	// Final rows are worked out as they are read. Until the level rises, a server of format 4 may be the one to read or save them.
-	raised := b.roll.Level().Has(wire.Format5)
 	for _, e := range s.entries {
 		r := e.findRow(a.ID)
 		if r == nil {
 			continue
 		}
 		r.judge(&a.Event, b.roll.Facts(e.slot).Episodes, b.roll.Role(e.slot, a.ID))
-		if !raised {
-			r.toFormat4()
-		}
 		if now := (refed{e.transformer, b.roll.Feeder(e.transformer)}); now.feeder != s.feeder && !slices.Contains(a.refed, now) {
 			a.refed = append(a.refed, now)
 		}
 	}
 	s.discountIdle(a, a.End.Start())
-	a.final, a.pooled, a.byCut, a.uncommitted = true, true, raised, true
-}
-
-// toFormat4 says what it can of a row in the fields of that format, and drops the rest.
-func (r *row) toFormat4() {
-	r.served, r.defied = r.served && !r.late, r.defied || r.unproven
-	r.late, r.unproven, r.handedOn, r.brought = false, false, false, nil
+	a.final, a.pooled, a.byCut, a.uncommitted = true, true, true, true
 }
 
 // feederOf returns the feeder under which a concluded account settled a transformer's homes, or nothing if it did not keep that.

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
@@ -72,7 +71,7 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 func (b *Backend) lastingAlarms(ctx context.Context, shards []grid.Shard, present []schema.Alarm, missing int) (alarms []schema.Alarm, unanswered int, err error) {
 	var ids []string
 	b.Host.PeekControl(func(s *control.State) { ids = s.Annotate(slices.Clone(present), 0).Ended })
-	if ids = slices.DeleteFunc(ids, func(id string) bool { return !views.SlowToFind(id) }); len(ids) == 0 || missing > 0 || !b.Host.Level().Has(wire.Format6) {
+	if ids = slices.DeleteFunc(ids, func(id string) bool { return !views.SlowToFind(id) }); len(ids) == 0 || missing > 0 {
 		return nil, missing, nil
 	}
 	replies, unanswered, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Lasting: ids}})

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/state/control"
@@ -105,8 +104,6 @@ func (b *Backend) checkWord(at protocol.Instant, force bool) (err error) {
 	now, sure, calendar := b.Host.Clock.Now(), b.Host.Unwitnessed() == 0, b.Config.Cluster.Clock
 	b.Host.PeekControl(func(s *control.State) {
 		switch step := at.Sub(now); {
-		case !s.Level.Has(wire.Format5):
-			err = s.Allows(wire.Format5, "giving the time")
 		case calendar.Simulated() && (s.ClockOrigin() == 0 && calendar.Origin.IsZero() || at <= calendar.Start):
 			err = schema.Errorf(schema.Conflict, "a simulation's clock can be set only once it runs, and to a time after its start")
 		case sure && !force && s.Busy(now) && max(step, -step) > protocol.OneMinute:

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/sched"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/operate/webhook"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
@@ -84,11 +83,8 @@ func (c *courier) inTurn(homes []int32, size int) [][]int32 {
 func (c *courier) post(ctx context.Context, e schema.Event, kind schema.NoticeType, parts [][]int32) ([]webhook.Fate, error) {
 	telling, zone := control.Telling{Event: e.ID, End: minuteOf(e.End), Type: kind, Homes: slices.Concat(parts...)}, c.zone()
 	var before *control.Briefing
-	var raised bool
-	_, err := c.current(ctx, func(s *control.State) {
-		before, raised = s.Briefing(e.ID, telling.End), s.Level.Has(wire.Format6)
-	})
-	if err == nil && raised {
+	_, err := c.current(ctx, func(s *control.State) { before = s.Briefing(e.ID, telling.End) })
+	if err == nil {
 		err = c.change(ctx, "", &telling)
 	}
 	if err != nil {
@@ -123,7 +119,7 @@ func (c *courier) post(ctx context.Context, e schema.Event, kind schema.NoticeTy
 		closed := fates[i] == webhook.Refused && len(part) == 1 && kind != schema.NoticeBooked && before.ChangedHands(part[0])
 		if fates[i] == webhook.Taken || closed {
 			told.Homes = append(told.Homes, part...)
-		} else if fates[i] != webhook.Unknown && raised {
+		} else if fates[i] != webhook.Unknown {
 			told.Untaken = append(told.Untaken, slices.DeleteFunc(slices.Clone(part), before.Unsure.Has)...)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -22,12 +21,6 @@ const decisionPatience = time.Minute
 
 // Call implements api.Events.
 func (b *Backend) Call(ctx context.Context, by string, call schema.Call) (schema.Event, error) {
-	if call.AllAvailable && call.ShownKW != nil && !b.Host.Level().Has(wire.Format5) {
-		call.AllAvailable, call.AskKW = false, *call.ShownKW
-	}
-	if level := b.Host.Level(); !level.Has(wire.Format5) && protocol.InstantOf(call.Start).Minute() > b.Host.Clock.Now().Minute()+protocol.Horizon {
-		return schema.Event{}, control.LevelRefusal(&wire.LevelError{What: "a start over 24 hours ahead", At: level, Needs: wire.Format5})
-	}
 	return b.admit(ctx, control.CallCommand(by, call))
 }
 

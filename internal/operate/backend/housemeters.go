@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/sched"
-	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
@@ -25,17 +25,15 @@ const (
 
 // TakeHouses implements api.Fleet.
 func (b *Backend) TakeHouses(ctx context.Context, readings []grid.HouseReadings, as api.Intake) ([]schema.Unused, error) {
-	raised, err := read(ctx, b, func(s *control.State) (bool, error) {
-		return s.Level.Has(wire.Format6), s.Allows(wire.Format5, "reading house meters")
-	})
+	err := b.Host.Sync(ctx, host.ControlGroup)
+	if err == nil {
+		err = b.checkCaller(ctx)
+	}
 	if err == nil && as != api.Fed {
 		err = b.awaitDelivery(ctx)
 	}
 	if err != nil {
 		return nil, err
-	}
-	if !raised { // the shards are not told which readings are net
-		readings = grid.PreferNet(readings, true)
 	}
 	var unused intake.Refusals
 	streets := grid.Streets(b.placeHouses(readings, &unused))
@@ -56,7 +54,7 @@ func (b *Backend) TakeHouses(ctx context.Context, readings []grid.HouseReadings,
 			unused.Add(street.Transformer, intake.Finding{Reason: intake.MeterUnknown}, street.Meters[i].Count())
 		}
 	}
-	if raised && len(streets) > 1 {
+	if len(streets) > 1 {
 		if err := b.findMovedMeters(ctx, streets, sorted); err != nil {
 			return nil, err
 		}
@@ -121,7 +119,7 @@ func houseFeeds(sorted map[grid.Shard][]grid.Street, as api.Intake) feeds {
 					values += len(r.Load)
 				}
 			}
-			request := owner.Request{Houses: rest[:count], Lasting: as != api.Tried, DryRun: as == api.Tried}
+			request := owner.Request{Houses: rest[:count], DryRun: as == api.Tried}
 			f.requests[id] = append(f.requests[id], func() owner.Request { return request })
 			f.largest, rest = max(f.largest, values), rest[count:]
 		}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -138,12 +137,7 @@ func (b *Backend) PutOperator(ctx context.Context, by string, operator schema.Op
 	if operator.Version = 0; !operator.Expires.IsZero() {
 		change.Until = max(protocol.InstantOf(operator.Expires), 1)
 	}
-	known, err := read(ctx, b, func(s *control.State) (_ bool, err error) {
-		if slices.Contains(schema.NarrowRoles, operator.Role) {
-			err = s.Allows(wire.Format5, "the role "+string(operator.Role))
-		}
-		return s.IsOperator(operator.Name), err
-	})
+	known, err := read(ctx, b, func(s *control.State) (bool, error) { return s.IsOperator(operator.Name), nil })
 	if err != nil && schema.CodeOf(err) != schema.Unauthenticated { // a token that has ended may repeat the request that ended it
 		return schema.OperatorToken{}, err
 	}

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -20,7 +19,7 @@ const mostCapacityCells = 400
 // beginSurvey returns a survey of a scope, with no cuts yet.
 func (b *Backend) beginSurvey(s *control.State, name string, scope schema.Scope, progress *schema.Progress) (*survey, control.Reach, error) {
 	reach, err := s.Directory.Resolve(scope)
-	if err = cmp.Or(err, s.Allows(wire.Format5, "an outlook")); err == nil && reach.Homes == 0 {
+	if err == nil && reach.Homes == 0 {
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
 	}
 	wanted := &survey{name: fmt.Sprintf("%s of %q", name, reach.Feeders), scope: scope, sample: s.Directory.Sample(reach, cmp.Or(b.SampledHomes, sampledHomes)), basis: fmt.Sprint(s.ImportBasis())}

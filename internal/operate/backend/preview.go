@@ -17,8 +17,6 @@ const (
 	previewLimits = 100
 	// leastRecoveryShown is for how long after the cut a preview gives the load, if every plan ends sooner.
 	leastRecoveryShown protocol.Minute = 8 * 60
-	// previewNotice is how far ahead a previewed cut may start at format 4: any time tomorrow, even after a day of 25 hours.
-	previewNotice = 2*protocol.Horizon + 60
 )
 
 // Preview implements api.Events.
@@ -40,7 +38,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 	}
 	for _, call.DurationMin = range durations {
 		trial, err := read(ctx, b, func(s *control.State) (t control.Trial, err error) {
-			t.Order, t.Reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), max(previewNotice, s.MaxNotice()))
+			t.Order, t.Reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), s.MaxNotice())
 			t.Round = control.Round{Call: call, Homes: t.Reach.Homes, AskPerHome: t.Order.AskPerHome}
 			return t, err
 		})
@@ -60,7 +58,7 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial c
 	b.Host.PeekControl(func(s *control.State) { id = s.NextEvent() + protocol.EventID(len(before)) })
 	order, reach, round := trial.Order, trial.Reach, trial.Round
 	for first := true; ; first = false {
-		sounding := first && coordinator.Sounds(round, b.Host.Level())
+		sounding := first && coordinator.Sounds(round)
 		asked := order
 		asked.AskPerHome, asked.KeepsPct = round.AskPerHome, round.KeepsPct
 		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Sounding: sounding, Quoted: !first, Supposed: before})

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/sched"
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/operate/signon"
 	"northmere.example/rebound/internal/state/control"
@@ -109,7 +108,7 @@ func (b *Backend) SignIn(ctx context.Context, code schema.SignOnCode) (none sche
 		return none, err
 	}
 	hours := usualSessionHours
-	if grant.Refresh == "" || !b.Host.Level().Has(wire.Format6) {
+	if grant.Refresh == "" {
 		hours = blindSessionHours
 	}
 	token, length := identity.NewToken(), b.Config.Cluster.Clock.Scaled(time.Duration(cmp.Or(provider.settings.SessionHours, hours))*time.Hour)

@@ -12,8 +12,6 @@ import (
 func writeTimeStatus(p page, t schema.TimeStatus) {
 	state := "known"
 	switch {
-	case t.Trust == "": // a server of an earlier release
-		return
 	case !t.Known:
 		state = "not known, since " + t.Doubt
 	case t.ByWord:

@@ -16,9 +16,6 @@ func newFinishUpgradeCommand() *cobra.Command {
 				return err
 			}
 			upgrade, err := s.FinishUpgrade(s.ctx, finish)
-			if schema.CodeOf(err) == schema.NotFound {
-				err = schema.Errorf(schema.Conflict, "the server at %s still runs an earlier version; upgrade every server and gateway first", s.Server())
-			}
 			return s.show(upgrade, err, func(p page) { writeUpgrade(p, upgrade) })
 		})
 	command.Flags().BoolVar(&finish.WithoutAbsent, "without-absent", false, "go on although some nodes do not answer; upgrade those before they start again")
@@ -27,10 +24,8 @@ func newFinishUpgradeCommand() *cobra.Command {
 
 func writeUpgrade(p page, u schema.Upgrade) {
 	switch {
-	case u.Level == 0 && u.Latest != 0:
-		p.line("Format level: not known to this server yet")
 	case u.Level == 0:
-		p.line("Format level: 4. The server that answered runs an earlier version; an upgraded one can tell where the upgrade stands.")
+		p.line("Format level: not known to this server yet")
 	case u.Level == u.Latest:
 		p.line("Format level: %d, the latest", u.Level)
 	case len(u.Behind)+len(u.Absent) > 0:

@@ -30,20 +30,3 @@ func TestAPickupThatComesBackAfterARestoreIsChargedOnlyFromFormat5(t *testing.T)
 		}
 	}
 }
-
-// Expected to fail, as an open bug: see journal/bugs/rollback_after_restore_drops_pickups.md.
-func TestFormat4StillStoresAPickupThatItsReleaseWouldDrop(t *testing.T) {
-	r, state := newRestored(t), new(shard.State)
-	if err := wire.Decode(wire.Append(nil, r.State), state); err != nil {
-		t.Fatal(err)
-	}
-	state.Level = wire.Format4
-	plan := &protocol.Plan{Version: 1, AdoptBy: now, Pickup: &protocol.Pickup{Turns: protocol.Fallback{On: 20, Period: 40, Until: 200}, Standby: now + 600}}
-	said := &shard.Reports{Statements: []shard.Statement{{Slot: r.account("a").Slot, Held: plan.Version, Plan: plan}}}
-	if err := state.Apply(&shard.Command{Level: wire.Format4, Epoch: term, At: now.Start(), Change: said}, term, 100).Err; err != nil {
-		t.Fatal(err)
-	}
-	if kept := state.Account(r.account("a").Slot).Plan(plan.Version); state.Level != wire.Format4 || kept == nil || kept.Pickup == nil {
-		t.Error("the fault is mended: take it out of the README's known issues")
-	}
-}
