@@ -67,7 +67,7 @@ type GatewayLinks struct {
 	Name    string   `json:"name"`
 	Up      bool     `json:"up" doc:"It is connected to at least one."`
 	Missing []string `json:"missing,omitempty" doc:"The servers that are up, and that it is not connected to."`
-	Version string   `json:"version,omitempty" doc:"Absent if it is down, or of format 4."`
+	Version string   `json:"version,omitempty" doc:"Absent if it is down."`
 	Format  int      `json:"format,omitempty" doc:"The highest level that it can work at."`
 }
 

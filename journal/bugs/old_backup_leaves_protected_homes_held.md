@@ -4,5 +4,5 @@
 - **Found by:** the review of 046e874a
 - **How it showed:** Unenrolled homes stayed held for over seven hours.
 - **Cause:** Format 4 refuses a plan with no restart slot, and a withdrawal copied the lack of one.
-- **Fix:** Below format 5 such a plan names its first turn.
-- **Test:** `TestProtectingPlansAreWithdrawnAfterABackupOfFormat4IsRestored` in internal/decide/owner
+- **Fix:** Such a backup is raised to level 6 as it is restored.
+- **Test:** `TestStoredBackupsAreRestored` and `TestABackupOfAnEarlierReleaseIsRestored` in internal/server, and `TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored` in internal/decide/owner

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
@@ -39,7 +40,7 @@ func newBench(t *testing.T, changes ...shard.Change) *bench {
 		fleet.Devices = append(fleet.Devices, grid.Device{ID: id, Home: id, Kind: grid.HeatPump, Rated: 3000})
 	}
 	for _, change := range append([]shard.Change{&shard.Enrol{Fleet: fleet}}, changes...) {
-		b.ApplyCommand(&shard.Command{Epoch: 1, At: b.Now(), Change: change}, 1, 1)
+		b.ApplyCommand(&shard.Command{Level: wire.CurrentFormat, Epoch: 1, At: b.Now(), Change: change}, 1, 1)
 	}
 	b.Lead(1)
 	return b

@@ -89,7 +89,8 @@ func TestModelsThatFormat4LoggedWholeAreMovedToRows(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.change(&shard.Learn{Models: whole, Totals: r.state.Sections[0].Totals, At: r.now})
+	r.log = append(r.log, &shard.Command{Epoch: r.term, At: r.now, Change: &shard.Learn{Models: whole, Totals: r.state.Sections[0].Totals, At: r.now}})
+	r.commit()
 	if clear(r.loans); r.modelRows() > 0 || r.modelsAge() > 61*protocol.OneMinute {
 		t.Fatalf("there are %d rows, and the whole models are %v old", r.modelRows(), r.modelsAge().Duration())
 	}

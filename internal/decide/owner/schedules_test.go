@@ -239,6 +239,7 @@ func TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored(t
 	r.keepsLimit(30)
 	r.restoreTo(backup)
 	r.metered(5, streetOther)
+	r.setLimit(2 * streetLimit) // so that no home needs turns to recover
 	r.removeDevices(r.homes[19])
 	if r.metered(10, streetOther); r.homes[19].heldOff(r.minute(0), r.minute(600)) > 0 {
 		t.Errorf("a device that was removed holds %v", r.homes[19].heater.Plan())

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
@@ -42,7 +43,7 @@ func (*byHand) Status() replica.Status {
 func (*byHand) Barrier(context.Context, replica.GroupID) error { return nil }
 
 func (c *byHand) apply(change control.Change) {
-	c.backend.Host.ApplyControl(&control.Command{At: c.Now(), By: "ana", Change: change}, c)
+	c.backend.Host.ApplyControl(&control.Command{Level: wire.CurrentFormat, At: c.Now(), By: "ana", Change: change}, c)
 }
 
 // deliver brings the shards all that they are owed.
