@@ -46,9 +46,7 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 	recovery := &shard.Book{Section: s.index, Withdrawal: true, Planned: true}
 	cutEnd := s.protectedUntil()
 	for _, order := range orders {
-		if cutEnd = max(cutEnd, order.End); order.Event != 0 {
-			book.Events = append(book.Events, order.Event)
-		}
+		cutEnd, book.Events = max(cutEnd, order.End), append(book.Events, order.Event)
 	}
 	offered := make([]planner.Share, len(s.members))
 	for _, share := range shares {
@@ -61,9 +59,9 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 		if p.Booking.SpendsReserve {
 			into = recovery
 		}
-		part := shard.Part{Transformer: s.members[p.Transformer], Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
+		part := shard.Part{Transformer: s.members[p.Transformer], Purpose: p.Purpose, Asked: offered[p.Transformer].Asked, Firm: offered[p.Transformer].Firm, Booking: p.Booking}
 		if part.Basis, part.Booking.Grants = from.transformers[p.Transformer].basis, nil; part.Basis == s.owner.state.Transformers[part.Transformer].Basis {
-			part.Booking.Grants = s.issue(into, part.Transformer, p.Booking.Grants, cutEnd)
+			part.Booking.Grants = s.issue(into, &part, p.Booking.Grants, cutEnd)
 		} // or else its accounts may have moved, and the log will refuse the part
 		if into == book && promise == nil && len(part.Booking.Grants) == 0 && s.owner.state.Barred(s.owner.state.Transformers[part.Transformer], s.owner.now.Minute()) {
 			continue // the log would refuse it
@@ -100,8 +98,12 @@ func (s *section) propose(book *shard.Book) {
 
 // issue gives plans their versions and adopt-by times, and leaves out those that
 // a device must not be given. What remains of a booking that fits still fits.
-func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
-	o := s.owner
+func (s *section) issue(book *shard.Book, part *shard.Part, grants []ledger.Grant, cutEnd protocol.Minute) []ledger.Grant {
+	o, transformer := s.owner, part.Transformer
+	var reserved *shard.Event
+	if book.Promise != nil && book.Promise.Reserve {
+		reserved = o.state.Supposing(&book.Promise.Order)
+	}
 	barred := !book.Withdrawal && o.state.Barred(o.state.Transformers[transformer], o.now.Minute())
 	slices.SortFunc(grants, func(a, b ledger.Grant) int { return a.Account - b.Account })
 	grants = slices.DeleteFunc(grants, func(g ledger.Grant) bool {
@@ -115,7 +117,8 @@ func (s *section) issue(book *shard.Book, transformer int32, grants []ledger.Gra
 		g.Plan.Version = max(o.state.NextVersion(&account), o.contacts[account.Slot].highest+1)
 		g.Plan.AdoptBy = min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, o.now.Minute()))
 		o.state.SparePickup(&account, g.Plan, o.now.Minute())
-		return barred && !ledger.OnlyProtects(g.Plan) || !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd)
+		return barred && !ledger.OnlyProtects(g.Plan) || !s.mayIssue(&account, g.Plan, book.Withdrawal, cutEnd) ||
+			o.state.Check(reserved, &account, g.Plan, part.Purpose, book.Withdrawal, o.now.Minute()) != nil
 	})
 	return grants
 }
@@ -135,8 +138,6 @@ func (s *section) mayIssue(account *ledger.Account, plan *protocol.Plan, withdra
 	switch {
 	case account.Admits(plan, now) != nil:
 		return false // an invalid plan must not even reach the log, where no replica could decode it
-	case o.state.Forbids(account, plan, withdrawal, now) != nil:
-		return false
 	case withdrawal:
 		return account.Pending() < 2*maxPending
 	case plan.End() > max(cutEnd+protocol.Horizon, account.End()):

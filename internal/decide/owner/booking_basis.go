@@ -5,6 +5,8 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -39,25 +41,26 @@ func (s *section) standsOn(f *footing) bool {
 	return f.basis == s.stored().Basis && f.planner == s.planner
 }
 
-// fits reports whether plans that were made on a footing could all be booked now, and adopted in time.
-func (s *section) fits(from *footing, proposals []planner.Proposal) bool {
+// fits reports whether an order's first plans, which were made on a footing, could all be booked now, and adopted in time.
+func (s *section) fits(order planner.Order, from *footing, proposals []planner.Proposal) bool {
 	o, now := s.owner, s.owner.now.Minute()
+	supposed := o.state.Supposing(&shard.Order{Event: order.Event, Start: order.Start, End: order.End})
 	lapsed := func(g ledger.Grant) bool { return g.Plan.AdoptBy <= now }
 	return s.standsOn(from) && !slices.ContainsFunc(proposals, func(p planner.Proposal) bool {
 		t := s.members[p.Transformer]
 		was, is := from.transformers[p.Transformer], o.standing(t)
-		return was.basis != is.basis || now != from.at.Minute() && slices.ContainsFunc(p.Booking.Grants, lapsed) || was != is && !o.takes(t, p.Booking)
+		return was.basis != is.basis || now != from.at.Minute() && slices.ContainsFunc(p.Booking.Grants, lapsed) || was != is && !o.takes(supposed, t, p.Booking)
 	})
 }
 
 // takes tries a booking on a copy of a transformer's ledger.
-func (o *Owner) takes(transformer int32, booking ledger.Booking) bool {
+func (o *Owner) takes(supposed *shard.Event, transformer int32, booking ledger.Booking) bool {
 	trial, now := o.state.Transformers[transformer].Ledger, o.now.Minute()
 	trial.Accounts, booking.Grants = slices.Clone(trial.Accounts), cloneGrants(booking.Grants)
 	for _, g := range booking.Grants {
 		account := &trial.Accounts[g.Account]
 		g.Plan.Version, g.Plan.AdoptBy = o.state.NextVersion(account), min(g.Plan.AdoptBy, account.AdoptBy(g.Plan, now))
-		if o.state.Forbids(account, g.Plan, false, now) != nil {
+		if o.state.Check(supposed, account, g.Plan, permit.Cut, false, now) != nil {
 			return false
 		}
 	}

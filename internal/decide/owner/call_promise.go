@@ -236,7 +236,7 @@ func (s *section) promise(errand *Errand, promise *shard.Promise, r *Request) (w
 	return work, func() {
 		from, offer := q.from, q.offerTo(asked)
 		// Whoever asked does so again. The second time, a section that never rests loses only the transformers that have changed.
-		if s.redone != order.Event && !s.fits(from, offer.Proposals) {
+		if s.redone != order.Event && !s.fits(asked, from, offer.Proposals) {
 			s.redone = order.Event
 			return
 		}

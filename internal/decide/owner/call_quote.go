@@ -60,7 +60,7 @@ func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote
 		if !same || s.owner.elapsed(old.from.at, quoteLife) {
 			continue
 		}
-		if old.answers(asked) && (r.Sounding || !old.offer.Unplanned) && s.fits(old.from, old.offer.Proposals) {
+		if old.answers(asked) && (r.Sounding || !old.offer.Unplanned) && s.fits(old.asked, old.from, old.offer.Proposals) {
 			return old, nil
 		}
 		if sized == nil && old.sizes(asked) && s.standsOn(old.from) && 100*(old.away-away) <= homes {

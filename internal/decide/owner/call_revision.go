@@ -67,7 +67,7 @@ func (s *section) outlived(e *shard.Event) bool {
 	return slices.ContainsFunc(s.members, func(t int32) bool {
 		return o.countHomes(t, func(slot grid.Slot) bool {
 			plan := o.state.Account(slot).Newest()
-			return !o.silent(slot) && o.state.IssuedUntil(&e.Order, slot, plan, now) > now && o.state.Recalled(slot, plan, now)
+			return !o.silent(slot) && o.state.IssuedUntil(&e.Order, slot, plan, now) > now && o.outdated(slot, plan)
 		}) > 0
 	})
 }
@@ -83,8 +83,8 @@ func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Rep
 		orders = append(orders, revised)
 	}
 	if !extends {
-		orders = s.replanOrders(orders)
-		problem.Section = mandated{onErrand{s, errand}, orders, order}
+		replan := s.replanProblem(errand, orders, o.state.Supposing(order))
+		orders, problem.Recovery, problem.Section = replan.Asks, replan.Recovery, replan.Section
 	}
 	problem = problem.Snapshot(revised)
 	var offer planner.Offer
@@ -140,7 +140,7 @@ func (o *Owner) recoveredBy(order *shard.Order, transformer int32, replaced map[
 		var until protocol.Minute
 		if a, plan := &accounts[i], replaced[accounts[i].Slot]; plan != nil {
 			until = o.state.HeldUntil(order, a.Slot, plan, plan.Events, now)
-		} else if !a.Departed && (order.Start < order.End || o.silent(a.Slot) || o.state.EasingOut(a.Slot, now) != nil) { // the rest have not been held, and are let go
+		} else if !a.Departed && (order.Start < order.End || o.silent(a.Slot) || o.leavingFrom(a.Slot) != nil) { // the rest have not been held, and are let go
 			until = o.state.IssuedUntil(order, a.Slot, a.Newest(), now)
 		}
 		if last = max(last, until); until > reached && !o.silent(accounts[i].Slot) {

@@ -3,6 +3,7 @@ package owner_test
 import (
 	"testing"
 
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
@@ -104,7 +105,7 @@ func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
 		if m == order.End {
 			kept++
 		}
-		if r.state.EasingOut(r.slot(h), r.minute(0)) != nil {
+		if p := r.state.Permit(r.slot(h), r.minute(0)); p.Has(permit.Leaving) {
 			t.Errorf("%s counts as preheated, so its wait would raise no alarm", h.id)
 		}
 	})

@@ -105,7 +105,7 @@ func (s *section) plan() {
 	}
 	s.followFreeze()
 	s.passOnAlerts()
-	if s.owed() == nil && (s.barred() || s.nextAnswer() == nil) && !s.due(s.replanOrders(s.admitted(0))).Any() {
+	if s.owed() == nil && (s.barred() || s.nextAnswer() == nil) && !s.due(s.replanProblem(nil, s.admitted(0), nil)).Any() {
 		s.plannedAt, s.pause, s.urgent = s.owner.now, replanEvery, false
 		return
 	}
@@ -125,17 +125,18 @@ func (s *section) rank() Rank {
 	return Routine
 }
 
-// due returns what the planner would read, to carry out some orders now.
-func (s *section) due(orders []planner.Order) planner.Reading {
+// due returns what the planner would read, to solve a problem now.
+func (s *section) due(problem planner.Problem) planner.Reading {
 	// A reservation is decided within seconds, and only what an operator has changed cannot wait for that.
 	listed := func(t int32) bool { return s.owner.transformers[t].listed }
-	if len(orders) == 0 {
+	idle := len(problem.Asks) == 0 && problem.Recovery.From == 0
+	if idle {
 		s.planner.Planner = planner.Planner{} // or it would learn of a cancel only with the next call, and plan that again at once
 	}
-	if len(orders) == 0 && !s.protective() || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
+	if idle && !s.protective() || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
 		return planner.Reading{}
 	}
-	return s.planner.Due(s.problem(nil, orders))
+	return s.planner.Due(problem)
 }
 
 func (s *section) beginTurn(errand *Errand) (work, then func()) {
@@ -176,15 +177,14 @@ func (s *section) passOnTouches() {
 
 // replan has the planner carry out the admitted orders. The promise may be nil.
 func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) (work, then func()) {
-	orders, crew := s.replanOrders(s.admitted(0)), s.planner
+	problem, crew := s.replanProblem(errand, s.admitted(0), nil), s.planner
 	var proposals []planner.Proposal
-	if due := s.due(orders); due.Any() {
+	if due := s.due(problem); due.Any() {
 		if due.Whole {
 			s.joiners = nil
 		}
-		problem := s.problem(errand, orders)
-		problem.Section = due.Snapshot(mandated{onErrand: onErrand{s, errand}, orders: orders})
+		problem.Section = due.Snapshot(problem.Section)
 		work = func() { proposals = planner.Solve(problem, crew).Proposals }
 	}
-	return work, func() { s.book(from, orders, proposals, promise, nil) }
+	return work, func() { s.book(from, problem.Asks, proposals, promise, nil) }
 }

@@ -14,12 +14,18 @@ import (
 func (s *section) watchFixed() {
 	for _, index := range s.members {
 		for _, a := range s.owner.state.Transformers[index].Ledger.Accounts {
-			if !a.Departed && a.Newest() != nil && (s.owner.fixed(a.Slot) || s.owner.state.Lost(a.Newest())) && (s.owner.heldBesideOverride(a.Slot) || s.needs(index) != nil) {
+			if !a.Departed && a.Newest() != nil && (s.owner.fixed(a.Slot) || s.owner.hasLostPlan(a.Slot)) && (s.owner.heldBesideOverride(a.Slot) || s.needs(index) != nil) {
 				s.owner.list(index, false)
 				break
 			}
 		}
 	}
+}
+
+// hasLostPlan reports whether a device's newest plan serves an event that a restore has lost.
+func (o *Owner) hasLostPlan(slot grid.Slot) bool {
+	p := o.state.Permit(slot, o.now.Minute())
+	return p.Lost(o.state.Account(slot).Newest())
 }
 
 func (o *Owner) heldBesideOverride(slot grid.Slot) bool {

@@ -4,8 +4,10 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/reconcile"
-	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
 )
 
 // easingOut reports whether homes may be taking turns because an event was cancelled once it had preheated them.
@@ -23,15 +25,19 @@ func (o *Owner) easingMarks(index int32) (marks []mark) {
 		if accounts[i].Departed {
 			continue
 		}
-		if events := o.state.EasingOut(accounts[i].Slot, o.now.Minute()); events != nil {
+		if events := o.leavingFrom(accounts[i].Slot); events != nil {
 			marks = append(marks, mark{Mark: reconcile.Mark{Slot: accounts[i].Slot, Events: events}})
 		}
 	}
 	return marks
 }
 
-// cancelsPreheating reports whether a change to an event would cancel it, once it has begun to preheat a device's home.
-func (o *Owner) cancelsPreheating(revised *shard.Order, account *ledger.Account) bool {
-	from := o.state.WarmedFrom(account, o.state.Event(revised.Event))
-	return revised.End <= revised.Start && from != 0 && from <= o.now.Minute()
+// leavingFrom lists the events that were cancelled once they had preheated a device's home, and whose turns it may still be taking.
+func (o *Owner) leavingFrom(slot grid.Slot) (events []protocol.EventID) {
+	for _, span := range o.state.Permit(slot, o.now.Minute()).Spans {
+		if span.Purpose == permit.Leaving {
+			events = append(events, span.Event)
+		}
+	}
+	return events
 }

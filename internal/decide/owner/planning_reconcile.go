@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/reconcile"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -63,7 +64,7 @@ func (o *Owner) followBacklog(result *shard.Result) {
 	for _, slot := range result.Devices {
 		if t := o.state.Devices[slot].Transformer; o.transformers[t].listed || o.unsettled(slot) {
 			o.list(t, ordered)
-			if s := o.sections[o.state.Transformers[t].Section]; !s.urgent && o.recalled(slot) {
+			if s := o.sections[o.state.Transformers[t].Section]; !s.urgent && o.awaitsReplan(slot) {
 				s.urgent = true
 			}
 		}
@@ -107,13 +108,16 @@ func (o *Owner) unsettled(slot grid.Slot) bool {
 	return o.state.Unmet(slot, o.commandTime().Minute()).Any()
 }
 
-// recalled reports whether a device in touch has settled on a plan that still holds it for a cut which was taken back.
-func (o *Owner) recalled(slot grid.Slot) bool {
-	account, now := o.state.Account(slot), o.now.Minute()
-	if account == nil || account.Pending() > 0 || account.Newest() == nil || o.silent(slot) {
-		return false
-	}
-	return o.state.Recalled(slot, account.Newest(), now)
+// awaitsReplan reports whether a device in touch has settled on a plan that still holds it for a cut which was taken back.
+func (o *Owner) awaitsReplan(slot grid.Slot) bool {
+	account := o.state.Account(slot)
+	return account != nil && account.Pending() == 0 && account.Newest() != nil && !o.silent(slot) && o.outdated(slot, account.Newest())
+}
+
+// outdated reports whether a plan holds its device in minutes that were given up, and no planner has seen to that.
+func (o *Owner) outdated(slot grid.Slot, plan *protocol.Plan) bool {
+	p := o.state.Permit(slot, o.now.Minute())
+	return p.Outdates(o.state.Account(slot), plan, o.now.Minute())
 }
 
 // list makes a transformer due. What an operator has ordered does not wait for the answers to an earlier wave.
@@ -204,9 +208,9 @@ func (s *section) withdraw(planning bool) {
 		if l := &street.Transformer.Ledger; l.Headroom.Until() < l.End() || l.Headroom.Until() <= street.Now {
 			street.Forecast = o.plainForecast(street.Transformer)
 		}
-		part := shard.Part{Transformer: index, Booking: street.Forecast}
+		part := shard.Part{Transformer: index, Purpose: permit.Withdrawal, Booking: street.Forecast}
 		if part.Booking.SpendsReserve = true; work {
-			part.Booking.Grants = s.issue(book, index, o.reconciler.Withdraw(street), 0)
+			part.Booking.Grants = s.issue(book, &part, o.reconciler.Withdraw(street), 0)
 		}
 		if len(part.Booking.Grants) > 0 || bare && part.Booking.Normal != nil || part.Booking.Normal == nil && part.Booking.Running != nil {
 			book.Parts, t.wavedAt, t.waves = append(book.Parts, part), o.now, t.waves+1

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/shard"
@@ -68,6 +69,11 @@ func (r *rig) outstanding(query schema.OutstandingQuery) schema.Outstanding {
 var obstacles = map[string]func(*rig){
 	"healthy": func(*rig) {},
 	"frozen":  func(r *rig) { r.change(&shard.Freeze{Frozen: true}) },
+	"frozen at format 6": func(r *rig) {
+		r.state.Level, r.follower.Level = wire.Format6, wire.Format6
+		r.change(&shard.Freeze{Frozen: true})
+	},
+	"upgraded after one wave": func(r *rig) { r.state.Level, r.follower.Level, r.upgradesAfterAWave = wire.Format6, wire.Format6, true },
 	"reserving": func(r *rig) {
 		next := r.order(2)
 		next.Start, next.End = r.minute(10*60), r.minute(11*60)

@@ -45,7 +45,9 @@ type rig struct {
 	// log holds proposals that are not yet committed. They stay there while stalled is true.
 	log     []*shard.Command
 	stalled bool
-	replies map[uint64]owner.Reply
+	// upgradesAfterAWave raises the level with the command after the next booking, which sets upgrading.
+	upgradesAfterAWave, upgrading bool
+	replies                       map[uint64]owner.Reply
 	// sent holds every plan that left the owner, by device.
 	sent    map[string][]*protocol.Plan
 	refused []shard.Refusal
@@ -251,6 +253,12 @@ func (r *rig) deliver(d owner.Downlink) {
 func (r *rig) commit() {
 	command := r.log[0]
 	r.log, r.index, command.Level = r.log[1:], r.index+1, r.state.Level
+	if r.upgrading {
+		command.Level = wire.CurrentFormat
+	}
+	if _, books := command.Change.(*shard.Book); books && r.upgradesAfterAWave {
+		r.upgrading = true
+	}
 	r.follower.Apply(roundTrip(r, command), r.term, r.index).Record.WriteTo(r.record)
 	result := r.state.Apply(command, r.term, r.index)
 	r.refused = append(r.refused, result.Refused...)

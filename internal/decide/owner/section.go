@@ -58,7 +58,10 @@ func (s *section) Outlook() *forecast.Outlook {
 }
 
 // Read implements planner.Section.
-func (s *section) Read(position int, into *planner.Transformer) {
+func (s *section) Read(position int, into *planner.Transformer) { s.read(nil, position, into) }
+
+// read is Read with one event supposed, unless that is nil.
+func (s *section) read(supposed *shard.Event, position int, into *planner.Transformer) {
 	o, index := s.owner, s.members[position]
 	t := o.state.Transformers[index]
 	into.ID, into.Limit, into.Ledger, into.Homes = t.ID, t.Limit, &t.Ledger, into.Homes[:0]
@@ -78,22 +81,21 @@ func (s *section) Read(position int, into *planner.Transformer) {
 		use := o.state.UseOf(stored, o.now.Minute())
 		for _, slot := range stored.Devices {
 			if o.state.Devices[slot].Transformer == index && o.state.Account(slot) != nil {
-				home.Devices = append(home.Devices, o.withEpisodes(slot, o.readDevice(slot, barred)))
+				home.Devices = append(home.Devices, o.withEpisodes(slot, o.readDevice(supposed, slot, barred)))
 				home.Devices[len(home.Devices)-1].Use = use
 			}
 		}
 	}
 }
 
-func (o *Owner) readDevice(slot grid.Slot, barred bool) planner.Device {
+func (o *Owner) readDevice(supposed *shard.Event, slot grid.Slot, barred bool) planner.Device {
 	d, latest := &o.state.Devices[slot], o.models.Latest(slot)
 	return planner.Device{
-		Nameplate: &d.Device, Account: int(d.Account), Mandate: planner.Mandate{Fixed: barred || o.fixed(slot)}, Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
+		Nameplate: &d.Device, Account: int(d.Account), Permit: o.state.PermitIf(supposed, slot, o.now.Minute()), Fixed: barred || o.fixed(slot), Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, Abilities: latest.Abilities,
 		Declared: latest.At != 0 || latest.Heard != 0,
 		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys,
-		Indoor:   latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve, Recalls: d.RecalledSpans(),
-		TurnsInRecalls: o.state.ProtectsThroughRecalls(d),
+		Indoor:   latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -48,8 +49,8 @@ func (r *round) claimedFrom(plan *protocol.Plan) protocol.Minute {
 // claimedStep returns the step in which that falls, or any minute that a cancel has freed in which no hold may be added.
 func (st *protectedSite) claimedStep(u *allocate.Unit, d *Device, plan *protocol.Plan) (k int) {
 	from := st.claimedFrom(plan)
-	for _, freed := range d.Recalls {
-		if freed.Until > st.now.Minute() && !d.TurnsInRecalls {
+	for _, freed := range d.Permit.GivenUp {
+		if freed.Until > st.now.Minute() && !d.Permit.Has(permit.Protection) {
 			from = min(from, freed.From)
 		}
 	}

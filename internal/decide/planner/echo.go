@@ -13,10 +13,10 @@ import (
 // echoShare is the part of their usual draw that such homes may add to it. Streets that were warmed for hours have added three quarters.
 const echoShare = 1
 
-// echo returns the kW that a site's recalled homes may add to its load in step k. Those that have left already count too.
+// echo returns the kW that a site's homes may add to its load in step k, if a cut of theirs was given up. Those that have left already count too.
 func (s *site) echo(k int) (added float32) {
 	for i := range s.Units {
-		if u := &s.Units[i]; u.Felt && (u.Preheated || s.members[i].recalled) {
+		if u := &s.Units[i]; u.Felt && (u.Preheated || s.members[i].givenUp) {
 			added += max(0, min(echoShare*u.Drain[k], u.Full+u.Surge-u.Drain[k]))
 		}
 	}
@@ -39,7 +39,7 @@ func (r *round) freePreheated() {
 	for _, s := range roomy {
 		for i := range s.Units {
 			if u := &s.Units[i]; u.OnlyPreheated() {
-				u.Dismissed, u.Resumes = r.unclaimed(s.servedBy(i)), s.members[i].resumes && u.Recalled
+				u.Dismissed, u.Resumes = r.unclaimed(s.servedBy(i)), s.members[i].resumes && u.Outdated
 			}
 		}
 	}

@@ -132,8 +132,8 @@ func (r *round) echoUntil() (until protocol.Minute) {
 	for position := range r.section.Len() {
 		r.section.Read(position, &t)
 		for _, d := range t.devices {
-			for _, recall := range d.Recalls {
-				until = max(until, recall.Until+constraint.RecoveryTime)
+			for _, g := range d.Permit.GivenUp {
+				until = max(until, g.Until+constraint.RecoveryTime)
 			}
 		}
 	}

@@ -245,7 +245,7 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 		case held != nil && (last < held.Standby || last == now && next == nil):
 		case next == nil || t.Closed || d.Fixed || d.Silent || d.overriding(now) || account.Pending() > 0:
 			continue
-		case serving && d.Recalled:
+		case serving && d.Outdated:
 			continue // a withdrawal comes first
 		case takesOver && picking && !account.Pickup.Presumed():
 			next.TakesOver, next.Cut = now+constraint.Lead, account.Pickup.Lost

@@ -41,7 +41,9 @@ const (
 // Planner plans one section. What it remembers only saves work or time, so a new
 // owner starts with the zero value. It is not safe for concurrent use.
 type Planner struct {
-	orders               []Order // as last seen
+	// orders is as last seen, and recovers whether there was a Recovery then.
+	orders               []Order
+	recovers             bool
 	lastRound, nextRound protocol.Instant
 	// sized is when the cut was last sized. It then had this end, and this ask in kW.
 	sized  protocol.Instant
@@ -131,8 +133,8 @@ func (p *Planner) replan(problem Problem) (proposals []Proposal) {
 // due takes note of the orders, and returns all that replan would read.
 func (p *Planner) due(problem Problem) (due Reading) {
 	now, section := problem.Now, problem.Section
-	p.noteOrders(now, inReach(now.Minute(), problem.Asks))
-	if len(p.orders) == 0 {
+	p.noteOrders(now, inReach(now.Minute(), problem.Asks), problem.Recovery.From != 0)
+	if len(p.orders) == 0 && !p.recovers {
 		*p = Planner{}
 		return due
 	}
@@ -176,31 +178,32 @@ func (p *Planner) crowded() bool {
 }
 
 // noteOrders brings the next whole round forward if the orders have changed.
-func (p *Planner) noteOrders(now protocol.Instant, orders []Order) {
-	for _, o := range orders {
-		var pause protocol.Millis
-		switch i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event }); {
-		case o.isAftermath() && i >= 0:
-			continue
-		case o.isAftermath():
-		case i < 0 && o.Start+constraint.Lead < now.Minute():
-			pause = listening
-		case i < 0:
-			pause = settling
-		case p.orders[i].Start == o.Start && p.orders[i].End == o.End && p.orders[i].Ask == o.Ask:
-			continue
-		}
+func (p *Planner) noteOrders(now protocol.Instant, orders []Order, recovers bool) {
+	hasten := func(pause protocol.Millis) {
 		// A round that was already brought forward is not put back.
 		if due := now.Add(pause); p.outlook != nil || p.nextRound == 0 || due < p.nextRound {
 			p.nextRound, p.outlook = due, nil
 		}
+	}
+	for _, o := range orders {
+		switch i := slices.IndexFunc(p.orders, func(seen Order) bool { return seen.Event == o.Event }); {
+		case i < 0 && o.Start+constraint.Lead < now.Minute():
+			hasten(listening)
+		case i < 0:
+			hasten(settling)
+		case p.orders[i].Start != o.Start || p.orders[i].End != o.End || p.orders[i].Ask != o.Ask:
+			hasten(0)
+		}
+	}
+	if recovers && !p.recovers {
+		hasten(0)
 	}
 	for _, seen := range p.orders {
 		if seen.End > now.Minute() && !slices.ContainsFunc(orders, func(o Order) bool { return o.Event == seen.Event }) {
 			p.nextRound, p.outlook = now, nil // it was cancelled before it began
 		}
 	}
-	p.orders = append(p.orders[:0], orders...)
+	p.orders, p.recovers = append(p.orders[:0], orders...), recovers
 }
 
 // replanSection runs a whole round.
@@ -304,7 +307,7 @@ func (p *Planner) propose(proposals []Proposal, r *round, s *site, all bool) []P
 	wishes := r.wishes(s, all)
 	n.passedOver, n.crowded = n.passedOver[:0], false
 	for i, m := range s.members {
-		if u := &s.Units[i]; u.Spared() || u.Movable && (!s.planned(i) || u.Recalled || m.stale && r.harms(u)) {
+		if u := &s.Units[i]; u.Spared() || u.Movable && (!s.planned(i) || u.Outdated || m.stale && r.harms(u)) {
 			n.passOver(s.view.Ledger.Accounts[m.account].Slot)
 		}
 	}

@@ -19,6 +19,8 @@ type Problem struct {
 	Protective bool
 	// Asks are the orders that have been admitted.
 	Asks []Ask
+	// Recovery is for homes that are held though no ask has a claim on them.
+	Recovery Recovery
 	// Sized, if not nil, is from an offer to the same order with another ask, when the section stood as it does now.
 	Sized *Sizing
 	// Lately, if not nil, is from an offer of some minutes ago for much the same cut. It settles what simulations cannot.
@@ -31,6 +33,23 @@ type Problem struct {
 
 // Ask is what one event wants of a section.
 type Ask = Order
+
+// Recovery is what permits leave of cuts that no ask stands for: one that was cancelled, another section's, or one that a restore lost.
+// It asks for nothing, and gives the homes that are still held a time to recover in. The zero value is none.
+type Recovery struct {
+	// From is until when those cuts were made.
+	From protocol.Minute
+	// CeilingPct is as in an Order.
+	CeilingPct int32
+}
+
+// cut returns a cut that would leave homes as much in step.
+func (r Recovery) cut() commitment.Span {
+	return commitment.Span{From: r.From - commitment.Preheat, Until: r.From}
+}
+
+// hasCuts reports whether there is a cut to plan, or to recover from.
+func (p *Problem) hasCuts() bool { return len(p.Asks) > 0 || p.Recovery.From != 0 }
 
 // Limit bounds a load by the minute. One on transformers ranks with their own limits, and one on the section with its ceiling.
 type Limit struct {

@@ -54,7 +54,7 @@ func Protective(plan *protocol.Plan) bool { return plan != nil && ledger.Slotles
 // deferToProtection has a round for events leave a unit's protecting turns alone until a cut needs it.
 func (r *round) deferToProtection(s *site, i int) {
 	u, m := &s.Units[i], &s.members[i]
-	if len(r.orders) == 0 || m.plan == nil {
+	if !r.problem.hasCuts() || m.plan == nil {
 		return
 	}
 	u.Protected, u.Uncalled = Protective(m.plan), Protective(m.plan)
@@ -95,6 +95,7 @@ type protectedSite struct {
 
 // newProtectingRound returns a round with no orders, in which sites are worked on one at a time.
 func newProtectingRound(problem Problem, outlook *forecast.Outlook, length protocol.Minute) *round {
+	problem.Recovery = Recovery{}
 	r := newRoundOver(length, problem.with(nil), cmp.Or(outlook.IfColder, outlook))
 	r.events = problem.Asks
 	r.First = true // any plan may be the last, so thermostats are taken to resume their own calls
@@ -165,7 +166,7 @@ func (r *round) protectedHeadroom(s *site, outlook *forecast.Transformer) ledger
 func (st *protectedSite) allow(i int, home *Home, d *Device) {
 	u, plan, now := &st.Units[i], st.site.members[i].plan, st.now.Minute()
 	account := &st.site.view.Ledger.Accounts[d.Account]
-	u.Mandate, u.KeptUntil = Mandate{}, 0
+	u.Terms, u.KeptUntil = allocate.Terms{}, 0
 	u.Movable = d.reachable(account, now) && account.Pending() == 0 && !home.Enrolment.Medical && !home.Enrolment.OptOuts.Overlaps(now, st.Origin()+constraint.FineMargin)
 	if next, found := home.Enrolment.OptOuts.Next(now); found {
 		u.FreeBy = next.From - constraint.FineStep // its end is put off by some minutes

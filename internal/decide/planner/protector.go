@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/protect"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -207,17 +208,19 @@ func (p *protector) replan(problem Problem, proposals []Proposal) []Proposal {
 		s, ordered := &p.standbys[position], problem.orderedUntil(position)
 		s.due = s.due || looks
 		fresh := looks && p.look(r, position)
+		purpose := permit.Protection
 		booking, sent := p.wave(problem.Now, position, fresh, ordered)
 		if n := &p.notes[position]; sent {
 			n.waved = problem.Now
 		} else if s.due && len(n.left) == 0 && (p.view.answered() || problem.Now.Sub(n.waved) >= wavePatience) {
 			handing := s.handing
+			purpose = permit.Pickup
 			if booking = s.rearm(&p.view, problem.Asks, problem.Now.Minute(), ordered); handing && len(booking.Grants) > 0 {
 				p.watches[position].alerted, p.alerted, s.handed = true, true, !p.view.powerCut(problem.Now.Minute()).brief
 			}
 		}
 		if len(booking.Grants) > 0 {
-			proposals = append(proposals, Proposal{Transformer: position, Booking: booking})
+			proposals = append(proposals, Proposal{Transformer: position, Purpose: purpose, Booking: booking})
 		}
 	}
 	if routine && r.sharing.looked() {

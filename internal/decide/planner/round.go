@@ -75,6 +75,10 @@ func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook)
 			}
 		}
 	}
+	if p.Recovery.From != 0 {
+		cut := p.Recovery.cut()
+		asks = append(asks, constraint.Ask{Span: cut, WarmFrom: commitment.Claim(cut).From})
+	}
 	r.Open(now.Minute(), length, asks, forecast)
 	r.times = resource.Times{Middles: make([]protocol.Minute, len(r.Steps)), Hours: r.Series(), Series: r.Series}
 	for k := range r.Steps {
@@ -193,6 +197,12 @@ func (r *round) ceilingPct(m protocol.Minute) int32 {
 			binding = o
 		case o.Shed == binding.Shed && (ended(o) > ended(binding) || ended(o) == ended(binding) && pct(o) < pct(binding)):
 			binding = o
+		}
+	}
+	if left := r.problem.Recovery; left.From != 0 && left.From <= m {
+		end := min(m, left.From+commitment.Recovery)
+		if binding == nil || binding.Shed || end > ended(binding) || end == ended(binding) && left.CeilingPct < pct(binding) {
+			return left.CeilingPct
 		}
 	}
 	if binding == nil {

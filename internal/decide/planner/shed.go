@@ -61,7 +61,7 @@ func (c *Crew) each(problem Problem, do func(*Planner, part, Problem)) {
 	section, admitted := problem.Section, problem.Asks
 	give := func(p *Planner, part part) {
 		own := part.of(problem)
-		if !slices.ContainsFunc(own.Asks, func(o Order) bool { return !o.apart }) {
+		if own.Recovery.From == 0 && !slices.ContainsFunc(own.Asks, func(o Order) bool { return !o.apart }) {
 			own.Asks = nil
 		}
 		do(p, part, own)
@@ -116,7 +116,10 @@ func (p part) Read(position int, into *Transformer) {
 
 // of returns the part's own problem, in which the sheds of other transformers are set apart.
 func (p part) of(whole Problem) Problem {
-	orders := slices.DeleteFunc(slices.Clone(whole.Asks), func(o Order) bool { return !p.rest && o.isAftermath() })
+	orders := slices.Clone(whole.Asks)
+	if !p.rest {
+		whole.Recovery = Recovery{}
+	}
 	for i := range orders {
 		if o := &orders[i]; o.Shed && !slices.ContainsFunc(o.Only, p.has) {
 			o.apart, o.aside, o.Only = true, o.Only, []int{}

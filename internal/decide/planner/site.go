@@ -212,7 +212,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 					plan.Earlier = s.servedBy(i).earlier()
 				}
 			}
-			if compile.Render(plan, m.plan, &r.Timeline, s.Site, u); u.Recalled && plan.End() == 0 && m.plan != nil && m.plan.Start() > r.now.Minute() {
+			if compile.Render(plan, m.plan, &r.Timeline, s.Site, u); u.Outdated && plan.End() == 0 && m.plan != nil && m.plan.Start() > r.now.Minute() {
 				continue // a withdrawal lets it go, and adds no hold where there is no room for that yet
 			}
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: slack, First: r.First, Urgent: urgent}
@@ -224,7 +224,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
 			}
 			if u.RecoverOnly {
-				if confine(&wish, m.plan, &u.Mandate, r.now.Minute()); !u.Protected {
+				if confine(&wish, m.plan, &u.Terms, r.now.Minute()); !u.Protected {
 					wish.Settled = u.MayCut
 				}
 			}
@@ -255,5 +255,5 @@ func (r *round) book(s *site, wishes []compile.Wish) (proposal Proposal, left []
 	if len(wishes) > 0 {
 		booking.Grants, left = compile.NextWave(&r.draft, s.view.Ledger, &booking, wishes, r.now.Minute())
 	}
-	return Proposal{Transformer: s.position, Booking: booking}, left
+	return Proposal{Transformer: s.position, Purpose: s.view.purpose(), Booking: booking}, left
 }

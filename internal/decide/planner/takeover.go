@@ -77,7 +77,7 @@ func (p *Problem) awaitsPickups(order *Order) bool {
 func (d *Device) needsTakeOver(account *ledger.Account, harmless bool, now protocol.Minute) bool {
 	plan := account.Newest()
 	return d.pickingUp(account, now) && !account.Pickup.Presumed() && (harmless || !Protective(plan) && plan.CutEnd > now) &&
-		!d.Fixed && !d.Silent && !d.Recalled && !d.overriding(now) && account.Pending() == 0
+		!d.Fixed && !d.Silent && !d.Outdated && !d.overriding(now) && account.Pending() == 0
 }
 
 // owesTakeOver reports whether plans should now take over from schedules, even if no order protects the transformer.

@@ -26,7 +26,7 @@ func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []
 	if accounts := len(p.view.Ledger.Accounts); accounts > n.accounts {
 		n.accounts, p.nextRound = accounts, min(p.nextRound, now.Add(settling)) // the last forecast lacks the new ones
 	}
-	rested := now.Sub(n.waved) >= waveInterval || len(n.left) > 0 && p.view.recalled() && p.view.answered()
+	rested := now.Sub(n.waved) >= waveInterval || len(n.left) > 0 && p.view.outdated() && p.view.answered()
 	upset := p.view.Limit != n.limit || overrides > 0 || p.view.silentHubs(now.Minute()) > n.silentHubs
 	newcomers := p.newcomers(now.Minute(), position)
 	if n.crowded && p.view.unsettled() {
@@ -37,7 +37,7 @@ func (p *Planner) attend(proposals []Proposal, problem Problem, position int) []
 			p.arrivals += newcomers
 		}
 		// A local round cannot see the feeder's room, and homes that have missed a cancel all want it at once.
-		if p.view.recalled() && (p.many(p.arrivals) || now < p.returningUntil) {
+		if p.view.outdated() && (p.many(p.arrivals) || now < p.returningUntil) {
 			if p.many(p.arrivals) {
 				p.returningUntil = now.Add(alarmInterval)
 			}
@@ -65,7 +65,7 @@ func (p *Planner) replanSite(proposals []Proposal, problem Problem, position int
 	}
 	s := &r.sites[0]
 	// A home that has missed a cancel is colder than its neighbours, who have had its room meanwhile.
-	all := slices.ContainsFunc(s.Units, func(u allocate.Unit) bool { return u.Recalled && u.Movable })
+	all := slices.ContainsFunc(s.Units, func(u allocate.Unit) bool { return u.Outdated && u.Movable })
 	if upset && !all {
 		r.simulate(allocate.AsPlanned)
 		all = s.overloaded() || s.view.Limit != p.notes[position].limit
@@ -113,7 +113,7 @@ func (p *Planner) wave(now protocol.Instant, position int) (proposal Proposal, s
 		return Proposal{}, false
 	}
 	n.waved, n.waves = now, n.waves+1
-	return Proposal{Transformer: position, Booking: booking}, true
+	return Proposal{Transformer: position, Purpose: p.view.purpose(), Booking: booking}, true
 }
 
 // sortLeft divides the leftover wishes into those whose devices can take a plan now, and those that
@@ -141,7 +141,7 @@ func (p *Planner) newcomers(now protocol.Minute, position int) (count int) {
 	served := servedBy(p.orders, position, now).on(p.view.Homes)
 	for home, d := range p.view.devices {
 		account := &p.view.Ledger.Accounts[d.Account]
-		if d.reachable(account, now) && (d.Recalled || served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead)) &&
+		if d.reachable(account, now) && (d.Outdated || served.outdates(compile.Expected(account, now), home.Enrolment, d, now+constraint.Lead)) &&
 			!p.notes[position].hasPassedOver(account.Slot) {
 			count++
 		}
@@ -170,9 +170,9 @@ func (t *Transformer) unsettled() bool {
 	return pending > 1 && float32(pending) > fewHomes*float32(planned)
 }
 
-// recalled reports whether a cancel has yet to reach some device in touch in full.
-func (t *Transformer) recalled() bool {
-	return t.some(func(d *Device) bool { return d.Recalled && !d.Silent })
+// outdated reports whether a cancel has yet to reach some device in touch in full.
+func (t *Transformer) outdated() bool {
+	return t.some(func(d *Device) bool { return d.Outdated && !d.Silent })
 }
 
 // answered reports whether no device in touch has a plan to answer.

@@ -12,7 +12,7 @@ import (
 
 // leaver is a device whose plan holds more than it may, in one part.
 type leaver struct {
-	shard.Excess
+	permit.Excess
 	account int
 	old     *protocol.Plan
 	// owed is what it has to catch up where the part begins.
@@ -31,8 +31,10 @@ func (r *Reconciler) leavers() (reachable, silent []*leaver) {
 		if old == nil {
 			continue
 		}
-		for _, excess := range r.State.Excesses(nil, r.ledger.Accounts[i].Slot, old, r.Now) {
-			l := r.leaver(i, excess)
+		slot := r.ledger.Accounts[i].Slot
+		p := r.State.Permit(slot, r.Now)
+		for _, excess := range p.Outside(nil, r.State.Account(slot), old, r.Now) {
+			l := r.leaver(i, excess, p.Borne())
 			cutGoesOn := l.Until == ledger.Never && old.CutEnd > l.From
 			switch {
 			case l.Shared || !l.Excluded && !l.untouched && l.freedUntil == 0 && (r.Planning || !cutGoesOn):
@@ -53,7 +55,7 @@ func (r *Reconciler) leavers() (reachable, silent []*leaver) {
 	return reachable, silent
 }
 
-func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
+func (r *Reconciler) leaver(account int, excess permit.Excess, borne bool) *leaver {
 	a := &r.ledger.Accounts[account]
 	l := &leaver{
 		Excess: excess, account: account, old: a.Newest(), unanswered: len(a.Unanswered()) > 0,
@@ -64,22 +66,20 @@ func (r *Reconciler) leaver(account int, excess shard.Excess) *leaver {
 	}
 	// A plan that is declined as late is made again, so one that has not begun tries for the next minute.
 	l.From = max(l.From, r.Now+1)
-	if origin := r.originFor(a); origin > r.origin() || !r.untouched(a, l.From) {
+	if origin := r.originFor(a); origin > r.origin() || !r.untouched(a, l.From, borne) {
 		l.From = max(l.From, origin)
 	}
-	if l.untouched = r.untouched(a, l.From); !l.untouched {
+	if l.untouched = r.untouched(a, l.From, borne); !l.untouched {
 		l.owed = a.Behind(l.old, r.Now, l.From)
 	}
 	return l
 }
 
 // untouched reports whether a device's newest plan has left it free until minute m.
-// What it may owe for plans that a restore lost is charged as ever, but is no reason to let a cut begin.
-func (r *Reconciler) untouched(a *ledger.Account, m protocol.Minute) bool {
+// What it may owe for plans that a restore lost is charged as ever, but is no reason to let a cut begin, unless it has borne some already.
+func (r *Reconciler) untouched(a *ledger.Account, m protocol.Minute, borne bool) bool {
 	plan := a.Newest()
-	borne := func(recall shard.Recall) bool { return recall.BorneBy(a, r.Now) }
-	return permit.Untouched(a, plan, m, r.Now) ||
-		r.hadLostPlans(*a) && m <= plan.Start() && m < plan.CutEnd && !slices.ContainsFunc(r.State.Devices[a.Slot].Recalls, borne)
+	return permit.Untouched(a, plan, m, r.Now) || r.hadLostPlans(*a) && m <= plan.Start() && m < plan.CutEnd && !borne
 }
 
 // hadLostPlans reports whether a device may still be charged for catching up after plans that a restore lost.
@@ -149,7 +149,7 @@ func (r *Reconciler) wayOut(l *leaver) *protocol.Plan {
 	} else if r.RunsStrips != nil && r.RunsStrips(a.Slot) {
 		turn = max(turn, a.Nameplate.Rated+a.Nameplate.Strips)
 	}
-	run := protocol.Plan{Caps: fill(l.old.Caps, start, l.old.Caps.End(), turn), Discharge: l.Withdrawn(l.old.Discharge)}
+	run := protocol.Plan{Caps: fill(l.old.Caps, start, l.old.Caps.End(), turn), Discharge: fill(l.old.Discharge, l.From, l.Until, protocol.Free)}
 	end := start
 	for l.old.Caps.At(end) != protocol.Free && (end < start+ledger.ShortestCatchUp || a.Behind(&run, r.Now, end) > 0) {
 		end++
@@ -160,7 +160,7 @@ func (r *Reconciler) wayOut(l *leaver) *protocol.Plan {
 // relabel makes a leaver's next plan from its caps. Its cut ends where the excess begins, and if it restarts, its slot is its next turn.
 func (r *Reconciler) relabel(l *leaver, caps protocol.Schedule, restarts bool) *protocol.Plan {
 	plan := r.successor(l.account, l.old, caps)
-	if plan.Discharge = l.Withdrawn(plan.Discharge); plan.End() <= r.Now {
+	if plan.Discharge = fill(plan.Discharge, l.From, l.Until, protocol.Free); plan.End() <= r.Now {
 		// After a restore, this may be all that shows how much of the cut was made.
 		return &protocol.Plan{Events: plan.Events, CutEnd: min(plan.CutEnd, r.Now)}
 	}
@@ -211,7 +211,7 @@ func (r *Reconciler) stopSupply(l *leaver) bool {
 func (r *Reconciler) keepOnlySupply(l *leaver) bool {
 	plan := r.successor(l.account, l.old, l.old.Caps)
 	was := plan.Discharge
-	if plan.Discharge = l.Withdrawn(was); !r.draft.KeepSupply(l.account, plan) {
+	if plan.Discharge = fill(was, l.From, l.Until, protocol.Free); !r.draft.KeepSupply(l.account, plan) {
 		return false
 	}
 	if !slices.Equal(was, plan.Discharge) {

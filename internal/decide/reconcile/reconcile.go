@@ -1,6 +1,6 @@
 // Package reconcile checks that confirmed changes are in force in homes, and withdraws what need not wait for a planner.
 //
-// The replicated state says what each device may be held for (shard.State.Excesses). Outstanding compares that with
+// A device's permit says what it may be held for (shard.State.Permit). Outstanding compares that with
 // every plan that a device may hold. Withdraw reads only the ledger, and makes only the changes that call for no judgement:
 //
 //   - A home that has not been held yet is let go, and an excluded one is brought out.
@@ -19,6 +19,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
@@ -88,7 +89,7 @@ func (r *Reconciler) overridden(a *ledger.Account) bool {
 	d := &r.State.Devices[a.Slot]
 	outlasts := func(plan *protocol.Plan) bool {
 		end := plan.End()
-		if len(d.Recalls) == 0 && !ledger.Slotless(plan) {
+		if len(r.State.Permit(a.Slot, r.Now).GivenUp) == 0 && !ledger.Slotless(plan) {
 			end = min(end, plan.CutEnd)
 		}
 		return max(end, plan.Standby()) > d.FreedUntil()
@@ -198,5 +199,5 @@ func (r *Reconciler) admits(account int, plan *protocol.Plan) bool {
 	r.State.SparePickup(&a, plan, r.Now)
 	issued := *plan
 	issued.Version = a.Issued + 1
-	return a.Admits(&issued, r.Now) == nil && r.State.Forbids(&a, &issued, true, r.Now) == nil
+	return a.Admits(&issued, r.Now) == nil && r.State.Check(nil, &a, &issued, permit.Withdrawal, true, r.Now) == nil
 }

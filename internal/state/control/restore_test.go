@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -48,10 +49,13 @@ func TestASuspendedEventKeepsTheMinutesThatHavePassed(t *testing.T) {
 				if end := held.Event(event.ID).End; end != start+want || !view.End.Equal(end.Start().Time()) || view.Unconfirmed != (passed < 60) || held.CutsUndated() {
 					t.Errorf("the shard keeps %d minutes: %+v", end-start, view)
 				}
-				recalled := func(d shard.Device) bool { return len(d.Recalls) > 0 }
-				misdated := func(d shard.Device) bool { return recalled(d) && d.Recalls[0].From != start+want }
-				if slices.ContainsFunc(held.Devices, misdated) || slices.ContainsFunc(held.Devices, recalled) != (passed < 60) {
-					t.Error("the minutes that are recalled are not those that were left")
+				var givenUp []permit.GivenUp
+				for slot := range grid.Slot(len(held.Devices)) {
+					givenUp = append(givenUp, held.Permit(slot, start+passed).GivenUp...)
+				}
+				misdated := func(g permit.GivenUp) bool { return g.From != start+want }
+				if slices.ContainsFunc(givenUp, misdated) || (len(givenUp) > 0) != (passed < 60) {
+					t.Error("the minutes that are given up are not those that were left")
 				}
 			})
 		}

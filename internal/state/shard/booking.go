@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/protocol"
 )
@@ -27,9 +28,9 @@ type Book struct {
 	// Withdrawal says that the plans only take from those that devices may hold. Such a booking waits for no freeze,
 	// reservation or restore, and takes the place of any reserved plan of the same device.
 	Withdrawal bool `wire:"6"`
-	// Needed names the plans, old or new, that a withdrawal can give no more turns without breaking the promise of a cut that stands.
+	// Needed is only in old logs. It names plans whose holds a cut that stands had need of.
 	Needed []Seen `wire:"300"`
-	// Planned says that a withdrawal's plans are the planner's, and so meet recalls as its others do.
+	// Planned says that a withdrawal's plans are the planner's. It stands in for a part's Purpose below level 7.
 	Planned bool `wire:"720,since5"`
 }
 
@@ -44,6 +45,21 @@ type Part struct {
 	Booking ledger.Booking `wire:"4"`
 	// Basis is the transformer's when the plans were made.
 	Basis uint64 `wire:"5"`
+	// Purpose is what its plans are for. They may add holds only where their devices' permits allow that.
+	Purpose permit.Purpose `wire:"2100,since7"`
+}
+
+// purpose returns a part's, which a booking from before level 7 does not name.
+func (b *Book) purpose(part *Part, level wire.Level) permit.Purpose {
+	switch {
+	case part.Purpose != permit.None && level.Has(wire.Format7):
+		return part.Purpose
+	case !b.Withdrawal:
+		return permit.Cut
+	case b.Planned && level.Has(wire.Format5):
+		return permit.Recovery
+	}
+	return permit.Withdrawal
 }
 
 func (b *Book) apply(a *applier) error {
@@ -124,8 +140,8 @@ func (b *Book) enter(a *applier, part *Part) error {
 	if cautious != nil {
 		committed = cautious
 	}
-	unplanned := b.Withdrawal && (!b.Planned || !a.Level.Has(wire.Format5))
-	if unplanned && len(booking.Normal)+len(booking.Running) > 0 && a.Frozen {
+	purpose := b.purpose(part, a.Level)
+	if purpose == permit.Withdrawal && len(booking.Normal)+len(booking.Running) > 0 && a.Frozen {
 		t.UnbookedUntil = max(t.UnbookedUntil, t.Ledger.End()) // its turns were fitted to another forecast
 	}
 	if a.Level.Has(wire.Format6) {
@@ -145,7 +161,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
 	for _, g := range booking.Grants {
 		account := &t.Ledger.Accounts[g.Account]
-		a.answerRecalls(account, g.Plan, b.Withdrawal, !unplanned)
+		a.rebook(account, g.Plan, purpose, b.Withdrawal)
 		a.issue(account.Slot, g.Plan)
 	}
 	return nil
@@ -178,7 +194,7 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		if a.Devices[account.Slot].UnsureUntil > a.now {
 			return errUnsure
 		}
-		if err := a.Forbids(account, g.Plan, b.Withdrawal, a.now); err != nil {
+		if err := a.Check(nil, account, g.Plan, b.purpose(part, a.Level), b.Withdrawal, a.now); err != nil {
 			return err
 		}
 	}

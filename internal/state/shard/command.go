@@ -98,10 +98,16 @@ type Refusal struct {
 
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
+	recalls := !s.Level.Has(wire.Format7)
 	if s.Level = max(s.Level, command.Level); s.Level.Has(wire.Format5) && s.OverridesApart == 0 {
 		s.OverridesApart = s.LastDay + 1
 	}
 	a := applier{State: s, result: &Result{Command: command, Record: record.Writes{Level: s.Level}}, at: command.At, now: command.At.Minute(), index: index}
+	if recalls && s.Level.Has(wire.Format7) {
+		for slot := range grid.Slot(len(s.Devices)) {
+			a.adoptRecalls(slot)
+		}
+	}
 	switch {
 	case command.Epoch != term:
 		a.result.Err = ErrFenced

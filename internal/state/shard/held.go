@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
@@ -34,9 +35,12 @@ func (s *State) boundUntil(order *Order, slot grid.Slot, plan *protocol.Plan, se
 // heldOnlyForOthers reports whether the cuts that stand account for all of a plan that also names an event which was cancelled before its start.
 func (s *State) heldOnlyForOthers(cancelled protocol.EventID, slot grid.Slot, plan *protocol.Plan, serves []protocol.EventID, now protocol.Minute) bool {
 	stands := func(id protocol.EventID) bool { return id != cancelled && s.Event(id) != nil && s.Event(id).cuts() }
-	return slices.ContainsFunc(serves, stands) &&
-		!slices.ContainsFunc(s.Devices[slot].Recalls, func(r Recall) bool { return r.Event == cancelled && r.BorneBy(s.Account(slot), now) }) &&
-		!slices.ContainsFunc(s.Excesses(nil, slot, plan, now), func(e Excess) bool { return e.Event == cancelled })
+	if !slices.ContainsFunc(serves, stands) {
+		return false
+	}
+	p := s.Permit(slot, now)
+	return !slices.ContainsFunc(p.GivenUp, func(g permit.GivenUp) bool { return g.Event == cancelled && g.Borne != permit.None }) &&
+		!slices.ContainsFunc(p.Outside(nil, s.Account(slot), plan, now), func(e permit.Excess) bool { return e.Event == cancelled })
 }
 
 // lastBound returns when a schedule last binds before a limit.

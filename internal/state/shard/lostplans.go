@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"math"
 	"slices"
 
@@ -72,7 +71,8 @@ func (a *applier) noteLost(slot grid.Slot) {
 // Stranded reports whether a device may be held, and cannot wait for room: its home is medical, or it
 // is excluded in some other way on a transformer where lost plans may take up the whole ledger.
 func (s *State) Stranded(slot grid.Slot, now protocol.Minute) bool {
-	return s.Unmet(slot, now).Excluded && (s.Medical(slot) || s.Unsure(s.Transformers[s.Devices[slot].Transformer], now))
+	excluded, _ := s.unmetToReplicas(slot, now)
+	return excluded && (s.Medical(slot) || s.Unsure(s.Transformers[s.Devices[slot].Transformer], now))
 }
 
 // Lifting reports whether a plan with no caps is on its way to a device, and can still be adopted.
@@ -160,16 +160,6 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 		a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 		a.record(d, record.Entry{Kind: record.Acknowledged, Events: events, Version: plan.Version})
 	}
-	d.Recalls = slices.Clone(d.Recalls)
-	for i := range d.Recalls {
-		r := &d.Recalls[i]
-		r.Through, r.Made, r.Needed = max(r.Through, plan.Version), max(r.Made, plan.Version), 0
-		// The backup's plan may not have preheated it. If it were freed at once, it would take the room of neighbours that wait their turn.
-		if e := a.Event(r.Event); e != nil && !e.cuts() {
-			if from := a.WarmedFrom(account, e); from != 0 {
-				r.WarmedFrom = min(cmp.Or(r.WarmedFrom, from), from)
-			}
-		}
-	}
+	a.doubtRebookings(account, plan)
 	a.changed(d.Transformer)
 }

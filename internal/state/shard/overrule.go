@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -112,7 +111,7 @@ func (a *applier) overruleEvent(e *Event, v *Verdict) {
 		order.End, order.Undated, order.Lost = min(e.End, max(e.Start, min(a.now, a.Clock.Minute()))), false, true
 	}
 	if e.Order, a.live = order, nil; e.End < formerEnd {
-		a.recall(e, formerEnd)
+		a.giveUp(e, formerEnd)
 	}
 	a.rebase(&e.Order)
 }
@@ -162,34 +161,20 @@ func (a *applier) dateCuts(suspended []Verdict) {
 			if e.Revision == v.Order.Revision {
 				e.End = v.Order.End
 			}
-			a.dateRecalls(e)
+			a.dateCut(e)
 		}
 	}
 	for _, e := range a.Events {
 		if e.UndatedEnd != 0 { // the control group has lost it
 			e.End = min(e.UndatedEnd, max(e.Start, a.now))
-			a.dateRecalls(e)
+			a.dateCut(e)
 		}
 	}
 }
 
-// dateRecalls follows the dating of a cut that an Overrule took back.
-func (a *applier) dateRecalls(e *Event) {
+// dateCut follows the dating of a cut that an Overrule took back.
+func (a *applier) dateCut(e *Event) {
 	e.UndatedEnd, a.live = 0, nil
 	a.rebase(&e.Order)
-	a.moveRecalls(e)
-}
-
-// moveRecalls leaves an event's recalls only the minutes after its end.
-func (a *applier) moveRecalls(e *Event) {
-	for slot := range grid.Slot(len(a.Devices)) {
-		d := &a.Devices[slot]
-		if i := slices.IndexFunc(d.Recalls, func(r Recall) bool { return r.Event == e.Event && r.From < e.End }); i >= 0 {
-			d.Recalls = slices.Clone(d.Recalls)
-			if d.Recalls[i].From = e.End; e.End >= d.Recalls[i].Until {
-				d.Recalls = slices.Delete(d.Recalls, i, i+1)
-			}
-			a.result.Devices = append(a.result.Devices, slot)
-		}
-	}
+	a.reviewGivenUp(e)
 }

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -122,6 +124,9 @@ func (s *State) permitLost(p *permit.Permit, account *ledger.Account) {
 	}
 }
 
+// protectionLead is how early an order's turns may begin. A feeder is under its limit in the order's first minute only if it is for the whole of that turn.
+const protectionLead protocol.Minute = 30
+
 // permitProtection adds the orders that cover a device's transformer, and its pickup. An order that is ended
 // leaves the shard at once, so the recovery from it goes by the turns that the device has.
 func (s *State) permitProtection(p *permit.Permit, account *ledger.Account, now protocol.Minute) {
@@ -129,7 +134,8 @@ func (s *State) permitProtection(p *permit.Permit, account *ledger.Account, now 
 	for i := range s.Protections {
 		if order := &s.Protections[i]; order.Scope.Covers(t) {
 			after := commitment.Span{From: order.Until, Until: min(order.Until, ledger.Never-protocol.Horizon) + protocol.Horizon}
-			p.Spans = append(p.Spans, permit.Span{Span: order.Span(), Purpose: permit.Protection, Order: order.ID}, permit.Span{Span: after, Purpose: permit.Recovery, Order: order.ID})
+			during := commitment.Span{From: order.From - protectionLead, Until: order.Until}
+			p.Spans = append(p.Spans, permit.Span{Span: during, Purpose: permit.Protection, Order: order.ID}, permit.Span{Span: after, Purpose: permit.Recovery, Order: order.ID})
 		}
 	}
 	turnsEnd := account.PickupEnd()
@@ -148,3 +154,30 @@ func (s *State) permitProtection(p *permit.Permit, account *ledger.Account, now 
 
 // cuts reports whether an event has a cut, past or to come.
 func (e *Event) cuts() bool { return e.Stage != Refused && e.Start < e.End }
+
+// Check says why replicas would refuse a plan for a device, whatever room there is. The supposed event may be nil.
+func (s *State) Check(supposed *Event, account *ledger.Account, plan *protocol.Plan, purpose permit.Purpose, withdrawal bool, now protocol.Minute) error {
+	if s.AllowedPickup(account, plan, now) != plan.Pickup {
+		return errors.New("plan has a pickup schedule that could hold an excluded home")
+	}
+	if account.PickupEnd() > now+Notice && !account.Pickup.Presumed() && s.endedBy(account, plan, now) != nil {
+		return errors.New("plan would end the pickup of a home that is not excluded, without taking over from it")
+	}
+	if !s.Level.Has(wire.Format7) {
+		return s.forbids6(account, plan, withdrawal, now)
+	}
+	p := s.PermitIf(supposed, account.Slot, now)
+	return p.Check(account, plan, purpose, withdrawal, now)
+}
+
+// restricts reports whether a plan has what none may have at all.
+func (a *applier) restricts(account *ledger.Account, plan *protocol.Plan) bool {
+	if !a.Level.Has(wire.Format7) {
+		return len(a.appendRestricted(nil, account.Slot, plan, a.now)) > 0
+	}
+	if account.Departed && a.Account(account.Slot) == nil {
+		return true
+	}
+	p := a.Permit(account.Slot, a.now)
+	return p.Restricts(account, plan, a.now)
+}

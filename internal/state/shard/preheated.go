@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -43,14 +42,4 @@ func (s *State) WarmedFrom(account *ledger.Account, e *Event) (from protocol.Min
 		}
 	}
 	return from
-}
-
-// EasingOut lists the events that were cancelled once they had preheated a device's home, and whose turns it may still be taking.
-func (s *State) EasingOut(slot grid.Slot, now protocol.Minute) (events []protocol.EventID) {
-	for _, r := range s.Devices[slot].Recalls {
-		if e := s.Event(r.Event); e != nil && r.WarmedFrom != 0 && r.BorneBy(s.Account(slot), now) && s.MayHoldUntil(e, slot, now) > now+Notice {
-			events = append(events, r.Event)
-		}
-	}
-	return events
 }

@@ -10,6 +10,13 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// newReplicaAt returns one whose cluster has yet to be upgraded.
+func newReplicaAt(t *testing.T, level wire.Level) *replica {
+	r := newReplica(t)
+	r.Level, r.RatedAlike, r.log, r.snapshots = level, false, nil, nil
+	return r
+}
+
 // cutFor admits events of half an hour each, and has device a acknowledge a plan that holds it in all their cuts.
 func (r *replica) cutFor(starts ...protocol.Minute) (orders []shard.Order) {
 	for i, start := range starts {
@@ -89,7 +96,7 @@ func TestAWithdrawalThatGoesOnCuttingMeetsNoCancel(t *testing.T) {
 }
 
 func TestACancelReachesBackToLongPreheatingOnlyFromFormat5(t *testing.T) {
-	r := newReplica(t)
+	r := newReplicaAt(t, wire.Format5)
 	order, warming := shard.Order{Event: 1, Revision: 1, Start: now + 200, End: now + 230}, []shard.Order{{Event: 1, Start: now + 20, End: now + 40}}
 	r.must(&shard.Verdict{Stage: shard.Admitted, Order: order})
 	r.must(r.holding(warming, append(warming, order)))
@@ -115,9 +122,8 @@ func TestACancelReachesBackToLongPreheatingOnlyFromFormat5(t *testing.T) {
 }
 
 func TestAProtectedHomeMayBeHeldInACancelledCutOnlyFromFormat6(t *testing.T) {
-	for _, level := range []wire.Level{wire.Format5, wire.Format6} {
-		r := newReplica(t)
-		r.Level, r.RatedAlike, r.log, r.snapshots = level, false, nil, nil
+	for _, level := range []wire.Level{wire.Format5, wire.Format6, wire.Format7} {
+		r := newReplicaAt(t, level)
 		orders := r.cutFor(now+10, now+200)
 		r.cancel(orders[0])
 		withdrawal := r.holding(orders[1:], orders[1:])
@@ -125,7 +131,7 @@ func TestAProtectedHomeMayBeHeldInACancelledCutOnlyFromFormat6(t *testing.T) {
 		r.must(withdrawal)
 		r.acknowledge("a")
 		r.must(&shard.Update{Version: 1, Settings: &shard.Settings{Protections: []protection.Order{{ID: 1, From: now, Until: protection.Standing}}}})
-		if result := r.try(r.holding(orders[1:], orders)); result.Err != nil || (len(result.Refused) == 0) != (level == wire.Format6) {
+		if result := r.try(r.holding(orders[1:], orders)); result.Err != nil || (len(result.Refused) == 0) != level.Has(wire.Format6) {
 			t.Errorf("at level %v: %v %v", level, result.Err, result.Refused)
 		}
 	}

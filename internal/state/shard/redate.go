@@ -23,7 +23,7 @@ func (*Redate) apply(a *applier) error {
 	for _, e := range a.Events {
 		if formerEnd := e.End; e.misdated(a.now) {
 			e.End, a.live = max(e.Start, a.now), nil
-			a.recall(e, formerEnd)
+			a.giveUp(e, formerEnd)
 			a.rebase(&e.Order)
 		}
 	}

@@ -104,13 +104,15 @@ type Participation struct {
 	Order    Order `wire:"1"`
 	Armed    bool  `wire:"2"`
 	Overrode bool  `wire:"3"`
+	// FormerEnd is the event's.
+	FormerEnd protocol.Minute `wire:"2100,since7"`
 }
 
 // leaveEvents takes a device that is leaving the shard out of the events that it has had plans for.
 func (a *applier) leaveEvents(slot grid.Slot) (parts []Participation) {
 	for _, e := range a.Events {
 		if e.Planned.remove(slot) {
-			parts = append(parts, Participation{Order: e.Order, Armed: e.Armed.remove(slot), Overrode: e.Overrode.remove(slot)})
+			parts = append(parts, Participation{Order: e.Order, Armed: e.Armed.remove(slot), Overrode: e.Overrode.remove(slot), FormerEnd: e.FormerEnd})
 		}
 	}
 	return parts
@@ -133,10 +135,9 @@ func (a *applier) joinEvents(slot grid.Slot, parts []Participation) {
 		if part.Overrode {
 			e.Overrode.add(slot)
 		}
-		if e.End < part.Order.End && e.Revision > part.Order.Revision && a.Account(slot) != nil { // it was changed while the device was on its way
-			a.recallFrom(slot, e, part.Order.End, a.sharePct(e, a.Transformers[a.Devices[slot].Transformer].Section, part.Order.End))
-		}
+		a.arriveGivenUp(slot, e, &part)
 	}
+	a.adoptRecalls(slot)
 	if account := a.Account(slot); account != nil {
 		for _, plan := range account.Plans {
 			a.mention(a.EventsOf(slot, plan.Version), func(e *Event) { e.PlansEnd = max(e.PlansEnd, plan.End()) })

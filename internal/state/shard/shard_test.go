@@ -56,7 +56,17 @@ func (r *replica) apply(command *shard.Command) *shard.Result {
 	return result
 }
 
+// admitFirstEvent admits the event that booking's plans are for.
+func (r *replica) admitFirstEvent() {
+	r.must(&shard.Verdict{Stage: shard.Admitted, Order: shard.Order{Event: 1, Revision: 1, Start: now + 10, End: turn}})
+}
+
+// try first admits event 1 for a booking that promises nothing, if the shard has no such event. No permit would allow its plans otherwise.
 func (r *replica) try(change shard.Change) *shard.Result {
+	if book, ok := change.(*shard.Book); ok && book.Promise == nil && r.Event(1) == nil && r.Level.Has(wire.Format7) {
+		r.admitFirstEvent()
+		book.Basis++
+	}
 	return r.apply(&shard.Command{Level: r.Level, Epoch: term, At: r.at.Start(), Change: change})
 }
 
@@ -127,6 +137,7 @@ func TestDeposedOwnerCannotGrant(t *testing.T) {
 
 func TestSameHeadroomIsNeverGrantedTwice(t *testing.T) {
 	r := newReplica(t)
+	r.admitFirstEvent()
 	first, second := r.booking("a", turn), r.booking("b", turn)
 	r.must(first)
 	result := r.try(second)

@@ -188,9 +188,9 @@ type Papers struct {
 	OverriddenUntil protocol.Minute `wire:"3"`
 	// ReleasedUntil is when the latest one that an operator made ends.
 	ReleasedUntil protocol.Minute `wire:"60"`
-	// Recalls has one for each event that has given up minutes of its plans. Its array is never changed in place.
+	// Recalls is empty from level 7 on. See recall6.go.
 	Recalls []Recall `wire:"61"`
-	// Rebookings has one for each such event since which it has had a plan. Its array is never changed in place.
+	// Rebookings has one for each event that has given up minutes of its cuts, if it has had a plan since. Its array is never changed in place.
 	Rebookings []Rebooking `wire:"2100,since7"`
 	// After a restore, the device may hold a plan above version Known that this
 	// ledger never saw. That lasts until it says otherwise, or until UnsureUntil.

@@ -5,6 +5,7 @@ import (
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 )
 
 // Verdict is an event as the control group has it. A shard may get one twice, late, or not at all
@@ -32,10 +33,10 @@ func (v *Verdict) apply(a *applier) error {
 		// No plan changes yet. The owner books new ones, as the ledgers allow.
 		formerEnd, dated := e.End, e.Undated && !v.Order.Undated
 		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
-			a.recall(e, formerEnd)
+			a.giveUp(e, formerEnd)
 			e.trimCommitments()
 		} else if dated && e.End <= a.now+1 {
-			a.moveRecalls(e)
+			a.reviewGivenUp(e)
 		} else {
 			a.review(e)
 		}
@@ -112,4 +113,18 @@ func (a *applier) rebase(order *Order) {
 			section.Basis++
 		}
 	}
+}
+
+// issueReserved lets a reserved plan be served, unless a restriction has overtaken it.
+func (a *applier) issueReserved(account *ledger.Account) {
+	if !account.Reserved {
+		return
+	}
+	if a.restricts(account, account.Plans[len(account.Plans)-1]) {
+		account.Abort()
+		return
+	}
+	plan := account.Issue()
+	a.rebook(account, plan, permit.Cut, false)
+	a.issue(account.Slot, plan)
 }

@@ -3027,6 +3027,11 @@ func (m *Part) WriteWire(w *wire.Writer) {
 	if m.Basis != 0 {
 		w.Uint(5, uint64(m.Basis))
 	}
+	if w.Has(7) {
+		if m.Purpose != 0 {
+			w.Uint(2100, uint64(m.Purpose))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3045,6 +3050,8 @@ func (m *Part) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadUint(r, &m.Basis)
+		case 2100:
+			wire.ReadUint(r, &m.Purpose)
 		default:
 			r.Skip()
 		}
@@ -3058,6 +3065,7 @@ func (m *Part) ClearWire() {
 	wire.Zero(&m.Firm)
 	m.Booking.ClearWire()
 	wire.Zero(&m.Basis)
+	wire.Zero(&m.Purpose)
 }
 
 // WriteWire is for package wire.
@@ -3073,6 +3081,11 @@ func (m *Participation) WriteWire(w *wire.Writer) {
 	if m.Overrode {
 		w.Bool(3, bool(m.Overrode))
 	}
+	if w.Has(7) {
+		if m.FormerEnd != 0 {
+			w.Int(2100, int64(m.FormerEnd))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3087,6 +3100,8 @@ func (m *Participation) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Armed)
 		case 3:
 			wire.ReadBool(r, &m.Overrode)
+		case 2100:
+			wire.ReadInt(r, &m.FormerEnd)
 		default:
 			r.Skip()
 		}
@@ -3098,6 +3113,7 @@ func (m *Participation) ClearWire() {
 	m.Order.ClearWire()
 	wire.Zero(&m.Armed)
 	wire.Zero(&m.Overrode)
+	wire.Zero(&m.FormerEnd)
 }
 
 // WriteWire is for package wire.
@@ -3312,14 +3328,17 @@ func (m *Rebooking) WriteWire(w *wire.Writer) {
 	if m.CutEnd != 0 {
 		w.Int(2, int64(m.CutEnd))
 	}
+	if m.From != 0 {
+		w.Uint(3, uint64(m.From))
+	}
 	if m.MetFrom != 0 {
-		w.Uint(3, uint64(m.MetFrom))
+		w.Uint(4, uint64(m.MetFrom))
 	}
 	if m.Replanned {
-		w.Bool(4, bool(m.Replanned))
+		w.Bool(5, bool(m.Replanned))
 	}
 	if m.Borne != 0 {
-		w.Uint(5, uint64(m.Borne))
+		w.Uint(6, uint64(m.Borne))
 	}
 }
 
@@ -3332,10 +3351,12 @@ func (m *Rebooking) ReadWire(r *wire.Reader) {
 		case 2:
 			wire.ReadInt(r, &m.CutEnd)
 		case 3:
-			wire.ReadUint(r, &m.MetFrom)
+			wire.ReadUint(r, &m.From)
 		case 4:
-			wire.ReadBool(r, &m.Replanned)
+			wire.ReadUint(r, &m.MetFrom)
 		case 5:
+			wire.ReadBool(r, &m.Replanned)
+		case 6:
 			wire.ReadUint(r, &m.Borne)
 		default:
 			r.Skip()
@@ -3347,6 +3368,7 @@ func (m *Rebooking) ReadWire(r *wire.Reader) {
 func (m *Rebooking) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.CutEnd)
+	wire.Zero(&m.From)
 	wire.Zero(&m.MetFrom)
 	wire.Zero(&m.Replanned)
 	wire.Zero(&m.Borne)

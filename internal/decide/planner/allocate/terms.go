@@ -9,22 +9,18 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Mandate says what a device's next plan may do. The zero value allows all that the orders ask.
-type Mandate struct {
-	// MayCut lists the only cuts that a RecoverOnly device may be held for.
-	MayCut []commitment.Span
-	// RecoverOnly forbids a new cut, and holding a home that is free. The cuts in MayCut stay as they are planned, and a nil one has none.
+// Terms is what the simulation needs of a device's permit. The zero value allows all that the orders ask.
+type Terms struct {
+	// RecoverOnly forbids a new cut, and holding a home that is free. The cuts in MayCut, which stand, stay as they are planned.
 	RecoverOnly bool
-	// Fixed means that it can be given no plan, so the one that it has is taken as given.
-	Fixed bool
+	MayCut      []commitment.Span
 	// FreeBy, unless zero, is when its plan must end.
 	FreeBy protocol.Minute
-	// GivenUp has the minutes that cancels and shortenings have taken from its cuts. Recalled means that its plan has yet to be made again for that.
+	// Outdated means that its plan has yet to be made again for minutes that were given up. GivenUp then has those.
+	Outdated bool
 	GivenUp  []commitment.Span
-	Recalled bool
-	// Borne means that it was out of reach, and was cut in such minutes all the same. It recovers in turns, as from any cut.
-	// So does one that was Preheated for a cut which was then cancelled, since it is in step with its neighbours.
-	Borne, Preheated bool
+	// Preheated means that it was warmed for a cut which was then cancelled, and so is in step with its neighbours.
+	Preheated bool
 }
 
 func anyHas(spans []commitment.Span, m protocol.Minute) bool {
@@ -32,9 +28,9 @@ func anyHas(spans []commitment.Span, m protocol.Minute) bool {
 }
 
 // restricted reports whether there is anything to obey.
-func (m *Mandate) restricted() bool { return m.RecoverOnly || m.FreeBy != 0 }
+func (t *Terms) restricted() bool { return t.RecoverOnly || t.FreeBy != 0 }
 
-// obey applies a movable unit's mandate as step k begins, and reports whether its cap may then be decided.
+// obey applies a movable unit's terms as step k begins, and reports whether its cap may then be decided.
 func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	step := &x.Steps[k]
 	// A plan that ends in time already is not brought forward again by each round.
@@ -51,7 +47,7 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	unbearable := step.Cut == x.Steps[1].Cut && step.Cutting && step.Cut.Start-commitment.Preheat <= x.Origin() &&
 		(!s.repays || x.nearsFloor(u, k) || u.Unfit != resource.Fit || u.Outgrown)
 	// That, or a cancel, can only make the cut smaller, so only protection may cap what its plan leaves free of it.
-	if !anyHas(u.MayCut, step.From) || (u.Following.Holds(k) || u.Protected) && (unbearable || u.Recalled && anyHas(u.GivenUp, step.From)) {
+	if !anyHas(u.MayCut, step.From) || (u.Following.Holds(k) || u.Protected) && (unbearable || anyHas(u.GivenUp, step.From)) {
 		return true
 	}
 	if u.Ideal.Caps[k] = u.Following.Caps[k]; u.Supply != nil {

@@ -9,27 +9,44 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/protocol"
 )
 
-// Mandate says what a device's next plan may do. Cancels, freezes, restores and opt-outs all reach the planner as one.
-type Mandate = allocate.Mandate
+// This file reads devices' permits. Cancels, freezes, restores and opt-outs never stop the planner: they only narrow those.
 
-// Aftermath returns an order that asks for nothing, and stands for the cuts that no longer do, which were made until a minute.
-// It gives the homes that are still held for them a recovery to be planned in.
-func Aftermath(end protocol.Minute, ceilingPct int32) Order {
-	return Order{Start: end - commitment.Preheat, End: end, CeilingPct: ceilingPct, Only: []int{}}
+// terms returns what the simulation needs of a device's permit.
+func (d *Device) terms(now protocol.Minute) allocate.Terms {
+	terms := allocate.Terms{RecoverOnly: d.RecoverOnly, Outdated: d.Outdated}
+	if d.Replaced == nil {
+		return terms
+	}
+	terms.Preheated = d.Permit.Has(permit.Leaving)
+	for i := 0; d.Outdated && i < len(d.Permit.GivenUp); i++ {
+		terms.GivenUp = append(terms.GivenUp, d.Permit.GivenUp[i].Span)
+	}
+	if d.RecoverOnly {
+		terms.MayCut = d.mayCut()
+		if !d.Permit.LeavesRecovery(d.Replaced, now) {
+			terms.FreeBy = d.Replaced.End()
+		}
+	}
+	return terms
 }
 
-func (o Order) isAftermath() bool {
-	return o.Event == 0 && o.Only != nil && len(o.Only) == 0 && !o.Shed
+// mayCut returns the only cuts that a RecoverOnly device may be held for: what stands of those that its plan has.
+func (d *Device) mayCut() []commitment.Span {
+	if d.Replaced == nil {
+		return nil
+	}
+	return d.Permit.CutsOf(d.Replaced)
 }
 
 // Rehearse returns the plans that a whole round would wish for now, however many waves they would take.
 func Rehearse(problem Problem) map[grid.Slot]*protocol.Plan {
 	plans := map[grid.Slot]*protocol.Plan{}
 	new(Crew).each(problem, func(p *Planner, part part, own Problem) {
-		if own = own.with(inReach(own.Now.Minute(), own.Asks)); len(own.Asks) == 0 {
+		if own = own.with(inReach(own.Now.Minute(), own.Asks)); !own.hasCuts() {
 			return
 		}
 		r := newRound(own, part.Outlook())
@@ -51,11 +68,12 @@ func (s served) under(home *grid.Home, d *Device) served {
 	if !d.RecoverOnly {
 		return s.allowed(d).within(home)
 	}
+	mayCut := d.mayCut()
 	s = servedBy(slices.DeleteFunc(slices.Clone(s.orders), func(o Order) bool {
-		return !slices.ContainsFunc(d.MayCut, func(cut commitment.Span) bool { return cut.From == o.Start && cut.Until <= o.End })
+		return !slices.ContainsFunc(mayCut, func(cut commitment.Span) bool { return cut.From == o.Start && cut.Until <= o.End })
 	}), s.position, s.now)
 	s.cutEnd = 0
-	for _, cut := range d.MayCut {
+	for _, cut := range mayCut {
 		s.cutEnd = max(s.cutEnd, cut.Until)
 	}
 	return s
@@ -130,10 +148,10 @@ func (s *served) cuts(yield func(commitment.Span) bool) {
 	}
 }
 
-// applyMandate gives a unit its device's mandate, narrowed by its home's opt-outs.
-func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Home, d *Device) {
+// applyPermit gives a unit its terms, and the steps in which nothing gives any reason to hold it.
+func (r *round) applyPermit(s *site, u *allocate.Unit, m *member, home *grid.Home, d *Device) {
 	own := s.under(home, d)
-	u.Mandate, u.Excluded = d.Mandate, !own.enrolled(home, d, r.Origin())
+	u.Terms, u.Excluded = d.terms(r.now.Minute()), !own.enrolled(home, d, r.Origin())
 	switch {
 	case d.RecoverOnly:
 		m.own = new(own)
@@ -142,7 +160,8 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		// Neighbours that must all be free by then leave at different times.
 		u.FreeBy = own.claim.Until - min(commitment.LeavingTime, (own.claim.Until-own.cutEnd)/2)*protocol.Minute(u.Home)/protocol.Minute(s.Homes)
 	}
-	if u.WarmFrom = r.warmFrom(&own, home, d); d.Borne {
+	u.WarmFrom = r.warmFrom(&own, home, d)
+	if d.Replaced != nil && d.Permit.Borne() {
 		return
 	}
 	if u.Dismissed = s.dismissed; m.own != nil {
@@ -154,11 +173,12 @@ func (r *round) applyMandate(s *site, u *allocate.Unit, m *member, home *grid.Ho
 		}
 	}
 	// A plan that cannot be made afresh has no other use for the minutes that were given up.
-	for k := 0; d.RecoverOnly && d.GivenUp != nil && k < len(r.Steps); k++ {
+	for k := 0; d.RecoverOnly && d.Replaced != nil && d.Permit.GivenUp != nil && k < len(r.Steps); k++ {
 		within := func(span commitment.Span) bool {
 			return span.Overlaps(commitment.Span{From: r.Steps[k].From, Until: r.Steps[k].Until})
 		}
-		if slices.ContainsFunc(d.GivenUp, within) && !slices.ContainsFunc(d.MayCut, within) && r.Steps[k].Ahead() {
+		givenUp := func(g permit.GivenUp) bool { return within(g.Span) }
+		if slices.ContainsFunc(d.Permit.GivenUp, givenUp) && !slices.ContainsFunc(u.MayCut, within) && r.Steps[k].Ahead() {
 			u.Dismissed.Add(k)
 		}
 	}
@@ -171,12 +191,16 @@ func (r *round) warmFrom(own *served, home *grid.Home, d *Device) protocol.Minut
 		return ledger.Never
 	}
 	from := own.warmFrom
-	for _, spans := range [...][]grid.Span{home.OptOuts, d.Recalls} {
-		for _, barred := range spans {
-			if barred.From < own.claim.From+commitment.Preheat {
-				from = max(from, barred.Until)
-			}
+	after := func(barred commitment.Span) {
+		if barred.From < own.claim.From+commitment.Preheat {
+			from = max(from, barred.Until)
 		}
+	}
+	for _, optOut := range home.OptOuts {
+		after(commitment.Span(optOut))
+	}
+	for _, g := range d.Permit.GivenUp {
+		after(g.Span)
 	}
 	return from
 }
@@ -198,8 +222,8 @@ func (r *round) unclaimed(s *served) (steps allocate.Steps) {
 }
 
 // confine keeps a wish within what may be added to an old plan for recovery alone. The simulation has done that only to the nearest step.
-func confine(w *compile.Wish, old *protocol.Plan, m *Mandate, now protocol.Minute) {
-	w.Again = m.Recalled && slices.ContainsFunc(m.MayCut, func(cut commitment.Span) bool { return slices.ContainsFunc(m.GivenUp, cut.Overlaps) })
+func confine(w *compile.Wish, old *protocol.Plan, m *allocate.Terms, now protocol.Minute) {
+	w.Again = slices.ContainsFunc(m.MayCut, func(cut commitment.Span) bool { return slices.ContainsFunc(m.GivenUp, cut.Overlaps) })
 	plan := w.Plan
 	plan.Events, plan.CutEnd = old.Events, min(plan.CutEnd, old.CutEnd)
 	if next := old.Caps.Index(now) + 1; old.CutEnd > now && old.Caps.At(now) == protocol.Free && next < len(old.Caps) {

@@ -2,6 +2,8 @@ package shard
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -13,12 +15,10 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// A cancel or a shortening leaves a recall with each device that had a plan for the event. The recall is met by
-// what a plan holds in the minutes that were given up, whatever events and cut the plan names:
+// This file has the rules about holds that replicas apply below level 7, and so is needed to replay old logs. None of them may change.
+// Leaders never call them. They read the permit, to which recalled says what a recall means.
 //
-//   - A home that has been neither cut nor preheated must not be held at all, from the event's preheating on.
-//   - A cold home must get a new plan, in which it waits for its turns but is cut no further.
-//   - Where a cut still stands in the same minutes, the home goes on giving that cut's share.
+// A cancel or a shortening left a recall with each device that had a plan for the event, and replicas worked out from each new plan whether that was met.
 
 // longestWait is how much further behind a cold home may fall while it waits for its turns, in minutes with no heat.
 const longestWait protocol.Minute = 60
@@ -43,16 +43,8 @@ type Recall struct {
 	WarmedFrom protocol.Minute `wire:"1590,since6"`
 }
 
-// RecalledSpans returns the minutes that events have given up of the device's cuts.
-func (d *Device) RecalledSpans() (spans []grid.Span) {
-	for _, r := range d.Recalls {
-		spans = append(spans, grid.Span{From: r.From, Until: r.Until})
-	}
-	return spans
-}
-
-// BorneBy reports whether the device has made some of the cut all the same, as one does that is out of reach, or has been preheated for it.
-func (r Recall) BorneBy(account *ledger.Account, now protocol.Minute) bool {
+// borneBy reports whether the device has made some of the cut all the same, as one does that is out of reach, or has been preheated for it.
+func (r Recall) borneBy(account *ledger.Account, now protocol.Minute) bool {
 	return r.Borne || account.Held <= r.Made && account.Held != 0 && (now >= r.From+ledger.Block || r.WarmedFrom != 0 && now >= r.WarmedFrom)
 }
 
@@ -116,9 +108,11 @@ func (a *applier) answerRecalls(account *ledger.Account, plan *protocol.Plan, wi
 	d := &a.Devices[account.Slot]
 	d.Recalls = slices.DeleteFunc(slices.Clone(d.Recalls), func(r Recall) bool { return r.lapsed(a.now) })
 	for i, r := range d.Recalls {
-		d.Recalls[i].Borne, d.Recalls[i].Replanned = r.BorneBy(account, a.now), r.Replanned || planned
+		d.Recalls[i].Borne, d.Recalls[i].Replanned = r.borneBy(account, a.now), r.Replanned || planned
 		// The planner decides how a cut is shared and repaid. A home that has made none may only be waiting for room to leave.
-		unmet := func(part Excess) bool { return !planned || !part.Shared && a.uncut(account, r, plan, part.From, a.now) }
+		unmet := func(part excess6) bool {
+			return !planned || !part.Shared && a.uncut(account, r, plan, part.From, a.now)
+		}
 		if withdrawal && slices.ContainsFunc(a.appendRecalled(nil, account, r, plan, true, a.now), unmet) {
 			d.Recalls[i].Through = plan.Version
 		}
@@ -149,7 +143,7 @@ func (s *State) Preheat() protocol.Minute {
 }
 
 // recalledParts divides a plan's minutes, from the first that a recall concerns, around the cuts that stand.
-func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon protocol.Minute) (parts []Excess) {
+func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon protocol.Minute) (parts []excess6) {
 	from := r.From
 	if e := s.Event(r.Event); e != nil && !e.cuts() {
 		from -= s.Preheat()
@@ -164,9 +158,9 @@ func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon pro
 			until = max(until, min(r.Until, e.Start-commitment.Preheat))
 		}
 		if from < until {
-			parts = append(parts, Excess{From: from, Until: until, Event: r.Event})
+			parts = append(parts, excess6{From: from, Until: until, Event: r.Event})
 		}
-		shared := Excess{From: max(from, e.Start, r.From), Until: min(e.End, r.Until), Event: r.Event, Shared: true}
+		shared := excess6{From: max(from, e.Start, r.From), Until: min(e.End, r.Until), Event: r.Event, Shared: true}
 		if shared.From < shared.Until && e.Event != r.Event && e.Shed == "" && r.share(d, plan, &shared) {
 			parts = append(parts, shared)
 		}
@@ -176,12 +170,12 @@ func (s *State) recalledParts(d *Device, r Recall, plan *protocol.Plan, soon pro
 			}
 		}
 	}
-	return append(parts, Excess{From: from, Until: ledger.Never, Event: r.Event})
+	return append(parts, excess6{From: from, Until: ledger.Never, Event: r.Event})
 }
 
 // share reports whether a plan should give less in a part where a cut stands beside the recalled one.
 // A battery keeps that cut's share of its rated power, which is at least that share of what it supplied.
-func (r Recall) share(d *Device, plan *protocol.Plan, part *Excess) bool {
+func (r Recall) share(d *Device, plan *protocol.Plan, part *excess6) bool {
 	if r.SharePct == 0 || !d.Kind.Supplies() {
 		return r.SharePct > 0
 	}
@@ -213,7 +207,7 @@ func (s *State) cutsOf(d *Device, plan *protocol.Plan) (cuts []*Event) {
 }
 
 // appendRecalled appends the parts of a plan that do not meet a recall. Withdrawal says that the plan is one which is yet to be issued.
-func (s *State) appendRecalled(found []Excess, account *ledger.Account, r Recall, plan *protocol.Plan, withdrawal bool, now protocol.Minute) []Excess {
+func (s *State) appendRecalled(found []excess6, account *ledger.Account, r Recall, plan *protocol.Plan, withdrawal bool, now protocol.Minute) []excess6 {
 	d, madeFor := &s.Devices[account.Slot], plan.Version <= r.Through
 	if withdrawal {
 		replaced := predecessor(account, plan)
@@ -234,7 +228,7 @@ func (s *State) appendRecalled(found []Excess, account *ledger.Account, r Recall
 		// Even a turn takes room, and brings a fallback that holds the home if its device loses the time.
 		needless := false
 		switch {
-		case !madeFor && !part.Shared && part.Until != ledger.Never && s.ProtectsThroughRecalls(d):
+		case !madeFor && !part.Shared && part.Until != ledger.Never && s.protectsThroughRecalls(d):
 			continue
 		case !part.Shared && s.uncut(account, r, plan, part.From, now):
 			until, needless = part.Until, madeFor && permit.CapsBetween(plan, part.From, part.Until) && permit.Untouched(account, plan, part.From, now)
@@ -250,8 +244,8 @@ func (s *State) appendRecalled(found []Excess, account *ledger.Account, r Recall
 	return found
 }
 
-// ProtectsThroughRecalls reports whether a plan that was made after a recall may have protection's turns, until a cut that stands.
-func (s *State) ProtectsThroughRecalls(d *Device) bool {
+// protectsThroughRecalls reports whether a plan that was made after a recall may have protection's turns, until a cut that stands.
+func (s *State) protectsThroughRecalls(d *Device) bool {
 	return len(d.Recalls) > 0 && s.Level.Has(wire.Format6) &&
 		slices.ContainsFunc(s.Protections, func(o protection.Order) bool { return o.Scope.Covers(&s.Transformers[d.Transformer].Transformer) })
 }
@@ -268,14 +262,14 @@ func predecessor(account *ledger.Account, plan *protocol.Plan) *protocol.Plan {
 
 // uncut reports whether a device has no cut to recover from as minute m begins.
 func (s *State) uncut(account *ledger.Account, r Recall, plan *protocol.Plan, m, now protocol.Minute) bool {
-	cut := r.BorneBy(account, now) || slices.ContainsFunc(s.Events, func(e *Event) bool {
+	cut := r.borneBy(account, now) || slices.ContainsFunc(s.Events, func(e *Event) bool {
 		return e.cuts() && e.Start < m && m < e.End+protocol.Horizon && (e.Planned.Has(account.Slot) || slices.Contains(plan.Events, e.Event))
 	})
 	return !cut || m < r.Until && permit.Untouched(account, plan, m, now)
 }
 
 // deepens reports whether a plan goes on cutting in a recalled part, beyond a wait for turns and the share of any cut that stands there.
-func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Excess, now protocol.Minute) bool {
+func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part excess6, now protocol.Minute) bool {
 	before, until := account.Behind(plan, now, part.From), min(part.Until, r.Until)
 	for m := part.From; m < until; {
 		m = min(permit.NextStep(plan, m), until)
@@ -290,15 +284,171 @@ func (r Recall) deepens(account *ledger.Account, plan *protocol.Plan, part Exces
 	return false
 }
 
-// Recalled reports whether a plan holds its device in minutes that were given up, and no planner has seen to that.
-func (s *State) Recalled(slot grid.Slot, plan *protocol.Plan, now protocol.Minute) bool {
-	d := &s.Devices[slot]
-	return slices.ContainsFunc(d.Recalls, func(r Recall) bool {
-		return len(s.appendRecalled(nil, s.Account(slot), r, plan, false, now)) > 0 ||
-			!r.Replanned && slices.ContainsFunc(s.recalledParts(d, r, plan, now+Notice), func(part Excess) bool {
-				return permit.Withholds(s.Account(slot), plan, part.From, min(part.Until, r.Until))
-			})
-	})
+// excess6 is permit.Excess.
+type excess6 struct {
+	// Until is ledger.Never unless a later cut stands.
+	From, Until protocol.Minute
+	// Excluded means that the home must not be held at all. Otherwise Event was cancelled or shortened.
+	Excluded bool
+	Event    protocol.EventID
+	// Shared means that a smaller cut stands in the same minutes.
+	Shared bool
+	// Supply is what a battery may go on giving to that cut.
+	Supply protocol.Watts
+}
+
+// appendRestricted appends what no plan may have at all: holds on an excluded home, and a cut that no event asks for.
+func (s *State) appendRestricted(found []excess6, slot grid.Slot, plan *protocol.Plan, now protocol.Minute) []excess6 {
+	account, soon := s.Account(slot), now+Notice
+	if plan.End() <= soon {
+		return found
+	}
+	// Even a turn keeps a medical home from its strips, and from its heat if the device loses its clock.
+	if s.Excluded(slot, plan.Events, max(soon, plan.Start()), plan.End()) && (permit.Withholds(account, plan, soon, ledger.Never) || s.Medical(slot) && !account.Nameplate.Kind.Supplies()) {
+		found = append(found, excess6{Until: ledger.Never, Excluded: true})
+	}
+	if excess, until := s.pastItsCuts(account, plan, now); permit.Withholds(account, plan, max(soon, excess.From), until) {
+		found = append(found, excess)
+	}
+	return found
+}
+
+// pastItsCuts returns the part of a plan after its last cut that stands, and until when a hold in that part is unjustified.
+// An event that the shard does not know was lost to a restore. Nobody has changed it, so its plans run their course.
+func (s *State) pastItsCuts(account *ledger.Account, plan *protocol.Plan, now protocol.Minute) (excess excess6, until protocol.Minute) {
+	d := &s.Devices[account.Slot]
+	excess.Until = ledger.Never
+	for _, id := range plan.Events {
+		if !s.knowsEventOf(plan, id) {
+			return excess, 0
+		}
+		excess.Event = id
+	}
+	for _, e := range s.cutsOf(d, plan) {
+		excess.From = max(excess.From, e.End)
+	}
+	for _, r := range d.Recalls {
+		if r.From < plan.CutEnd && plan.CutEnd <= r.Until {
+			excess.Event = r.Event
+		}
+		if slices.Contains(plan.Events, r.Event) && r.borneBy(account, now) {
+			excess.From = max(excess.From, r.From)
+		}
+	}
+	switch {
+	case len(plan.Events) == 0:
+		return excess, 0
+	case excess.From == 0:
+		return excess, ledger.Never
+	case plan.CutEnd <= max(excess.From, now+Notice):
+		return excess, 0
+	}
+	return excess, plan.CutEnd
+}
+
+// mayEndLater reports whether a withdrawal may put off the end of a device's plan. In a freeze under format 4, only a battery's may.
+func (s *State) mayEndLater(account *ledger.Account) bool {
+	return !s.Frozen || account.Nameplate.Kind.Supplies() || s.Level.Has(wire.Format5)
+}
+
+// forbids6 says why a device must not be given a plan, whatever room there is.
+// A withdrawal, and any plan that is restricted, must start no new cut. For an excluded home it must end no later too.
+// No other plan may add a hold to a part that does not meet a recall.
+func (s *State) forbids6(account *ledger.Account, plan *protocol.Plan, withdrawal bool, now protocol.Minute) error {
+	d, held := &s.Devices[account.Slot], *account
+	held.Abort()
+	restricted := s.appendRestricted(nil, account.Slot, plan, now)
+	excluded := len(restricted) > 0 && restricted[0].Excluded || d.Standing != Enrolled || s.Medical(account.Slot)
+	if !withdrawal && len(restricted) == 0 && !excluded {
+		for _, r := range d.Recalls {
+			for _, part := range s.appendRecalled(nil, account, r, plan, false, now) {
+				if !permit.KeepsWithin(&held, plan, false, part.From, min(part.Until, plan.End())) {
+					return fmt.Errorf("plan would hold a home in minutes that event %d has given up", r.Event)
+				}
+			}
+		}
+		return nil
+	}
+	var cutEnd protocol.Minute
+	for _, old := range held.Plans {
+		cutEnd = max(cutEnd, old.CutEnd)
+	}
+	until, mayPutOff := plan.End(), withdrawal && !excluded && len(restricted) == 0 && s.mayEndLater(account)
+	later := until > max(held.End(), now)
+	switch {
+	case later && !mayPutOff:
+		return errors.New("plan would hold a home for longer than it is held already, which a restriction or a freeze forbids")
+	case mayPutOff && s.Level.Has(wire.Format5):
+		until = min(until, permit.NextHeld(&held, now)) // a free home stays so until then, and from then on a cap only paces its recovery
+	case mayPutOff && s.Frozen:
+		until = min(until, begins(&held)) // from then on, a cap only puts off a battery's refill
+	case later:
+		until = now // its neighbour's catching up has put it off, and it only makes the same recovery longer
+	}
+	if plan.CutEnd > cutEnd || !permit.KeepsWithin(&held, plan, excluded, now, until) || !permit.KeepsWithin(&held, &protocol.Plan{Discharge: plan.Discharge}, excluded, now, plan.End()) {
+		return errors.New("plan would start a new cut, which a restriction or a freeze forbids")
+	}
+	return nil
+}
+
+// begins returns the first minute in which any plan that a device may hold applies, or ledger.Never.
+func begins(account *ledger.Account) protocol.Minute {
+	first := ledger.Never
+	for _, plan := range account.Plans {
+		first = min(first, cmp.Or(plan.Start(), ledger.Never))
+	}
+	return first
+}
+
+// moveRecalls leaves an event's recalls only the minutes after its end.
+func (a *applier) moveRecalls(e *Event) {
+	for slot := range grid.Slot(len(a.Devices)) {
+		d := &a.Devices[slot]
+		if i := slices.IndexFunc(d.Recalls, func(r Recall) bool { return r.Event == e.Event && r.From < e.End }); i >= 0 {
+			d.Recalls = slices.Clone(d.Recalls)
+			if d.Recalls[i].From = e.End; e.End >= d.Recalls[i].Until {
+				d.Recalls = slices.Delete(d.Recalls, i, i+1)
+			}
+			a.result.Devices = append(a.result.Devices, slot)
+		}
+	}
+}
+
+// unmet6 is Unmet as replicas judge it. It names no events.
+func (s *State) unmet6(slot grid.Slot, now protocol.Minute) (excluded, other bool) {
+	d, account := &s.Devices[slot], s.Account(slot)
+	for _, plan := range account.Plans {
+		if account.Plan(plan.Version) == nil {
+			continue // it is reserved
+		}
+		found := s.appendRestricted(nil, slot, plan, now)
+		for i := 0; i < len(d.Recalls) && plan.End() > now+Notice; i++ {
+			found = s.appendRecalled(found, account, d.Recalls[i], plan, false, now)
+		}
+		excluded = excluded || len(found) > 0 && found[0].Excluded || s.AllowedPickup(account, plan, now) != plan.Pickup
+		other = other || len(found) > 0 || s.TooDeep(slot, plan, now)
+	}
+	if d.UnsureUntil > now {
+		excluded = excluded || s.Excluded(slot, nil, now, now+protocol.Horizon)
+		other = other || slices.ContainsFunc(d.Recalls, func(r Recall) bool { return r.Until > now })
+	}
+	return excluded, other
+}
+
+// recallAgain follows a plan that a device has sent back after a restore.
+func (a *applier) recallAgain(account *ledger.Account, plan *protocol.Plan) {
+	d := &a.Devices[account.Slot]
+	d.Recalls = slices.Clone(d.Recalls)
+	for i := range d.Recalls {
+		r := &d.Recalls[i]
+		r.Through, r.Made, r.Needed = max(r.Through, plan.Version), max(r.Made, plan.Version), 0
+		// The backup's plan may not have preheated it. If it were freed at once, it would take the room of neighbours that wait their turn.
+		if e := a.Event(r.Event); e != nil && !e.cuts() {
+			if from := a.WarmedFrom(account, e); from != 0 {
+				r.WarmedFrom = min(cmp.Or(r.WarmedFrom, from), from)
+			}
+		}
+	}
 }
 
 // recalled returns what a device's recall says of the minutes that an event has given up, and whether it has one. It widens them to the recall's.
@@ -308,8 +458,8 @@ func (s *State) recalled(g *permit.GivenUp, slot grid.Slot, now protocol.Minute)
 			continue
 		}
 		g.Until = max(g.Until, r.Until)
-		rebooking = Rebooking{Event: r.Event, CutEnd: r.From, MetFrom: r.Through + 1, Replanned: r.Replanned}
-		if account := s.Account(slot); account != nil && r.BorneBy(account, now) {
+		rebooking = Rebooking{Event: r.Event, CutEnd: r.From, From: r.Made + 1, MetFrom: r.Through + 1, Replanned: r.Replanned}
+		if account := s.Account(slot); account != nil && r.borneBy(account, now) {
 			rebooking.Borne = permit.Cut
 			if r.WarmedFrom != 0 {
 				rebooking.Borne = permit.Preheat
@@ -318,4 +468,22 @@ func (s *State) recalled(g *permit.GivenUp, slot grid.Slot, now protocol.Minute)
 		return rebooking, true
 	}
 	return rebooking, false
+}
+
+// adoptRecalls turns a device's recalls into what level 7 keeps, so that a cancel which is under way goes on. It does nothing below that level.
+func (a *applier) adoptRecalls(slot grid.Slot) {
+	d := &a.Devices[slot]
+	if len(d.Recalls) == 0 || !a.Level.Has(wire.Format7) {
+		return
+	}
+	for _, r := range d.Recalls {
+		if e := a.Event(r.Event); e != nil {
+			rebooking, _ := a.recalled(&permit.GivenUp{Event: r.Event}, slot, a.now)
+			if account := a.Account(slot); account != nil && account.Issued <= r.Through {
+				rebooking.MetFrom = 0 // the next plan has yet to show whether it meets the cancel
+			}
+			e.FormerEnd, d.Rebookings = max(e.FormerEnd, r.Until), append(slices.Clip(d.Rebookings), rebooking)
+		}
+	}
+	d.Recalls = nil
 }

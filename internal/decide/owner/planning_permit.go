@@ -6,7 +6,6 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner"
-	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -36,8 +35,16 @@ func (s *section) followFreeze() {
 	}
 }
 
-// replanOrders returns what the planner must carry out, given the orders that are admitted.
-func (s *section) replanOrders(orders []planner.Order) []planner.Order {
+// replanProblem poses the section for the planner to carry out some admitted orders, and to see its homes through any other recovery. The supposed event may be nil.
+func (s *section) replanProblem(errand *Errand, orders []planner.Order, supposed *shard.Event) planner.Problem {
+	orders, recovery := s.standingOrders(orders)
+	problem := s.problem(errand, orders)
+	problem.Recovery, problem.Section = recovery, replanned{onErrand{s, errand}, orders, recovery, supposed}
+	return problem
+}
+
+// standingOrders returns what can still be carried out of some orders, and the recovery of the homes that none of them has a claim on.
+func (s *section) standingOrders(orders []planner.Order) ([]planner.Order, planner.Recovery) {
 	o, now := s.owner, s.owner.now.Minute()
 	cancelled := slices.ContainsFunc(o.active, func(e *shard.Event) bool { return e.Cut().Empty() && o.state.Covers(&e.Order, s.index) })
 	easing := cancelled && slices.ContainsFunc(s.members, o.easesOut)
@@ -51,7 +58,7 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 		return !order.Shed && order.Held().Has(now+shard.Notice)
 	}
 	if !o.state.Frozen && slices.ContainsFunc(orders, claims) {
-		return orders
+		return orders, planner.Recovery{}
 	}
 	var cutEnd, madeUntil protocol.Minute
 	for position, t := range s.members {
@@ -72,7 +79,7 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 		orders = slices.DeleteFunc(orders, func(order planner.Order) bool { return order.End <= order.Start })
 	}
 	if madeUntil == 0 || slices.ContainsFunc(orders, claims) {
-		return orders
+		return orders, planner.Recovery{}
 	}
 	ceilingPct := int32(100) // a lower one would make a second cut of a cancelled one
 	for _, e := range o.active {
@@ -80,7 +87,7 @@ func (s *section) replanOrders(orders []planner.Order) []planner.Order {
 			ceilingPct = max(ceilingPct, e.CeilingPct)
 		}
 	}
-	return append(orders, planner.Aftermath(madeUntil, ceilingPct))
+	return orders, planner.Recovery{From: madeUntil, CeilingPct: ceilingPct}
 }
 
 // awaits reports whether all of a plan's events stand, and have yet to begin. Under protection, what holds its device now is then turns.
@@ -89,17 +96,18 @@ func awaits(plan *protocol.Plan, orders []planner.Order, now protocol.Minute) bo
 	return start > now
 }
 
-// mandated is a section whose devices each carry their mandate. An offer needs none of that, since it takes the devices that they concern as fixed.
-type mandated struct {
+// replanned is a section whose devices' plans are held against their permits. An offer needs none of that, since it takes the devices that cancels concern as fixed.
+type replanned struct {
 	onErrand
-	orders []planner.Order
-	// revised, if not nil, is a cancel or a shortening to take as made.
-	revised *shard.Order
+	orders   []planner.Order
+	recovery planner.Recovery
+	// supposed, if not nil, has a cancel or a shortening to take as made.
+	supposed *shard.Event
 }
 
 // Outlook implements planner.Section. Protection has no use for the section's whole load, which takes half of the time.
-func (s mandated) Outlook() (outlook *forecast.Outlook) {
-	if len(s.orders) == 0 {
+func (s replanned) Outlook() (outlook *forecast.Outlook) {
+	if len(s.orders) == 0 && s.recovery.From == 0 {
 		outlook = s.owner.models.Survey(s.stored().Feeder, s.owner.now)
 	} else {
 		outlook = s.onErrand.Outlook()
@@ -111,8 +119,8 @@ func (s mandated) Outlook() (outlook *forecast.Outlook) {
 }
 
 // Read implements planner.Section.
-func (s mandated) Read(position int, into *planner.Transformer) {
-	s.onErrand.Read(position, into)
+func (s replanned) Read(position int, into *planner.Transformer) {
+	s.read(s.supposed, position, into)
 	state, now := s.owner.state, s.owner.now.Minute()
 	t := state.Transformers[s.members[position]]
 	easing := s.owner.easesOut(s.members[position])
@@ -130,42 +138,24 @@ func (s mandated) Read(position int, into *planner.Transformer) {
 	for i := range into.Homes {
 		for j := range into.Homes[i].Devices {
 			d := &into.Homes[i].Devices[j]
-			d.Mandate = s.mandate(t.Ledger.Accounts[d.Account].Slot, into.Recovering, ordered)
+			d.RecoverOnly = into.Recovering
+			s.owner.readPlan(d, &t.Ledger.Accounts[d.Account], ordered)
 		}
 	}
 }
 
-func (s mandated) mandate(slot grid.Slot, recovering, ordered bool) planner.Mandate {
-	state, now := s.owner.state, s.owner.now.Minute()
-	account := state.Account(slot)
-	m, plan := planner.Mandate{RecoverOnly: recovering, Fixed: s.owner.fixed(slot)}, account.Newest()
-	if plan == nil || plan.End() <= now || m.Fixed {
-		return m
+// readPlan tells the planner how a device's plan stands to its permit. Ordered says that some order covers its transformer.
+func (o *Owner) readPlan(d *planner.Device, account *ledger.Account, ordered bool) {
+	plan, now := account.Newest(), o.now.Minute()
+	d.Fixed = o.fixed(account.Slot)
+	if plan == nil || plan.End() <= now || d.Fixed {
+		return
 	}
-	for _, r := range state.Devices[slot].Recalls {
-		m.GivenUp = append(m.GivenUp, commitment.Span{From: r.From, Until: r.Until})
-		m.Borne = m.Borne || r.BorneBy(account, now)
-	}
-	if m.Recalled = m.GivenUp != nil && state.Recalled(slot, plan, now); recovering {
-		m.MayCut, m.FreeBy = state.StandingCuts(slot, plan), state.LatestEnd(account, plan, now)
+	d.Replaced, d.Outdated = plan, d.Permit.Outdates(account, plan, now)
+	if d.RecoverOnly && d.Permit.GivenUp == nil {
 		// A plan whose event is another feeder's, or was lost to a restore, runs its course while it can.
-		m.Fixed = (state.Lost(plan) || !ordered && len(m.MayCut) > 0) && m.GivenUp == nil && s.owner.stillFits(account, plan)
+		d.Fixed = (d.Permit.Lost(plan) || !ordered && len(d.Permit.CutsOf(plan)) > 0) && o.stillFits(account, plan)
 	}
-	m.Preheated = state.EasingOut(slot, now) != nil
-	if s.revised != nil && slices.Contains(plan.Events, s.revised.Event) {
-		m.Fixed = false // its order is missing because of the change, which is no reason to run its course
-		if s.owner.cancelsPreheating(s.revised, account) {
-			m.Borne, m.Preheated = true, true
-		}
-		m.GivenUp, m.Recalled = append(m.GivenUp, commitment.Span{From: s.revised.End, Until: state.Event(s.revised.Event).End}), true
-		if i := slices.IndexFunc(m.MayCut, func(cut commitment.Span) bool { return cut.From == s.revised.Start && cut.Until > s.revised.End }); i >= 0 {
-			m.MayCut[i].Until = s.revised.End
-			if m.MayCut = slices.DeleteFunc(m.MayCut, commitment.Span.Empty); len(m.MayCut) == 0 {
-				m.FreeBy = plan.End()
-			}
-		}
-	}
-	return m
 }
 
 // stillFits reports whether a plan suits its heater and its transformer as it did when it was made.
