@@ -11,18 +11,26 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// released returns a copy of the folder of a hub of format 5, which died with a thermostat held at 19 °C for its resident's 21.
-func released(t *testing.T) Dir {
+// released is releasedAt for the first format that had hubs.
+func released(t *testing.T) Dir { return releasedAt(t, "format5") }
+
+// releasedAt returns a copy of the folder of a released hub, which died with a thermostat held at 19 °C for its resident's 21.
+func releasedAt(t *testing.T, format string) Dir {
 	dir, _ := os.MkdirTemp("", "hub") // a socket's path must be short
 	t.Cleanup(func() { os.RemoveAll(dir) })
-	if err := os.CopyFS(dir, os.DirFS("testdata/format5")); err != nil {
+	if err := os.CopyFS(dir, os.DirFS("testdata/"+format)); err != nil {
 		t.Fatal(err)
 	}
 	return Dir(dir)
 }
 
 func TestAReleasedFolderOpensInMidCutAndOutlastsDamage(t *testing.T) {
-	dir := released(t)
+	for _, format := range []string{"format5", "format6"} {
+		t.Run(format, func(t *testing.T) { opensAndOutlastsDamage(t, releasedAt(t, format)) })
+	}
+}
+
+func opensAndOutlastsDamage(t *testing.T, dir Dir) {
 	config, _ := dir.Load()
 	kept, _ := dir.kept("d0")
 	machine := &Machine{Boot: kept.Boot, Started: time.Now().Add(-kept.Timer.Duration() - time.Minute), Synchronised: func() (time.Duration, bool) { return 0, false }}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -583,7 +584,7 @@ func TestAHomeThatIsStillSilentKeepsItsCreditThroughAnUpgrade(t *testing.T) {
 				before := credit()
 				u.stopFor(0)
 				had = before
-				return before > 0 && credit() == before
+				return before > 0 && math.Abs(credit()-before) < before/10_000 // an estimate creeps as time passes
 			})
 			owed = max(owed, 0.999*had)
 		}

@@ -10,17 +10,15 @@ import (
 	"northmere.example/rebound/internal/state/shard"
 )
 
-func TestALargeEntryIsPackedOnlyAtFormat5(t *testing.T) {
+func TestALargeEntryIsPacked(t *testing.T) {
 	reports := &shard.Reports{Statements: slices.Repeat([]shard.Statement{{Slot: 7, Held: 3}}, 500)}
-	for level, packed := range map[wire.Level]bool{wire.Format5 - 1: false, wire.Format5: true} {
-		command, read := &shard.Command{Level: level, Epoch: 2, Change: reports}, new(shard.Command)
-		data, err := encodeEntry(command)
-		if err := errors.Join(err, decodeEntry(data, read)); err != nil || !reflect.DeepEqual(read, command) {
-			t.Errorf("at level %d it read back as %+v: %v", level, read, err)
-		}
-		if plain := len(wire.Append(nil, command)); len(data) < plain != packed || shard.ChangesEnrolment(data) {
-			t.Errorf("at level %d, %d bytes were logged for %d", level, len(data), plain)
-		}
+	command, read := &shard.Command{Level: wire.OldestRunning, Epoch: 2, Change: reports}, new(shard.Command)
+	data, err := encodeEntry(command)
+	if err := errors.Join(err, decodeEntry(data, read)); err != nil || !reflect.DeepEqual(read, command) {
+		t.Errorf("it read back as %+v: %v", read, err)
+	}
+	if plain := len(wire.Append(nil, command)); len(data) >= plain || shard.ChangesEnrolment(data) {
+		t.Errorf("%d bytes were logged for %d", len(data), plain)
 	}
 }
 

@@ -38,7 +38,7 @@ func (k *Amend) apply(s *State, c *Command) (Outcome, error) {
 // ConsiderAmendment tries a command from AmendCommand without making it.
 func (s *State) ConsiderAmendment(c *Command) (Trial, error) {
 	e, err := c.Change.(*Amend).replacement(s, c)
-	if err = cmp.Or(s.Allows(wire.Format5, "changing an event's start or ask"), s.checkTimely(c), err); err != nil {
+	if err = cmp.Or(s.checkTimely(c), err); err != nil {
 		return Trial{}, err
 	}
 	return e.trial(), nil

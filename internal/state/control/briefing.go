@@ -112,9 +112,6 @@ func (s *State) keepBriefing(b *Briefing, now protocol.Minute) {
 // PostID returns the same for every attempt to tell the same thing.
 func (s *State) PostID(t Telling) string {
 	b := s.Briefing(t.Event, t.End)
-	if !s.Level.Has(wire.Format6) {
-		b.round = b.roundOf(t.Type)
-	}
 	return fmt.Sprintf("msg_%.12x", sha256.Sum256(fmt.Appendf(nil, "%v %v {%v %v %v %v }", s.generation, b.round, t.Event, t.End, t.Type, t.Homes)))
 }
 

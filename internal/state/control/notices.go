@@ -190,8 +190,8 @@ func (d *Directory) Resident(position int32, start protocol.Minute) schema.Resid
 }
 
 // silence follows a restore, since a drill must tell no resident anything. Homes may have heard of changes that it has lost.
-func (n *notices) silence(level wire.Level) {
-	for i := 0; i < len(n.events) && level.Has(wire.Format6); i++ {
+func (n *notices) silence() {
+	for i := range n.events {
 		n.events[i].Stale = n.events[i].audience()
 	}
 	if n.hook.URL != "" {

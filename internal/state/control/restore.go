@@ -19,16 +19,16 @@ const restorer = "restore"
 // The host must apply an Overrule to every shard before any of them has an owner.
 func (s *State) Restore(generation uint32, now protocol.Instant) {
 	for _, e := range s.events {
-		e.restored = e.restored || s.Level.Has(wire.Format6) && e.order.Start > s.LastKnown().Minute()
+		e.restored = e.restored || e.order.Start > s.LastKnown().Minute()
 	}
 	s.goBack(generation, now, "The cluster was restored from a backup taken before it was decided.")
 	// Nothing tells a drill from the real thing, and a drill must wake nobody.
 	s.webhookDropped = s.webhookDropped || s.settings.AlarmWebhook != ""
 	s.settings.AlarmWebhook = ""
-	s.notices.silence(s.Level)
+	s.notices.silence()
 	s.signOn.sessions = table[SignIn, *SignIn]{} // some may have been ended since
 	s.spareRecord(now)
-	for i := 0; i < len(s.protections) && s.Level.Has(wire.Format6); i++ {
+	for i := range s.protections {
 		s.protections[i].restoredAt = now.Minute()
 	}
 	s.touch(subject{kind: settingsSubject})
@@ -40,9 +40,7 @@ func (s *State) Restore(generation uint32, now protocol.Instant) {
 // It takes the whole cut, since no time is known yet. DateSuspensions gives back the minutes that have passed.
 func (s *State) Suspend(taken, now protocol.Instant) {
 	s.lastBackup = max(s.lastBackup, taken)
-	if s.Level.Has(wire.Format6) {
-		s.books.restoredFrom = taken.Minute()
-	}
+	s.books.restoredFrom = taken.Minute()
 	for _, e := range s.events {
 		if start := e.order.Start; e.phase(taken.Minute()) == schema.Scheduled {
 			e.revisions = append(e.revisions, revision{by: restorer, at: now, byMin: start - e.latest().end, end: start, suspends: true})

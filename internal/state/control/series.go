@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -124,7 +123,7 @@ func (s *State) ConsiderSeries(c *Command) (trials []Trial, _ error) {
 	for _, e := range peaks {
 		trials = append(trials, e.trial())
 	}
-	return trials, cmp.Or(s.Allows(wire.Format5, "a series of peaks"), err)
+	return trials, err
 }
 
 // SeriesEvents returns the events that a series has made so far in the order of its peaks, and whether it has made and decided all.

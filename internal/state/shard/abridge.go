@@ -14,7 +14,7 @@ import (
 
 // Abridged returns an update without the limits that the shard has already.
 func (s *State) Abridged(whole *Update) *Update {
-	if whole.Settings == nil || !s.Level.Has(wire.Format6) {
+	if whole.Settings == nil {
 		return whole
 	}
 	update, settings := *whole, *whole.Settings

@@ -106,7 +106,7 @@ func (s *State) Spared(home *Home, e *Event, now protocol.Minute) bool {
 
 // LostToLimits reports whether an event was promised on a home that a lowered limit now keeps out of it.
 func (s *State) LostToLimits(home *Home, e *Event, now protocol.Minute) bool {
-	return s.Level.Has(wire.Format6) && s.restsOn(e, home) && s.Spared(home, e, now)
+	return s.restsOn(e, home) && s.Spared(home, e, now)
 }
 
 // longestSeason is also how long after an event a season can still be given dates that include it.

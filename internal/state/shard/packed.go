@@ -12,7 +12,7 @@ const leastPacked = 256
 func (c *Command) Pack(encoded []byte) []byte {
 	switch c.Change.(type) {
 	case *Book, *Reports, *File, *FileWear:
-		if c.Level.Has(wire.Format5) && len(encoded) >= leastPacked {
+		if len(encoded) >= leastPacked {
 			return wire.Append(nil, &Command{Level: c.Level, Packed: patch.Pack(encoded)})
 		}
 	}
