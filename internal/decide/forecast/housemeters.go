@@ -35,6 +35,8 @@ type billing struct {
 	timed []int16 `wire:"8"`
 	// unmetered is the share by which they have lately stood above its own meter. It is negative if they stood below.
 	unmetered float32 `wire:"9"`
+	// unreadHours counts the hours of the day that no sum is known for, once the sums span some days.
+	unreadHours int32 `wire:"10,since7"`
 }
 
 func (b *billing) taughtAt(start protocol.Minute) int16 {
@@ -60,6 +62,25 @@ func (m *Models) LearnHouses(now protocol.Instant, streets []grid.Street, events
 	histories = slices.DeleteFunc(histories, func(h grid.History) bool { return len(h.Load) == 0 })
 	unused.AddHours(m.LearnHistory(now, histories, events), histories, streets)
 	return unused
+}
+
+// HouseLoads returns the sums that stand in for the meters of some streets' transformers, in the hours of those streets' readings.
+func (m *Models) HouseLoads(streets []grid.Street) (histories []grid.History) {
+	for _, street := range streets {
+		t := m.transformers[street.Transformer]
+		if t == nil || t.billing == nil {
+			continue
+		}
+		b := t.billing
+		sum := intake.Hours{Value: make([]float32, len(b.taught)), Known: make([]bool, len(b.taught))}
+		for _, r := range street.Meters {
+			for i := max(r.Start-b.taughtFrom, 0) / 60; int(i) < len(b.taught) && b.taughtFrom+60*i < r.End(); i++ {
+				sum.Value[i], sum.Known[i] = watts(b.taught[i]), b.taught[i] != notKept
+			}
+		}
+		histories = append(histories, t.asHistory(b.taughtFrom, sum))
+	}
+	return histories
 }
 
 // CheckHouses says which readings LearnHouses would not use, and learns nothing.
@@ -105,7 +126,7 @@ func (t *transformer) untaughtHours(now protocol.Minute) grid.History {
 	sum, from := b.sums.Sum(t.homes+t.otherHomes), b.sums.Start()
 	t.checkAgainstHouses(&sum, from)
 	taught := slices.Repeat([]int16{notKept}, len(sum.Known))
-	b.read, b.homes, b.summedAt, b.newest = sum.Read, sum.Homes, now, 0
+	b.read, b.homes, b.summedAt, b.newest, b.unreadHours = sum.Read, sum.Homes, now, 0, unreadHours(sum.Known)
 	for i := range taught {
 		start := from + protocol.Minute(60*i)
 		h, before := t.kept.find(start), b.taughtAt(start)
@@ -128,6 +149,23 @@ func (t *transformer) untaughtHours(now protocol.Minute) grid.History {
 	b.taught, b.taughtFrom = taught, from
 	t.findTimedLoads(&sum, from)
 	return t.asHistory(from, sum.Hours)
+}
+
+func unreadHours(known []bool) int32 {
+	const fewestDays = 3
+	var read [hoursPerDay]bool
+	first, last, unread := slices.Index(known, true), 0, int32(hoursPerDay)
+	for i := range known {
+		if known[i] {
+			if last = i; !read[i%hoursPerDay] {
+				read[i%hoursPerDay], unread = true, unread-1
+			}
+		}
+	}
+	if last-first < fewestDays*hoursPerDay {
+		return 0
+	}
+	return unread
 }
 
 func (t *transformer) asHistory(from protocol.Minute, sum intake.Hours) grid.History {
@@ -226,6 +264,8 @@ func (t *transformer) housesStanding(now protocol.Minute) (s intake.Source) {
 		s.Condemn(b.summedAt, intake.Finding{Reason: intake.HousesFew, Seen: b.read, Expected: b.homes})
 	case now-b.newest > housesOverdue:
 		s.Suspect(b.newest+housesOverdue, intake.Finding{Reason: intake.HousesStale, Seen: float32(now-b.newest) / 60})
+	case b.unreadHours > 0:
+		s.Suspect(b.summedAt, intake.Finding{Reason: intake.HousesUnreadHours, Seen: float32(b.unreadHours)})
 	}
 	return s
 }

@@ -55,15 +55,54 @@ func TestHouseMetersStandInForATransformersMeter(t *testing.T) {
 			t.Errorf("the error is %d W, and that of a guess %d", view.Error[0], guessed)
 		}
 		s.now = s.now.Add(6 * 24 * protocol.Hour)
-		var reasons string
-		s.Doubts("F", s.now, func(source schema.Source) {
-			if source.Kind == schema.SourceHouses {
-				reasons += source.Reason
-			}
-		})
+		reasons := s.houseDoubts()
 		if stale := s.view().Error[0]; reasons != "stale" || 10*stale < 11*view.Error[0] {
 			t.Errorf("a week after the last reading the meters are %q, and the error has gone from %d W to %d", reasons, view.Error[0], stale)
 		}
+	}
+}
+
+func (s *street) houseDoubts() (reasons string) {
+	s.Doubts("F", s.now, func(source schema.Source) {
+		if source.Kind == schema.SourceHouses {
+			reasons += source.Reason
+		}
+	})
+	return reasons
+}
+
+func TestHouseMetersAreDoubtedForALoadThatNoTransformerSurvives(t *testing.T) {
+	s, h := unmetered()
+	s.learn(h)
+	s.LearnHouses(s.now, billed(h, 6*24, s.about(5500)), nil)
+	if reasons := s.houseDoubts(); reasons != "beyond_nameplate" || s.view().Other[0] < 100_000 {
+		t.Errorf("they are %q, and other load is put at %d W", reasons, s.view().Other[0])
+	}
+}
+
+func TestHouseMetersAreDoubtedIfEveryEveningIsSetAside(t *testing.T) {
+	s, h := unmetered()
+	s.learn(h)
+	streets := billed(h, 6*24, s.about(900))
+	for _, r := range streets[0].Meters[:12] {
+		for day := range 6 {
+			clear(r.Load[24*day+15 : 24*day+21])
+		}
+	}
+	if unused := s.LearnHouses(s.now, streets, nil).List; len(unused) < 12 || s.houseDoubts() != "unread_hours" {
+		t.Errorf("they are %q, and not used: %+v", s.houseDoubts(), unused)
+	}
+}
+
+func TestAFeedsLateReadingsAreScreenedAsAFilesAre(t *testing.T) {
+	s := newStreet(20)
+	var readings []grid.MeterReading
+	for n := range 48 {
+		end := (s.now.Minute()/60*60 - protocol.Minute(180+15*n)).Start()
+		readings = append(readings, grid.MeterReading{Transformer: "T", End: end, Interval: 15 * protocol.OneMinute, Load: protocol.Watts(min(n%8, 1) * (40_000 + s.random.IntN(3000)))})
+	}
+	if unused := s.ObserveMeters(s.now, readings).List; len(unused) != 1 || unused[0].Reason != "placeholder" || unused[0].Readings != 6 {
+		t.Errorf("not used: %+v", unused)
 	}
 }
 

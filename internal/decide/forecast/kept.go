@@ -214,6 +214,7 @@ func (m *meter) during(from, until protocol.Minute, corrected map[protocol.Minut
 
 // correct takes readings that come after later ones, in order: they fill a gap, or replace what was sent before.
 func (t *transformer) correct(now protocol.Minute, readings []reading, unused *intake.Refusals) {
+	readings = t.screened(readings, unused)
 	// An hour at a time, since that is what the profile learns.
 	hour := func(r reading) protocol.Minute { from, until := r.span(); return (from + until - 1) / 2 / 60 * 60 }
 	for len(readings) > 0 {
@@ -226,6 +227,21 @@ func (t *transformer) correct(now protocol.Minute, readings []reading, unused *i
 		}
 		readings = readings[n:]
 	}
+}
+
+// screened drops the readings that no load can have made. They come too late for the devices to show that.
+func (t *transformer) screened(readings []reading, unused *intake.Refusals) []reading {
+	intervals := make([]intake.Interval, len(readings))
+	for i, r := range readings {
+		from, until := r.span()
+		intervals[i] = intake.Interval{From: from, Until: until, Load: r.load}
+	}
+	kept, next := readings[:0], 0
+	for _, stretch := range intake.ScreenTransformer(intervals) {
+		unused.Add(t.id, stretch.Finding, stretch.Until-stretch.From)
+		kept, next = append(kept, readings[next:stretch.From]...), stretch.Until
+	}
+	return append(kept, readings[next:]...)
 }
 
 func (t *transformer) correctHour(now, start protocol.Minute, readings []reading) intake.Finding {

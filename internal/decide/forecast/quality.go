@@ -24,15 +24,23 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 	weatherCosts := make([]float32, len(s.zones))
 	inUse := make([]bool, len(s.zones))
 	for _, t := range s.transformers {
+		strain, strained := t.strain(now.Minute())
+		// A fault of the source's own says more.
+		orStrain := func(kind schema.SourceKind, source *intake.Source) *intake.Source {
+			if kind == strained && source.Trust == intake.Trusted {
+				return &strain
+			}
+			return source
+		}
 		if meter := &t.meter; meter.end != 0 || meter.checks.Trust != intake.Trusted {
-			describe(&meter.checks.Source, schema.SourceMeter, t.id, t.id, t.meterCost(now))
+			describe(orStrain(schema.SourceMeter, &meter.checks.Source), schema.SourceMeter, t.id, t.id, t.meterCost(now))
 		}
 		if t.importedUntil != 0 || t.history.Trust != intake.Trusted {
-			describe(&t.history, schema.SourceHistory, t.id, t.id, t.historyCost(now))
+			describe(orStrain(schema.SourceHistory, &t.history), schema.SourceHistory, t.id, t.id, t.historyCost(now))
 		}
 		if t.billing != nil {
 			standing := t.housesStanding(now.Minute())
-			describe(&standing, schema.SourceHouses, t.id, t.id, t.historyCost(now))
+			describe(orStrain(schema.SourceHouses, &standing), schema.SourceHouses, t.id, t.id, t.historyCost(now))
 		}
 		for _, slot := range t.slots {
 			if d := &m.devices[slot]; d.standing.Trust != intake.Trusted {
@@ -50,6 +58,32 @@ func (m *Models) Doubts(feeder string, now protocol.Instant, visit func(schema.S
 			describe(&z.checks.Source, schema.SourceWeather, z.weather.Zone, "", weatherCosts[i])
 		}
 	}
+}
+
+// strain doubts the source that has lately shown a transformer carrying what none survives. The load is still believed, since that errs the safe way.
+func (t *transformer) strain(now protocol.Minute) (s intake.Source, kind schema.SourceKind) {
+	// IEC 60076-7 allows a distribution transformer 1.8 times its rating in an emergency.
+	const mostLoad, hours, days = 1.8, 3, 4
+	var sum float32
+	for i, run := len(t.kept.hours)-1, 0; i >= 0 && t.kept.start(i) >= now-days*protocol.Horizon; i-- {
+		h := &t.kept.hours[i]
+		if h.load == notKept || h.shelved || watts(h.load) <= mostLoad*t.site.Rating {
+			run, sum = 0, 0
+			continue
+		}
+		if run, sum = run+1, sum+watts(h.load); run < hours || t.site.Rating == 0 {
+			continue
+		}
+		s.Suspect(t.kept.start(i), intake.Finding{Reason: intake.MeterBeyondNameplate, Seen: sum / hours / 1000, Expected: t.site.Rating / 1000})
+		switch {
+		case t.billing != nil && t.billing.taughtAt(t.kept.start(i)) == h.load:
+			return s, schema.SourceHouses
+		case h.filed || t.meter.end == 0:
+			return s, schema.SourceHistory
+		}
+		return s, schema.SourceMeter
+	}
+	return s, ""
 }
 
 // meterCost is the headroom given up for doubt of the meter.

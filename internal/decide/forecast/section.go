@@ -149,8 +149,12 @@ func (s *section) prepareSites() {
 		s.groupHomes(t, homes)
 		t.findSplits(s.models.devices)
 		t.site.Homes, t.site.OtherHomes, t.site.Devices, t.rated, t.heaters = t.homes, t.otherHomes, 0, 0, 0
+		t.site.Batteries = nil
 		for _, slot := range t.slots {
 			plant := s.models.devices[slot].nameplate
+			if plant.Kind == grid.Battery {
+				t.site.Batteries = append(t.site.Batteries, intake.Mark(s.models.devices[slot].home))
+			}
 			t.site.Devices, t.rated = t.site.Devices+plant.Most(), t.rated+plant.Rated
 			if plant.Heats() && plant.Kind != grid.Furnace {
 				t.heaters++

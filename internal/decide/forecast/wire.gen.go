@@ -411,6 +411,11 @@ func (m *billing) WriteWire(w *wire.Writer) {
 	if m.unmetered != 0 {
 		w.Float32(9, float32(m.unmetered))
 	}
+	if w.Has(7) {
+		if m.unreadHours != 0 {
+			w.Int(10, int64(m.unreadHours))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -446,6 +451,8 @@ func (m *billing) ReadWire(r *wire.Reader) {
 			}
 		case 9:
 			wire.ReadFloat32(r, &m.unmetered)
+		case 10:
+			wire.ReadInt(r, &m.unreadHours)
 		default:
 			r.Skip()
 		}
@@ -463,6 +470,7 @@ func (m *billing) ClearWire() {
 	wire.Zero(&m.summedAt)
 	wire.Zero(&m.timed)
 	wire.Zero(&m.unmetered)
+	wire.Zero(&m.unreadHours)
 }
 
 // WriteWire is for package wire.

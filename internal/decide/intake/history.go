@@ -87,7 +87,6 @@ func checkLevel(load, devices Hours, site Site) Finding {
 			}
 		}
 	}
-	const longestSun = 16
 	switch {
 	case below <= longestSun || below < hours*longestSun/hoursPerDay:
 		return Finding{}

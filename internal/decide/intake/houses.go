@@ -57,6 +57,7 @@ type houseMeter struct {
 	net []grid.Span `wire:"1361,since6"`
 	// exports has, in order, the readings of a meter of exports, whether or not they are in the sums.
 	exports []houseReading `wire:"1362,columns,delta,since6"`
+	screen  Screen         `wire:"7,since7"`
 }
 
 func (m houseMeter) empty() bool { return len(m.counted) == 0 && len(m.exports) == 0 }
@@ -135,6 +136,7 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 		at := h.meterOf(&street.Meters[i])
 		runs[at] = append(runs[at], &street.Meters[i])
 	}
+	h.screen(runs, street.Transformer, grid.Span{From: h.Start(), Until: now}, site, unused)
 	before := slices.Clone(h.meters)
 	// Whether a minute is net is said by the reading that is in its sum. That is a repeated one only where its hour is corrected.
 	replaced := &Billing{until: h.until, meters: slices.Clone(h.meters)}
@@ -353,6 +355,7 @@ func (h *Billing) Sum(homes int32) HouseSum {
 	}
 	strays, twice := h.straySizes()
 	seconds := h.unreadSeconds(drawing)
+	unseen := h.unseenSizes(drawing, &size)
 	sum.Read = slices.Max(read[:])
 	sum.Homes = max(float32(homes), float32(math.Round(float64(sum.Read))))
 	for i, hour := range h.hours {
@@ -366,12 +369,45 @@ func (h *Billing) Sum(homes int32) HouseSum {
 		// An export is not scaled up, since the others may have no panels.
 		own := 1 - strays[i]/max(strays[i]+size[i], 1)
 		load := own*float32(hour.wattMinutes)/60 + twice[i]
-		sum.Value[i], sum.Known[i] = load+max(load, 0)*lacking/max(size[i], 1), lacking <= 1.001*size[i]
+		sum.Known[i] = lacking <= 1.001*size[i]
+		lacking += unseen[i]
+		sum.Value[i] = load + max(load, 0)*lacking/max(size[i], 1)
 		for q := 0; q < Quarters && !ragged[i]; q++ {
 			sum.Above[i][q] = (own*float32(*hour.quarters()[q])/quarterMinutes + twice[i] - load) * (1 + lacking/max(size[i], 1))
 		}
 	}
 	return sum
+}
+
+// unseenSizes returns, for each hour, the watts by which its unread meters are larger than their sizes say.
+// One that is never read in the evening has the size of its quiet hours, where its neighbours have that of the whole day.
+func (h *Billing) unseenSizes(meters []houseMeter, read *[HouseHours]float32) (watts [HouseHours]float32) {
+	var busy [HouseHours]float32 // each hour's load, for the size of those who were read
+	var all, hours float32
+	for i, hour := range h.hours {
+		if read[i] > 0 {
+			busy[i] = max(float32(hour.wattMinutes), 0) / 60 / read[i]
+			all, hours = all+busy[i], hours+1
+		}
+	}
+	var counted minuteSet
+	for _, m := range meters {
+		counted.fill(m.counted, h.Start())
+		var own, minutes float32
+		for i, set := range counted {
+			n := float32(bits.OnesCount64(set))
+			own, minutes = own+n*busy[i], minutes+n
+		}
+		// A meter that has come or gone may have been exchanged, so only the gaps among its readings count, and the day after them.
+		if len(m.counted) < 2 || own <= 0 || all*minutes <= own*hours {
+			continue
+		}
+		more := m.size * min(all*minutes/(own*hours)-1, 1)
+		for i := max(m.counted[0].From-h.Start(), 0) / 60; i < HouseHours && h.Start()+60*i < m.counted[len(m.counted)-1].Until+protocol.Horizon; i++ {
+			watts[i] += more * float32(60-bits.OnesCount64(counted[i])) / 60
+		}
+	}
+	return watts
 }
 
 // unreadSeconds returns the usual watts, in each hour, of the meters that are unread while another of their home's is read.

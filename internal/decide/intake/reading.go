@@ -8,6 +8,8 @@ type Site struct {
 	// Devices is the most that its enrolled devices can draw.
 	Devices           float32
 	Homes, OtherHomes int32
+	// Batteries has the marks of the homes that have one enrolled.
+	Batteries []uint32
 }
 
 // Ceiling returns a load that no true reading passes, even when every home restarts after a power cut.

@@ -6,6 +6,8 @@ import "northmere.example/rebound/schema"
 type Refusals struct {
 	List   []schema.Unused
 	places map[refusal]int
+	// screened counts, by transformer, the readings that are listed under its house meters.
+	screened map[string]int
 }
 
 type refusal struct {

@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(Energy),
 		new(Finding),
 		new(Meter),
+		new(Screen),
 		new(Source),
 		new(Thermometer),
 		new(Weather),
@@ -24,6 +25,7 @@ func WireMessages() []wire.Message {
 		new(houseMeter),
 		new(houseReading),
 		new(lag),
+		new(moments),
 		new(multiplier),
 		new(repeat),
 		new(streak),
@@ -481,6 +483,118 @@ func (m *Meter) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Screen) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.loads.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.edges.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if m.repeats != 0 {
+		w.Float32(3, float32(m.repeats))
+	}
+	if m.step != 0 {
+		w.Int(4, int64(m.step))
+	}
+	if len(m.negatives) > 0 {
+		at := w.Begin(5)
+		for i := range m.negatives {
+			w.PutInt(int64(m.negatives[i]))
+		}
+		w.End(at)
+	}
+	if m.until != 0 {
+		w.Int(6, int64(m.until))
+	}
+	if m.last != 0 {
+		w.Int(7, int64(m.last))
+	}
+	if m.run != 0 {
+		w.Int(8, int64(m.run))
+	}
+	if m.backward != 0 {
+		w.Int(9, int64(m.backward))
+	}
+	if len(m.lowest) > 0 {
+		at := w.Begin(10)
+		for i := range m.lowest {
+			w.PutInt(int64(m.lowest[i]))
+		}
+		w.End(at)
+	}
+	if m.zeroRun != 0 {
+		w.Float32(11, float32(m.zeroRun))
+	}
+	if m.negativeRecurs {
+		w.Bool(12, bool(m.negativeRecurs))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Screen) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.loads.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.edges.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadFloat32(r, &m.repeats)
+		case 4:
+			wire.ReadInt(r, &m.step)
+		case 5:
+			rows := wire.Extend(&m.negatives, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 6:
+			wire.ReadInt(r, &m.until)
+		case 7:
+			wire.ReadInt(r, &m.last)
+		case 8:
+			wire.ReadInt(r, &m.run)
+		case 9:
+			wire.ReadInt(r, &m.backward)
+		case 10:
+			rows := wire.Extend(&m.lowest, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		case 11:
+			wire.ReadFloat32(r, &m.zeroRun)
+		case 12:
+			wire.ReadBool(r, &m.negativeRecurs)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Screen) ClearWire() {
+	m.loads.ClearWire()
+	m.edges.ClearWire()
+	wire.Zero(&m.repeats)
+	wire.Zero(&m.step)
+	wire.Zero(&m.negatives)
+	wire.Zero(&m.until)
+	wire.Zero(&m.last)
+	wire.Zero(&m.run)
+	wire.Zero(&m.backward)
+	wire.Zero(&m.lowest)
+	wire.Zero(&m.zeroRun)
+	wire.Zero(&m.negativeRecurs)
+}
+
+// WriteWire is for package wire.
 func (m *Source) WriteWire(w *wire.Writer) {
 	if m.Trust != 0 {
 		w.Uint(1, uint64(m.Trust))
@@ -901,6 +1015,13 @@ func (m *houseMeter) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(7)
+			m.screen.WriteWire(w)
+			w.Leave(7, at)
+		}
+	}
 	if w.Has(6) {
 		if m.left {
 			w.Bool(1360, bool(m.left))
@@ -976,6 +1097,10 @@ func (m *houseMeter) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 7:
+			end := r.Enter()
+			m.screen.ReadWire(r)
+			r.Leave(end)
 		case 1360:
 			wire.ReadBool(r, &m.left)
 		case 1361:
@@ -1030,6 +1155,7 @@ func (m *houseMeter) ClearWire() {
 	wire.Zero(&m.size)
 	wire.Zero(&m.minutes)
 	wire.Zero(&m.counted)
+	m.screen.ClearWire()
 	wire.Zero(&m.left)
 	wire.Zero(&m.net)
 	wire.Zero(&m.exports)
@@ -1093,6 +1219,48 @@ func (m *lag) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *lag) ClearWire() {
 	wire.Zero(&m.late)
+}
+
+// WriteWire is for package wire.
+func (m *moments) WriteWire(w *wire.Writer) {
+	if m.count != 0 {
+		w.Float32(1, float32(m.count))
+	}
+	if m.mean != 0 {
+		w.Float32(2, float32(m.mean))
+	}
+	if m.variance != 0 {
+		w.Float32(3, float32(m.variance))
+	}
+	if m.most != 0 {
+		w.Float32(4, float32(m.most))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *moments) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.count)
+		case 2:
+			wire.ReadFloat32(r, &m.mean)
+		case 3:
+			wire.ReadFloat32(r, &m.variance)
+		case 4:
+			wire.ReadFloat32(r, &m.most)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *moments) ClearWire() {
+	wire.Zero(&m.count)
+	wire.Zero(&m.mean)
+	wire.Zero(&m.variance)
+	wire.Zero(&m.most)
 }
 
 // WriteWire is for package wire.

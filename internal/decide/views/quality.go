@@ -57,7 +57,7 @@ func (r *Reader) qualityAlarms() (alarms []schema.Alarm) {
 				return
 			case source.Kind == schema.SourceHouses:
 				houses, alarm.ID, alarm.Transformer = true, alarm.Code+":"+feeder, ""
-				alarm.Message = "Some of its transformers' house meters are too few or too old. 'rebound quality --kind house_meters' lists them."
+				alarm.Message = "Some of its transformers' house meters are doubted. 'rebound quality --kind house_meters' lists them."
 			case source.Kind == schema.SourceDevice:
 				devices, alarm.ID, alarm.Transformer = true, alarm.Code+":"+feeder, ""
 				alarm.Message = "Some of its devices' reports are doubted. 'rebound quality --kind device' lists them."

@@ -214,7 +214,7 @@ func (s *service) importHistory(ctx context.Context, files *fleetcsv.Reader, opt
 		return schema.Accepted{}, err
 	}
 	unused, err := s.backend.ImportHistory(ctx, caller(ctx), history, options.DryRun)
-	return less(accepted(files, options), unused), err
+	return less(accepted(files, options), append(unused, files.Unused()...)), err
 }
 
 func (s *service) importWeather(ctx context.Context, files *fleetcsv.Reader, options schema.ImportOptions) (schema.Accepted, error) {

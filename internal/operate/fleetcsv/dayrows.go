@@ -114,14 +114,48 @@ func (h *houseFiles) addDay(id string, row *row, within bounds) {
 		loads[i] = row.reading("load_kw", within, 1000)
 	}
 	length := day.dayEnd - day.at
-	if length != 24*hour {
-		if loads = slices.DeleteFunc(loads, func(load int32) bool { return load == grid.Missing }); len(loads) != int(length/interval) {
-			row.reader.note("In %s, line %d has %d values for a day of %d intervals, as the clocks change, and was skipped.", row.table, row.line, len(loads), length/interval)
+	if intervals := int(length / interval); length != 24*hour {
+		if loads = slices.DeleteFunc(loads, func(load int32) bool { return load == grid.Missing }); len(loads) != intervals {
+			row.reader.note("In %s, line %d has %d values for a day of %d intervals, as the clocks change, and was skipped.", row.table, row.line, len(loads), intervals)
+			return
+		}
+	} else if len(loads) > intervals {
+		if loads = h.withoutSpares(loads, len(loads)-intervals); loads == nil {
+			row.reader.note("In %s, line %d has %d columns for a day of %d intervals. Its blanks do not show which are spare, so it was skipped.", row.table, row.line, len(h.day), intervals)
 			return
 		}
 	}
 	h.starts, h.channels[id].energy, h.channels[id].interval = true, row.energy, interval
-	for i, load := range loads[:length/interval] {
+	for i, load := range loads {
 		h.put(id, sample{at: day.at + interval*protocol.Minute(i), power: load, temperature: grid.Missing, line: int32(row.line)})
 	}
+}
+
+// withoutSpares drops from an ordinary day the columns of the hour that can come twice, or returns nil if it cannot tell which they are.
+// They come last, or where the clocks go back. They are blank, or else zero.
+func (h *houseFiles) withoutSpares(loads []int32, perHour int) []int32 {
+	without := func(at int) []int32 { return slices.Concat(loads[:at], loads[at+perHour:]) }
+	for _, filler := range []int32{grid.Missing, 0} {
+		var fits []int
+		for _, hours := range []int{24, 1, 2, 3, 4} {
+			at := hours * perHour
+			if !slices.ContainsFunc(loads[at:at+perHour], func(load int32) bool { return load != filler }) {
+				fits = append(fits, at)
+			}
+		}
+		switch {
+		case len(fits) == 0:
+		case slices.Contains(fits, h.spare):
+			return without(h.spare)
+		case h.spare != 0: // an hour that was not read, where the spares are zeros
+		case len(fits) == 1:
+			h.spare = fits[0]
+			return without(h.spare)
+		case !slices.ContainsFunc(fits[1:], func(at int) bool { return !slices.Equal(without(at), without(fits[0])) }):
+			return without(fits[0])
+		default:
+			return nil
+		}
+	}
+	return nil
 }

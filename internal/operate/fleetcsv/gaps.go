@@ -5,38 +5,78 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// Exports write a number for a reading that they lack, and leave out rows whose number is zero.
-// A mean hides either, so each series is mended before it is averaged.
+// Exports leave out rows whose number is zero, or is that of the row before. A mean would hide that, so each series is made whole before it is averaged.
 
 // fewestJudged readings show what is ordinary in a series.
 const fewestJudged = 24
 
-// mendGaps mends each transformer's series, and notes what they lack.
+// mendGaps puts back the rows that each transformer's series leave out, screens its meter, and notes what they lack.
 func (r *Reader) mendGaps(devicesOn map[string][]string) {
-	var filled, blanked, alone []string
-	var placeholders int
+	var filled, held, alone []string
 	for _, transformer := range slices.Sorted(maps.Keys(devicesOn)) {
-		meter := r.meters.samples[transformer].unpack()
-		if n := blankPlaceholders(meter); n > 0 {
-			r.meters.samples[transformer], blanked, placeholders = pack(meter), append(blanked, transformer), placeholders+n
+		if r.meters.holdBetweenChanges(transformer) {
+			held = append(held, transformer)
 		}
+		meter := r.screenMeter(transformer)
 		if len(devicesOn[transformer]) == 0 && len(meter) >= fewestJudged && anyValued(meter, powerOf) {
 			alone = append(alone, transformer)
 		}
+		for _, device := range devicesOn[transformer] {
+			if r.devices.holdBetweenChanges(device) {
+				held = append(held, device)
+			}
+		}
 		filled = append(filled, r.fillIdleRows(devicesOn[transformer], meter)...)
 	}
-	note := func(ids []string, format, kind string, more ...any) {
+	note := func(ids []string, format, kind string) {
 		if len(ids) > 0 {
-			r.note(format, append([]any{schema.Count(len(ids), kind), ids[0]}, more...)...)
+			r.note(format, schema.Count(len(ids), kind), ids[0])
 		}
 	}
-	note(blanked, "The meter history of %s, such as %s, has a zero or a code amid ordinary loads. Those are taken as missing: %s.", "transformer", schema.Count(placeholders, "reading"))
+	note(held, "The history of %s, such as %s, has a row only when the power changes. Each row is taken to hold until the next.", "source")
 	note(filled, "The history of %s, such as %s, has rows only for times of use. Its short gaps are taken as no use.", "device")
 	note(alone, "No devices' history came with that of %s, such as %s. Until it is imported, their heaters' part of the load is estimated.", "transformer")
+}
+
+// screenMeter blanks those of a transformer's readings that no load can have made, and returns its series. The shards see only means, and could not.
+func (r *Reader) screenMeter(transformer string) []sample {
+	samples := r.meters.samples[transformer].unpack()
+	if len(samples) == 0 {
+		return nil
+	}
+	readings, places := make([]intake.Interval, 0, len(samples)), make([]int, 0, len(samples))
+	for i, length := range usualGaps(samples) {
+		if s := samples[i]; s.power != grid.Missing {
+			if i > 0 {
+				length = min(length, s.at-samples[i-1].at)
+			}
+			readings, places = append(readings, intake.Interval{From: s.at - length, Until: s.at, Load: protocol.Watts(s.power)}), append(places, i)
+		}
+	}
+	aside := intake.ScreenTransformer(readings)
+	for _, stretch := range aside {
+		r.unused.Add(transformer, stretch.Finding, stretch.Until-stretch.From)
+		for _, i := range places[stretch.From:stretch.Until] {
+			samples[i].power = grid.Missing
+		}
+	}
+	if aside != nil {
+		r.meters.replace(transformer, samples)
+	}
+	return samples
+}
+
+// replace gives an id mended samples. They count as the readings that the file had.
+func (all *series) replace(id string, samples []sample) {
+	given := all.samples[id].valued
+	all.samples[id] = pack(samples)
+	all.samples[id].valued = given
 }
 
 // powers returns the samples' powers, least first.
@@ -48,42 +88,6 @@ func powers(samples []sample) (values []int32) {
 	}
 	slices.Sort(values)
 	return values
-}
-
-// blankPlaceholders blanks a meter's readings that stand for none, and counts them.
-func blankPlaceholders(samples []sample) (n int) {
-	values := powers(samples)
-	if len(values) < fewestJudged || values[0] > 0 {
-		return 0
-	}
-	ordinary := values[len(values)*3/4] / 4
-	if ordinary <= 0 {
-		return 0 // the whole meter is in doubt
-	}
-	// A street that exports passes through many values on its way.
-	const mostCodes = 2
-	distinct := slices.Compact(values)
-	negatives, _ := slices.BinarySearch(distinct, 0)
-	fades := fadesToZero(samples)
-	suspect := func(power int32) bool {
-		return power == 0 && !fades || power < 0 && power != grid.Missing && (negatives <= mostCodes || power == distinct[0] && power/2 < distinct[1])
-	}
-	loaded := func(i int) bool { return i >= 0 && i < len(samples) && samples[i].power > ordinary }
-	for from := 0; from < len(samples); from++ {
-		until := from
-		for until < len(samples) && suspect(samples[until].power) {
-			until++
-		}
-		// A whole hour of the clock with no load may be a power cut, which the forecast knows of.
-		cut := until > from && samples[until-1].at/hour*hour-samples[max(from-1, 0)].at >= hour
-		zeros := !cut && (loaded(from-1) || loaded(until))
-		for ; from < until; from++ {
-			if samples[from].power < 0 || zeros {
-				samples[from].power, n = grid.Missing, n+1
-			}
-		}
-	}
-	return n
 }
 
 // longestIdle is the longest gap that is taken for a rest, and not for a lost link.
@@ -104,9 +108,8 @@ func (r *Reader) fillIdleRows(devices []string, meter []sample) (filled []string
 			continue
 		}
 		if whole, edges := withIdleRows(all[i]); gapsAreRests(all[i], edges, overdrawn) {
-			given := r.devices.samples[device].valued
-			r.devices.samples[device], filled = pack(whole), append(filled, device)
-			r.devices.samples[device].valued = given
+			r.devices.replace(device, whole)
+			filled = append(filled, device)
 		}
 	}
 	return filled
@@ -193,19 +196,4 @@ func idles(samples []sample, low int32) bool {
 		}
 	}
 	return 30*stays > len(samples)
-}
-
-// fadesToZero reports whether a meter's load dies away before its zeros, as in an empty home. Placeholders come at any load.
-func fadesToZero(samples []sample) bool {
-	var loaded []sample
-	var edges []int32
-	for i, s := range samples {
-		if s.power <= 0 {
-			continue
-		}
-		if loaded = append(loaded, s); i > 0 && samples[i-1].power == 0 || i+1 < len(samples) && samples[i+1].power == 0 {
-			edges = append(edges, s.power)
-		}
-	}
-	return areLow(edges, loaded)
 }

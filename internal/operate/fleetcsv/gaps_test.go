@@ -54,6 +54,24 @@ func TestRestsThatAreLeftOutAreToldFromRowsThatAreLost(t *testing.T) {
 	}
 }
 
+func TestARowThatIsWrittenOnlyOnAChangeHoldsUntilTheNext(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	for range 100 {
+		interval, period, duty := []protocol.Minute{1, 1, 5, 15}[random.IntN(4)], 120+200*random.Float64(), 0.2+0.4*random.Float64()
+		standby := float64(random.IntN(2)) * 40
+		whole := week(interval, func(m protocol.Minute) float64 { return standby + 3000*math.Ceil(duty-math.Mod(float64(m)/period, 1)) })
+		r := mended(nil, slices.CompactFunc(slices.Clone(whole), func(a, b sample) bool { return a.power == b.power }))
+		got := historyOf("T", []string{"D"}, [][]sample{nil, r.devices.samples["D"].unpack()})
+		var sum float64
+		for _, power := range got.Devices[0].Power {
+			sum += float64(power) / float64(len(got.Devices[0].Power))
+		}
+		if ratio := sum / meanPower(whole); math.Abs(ratio-1) > 0.04 || len(r.Notes()) != 1 {
+			t.Errorf("every %d minutes, with a cycle of %.0f and a duty of %.2f, its mean is %.2f of the truth: %s", interval, period, duty, ratio, r.Notes())
+		}
+	}
+}
+
 func TestAMetersPlaceholdersAreBlankedAndItsExportsAreNot(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	for _, sun := range []float64{0, 40_000} {

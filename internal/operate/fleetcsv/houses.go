@@ -2,9 +2,9 @@ package fleetcsv
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -32,9 +32,6 @@ var (
 	}
 )
 
-// otherMeasures fits the folded units, besides unitWords, of what meters record that is no load.
-var otherMeasures = regexp.MustCompile(`^(k?v2?h?|[ai]2?h|a|m?varh?|m?vah|pf|powerfactor|hz|frequency|current)$|^(volt|amp|vrms|irms)`)
-
 // place says where a meter is. Either part may be empty.
 type place struct{ home, transformer string }
 
@@ -61,8 +58,11 @@ type houseFiles struct {
 	headed   flow
 	// gross has the position of the kWh that stand in for a blank net reading, as a home with no panels may have.
 	gross []int
-	// otherUnits counts the rows of volts and the like.
+	// spare is the first of a day's columns that are for the hour that comes twice, or zero until a row has shown that.
+	spare int
+	// otherUnits counts the rows of volts, therms and the like, and otherUnit is the first such unit.
 	otherUnits int
+	otherUnit  string
 	// last spares the rows of one channel that come together from being checked again.
 	last struct {
 		cells [4]string
@@ -74,8 +74,8 @@ func (r *Reader) addHouse(row *row) {
 	h := &r.houses
 	if at := row.sources["unit"].position; at >= 0 && at < len(row.cells) {
 		name := row.unitWord(row.cells[at])
-		if _, metered := meteredUnits[name]; !metered && (name != "" || otherMeasures.MatchString(fold(row.cells[at]))) {
-			h.otherUnits++
+		if _, metered := meteredUnits[name]; !metered && name != "" {
+			h.otherUnits, h.otherUnit = h.otherUnits+1, cmp.Or(h.otherUnit, name)
 			return
 		}
 	}
@@ -180,7 +180,11 @@ func (r *Reader) Houses() (all []grid.HouseReadings, _ error) {
 		return nil, err
 	}
 	if h.otherUnits > 0 {
-		r.note("In %s, %s of neither power nor energy were skipped.", h.table, schema.Count(h.otherUnits, "row"))
+		skipped := fmt.Sprintf("%s of neither power nor energy, such as %.40q, were skipped. If that column has no units, leave it out with map %s.unit=", schema.Count(h.otherUnits, "row"), h.otherUnit, h.table)
+		if len(h.samples) == 0 {
+			return nil, schema.Errorf(schema.Invalid, "%s has no load: %s", h.table, skipped)
+		}
+		r.note("In %s, %s", h.table, skipped)
 	}
 	r.spoilt = map[string]schema.RowError{}
 	ids := r.dropBlank(h.series, r.order(h.series))

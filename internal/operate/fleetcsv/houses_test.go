@@ -2,8 +2,11 @@ package fleetcsv_test
 
 import (
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/fleetcsv"
@@ -66,6 +69,54 @@ func TestADayOnOneRowAsTheClocksChange(t *testing.T) {
 		got, err := readHouses(header + "\nm," + date + ",kWh,1,1" + strings.Repeat(",", 25-hours) + strings.Repeat(",1", hours-2) + "\n")
 		if err != nil || len(got) != 1 || got[0].Count() != hours || len(got[0].Load) != hours {
 			t.Errorf("%s: %+v, %v", date, got, err)
+		}
+	}
+}
+
+func TestADaysSpareColumnsAreFoundWhereverTheyAre(t *testing.T) {
+	for _, spare := range []int{1, 2, 3, 24} {
+		for _, filler := range []string{"", "0"} {
+			day := func(unread int) string {
+				return across(25, func(n int) string {
+					switch {
+					case n == spare+1:
+						return filler
+					case n > spare:
+						n--
+					}
+					return map[bool]string{false: fmt.Sprint(n)}[n == unread]
+				})
+			}
+			// The second day has an unread hour where other files have their spare one.
+			got, err := readHouses("meter_id,date,unit" + across(25, func(n int) string { return fmt.Sprint("HE", n) }) + "\nm,2027-01-18,kWh" + day(0) + "\nm,2027-01-19,kWh" + day(5-spare%4) + "\n")
+			if err != nil || len(got) != 1 || got[0].Count() != 47 {
+				t.Fatalf("with %q after hour %d: %+v, %v", filler, spare, got, err)
+			}
+			for i, load := range got[0].Load {
+				if load != grid.Missing && int(load) != 1000*(i%24+1) {
+					t.Errorf("with %q after hour %d, hour %d has %d W", filler, spare, i+1, load)
+				}
+			}
+		}
+	}
+}
+
+func TestExportsMayOverlapOnTheNightThatTheClocksGoBack(t *testing.T) {
+	zone, _ := time.LoadLocation("America/New_York")
+	for _, varies := range []int{0, 1} {
+		var rows []string
+		for n := range 32 {
+			at := time.Date(2027, 11, 7, 2, 15*n, 0, 0, time.UTC)
+			rows = append(rows, fmt.Sprintf("m,%s,%d\n", at.In(zone).Format("2006-01-02 15:04"), 1+n*varies))
+		}
+		want, err := readHouses("meter_id,interval_start,kW\n" + strings.Join(rows, ""))
+		if err != nil || want[0].Count() != len(rows) {
+			t.Fatalf("%+v, %v", want, err)
+		}
+		for _, from := range []int{0, 10, 24} {
+			if got, err := readHouses("meter_id,interval_start,kW\n" + strings.Join(slices.Concat(rows, rows[from:]), "")); !reflect.DeepEqual(got, want) {
+				t.Errorf("with the rows from %d again: %+v, %v", from, got, err)
+			}
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/decide/intake"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -31,6 +32,7 @@ type Reader struct {
 	ignored []string
 	notes   []string
 	noted   int
+	unused  intake.Refusals
 	faults  []schema.RowError
 	faulty  int
 
@@ -115,6 +117,9 @@ func (r *Reader) HasOnly(table string) bool { return len(r.read) == 1 && r.read[
 
 // IgnoredColumns lists the headers that matched no column, as table.header.
 func (r *Reader) IgnoredColumns() []string { return r.ignored }
+
+// Unused lists the readings that History has set aside.
+func (r *Reader) Unused() []schema.Unused { return r.unused.List }
 
 // maxNotes bounds Notes.
 const maxNotes = 100

@@ -35,8 +35,8 @@ type row struct {
 	zoned, zoneNoted bool
 	// measure is that of the main column, and exports that of export_kw.
 	measure
-	exports  measure
-	lastUnit struct{ cell, name string }
+	exports   measure
+	unitWords map[string]string
 	// unitless refuses the whole file, since not even its first reading has a unit.
 	unitless error
 	// width is how many cells each row must have, once the first is read.

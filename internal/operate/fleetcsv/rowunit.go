@@ -3,6 +3,7 @@ package fleetcsv
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"unicode"
 )
@@ -34,7 +35,7 @@ func (r *row) ownUnit(column, text string) (string, unit, error) {
 	}
 	switch u, known := quantities[column].units[name]; {
 	case !known:
-		return digits, s.unit, fmt.Errorf("%s %w: its row is in %s; leave out such rows", column, errUnitInDoubt, name)
+		return digits, s.unit, fmt.Errorf("%s %w: its row is in %.40s; leave out such rows, or if that is no unit, its column with map %s.unit=", column, errUnitInDoubt, name, r.table)
 	case s.stated && u != s.unit:
 		return digits, s.unit, fmt.Errorf("the unit of %s %w: its row says %s, unlike the header or the option; make them agree, or leave the row's out with map %s.unit=", column, errUnitInDoubt, name, r.table)
 	default:
@@ -42,12 +43,40 @@ func (r *row) ownUnit(column, text string) (string, unit, error) {
 	}
 }
 
-// unitWord returns the usual spelling of the unit in a cell, or "". Rows repeat it, so the last is remembered.
+// unitWord is unitIn. Rows repeat their units, so those are remembered.
 func (r *row) unitWord(cell string) string {
-	if cell != r.lastUnit.cell {
-		r.lastUnit.cell, r.lastUnit.name = cell, unitWords[fold(cell)]
+	name, seen := r.unitWords[cell]
+	if !seen {
+		if r.unitWords == nil {
+			r.unitWords = map[string]string{}
+		}
+		const remembered = 1000
+		if name = unitIn(cell); len(r.unitWords) < remembered {
+			r.unitWords[strings.Clone(cell)] = name
+		}
 	}
-	return r.lastUnit.name
+	return name
+}
+
+// flatNumber fits the folded name of a flat, which a column headed Unit may hold too.
+var flatNumber = regexp.MustCompile(`^((apt|apartment|flat|suite|unit).*|\d+[a-z]?|[b-h]\d*|[a-z]\d\d+|)$`)
+
+// unitIn returns the usual spelling of the unit in a cell, or "" if it has none. One that is not known comes back as it is written, and so is never read as a load.
+func unitIn(cell string) string {
+	cell = strings.TrimSpace(cell)
+	if name, known := unitWords[fold(cell)]; known || isBlank(cell) || flatNumber.MatchString(fold(cell)) {
+		return name
+	}
+	const longestUnit = 40
+	if len(cell) > longestUnit {
+		return strings.ToValidUTF8(strings.Clone(cell[:longestUnit]), "")
+	}
+	for _, column := range []string{"load_kw", "temp_c"} {
+		if usable, other := quantities[column].unitsIn(cell); len(usable) == 1 && !other && !scaledUnit.MatchString(cell) {
+			return usable[0]
+		}
+	}
+	return strings.Clone(cell)
 }
 
 // measure says whether a power or an energy has been read in a column, and which.

@@ -96,6 +96,7 @@ func (r *Reader) order(all *series) []string {
 			all.placeMidnights(samples)
 		}
 		if len(all.twice) > 0 {
+			samples = all.dropCopies(samples)
 			r.unfold(all, id, samples)
 		}
 		slices.SortStableFunc(samples, func(a, b sample) int { return cmp.Compare(a.at, b.at) })
@@ -142,6 +143,42 @@ func (all *series) placeMidnights(samples []sample) {
 		samples[i].at = all.dayEnds[samples[i].at]
 		delete(all.twice, samples[i].line)
 	}
+}
+
+// dropCopies drops the repeats among the rows whose times the clocks show twice, which would pass for the second pass.
+// Both passes may truly have one value, so the rows around them say how many copies of that night the file has.
+func (all *series) dropCopies(samples []sample) []sample {
+	counts := map[sample]int{}
+	for _, s := range samples {
+		if all.twice[s.line] != 0 {
+			s.line = 0
+			counts[s]++
+		}
+	}
+	var ordinary []protocol.Minute
+	for _, s := range samples {
+		if len(counts) > 0 && all.twice[s.line] == 0 && !s.blank() {
+			ordinary = append(ordinary, s.at)
+		}
+	}
+	slices.Sort(ordinary)
+	place := func(at protocol.Minute) int { i, _ := slices.BinarySearch(ordinary, at); return i }
+	copiesAround := func(at protocol.Minute) int {
+		copies, next := 1, place(at)
+		for _, beside := range ordinary[max(next-1, 0):min(next+1, len(ordinary))] {
+			copies = max(copies, place(beside+1)-place(beside))
+		}
+		return copies
+	}
+	kept := map[sample]int{}
+	return slices.DeleteFunc(samples, func(s sample) bool {
+		if all.twice[s.line] == 0 {
+			return false
+		}
+		s.line = 0
+		kept[s]++
+		return (kept[s]-1)*copiesAround(s.at) >= counts[s]
+	})
 }
 
 // unfold tells apart the two passes of the hour that is repeated when the clocks go back, by the order of the rows.

@@ -22,6 +22,7 @@ func TestAUnitIsTakenFromWhereverAFileStatesIt(t *testing.T) {
 		{"Verbruik", "1", "2", "load_kw=Verbruik", "line 1: the unit of the column \"Verbruik\" " + doubt},
 		{"Volume,Unit", "1,kWh", "2,", "load_kw=Volume", "line 3 (t): the unit"},
 		{"Volume,Unit", "1,kWh", "2,kVArh", "load_kw=Volume", "its row is in kvarh"},
+		{"load_kw,Unit", "1,kW", "2,therms", "", "its row is in therms"},
 		{"Volume,Unit", "1,kWh", "2,kW", "load_kw=Volume", "some rows have power"},
 		{"load_kw,Unit", "1,kWh", "2,kWh", "", "its row says kWh"},
 		{"load_kw,Unit", "1,kWh", "2,kWh", "unit=", kW},
