@@ -70,9 +70,11 @@ func (s State) toward(goal, lag State) State {
 // ratedHotSpot is where paper that is not thermally upgraded ages at its rated speed.
 const ratedHotSpot = 98
 
+// ruined is the hot spot at which a winding fails within hours. The equations say nothing of a hotter one.
+const ruined = 200
+
 // Ageing returns the minutes of life used in each minute at a hot-spot temperature. It doubles every 6 K.
 func Ageing(hotSpot float64) float64 {
-	const ruined = 300 // °C; it keeps the figure finite for an absurd load
 	return math.Exp2((min(hotSpot, ruined) - ratedHotSpot) / 6)
 }
 

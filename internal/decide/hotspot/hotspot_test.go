@@ -55,6 +55,7 @@ func TestAReportSaysWhatItLacks(t *testing.T) {
 	for note, blocks := range map[string][]forecast.PastBlock{
 		"not known: the last 24 hours have no meter reading": nil,
 		"not known: there is no weather":                     {noWeather},
+		"not known: loads of up to 190 kW":                   {{Load: 190_000}},
 		"only 0.5 of the last 24 hours":                      {read, read},
 		"0.25 h with no reading":                             {read, unread, read},
 		"0.25 h with no weather":                             {read, noWeather},

@@ -1,10 +1,13 @@
 package hotspot
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"strings"
+	"time"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
@@ -32,6 +35,11 @@ func Report(t grid.Transformer, day forecast.Day) schema.Heating {
 	for block, heated := range heating(t.Nameplate, day) {
 		report.PeakHotSpotC, report.LossOfLifeMin = max(report.PeakHotSpotC, heated.peakC), report.LossOfLifeMin+heated.lifeMin
 		report.Until = (block.Start + forecast.BlockMinutes).Start().Time()
+	}
+	if report.PeakHotSpotC > ruined {
+		peak := slices.MaxFunc(day.Blocks, func(a, b forecast.PastBlock) int { return cmp.Compare(max(a.Load, -a.Load), max(b.Load, -b.Load)) })
+		report.From, report.Until, report.PeakHotSpotC, report.LossOfLifeMin = time.Time{}, time.Time{}, 0, 0
+		report.Note = fmt.Sprintf("Its heating is not known: loads of up to %.0f kW would take it past %d °C, which it would not survive. Check its nameplate and which homes it serves. If both are right, relieve it at once.", peak.Load.KW(), ruined)
 	}
 	return report
 }

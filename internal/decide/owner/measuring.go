@@ -10,6 +10,7 @@ import (
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -213,6 +214,11 @@ func (o *Owner) pastEvents() (spans []forecast.Span) {
 func (o *Owner) learnHistory(id uint64, history []grid.History) {
 	unused := o.models.LearnHistory(o.now, history, o.pastEvents()).List
 	sections := o.taught(len(history), func(i int) string { return history[i].Transformer })
+	o.replyOnceFiled(id, unused, history, sections)
+}
+
+// replyOnceFiled files the wear that some histories show, and then answers as replyOnceSaved does.
+func (o *Owner) replyOnceFiled(id uint64, unused []schema.Unused, history []grid.History, sections []*section) {
 	pages := o.importedWear(history)
 	if len(pages) == 0 {
 		o.replyOnceSaved(id, Reply{Unused: unused}, sections)

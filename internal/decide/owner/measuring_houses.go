@@ -49,7 +49,7 @@ func (o *Owner) learnHouses(r *Request) {
 		o.reply(r.ID, Reply{Unused: o.models.CheckHouses(o.now, streets).List}, nil)
 		return
 	}
-	reply := Reply{Unused: o.models.LearnHouses(o.now, streets, o.pastEvents()).List}
+	unused := o.models.LearnHouses(o.now, streets, o.pastEvents()).List
 	sections := o.taught(len(streets), func(i int) string { return streets[i].Transformer })
 	for _, s := range o.sections {
 		if !slices.Contains(sections, s) && o.models.ChecksOthers(s.stored().Feeder, streets) {
@@ -59,7 +59,7 @@ func (o *Owner) learnHouses(r *Request) {
 	for _, s := range sections {
 		s.checkCuts()
 	}
-	o.replyOnceSaved(r.ID, reply, sections)
+	o.replyOnceFiled(r.ID, unused, o.models.HouseLoads(streets), sections)
 }
 
 // withMovedHomes adds to a request the homes that have left a transformer on which their meters still count.

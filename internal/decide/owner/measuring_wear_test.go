@@ -72,6 +72,28 @@ func TestAHistoryCountsOnceInTheSeasonsWearWhateverItsParts(t *testing.T) {
 	expect(24*15, 30_000)
 }
 
+func TestHouseMetersCountOnceInTheSeasonsWear(t *testing.T) {
+	r := newRig(t, 1, 4)
+	r.run(1)
+	r.setLimit(28_000)
+	start := (r.minute(0) - 4*protocol.Horizon) / record.WearPeriod * record.WearPeriod
+	for _, fromHour := range []int{0, 24, 12} {
+		street := grid.Street{Transformer: "t0"}
+		for _, h := range r.homes {
+			meter := grid.HouseReadings{Meter: h.id, Home: h.id, Start: start + protocol.Minute(60*fromHour), Interval: 60}
+			for hour := range 24 {
+				meter.Load = append(meter.Load, protocol.Watts(6000+2000*(hour%2)))
+			}
+			street.Meters = append(street.Meters, meter)
+		}
+		r.ask(owner.Request{Houses: []grid.Street{street}})
+	}
+	var sum record.Wear
+	if err := record.ReadWear(r.record.scan, start-60, r.minute(0), sum.Add); err != nil || sum.Read != 48*60 || sum.Over != 24*60 || sum.Peak != 32_000 {
+		t.Errorf("the wear is %+v: %v", sum, err)
+	}
+}
+
 func TestWearIsCountedAfterATimeThatWasAhead(t *testing.T) {
 	for _, ahead := range []protocol.Millis{5, 12, 19, 40} {
 		r := newRig(t, 1, 4)
