@@ -98,11 +98,12 @@ func (s *Screen) Check(readings []Interval, borneOut func(Interval) bool) (aside
 			until++
 		}
 		r := run{Stretch: Stretch{From: from, Until: until}, all: readings, count: until - from, before: grid.Missing}
-		if from > 0 {
+		switch {
+		case from > 0:
 			r.before = readings[from-1].Load
-		} else if before.run > 0 && before.last == load {
+		case before.run > 0 && before.last == load:
 			r.count += int(before.run)
-		} else if before.run > 0 {
+		case before.run > 0:
 			r.before = before.last
 		}
 		switch {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -117,9 +118,7 @@ func drawnStreet(random *rand.Rand, homes int, wattHours float64) (meters []grid
 }
 
 func TestSoundMetersAreLeftAsTheyAre(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it sums hundreds of weeks")
-	}
+	short.Skip(t)
 	for _, kind := range soundHomes {
 		const streets = 40
 		var worst, mean float64
@@ -186,9 +185,7 @@ var spoilers = []struct {
 
 // The measure is the same street with the spoilt readings left blank, since homes differ and no filling in is exact.
 func TestSpoiltMetersLowerAStreetsEveningNoMoreThanBlanksDo(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it sums hundreds of weeks")
-	}
+	short.Skip(t)
 	for n, s := range spoilers {
 		const streets = 40
 		var low, named int
