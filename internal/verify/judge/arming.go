@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/protocol"
@@ -17,6 +18,9 @@ type Arming struct {
 	Delay     protocol.Millis  `json:"d,omitempty"`
 	// Returned is when its link last came back after a cut, if that was before it acknowledged.
 	Returned protocol.Instant `json:"r,omitempty"`
+	// Its first plan for the event was booked on Transformer. Released is the record's date for that plan.
+	Transformer string           `json:"t,omitempty"`
+	Released    protocol.Instant `json:"p,omitempty"`
 }
 
 type arming struct {
@@ -29,6 +33,7 @@ type arming struct {
 func (d *deviceLog) tallyArmings(tally *Tally) {
 	for _, a := range d.armings {
 		a.Committed = d.committed(a.first)
+		a.Released, _ = d.released(a.first)
 		if d.returned <= a.acknowledged {
 			a.Returned = d.returned
 		}
@@ -36,10 +41,33 @@ func (d *deviceLog) tallyArmings(tally *Tally) {
 	}
 }
 
+// promisedPlans returns a test of whether an event's promise rests on a plan. The decision releases those plans, so they are
+// the first on their transformer. A transformer whose first came well after its feeder's had no part in the call.
+func (c *conclusion) promisedPlans(armings []Arming) func(Arming) bool {
+	onTransformer, onFeeder, feeders := map[string]protocol.Instant{}, map[string]protocol.Instant{}, map[string]string{}
+	for _, truth := range c.tally.Truths {
+		feeders[truth.Transformer] = truth.Feeder
+	}
+	lower := func(firsts map[string]protocol.Instant, name string, at protocol.Instant) {
+		firsts[name] = min(cmp.Or(firsts[name], at), at)
+	}
+	for _, a := range armings {
+		if a.Released != 0 {
+			lower(onTransformer, a.Transformer, a.Released)
+			lower(onFeeder, feeders[a.Transformer], a.Released)
+		}
+	}
+	return func(a Arming) bool {
+		return a.Released != 0 && a.Released == onTransformer[a.Transformer] && a.Released <= onFeeder[feeders[a.Transformer]].Add(sendingTakes)
+	}
+}
+
 // judgeArming fills in how quickly an event's devices were armed. A device
 // first sent a plan after the start was not part of the call.
-func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
-	var waits, firstWaits, rejoins []protocol.Millis
+func (c *conclusion) judgeArming(e *event, result *EventResult) {
+	var waits, firstWaits, promisedWaits, rejoins []protocol.Millis
+	run, armings := c.run, c.tally.Armings[e.call.ID]
+	promised := c.promisedPlans(armings)
 	sent, armed := 0, 0
 	for _, a := range armings {
 		if run.Commits != nil {
@@ -63,12 +91,15 @@ func (e *event) judgeArming(armings []Arming, run *Run, result *EventResult) {
 			if a.Sent <= e.call.Answered.Add(sendingTakes) {
 				firstWaits = append(firstWaits, waits[len(waits)-1])
 			}
+			if promised(a) {
+				promisedWaits = append(promisedWaits, waits[len(waits)-1])
+			}
 		}
 	}
 	if len(waits) > 0 {
 		result.ArmedP99OfFirst, result.JoinedLaterPct = percentile(firstWaits, 99), measured(100-100*float64(len(firstWaits))/float64(len(waits)))
 	}
-	result.ArmedP50, result.ArmedP99 = percentile(waits, 50), percentile(waits, 99)
+	result.ArmedP50, result.ArmedP99, result.FirstArmedP99 = percentile(waits, 50), percentile(waits, 99), percentile(promisedWaits, 99)
 	result.RejoinP99 = percentile(rejoins, 99)
 	if len(armings) > 0 {
 		// Sending every plan late counts as arming none.

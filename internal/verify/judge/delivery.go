@@ -14,6 +14,9 @@ const (
 	reportTolerance   = 0.10
 	reportToleranceKW = 0.07
 	minArmedPct       = 95
+	// A cut may pass its ask by overshootShare of it, and by overshootKW a home besides.
+	overshootShare = 0.15
+	overshootKW    = 0.07
 	// chanceDeviations is how many standard deviations of the twins are put down to chance.
 	chanceDeviations = 4
 )
@@ -27,7 +30,7 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 		Event: e.call.Event, Status: e.call.Status, Asked: e.call.AskPerHome.KW(),
 		Answer: e.call.Answered.Sub(e.call.Asked).Seconds(), FirmByFeeder: map[string]float64{},
 	}
-	e.judgeArming(c.tally.Armings[e.call.ID], c.run, &result)
+	c.judgeArming(e, &result)
 	if armed := result.ArmedByStartPct; e.start > c.run.End {
 		result.ArmedByStartPct, result.ArmedOfAllPct = nil, nil
 		c.skip("armed_by_start")
@@ -53,6 +56,7 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 	}
 	if e.admitted() {
 		c.judgeRecovery(e, &result)
+		c.countOverrides(e, &result)
 	}
 	return result
 }
@@ -115,21 +119,24 @@ func firm(cut series) *float64 {
 }
 
 // delivery holds the rolling means of an event's cut, with overlapping events summed. Power is in kW.
-type delivery struct{ truth, promised, reported, homes series }
+type delivery struct{ truth, asked, promised, reported, homes series }
 
-// judgeDelivery sets the true reduction against the promise and the report. Of a cut that the run's
+// judgeDelivery sets the true reduction against the ask, the promise and the report. Of a cut that the run's
 // end interrupts it judges the whole windows, and the report only as far as that was due.
 func (c *conclusion) judgeDelivery(e *event, result *EventResult) {
 	until := min(e.end, c.run.End)
 	if until < e.end {
 		c.skip("delivered")
+		c.skip("overshoot")
 	}
 	reportDue := min(e.end, c.serversLost()-protocol.Minute(maxReportAge/protocol.OneMinute))
 	if reportDue < e.end {
 		c.skip("reported")
 	}
 	if until == e.end || until >= e.start+window {
-		c.judgePromise(e, c.deliveryUntil(e, until), result)
+		d := c.deliveryUntil(e, until)
+		c.judgePromise(e, d, result)
+		c.judgeOvershoot(e, d, result)
 	}
 	if c.run.Strategy == StrategyLedger && (reportDue == e.end || reportDue >= e.start+window) {
 		c.judgeReport(e, c.deliveryUntil(e, reportDue), result)
@@ -147,16 +154,12 @@ func (c *conclusion) serversLost() protocol.Minute {
 }
 
 func (c *conclusion) deliveryUntil(e *event, until protocol.Minute) delivery {
-	var truth, promised, reported, homes series
+	var d delivery
 	group := c.overlapping(e)
 	for m := max(e.start, c.run.Start); m < until; m++ {
-		t, p, r, h := c.sumMinute(group, m)
-		truth = append(truth, t)
-		promised = append(promised, p)
-		reported = append(reported, r)
-		homes = append(homes, h)
+		c.addMinute(&d, group, m)
 	}
-	return delivery{truth.rolling(), promised.rolling(), reported.rolling(), homes.rolling()}
+	return delivery{d.truth.rolling(), d.asked.rolling(), d.promised.rolling(), d.reported.rolling(), d.homes.rolling()}
 }
 
 func (c *conclusion) judgePromise(e *event, d delivery, result *EventResult) {
@@ -176,6 +179,21 @@ func (c *conclusion) judgePromise(e *event, d delivery, result *EventResult) {
 	}
 }
 
+func (c *conclusion) judgeOvershoot(e *event, d delivery, result *EventResult) {
+	worstKWPerHome, over := math.Inf(-1), false
+	for i, truth := range d.truth {
+		kwPerHome := (truth - (1+overshootShare)*d.asked[i]) / max(d.homes[i], 1)
+		worstKWPerHome = max(worstKWPerHome, kwPerHome)
+		over = c.judges("overshoot", d.homes[i]) && kwPerHome > overshootKW || over
+	}
+	if len(d.truth) > 0 {
+		result.Overshoot = measured(worstKWPerHome)
+	}
+	if over {
+		c.fail("overshoot", "%s cut up to %.3f kW a home more than 115%% of its ask", e.call.Event, worstKWPerHome)
+	}
+}
+
 func (c *conclusion) judgeReport(e *event, d delivery, result *EventResult) {
 	worstKWPerHome, misreported := 0.0, false
 	for i, truth := range d.truth {
@@ -189,15 +207,16 @@ func (c *conclusion) judgeReport(e *event, d delivery, result *EventResult) {
 	}
 }
 
-// sumMinute adds up, in kW, the events of a group that are on in minute m, counting each home once.
-func (c *conclusion) sumMinute(group []*event, m protocol.Minute) (truth, promised, reported, homes float64) {
+// addMinute appends the sums, in kW, of the events of a group that are on in minute m. It counts each home once.
+func (c *conclusion) addMinute(sums *delivery, group []*event, m protocol.Minute) {
+	var truth, asked, promised, reported, homes float64
 	i := c.index(m)
 	seen := map[district]bool{}
 	for _, e := range group {
 		if m < e.start || m >= e.end {
 			continue
 		}
-		promised, reported = promised+e.promised[i], reported+e.reported[i]
+		asked, promised, reported = asked+e.asked[i], promised+e.promised[i], reported+e.reported[i]
 		for _, d := range e.scope {
 			if a := c.districts[d]; !seen[d] {
 				seen[d] = true
@@ -205,5 +224,6 @@ func (c *conclusion) sumMinute(group []*event, m protocol.Minute) (truth, promis
 			}
 		}
 	}
-	return truth, promised, reported, homes
+	sums.truth, sums.asked, sums.promised = append(sums.truth, truth), append(sums.asked, asked), append(sums.promised, promised)
+	sums.reported, sums.homes = append(sums.reported, reported), append(sums.homes, homes)
 }

@@ -24,7 +24,7 @@ type deviceLog struct {
 	told                  uint32
 	returned              protocol.Instant
 	catchingUp            bool
-	recordedPlans         []protocol.Version
+	recordedPlans         []timedVersion
 	recordedAcks          []timedVersion
 	recordedNotes         []madeNote
 
@@ -83,7 +83,7 @@ func (d *deviceLog) sent(at protocol.Instant, plan *protocol.Plan, ledger *ledge
 	d.sentVersions = append(d.sentVersions, timedVersion{at, plan.Version})
 	for _, event := range plan.Events {
 		if !slices.ContainsFunc(d.armings, func(a arming) bool { return a.event == event }) {
-			d.armings = append(d.armings, arming{event: event, first: plan.Version, Arming: Arming{Sent: at}})
+			d.armings = append(d.armings, arming{event: event, first: plan.Version, Arming: Arming{Sent: at, Transformer: ledger.id}})
 		}
 	}
 }

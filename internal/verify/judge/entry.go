@@ -46,7 +46,7 @@ const (
 
 // What the dispatcher's record holds. These may come in any order, but before the device's Ended.
 const (
-	RecordedPlan Kind = "recorded_plan" // Version
+	RecordedPlan Kind = "recorded_plan" // Version, released at At
 	RecordedAck  Kind = "recorded_ack"  // Version, committed at At
 	RecordedNote Kind = "recorded_note" // Note
 )
@@ -91,6 +91,8 @@ type Truth struct {
 	Twins [][]protocol.Watts `json:"twins"`
 	// Cold counts the enrolled homes that are more than 1 °C below their twin.
 	Cold []int32 `json:"cold"`
+	// Overrides lists each time that a resident overrode a plan.
+	Overrides []Override `json:"overrides,omitempty"`
 	// PowerCuts lists the times without mains. If the run has any, and the transformer serves homes that are
 	// not enrolled, Enrolled and TwinEnrolled give the part of Load and of the twin's that enrolled homes drew.
 	PowerCuts    []Span           `json:"power_cuts,omitempty"`
@@ -111,6 +113,12 @@ type Truth struct {
 	HeatDebt        protocol.CentiC    `json:"heat_debt"`
 	BatteryDebt     protocol.WattHours `json:"battery_debt"`
 	BatteryCapacity protocol.WattHours `json:"battery_capacity"`
+}
+
+// Override is a resident's override. Home tells the homes of a transformer apart.
+type Override struct {
+	Home int             `json:"home"`
+	At   protocol.Minute `json:"at"`
 }
 
 // reportsToSettle is ten minutes' worth at the usual rate: ample for a note or

@@ -16,8 +16,9 @@ type event struct {
 	scope      scope
 	exchanges  []*Exchange // the acknowledged ones, the call first
 	start, end protocol.Minute
-	// promised and reported are in kW for each minute of the run.
-	promised, reported series
+	homes      int
+	// asked, promised and reported are in kW for each minute of the run.
+	asked, promised, reported series
 }
 
 // admitted reports whether homes may have had plans for the event. One that is cancelled before its start may have preheated them.
@@ -86,7 +87,10 @@ func (c *conclusion) gatherEvents() {
 		})
 		switch {
 		case at < 0 && x.Action == Call:
-			e := &event{call: x, scope: c.scopeOf(x), start: x.Start, end: x.Start, promised: c.newSeries(), reported: c.newSeries()}
+			e := &event{call: x, scope: c.scopeOf(x), start: x.Start, end: x.Start, asked: c.newSeries(), promised: c.newSeries(), reported: c.newSeries()}
+			for _, d := range e.scope {
+				e.homes += c.districts[d].homes
+			}
 			c.events = append(c.events, e)
 			c.applyExchange(e, x)
 		case at >= 0 && x.Action != Call:
@@ -106,15 +110,27 @@ func bookedTogether(a, b *Exchange) bool {
 func (c *conclusion) applyExchange(e *event, x *Exchange) {
 	e.exchanges = append(e.exchanges, x)
 	end := max(x.End, e.start)
-	added := []step{{from: e.end, until: end, admittedKW: x.AdmittedKW}}
-	if x == e.call {
-		added = e.steps()
+	added := e.steps()
+	if x != e.call {
+		added = []step{{from: e.end, until: end, askPerHome: lastAsk(added, e.end), admittedKW: x.AdmittedKW}}
 	}
 	for _, s := range added {
+		c.during(e.asked, s.from, min(s.until, end)).fill(s.askPerHome.KW() * float64(e.homes))
 		c.during(e.promised, s.from, min(s.until, end)).fill(s.admittedKW)
 	}
 	clear(c.during(e.promised, end, e.end))
 	e.end = end
+}
+
+// lastAsk returns the ask of the last step that begins before end, which is the one that an extension lengthens.
+func lastAsk(steps []step, end protocol.Minute) protocol.Watts {
+	ask := steps[0].askPerHome
+	for _, s := range steps {
+		if s.from < end {
+			ask = s.askPerHome
+		}
+	}
+	return ask
 }
 
 // checkAccount compares what was acknowledged with the dispatcher's final account.

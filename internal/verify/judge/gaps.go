@@ -11,7 +11,7 @@ import (
 func (d *deviceLog) checkRecord(settled protocol.Instant, tally *Tally) {
 	gaps, lost := &tally.Violations.RecordGaps, &tally.Violations.LostAcknowledged
 	for _, sent := range d.sentVersions {
-		if !slices.Contains(d.recordedPlans, sent.version) {
+		if _, recorded := d.released(sent.version); !recorded {
 			tally.violate(gaps, sent.at, "%s was sent plan %d, which is not in the record", d.id, sent.version)
 		}
 	}
@@ -41,6 +41,15 @@ func (d *deviceLog) checkRecord(settled protocol.Instant, tally *Tally) {
 	if len(times) > 0 {
 		tally.violate(gaps, settled, "%s: the record has %d notes that the device never made", d.id, len(times))
 	}
+}
+
+// released returns when the record says that plan v was released, if it has that plan.
+func (d *deviceLog) released(v protocol.Version) (at protocol.Instant, recorded bool) {
+	i := slices.IndexFunc(d.recordedPlans, func(p timedVersion) bool { return p.version == v })
+	if i < 0 {
+		return 0, false
+	}
+	return d.recordedPlans[i].at, true
 }
 
 // committed returns when the record first showed the device holding v or later, or zero.

@@ -82,7 +82,7 @@ func (j *Judge) addDeviceEntry(d *deviceLog, e *Entry) {
 			j.tally.Reconnects = append(j.tally.Reconnects, max(e.At.Sub(d.returned)-e.Delay, 0))
 		}
 	case RecordedPlan:
-		d.recordedPlans = append(d.recordedPlans, e.Version)
+		d.recordedPlans = append(d.recordedPlans, timedVersion{e.At, e.Version})
 	case RecordedAck:
 		d.recordedAcks = append(d.recordedAcks, timedVersion{e.At, e.Version})
 	case RecordedNote:

@@ -105,7 +105,7 @@ func goodRun() (*Run, *Tally) {
 		Strategy: StrategyLedger, Transformers: 2, Start: zero, End: zero + runMinutes, PlannedEnd: zero + runMinutes,
 		Exchanges: []Exchange{{
 			Action: Call, Event: "E1", Operator: "ann", RequestID: "r", Asked: at(0), Answered: at(0), Feeders: []string{"F"},
-			Start: zero + 10, End: zero + 70, ID: 1, Status: "admitted", AdmittedKW: 1000,
+			Start: zero + 10, End: zero + 70, AskPerHome: 1000, ID: 1, Status: "admitted", AdmittedKW: 1000,
 		}},
 		Polls:      []Poll{{At: at(30), AsOf: at(22)}},
 		NoMajority: []Span{{at(24), at(28)}},
@@ -153,6 +153,7 @@ func TestEachGuardCanFail(t *testing.T) {
 			t.Truths[0].HotWater, t.Truths[0].Lukewarm, t.Truths[0].TwinLukewarm = 1000, 16, 10
 		},
 		"delivered":       func(r *Run, _ *Tally) { r.Exchanges[0].AdmittedKW = 1120 },
+		"overshoot":       func(r *Run, _ *Tally) { r.Exchanges[0].AskPerHome = 800 },
 		"reported":        func(r *Run, _ *Tally) { fill(r.Final[0].ReportedKW, 20, 35, 890) },
 		"recovery":        func(_ *Run, t *Tally) { t.Truths[0].Cold[440] = 51 },
 		"debt":            func(_ *Run, t *Tally) { t.Truths[0].BatteryDebt = 110 },
@@ -308,7 +309,7 @@ func TestARunSaysWhichGuardsItWasTooSmallFor(t *testing.T) {
 		t.Errorf("with 1,000 homes: %v", skipped)
 	}
 	tally.Truths[0].Homes = 499
-	if skipped := Conclude(run, tally).TooSmall; len(skipped) != 3 {
+	if skipped := Conclude(run, tally).TooSmall; len(skipped) != 4 {
 		t.Errorf("with 999 homes: %v", skipped)
 	}
 }

@@ -70,12 +70,18 @@ type EventResult struct {
 	Reported        *float64           `json:"reported_kw_per_home"`
 	// DeliveredPct is the lowest share of the promise delivered in 15 minutes,
 	// and ReportError the largest gap between report and truth.
-	DeliveredPct    *float64 `json:"delivered_pct_of_admitted"`
-	ReportError     *float64 `json:"worst_report_error_kw_per_home"`
+	DeliveredPct *float64 `json:"delivered_pct_of_admitted"`
+	ReportError  *float64 `json:"worst_report_error_kw_per_home"`
+	// Overshoot is the most by which the cut passed 115% of the ask in 15 minutes. It is negative if it never did.
+	Overshoot *float64 `json:"overshoot_kw_per_home"`
+	// OverrodePct is the share of the homes in scope whose residents overrode a plan, in the cut or its recovery.
+	OverrodePct     *float64 `json:"overrode_pct"`
 	RecoveryMinutes *float64 `json:"recovery_min"`
 	Answer          float64  `json:"answer_s"`
 	ArmedP50        *float64 `json:"armed_p50_s"`
 	ArmedP99        *float64 `json:"armed_p99_s"`
+	// FirstArmedP99 is ArmedP99 for the plans that the promise rests on.
+	FirstArmedP99   *float64 `json:"first_armed_p99_s"`
 	ArmedByStartPct *float64 `json:"armed_by_start_pct"`
 	// JoinedLaterPct is the share of the devices behind ArmedP99 whose first plan left over 10 s after the call's answer. ArmedP99OfFirst leaves them out.
 	JoinedLaterPct  *float64 `json:"joined_later_pct"`

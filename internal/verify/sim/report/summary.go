@@ -42,8 +42,8 @@ func Summary(w io.Writer, r *judge.Result) {
 		if len(e.DrewMore) > 0 {
 			fmt.Fprintf(w, "  feeders that drew more than with no event: %s\n", list(e.DrewMore))
 		}
-		fmt.Fprintf(w, "  answered in %.2f s, armed p99 %s, armed by the start %s, recovery %s\n", e.Answer,
-			figure("%.2f s", e.ArmedP99), figure("%.1f%%", e.ArmedByStartPct), figure("%.0f min", e.RecoveryMinutes))
+		fmt.Fprintf(w, "  answered in %.2f s, armed p99 %s, armed by the start %s, recovery %s, homes that overrode %s\n", e.Answer,
+			figure("%.2f s", e.ArmedP99), figure("%.1f%%", e.ArmedByStartPct), figure("%.0f min", e.RecoveryMinutes), figure("%.1f%%", e.OverrodePct))
 	}
 	fmt.Fprintf(w, "Added overload on %d transformers, feeder rebound %s, debt at the end %s and %s of battery\n", r.AddedOverloadTransformers,
 		figure("%.1f%%", r.WorstFeederReboundPct), figure("%.2f °C", r.EndDebtC), figure("%.1f%%", r.EndBatteryDebtPct))

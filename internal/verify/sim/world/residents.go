@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/protocol"
 )
@@ -90,7 +91,7 @@ func (p *Partition) drawOverrides(s *site) {
 			}
 		}
 		if whim := temper.For(int(p.now.Minute())); whim.Percent(pctPerHour / 60) {
-			p.override(h)
+			p.override(s, h)
 		}
 	}
 }
@@ -115,7 +116,7 @@ func (h *home) planEnd() protocol.Minute {
 }
 
 // override frees all of a home's devices until its plan, or the episode of it, would have ended.
-func (p *Partition) override(h *home) {
+func (p *Partition) override(s *site, h *home) {
 	var until protocol.Minute
 	for n := range h.nodes {
 		until = max(until, n.follower.OverrideEnd(p.timerOf(n)))
@@ -124,6 +125,7 @@ func (p *Partition) override(h *home) {
 		return
 	}
 	h.overrideUntil = until.Start()
+	s.truth.Overrides = append(s.truth.Overrides, judge.Override{Home: h.number, At: p.now.Minute()})
 	for n := range h.nodes {
 		if n.off {
 			n.store.overridePending = true

@@ -27,7 +27,7 @@ func (p *Partition) Apply(now protocol.Instant, index int) {
 		p.applyToSite(s, step, c)
 		for j := range s.homes {
 			h := &s.homes[j]
-			p.applyToHome(h, step, c)
+			p.applyToHome(s, h, step, c)
 			for n := range h.nodes {
 				p.applyToDevice(n, step, c)
 			}
@@ -75,12 +75,12 @@ func (p *Partition) cutPower(s *site, step *scenario.Step, until protocol.Instan
 	}
 }
 
-func (p *Partition) applyToHome(h *home, step *scenario.Step, c *choice) {
+func (p *Partition) applyToHome(s *site, h *home, step *scenario.Step, c *choice) {
 	stream := c.stream(h.number)
 	switch step.Do {
 	case scenario.OverrideWave:
 		if c.takes(h.number) {
-			p.events.Add(p.now.Add(scenario.Minutes(step.WithinMin*stream.Float())), event{do: func(p *Partition, _ *node, _ *event) { p.override(h) }})
+			p.events.Add(p.now.Add(scenario.Minutes(step.WithinMin*stream.Float())), event{do: func(p *Partition, _ *node, _ *event) { p.override(s, h) }})
 		}
 	case scenario.ChangeSetpoints:
 		if !h.habits.away && c.takes(h.number) {
