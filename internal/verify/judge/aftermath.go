@@ -57,6 +57,7 @@ func (c *conclusion) judgeTransformers() {
 	c.judgeTimeOverLimit(over)
 	slices.Sort(c.result.Charts.PeakPcts)
 	slices.Sort(c.result.Charts.TwinPeakPcts)
+	c.use("added_overload", float64(c.result.AddedOverloadTransformers), max(maxOverloadedShare*float64(len(c.tally.Truths)), 1))
 	if n := c.result.AddedOverloadTransformers; n > 1 && float64(n) > maxOverloadedShare*float64(len(c.tally.Truths)) {
 		c.fail("added_overload", "%d of %d transformers", n, len(c.tally.Truths))
 	}
@@ -135,7 +136,7 @@ func (c *conclusion) judgeFeeders() {
 	var large, all series
 	for _, name := range c.grid.feeders() {
 		feeder := c.area(c.grid.on(name))
-		worstPct, overCeiling := c.rebound(name, feeder)
+		worstPct, overPct := c.rebound(name, feeder)
 		if math.IsInf(worstPct, -1) {
 			continue
 		}
@@ -144,7 +145,8 @@ func (c *conclusion) judgeFeeders() {
 			continue
 		}
 		large = append(large, worstPct)
-		if overCeiling {
+		c.use("feeder_rebound", overPct, reboundTolerancePct)
+		if overPct > reboundTolerancePct {
 			c.fail("feeder_rebound", "%s reached %.1f%% of its no-event peak", name, worstPct)
 		}
 	}
@@ -156,9 +158,10 @@ func (c *conclusion) judgeFeeders() {
 	}
 }
 
-// rebound returns a feeder's highest load from any call on, against its twin's, or minus infinity if there is none.
+// rebound returns a feeder's highest load from any call on, against its twin's, or minus infinity if there is none,
+// and the most percentage points by which it passed a ceiling.
 // An event's ceiling holds until the end of the next, so that one raised ceiling does not excuse every evening.
-func (c *conclusion) rebound(name string, feeder *area) (worstPct float64, overCeiling bool) {
+func (c *conclusion) rebound(name string, feeder *area) (worstPct, overPct float64) {
 	load, twinPeak := feeder.load.rolling(), feeder.twin.rolling().highest()
 	ceilingPcts := make(series, len(load)) // zero where no event answers for the load
 	for _, e := range c.events {
@@ -197,10 +200,10 @@ func (c *conclusion) rebound(name string, feeder *area) (worstPct float64, overC
 	worstPct = math.Inf(-1)
 	for i, ceilingPct := range ceilingPcts {
 		if pct := 100 * load[i] / twinPeak; ceilingPct > 0 {
-			worstPct, overCeiling = max(worstPct, pct), overCeiling || pct > ceilingPct+reboundTolerancePct
+			worstPct, overPct = max(worstPct, pct), max(overPct, pct-ceilingPct)
 		}
 	}
-	return worstPct, overCeiling
+	return worstPct, overPct
 }
 
 // judgeRecovery counts from the event's end. A district's homes drop out when a later event starts there, which answers for them.
@@ -238,6 +241,9 @@ func (c *conclusion) recovery(n coldCount, after string) *float64 {
 	for minutes > 0 && n.cold[minutes-1] <= maxColdShare*n.homes[minutes-1] {
 		minutes--
 	}
+	if minutes > maxRecoveryMinutes || minutes < len(n.cold) {
+		c.use("recovery", float64(minutes), maxRecoveryMinutes)
+	}
 	switch {
 	case minutes > maxRecoveryMinutes:
 		c.fail("recovery", "over 5%% of homes were still cold %d minutes after %s", minutes, after)
@@ -274,10 +280,13 @@ func (c *conclusion) judgeDebt() {
 	}
 	heat, battery = heat/homes, 100*battery/max(capacity, 1)
 	c.result.EndDebtC, c.result.EndBatteryDebtPct = measured(heat), measured(battery)
-	switch {
-	case lastEnd+debtDue > c.run.PlannedEnd || c.stoppedEarly():
+	if lastEnd+debtDue > c.run.PlannedEnd || c.stoppedEarly() {
 		c.skip("debt")
-	case heat > maxDebtC || battery > maxBatteryDebtPct:
+		return
+	}
+	c.use("debt", heat, maxDebtC)
+	c.use("debt", battery, maxBatteryDebtPct)
+	if heat > maxDebtC || battery > maxBatteryDebtPct {
 		c.fail("debt", "homes ended %.2f °C and batteries %.1f%% below their twins", heat, battery)
 	}
 }

@@ -30,7 +30,7 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	c := &conclusion{run: run, tally: tally, result: &Result{
 		Scenario: run.Scenario, Seed: run.Seed, Mode: run.Mode, Strategy: run.Strategy, Settings: run.Settings,
 		Devices: tally.Devices, Transformers: len(tally.Truths), ReconnectP99: percentile(tally.Reconnects, 99),
-		GuardsFailed: []string{}, TooSmall: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
+		GuardsFailed: []string{}, AllowanceUsed: map[string]float64{}, TooSmall: []string{}, NotRun: append([]string{}, run.NotRun...), Overloaded: []string{}, Events: []EventResult{},
 	}}
 	c.divideGrid()
 	c.gatherEvents()
@@ -80,6 +80,11 @@ func (c *conclusion) fail(guard, format string, args ...any) {
 		c.result.GuardsFailed = append(c.result.GuardsFailed, guard)
 	}
 	c.guards = append(c.guards, guard+": "+fmt.Sprintf(format, args...))
+}
+
+// use notes how much of a guard's allowance was used, if that is the most so far.
+func (c *conclusion) use(guard string, used, allowed float64) {
+	c.result.AllowanceUsed[guard] = max(c.result.AllowanceUsed[guard], round(used/allowed))
 }
 
 // skip lists a guard that the run was too short to judge.

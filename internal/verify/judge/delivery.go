@@ -27,15 +27,20 @@ const roundingKW = 1e-6
 func (c *conclusion) judgeEvent(e *event) EventResult {
 	scope := c.area(e.scope)
 	result := EventResult{
-		Event: e.call.Event, Status: e.call.Status, Asked: e.call.AskPerHome.KW(),
+		Event: e.call.Event, Status: e.call.Status, Emergency: e.call.Emergency, Asked: e.call.AskPerHome.KW(),
 		Answer: e.call.Answered.Sub(e.call.Asked).Seconds(), FirmByFeeder: map[string]float64{},
 	}
 	c.judgeArming(e, &result)
-	if armed := result.ArmedByStartPct; e.start > c.run.End {
+	if armed := result.ArmedByStartPct; e.call.Emergency {
+		result.ArmedByStartPct, result.ArmedOfAllPct = nil, nil // it starts as it is called
+	} else if e.start > c.run.End {
 		result.ArmedByStartPct, result.ArmedOfAllPct = nil, nil
 		c.skip("armed_by_start")
-	} else if armed != nil && *armed < minArmedPct {
-		c.fail("armed_by_start", "%s had %.1f%% of its devices armed by the start", e.call.Event, *armed)
+	} else if armed != nil {
+		c.use("armed_by_start", 100-*armed, 100-minArmedPct)
+		if *armed < minArmedPct {
+			c.fail("armed_by_start", "%s had %.1f%% of its devices armed by the start", e.call.Event, *armed)
+		}
 	}
 	c.judgeSteps(e, scope, &result)
 	if cut := c.during(scope.cut(), e.start, e.end); len(cut) > 0 {
@@ -168,7 +173,10 @@ func (c *conclusion) judgePromise(e *event, d delivery, result *EventResult) {
 		if promised > roundingKW {
 			pct := 100 * d.truth[i] / promised
 			worstPct = min(worstPct, pct)
-			short = c.judges("delivered", d.homes[i]) && pct < minDeliveredPct || short
+			if c.judges("delivered", d.homes[i]) {
+				c.use("delivered", 100-pct, 100-minDeliveredPct)
+				short = short || pct < minDeliveredPct
+			}
 		}
 	}
 	if !math.IsInf(worstPct, 1) {
@@ -184,7 +192,10 @@ func (c *conclusion) judgeOvershoot(e *event, d delivery, result *EventResult) {
 	for i, truth := range d.truth {
 		kwPerHome := (truth - (1+overshootShare)*d.asked[i]) / max(d.homes[i], 1)
 		worstKWPerHome = max(worstKWPerHome, kwPerHome)
-		over = c.judges("overshoot", d.homes[i]) && kwPerHome > overshootKW || over
+		if c.judges("overshoot", d.homes[i]) {
+			c.use("overshoot", truth-d.asked[i], overshootShare*d.asked[i]+overshootKW*d.homes[i])
+			over = over || kwPerHome > overshootKW
+		}
 	}
 	if len(d.truth) > 0 {
 		result.Overshoot = measured(worstKWPerHome)
@@ -199,7 +210,10 @@ func (c *conclusion) judgeReport(e *event, d delivery, result *EventResult) {
 	for i, truth := range d.truth {
 		gap, allowed := math.Abs(d.reported[i]-truth), max(reportTolerance*math.Abs(truth), reportToleranceKW*d.homes[i])
 		worstKWPerHome = max(worstKWPerHome, gap/max(d.homes[i], 1))
-		misreported = c.judges("reported", d.homes[i]) && gap > allowed || misreported
+		if c.judges("reported", d.homes[i]) {
+			c.use("reported", gap, allowed)
+			misreported = misreported || gap > allowed
+		}
 	}
 	result.ReportError = measured(worstKWPerHome)
 	if misreported {

@@ -118,6 +118,9 @@ func (c *conclusion) applyExchange(e *event, x *Exchange) {
 		c.during(e.asked, s.from, min(s.until, end)).fill(s.askPerHome.KW() * float64(e.homes))
 		c.during(e.promised, s.from, min(s.until, end)).fill(s.admittedKW)
 	}
+	if e.call.Emergency {
+		e.asked = c.area(e.scope).twinMean
+	}
 	clear(c.during(e.promised, end, e.end))
 	e.end = end
 }

@@ -162,8 +162,17 @@ func TestEachGuardCanFail(t *testing.T) {
 	} {
 		run, tally := goodRun()
 		spoil(run, tally)
-		if got := Conclude(run, tally).GuardsFailed; !slices.Equal(got, []string{guard}) {
-			t.Errorf("spoiling %s failed %v", guard, got)
+		result := Conclude(run, tally)
+		if !slices.Equal(result.GuardsFailed, []string{guard}) {
+			t.Errorf("spoiling %s failed %v", guard, result.GuardsFailed)
+		}
+		if guard != "expected_answer" && result.AllowanceUsed[guard] <= 1 {
+			t.Errorf("%s failed with %g of its allowance used", guard, result.AllowanceUsed[guard])
+		}
+		for other, used := range result.AllowanceUsed {
+			if other != guard && used > 1 {
+				t.Errorf("spoiling %s used %g of the allowance of %s, which passed", guard, used, other)
+			}
 		}
 	}
 }

@@ -38,6 +38,11 @@ func TestOvershootIsJudgedAgainstAllThatWasAskedInEachQuarterHour(t *testing.T) 
 			addEvent(r, 10, 40)
 			r.Exchanges[0].AskPerHome, r.Exchanges[1].AskPerHome = 500, 500
 		}, true},
+		"an emergency cut beside it": {func(r *Run, _ *Tally) {
+			addEvent(r, 10, 70)
+			r.Exchanges[0].AskPerHome, r.Exchanges[1].Emergency = 500, true
+			r.Exchanges[1].Feeders, r.Exchanges[1].Transformers = nil, []string{"T"}
+		}, false},
 		"one twin that runs high by chance": {func(_ *Run, t *Tally) {
 			t.Truths[0].Twins[0] = fill(slices.Clone(t.Truths[0].Twins[0]), 30, 45, 1_400_000)
 		}, false},

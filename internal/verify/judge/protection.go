@@ -55,6 +55,7 @@ func (c *conclusion) judgeProtectedComfort() {
 		}
 	}
 	c.result.ProtectedColdPct = measured(100 * worst)
+	c.use("protected_comfort", worst, maxColdShare)
 	if worst > maxColdShare {
 		c.fail("protected_comfort", "%.1f%% of protected homes were cold at %s", 100*worst, stamp((c.run.Start + protocol.Minute(at)).Start()))
 	} else if c.stoppedEarly() {

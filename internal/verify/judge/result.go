@@ -19,6 +19,8 @@ type Result struct {
 	Violations   Violations `json:"violations"`
 	GuardsFailed []string   `json:"guards_failed"`
 	NotRun       []string   `json:"not_run"`
+	// AllowanceUsed has, for each guard that was judged by a figure, the share of its allowance that the run used. Over 1 fails.
+	AllowanceUsed map[string]float64 `json:"allowance_used"`
 	// TooSmall lists the guards that were not applied to some event or feeder, because it has too few homes to judge.
 	TooSmall []string `json:"too_small_to_judge"`
 	// Findings describes the first violations, and every failed guard.
@@ -61,6 +63,7 @@ type Result struct {
 type EventResult struct {
 	Event           string             `json:"event"`
 	Status          string             `json:"status"`
+	Emergency       bool               `json:"emergency,omitempty"`
 	Asked           float64            `json:"asked_kw_per_home"`
 	Admitted        float64            `json:"admitted_kw_per_home"`
 	Firm            *float64           `json:"firm_kw_per_home"`

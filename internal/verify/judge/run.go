@@ -68,6 +68,8 @@ type Exchange struct {
 	Start      protocol.Minute `json:"start,omitempty"`
 	AskPerHome protocol.Watts  `json:"ask_per_home,omitempty"`
 	CeilingPct float64         `json:"ceiling_pct,omitempty"` // zero means 100
+	// Emergency marks an emergency cut. It has no notice, and asks for all that its scope draws.
+	Emergency bool `json:"emergency,omitempty"`
 	// LimitKW, if not zero, is what protection is to hold its scope's whole load under.
 	LimitKW float64 `json:"limit_kw,omitempty"`
 	// ByMin is how far an extension asks to move the end.

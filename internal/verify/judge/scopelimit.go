@@ -29,7 +29,12 @@ func (c *conclusion) judgeScopeLimits() {
 			excess, twinExcess = excess+max(load[i]-p.limitKW, 0), twinExcess+max(twin[i]-p.limitKW, 0)
 		}
 		peakPct := 100 * load.highest() / p.limitKW
-		if peaks = append(peaks, peakPct); c.judges("scope_limit", float64(held.homes)) && peakPct > maxScopePeakPct {
+		peaks = append(peaks, peakPct)
+		if !c.judges("scope_limit", float64(held.homes)) {
+			continue
+		}
+		c.use("scope_limit", peakPct-100, maxScopePeakPct-100)
+		if peakPct > maxScopePeakPct {
 			c.fail("scope_limit", "a scope that was to stay under %.0f kW reached %.1f%% of that", p.limitKW, peakPct)
 		}
 	}

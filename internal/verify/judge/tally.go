@@ -20,6 +20,14 @@ type Violations struct {
 	ComfortBreaches   int `json:"comfort_breaches"`
 }
 
+// ByName returns each count under its name in result.json.
+func (v Violations) ByName() map[string]int {
+	return map[string]int{
+		"overbooked_minutes": v.OverbookedMinutes, "lost_acknowledged": v.LostAcknowledged, "stale_plan_actions": v.StalePlanActions,
+		"late_reports": v.LateReports, "record_gaps": v.RecordGaps, "comfort_breaches": v.ComfortBreaches,
+	}
+}
+
 // Tally is what judges have found. It can be saved as JSON, and merged in any order.
 type Tally struct {
 	Violations   Violations                    `json:"violations"`

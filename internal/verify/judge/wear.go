@@ -57,10 +57,12 @@ func (c *conclusion) judgeTimeOverLimit(o overLimit) {
 		c.result.OverLimitPct, c.result.OverLimitEnergyPct = measured(100*o.run.minutes/mean.minutes), measured(100*o.run.kWh/mean.kWh)
 	}
 	allowed := mean.minutes + max(chanceDeviations*math.Sqrt(variance), overLimitMinutes*float64(len(c.tally.Truths)))
-	switch {
-	case c.stoppedEarly():
+	if c.stoppedEarly() {
 		c.skip("over_limit")
-	case o.run.minutes > allowed:
+		return
+	}
+	c.use("over_limit", o.run.minutes-mean.minutes, max(allowed-mean.minutes, overLimitMinutes))
+	if o.run.minutes > allowed {
 		c.fail("over_limit", "transformers were over their limits for %.0f minutes in all, and their twins for %.0f", o.run.minutes, mean.minutes)
 	}
 }
@@ -74,10 +76,12 @@ func (c *conclusion) judgeCompressors() {
 		return
 	}
 	c.result.CompressorStarts = measured(starts / hours)
-	switch {
-	case c.stoppedEarly():
+	if c.stoppedEarly() {
 		c.skip("compressor_starts")
-	case starts > maxStartsPerHour*hours:
+		return
+	}
+	c.use("compressor_starts", starts, maxStartsPerHour*hours)
+	if starts > maxStartsPerHour*hours {
 		c.fail("compressor_starts", "compressors started %.2f times for each hour under a plan", starts/hours)
 	}
 }
@@ -92,10 +96,12 @@ func (c *conclusion) judgeHotWater() {
 	}
 	pct := 100 * lukewarm / taken
 	c.result.LukewarmPct = measured(pct)
-	switch {
-	case c.stoppedEarly():
+	if c.stoppedEarly() {
 		c.skip("hot_water")
-	case pct > maxLukewarmPct:
+		return
+	}
+	c.use("hot_water", pct, maxLukewarmPct)
+	if pct > maxLukewarmPct {
 		c.fail("hot_water", "%.2f%% more of the hot water than in the twin came from tanks that were nearly empty", pct)
 	}
 }

@@ -60,6 +60,27 @@ func (o *Operator) amend(ctx context.Context, index int) {
 	})
 }
 
+// shed makes an emergency cut. The judge sees a call that starts when the answer says.
+func (o *Operator) shed(ctx context.Context, index int) {
+	step, exchange := &o.world.Timeline[index], o.begin(index, judge.Call)
+	transformer := o.scope(step.Scope, exchange)[0]
+	o.locked(func() {
+		o.event(step.Event).calls++
+		exchange.Emergency = true
+	})
+	var answer schema.Event
+	err := o.persist(step, func(c Client) (err error) {
+		o.host.Called(c)
+		defer o.host.Called(c)
+		answer, err = c.Shed(ctx, transformer, schema.Shed{RequestID: exchange.RequestID, DurationMin: step.DurationMin})
+		return err
+	})
+	if err == nil {
+		o.locked(func() { exchange.Start = protocol.InstantOf(answer.Call.Start).Minute() })
+	}
+	o.answered(ctx, exchange, &answer, err)
+}
+
 // peak returns what the call at a step asks for, and notes that in its exchange.
 func (o *Operator) peak(index int, exchange *judge.Exchange) schema.Peak {
 	step := &o.world.Timeline[index]

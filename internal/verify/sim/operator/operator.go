@@ -37,6 +37,12 @@ type Client interface {
 	Derate(ctx context.Context, transformer string, derate schema.Derate) error
 	MoveHome(ctx context.Context, home string, move schema.Move) error
 	UnenrolHome(ctx context.Context, home string) error
+	Shed(ctx context.Context, transformer string, shed schema.Shed) (schema.Event, error)
+	SetFreeze(ctx context.Context, freeze schema.Freeze) error
+	SetProgramme(ctx context.Context, programme schema.Programme) error
+	OptOut(ctx context.Context, home string, optOut schema.OptOut) error
+	SetMedical(ctx context.Context, home string, medical bool) error
+	ReleaseHome(ctx context.Context, home string, release schema.Release) error
 }
 
 // Host is the mode that a run is in.
@@ -91,6 +97,12 @@ func (o *Operator) Perform(ctx context.Context, index int) {
 		}
 	case scenario.Protect:
 		o.protect(ctx, index)
+	case scenario.ShedTransformer:
+		o.shed(ctx, index)
+	case scenario.FreezeDispatch:
+		o.freeze(ctx, index)
+	case scenario.SetProgramme:
+		o.setProgramme(ctx, index)
 	case scenario.ExtendEvent, scenario.CancelEvent:
 		o.change(ctx, index)
 	default:

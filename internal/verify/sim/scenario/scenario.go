@@ -116,6 +116,9 @@ type TransformerClass struct {
 
 // Links describes the devices' connections.
 type Links struct {
+	// Deal, if not zero, gives messages other delays and losses. All else stays as the seed has it.
+	Deal int `key:"deal" range:"0,1e9"`
+
 	ReportIntervalS Number  `key:"report_interval_s" range:"0.1,86400"`
 	CellularPct     float64 `key:"cellular_pct" range:"0,100"`
 	UnreachablePct  float64 `key:"unreachable_pct_at_any_time" range:"0,100"`

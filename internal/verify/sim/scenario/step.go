@@ -18,6 +18,12 @@ const (
 	ExtendEvent           Action = "extend_event"
 	CancelEvent           Action = "cancel_event"
 	Protect               Action = "protect"
+	ShedTransformer       Action = "shed_transformer"
+	FreezeDispatch        Action = "freeze_dispatch"
+	SetProgramme          Action = "set_programme"
+	OptOutHomes           Action = "opt_out_homes"
+	ExcludeHomes          Action = "exclude_homes"
+	ReleaseHomes          Action = "release_homes"
 	DerateTransformers    Action = "derate_transformers"
 	CorrectTransformerMap Action = "correct_transformer_map"
 	UnenrollHomes         Action = "unenroll_homes"
@@ -50,13 +56,13 @@ type Target uint8
 
 // The targets.
 const (
-	OnEvents  Target = iota + 1 // an operator calls or changes an event, or orders protection
+	OnEvents  Target = iota + 1 // an operator calls or changes an event, or gives another order
 	OnFleet                     // the world changes, and an operator tells the dispatcher
 	OnWorld                     // homes, links or meters change, and nobody is told
 	OnServers                   // the cluster suffers or changes
 )
 
-// actions lists each action's keys, beyond at, do and id. A scope left out is all.
+// actions lists each action's keys, beyond at, do, id and seed. A scope left out is all.
 var actions = map[Action]struct {
 	target             Target
 	required, optional string
@@ -66,6 +72,13 @@ var actions = map[Action]struct {
 	CancelEvent: {OnEvents, "event", "operator request_id via expect"},
 	Protect:     {OnEvents, "", "operator scope for_min limit_kw limit_kw_per_home request_id via expect"},
 
+	ShedTransformer: {OnEvents, "event scope duration_min", "operator request_id via expect"},
+	FreezeDispatch:  {OnEvents, "for_min", "operator"},
+	SetProgramme:    {OnEvents, "", "operator max_events_per_day max_hours_per_day"},
+
+	OptOutHomes:           {OnFleet, "homes for_min", "scope"},
+	ExcludeHomes:          {OnFleet, "homes", "scope"},
+	ReleaseHomes:          {OnFleet, "homes", "scope"},
 	DerateTransformers:    {OnFleet, "limit_pct_of_before", "scope most_loaded"},
 	CorrectTransformerMap: {OnFleet, "pct_of_errors", "scope"},
 	UnenrollHomes:         {OnFleet, "homes", "scope"},
@@ -103,6 +116,8 @@ type Step struct {
 	Do    Action `key:"do"`
 	ID    string `key:"id"`
 	Scope Scope  `key:"scope"`
+	// Seed, if not nil, decides the step's random choices in place of its position, so that other steps can come and go.
+	Seed *int `key:"seed" range:"0,1e9"`
 
 	Event        string  `key:"event"`
 	Operator     string  `key:"operator"`
@@ -126,6 +141,9 @@ type Step struct {
 	With string `key:"with"`
 	// Replaces names the event that this call amends.
 	Replaces string `key:"replaces"`
+
+	MaxEventsPerDay int     `key:"max_events_per_day" range:"1,100"`
+	MaxHoursPerDay  float64 `key:"max_hours_per_day" range:"0.1,24"`
 
 	DevicesPct        float64  `key:"pct_of_devices" range:"0,100"`
 	Devices           int      `key:"devices" range:"0,1e9"`
@@ -201,7 +219,7 @@ func (s *Step) decode(v value) error {
 		return do.errorf("unknown step %q; the steps are %v", do.Value, slices.Sorted(maps.Keys(actions)))
 	}
 	required := strings.Fields("at do " + action.required)
-	if _, err := v.entriesAmong(slices.Concat(required, strings.Fields("id "+action.optional)), required); err != nil {
+	if _, err := v.entriesAmong(slices.Concat(required, strings.Fields("id seed "+action.optional)), required); err != nil {
 		return err
 	}
 	if Action(do.Value) == CutLinks && (has("devices") < 0) == (has("pct_of_devices") < 0) {
@@ -216,6 +234,11 @@ func (s *Step) decode(v value) error {
 	*s = Step{Line: v.Line, Operator: "operator", Via: "any", Expect: "ok", Connections: "silent", Clock: "kept", Disks: "kept"}
 	if err := v.setFields(reflect.ValueOf(s).Elem()); err != nil {
 		return err
+	}
+	if s.Do == ShedTransformer {
+		if _, named := ParseTransformer(strings.Join(s.Scope, " ")); !named {
+			return v.errorf("an emergency cut is of one transformer, so give a scope such as t0")
+		}
 	}
 	if has("shape") >= 0 && len(s.Shape) == 0 {
 		return v.errorf("a shape needs at least one step")

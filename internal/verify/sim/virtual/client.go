@@ -122,3 +122,36 @@ func (c *client) MoveHome(ctx context.Context, home string, move schema.Move) er
 func (c *client) UnenrolHome(ctx context.Context, home string) error {
 	return c.do(ctx, func(ctx context.Context) error { return c.backend.UnenrolHome(ctx, c.by, home) })
 }
+
+// Shed implements operator.Client.
+func (c *client) Shed(ctx context.Context, transformer string, shed schema.Shed) (schema.Event, error) {
+	return through(ctx, c, func(ctx context.Context) (schema.Event, error) { return c.backend.Shed(ctx, c.by, transformer, shed) })
+}
+
+// SetFreeze implements operator.Client.
+func (c *client) SetFreeze(ctx context.Context, freeze schema.Freeze) error {
+	return c.do(ctx, func(ctx context.Context) error { return c.backend.SetFreeze(ctx, c.by, freeze) })
+}
+
+// SetProgramme implements operator.Client.
+func (c *client) SetProgramme(ctx context.Context, programme schema.Programme) error {
+	return c.do(ctx, func(ctx context.Context) error { return c.backend.SetProgramme(ctx, c.by, programme) })
+}
+
+// OptOut implements operator.Client.
+func (c *client) OptOut(ctx context.Context, home string, optOut schema.OptOut) error {
+	return c.do(ctx, func(ctx context.Context) error { return c.backend.OptOut(ctx, c.by, home, optOut) })
+}
+
+// SetMedical implements operator.Client.
+func (c *client) SetMedical(ctx context.Context, home string, medical bool) error {
+	return c.do(ctx, func(ctx context.Context) error { return c.backend.SetMedical(ctx, c.by, home, medical) })
+}
+
+// ReleaseHome implements operator.Client.
+func (c *client) ReleaseHome(ctx context.Context, home string, release schema.Release) error {
+	return c.do(ctx, func(ctx context.Context) error {
+		_, err := c.backend.Release(ctx, c.by, home, release)
+		return err
+	})
+}

@@ -277,3 +277,25 @@ func (y *yardstick) MoveHome(context.Context, string, schema.Move) error { retur
 
 // UnenrolHome implements operator.Client. The world has already cut the home's links.
 func (y *yardstick) UnenrolHome(context.Context, string) error { return nil }
+
+var errNoSuchOrder = schema.Errorf(schema.Invalid, "a yardstick takes no such order")
+
+// Shed implements operator.Client.
+func (y *yardstick) Shed(context.Context, string, schema.Shed) (schema.Event, error) {
+	return schema.Event{}, errNoSuchOrder
+}
+
+// SetFreeze implements operator.Client.
+func (y *yardstick) SetFreeze(context.Context, schema.Freeze) error { return errNoSuchOrder }
+
+// SetProgramme implements operator.Client.
+func (y *yardstick) SetProgramme(context.Context, schema.Programme) error { return errNoSuchOrder }
+
+// OptOut implements operator.Client.
+func (y *yardstick) OptOut(context.Context, string, schema.OptOut) error { return errNoSuchOrder }
+
+// SetMedical implements operator.Client.
+func (y *yardstick) SetMedical(context.Context, string, bool) error { return errNoSuchOrder }
+
+// ReleaseHome implements operator.Client.
+func (y *yardstick) ReleaseHome(context.Context, string, schema.Release) error { return errNoSuchOrder }

@@ -58,6 +58,9 @@ func (w *World) makeChoices() {
 		agenda.Acknowledge(i, at)
 		step, c := &w.Timeline[i], &w.choices[i]
 		c.chance = w.chance.Named("step").For(i)
+		if step.Seed != nil {
+			c.chance = w.chance.Named("seeded step").For(*step.Seed)
+		}
 		switch step.Do {
 		case scenario.CutLinks, scenario.LoseDeviceAcks, scenario.RedeliverOldPlans, scenario.RebootDevices:
 			if devices := w.devicesIn(step.Scope); step.Devices > 0 {
@@ -73,11 +76,13 @@ func (w *World) makeChoices() {
 			c.takePct(w.TransformersIn(step.Scope), step.TransformersPct)
 		case scenario.DerateTransformers:
 			c.listed = w.mostLoaded(step, w.Local(at))
-		case scenario.UnenrollHomes:
+		case scenario.UnenrollHomes, scenario.OptOutHomes, scenario.ExcludeHomes, scenario.ReleaseHomes:
 			homes := slices.DeleteFunc(w.homesIn(step.Scope), func(home int) bool { return left[home] })
 			c.take(homes, step.Homes)
 			c.list(homes)
-			mark(left, c.listed)
+			if step.Do == scenario.UnenrollHomes {
+				mark(left, c.listed)
+			}
 		case scenario.CorrectTransformerMap:
 			homes := slices.DeleteFunc(w.homesIn(step.Scope), func(home int) bool {
 				_, wrong := w.misplaced[home]
@@ -97,7 +102,7 @@ func mark(set map[int]bool, members []int) {
 }
 
 // Named returns, in rising order, what an operator must name for a timeline step: the
-// transformers that it derates, or the homes that it unenrols or puts in their true place.
+// transformers that it derates, or the homes that it is about.
 func (w *World) Named(step int) []int { return w.choices[step].listed }
 
 // mostLoaded ranks by expected load against the limit. True load would be known only to each transformer's own partition.

@@ -102,8 +102,12 @@ func (p *Partition) startLink(n *node, site *site) {
 	if s.Percent(*feeder.Spec.CellularPct) {
 		delays, loss = &p.delays[1], spec.LossPct.Cellular
 	}
+	messages := root.Named("messages")
+	if spec.Deal != 0 {
+		messages = messages.For(spec.Deal)
+	}
 	n.link = link{
-		chance: root.Named("messages"), delays: delays,
+		chance: messages, delays: delays,
 		loss: odds(loss), duplicate: odds(spec.DuplicatePct), reorder: odds(spec.ReorderPct),
 		period:    p.reports.grains(scenario.Seconds(spec.ReportIntervalS.Draw(&s))),
 		linkState: &linkState{spells: root.Named("spells"), unreachablePct: *feeder.Spec.UnreachablePct},

@@ -27,15 +27,18 @@ type call struct {
 // followOperator keeps track of when events are on.
 func (p *Partition) followOperator(step *scenario.Step) {
 	request := step.RequestID + " " + step.Event // one request may book several events
-	if step.Do == scenario.Protect || step.Expect == "error" || p.changes[request] {
+	if step.Event == "" || step.Expect == "error" || p.changes[request] {
 		return
 	}
 	if step.RequestID != "" {
 		p.changes[request] = true
 	}
-	if step.Do == scenario.CallEvent {
-		start := p.world.Instant(step.Start)
-		p.calls = append(p.calls, call{step.Event, step.Scope, step.Start.Day, start, start.Add(scenario.Minutes(float64(step.DurationMin)))})
+	if step.Do == scenario.CallEvent || step.Do == scenario.ShedTransformer {
+		start, day := p.world.Instant(step.Start), step.Start.Day
+		if step.Do == scenario.ShedTransformer {
+			start, day = p.now, p.world.Local(p.now).Day
+		}
+		p.calls = append(p.calls, call{step.Event, step.Scope, day, start, start.Add(scenario.Minutes(float64(step.DurationMin)))})
 		p.lastCall = p.now
 		return
 	}
