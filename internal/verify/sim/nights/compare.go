@@ -1,0 +1,159 @@
+package nights
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+const (
+	// surprising is the chance under which a change is put down to the code. About eight measures have enough
+	// failures to reach it, so chance alone fails under one comparison in 25.
+	surprising = 0.005
+	// keptTolerance is the share of the kept kW that a change may cost. Pairs of nights can show a far smaller loss to be real.
+	keptTolerance = 0.01
+)
+
+// Change is what became of one measure, over the nights that two records share.
+type Change struct {
+	Measure       string
+	Before, After float64
+	// Worse and Better list the seeds on which it changed.
+	Worse, Better []int64
+	// Chance is how often chance alone would move it at least so far in the same direction.
+	Chance float64
+	// Verdict is 1 if it is surely worse, -1 if it is surely better, and otherwise 0.
+	Verdict int
+}
+
+// Comparison sets one record against an earlier one, night by night.
+type Comparison struct {
+	// Paired counts the nights that both finished. Redrawn counts those that the drawer has changed since, which are left out.
+	Paired, Redrawn int
+	Changes         []Change
+}
+
+// Compare pairs the nights of two records. Any change to the planner deals each night's luck afresh, so a night near a
+// guard's limit may go either way. If the code is no worse, each night that changes is as likely to have changed
+// the other way. So a measure is worse only if few ways of turning the nights' changes round would add up to as much.
+func Compare(before, after *Record) Comparison {
+	var c Comparison
+	var pairs [][2]*Outcome
+	guards := map[string]bool{}
+	for i := range after.Nights {
+		now := &after.Nights[i]
+		at := slices.IndexFunc(before.Nights, func(o Outcome) bool { return o.Seed == now.Seed })
+		switch {
+		case at < 0 || before.Nights[at].Digest != now.Digest:
+			c.Redrawn++
+		case before.Nights[at].Unfinished == "" && now.Unfinished == "":
+			pairs = append(pairs, [2]*Outcome{&before.Nights[at], now})
+			for _, guard := range slices.Concat(before.Nights[at].Failed, now.Failed) {
+				guards[guard] = true
+			}
+		}
+	}
+	c.Paired = len(pairs)
+	for _, guard := range slices.Sorted(maps.Keys(guards)) {
+		c.Changes = append(c.Changes, change(guard, pairs, func(o *Outcome) int {
+			if slices.Contains(o.Failed, guard) {
+				return 1
+			}
+			return 0
+		}))
+	}
+	c.Changes = append(c.Changes, change("all guards", pairs, func(o *Outcome) int { return len(o.Failed) }), keptChange(pairs))
+	return c
+}
+
+func keptChange(pairs [][2]*Outcome) Change {
+	pairs = slices.DeleteFunc(slices.Clone(pairs), func(pair [2]*Outcome) bool { return pair[0].Cuts+pair[1].Cuts == 0 })
+	kept := change("kept_kw", pairs, func(o *Outcome) int { return -int(math.Round(1000 * o.KeptKW)) })
+	kept.Before, kept.After = mean(-kept.Before/1000, len(pairs)), mean(-kept.After/1000, len(pairs))
+	if math.Abs(kept.After-kept.Before) <= keptTolerance*kept.Before {
+		kept.Verdict = 0
+	}
+	return kept
+}
+
+// change compares a measure of which more is worse.
+func change(measure string, pairs [][2]*Outcome, badness func(*Outcome) int) Change {
+	c := Change{Measure: measure}
+	var differences []int
+	for _, pair := range pairs {
+		before, after := badness(pair[0]), badness(pair[1])
+		c.Before, c.After = c.Before+float64(before), c.After+float64(after)
+		differences = append(differences, after-before)
+		if after > before {
+			c.Worse = append(c.Worse, pair[0].Seed)
+		} else if after < before {
+			c.Better = append(c.Better, pair[0].Seed)
+		}
+	}
+	c.Chance = chanceOfSum(differences)
+	if c.Chance < surprising {
+		c.Verdict = int(math.Copysign(1, c.After-c.Before))
+	}
+	return c
+}
+
+// chanceOfSum returns the exact chance that the numbers, each given a random sign, add up to at least the size of their sum.
+// Where each is 1, 0 or -1, that is McNemar's exact test.
+func chanceOfSum(numbers []int) float64 {
+	chances := []float64{1} // by the total of those that get a plus
+	sum := 0
+	for _, number := range numbers {
+		size := max(number, -number)
+		next := make([]float64, len(chances)+size)
+		for total, chance := range chances {
+			next[total] += chance / 2
+			next[total+size] += chance / 2
+		}
+		chances, sum = next, sum+number
+	}
+	all, tail := len(chances)-1, 0.0
+	for _, chance := range chances[(all+max(sum, -sum))/2:] {
+		tail += chance
+	}
+	return tail
+}
+
+// Err says why the later record does not pass, if it does not.
+func (c Comparison) Err() error {
+	if c.Redrawn*3 > c.Paired {
+		return fmt.Errorf("the drawer has changed %d nights since the record, and only %d can be compared: record them again", c.Redrawn, c.Paired)
+	}
+	var worse []string
+	for _, change := range c.Changes {
+		if change.Verdict > 0 {
+			worse = append(worse, change.Measure)
+		}
+	}
+	if len(worse) > 0 {
+		return fmt.Errorf("worse than the record, beyond chance: %s", strings.Join(worse, ", "))
+	}
+	return nil
+}
+
+// Print writes a table of the changes.
+func (c Comparison) Print(w io.Writer) {
+	const mostSeeds = 8
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%d nights\trecord\tnow\tworse\tbetter\tchance\t\tworse on\n", c.Paired)
+	for _, change := range c.Changes {
+		seeds := strings.Trim(fmt.Sprint(change.Worse[:min(len(change.Worse), mostSeeds)]), "[]")
+		if len(change.Worse) > mostSeeds {
+			seeds += " ..."
+		}
+		fmt.Fprintf(table, "%s\t%g\t%g\t%d\t%d\t%.2g\t%s\t%s\n", change.Measure, change.Before, change.After, len(change.Worse), len(change.Better),
+			change.Chance, map[int]string{1: "WORSE", -1: "better"}[change.Verdict], seeds)
+	}
+	table.Flush()
+	if c.Redrawn > 0 {
+		fmt.Fprintf(w, "%d nights are left out, since the drawer has changed them.\n", c.Redrawn)
+	}
+}
