@@ -17,6 +17,7 @@ type TimeStatus struct {
 	Doubt     string     `json:"doubt,omitempty" doc:"Why it is not known, and what to do."`
 	ByWord    bool       `json:"by_word,omitempty" doc:"An administrator set it, and the clocks do not agree with it yet."`
 	Trust     ClockTrust `json:"trust" enum:"hosts,synchronised" doc:"Which clocks can give the time after all servers restart."`
+	Unchosen  bool       `json:"unchosen,omitempty" doc:"Nobody has chosen to trust the hosts, so beside plans devices must confirm their clocks."`
 	UnprovenS float64    `json:"unproven_s,omitempty" doc:"How much of it no timer has counted. Settlement and retention wait for that."`
 }
 

@@ -19,6 +19,7 @@ var doubts = map[timekeeper.Doubt]string{
 	timekeeper.BeforeLog:      "the servers' clocks are earlier than the cluster's record; correct them" + orSayIt,
 	timekeeper.Vetoed:         "devices disagree with the servers' clocks; correct the clocks" + orSayIt,
 	timekeeper.Stalled:        "every clock has jumped ahead, and no devices show whether the servers were suspended; correct the clocks" + orSayIt,
+	timekeeper.Unconfirmed:    "plans may be in force, no server's clock is synchronised, and devices do not confirm those clocks; start a time service" + orSayIt,
 }
 
 const orSayIt = ", or give the time with 'rebound cluster set-time'"
@@ -26,7 +27,7 @@ const orSayIt = ", or give the time with 'rebound cluster set-time'"
 // TimeStatus says how this server stands on the time.
 func (h *Host) TimeStatus() schema.TimeStatus {
 	status := schema.TimeStatus{Known: true}
-	h.PeekControl(func(s *control.State) { status.Trust = s.ClockTrust() })
+	h.PeekControl(func(s *control.State) { status.Trust, status.Unchosen = s.ClockTrust(), !s.ClockTrustChosen() })
 	if k := h.with.Keeper; k != nil {
 		status.Doubt, status.ByWord = doubts[k.Doubt()], k.Given()
 		if status.Known = status.Doubt == ""; status.Known {
@@ -81,7 +82,8 @@ func (h *Host) TakeWord(ctx context.Context) error {
 func (h *Host) timeLog(s *control.State) timekeeper.Log {
 	log := timekeeper.Log{
 		At: s.Swept(), Passed: s.Passed(), SynchronisedOnly: s.ClockTrust() == schema.TrustSynchronised,
-		Devices: s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy, BusyUntil: s.BusyUntil(),
+		HostsTrusted: s.ClockTrustChosen() && s.ClockTrust() == schema.TrustHosts,
+		Devices:      s.DeviceCount(), Events: s.HasEvents(), Busy: s.Busy, BusyUntil: s.BusyUntil(),
 	}
 	if word := s.Word(); word != nil {
 		log.Word = word.Number

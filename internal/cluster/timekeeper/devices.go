@@ -24,6 +24,12 @@ const (
 	deviceDelay = 3 * protocol.OneMinute
 	meterDelay  = 20 * protocol.OneMinute
 
+	// A device confirms a time only if its report is this close to it. On a sped-up clock that is at least promptOnMachines.
+	prompt           = 5 * protocol.Second
+	promptOnMachines = 250 * time.Millisecond
+	// repeatedAfter is how long those heard must repeat a time, to stand for a fleet that is too large to be heard whole.
+	repeatedAfter = 5 * protocol.OneMinute
+
 	// farFuture keeps garbage from overflowing a duration. It is in the year 2191.
 	farFuture protocol.Instant = 7e12
 )
@@ -226,7 +232,45 @@ func (p poll) vetoes() bool  { return p.against() && p.disagree >= p.fewest }
 // vetoed reports whether devices deny a time that none has borne out.
 func (c *check) vetoed(t timeline) bool {
 	p := c.poll(t.epoch)
+	if t.repeated {
+		p.disagree = count(c.heard, func(said Statement) bool { return said.At != 0 && epoch(said.At) > t.epoch+c.real(earlyBy) })
+	}
 	return p.vetoes() || c.unbacked(t) && c.mostForAnother(t.epoch) > 1+p.agree
+}
+
+// noteRepeated marks a time that most devices have taken. Those that returned with clocks of their own have had their say by then.
+func (c *check) noteRepeated(t timeline) timeline {
+	p := c.poll(t.epoch)
+	if t.stage != unopposed || !p.favours() {
+		c.repeatedSince = 0
+		return t
+	}
+	c.repeatedSince = cmp.Or(c.repeatedSince, c.timer)
+	t.repeated = t.repeated || 2*p.agree > c.log.Devices || p.agree >= enoughDevices && c.timer-c.repeatedSince >= c.real(repeatedAfter)
+	return t
+}
+
+// unconfirmed reports whether a time that would move plans has nothing for it but clocks that nobody vouches for.
+// A late report agrees with a fast clock, so only prompt ones confirm it. They must be a quarter of those with a time,
+// which one wrong device cannot make up, and outnumber those that are ahead, which no delay explains.
+func (c *check) unconfirmed(t timeline) bool {
+	if c.log.HostsTrusted || !c.unbacked(t) {
+		return false
+	}
+	var dated, confirming, ahead int
+	within := max(c.real(prompt), promptOnMachines)
+	for _, said := range c.heard {
+		if said.At == 0 || c.beforeLog(epoch(said.At)) {
+			continue
+		}
+		dated++
+		if age := t.epoch - epoch(said.At); age < -within {
+			ahead++
+		} else if age <= within {
+			confirming++
+		}
+	}
+	return confirming <= ahead || 4*confirming < dated
 }
 
 // unbacked reports whether a time that would move plans rests on unsynchronised clocks alone.
@@ -262,6 +306,10 @@ func (c *check) heardOut(p poll, waited time.Duration) bool {
 // hear moves a time on to the stage that the devices allow.
 func (c *check) hear(t timeline) timeline {
 	p := c.poll(t.epoch)
+	if t.stage < unopposed && p.heard > 0 && c.unconfirmed(t) {
+		c.firstSpoke = cmp.Or(c.firstSpoke, c.timer)
+		return t
+	}
 	// One or two devices with no clock cannot speak for the plans of the rest.
 	if tooFew := p.agree == 0 && p.heard < p.fewest && c.wary(t); t.stage >= unopposed || p.heard == 0 || p.against() || tooFew || c.forsaken(t) {
 		c.firstSpoke = 0

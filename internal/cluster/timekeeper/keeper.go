@@ -48,6 +48,8 @@ const (
 	Vetoed
 	// Stalled means that every clock has run ahead of the timers, as after a suspension.
 	Stalled
+	// Unconfirmed means that plans may be in force, and that only unsynchronised clocks speak for the time.
+	Unconfirmed
 )
 
 // epoch is what a clock read when this server's timer read zero, counted from 1970. It changes only if that clock jumps or drifts.
@@ -69,6 +71,8 @@ type timeline struct {
 	unproven, gap time.Duration
 	// word is the number of the last administrator's word that it follows, or that came before it.
 	word uint64
+	// repeated means that most devices have had it, so their reports can fall behind it only by being late.
+	repeated bool
 }
 
 // finding is the outcome of a Check.
@@ -103,6 +107,8 @@ type Keeper struct {
 	rivalSince time.Duration
 	// firstSpoke is when a device was first heard on a time that waits for them, or zero.
 	firstSpoke time.Duration
+	// repeatedSince is when most devices began to repeat an unopposed time, or zero.
+	repeatedSince time.Duration
 	// trimmed is how far wall clocks have lately moved the time, beyond a timer's drift, as of the timer's reading trimmedAt.
 	trimmed, trimmedAt time.Duration
 	// setAt is the timer's reading when the time last leapt.
@@ -211,13 +217,14 @@ type Reading struct {
 	Wall int64 `wire:"1"`
 	// Bound is how far off Wall may be, or zero unless it is synchronised.
 	Bound int64 `wire:"12,since5"`
-	// Kept is zero while the server has only a guess. The next five describe it as a timeline does.
+	// Kept is zero while the server has only a guess. The next six describe it as a timeline does.
 	Kept     int64    `wire:"2"`
 	Margin   int64    `wire:"9"`
 	Stage    uint8    `wire:"13,since5"`
 	Unproven int64    `wire:"4"`
 	Gap      int64    `wire:"14,since5"`
 	Word     uint64   `wire:"15,since5"`
+	Repeated bool     `wire:"16,since7"`
 	_        struct{} `wire:"5"`
 	// Devices and Meters are what a few of each last said.
 	Devices []Statement `wire:"10"`
@@ -230,6 +237,7 @@ func (k *Keeper) Reading() *Reading {
 	r := &Reading{Wall: int64(wall + timer), Bound: int64(k.bound()), Word: f.word}
 	if f.stage != guessed {
 		r.Kept, r.Margin, r.Stage, r.Unproven, r.Gap = int64(f.epoch+timer), int64(f.margin), uint8(f.stage), int64(f.unproven), int64(f.gap)
+		r.Repeated = f.repeated
 	}
 	if !k.jumpedSince(f) {
 		r.Devices, r.Meters = k.statements(timer)
@@ -247,8 +255,9 @@ type Peer struct {
 type Log struct {
 	// At was the cluster's time when it last recorded it, and Passed had then surely come. Both are zero in a new cluster.
 	At, Passed protocol.Instant
-	// SynchronisedOnly means that no other clock counts.
-	SynchronisedOnly bool
+	// SynchronisedOnly means that no other clock counts, and HostsTrusted that an administrator vouches for the others.
+	// With neither, an unsynchronised clock counts, but beside plans devices must confirm it.
+	SynchronisedOnly, HostsTrusted bool
 	// Word is the number of an administrator's last word, or zero. ByWord is what the time now is by that, if any timer knows its age.
 	Word   uint64
 	ByWord protocol.Instant

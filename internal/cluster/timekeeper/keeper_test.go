@@ -211,7 +211,7 @@ func TestServersThatAllStartWrongInAnEventWaitForACorrection(t *testing.T) {
 
 func TestADeviceWithNoClockIsNotToldAnUnprovenTimeBeforeOthersCanSpeak(t *testing.T) {
 	for _, c := range []struct{ busy, othersSpeak, told bool }{{false, false, true}, {false, true, false}, {true, false, false}, {true, true, false}} {
-		r := newRoom(t, 1, c.busy)
+		r := newTrustedRoom(t, 1, c.busy)
 		r.setAll(year)
 		r.restart()
 		r.run(time.Minute)
@@ -395,7 +395,7 @@ func TestWarinessEndsOnceTheDevicesThatThereAreAllowTheTime(t *testing.T) {
 		}
 	}
 	for _, denies := range []bool{false, true} {
-		r := newRoom(t, 3, true)
+		r := newTrustedRoom(t, 3, true)
 		r.setAll(time.Hour)
 		r.restart()
 		r.run(10 * time.Minute)
@@ -452,7 +452,7 @@ func TestAnOldUnprovenGapHidesNoEventFromARestart(t *testing.T) {
 
 func TestALoneDeviceEndsWarinessOnlyIfItHasAClockOfItsOwn(t *testing.T) {
 	for _, hasClock := range []bool{false, true} {
-		r := newRoom(t, 1, true)
+		r := newTrustedRoom(t, 1, true)
 		r.restart()
 		r.run(time.Minute)
 		r.keepers[0].HearDevice(0, 0)
@@ -468,7 +468,7 @@ func TestALoneDeviceEndsWarinessOnlyIfItHasAClockOfItsOwn(t *testing.T) {
 
 // A fleet with no clocks must go on. Plans keep the unproven minutes, so those must stay unproven.
 func TestDevicesWithNoClockProveNoTimeThoughTheyRepeatIt(t *testing.T) {
-	r := newRoom(t, 1, true)
+	r := newTrustedRoom(t, 1, true)
 	r.setAll(time.Hour)
 	r.restart()
 	r.run(time.Minute)

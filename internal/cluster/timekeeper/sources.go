@@ -68,7 +68,7 @@ func (k *Keeper) newCheck(last *finding, peers []Peer, servers int, log Log) *ch
 		theirs := wall{estimate{epoch(p.Wall) - read, margin}, time.Duration(p.Bound)}
 		if c.walls, c.word = append(c.walls, theirs), max(c.word, p.Word); p.Kept != 0 {
 			kept := estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}
-			c.kept = append(c.kept, timeline{kept, stage(p.Stage), time.Duration(p.Unproven), time.Duration(p.Gap), p.Word})
+			c.kept = append(c.kept, timeline{kept, stage(p.Stage), time.Duration(p.Unproven), time.Duration(p.Gap), p.Word, p.Repeated})
 			c.theirs = append(c.theirs, theirs)
 			c.anySure = c.anySure || time.Duration(p.Margin) <= c.real(protocol.ClockTolerance)
 		}
@@ -196,10 +196,10 @@ func (c *check) find() finding {
 	}
 
 	if !c.continues(t.estimate) {
-		c.setAt, c.trimmed, c.firstSpoke = c.timer, 0, 0
+		c.setAt, c.trimmed, c.firstSpoke, c.repeatedSince = c.timer, 0, 0, 0
 	}
 	t.estimate = c.trim(t.estimate)
-	if t = c.hear(t); c.timer-c.setAt >= c.real(provenAfter) {
+	if t = c.noteRepeated(c.hear(t)); c.timer-c.setAt >= c.real(provenAfter) {
 		t.stage, t.unproven, t.gap = max(t.stage, firm), 0, 0
 	}
 	switch {
@@ -207,6 +207,8 @@ func (c *check) find() finding {
 		return c.conclude(t, Unchecked)
 	case c.stalled(t):
 		return c.conclude(t, Stalled)
+	case c.unconfirmed(t) && c.firstSpoke != 0 && c.timer-c.firstSpoke >= hearingOn(c.calendar):
+		return c.conclude(t, Unconfirmed)
 	}
 	return c.conclude(t, NoDoubt)
 }
@@ -251,6 +253,7 @@ func (c *check) running() (timeline, bool) {
 	for _, t := range standing {
 		if c.agree(t.estimate, best.estimate) {
 			best.stage, best.unproven, best.word = max(best.stage, t.stage), min(best.unproven, t.unproven), max(best.word, t.word)
+			best.repeated = best.repeated || t.repeated
 		}
 	}
 	best.gap = min(best.gap, best.unproven)
@@ -283,7 +286,7 @@ func (c *check) afresh(e estimate) timeline {
 	if recorded, _ := c.showing(c.log.At); e.epoch > recorded-c.real(slack) {
 		gap = max(0, gap-c.real(c.log.At.Sub(c.log.Passed)))
 	}
-	return timeline{e, unheard, unproven, gap, c.log.Word}
+	return timeline{e, unheard, unproven, gap, c.log.Word, false}
 }
 
 // guess is what a server goes on measuring by: the commonest clock, unless that has surely passed.
@@ -329,15 +332,16 @@ func (c *check) givesWay(t timeline, clocks estimate) bool {
 	return !c.log.Busy(c.read(t.epoch)) && c.shownBy(c.counting(), t.estimate) == 0 && c.heardOut(devices, stood)
 }
 
-// forsaken reports whether a time on which nothing has been done has lost the clocks that gave it, and more devices side with them.
+// forsaken reports whether a time on which nothing has been done has lost the clocks that gave it, and more speaks for them.
 func (c *check) forsaken(t timeline) bool {
-	return c.rival != 0 && c.wary(t) && c.poll(t.epoch).agree < c.poll(c.rival).agree
+	return c.rival != 0 && c.wary(t) &&
+		(c.poll(t.epoch).agree < c.poll(c.rival).agree || c.unconfirmed(t) && !c.unconfirmed(t.moved(estimate{epoch: c.rival})))
 }
 
 // moved returns the time after a leap to another.
 func (t timeline) moved(to estimate) timeline {
 	step := to.epoch - t.epoch
-	return timeline{to, unheard, max(0, t.unproven+step), max(0, t.gap+step), t.word}
+	return timeline{to, unheard, max(0, t.unproven+step), max(0, t.gap+step), t.word, false}
 }
 
 // stalled reports whether the timers may all have stood still.

@@ -33,6 +33,11 @@ func (r *room) expectDoubt(want timekeeper.Doubt) {
 func (r *room) powerCut(outage time.Duration, clocks uint32, off time.Duration) {
 	r.now = r.now.Add(outage)
 	r.restart()
+	r.report(clocks, off)
+}
+
+// report has all devices speak for a minute, of which so many have clocks.
+func (r *room) report(clocks uint32, off time.Duration) {
 	for range 6 {
 		for who := range uint32(r.log.Devices) {
 			var at protocol.Instant
@@ -56,9 +61,9 @@ func TestAFewWrongDeviceClocksStopNothingAfterAPowerCut(t *testing.T) {
 	for _, clocks := range []uint32{1, 4, 10} {
 		for _, off := range []time.Duration{time.Hour, -10 * time.Minute} {
 			// Beside plans, unsynchronised hosts yield to devices that agree with each other: see trusted_test.go.
-			scattered := newRoom(t, 3, true)
+			scattered := newTrustedRoom(t, 3, true)
 			scattered.scatter = off / 2
-			for _, r := range []*room{scattered, newRoom(t, 3, false), newSynchronisedRoom(t)} {
+			for _, r := range []*room{scattered, newTrustedRoom(t, 3, false), newSynchronisedRoom(t)} {
 				r.powerCut(30*time.Minute, clocks, off)
 				if r.expect(0, true); r.keepers[0].Wary() || r.keepers[0].Withholds(0) {
 					t.Errorf("%d clocks that are %v off hold the others up", clocks, off)

@@ -7,10 +7,17 @@ import (
 	"northmere.example/rebound/internal/cluster/timekeeper"
 )
 
+// newTrustedRoom has hosts with no time service, whose clocks an administrator has chosen to trust.
+func newTrustedRoom(t *testing.T, servers int, busy bool) *room {
+	r := newRoom(t, servers, busy)
+	r.log.HostsTrusted = true
+	return r
+}
+
 func TestTwoRightWitnessesVetoTrustedHostsThatRestartWrong(t *testing.T) {
 	for _, ahead := range []time.Duration{time.Hour, -30 * time.Minute} {
 		for _, clocks := range []uint32{1, 2, 10} {
-			r := newRoom(t, 3, true)
+			r := newTrustedRoom(t, 3, true)
 			r.setAll(ahead)
 			r.meters = clocks == 1
 			r.powerCut(30*time.Minute, clocks, 0)
@@ -23,9 +30,9 @@ func TestTwoRightWitnessesVetoTrustedHostsThatRestartWrong(t *testing.T) {
 	}
 }
 
-// This is a limit: it is the same input as one wrong device beside right hosts.
+// It is the same input as one wrong device beside right hosts, and the administrator has said which to believe.
 func TestOneWitnessDoesNotVetoTrustedHosts(t *testing.T) {
-	r := newRoom(t, 3, true)
+	r := newTrustedRoom(t, 3, true)
 	r.setAll(time.Hour)
 	r.powerCut(30*time.Minute, 1, 0)
 	r.expect(time.Hour, true)
@@ -34,7 +41,7 @@ func TestOneWitnessDoesNotVetoTrustedHosts(t *testing.T) {
 
 func TestASlowDeviceAndALateFeedDoNotVetoRightHosts(t *testing.T) {
 	for _, late := range []time.Duration{10 * time.Minute, 18 * time.Minute, time.Hour} {
-		r := newRoom(t, 3, true)
+		r := newTrustedRoom(t, 3, true)
 		r.meters, r.metersLate = true, late
 		r.powerCut(30*time.Minute, 1, -10*time.Minute)
 		r.expect(0, true)
@@ -42,7 +49,7 @@ func TestASlowDeviceAndALateFeedDoNotVetoRightHosts(t *testing.T) {
 }
 
 func TestDevicesWithNoClockDoNotEndTheHearingOfTrustedHosts(t *testing.T) {
-	r := newRoom(t, 3, true)
+	r := newTrustedRoom(t, 3, true)
 	r.setAll(time.Hour)
 	r.restart()
 	for who := range uint32(18) {
@@ -64,7 +71,7 @@ func TestRightTrustedHostsWaitBesideDevicesThatAreWrongAlike(t *testing.T) {
 		"the plans' end": func(r *room) { r.run(8 * time.Hour) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			r := newRoom(t, 3, true)
+			r := newTrustedRoom(t, 3, true)
 			r.powerCut(30*time.Minute, 4, -10*time.Minute)
 			r.expect(0, false)
 			remedy(r)
@@ -79,7 +86,7 @@ func TestRightTrustedHostsWaitBesideDevicesThatAreWrongAlike(t *testing.T) {
 func TestAnAdministratorCanPreventOrMendAWrongTimeOnTrustedHosts(t *testing.T) {
 	for _, ahead := range []time.Duration{time.Hour, -30 * time.Minute} {
 		for _, synchronisedOnly := range []bool{false, true} {
-			r := newRoom(t, 3, true)
+			r := newTrustedRoom(t, 3, true)
 			r.log.SynchronisedOnly = synchronisedOnly
 			r.setAll(ahead)
 			if r.powerCut(30*time.Minute, 10, 0); synchronisedOnly {
@@ -94,7 +101,7 @@ func TestAnAdministratorCanPreventOrMendAWrongTimeOnTrustedHosts(t *testing.T) {
 // Expected to fail, as an open bug: see journal/bugs/two_wrong_devices_stop_right_servers.md.
 func TestTwoDevicesThatAreWrongAlikeStillStopRightTrustedHosts(t *testing.T) {
 	for _, meters := range []bool{false, true} {
-		r := newRoom(t, 3, true)
+		r := newTrustedRoom(t, 3, true)
 		r.meters = meters
 		if r.powerCut(30*time.Minute, 2, -10*time.Minute); r.keepers[0].Doubt() != timekeeper.Vetoed {
 			t.Errorf("with meters %v the fault is mended: take it out of the README's known issues", meters)

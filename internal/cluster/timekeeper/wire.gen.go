@@ -64,6 +64,11 @@ func (m *Reading) WriteWire(w *wire.Writer) {
 			w.Uint(15, uint64(m.Word))
 		}
 	}
+	if w.Has(7) {
+		if m.Repeated {
+			w.Bool(16, bool(m.Repeated))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -96,6 +101,8 @@ func (m *Reading) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Gap)
 		case 15:
 			wire.ReadUint(r, &m.Word)
+		case 16:
+			wire.ReadBool(r, &m.Repeated)
 		default:
 			r.Skip()
 		}
@@ -114,6 +121,7 @@ func (m *Reading) ClearWire() {
 	wire.Zero(&m.Stage)
 	wire.Zero(&m.Gap)
 	wire.Zero(&m.Word)
+	wire.Zero(&m.Repeated)
 }
 
 // WriteWire is for package wire.

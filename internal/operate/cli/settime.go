@@ -18,6 +18,9 @@ func writeTimeStatus(p page, t schema.TimeStatus) {
 		state = "set by an administrator"
 	}
 	trusted := map[schema.ClockTrust]string{schema.TrustHosts: "the hosts' own, synchronised or not", schema.TrustSynchronised: "only synchronised ones"}
+	if t.Unchosen {
+		trusted[t.Trust] = "the hosts' own; while plans may be in force, only if they are synchronised or devices confirm them"
+	}
 	p.line("Time: %s", state)
 	p.line("Clocks trusted after a restart of all servers: %s", trusted[t.Trust])
 }

@@ -148,7 +148,7 @@ declare namespace API {
   interface SubstationRating { limit_kw?: number; name: string }
   interface Temperature { at: string; outdoor_c: number }
   interface Ticket { ticket: string }
-  interface TimeStatus { by_word?: boolean; doubt?: string; known: boolean; trust: 'hosts' | 'synchronised'; unproven_s?: number }
+  interface TimeStatus { by_word?: boolean; doubt?: string; known: boolean; trust: 'hosts' | 'synchronised'; unchosen?: boolean; unproven_s?: number }
   interface TimeTrust { trust: 'hosts' | 'synchronised' }
   interface TimeWord { force?: boolean; now?: string; server?: string }
   interface Transformer { at_risk_kw: number; at_risk_min: number; derated?: boolean; feeder: string; homes: number; id: string; imported_limit_kw?: number; limit_kw: number; load_kw: number; load_source?: 'meter' | 'estimate' | 'forecast'; meter_at?: string; meter_stale?: boolean; meter_state?: 'missing' | 'live' | 'stale' | 'frozen' | 'dark' | 'unconfirmed' | 'faulty'; nameplate_kw: number; over_without_event?: boolean; peak_at?: string; peak_high_kw?: number; peak_kw: number; region?: string; shard: number; version?: number; weather_zone?: string }

@@ -81,6 +81,10 @@ func (p *part) run(ctx context.Context) (run *judge.Run, tally *judge.Tally, err
 	p.admin.Prefer(p.server())
 	var room *desk
 	if p.Index == 0 {
+		// Real hosts would have a time service, which knows nothing of a simulated clock.
+		if err := p.admin.TrustClocks(ctx, schema.TimeTrust{Trust: schema.TrustHosts}); err != nil {
+			return nil, nil, err
+		}
 		if room, err = newDesk(ctx, p); err != nil {
 			return nil, nil, err
 		}
