@@ -54,6 +54,9 @@ type Server struct {
 func Open(config Config) (*Server, error) {
 	s := &Server{config: config, Clock: newClock(config.Clock)}
 	boot, up := clock.Uptime()
+	if boot != 0 { // a simulation skips time by moving its start, which no uptime counts
+		boot += uint64(config.Clock.Start)
+	}
 	s.Host = New(Surroundings{
 		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,

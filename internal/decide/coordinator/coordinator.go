@@ -116,15 +116,17 @@ func (k *Coordinator) TrustClock(trusted bool, unproven protocol.Millis) {
 
 // redate corrects the changes that were dated by clocks which have proved to be wrong.
 func (k *Coordinator) redate() {
-	found := !k.suspect && !k.wary
-	lags := k.state.Lags(k.now, found, k.ages)
+	if k.suspect || k.wary {
+		return
+	}
+	lags := k.state.Lags(k.now, k.ages)
 	if len(lags) > 0 && k.timer >= k.lagAt {
 		k.lagAt = k.timer + lostAfter
 		for _, lag := range lags {
 			k.propose(lag)
 		}
 	}
-	if !found || len(lags) > 0 || k.timer < k.redateAt {
+	if len(lags) > 0 || k.timer < k.redateAt {
 		return
 	}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(append(k.state.Misdated(k.now), k.state.Undated()...)))) {

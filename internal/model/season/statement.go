@@ -16,6 +16,8 @@ type Tenancy struct {
 	ByClock bool `wire:"1360,since6"`
 	// Import, unless zero, names the import that made it, on a time that is still in doubt.
 	Import uint64 `wire:"1361,since6"`
+	// Prolongs means that it corrects the date of the change before it. Its Account is whoever had the home until that change.
+	Prolongs bool `wire:"740,since7"`
 }
 
 // Payee says whom a home's earnings go to.
@@ -57,7 +59,7 @@ func Succeed(former []Tenancy, present string, from protocol.Minute) []Tenancy {
 // neither date is in doubt or both move together. A home's first account is paid for all its past.
 func End(former []Tenancy, ended Tenancy) []Tenancy {
 	for i := len(former) - 1; i >= 0 && former[i].Until >= ended.Until && former[i].Import == ended.Import; i-- {
-		former, ended.Account = former[:i], former[i].Account
+		former, ended.Account, ended.Prolongs = former[:i], former[i].Account, former[i].Prolongs
 	}
 	if ended.Account == "" && len(former) == 0 {
 		return nil
@@ -73,6 +75,27 @@ func Redate(former []Tenancy, from protocol.Minute) []Tenancy {
 	return Succeed(former[:len(former)-1], former[len(former)-1].Account, from)
 }
 
+// Correct is Redate where dates may be in doubt. The change that is corrected is then kept, since the accounts that it
+// overruled had the home only if it proves to have come after them.
+func Correct(former []Tenancy, from protocol.Minute) []Tenancy {
+	if last := len(former) - 1; last > 0 && former[last].Prolongs && !former[last].ByClock {
+		former = former[:last]
+	}
+	if !slices.ContainsFunc(former, func(t Tenancy) bool { return t.Import != 0 }) {
+		return Redate(former, from)
+	}
+	return append(slices.Clip(former), Tenancy{Account: lastReplaced(former), Until: from, Prolongs: true})
+}
+
+// lastReplaced returns the account that had the home until its last change.
+func lastReplaced(former []Tenancy) string {
+	if len(former) == 0 {
+		return ""
+	}
+	payee := Payee{Former: former}
+	return payee.At(former[len(former)-1].Until - 1)
+}
+
 // Move returns a home's former accounts, once each change that a clock dated is as mend gives it.
 // proven are the imports whose dates have just become sure.
 func Move(former []Tenancy, mend func(Tenancy) Tenancy, proven []uint64) (mended []Tenancy, moved bool) {
@@ -80,6 +103,9 @@ func Move(former []Tenancy, mend func(Tenancy) Tenancy, proven []uint64) (mended
 		return former, false
 	}
 	for _, t := range former {
+		if t.Prolongs {
+			t.Account = lastReplaced(mended)
+		}
 		switch {
 		case !t.ByClock:
 			mended = append(mended, t)

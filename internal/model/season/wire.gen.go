@@ -440,6 +440,11 @@ func (m *Tenancy) WriteWire(w *wire.Writer) {
 	if m.Until != 0 {
 		w.Int(2, int64(m.Until))
 	}
+	if w.Has(7) {
+		if m.Prolongs {
+			w.Bool(740, bool(m.Prolongs))
+		}
+	}
 	if w.Has(6) {
 		if m.ByClock {
 			w.Bool(1360, bool(m.ByClock))
@@ -460,6 +465,8 @@ func (m *Tenancy) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Account)
 		case 2:
 			wire.ReadInt(r, &m.Until)
+		case 740:
+			wire.ReadBool(r, &m.Prolongs)
 		case 1360:
 			wire.ReadBool(r, &m.ByClock)
 		case 1361:
@@ -474,6 +481,7 @@ func (m *Tenancy) ReadWire(r *wire.Reader) {
 func (m *Tenancy) ClearWire() {
 	wire.Zero(&m.Account)
 	wire.Zero(&m.Until)
+	wire.Zero(&m.Prolongs)
 	wire.Zero(&m.ByClock)
 	wire.Zero(&m.Import)
 }

@@ -175,6 +175,7 @@ func TestACorrectedDatePaysNoAccountThatNeverHeldTheHome(t *testing.T) {
 	}{
 		"mistyped": {}, "mistyped in doubt": {unproven: hour},
 		"booked": {booked: true}, "booked in doubt": {booked: true, provenLater: true, unproven: hour},
+		"booked, and still in doubt": {booked: true, unproven: hour},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := street(t)
@@ -195,5 +196,26 @@ func TestACorrectedDatePaysNoAccountThatNeverHeldTheHome(t *testing.T) {
 			moved := imported.Add(24 * hour).Minute()
 			c.wantChangeBetween(moved-1, moved)
 		})
+	}
+}
+
+func TestACorrectedDateKeepsAnAccountThatProvesToHaveHeldTheHome(t *testing.T) {
+	const hour = protocol.Hour
+	c := street(t)
+	c.sync("home_id,account_number|c,first")
+	slip, moved, imported := c.now, c.now.Add(hour), c.now.Add(14*hour)
+	c.sync("home_id,account_number,account_from|c,old," + moved.Time().Format(time.RFC3339))
+	c.sweepAt(imported, 0, 0)
+	c.sweepAt(slip, 0, 0)
+	c.changeAccount(0)
+	for _, from := range []protocol.Instant{imported.Add(9 * hour), imported.Add(24 * hour)} {
+		c.importAccounts("home_id,account_number,account_from|c,new,"+from.Time().Format(time.RFC3339), 0)
+	}
+	c.sweepAt(imported.Add(2*hour), 0, 2*hour)
+	left := imported.Add(24 * hour).Minute()
+	c.wantChangeBetween(moved.Minute(), left)
+	c.wantChangeBetween(left-1, left)
+	if payee, _, _ := c.state.Directory.Payee("c"); payee.At(moved.Minute()-1) != "first" {
+		t.Errorf("the first account is lost: %+v", payee)
 	}
 }

@@ -216,6 +216,8 @@ func formerAfter(payee season.Payee, account string, row *grid.HomeRow, now prot
 			return former[:last]
 		}
 		return former
+	case row.AccountFrom != 0 && level.Has(wire.Format7):
+		return season.Correct(payee.Former, row.AccountFrom)
 	case raised && row.AccountFrom != 0:
 		return season.Redate(payee.Former, row.AccountFrom)
 	}

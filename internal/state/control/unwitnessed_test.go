@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/state/control"
@@ -129,6 +130,12 @@ func TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes(t *testin
 				c.settle()
 				right.settle()
 				got, want, held := c.event(1), right.event(1), c.shardOf("f0-t0").state.Event(1)
+				if restarts { // the change is dated up to the time for which homes could not hear of it
+					if late := got.End.Sub(want.End); late < 0 || late > unheard.Duration() && got.End.After(c.now.Time()) || held.End.Start().Time() != got.End || held.Undated {
+						t.Errorf("%s after %v and a restart: it ends at %v, and should at %v", name, after.Duration(), got.End, want.End)
+					}
+					continue
+				}
 				if got.End != want.End || got.Cancelled != want.Cancelled || !slices.Equal(got.Promises, want.Promises) || held.End.Start().Time() != want.End || held.Undated {
 					t.Errorf("%s after %v: got %+v, and want %+v", name, after.Duration(), got, want)
 				}
@@ -165,5 +172,30 @@ func TestAChangeOnRightClocksKeepsItsDateOrElseGetsTheLatestThatItCanHave(t *tes
 		if got := c.event(1); got.End != want.End || got.Revision != want.Revision || c.shardOf("f0-t0").state.Event(1).Undated {
 			t.Errorf("got %+v, and want %+v", got, want)
 		}
+		bounded := func(e schema.Entry) bool { return strings.Contains(e.Action.Detail, "no timer shows when") }
+		if rows := c.actionsOf(schema.VerbReassess); slices.ContainsFunc(rows, bounded) != restarts {
+			t.Errorf("with restarts %v, the record says %+v", restarts, rows)
+		}
+	}
+}
+
+func TestASecondWrongTimeAndARestartEraseNoMinuteOfACancelledCut(t *testing.T) {
+	const behind = 20 * protocol.OneMinute
+	c := loaded(t)
+	c.call(smallCall("first"))
+	c.now = c.now.Add(70 * protocol.OneMinute)
+	made := c.now
+	c.coordinator.SetWary(true)
+	if err := c.reviseUnwitnessed(-behind, schema.ChangeRequest{Cancel: true}); err != nil {
+		t.Fatal(err)
+	}
+	c.now = made.Add(-behind / 2)
+	c.step()
+	c.settle()
+	c.now, c.restarts, c.timer = made, c.restarts+1, 0
+	c.failOver()
+	c.step()
+	if c.settle(); !c.event(1).End.Equal(made.Time()) {
+		t.Errorf("it was cancelled at %v, and ends at %v", made.Time(), c.event(1).End)
 	}
 }

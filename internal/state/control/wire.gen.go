@@ -2515,6 +2515,11 @@ func (m *Lag) WriteWire(w *wire.Writer) {
 	if m.By != 0 {
 		w.Int(3, int64(m.By))
 	}
+	if w.Has(7) {
+		if m.Lost {
+			w.Bool(740, bool(m.Lost))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2527,6 +2532,8 @@ func (m *Lag) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Revision)
 		case 3:
 			wire.ReadInt(r, &m.By)
+		case 740:
+			wire.ReadBool(r, &m.Lost)
 		default:
 			r.Skip()
 		}
@@ -2538,6 +2545,7 @@ func (m *Lag) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.Revision)
 	wire.Zero(&m.By)
+	wire.Zero(&m.Lost)
 }
 
 // WriteWire is for package wire.
@@ -6250,6 +6258,11 @@ func (m *dating) WriteWire(w *wire.Writer) {
 	if m.lag != 0 {
 		w.Int(2, int64(m.lag))
 	}
+	if w.Has(7) {
+		if m.lost {
+			w.Bool(740, bool(m.lost))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -6262,6 +6275,8 @@ func (m *dating) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 2:
 			wire.ReadInt(r, &m.lag)
+		case 740:
+			wire.ReadBool(r, &m.lost)
 		default:
 			r.Skip()
 		}
@@ -6272,6 +6287,7 @@ func (m *dating) ReadWire(r *wire.Reader) {
 func (m *dating) ClearWire() {
 	m.proposed.ClearWire()
 	wire.Zero(&m.lag)
+	wire.Zero(&m.lost)
 }
 
 // WriteWire is for package wire.
