@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/patch"
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
@@ -44,6 +45,8 @@ type bequest struct {
 	kept   kept
 	models *forecast.Saved
 	totals []byte
+	// shelved has the totals from before leaps of the time.
+	shelved [][]byte
 	// unread is why its rows could not be read, and damaged why they could not be decoded.
 	unread, damaged error
 }
@@ -65,6 +68,9 @@ func Inherit(state *shard.State, scan record.Scanner, loans map[int32]*Loan, now
 		section, b := state.Sections[i], &from.sections[i]
 		saved := section.Saved(now)
 		models := saved.Models
+		if state.Level.Has(wire.Format7) {
+			b.shelved = section.ShelvedTotals(now)
+		}
 		if b.totals = saved.Totals; saved.Kept.Links > 0 {
 			if models, b.unread = saved.Kept.Read(scan, uint32(i)); b.unread == nil {
 				b.kept = kept{saved.Kept, models}
@@ -91,7 +97,7 @@ func (o *Owner) restoreLearning(from Inheritance) {
 	for i, b := range from.sections {
 		s := o.sections[i]
 		o.models.RestoreSaved(b.models)
-		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.Restore(b.totals))
+		o.modelsLost = errors.Join(o.modelsLost, b.damaged, o.book.RestoreAmong(b.totals, b.shelved))
 		s.kept, s.savedAt = b.kept, o.models.AsOf(s.stored().Feeder)
 		o.learnedAt, s.inherited = max(o.learnedAt, s.savedAt), s.savedAt != 0
 	}

@@ -30,6 +30,8 @@ var evening = protocol.InstantOf(time.Date(2027, 1, 18, 21, 0, 0, 0, time.UTC))
 
 // rig is one shard with an owner, a follower that sees only encoded commands, and real devices in simple houses.
 type rig struct {
+	// wrongBy is how far now is ahead of the devices' timers.
+	wrongBy protocol.Millis
 	testing.TB
 	now             protocol.Instant
 	term, index, id uint64
@@ -158,7 +160,7 @@ func (r *rig) boot(h *home) {
 	}
 }
 
-func (r *rig) timer() protocol.Millis                       { return r.now.Sub(evening) }
+func (r *rig) timer() protocol.Millis                       { return r.now.Sub(evening) - r.wrongBy }
 func (r *rig) minute(ahead protocol.Minute) protocol.Minute { return r.now.Minute() + ahead }
 
 // run lets some minutes pass.

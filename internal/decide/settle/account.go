@@ -34,6 +34,10 @@ type account struct {
 	// offered is the most that its devices could give, of those that have had plans for it or may have.
 	offered    float32    `wire:"-"`
 	bystanders bystanders `wire:"1460,since6"`
+	// weighed has the checksums of the saves from before leaps that it follows on from, or has been weighed against.
+	weighed []uint32 `wire:"740,since7"`
+	// leapt says that the time has leapt forward past its start. If the clocks were wrong, that gap looks like a great reduction.
+	leapt bool `wire:"741,since7"`
 	// apart is as SetApart last gave it.
 	apart map[string]bool `wire:"-"`
 }

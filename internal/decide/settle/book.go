@@ -86,7 +86,8 @@ type Book struct {
 	bySlot []*entry
 	now    protocol.Instant // of the last Tick
 	// unproven is how much of now may not have passed.
-	unproven protocol.Millis
+	unproven   protocol.Millis
+	leftBehind []leftBehind
 }
 
 // Source is where a Book gets readings and baselines. A *forecast.Models is one.
@@ -203,7 +204,9 @@ func (b *Book) Tick(now protocol.Instant, held forecast.Held) {
 	for _, s := range b.sheets {
 		since := s.through
 		if s.through = b.now.Minute(); slices.ContainsFunc(s.accounts, func(a *account) bool { return !a.final }) {
+			s.noteLeap(since)
 			b.tickSheet(s, since, held)
+			b.weighLeftBehind(s)
 			booked = append(booked, s)
 		}
 	}

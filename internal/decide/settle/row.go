@@ -50,6 +50,8 @@ type row struct {
 	// perNeed is the baseline that each unit of need would have had, as far as perNeedAt.
 	perNeed   float32          `wire:"1766,since6"`
 	perNeedAt protocol.Instant `wire:"1767,since6"`
+	// adopted says that another save saw its whole cut. What the device has done on this time says nothing of that.
+	adopted bool `wire:"740,since7"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -87,6 +89,9 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 			continue
 		}
 		r := e.row(a.ID)
+		if r.adopted {
+			continue
+		}
 		r.handedOn = r.handedOn && e.handing(s.through.Start())
 		if e.at.Minute() <= a.End {
 			e.watchCut(r, &a.Event, sample, roll, held(e.slot))

@@ -100,7 +100,7 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 func (r *row) part(e *entry, a *account) Part {
 	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted || r.unproven, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
 	byCut := a.byCut || !a.final
-	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil
+	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil && !r.adopted
 	return Part{Served: r.served && !r.late, Since: e.since, After: byCut && e.since >= a.End.Start(), Terms: terms, Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh,

@@ -197,6 +197,20 @@ func (m *account) WriteWire(w *wire.Writer) {
 	if m.missed != 0 {
 		w.Int(203, int64(m.missed))
 	}
+	if w.Has(7) {
+		if len(m.weighed) > 0 {
+			at := w.Begin(740)
+			for i := range m.weighed {
+				w.PutUint(uint64(m.weighed[i]))
+			}
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		if m.leapt {
+			w.Bool(741, bool(m.leapt))
+		}
+	}
 	if w.Has(5) {
 		{
 			at := w.Enter(840)
@@ -283,6 +297,13 @@ func (m *account) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 203:
 			wire.ReadInt(r, &m.missed)
+		case 740:
+			rows := wire.Extend(&m.weighed, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 741:
+			wire.ReadBool(r, &m.leapt)
 		case 840:
 			end := r.Enter()
 			m.doubt.ReadWire(r)
@@ -311,6 +332,8 @@ func (m *account) ClearWire() {
 	wire.Zero(&m.share)
 	wire.Zero(&m.refed)
 	wire.Zero(&m.missed)
+	wire.Zero(&m.weighed)
+	wire.Zero(&m.leapt)
 	m.doubt.ClearWire()
 	wire.Zero(&m.byCut)
 	m.bystanders.ClearWire()
@@ -824,6 +847,11 @@ func (m *row) WriteWire(w *wire.Writer) {
 	if m.distrusted {
 		w.Bool(540, bool(m.distrusted))
 	}
+	if w.Has(7) {
+		if m.adopted {
+			w.Bool(740, bool(m.adopted))
+		}
+	}
 	if w.Has(5) {
 		if m.unproven {
 			w.Bool(760, bool(m.unproven))
@@ -916,6 +944,8 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.lingers)
 		case 540:
 			wire.ReadBool(r, &m.distrusted)
+		case 740:
+			wire.ReadBool(r, &m.adopted)
 		case 760:
 			wire.ReadBool(r, &m.unproven)
 		case 840:
@@ -964,6 +994,7 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.through)
 	wire.Zero(&m.lingers)
 	wire.Zero(&m.distrusted)
+	wire.Zero(&m.adopted)
 	wire.Zero(&m.unproven)
 	wire.Zero(&m.late)
 	wire.Zero(&m.handedOn)

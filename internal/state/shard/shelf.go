@@ -133,3 +133,14 @@ func (s *State) MayReturn(now protocol.Instant) bool {
 		})
 	})
 }
+
+// ShelvedTotals returns those of the saves from before leaps, counting the last if the present is such a leap.
+func (s *Section) ShelvedTotals(now protocol.Instant) (totals [][]byte) {
+	for _, save := range s.Shelf() {
+		totals = append(totals, save.Totals)
+	}
+	if s.Leapt(now) {
+		totals = append(totals, s.Totals)
+	}
+	return totals
+}
