@@ -81,7 +81,7 @@ func newFollower(boot Boot) (Follower, error) {
 	f.beginPickup(boot)
 	f.resumeTurns(boot)
 	if boot.PowerLost != 0 && !boot.Again && len(f.memory.Notes) < maxPowerCutNotes {
-		f.note(boot.Timer, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
+		f.note(boot.Timer-boot.PowerBackFor, protocol.Note{Kind: protocol.NotePowerCut, At: boot.PowerLost})
 	}
 	f.save()
 	return f, nil

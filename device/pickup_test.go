@@ -50,6 +50,22 @@ func TestAPickupRunsItsCourseWhateverTheDeviceKnowsOfTheTime(t *testing.T) {
 	}
 }
 
+// The dispatcher charges a pickup's turns from the time in the note.
+func TestAHostThatIsSlowToStartDatesTheReturnOfPowerAsItsScheduleDoes(t *testing.T) {
+	r := newRig(t)
+	r.offer(standing(1, 0))
+	r.timer = 200 * protocol.OneMinute
+	boot := Boot{Timer: r.timer, Tick: tick, Store: &r.disk, Memory: r.disk.Memory, PowerLost: (zero + 20).Start(), PowerBackFor: 5*protocol.OneMinute - 30*protocol.Second}
+	var err error
+	if r.Heater, err = NewHeater(heatPump, boot); err != nil {
+		t.Fatal(err)
+	}
+	r.sync(0, 0)
+	if notes := r.disk.Memory.Notes; len(notes) != 1 || notes[0].Until != zero+196 {
+		t.Errorf("it noted %+v, and the power came back in minute %d", notes, zero+195)
+	}
+}
+
 func TestOnlyAPowerCutInItsStandbyStartsAPickup(t *testing.T) {
 	r := newPickup(t, false)
 	r.expectUntil(215, chilly, 3000)

@@ -31,6 +31,28 @@ It had never run protection. Its first 500 seeds found these, each of which the 
 
 Five more were faults in the judge's new count, which kept a pickup after a take-over or an override had ended it.
 
+## Where the count differed from the device
+
+Two outages in one morning, with overrides and devices that ignore their plans, overbooked on 9 seeds of 15. Three causes were traced. We then read the device's code beside the ledger's, and wrote two seeded comparisons: real devices against the charged turns, and a twin that lives a minute at a time against the charged debts.
+
+| Difference | Found by | Rule from format 7 |
+|---|---|---|
+| A device that ignores its caps counts as overridden, so its pickup was dropped. So was that of a released home whose release had not arrived | The scenario; reading | Every outage under a plan that stood by is charged |
+| A plan that takes over had no debt of its own, and the schedule's course hid its first cap. A car's first cap brings 12 hours | The scenario | The schedule's course has that debt too, and the plan's keeps its own |
+| An override ended in the dark. With no clock the device thought itself overridden, and began no pickup. The ledger was sure of one, so a plan took over its turns unchecked | The scenario | The pickup of a device that has ever been overridden is doubted until its mode confirms it |
+| The same, where the override's note came with the outage's | Reading | The same |
+| A restart ends a pickup, and makes no note | Reading | The owner commits a doubt when the mode shows it |
+| A silent device was charged only for its acknowledged plan's schedule, and lost any earlier pickup to the presumed one | Reading | It is charged for all of them |
+| An acknowledgement can overtake an outage's note, behind 16 others. The plan is then gone, and nothing was charged | Reading | Rated power, until a plan names the cut |
+| A hub counts its turns from its boot, but dated the return of power by its program's start | Reading | The note has the schedule's own date |
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What shows that a device is in its pickup? | The ledger's own record of overrides; the device's Fallback note; its mode | Its mode. The record cannot tell when a device last had a clock. The note is not in the conformance test, is the same for a fallback with no clock, and says nothing of a restart |
+| Who acts on a doubt? | The planner, on its copy; the log | The log. A doubted take-over is checked against the caps and a sure one against the turns, so neither check implies the other, and the ledger would refuse what the planner had fitted |
+| Is a restart's debt counted up to the take-over? | Always; not in its last three minutes, if the pickup is sure | The second. Always made a plan that only repeats the turns catch up some minutes longer, so full streets refused it: in the owner's rig the load then reached 59.7 kW on a limit of 54 |
+| Charge devices in touch that have yet to tell? | Yes; no | No. They tell within minutes, or fall silent and are then charged. A device that got its first schedule after the outage would be charged for nothing |
+
 ## What a feeder will draw
 
 The forecast runs the planner's own stores by the minute. Figures are its peak against the truth, for 240 homes.

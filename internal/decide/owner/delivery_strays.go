@@ -31,6 +31,9 @@ func (o *Owner) findStrays() {
 		if o.relapsed(slot) {
 			find(shard.Relapses)
 		}
+		if cause, shown := o.keepsPickup(slot); shown {
+			find(cause)
+		}
 	}
 	if len(stray.Findings) > 0 {
 		o.propose(&stray, nil)
@@ -50,6 +53,21 @@ func (o *Owner) strayed(slot grid.Slot) shard.Cause {
 		return shard.Disobeys
 	}
 	return shard.OnCourse
+}
+
+// keepsPickup returns what a device's latest report shows of the pickup that it is charged for, if it has one and that shows anything.
+// With no clock, a device has the same mode in its plan's fallback as in a pickup.
+func (o *Owner) keepsPickup(slot grid.Slot) (cause shard.Cause, shown bool) {
+	if account := o.state.Account(slot); account == nil || account.Pickup == nil {
+		return 0, false
+	}
+	switch latest := o.models.Latest(slot); latest.Mode {
+	case protocol.ModeFloor:
+		return 0, false
+	case protocol.ModeFallback:
+		return shard.FollowsPickup, !latest.Clockless
+	}
+	return shard.LeavesPickup, true
 }
 
 // relapsed reports whether a device has been held since its resident overrode. One that was reset, and took a new plan at once, never denies an acknowledgement.

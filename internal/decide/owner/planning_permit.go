@@ -132,6 +132,7 @@ func (s replanned) Read(position int, into *planner.Transformer) {
 	if into.Recovering = !ordered || into.Closed || unsure; into.Recovering {
 		into.Ledger = new(ledger.Ledger)
 		state.Withdrawable(into.Ledger, t, new(ledger.Booking), now)
+		into.Ledger = state.Wary(into.Ledger, now)
 	}
 	into.LastCutEnd = s.lastCutEnd(t)
 	into.Trusted = s.owner.transformers[s.members[position]].trusted

@@ -71,6 +71,7 @@ func (s *section) read(supposed *shard.Event, position int, into *planner.Transf
 		into.Ledger = new(ledger.Ledger)
 		o.state.Cautious(into.Ledger, t, new(ledger.Booking), o.now.Minute())
 	}
+	into.Ledger = o.state.Wary(into.Ledger, o.now.Minute())
 	for _, i := range o.transformers[index].homes {
 		stored := &o.state.Homes[i]
 		home := into.AddHome(&stored.Home, o.burden(stored))

@@ -140,6 +140,9 @@ func newCourse(p *protocol.Plan, owed WattMinutes) course {
 // enter moves to minute m, and returns the next minute in which the device's state changes.
 func (c *course) enter(d *debtor, m protocol.Minute) protocol.Minute {
 	next := min(c.caps.advance(m), c.discharge.advance(m))
+	if c.begins > m {
+		next = min(next, c.begins) // in a pickup's course, that may be no step of the caps
+	}
 	c.owed, c.catchUp, c.rate = min(c.owed, d.most), 0, d.discharging(c.discharge.watts)
 	if c.caps.watts != protocol.Free {
 		c.rate += d.capped(c.caps.watts)
@@ -171,8 +174,10 @@ func (c *course) pass(d *debtor, from, until protocol.Minute) {
 // owedUnder returns what the device owes as minute m begins, if it has followed p.
 func (a *Account) owedUnder(p *protocol.Plan, m protocol.Minute) WattMinutes {
 	owed := a.owedUnderCaps(p, m)
-	if following := a.Following(p, a.OwedAt); following != p {
-		owed = max(owed, a.owedUnderCaps(following, m))
+	if a.PickupEndUnder(p) > a.OwedAt {
+		for r := range a.Pickup.Rotas {
+			owed = max(owed, a.owedUnderCaps(a.pickingUp(p, r.Turns, r.Back), m))
+		}
 	}
 	if a.PickupEndUnder(p) > m {
 		owed = max(owed, a.debtor(a.Normal).swing) // as under a plan that took over then

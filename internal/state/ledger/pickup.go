@@ -23,10 +23,45 @@ type Pickup struct {
 	Undated bool `wire:"1573,since6"`
 	// ColdUntil is when the home will have got over earlier power cuts, or zero.
 	ColdUntil protocol.Minute `wire:"1574,since6"`
+	// Doubted means that the device has told of the power cut, but that an override or a restart may have put it back on its caps.
+	Doubted bool `wire:"1710,since7"`
+	// Others are the schedules that the device may be following in place of this one.
+	Others []Rota `wire:"1711,since7"`
+	// FullDebt is false only in a pickup that began below format 7. Those leave out the debt of the caps of any plan that takes over.
+	FullDebt bool `wire:"1712,since7"`
+
+	// alone is set in a copy that supposes no restart, and so charges the schedule in place of the caps.
+	alone bool `wire:"-"`
+}
+
+// Rota is a schedule's turns, and the return of power from which they count.
+type Rota struct {
+	Back  protocol.Minute   `wire:"1"`
+	Turns protocol.Fallback `wire:"2"`
+}
+
+// End returns the minute from which the schedule has surely run its length.
+func (r Rota) End() protocol.Minute { return r.Back + r.Turns.Until + 1 }
+
+// Rotas yields every schedule that the device may be following.
+func (p *Pickup) Rotas(yield func(Rota) bool) {
+	if yield(Rota{p.Back, p.Turns}) {
+		slices.Values(p.Others)(yield)
+	}
+}
+
+func (p *Pickup) longest() (end protocol.Minute) {
+	for r := range p.Rotas {
+		end = max(end, r.End())
+	}
+	return end
 }
 
 // BriefCut is the length under which a power cut leaves nobody cold.
 const BriefCut protocol.Minute = 15
+
+// takeOverLead is the notice that a plan which takes over gives its device.
+const takeOverLead protocol.Minute = 3
 
 // WarmingTime is how long homes have to be warm again after a longer one.
 const WarmingTime protocol.Minute = 5 * 60
@@ -52,8 +87,8 @@ func StandingBy(p *protocol.Pickup, until protocol.Minute) *protocol.Pickup {
 	return &shorter
 }
 
-// Presumed reports whether only the device's neighbours have told of the cut.
-func (p *Pickup) Presumed() bool { return p.Told == 0 }
+// Presumed reports whether the device may be in no pickup after all: only its neighbours have told of the cut, or it is doubted.
+func (p *Pickup) Presumed() bool { return p.Told == 0 || p.Doubted }
 
 // PickUp charges the device for some turns from the return of its power, and for the heat that it went without.
 func (a *Account) PickUp(p Pickup, now protocol.Minute) {
@@ -63,7 +98,7 @@ func (a *Account) PickUp(p Pickup, now protocol.Minute) {
 		from = max(from, a.Pickup.Back)
 	}
 	a.Owed = min(max(a.Owed, d.swing)+energy(d.needs, max(0, p.Back-from)), d.most)
-	p.Until = p.Back + p.Turns.Until + 1
+	p.Until = p.longest()
 	a.Pickup = &p
 }
 
@@ -72,9 +107,23 @@ func (a *Account) Redate(back, now protocol.Minute) {
 	if a.Pickup.Back != back && a.PickupEnd() > now {
 		a.advance(now)
 		p := *a.Pickup
-		p.Back, p.Until = back, back+p.Turns.Until+1
+		p.Others = slices.Clone(p.Others)
+		for i := range p.Others {
+			if p.Others[i].Back == p.Back {
+				p.Others[i].Back = back
+			}
+		}
+		p.Back = back
+		p.Until = p.longest()
 		a.Pickup = &p
 	}
+}
+
+// DoubtPickup says whether the device may have left its pickup. That changes no charge, only the room that a take-over needs.
+func (a *Account) DoubtPickup(doubted bool) {
+	p := *a.Pickup
+	p.Doubted = doubted
+	a.Pickup = &p
 }
 
 // PickupEndUnder returns when the device's pickup ends if it holds p, or zero.
@@ -118,12 +167,12 @@ func (a *Account) Following(p *protocol.Plan, now protocol.Minute) *protocol.Pla
 	if a.PickupEndUnder(p) <= now {
 		return p
 	}
-	return a.pickingUp(p, a.Pickup.Back)
+	return a.pickingUp(p, a.Pickup.Turns, a.Pickup.Back)
 }
 
-// pickingUp returns p with the pickup's turns, counted from a minute.
-func (a *Account) pickingUp(p *protocol.Plan, from protocol.Minute) *protocol.Plan {
-	plan, turns := *p, a.Pickup.Turns
+// pickingUp returns p with a schedule's turns, counted from a minute.
+func (a *Account) pickingUp(p *protocol.Plan, turns protocol.Fallback, from protocol.Minute) *protocol.Plan {
+	plan := *p
 	plan.Caps = Rewrite(p.Caps, from, max(from, min(a.PickupEndUnder(p), from+turns.Until)), func(m protocol.Minute, _ protocol.Watts) protocol.Watts {
 		return a.pickupDraw(turns, m-from)
 	})
@@ -140,13 +189,25 @@ func (a *Account) pickupDraw(turns protocol.Fallback, elapsed protocol.Minute) p
 
 // appendCourses appends each way in which the device may go under p.
 func (a *Account) appendCourses(courses []course, p *protocol.Plan, owed WattMinutes, now protocol.Minute) []course {
-	own := newCourse(p, owed)
-	if end := a.PickupEndUnder(p); end > now {
-		// The power came back part of the way through a minute, so each turn reaches into one more.
-		late := newCourse(a.pickingUp(p, a.Pickup.Back+1), 0)
-		own.debtless, late.debtless = end < a.Pickup.Until, true
-		courses = append(courses, newCourse(a.Following(p, now), owed), late)
+	own, end := newCourse(p, owed), a.PickupEndUnder(p)
+	if end <= now {
+		return append(courses, own)
 	}
+	for r := range a.Pickup.Rotas {
+		following := newCourse(a.pickingUp(p, r.Turns, r.Back), owed)
+		if a.Pickup.FullDebt {
+			following.begins = own.begins // the schedule comes first, but the plan's first cap still brings its debt
+		}
+		if courses = append(courses, following); a.Pickup.alone {
+			return courses
+		}
+		// The power came back part of the way through a minute, so each turn reaches into one more.
+		late := newCourse(a.pickingUp(p, r.Turns, r.Back+1), 0)
+		late.debtless = true
+		courses = append(courses, late)
+	}
+	// Just before a take-over, a restart could change the debt by only minutes. Charging for that would leave no room for a plan that only repeats the turns.
+	own.debtless = end < a.Pickup.Until && (!a.Pickup.FullDebt || end <= now+takeOverLead && !a.Pickup.Presumed())
 	return append(courses, own)
 }
 
@@ -187,6 +248,10 @@ func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (
 		follower.Pickup = nil // it may be in none, so the turns of one give it no room
 	case p.Pickup == nil:
 		return e, false // an exclusion waits for nobody's pickup
+	case a.Pickup.FullDebt:
+		alone := *a.Pickup
+		alone.alone = true
+		follower.Pickup = &alone
 	default:
 		follower, p = a.following(d.From), a.Following(p, d.From)
 	}

@@ -16,6 +16,7 @@ func WireMessages() []wire.Message {
 		new(Headroom),
 		new(Ledger),
 		new(Pickup),
+		new(Rota),
 		new(Sure),
 	}
 }
@@ -418,6 +419,26 @@ func (m *Pickup) WriteWire(w *wire.Writer) {
 			w.Int(1574, int64(m.ColdUntil))
 		}
 	}
+	if w.Has(7) {
+		if m.Doubted {
+			w.Bool(1710, bool(m.Doubted))
+		}
+	}
+	if w.Has(7) {
+		if len(m.Others) > 0 {
+			for i := range m.Others {
+				at := w.Begin(1711)
+				m.Others[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(7) {
+		if m.FullDebt {
+			w.Bool(1712, bool(m.FullDebt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -440,6 +461,15 @@ func (m *Pickup) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Undated)
 		case 1574:
 			wire.ReadInt(r, &m.ColdUntil)
+		case 1710:
+			wire.ReadBool(r, &m.Doubted)
+		case 1711:
+			next := wire.Next(r, &m.Others)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 1712:
+			wire.ReadBool(r, &m.FullDebt)
 		default:
 			r.Skip()
 		}
@@ -455,6 +485,43 @@ func (m *Pickup) ClearWire() {
 	wire.Zero(&m.Told)
 	wire.Zero(&m.Undated)
 	wire.Zero(&m.ColdUntil)
+	wire.Zero(&m.Doubted)
+	wire.Zero(&m.Others)
+	wire.Zero(&m.FullDebt)
+}
+
+// WriteWire is for package wire.
+func (m *Rota) WriteWire(w *wire.Writer) {
+	if m.Back != 0 {
+		w.Int(1, int64(m.Back))
+	}
+	{
+		at := w.Enter(2)
+		(*public.Fallback)(&m.Turns).WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rota) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Back)
+		case 2:
+			end := r.Enter()
+			(*public.Fallback)(&m.Turns).ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rota) ClearWire() {
+	wire.Zero(&m.Back)
+	(*public.Fallback)(&m.Turns).ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -18,6 +18,9 @@ const (
 	Overrides
 	// Relapses is only a finding too: the device follows a plan in its resident's override, so it must have forgotten that.
 	Relapses
+	// LeavesPickup and FollowsPickup are only findings too: the device's mode shows whether it is in the pickup that it is charged for.
+	LeavesPickup
+	FollowsPickup
 )
 
 // Astray marks a device that follows no plan. Until its plans end it is charged as if it were overridden.
@@ -53,6 +56,9 @@ func (s *State) Strays(slot grid.Slot, cause Cause, now protocol.Minute) bool {
 	if account == nil || cause == OnCourse {
 		return account != nil && d.Astray.Cause != OnCourse
 	}
+	if cause == LeavesPickup || cause == FollowsPickup {
+		return s.misjudgesPickup(account, cause == FollowsPickup, now)
+	}
 	if cause == Overrides {
 		return account.Acknowledged() != nil && account.Acknowledged().End() > now && d.FreedUntil()+overrun < now
 	}
@@ -69,6 +75,10 @@ func (s *Stray) apply(a *applier) error {
 		}
 		if a.result.Devices = append(a.result.Devices, f.Slot); f.Cause == Overrides {
 			a.presumeOverride(f)
+			continue
+		}
+		if f.Cause == LeavesPickup || f.Cause == FollowsPickup {
+			a.Account(f.Slot).DoubtPickup(f.Cause == LeavesPickup)
 			continue
 		}
 		if f.Cause == Relapses {

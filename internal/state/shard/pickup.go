@@ -16,6 +16,7 @@ func (a *applier) pickUp(account *ledger.Account, p ledger.Pickup) {
 	if account.Pickup != nil && a.Level.Has(wire.Format6) {
 		p.ColdUntil = account.Pickup.Recovered()
 	}
+	p.FullDebt = a.Level.Has(wire.Format7)
 	account.PickUp(p, a.now)
 }
 
@@ -32,14 +33,68 @@ func (a *applier) takePickups(account *ledger.Account, s *Statement) (began bool
 		if d := &a.Devices[s.Slot]; note.Kind == protocol.NotePowerCut && plan != nil && lost < plan.Standby() && d.releasedFrom(plan) && a.Level.Has(wire.Format6) {
 			d.release(back + plan.Pickup.Turns.Until) // only now is it known when its hold would have ended
 		}
-		stoodBy := plan != nil && 0 < lost && lost < plan.Standby() && a.Devices[s.Slot].OverriddenUntil <= back
-		// Below format 5 no plan is booked with a pickup, but a device may send one back after a restore.
-		if note.Kind == protocol.NotePowerCut && stoodBy && back+protocol.LongestPickup > a.now && a.Level.Has(wire.Format5) {
-			a.pickUp(account, ledger.Pickup{Lost: lost, Back: back, Told: back, Turns: plan.Pickup.Turns})
-			began = true
+		if note.Kind == protocol.NotePowerCut && 0 < lost && back+protocol.LongestPickup > a.now {
+			began = a.takePickup(account, s, note.Plan, ledger.Pickup{Lost: lost, Back: back, Told: back}) || began
 		}
 	}
 	return began
+}
+
+// takePickup charges for a power cut that a device has told of, if the plan that it then held may have stood by.
+func (a *applier) takePickup(account *ledger.Account, s *Statement, held protocol.Version, cut ledger.Pickup) (began bool) {
+	plan, d := account.Plan(held), &a.Devices[s.Slot]
+	stoodBy := plan != nil && cut.Lost < plan.Standby()
+	switch later := account.Acknowledged(); {
+	case !a.Level.Has(wire.Format7):
+		// Below format 5 no plan is booked with a pickup, but a device may send one back after a restore.
+		if !stoodBy || d.OverriddenUntil > cut.Back || !a.Level.Has(wire.Format5) {
+			return false
+		}
+		cut.Turns = plan.Pickup.Turns
+	case stoodBy:
+		// An override leaves a device in no pickup. But one that is only counted as overridden has its schedule, and one with no
+		// clock does not know that its override is over. So it is charged either way, and its mode will show which it is.
+		overrides := func(note protocol.Note) bool { return note.Kind == protocol.NoteOverride }
+		cut.Turns, cut.Doubted = plan.Pickup.Turns, d.OverriddenUntil != 0 || slices.ContainsFunc(s.Notes, overrides)
+	case 0 < held && held < account.Held && later != nil && later.Pickup != nil && !sameCut(account.Pickup, &cut):
+		// The note was queued behind many others, and an acknowledgement has overtaken it. Its turns may be any.
+		cut.Turns, cut.Told = protocol.Fallback{On: 1, Period: 1, Until: protocol.LongestPickup}, 0
+	default:
+		return false
+	}
+	a.pickUp(account, cut)
+	return true
+}
+
+// presumePickup charges a silent device for a power cut that its neighbours have had, under each plan that it may have held.
+// If it was spared the cut, it is still in any earlier pickup.
+func (a *applier) presumePickup(account *ledger.Account, lost, back protocol.Minute) {
+	var rotas []ledger.Rota
+	for _, plan := range append([]*protocol.Plan{account.Acknowledged()}, account.Unanswered()...) {
+		if plan == nil || plan.Pickup == nil || lost >= plan.Standby() || plan != account.Acknowledged() && !a.Level.Has(wire.Format7) {
+			continue
+		}
+		if r := (ledger.Rota{Back: back, Turns: plan.Pickup.Turns}); !slices.Contains(rotas, r) {
+			rotas = append(rotas, r)
+		}
+	}
+	if len(rotas) == 0 {
+		return
+	}
+	if account.PickupEnd() > a.now && a.Level.Has(wire.Format7) {
+		for r := range account.Pickup.Rotas {
+			if r.End() > a.now {
+				rotas = append(rotas, r)
+			}
+		}
+	}
+	a.pickUp(account, ledger.Pickup{Lost: lost, Back: back, Turns: rotas[0].Turns, Others: append([]ledger.Rota(nil), rotas[1:]...)})
+}
+
+// misjudgesPickup reports whether a device's word on whether it follows its schedule would change the state.
+func (s *State) misjudgesPickup(account *ledger.Account, follows bool, now protocol.Minute) bool {
+	p := account.Pickup
+	return p != nil && p.Told != 0 && p.Doubted == follows && account.PickupEnd() > now+Notice && s.Level.Has(wire.Format7)
 }
 
 // recoverPickup charges a pickup whose note only the lost cluster had. All that is known of its power cut is when that ended.
@@ -60,14 +115,36 @@ func (a *applier) sharePickups(transformers []int32) {
 		accounts := a.Transformers[t].Ledger.Accounts
 		cut, common := a.commonCut(accounts)
 		for i := 0; common && i < len(accounts); i++ {
-			switch account, plan := &accounts[i], accounts[i].Acknowledged(); {
+			switch account := &accounts[i]; {
 			case sameCut(account.Pickup, &cut):
 				account.Redate(cut.Back, a.now)
-			case a.Unavailable.Has(account.Slot) && plan != nil && plan.Pickup != nil && cut.Lost < plan.Standby():
-				a.pickUp(account, ledger.Pickup{Lost: cut.Lost, Back: cut.Back, Turns: plan.Pickup.Turns})
+			case a.Unavailable.Has(account.Slot):
+				a.presumePickup(account, cut.Lost, cut.Back)
 			}
 		}
 	}
+}
+
+// Wary returns the ledger to plan on. Below format 7 that is a copy with two of that format's charges, so that the planner
+// leaves room which replicas do not yet demand: each pickup's full debt, and the pickups of devices that count as overridden.
+func (s *State) Wary(l *ledger.Ledger, now protocol.Minute) *ledger.Ledger {
+	if s.Level.Has(wire.Format7) || !slices.ContainsFunc(l.Accounts, func(a ledger.Account) bool { return a.PickupEnd() > now }) {
+		return l
+	}
+	wary := *l
+	wary.Accounts = slices.Clone(l.Accounts)
+	cut, _ := s.commonCut(l.Accounts)
+	for i := range wary.Accounts {
+		a := &wary.Accounts[i]
+		if plan := a.Acknowledged(); !sameCut(a.Pickup, &cut) && s.Devices[a.Slot].Astray.Cause == Disobeys && plan != nil && cut.Told != 0 && cut.Lost < plan.Standby() {
+			a.PickUp(ledger.Pickup{Lost: cut.Lost, Back: cut.Back, Turns: plan.Pickup.Turns}, now)
+		}
+		if a.Pickup != nil {
+			a.Pickup = new(*a.Pickup)
+			a.Pickup.FullDebt = true
+		}
+	}
+	return &wary
 }
 
 func sameCut(p, last *ledger.Pickup) bool {
@@ -75,23 +152,23 @@ func sameCut(p, last *ledger.Pickup) bool {
 }
 
 // commonCut returns the last power cut that a device has told of, and whether most have or are silent.
-func (a *applier) commonCut(accounts []ledger.Account) (last ledger.Pickup, common bool) {
+func (s *State) commonCut(accounts []ledger.Account) (last ledger.Pickup, common bool) {
 	for i := range accounts {
 		if p := accounts[i].Pickup; p != nil && p.Told > last.Told {
 			last = *p
 		}
 	}
-	if last.Presumed() {
+	if last.Told == 0 {
 		return last, false
 	}
 	var shared int
 	var told []protocol.Minute
 	for i := range accounts {
 		p := accounts[i].Pickup
-		if sameCut(p, &last) || a.Unavailable.Has(accounts[i].Slot) {
+		if sameCut(p, &last) || s.Unavailable.Has(accounts[i].Slot) {
 			shared++
 		}
-		if sameCut(p, &last) && !p.Presumed() {
+		if sameCut(p, &last) && p.Told != 0 {
 			told = append(told, p.Told)
 		}
 	}
