@@ -184,8 +184,20 @@ func (s *site) headroomFell(now protocol.Minute) bool {
 
 // reserveCatchUp adds what an outcome expects of devices that are catching up to a site's committed reserve.
 // A block that two steps share gets the lesser figure, since each step's turns were fitted beside its own.
+//
+// The outcome may be of plans that are yet to be granted, and the ledger has fitted its turns beside the catching up of those
+// that are. So while that bound holds, only homes that an override or a release has freed take room from booked turns.
 func (r *round) reserveCatchUp(s *site, expected *allocate.Outcome) {
-	room, k := &s.Headroom, 0
+	room, k, now := &s.Headroom, 0, r.now.Minute()
+	var freed []ledger.Debt
+	for i := range s.Units {
+		if u := &s.Units[i]; u.Overriding {
+			freed = append(freed, u.FirstDebt)
+			freed[len(freed)-1].Begin()
+		}
+	}
+	booked := &r.draft
+	booked.Open(s.view.Ledger, *room, s.normal(), now, min(room.Until(), s.view.Ledger.End()))
 	for i := range room.Reserve {
 		from := room.From + protocol.Minute(i)*ledger.Block
 		for k+1 < len(r.Steps) && r.Boundary(k+1, s.Phase) <= from {
@@ -195,7 +207,16 @@ func (r *round) reserveCatchUp(s *site, expected *allocate.Outcome) {
 		for j := k + 1; j < len(r.Steps) && r.Boundary(j, s.Phase) < from+ledger.Block; j++ {
 			extra = min(extra, expected.CatchUp[j])
 		}
-		room.Reserve[i] += measure.Watts(extra)
+		kept, unbooked := measure.Watts(extra), protocol.Watts(0)
+		for j := range freed {
+			unbooked += freed[j].Free(min(ledger.Block, from+ledger.Block-now))
+		}
+		for m := max(from, now); m < min(from+ledger.Block, booked.Until()); m++ {
+			if booked.Granted[m-now] > 0 && booked.Spare[m-now] >= 0 {
+				kept = min(kept, max(0, booked.Room[m-now])+unbooked)
+			}
+		}
+		room.Reserve[i] += kept
 	}
 }
 
