@@ -167,9 +167,13 @@ const ReasonRestorePending = "restore_pending"
 // ReasonUnplanned is the Reason of a transformer whose feeder was still being planned when the call had to be decided.
 const ReasonUnplanned = "not_planned_in_time"
 
+// ReasonRefused is the Reason of a transformer whose first plans the ledger refused, since it changed while they were made.
+const ReasonRefused = "booking_refused"
+
 // Logs of formats 3 and 4 put these words into the state, so those that have been released must stay as they are.
 var reasonWords = map[string]string{
 	ReasonUnplanned:        "the servers were still planning, and will add what they can to the event",
+	ReasonRefused:          "its homes or its limit changed while the call was being planned",
 	"load":                 "all the load that can be cut is being cut",
 	"comfort":              "homes would grow too cold, or catch up too late",
 	"transformer_headroom": "the transformer lacks the room to repay a deeper cut",

@@ -257,6 +257,8 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 		e.take(d, s.freeze.Frozen, c.At.Minute())
 	} else {
 		e.decision, e.reason = d.judge(e.round(), &e.order, s.freeze.Frozen, c.At.Minute())
+		// Entries with no Answer were written before this code had words.
+		e.reason = strings.ReplaceAll(e.reason, schema.ExplainReason(schema.ReasonRefused), schema.ReasonRefused)
 		if shown, firm := e.call.ShownKW, min(d.Offer.Firm, e.round().Asked()).KW(); e.decision != schema.Refused && !schema.AsShown(shown, firm) {
 			e.decision, e.reason = schema.Refused, fmt.Sprintf("It would now give %s, and not the %s that was shown. Look at the new figures, and call it again.", megawatts(firm), megawatts(*shown))
 		}

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/record"
+	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -116,8 +118,12 @@ func (a *applier) putHome(row grid.Home) {
 		a.Homes = append(a.Homes, Home{Transformers: []int32{transformer}})
 		home = &a.Homes[len(a.Homes)-1]
 	}
+	distant := home.Standing == Enrolled && a.differsOnlyBeyondReach(home.Home, row)
 	home.Home, home.Standing, home.Handover = row, Enrolled, nil
 	a.result.Homes = append(a.result.Homes, a.homes[row.ID])
+	if distant {
+		return // plans that are being made for its transformer still stand
+	}
 	if home.Behind() != transformer {
 		if from, to := a.Transformers[home.Behind()], a.Transformers[transformer]; from.Section != to.Section {
 			a.addShares(a.takeShares(home, func(e *Event) bool { return a.InScope(&e.Order, transformer) }), transformer)
@@ -132,6 +138,19 @@ func (a *applier) putHome(row grid.Home) {
 		}
 	}
 	a.changed(transformer)
+}
+
+// differsOnlyBeyondReach reports whether a home's new row changes only opt-outs that no plan made now could meet.
+func (a *applier) differsOnlyBeyondReach(was, is grid.Home) bool {
+	if slices.Equal(was.OptOuts, is.OptOuts) || !a.Level.Has(wire.Format7) {
+		return false
+	}
+	// A pickup may begin until the end of its standby.
+	unreached := func(s grid.Span) bool {
+		return s.Until <= a.now || s.From >= a.now+protocol.LongestStandby+protocol.LongestPickup
+	}
+	was.OptOuts, is.OptOuts = was.OptOuts.Without(unreached), is.OptOuts.Without(unreached)
+	return was.Equal(is)
 }
 
 func (a *applier) putDevice(row grid.Device) {

@@ -7,10 +7,8 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
-
-// ReasonRefused is the reason for a transformer whose booking was refused on apply.
-const ReasonRefused = "booking_refused"
 
 // Promise is a section's answer to a revision of an order. It goes with the Book that has the first plans for it.
 // It can only add: what the section has promised for other minutes, and to other events, stays as it is, and no minute gets less.
@@ -152,5 +150,5 @@ func (p *Promise) withdraw(a *applier, section int32, part *Part) {
 	c.Whole = false
 	c.Promised = c.Promised.Over(commitment.Flat(c.Cut, commitment.Watts(part.Firm)))
 	c.Limits = slices.DeleteFunc(slices.Clone(c.Limits), func(l Limit) bool { return l.Transformer == part.Transformer })
-	c.Limits = append(c.Limits, Limit{Transformer: part.Transformer, Asked: part.Asked, Reason: ReasonRefused})
+	c.Limits = append(c.Limits, Limit{Transformer: part.Transformer, Asked: part.Asked, Reason: schema.ReasonRefused})
 }

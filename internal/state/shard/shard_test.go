@@ -15,6 +15,7 @@ import (
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 const (
@@ -168,7 +169,7 @@ func TestRefusedBookingLowersTheOffer(t *testing.T) {
 	book := r.booking("b", turn)
 	book.Promise = &shard.Promise{Order: shard.Order{Event: 2, Revision: 1, Start: now + 10, End: turn}, Firm: 1500, Reserve: true}
 	r.try(book)
-	if c := r.Event(2).Commitment(0); c.Promised.At(now+10) != 500 || c.Limits[0].Reason != shard.ReasonRefused {
+	if c := r.Event(2).Commitment(0); c.Promised.At(now+10) != 500 || c.Limits[0].Reason != schema.ReasonRefused {
 		t.Errorf("%+v", c)
 	}
 }
@@ -191,6 +192,18 @@ func TestBookingPlannedBeforeAChangeIsRefused(t *testing.T) {
 		}
 		if !errors.Is(result.Err, shard.ErrStale) {
 			t.Errorf("after a %s: %v", name, result.Err)
+		}
+	}
+}
+
+func TestOnlyAnOptOutWithinReachOutdatesABooking(t *testing.T) {
+	for ahead, outdates := range map[protocol.Minute]bool{protocol.Horizon: true, 5 * protocol.Horizon: false} {
+		r := newReplica(t)
+		book, row := r.booking("a", turn), r.FindHome("b").Home
+		row.OptOuts = grid.Spans{{From: now + ahead, Until: now + ahead + 60}}
+		r.must(&shard.Enrol{Fleet: grid.Fleet{Homes: []grid.Home{row}}})
+		if refused := r.try(book).Refused; len(refused) > 0 != outdates || len(r.FindHome("b").OptOuts) != 1 {
+			t.Errorf("with an opt-out %d minutes ahead, the refusals are %v", ahead, refused)
 		}
 	}
 }
