@@ -11,15 +11,11 @@ import (
 	"northmere.example/rebound/internal/cluster/migrate/format3/record"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
 	oldcontrol "northmere.example/rebound/internal/cluster/migrate/old/control"
-	oldforecast "northmere.example/rebound/internal/cluster/migrate/old/forecast"
 	oldrecord "northmere.example/rebound/internal/cluster/migrate/old/record"
 	oldreplica "northmere.example/rebound/internal/cluster/migrate/old/replica"
-	oldsettle "northmere.example/rebound/internal/cluster/migrate/old/settle"
 	oldshard "northmere.example/rebound/internal/cluster/migrate/old/shard"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/cluster/replica/store"
-	"northmere.example/rebound/internal/decide/forecast"
-	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/protocol"
 )
 
@@ -76,8 +72,6 @@ func TestEveryOldFieldHasAPlace(t *testing.T) {
 		"handover":  errOf(convertHandover(codec.Append(nil, filled[oldshard.Handover]()))),
 		"limits":    errOf(convert[control.Limits](filled[oldcontrol.Limits]())),
 		"record":    errOf(convert[record.Block](filled[oldrecord.Block]())),
-		"models":    errOf(convert[forecast.Saved](filled[oldforecast.Saved]())),
-		"totals":    errOf(convert[settle.Saved](filled[oldsettle.Sheet]())),
 		"identity":  errOf(convert[store.Identity](filled[oldreplica.Identity]())),
 		"roster":    errOf(convert[core.Roster](filled[oldreplica.Roster]())),
 		"amendment": errOf(convert[core.Amendment](filled[oldreplica.Amendment]())),

@@ -80,10 +80,8 @@ func TestAHomeThatMovedUnderAnEarlyReleaseHasOneSettlementRow(t *testing.T) {
 			Accounts: []oldsettle.Account{{ID: 1, Feeder: "elm", Start: 100, End: 160}},
 			Entries:  []oldsettle.Entry{{Home: "h", Transformer: transformer, Rows: []oldsettle.Row{{Event: 1, Baseline: kWh, Served: true}}}},
 		}
-		converted, err := convertSheet(codec.Append(nil, &sheet))
-		check(t, err)
 		book := settle.New(forecast.New(), noRoll{})
-		check(t, book.Restore(converted))
+		check(t, book.Restore(convertSheet(codec.Append(nil, &sheet))))
 		homes, parts := book.Settlements(1, nil)
 		rows, moved = rows+len(homes), append(moved, parts...)
 	}

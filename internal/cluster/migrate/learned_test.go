@@ -4,10 +4,19 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/migrate/old/codec"
+	oldforecast "northmere.example/rebound/internal/cluster/migrate/old/forecast"
 	oldsettle "northmere.example/rebound/internal/cluster/migrate/old/settle"
+	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/settle"
 )
+
+func TestFullSavesOfEarlyFormatsAreReadToday(t *testing.T) {
+	stamp := unsigned(1, wire.Format4)
+	check(t, wire.Decode(join(stamp, writeModels(filled[oldforecast.Saved]())), new(forecast.Saved)))
+	check(t, wire.Decode(join(stamp, writeSheet(filled[oldsettle.Sheet]())), new(settle.Saved)))
+}
 
 func TestFinalRowsOfEarlyFormatsReadAsTheyDid(t *testing.T) {
 	const kWh = 60_000
@@ -19,11 +28,7 @@ func TestFinalRowsOfEarlyFormatsReadAsTheyDid(t *testing.T) {
 		Accounts: []oldsettle.Account{{ID: 1, Feeder: "elm", Start: 100, End: 160, Final: true}},
 		Entries:  []oldsettle.Entry{device("gave", 2, 0, true), device("gave", 1, 3, false), device("unlucky", 1, 1.5, true)},
 	}
-	converted, err := convertSheet(codec.Append(nil, &sheet))
-	if err != nil {
-		t.Fatal(err)
-	}
-	book, err := settle.Open(converted)
+	book, err := settle.Open(convertSheet(codec.Append(nil, &sheet)))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,9 +14,9 @@
 //     leader of a later release begins. Every replica converts its state there.
 //
 // The other files each convert one concept. Fields are carried over by name (carry.go), so a
-// new field that may start as zero needs nothing here. A field of an owner's saves that is renamed, moved or
+// new field that may start as zero needs nothing here. A field of the store or the roster that is renamed, moved or
 // removed needs a rule, and TestEveryOldFieldHasAPlace fails until it has one. A rule may
-// depend on nothing but the value that it is given, or replicas would differ.
+// depend on nothing but the value that it is given, or replicas would differ. Owners' saves are written as bytes (learned.go).
 package migrate
 
 import (

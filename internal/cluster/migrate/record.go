@@ -8,7 +8,7 @@ import (
 // convertRecordRow converts a shard's row, which is a block of history or a final settlement.
 func convertRecordRow(key, value []byte) ([]byte, error) {
 	if old.IsSettlement(key) {
-		return convertSheet(value)
+		return convertSheet(value), nil
 	}
 	return reencode[record.Block](value, new(old.Block))
 }

@@ -49,10 +49,13 @@ type Week [7 * 48]uint8
 type Twin struct {
 	At, SettledAt, DarkUntil protocol.Minute
 	Setpoint                 float32
-	Phases                   [5]struct {
-		Indoor, Walls float32
-		On            bool
-	}
+	Phases                   [5]Phase
+}
+
+// Phase is the twin at one point of its thermostat's cycle.
+type Phase struct {
+	Indoor, Walls float32
+	On            bool
 }
 
 // Code implements codec.Coder.

@@ -34,13 +34,19 @@ type WeekHour struct {
 type Mean struct{ Value, Count float32 }
 
 // DayOfLoad is the last day's load, by quarter of an hour.
-type DayOfLoad [97]struct {
+type DayOfLoad [97]Block
+
+// Block is one quarter of an hour of it.
+type Block struct {
 	Start protocol.Minute
 	Load  Mean
 }
 
 // Profile relates a value to the outdoor temperature, for each hour of the day.
-type Profile [24]struct {
+type Profile [24]ProfileHour
+
+// ProfileHour is one hour of it.
+type ProfileHour struct {
 	Weight, Outdoor, Value                            float32
 	OutdoorOutdoor, OutdoorValue, ValueValue, Freedom float32
 }
