@@ -1,8 +1,8 @@
 # After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans
 
-- **Status:** open
+- **Status:** fixed
 - **Found by:** [the design review](../design-review.md), from reading
-- **How it showed:** It has not been run on the old program. Devices send back plans with pickups and episodes, which are logged at format 4. 982751f3 knows neither, so its replica would differ.
-- **Cause:** A plan is stored in the devices' encoding, which no format level governs. That encoding is the same in 046e874a as today, so going back to that release drops nothing from a plan.
-- **Considered, and not built:** Logging the plan without those parts hides from the ledger a schedule that still holds the home. Raising the level with such an entry would stop every server that is not yet upgraded, at one device's word.
-- **Test:** `TestFormat4StillStoresAPickupThatItsReleaseWouldDrop` in internal/state/shard expects it
+- **How it showed:** It was never run on the old program. Devices send back plans with pickups and episodes, which were logged at format 4. 982751f3 knows neither, so its replica would have differed.
+- **Cause:** A plan is stored in the devices' encoding, which no format level governs.
+- **Fix:** [No cluster runs below level 6](../leaving-old-levels.md). An older backup is raised as it is restored, before any device is heard, and 982751f3 refuses the result.
+- **Test:** `TestStoredBackupsAreRestored` and `TestABackupOfAnEarlierReleaseIsRestored` in internal/server

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/internal/state/shard"
@@ -246,5 +247,19 @@ func TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored(t
 	}
 	if r.metered(150, streetOther); len(r.planEnds()) > 0 || len(r.refused) > 0 {
 		t.Errorf("%d homes are still held, and the ledger refused %d bookings", len(r.planEnds()), len(r.refused))
+	}
+}
+
+func TestAFloorThatWasTightenedBeforeAnUpgradeReachesAPickupAfterIt(t *testing.T) {
+	r := newRoomyStandingStreet(t, 30)
+	r.state.Level, r.follower.Level = wire.Format5, wire.Format5
+	r.cutPower(60, r.homes...)
+	h := r.homes[19]
+	r.metered(5, streetOther)
+	r.edit(h, func(row *grid.Home) { row.FloorBelow = 80 })
+	r.metered(5, streetOther)
+	r.state.Level, r.follower.Level = wire.Format6, wire.Format6
+	if r.metered(10, streetOther); h.store.Memory.Plan.FloorBelow != 80 {
+		t.Errorf("it holds %v", h.store.Memory.Plan)
 	}
 }
