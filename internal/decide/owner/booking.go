@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/decide/planner/compile"
 	"northmere.example/rebound/internal/decide/planner/resource"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -63,6 +64,9 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 		if part.Basis, part.Booking.Grants = from.transformers[p.Transformer].basis, nil; part.Basis == s.owner.state.Transformers[part.Transformer].Basis {
 			part.Booking.Grants = s.issue(into, &part, p.Booking.Grants, cutEnd)
 		} // or else its accounts may have moved, and the log will refuse the part
+		if into == book {
+			part.Rolls = s.rolls(&part, promise)
+		}
 		if into == book && promise == nil && len(part.Booking.Grants) == 0 && s.owner.state.Barred(s.owner.state.Transformers[part.Transformer], s.owner.now.Minute()) {
 			continue // the log would refuse it
 		}
@@ -78,6 +82,29 @@ func (s *section) book(from *footing, orders []planner.Order, proposals []planne
 		s.answering = s.answering || promise != nil
 		s.propose(recovery)
 	}
+}
+
+// rolls names the devices that a part books for a cut, and that are not on its roll yet.
+func (s *section) rolls(part *shard.Part, promise *shard.Promise) *shard.Rolls {
+	o, rolls := s.owner, new(shard.Rolls)
+	for _, g := range part.Booking.Grants {
+		slot := o.state.Transformers[part.Transformer].Ledger.Accounts[g.Account].Slot
+		applies := commitment.Span{From: max(g.Plan.Start(), o.now.Minute()), Until: g.Plan.End()}
+		for _, id := range g.For {
+			var cut commitment.Span
+			switch e := o.state.Event(id); {
+			case e != nil && e.Planned.Has(slot):
+			case promise != nil && promise.Order.Event == id:
+				cut = promise.Order.Cut()
+			case e != nil && e.Stage == shard.Admitted:
+				cut = e.Cut()
+			}
+			if max(cut.From, applies.From) < min(cut.Until, applies.Until) {
+				rolls.Add(id, slot)
+			}
+		}
+	}
+	return rolls
 }
 
 // submit proposes a booking that was made on the state as it is now.

@@ -9,7 +9,6 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
-	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -126,41 +125,8 @@ func (r roll) Role(slot grid.Slot, event protocol.EventID) settle.Role {
 	if e == nil {
 		return settle.Role{}
 	}
-	role := settle.Role{Planned: e.Planned.Has(slot), Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
-	for _, recall := range r.givenUp(slot, e) {
-		if account := r.state.Account(slot); recall.Outdates(account.Held) && r.passesTo(e, recall) && settle.Restrains(account.Acknowledged(), e.Start, e.End) {
-			old := r.Role(slot, recall.Event)
-			role = settle.Role{Planned: role.Planned || old.Planned, Armed: role.Armed || old.Armed, Overrode: role.Overrode || old.Overrode}
-		}
-	}
-	return role
-}
-
-// givenUp returns what may have passed to an event, which may be nil, of a device's other cuts.
-func (r roll) givenUp(slot grid.Slot, e *shard.Event) []permit.GivenUp {
-	if e == nil || e.Replaces == 0 || r.state.Account(slot) == nil {
-		return nil
-	}
-	return r.state.Permit(slot, r.now.Minute()).GivenUp
-}
-
-// passesTo reports whether some minutes of a recall were not given up, but went by amendments to an event, which may be nil.
-// A device that never heard of that makes the new event's cut with the old one's plan.
-func (r roll) passesTo(e *shard.Event, recall permit.GivenUp) bool {
-	if e == nil || !e.Cut().Overlaps(commitment.Span{From: recall.From, Until: recall.Until}) {
-		return false
-	}
-	for e != nil && e.Replaces != recall.Event {
-		e = r.state.Event(e.Replaces)
-	}
-	return e != nil
-}
-
-func (r roll) Serves(slot grid.Slot, plan *protocol.Plan, event protocol.EventID) bool {
-	events := r.state.EventsOf(slot, plan.Version)
-	return slices.Contains(events, event) || slices.ContainsFunc(r.givenUp(slot, r.state.Event(event)), func(recall permit.GivenUp) bool {
-		return recall.Outdates(plan.Version) && slices.Contains(events, recall.Event) && r.passesTo(r.state.Event(event), recall)
-	})
+	line := r.state.Line(e, slot)
+	return settle.Role{Planned: line.Place != shard.NotOnRoll, Armed: line.Armed, Overrode: line.Overrode}
 }
 
 func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute) bool {

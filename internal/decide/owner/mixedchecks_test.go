@@ -26,7 +26,7 @@ func (x *mix) pass(minutes int) {
 		for i, h := range x.homes {
 			load[i/mixHomes] += h.drawn * 60 / 1000
 			if slices.ContainsFunc(x.state.Events, func(e *shard.Event) bool {
-				return e.Planned.Has(grid.Slot(i)) && e.Start < min(e.End, x.minute(0)) && x.minute(0) <= e.End+shard.Notice
+				return e.OnRoll(grid.Slot(i)) && e.Start < min(e.End, x.minute(0)) && x.minute(0) <= e.End+shard.Notice
 			}) {
 				x.coldest[i] = min(x.coldest[i], h.indoor, 20.3)
 			} else if h.indoor < x.coldest[i]-waitingForTurn && !x.Failed() {
@@ -55,7 +55,7 @@ func (x *mix) checkRolls() {
 		}
 		rows := x.view(owner.Query{Settlement: e.Event}).Settlement
 		for i, h := range x.homes {
-			counted := e.Planned.Has(grid.Slot(i))
+			counted := e.OnRoll(grid.Slot(i))
 			if paid := slices.ContainsFunc(rows, func(row schema.Settlement) bool { return row.Home == h.id }); paid != counted {
 				x.Errorf("rolls: event %d counts %s: %v, and pays it: %v", e.Event, h.id, counted, paid)
 				return

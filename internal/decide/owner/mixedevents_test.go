@@ -270,21 +270,15 @@ func (x *mix) limit() {
 // In these seeds an amendment needs fewer homes than the event that it replaces.
 func TestAHomeThatAnAmendmentLetsGoGetsNoRow(t *testing.T) {
 	short.Skip(t)
-	for _, seed := range []int{701, 1073, 1101} {
+	for _, seed := range []int{701, 1073, 1101, 1204} {
 		x := newMix(t, seed)
 		x.play()
 		x.pass(mixMinutes - len(x.loads))
 		x.checkRolls()
-	}
-}
-
-// This is expected to fail: see journal/bugs/amendment_beside_an_event_leaves_empty_rows.md. Once that is mended, add its seed to the test above.
-func TestAnAmendmentBesideAnotherEventStillLeavesEmptyRows(t *testing.T) {
-	short.Skip(t)
-	x := newMix(t, 1204)
-	x.play()
-	x.pass(mixMinutes - len(x.loads))
-	if len(x.view(owner.Query{Settlement: 4}).Settlement) == x.state.Event(4).Planned.Len() {
-		t.Error("only the homes that it counts have rows,", mended)
+		for _, e := range x.state.Events {
+			if rows := x.view(owner.Query{Settlement: e.Event}).Settlement; !e.Cut().Empty() && len(rows) != e.Planned.Len() {
+				t.Errorf("seed %d: event %d has booked %d homes, and has %d rows", seed, e.Event, e.Planned.Len(), len(rows))
+			}
+		}
 	}
 }

@@ -239,7 +239,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: slack, First: r.First, Urgent: urgent}
 			wish.Needed, wish.Lingers = m.stale, s.lingers(i, plan)
 			if !u.Excluded {
-				wish.StandsBy = standsByBeside(r.orders, plan, r.now.Minute())
+				wish.For, wish.StandsBy = s.servedBy(i).standing, standsByBeside(r.orders, plan, r.now.Minute())
 			}
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)

@@ -103,8 +103,6 @@ type Roll interface {
 	Role(grid.Slot, protocol.EventID) Role
 	// Unanswered returns the plans that it was sent and has not answered, oldest first. The book keeps the slice.
 	Unanswered(grid.Slot) []*protocol.Plan
-	// Serves reports whether one of its plans serves an event.
-	Serves(grid.Slot, *protocol.Plan, protocol.EventID) bool
 	// Excused reports whether it has been unenrolled, released or otherwise let out of an event, as of a minute.
 	Excused(grid.Slot, protocol.EventID, protocol.Minute) bool
 	// Feeder returns a transformer's present feeder.
@@ -130,7 +128,7 @@ type Facts struct {
 	Undated bool
 }
 
-// Role says whether a device was given a plan for an event, acknowledged one, and overrode one.
+// Role says whether a device is on an event's roll, has acknowledged a plan for it, and has overridden one.
 type Role struct{ Planned, Armed, Overrode bool }
 
 // New returns an empty book.

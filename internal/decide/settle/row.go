@@ -122,8 +122,9 @@ func (e *entry) watchCut(r *row, event *Event, sample *forecast.Sample, roll Rol
 		r.excused = r.excused || from == event.Start
 		return
 	}
-	holds := func(p *protocol.Plan) bool { return Restrains(p, from, until) && roll.Serves(e.slot, p, event.ID) }
-	r.gave = (holds(plan) || holds(e.earlier) && (plan == nil || begins(plan) > from)) &&
+	role := roll.Role(e.slot, event.ID)
+	holds := func(p *protocol.Plan) bool { return role.Planned && Restrains(p, from, until) }
+	r.gave = role.Armed && (holds(plan) || holds(e.earlier) && (plan == nil || begins(plan) > from)) &&
 		(sample.Mode != protocol.ModeOverride || sample.OverrodeAt >= from)
 	e.sheet.unsaved = e.sheet.unsaved || r.gave
 	r.awaited = r.awaited || !r.gave && slices.ContainsFunc(roll.Unanswered(e.slot), holds) && e.sheet.through.Start().Sub(e.at) > shortGap

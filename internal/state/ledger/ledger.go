@@ -90,6 +90,8 @@ type Booking struct {
 type Grant struct {
 	Account int            `wire:"1"`
 	Plan    *protocol.Plan `wire:"2"`
+	// For lists the events that the planner made it for, which may be more than it can name. Its booking's rolls are written from that.
+	For []protocol.EventID `wire:"-"`
 }
 
 // ForecastOf returns the headroom that a booking rests on.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -47,6 +48,8 @@ type Part struct {
 	Basis uint64 `wire:"5"`
 	// Purpose is what its plans are for. They may add holds only where their devices' permits allow that.
 	Purpose permit.Purpose `wire:"2100,since7"`
+	// Rolls is nil only in a withdrawal, or a booking from below level 7.
+	Rolls *Rolls `wire:"720,since7"`
 }
 
 // purpose returns a part's, which a booking from before level 7 does not name.
@@ -113,7 +116,7 @@ func (b *Book) check(a *applier) error {
 
 func (b *Book) enter(a *applier, part *Part) error {
 	t, booking := a.Transformers[part.Transformer], &part.Booking
-	if err := b.allows(a, t, part); err != nil {
+	if err := cmp.Or(b.allows(a, t, part), b.checkRolls(a, part)); err != nil {
 		return err
 	}
 	cautious, err := a.bookBesideLostPlans(t, booking)
@@ -156,12 +159,18 @@ func (b *Book) enter(a *applier, part *Part) error {
 	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: t.Ledger.Headroom, Accounts: a.figures(&t.Ledger, booking.Grants)}
 	if b.reserves() {
 		t.ReservedFor = b.Promise.Order.Event
+		if a.Level.Has(wire.Format7) {
+			t.ReservedRolls = part.Rolls
+		}
 		return nil
 	}
 	block.Entries = slices.Grow(block.Entries, len(booking.Grants))
 	for _, g := range booking.Grants {
 		account := &t.Ledger.Accounts[g.Account]
 		a.rebook(account, g.Plan, purpose, b.Withdrawal)
+		if !b.Withdrawal {
+			a.enlist(part.Rolls, account.Slot, g.Plan)
+		}
 		a.issue(account.Slot, g.Plan)
 	}
 	return nil

@@ -99,6 +99,9 @@ type Refusal struct {
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
 	recalls := !s.Level.Has(wire.Format7)
+	if recalls && command.Level.Has(wire.Format7) {
+		s.writeInherited()
+	}
 	if s.Level = max(s.Level, command.Level); s.Level.Has(wire.Format5) && s.OverridesApart == 0 {
 		s.OverridesApart = s.LastDay + 1
 	}

@@ -145,7 +145,7 @@ func (s *State) ratedFor(cut commitment.Span, slot grid.Slot) commitment.Watts {
 // It must still be listed in the old section.
 func (a *applier) carryCommitments(transformer, from, to int32) {
 	for _, e := range a.Events {
-		planned := func(account ledger.Account) bool { return !account.Departed && e.Planned.Has(account.Slot) }
+		planned := func(account ledger.Account) bool { return !account.Departed && e.OnRoll(account.Slot) }
 		if e.Unsettled(from) && !a.InScope(&e.Order, transformer) && slices.ContainsFunc(a.Transformers[transformer].Ledger.Accounts, planned) {
 			e.host(to) // it has homes that moved out of the scope
 		}

@@ -136,10 +136,11 @@ type Event struct {
 	PlansEnd protocol.Minute `wire:"4"`
 	// Settled lists the sections whose final figures are in the record.
 	Settled []int32 `wire:"5"`
-	// These devices were given a plan for it, acknowledged one, and overrode one.
-	Planned  SlotSet `wire:"6"`
-	Armed    SlotSet `wire:"7"`
-	Overrode SlotSet `wire:"8"`
+	// These are its roll, which State.Line reads. Planned has the devices that are Booked.
+	Planned   SlotSet `wire:"6"`
+	Inherited SlotSet `wire:"720,since7"`
+	Armed     SlotSet `wire:"7"`
+	Overrode  SlotSet `wire:"8"`
 	// FirstDay and LastDay bound its entries in the record.
 	FirstDay record.Day `wire:"9"`
 	LastDay  record.Day `wire:"10"`

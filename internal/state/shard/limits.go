@@ -45,8 +45,10 @@ func (s *State) served(home *Home, now protocol.Minute, ends map[protocol.EventI
 		}
 		switch {
 		case !s.limited(e) || slices.Contains(replaced, e.Event) || s.leftBefore(e, home):
-		case slices.ContainsFunc(home.Devices, e.Planned.Has):
+		case slices.ContainsFunc(home.Devices, e.Planned.Has), e.End <= now && slices.ContainsFunc(home.Devices, e.Inherited.Has):
 			use.Add(e.Event, cut(e), now-2*protocol.Horizon)
+		case slices.ContainsFunc(home.Devices, e.Inherited.Has): // to count it whatever the limits say would let the planner book it too
+			ahead = append(ahead, e)
 		case s.books(e, home, now) && s.InScope(&e.Order, home.Behind()) && !home.Medical && !home.OptOuts.Overlaps(e.Start, e.End):
 			ahead = append(ahead, e)
 		}

@@ -97,6 +97,7 @@ func (a *applier) acknowledge(account *ledger.Account, s *Statement) {
 	if !account.Acknowledge(s.Held, s.Declined, a.now) {
 		return
 	}
+	a.disinherit(s.Slot, account.Held)
 	if events, ours := d.eventsOf(s.Held); ours && s.Held > before.Held && s.Held != d.HeldOnLeaving {
 		a.mention(events, func(e *Event) {
 			if e.Planned.Has(s.Slot) || !a.Level.Has(wire.Format5) {

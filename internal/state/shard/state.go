@@ -114,6 +114,8 @@ type Transformer struct {
 	Ledger           ledger.Ledger `wire:"3"`
 	// ReservedFor is the undecided event that the ledger's reserved plans serve, or zero.
 	ReservedFor protocol.EventID `wire:"4"`
+	// ReservedRolls is what those plans add to the rolls once they are issued.
+	ReservedRolls *Rolls `wire:"720,since7"`
 	// Basis rises whenever its accounts come or go, or its enrolment changes. Its part of a booking from before that is refused.
 	Basis uint64 `wire:"60"`
 	// BookedLimit is the highest limit under which the plans in force were booked.
@@ -204,6 +206,8 @@ type Papers struct {
 	Issued protocol.Version `wire:"6"`
 	// HeldOnLeaving is the version that it had acknowledged when it last left. The record has that already.
 	HeldOnLeaving protocol.Version `wire:"180"`
+	// AmendedAt is its last version from before an amendment that has it as Inherited, until it acknowledges a later one.
+	AmendedAt protocol.Version `wire:"720,since7"`
 	// Served says which events its recent plans served, oldest first. It places
 	// a note or an acknowledgement that arrives after its plan is forgotten.
 	Served []Service `wire:"7"`

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/permit"
@@ -64,6 +65,9 @@ func (a *applier) admit(e *Event, order *Order) {
 	if a.expect(len(a.Devices)); len(e.Commitments) == 0 {
 		a.enlistHolders(e)
 	}
+	if a.Level.Has(wire.Format7) {
+		a.inheritRoll(e)
+	}
 	a.endReservation(e, func(account *ledger.Account) {
 		if shortened {
 			account.Abort()
@@ -102,6 +106,7 @@ func (a *applier) endReservation(e *Event, settle func(*ledger.Account)) {
 			for i := range t.Ledger.Accounts {
 				settle(&t.Ledger.Accounts[i])
 			}
+			t.ReservedRolls = nil
 		}
 	}
 }
@@ -126,5 +131,6 @@ func (a *applier) issueReserved(account *ledger.Account) {
 	}
 	plan := account.Issue()
 	a.rebook(account, plan, permit.Cut, false)
+	a.enlist(a.Transformers[a.Devices[account.Slot].Transformer].ReservedRolls, account.Slot, plan)
 	a.issue(account.Slot, plan)
 }

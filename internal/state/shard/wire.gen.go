@@ -40,6 +40,7 @@ func WireMessages() []wire.Message {
 		new(Handover),
 		new(Home),
 		new(HomeUpdate),
+		new(Join),
 		new(Learn),
 		new(Learned),
 		new(Lesson),
@@ -68,6 +69,7 @@ func WireMessages() []wire.Message {
 		new(Restore),
 		new(Retain),
 		new(Revoke),
+		new(Rolls),
 		new(Section),
 		new(Seen),
 		new(Service),
@@ -1283,6 +1285,15 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(7) {
+		if len(m.Inherited) > 0 {
+			at := w.Begin(720)
+			for i := range m.Inherited {
+				w.PutUint(uint64(m.Inherited[i]))
+			}
+			w.End(at)
+		}
+	}
 	if w.Has(6) {
 		if m.WarmedFrom != 0 {
 			w.Int(1590, int64(m.WarmedFrom))
@@ -1359,6 +1370,11 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 720:
+			rows := wire.Extend(&m.Inherited, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		case 1590:
 			wire.ReadInt(r, &m.WarmedFrom)
 		case 2100:
@@ -1387,6 +1403,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.UndatedEnd)
 	wire.Zero(&m.HomesAtCall)
 	wire.Zero(&m.Copied)
+	wire.Zero(&m.Inherited)
 	wire.Zero(&m.WarmedFrom)
 	wire.Zero(&m.FormerEnd)
 }
@@ -2117,6 +2134,43 @@ func (m *HomeUpdate) ClearWire() {
 	wire.Zero(&m.Learned)
 	wire.Zero(&m.NextFeeder)
 	wire.Zero(&m.Passwords)
+}
+
+// WriteWire is for package wire.
+func (m *Join) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if len(m.Slots) > 0 {
+		at := w.Begin(2)
+		for i := range m.Slots {
+			w.PutUint(uint64(m.Slots[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Join) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			rows := wire.Extend(&m.Slots, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Join) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Slots)
 }
 
 // WriteWire is for package wire.
@@ -2914,6 +2968,11 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 		m.Astray.WriteWire(w)
 		w.Leave(201, at)
 	}
+	if w.Has(7) {
+		if m.AmendedAt != 0 {
+			w.Uint(720, uint64(m.AmendedAt))
+		}
+	}
 	if w.Has(6) {
 		if m.LostUntil != 0 {
 			w.Int(1360, int64(m.LostUntil))
@@ -2975,6 +3034,8 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Astray.ReadWire(r)
 			r.Leave(end)
+		case 720:
+			wire.ReadUint(r, &m.AmendedAt)
 		case 1360:
 			wire.ReadInt(r, &m.LostUntil)
 		case 2100:
@@ -3004,6 +3065,7 @@ func (m *Papers) ClearWire() {
 	wire.Zero(&m.HeldOnLeaving)
 	m.Diary.ClearWire()
 	m.Astray.ClearWire()
+	wire.Zero(&m.AmendedAt)
 	wire.Zero(&m.LostUntil)
 	wire.Zero(&m.Rebookings)
 }
@@ -3028,6 +3090,13 @@ func (m *Part) WriteWire(w *wire.Writer) {
 		w.Uint(5, uint64(m.Basis))
 	}
 	if w.Has(7) {
+		if m.Rolls != nil {
+			at := w.Begin(720)
+			m.Rolls.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
 		if m.Purpose != 0 {
 			w.Uint(2100, uint64(m.Purpose))
 		}
@@ -3050,6 +3119,11 @@ func (m *Part) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 5:
 			wire.ReadUint(r, &m.Basis)
+		case 720:
+			wire.New(&m.Rolls)
+			end := r.Enter()
+			m.Rolls.ReadWire(r)
+			r.Leave(end)
 		case 2100:
 			wire.ReadUint(r, &m.Purpose)
 		default:
@@ -3065,6 +3139,7 @@ func (m *Part) ClearWire() {
 	wire.Zero(&m.Firm)
 	m.Booking.ClearWire()
 	wire.Zero(&m.Basis)
+	wire.Zero(&m.Rolls)
 	wire.Zero(&m.Purpose)
 }
 
@@ -3080,6 +3155,16 @@ func (m *Participation) WriteWire(w *wire.Writer) {
 	}
 	if m.Overrode {
 		w.Bool(3, bool(m.Overrode))
+	}
+	if w.Has(7) {
+		if m.Inherited {
+			w.Bool(720, bool(m.Inherited))
+		}
+	}
+	if w.Has(7) {
+		if m.Unbooked {
+			w.Bool(721, bool(m.Unbooked))
+		}
 	}
 	if w.Has(7) {
 		if m.FormerEnd != 0 {
@@ -3100,6 +3185,10 @@ func (m *Participation) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Armed)
 		case 3:
 			wire.ReadBool(r, &m.Overrode)
+		case 720:
+			wire.ReadBool(r, &m.Inherited)
+		case 721:
+			wire.ReadBool(r, &m.Unbooked)
 		case 2100:
 			wire.ReadInt(r, &m.FormerEnd)
 		default:
@@ -3113,6 +3202,8 @@ func (m *Participation) ClearWire() {
 	m.Order.ClearWire()
 	wire.Zero(&m.Armed)
 	wire.Zero(&m.Overrode)
+	wire.Zero(&m.Inherited)
+	wire.Zero(&m.Unbooked)
 	wire.Zero(&m.FormerEnd)
 }
 
@@ -3778,6 +3869,38 @@ func (m *Revoke) ClearWire() {
 	wire.Zero(&m.Device)
 	wire.Zero(&m.Serial)
 	wire.Zero(&m.Reset)
+}
+
+// WriteWire is for package wire.
+func (m *Rolls) WriteWire(w *wire.Writer) {
+	if len(m.Joins) > 0 {
+		for i := range m.Joins {
+			at := w.Begin(1)
+			m.Joins[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rolls) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Joins)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rolls) ClearWire() {
+	wire.Zero(&m.Joins)
 }
 
 // WriteWire is for package wire.
@@ -4840,6 +4963,13 @@ func (m *Transformer) WriteWire(w *wire.Writer) {
 	if m.UnbookedUntil != 0 {
 		w.Int(140, int64(m.UnbookedUntil))
 	}
+	if w.Has(7) {
+		if m.ReservedRolls != nil {
+			at := w.Begin(720)
+			m.ReservedRolls.WriteWire(w)
+			w.End(at)
+		}
+	}
 	if w.Has(6) {
 		if m.StrayedUntil != 0 {
 			w.Int(1570, int64(m.StrayedUntil))
@@ -4876,6 +5006,11 @@ func (m *Transformer) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.BookedLimit)
 		case 140:
 			wire.ReadInt(r, &m.UnbookedUntil)
+		case 720:
+			wire.New(&m.ReservedRolls)
+			end := r.Enter()
+			m.ReservedRolls.ReadWire(r)
+			r.Leave(end)
 		case 1570:
 			wire.ReadInt(r, &m.StrayedUntil)
 		default:
@@ -4895,6 +5030,7 @@ func (m *Transformer) ClearWire() {
 	wire.Zero(&m.Basis)
 	wire.Zero(&m.BookedLimit)
 	wire.Zero(&m.UnbookedUntil)
+	wire.Zero(&m.ReservedRolls)
 	wire.Zero(&m.StrayedUntil)
 }
 

@@ -231,7 +231,6 @@ func (t *trial) Role(slot grid.Slot, _ protocol.EventID) settle.Role {
 	return settle.Role{Armed: t.held(slot) != nil}
 }
 func (t *trial) Unanswered(grid.Slot) []*protocol.Plan                     { return nil }
-func (t *trial) Serves(grid.Slot, *protocol.Plan, protocol.EventID) bool   { return true }
 func (t *trial) Excused(grid.Slot, protocol.EventID, protocol.Minute) bool { return false }
 func (t *trial) Feeder(string) string                                      { return "" }
 

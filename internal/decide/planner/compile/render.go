@@ -28,6 +28,8 @@ type Wish struct {
 	Account int
 	Slot    grid.Slot
 	Plan    *protocol.Plan
+	// For is as in a ledger.Grant.
+	For []protocol.EventID
 	// From is the minute from which it replaces the plan that the device follows, if that is not as soon as it can.
 	From protocol.Minute
 	// Until, unless it is zero, is the minute from which that plan stays as it is, since an event needs the device from then.

@@ -95,7 +95,7 @@ func fit(draft *ledger.Draft, l *ledger.Ledger, b *ledger.Booking, wishes []Wish
 	for i := range attempts {
 		a := &attempts[i]
 		if a.next != nil && f.finish(a) {
-			grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next})
+			grants = append(grants, ledger.Grant{Account: a.Account, Plan: a.next, For: a.For})
 		}
 		if !a.whole {
 			a.Again, a.Stalled = a.Again && a.next == nil, a.Stalled+1
