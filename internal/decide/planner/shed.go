@@ -8,6 +8,7 @@ import (
 
 // A round has one timeline, and a cut in it holds up the recovery of every transformer. A shed is no cut of its neighbours, so a
 // shed transformer is planned in rounds of its own. Each side takes the other's plans as given, and both keep to the feeder's ceiling.
+// That lasts only until the shed is over, if the transformer has a part in a later cut. Two planners would each leave that cut to the other.
 
 // Crew plans one section, with a Planner for each transformer that is shed and one for all the rest. The zero value is ready for use.
 type Crew struct {
@@ -66,7 +67,12 @@ func (c *Crew) each(problem Problem, do func(*Planner, part, Problem)) {
 		}
 		do(p, part, own)
 	}
-	shed, planners := shedAfter(0, admitted), c.sheds
+	shed, planners := plannedApart(problem.Now.Minute(), admitted), c.sheds
+	for position := range planners {
+		if !slices.Contains(shed, position) && servesCutAfter(problem.Now.Minute(), position, admitted) {
+			c.Planner.Retry()
+		}
+	}
 	give(&c.Planner, part{Section: section, positions: shed, rest: true})
 	c.sheds = make(map[int]*Planner, len(shed))
 	for i, position := range shed {
@@ -75,6 +81,24 @@ func (c *Crew) each(problem Problem, do func(*Planner, part, Problem)) {
 		}
 		give(c.sheds[position], part{Section: section, positions: shed[i : i+1]})
 	}
+}
+
+// plannedApart returns, in rising order, the positions of the transformers that have planners of their own.
+func plannedApart(now protocol.Minute, orders []Order) []int {
+	return slices.DeleteFunc(shedAfter(0, orders), func(position int) bool {
+		var end protocol.Minute
+		for i := range orders {
+			if o := &orders[i]; o.Shed && o.covers(position) {
+				end = max(end, o.End)
+			}
+		}
+		return end <= now && servesCutAfter(end, position, orders)
+	})
+}
+
+// servesCutAfter reports whether a transformer is in the scope of an event, other than a shed, whose cut lasts beyond a minute.
+func servesCutAfter(m protocol.Minute, position int, orders []Order) bool {
+	return slices.ContainsFunc(orders, func(o Order) bool { return !o.Shed && o.End > max(o.Start, m) && o.covers(position) })
 }
 
 // shedAfter returns, in rising order, the positions of the transformers whose shed lasts beyond a minute.
