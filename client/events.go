@@ -80,6 +80,13 @@ func (c *Client) SettlementTotal(ctx context.Context, id protocol.EventID) (sche
 	return fetch[schema.SettlementTotal](ctx, c, get(pathOf("events", id, "settlement", "total"), nil))
 }
 
+// Rule answers the doubt for which some of an event's rows are held. A dry run says what that would pay.
+func (c *Client) Rule(ctx context.Context, id protocol.EventID, ruling schema.RulingRequest, dryRun bool) (schema.Ruling, error) {
+	r := post(pathOf("events", id, "rulings"), ruling).within(slowAttempt)
+	r.query = parameters("dry_run", dryRun)
+	return fetch[schema.Ruling](ctx, c, r)
+}
+
 func settlementRequest(id protocol.EventID, format Format) request {
 	return get(pathOf("events", id, "settlement"), parameters("format", format))
 }

@@ -58,6 +58,7 @@ type MeterComparison struct {
 	Homes      int          `json:"homes" doc:"Enrolled homes in scope."`
 	HomesRead  int          `json:"homes_read" doc:"Those whose transformers are in the comparison."`
 	ReportedKW float64      `json:"reported_kw" doc:"The report's reduction, with that of overlapping events, in proportion to the homes read."`
+	HeldKW     float64      `json:"held_kw,omitempty" doc:"The part of reported_kw that is there only if the cut was made, on which an operator has yet to rule."`
 	MeteredKW  float64      `json:"metered_kw" doc:"The reduction by the meters alone."`
 	ErrorKW    float64      `json:"error_kw" doc:"Two standard deviations of the difference between them."`
 }

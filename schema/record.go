@@ -125,6 +125,7 @@ const (
 	VerbShorten   Verb = "shorten"
 	VerbCancel    Verb = "cancel"
 	VerbReassess  Verb = "reassess" // by the dispatcher itself: an event is expected to fall short, or no longer, or is promised more
+	VerbRule      Verb = "rule"     // on settlement rows that were held
 	VerbShed      Verb = "shed"
 	VerbDerate    Verb = "derate"
 	VerbRelease   Verb = "release" // an override made on the resident's behalf

@@ -26,6 +26,8 @@ type Reduction struct {
 	LatestKW   float64 `json:"latest_kw" doc:"In the last 5 minutes of the cut so far, or in a transformer's report the last point."`
 	CutKWh     float64 `json:"cut_kwh"`
 	ReboundKWh float64 `json:"rebound_kwh" doc:"Drawn above the baseline since the cut ended."`
+	HeldKW     float64 `json:"held_kw,omitempty" doc:"What mean_kw leaves out until an operator rules that the cut was made, since a restore lost its plans."`
+	HeldKWh    float64 `json:"held_kwh,omitempty" doc:"The same for cut_kwh."`
 
 	Points []ReductionPoint `json:"points"`
 	Parts  []ReductionPart  `json:"parts,omitempty" doc:"By feeder, or by transformer in a feeder's report."`
@@ -44,6 +46,7 @@ type ReductionPoint struct {
 	ErrorKW       float64   `json:"error_kw" doc:"Half the width of the error band of a quarter hour's mean."`
 	CommonErrorKW float64   `json:"common_error_kw" doc:"The part of error_kw that homes have in common. Over several reports it adds up, and the rest adds in squares."`
 	UnconfirmedKW float64   `json:"unconfirmed_kw" doc:"The part of the reduction that silent devices have yet to confirm."`
+	HeldKW        float64   `json:"held_kw,omitempty" doc:"What reduction_kw leaves out until an operator rules on it."`
 }
 
 // ReductionPart is one feeder's or transformer's share of a Reduction.
@@ -52,6 +55,7 @@ type ReductionPart struct {
 	Homes      int     `json:"homes"`
 	MeanKW     float64 `json:"mean_kw"`
 	ReboundKWh float64 `json:"rebound_kwh"`
+	HeldKW     float64 `json:"held_kw,omitempty"`
 }
 
 // Settlement is what one home gave in one event.
@@ -61,14 +65,21 @@ type Settlement struct {
 	Transformer string           `json:"transformer"`
 	Feeder      string           `json:"feeder" doc:"The transformer's at present, or when the row became final."`
 
-	BaselineKWh  float64 `json:"baseline_kwh"`
-	ActualKWh    float64 `json:"actual_kwh"`
-	ReductionKWh float64 `json:"reduction_kwh" doc:"The credit: baseline less actual, less other events' shares, with the luck of thermostats' cycles pooled. Only an override makes it negative."`
-	ReboundKWh   float64 `json:"rebound_kwh"`
+	BaselineKWh    float64 `json:"baseline_kwh"`
+	ActualKWh      float64 `json:"actual_kwh"`
+	OtherEventsKWh float64 `json:"other_events_kwh" doc:"The part of baseline less actual that overlapping events count."`
+	UnearnedKWh    float64 `json:"unearned_kwh" doc:"The part that earns nothing, as of a device that ignored its plan or a home that was freed before the cut."`
+	PooledKWh      float64 `json:"pooled_kwh" doc:"What the home gives up to cover its neighbours' bad luck in their thermostats' cycles. It is negative where they cover its own."`
+	ReductionKWh   float64 `json:"reduction_kwh" doc:"The credit: baseline_kwh less actual_kwh, other_events_kwh, unearned_kwh and pooled_kwh. Only an override makes it negative."`
+	ReboundKWh     float64 `json:"rebound_kwh"`
 
 	Overrode    bool `json:"overrode"`
 	Unconfirmed bool `json:"unconfirmed" doc:"A device has not reported since the cut ended."`
-	Final       bool `json:"final" doc:"False while the figures are provisional."`
+	Final       bool `json:"final" doc:"False while the figures are provisional, or the row is held."`
+
+	HeldFor Doubt   `json:"held_for,omitempty" enum:"lost_plans,twin_meters" doc:"Why the row waits for an operator's ruling."`
+	HeldKWh float64 `json:"held_kwh,omitempty" doc:"What reduction_kwh leaves out until then."`
+	Ruling  Answer  `json:"ruling,omitempty" enum:"made,cancelled,two_meters,one_meter" doc:"The answer, if the row was held."`
 }
 
 // SettledSum adds up some rows of a settlement.
@@ -100,6 +111,8 @@ type SettlementTotal struct {
 	CutKWh       float64            `json:"cut_kwh" doc:"The reduction report's figure at the same moment."`
 	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less settled_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan, were excused or ignored theirs."`
 	Feeders      []FeederSettlement `json:"feeders"`
+	Held         []HeldRows         `json:"held,omitempty" doc:"The rows that wait for an operator's ruling."`
+	Rulings      []Ruling           `json:"rulings,omitempty"`
 }
 
 // FeederSettlement is one feeder's part of a SettlementTotal.

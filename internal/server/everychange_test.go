@@ -118,6 +118,7 @@ var keepNothing = map[string]string{
 	"POST /v1/cluster/members":             "gives a fresh invitation: see TestALateInvitationOrRemovalUndoesNoLaterOne",
 	"POST /v1/cluster/rotate-certificates": "gives fresh certificates",
 	"DELETE /v1/cluster/members/{name}":    "a repeat finishes the removal: see the same",
+	"POST /v1/events/{event}/rulings":      "the first stands for good: see TestRowsThatARestoreLeavesInDoubtWaitForARuling",
 	"POST /v1/cluster/finish-upgrade":      "does nothing once it has been done",
 	"POST /v1/cluster/force-gate":          "works with no majority to remember it",
 	"POST /v1/simulation/faults":           "works with no majority to remember it",

@@ -5,4 +5,4 @@
 - **How it showed:** A cut had been cancelled after 100 of 120 minutes, with 60 kWh given. After a late restore and the runbook's second cancel, nothing was paid.
 - **Cause:** Any cancel after the end was taken to say that the cut had never begun.
 - **Fix:** Only shortening it to nothing says that.
-- **Test:** `TestOnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut` in control
+- **Test:** `TestAtLevel6OnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut` in control

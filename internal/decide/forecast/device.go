@@ -66,6 +66,7 @@ type device struct {
 	// Of a heater:
 	sweptSetpoint              protocol.CentiC // as of the last sweep that heard from it
 	sameMeter                  uint8           // as Echoes in Sample
+	twinned                    bool            // as in Sample
 	setpointUnsaved            bool
 	lesson                     checkpoint // where its next lesson begins
 	satisfied                  bool       // its thermostat would not be calling, had no plan held or boosted it

@@ -20,14 +20,18 @@ func (s *secondDraw) add(own, rest float32) {
 	*s = secondDraw{s.count + 1, s.alone + own*own, s.together + own*rest, s.rest + rest*rest}
 }
 
-// shown reports whether the transformer has clearly carried both draws.
-func (s *secondDraw) shown() bool {
+// shown reports whether the transformer has clearly carried both draws, and refuted whether it has clearly carried one.
+func (s *secondDraw) shown() bool   { return s.favours(1) }
+func (s *secondDraw) refuted() bool { return s.favours(-1) }
+
+// favours reports whether the slope is clearly on one side of the middle.
+func (s *secondDraw) favours(side float32) bool {
 	const fewest, logOdds = 4, 3
 	if s.count < fewest || s.alone == 0 {
 		return false
 	}
 	slope := s.together / s.alone
-	return slope+0.5 > logOdds*max(s.rest-slope*s.together, 0)/(s.count-2)/s.alone
+	return side*(slope+0.5) > logOdds*max(s.rest-slope*s.together, 0)/(s.count-2)/s.alone
 }
 
 // unreported is the meter's load less all that the devices say of themselves, in each of the last minutes.

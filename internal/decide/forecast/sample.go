@@ -55,6 +55,8 @@ type Sample struct {
 	Echoes uint8
 	// Shared says that its meter serves other heat pumps too, whether or not they report it.
 	Shared bool
+	// Twinned says that it has Echoes only as far as anyone can tell: units on one thermostat, each with its own meter, would report the same.
+	Twinned bool
 	// Need is what its normal draw is in proportion to, if it has Echoes and its room is still being learned, and else zero.
 	Need float32
 	// PerNeed is its mean draw over whole cycles, for each unit of Need.
@@ -239,7 +241,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 		sample.Started = d.At.Add(-d.uptime)
 	}
 	sample.Raised, sample.StoppedAt, sample.Echoes = d.raised(), d.conduct.stoppedAt(), d.sameMeter
-	sample.Shared = d.standIn.why == intake.DeviceSharedMeter
+	sample.Shared, sample.Twinned = d.standIn.why == intake.DeviceSharedMeter, d.twinned
 	if sample.Need, sample.PerNeed = 0, 0; d.sameMeter > 0 && d.upkeep.hours < 2*hoursPerDay && !d.unit.stripsOnly {
 		sample.Need = d.house.Loss * d.plant.Rated
 		sample.PerNeed = d.normal / max(sample.Need, 1)

@@ -17,6 +17,8 @@ const (
 	alikeChanges = 5
 	// apartMinutes is longer than two reports of one meter can differ for.
 	apartMinutes = 4
+	// otherRoom is more, than one thermostat's reading differs between two units' reports.
+	otherRoom protocol.CentiC = 25
 	// mostHeads is the most indoor units that one outdoor unit serves.
 	mostHeads = 8
 )
@@ -27,6 +29,8 @@ type sharing struct {
 	alike  uint8      `wire:"2"`
 	mute   int8       `wire:"3"` // 1 if it has been found to report no draw
 	second secondDraw `wire:"4,since6"`
+	// proven says that the two cannot be units on one thermostat: they have read different rooms, or one's watts were not its own.
+	proven bool `wire:"720,since7"`
 
 	level               float32         `wire:"-"` // at which they last agreed
 	switched            float32         `wire:"-"` // the watts by which they then changed
@@ -79,12 +83,15 @@ func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held)
 	var plans [mostHeads]*protocol.Plan
 	var meter, heads [mostHeads]int // the first unit with the same meter, and how many have that one's
 	var echoes [mostHeads]uint8
+	var twinned [mostHeads]bool
 	// A unit that reports nothing can only follow another.
 	slices.SortStableFunc(split, func(a, b grid.Slot) int { return int(m.devices[a].sharing.mute - m.devices[b].sharing.mute) })
 	for i, slot := range split {
 		units[i], plans[i], meter[i] = &m.devices[slot], held(slot), i
 		if j := units[i].watchSharing(now, units[:i], plans[:i+1]); j >= 0 {
 			meter[i] = meter[j]
+			s := &units[i].sharing
+			twinned[meter[i]] = twinned[meter[i]] || s.mute == 0 && !s.proven && !s.second.refuted()
 		}
 		if heads[meter[i]]++; units[i].sharing.mute == 0 {
 			echoes[meter[i]]++
@@ -92,7 +99,7 @@ func (m *Models) shareMeters(split []grid.Slot, now protocol.Instant, held Held)
 	}
 	var weights, sums [mostHeads]float32
 	for i, d := range units[:len(split)] {
-		d.sameMeter = echoes[meter[i]]
+		d.sameMeter, d.twinned = echoes[meter[i]], twinned[meter[i]]
 		switch n, was := heads[meter[i]], d.standIn.why == intake.DeviceSharedMeter; {
 		case n > 1:
 			if !was && d.sharing.mute == 0 {
@@ -168,6 +175,7 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 	}
 	if other := earlier[j]; !mute && !d.silent(now) && !other.silent(now) {
 		same := agrees(other)
+		s.proven = s.proven || max(d.indoor-other.indoor, other.indoor-d.indoor) > otherRoom
 		s.weighSwitch(&d.transformer.unreported, now.Minute()-1)
 		if same && max(power-s.level, s.level-power) > max(power, s.level)/4 && !d.off(max(power, s.level)) {
 			// Two units on one thermostat switch together too. They give one room's reading, and may each give just their nameplate.
@@ -180,7 +188,7 @@ func (d *device) watchSharing(now protocol.Instant, earlier []*device, plans []*
 		oneHeld := (d.mayDraw(plans[len(earlier)]) == 0) != (other.mayDraw(plans[j]) == 0)
 		oneWarmed := d.lateness.heatsElsewhere() && other.seenWarming() || other.lateness.heatsElsewhere() && d.seenWarming()
 		if count(&s.echoedFor, same && !d.off(power) && ((oneHeld || oneWarmed) && d.energy.Counted() || power > overstated*d.nameplate.Most())) >= apartMinutes {
-			s.alike, s.second = alikeChanges, secondDraw{}
+			s.alike, s.second, s.proven = alikeChanges, secondDraw{}, true
 		}
 		if count(&s.apartFor, !same) >= apartMinutes {
 			if s.alike = 0; !s.second.shown() {

@@ -4195,6 +4195,11 @@ func (m *sharing) WriteWire(w *wire.Writer) {
 			w.Leave(4, at)
 		}
 	}
+	if w.Has(7) {
+		if m.proven {
+			w.Bool(720, bool(m.proven))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4211,6 +4216,8 @@ func (m *sharing) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.second.ReadWire(r)
 			r.Leave(end)
+		case 720:
+			wire.ReadBool(r, &m.proven)
 		default:
 			r.Skip()
 		}
@@ -4223,6 +4230,7 @@ func (m *sharing) ClearWire() {
 	wire.Zero(&m.alike)
 	wire.Zero(&m.mute)
 	m.second.ClearWire()
+	wire.Zero(&m.proven)
 }
 
 // WriteWire is for package wire.

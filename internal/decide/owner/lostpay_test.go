@@ -2,12 +2,14 @@ package owner_test
 
 import (
 	"maps"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // backUp returns what restores the shard to its present state and record.
@@ -22,17 +24,31 @@ func (r *rig) backUp() (restore func()) {
 	}
 }
 
-func (r *rig) settledKWh() (sum float64) {
-	view := r.view(owner.Query{Settlement: 1})
+// rows returns those of event 1.
+func (r *rig) rows() []schema.Settlement {
+	const event = 1
+	view := r.view(owner.Query{Settlement: event})
 	if view.Archived {
-		book, err := owner.OpenArchive(r.follower.Select(1, "", ""), r.record.scan)
+		book, err := owner.OpenArchive(r.follower.Select(event, "", ""), r.record.scan)
 		if err != nil {
 			r.Fatal(err)
 		}
-		view.Settlement, _ = book.Settlements(1, nil)
+		view.Settlement, _ = book.Settlements(event, nil)
 	}
-	for _, row := range view.Settlement {
+	return view.Settlement
+}
+
+// settledKWh is what event 1 pays with no ruling, and heldKWh what it holds for one.
+func (r *rig) settledKWh() (sum float64) {
+	for _, row := range r.rows() {
 		sum += row.ReductionKWh
+	}
+	return sum
+}
+
+func (r *rig) heldKWh() (sum float64) {
+	for _, row := range r.rows() {
+		sum += row.HeldKWh
 	}
 	return sum
 }
@@ -98,11 +114,64 @@ func TestACutThatWasShortenedAfterTheBackupIsPaidForWhatWasMade(t *testing.T) {
 	}
 }
 
-// Expected to fail: a fault that is still open.
-func TestACancelledCutIsStillPaidWhereDevicesKeepOnlyVersions(t *testing.T) {
+func TestACutThatNoPlanShowsIsHeldForAnOperator(t *testing.T) {
 	short.Skip(t)
-	if _, paid := newPayRig(t, true).payAfterALateRestore(0); paid == 0 {
-		t.Error("nothing is paid,", mended)
+	for _, made := range []protocol.Minute{0, 120} {
+		r := newPayRig(t, true)
+		if _, paid := r.payAfterALateRestore(made); paid > 0.01 || r.heldKWh() < 30 {
+			t.Errorf("of a cut of %d minutes, %.1f kWh is paid for, and %.1f held", made, paid, r.heldKWh())
+		}
+	}
+}
+
+func TestACutThatWasMovedAfterTheBackupIsNotPaidWhereItWas(t *testing.T) {
+	short.Skip(t)
+	withEitherDevice(t, func(t *testing.T, forgetful bool) {
+		r := newPayRig(t, forgetful)
+		r.run(60)
+		old := r.admit(1, 4*60, 120, 1000)
+		r.run(3)
+		restore := r.backUp()
+		r.admit(2, 9*60, 120, 1000, replacing(1))
+		r.endCut(old)
+		r.run(12 * 60)
+		if restore(); r.settledKWh() > 0.01 || r.heldKWh() < 30 {
+			t.Errorf("no home was held, and %.1f kWh is paid for, with %.1f held", r.settledKWh(), r.heldKWh())
+		}
+	})
+}
+
+// The promise was made on the other half, so it says nothing of these.
+func TestHomesThatJoinedACutAfterTheBackupAreHeldForAboutWhatTheyGave(t *testing.T) {
+	short.Skip(t)
+	for _, ask := range []protocol.Watts{600, 3000} {
+		for _, after := range []int{10, 90} {
+			r := newPayRig(t, true)
+			r.run(60)
+			joiners := r.homes[:10]
+			for _, h := range joiners {
+				h.mute, h.deaf = true, true
+			}
+			r.run(70)
+			r.admit(1, 40, 120, ask)
+			r.run(3)
+			restore := r.backUp()
+			r.each(func(h *home) { h.mute, h.deaf = false, false })
+			r.run(157 + after)
+			sum := func() (paid, held float64) {
+				for _, row := range r.rows() {
+					if slices.ContainsFunc(joiners, func(h *home) bool { return h.id == row.Home }) {
+						paid, held = paid+row.ReductionKWh, held+row.HeldKWh
+					}
+				}
+				return paid, held
+			}
+			gave, _ := sum()
+			restore()
+			if paid, held := sum(); paid > 0.01 || held < 0.7*gave || held > 1.1*gave {
+				t.Errorf("asked for %d W, they gave %.1f kWh; %d minutes later %.1f is paid for, and %.1f held", ask, gave, after, paid, held)
+			}
+		}
 	}
 }
 
@@ -140,7 +209,7 @@ func TestCancellingAgainAfterALateRestoreVoidsOnlyACutThatNoPlanShows(t *testing
 			}
 			r.run(180)
 			// Whole plans have already shown that a cut was not made.
-			if restore(); (made || forgetful) && r.settledKWh() < 20 {
+			if restore(); (made || forgetful) && r.settledKWh()+r.heldKWh() < 20 {
 				t.Fatalf("before the cancel, %.1f kWh is paid for", r.settledKWh())
 			}
 			order.Denied = true
@@ -165,8 +234,13 @@ func TestACutWhosePlansCameAfterTheBackupIsPaid(t *testing.T) {
 			restore := r.backUp()
 			r.run(14*60 + after)
 			gave, promised := r.settledKWh(), 2*float64(r.state.Event(1).Promised(0).At(order.Start))/1000
-			if restore(); promised < 30 || r.settledKWh() < 0.9*promised || r.settledKWh() > gave {
-				t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, r.settledKWh())
+			restore()
+			paid := r.settledKWh()
+			if forgetful && after == 600 { // their plans have ended, so it takes a ruling
+				paid += r.heldKWh()
+			}
+			if promised < 30 || paid < 0.9*promised || paid > gave {
+				t.Errorf("the homes gave %.1f kWh of %.1f promised, and a restore %d minutes later pays for %.1f", gave, promised, after, paid)
 			}
 		}
 	})
@@ -189,7 +263,8 @@ func TestACutIsPaidIfTheRestoredClusterIsSlowToAskForPlans(t *testing.T) {
 			r.owner.TrustClock(false)
 			r.run(doubt)
 			r.owner.TrustClock(true)
-			if r.run(10); r.settledKWh() < gave/2 {
+			// After an hour they are booked without their plans, and so are held.
+			if r.run(10); r.settledKWh() < gave/2 && (doubt < 60 || r.heldKWh() < gave/2) {
 				t.Errorf("the homes gave %.1f kWh, and after %d minutes with no sure time %.1f is paid for", gave, doubt, r.settledKWh())
 			}
 		}

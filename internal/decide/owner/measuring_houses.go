@@ -17,9 +17,19 @@ type HouseCheck struct {
 	Feeder string
 	forecast.HouseCheck
 	// Reported has the report's kW in each of the hours, with those of overlapping events, which no meter can tell apart.
+	// Held is the part that is there only if a cut was made, whose plans a restore lost.
 	Reported []float64
+	Held     []float64 `json:",omitempty"`
 	// ReportErrorKW is the part of its error that homes share. The rest is in the meters' own misses.
 	ReportErrorKW float64
+}
+
+// Release leaves the check with the share of what was held that an operator's ruling pays.
+func (c *HouseCheck) Release(share float64) {
+	for hour, held := range c.Held {
+		c.Reported[hour] -= (1 - share) * held
+	}
+	c.Held = nil
 }
 
 // AddReports fills in what a book reports for the hours of some checks.
@@ -34,9 +44,11 @@ func AddReports(checks []HouseCheck, book *settle.Book, hours grid.Span, held fo
 			continue
 		}
 		c.Reported, c.ReportErrorKW = make([]float64, (hours.Until-hours.From)/60), 0
+		c.Held = make([]float64, len(c.Reported))
 		for _, p := range report.Points {
 			if at := protocol.InstantOf(p.At).Minute(); at >= hours.From && at < hours.Until {
-				c.Reported[(at-hours.From)/60] += (p.ReductionKW + p.OtherEventsKW) * float64(p.Minutes) / 60
+				c.Reported[(at-hours.From)/60] += (p.ReductionKW + p.OtherEventsKW + p.HeldKW) * float64(p.Minutes) / 60
+				c.Held[(at-hours.From)/60] += p.HeldKW * float64(p.Minutes) / 60
 				c.ReportErrorKW += p.CommonErrorKW * float64(p.Minutes) / float64(hours.Until-hours.From)
 			}
 		}

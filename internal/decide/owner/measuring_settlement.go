@@ -41,7 +41,9 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	}
 	peak, _ := promised.Peak()
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
-	if measured.Undated, measured.Void = e.Undated, e.Void(); e.Shed != "" {
+	measured.Undated, measured.Void = e.Undated, e.Void()
+	measured.Holds, measured.AskPerHome = o.state.Level.Has(wire.Format7) && !e.Denied, e.Asked()
+	if e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {
 		for _, t := range e.Carried {
@@ -114,6 +116,12 @@ func (r roll) Facts(slot grid.Slot) settle.Facts {
 	if facts.LostUntil, facts.Unsure = d.LostUntil, d.UnsureUntil != 0; facts.Unsure && r.contacts[slot].firstAskedAt != 0 {
 		facts.LostUntil = r.contacts[slot].firstAskedAt.Minute()
 	}
+	if d.LostUntil != 0 && !facts.Unsure {
+		facts.SentBack = settle.SentBack(d.SentBack)
+		if !r.state.Level.Has(wire.Format7) { // it is not written down
+			facts.SentBack = settle.SentBack(r.state.SentBackOf(r.lastPlan(slot)))
+		}
+	}
 	if d.Standing == shard.Leaving && !facts.Undated {
 		facts.Retired = cmp.Or(d.Retired, r.now)
 	}
@@ -126,7 +134,7 @@ func (r roll) Role(slot grid.Slot, event protocol.EventID) settle.Role {
 		return settle.Role{}
 	}
 	line := r.state.Line(e, slot)
-	return settle.Role{Planned: line.Place != shard.NotOnRoll, Armed: line.Armed, Overrode: line.Overrode}
+	return settle.Role{Planned: line.Place != shard.NotOnRoll, Armed: line.Armed, Overrode: line.Overrode, Restored: line.Restored}
 }
 
 func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute) bool {

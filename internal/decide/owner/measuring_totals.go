@@ -14,7 +14,9 @@ type Settled struct {
 	Transformers map[string]schema.SettledSum
 	Feeders      map[string]schema.SettledSum
 	Moved        []settle.Part
-	Reduction    *schema.Reduction
+	// Held has the rows that are held. They are in no sum, since rulings may change them.
+	Held      []schema.Settlement `json:",omitempty"`
+	Reduction *schema.Reduction
 }
 
 // SumSettlement adds up an event's rows in a book.
@@ -22,9 +24,12 @@ func SumSettlement(book *settle.Book, id protocol.EventID, held forecast.Held) *
 	rows, moved := book.Settlements(id, held)
 	settled := &Settled{Transformers: map[string]schema.SettledSum{}, Feeders: map[string]schema.SettledSum{}, Moved: moved}
 	for _, row := range rows {
-		if row.Feeder != "" {
+		switch {
+		case row.HeldFor != "":
+			settled.Held = append(settled.Held, row)
+		case row.Feeder != "":
 			settled.Feeders[row.Feeder] = settled.Feeders[row.Feeder].Plus(row.Sum())
-		} else {
+		default:
 			settled.Transformers[row.Transformer] = settled.Transformers[row.Transformer].Plus(row.Sum())
 		}
 	}

@@ -68,6 +68,15 @@ func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
 	x.checkPromises(twin, t.Errorf)
 }
 
+func TestStreetsThatWereShedGiveALaterEventItsPromise(t *testing.T) {
+	short.Skip(t)
+	twin, x := newMix(t, 0), newMix(t, 7700135)
+	twin.pass(mixMinutes)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	x.checkPromises(twin, t.Errorf)
+}
+
 // In these seeds an event has no promise on one feeder, where homes warm or catch up beside another event's cut.
 func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
 	short.Skip(t)

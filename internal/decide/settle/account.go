@@ -31,9 +31,8 @@ type account struct {
 	// confirmed is how far all of its devices had reported, when it was last booked.
 	confirmed   protocol.Minute `wire:"-"`
 	uncommitted bool            `wire:"-"`
-	// offered is the most that its devices could give, of those that have had plans for it or may have.
-	offered    float32    `wire:"-"`
-	bystanders bystanders `wire:"1460,since6"`
+	offered     offered         `wire:"-"`
+	bystanders  bystanders      `wire:"1460,since6"`
 	// weighed has the checksums of the saves from before leaps that it follows on from, or has been weighed against.
 	weighed []uint32 `wire:"740,since7"`
 	// leapt says that the time has leapt forward past its start. If the clocks were wrong, that gap looks like a great reduction.
@@ -46,9 +45,10 @@ type account struct {
 type totals struct {
 	baseline    float64 `wire:"1,float32"`
 	actual      float64 `wire:"2,float32"`
-	unconfirmed float64 `wire:"3,float32"` // the part of baseline less actual that is an estimate
-	variance    float64 `wire:"4,float32"` // of the baseline in one minute, from causes that differ from home to home
-	elsewhere   float64 `wire:"5,float32"` // the part of baseline less actual that belongs to other events
+	unconfirmed float64 `wire:"3,float32"`          // the part of baseline less actual that is an estimate
+	variance    float64 `wire:"4,float32"`          // of the baseline in one minute, from causes that differ from home to home
+	elsewhere   float64 `wire:"5,float32"`          // the part of baseline less actual that belongs to other events
+	held        float64 `wire:"720,since7,float32"` // the part of the reduction that rests on plans which a restore lost
 }
 
 func (t totals) reduction() float64 { return t.baseline - t.actual - t.elsewhere }
@@ -59,6 +59,7 @@ func (t *totals) add(other totals) {
 	t.unconfirmed += other.unconfirmed
 	t.variance += other.variance
 	t.elsewhere += other.elsewhere
+	t.held += other.held
 }
 
 // transformerTotals is one transformer's part of an account.
@@ -67,6 +68,7 @@ type transformerTotals struct {
 	blocks  []totals `wire:"2,columns"` // of forecast.BlockMinutes, from the event's start
 	cut     float64  `wire:"3"`         // watt-minutes
 	rebound float64  `wire:"4"`
+	held    float64  `wire:"720,since7"` // of cut
 }
 
 // totalsOf returns a transformer's totals, adding them if need be.
@@ -116,6 +118,7 @@ type poster struct {
 	scale       float32
 	own         bool // what it draws is its baseline
 	protection  protection
+	doubted     []doubted
 }
 
 type target struct {
@@ -207,6 +210,9 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 		if c == unconfirmed {
 			sum.unconfirmed = sum.reduction()
 		}
+		if t.event.Holds && p.doubts(t.event.ID, m) {
+			sum.held, sum.unconfirmed = sum.reduction(), 0
+		}
 		t.add(m, sum, p.entry.row(t.event.ID), c)
 	}
 }
@@ -221,7 +227,8 @@ func (t target) add(m protocol.Minute, sum totals, r *row, c certainty) {
 		return
 	}
 	t.transformer.cut += sum.reduction()
-	r.elsewhere += float32(sum.elsewhere)
+	t.transformer.held += sum.held
+	r.elsewhere, r.held = r.elsewhere+float32(sum.elsewhere), r.held+float32(sum.held)
 	r.baseline, r.actual = r.baseline+float32(sum.baseline), r.actual+float32(sum.actual)
 	r.estimated = r.estimated || c == unconfirmed
 }

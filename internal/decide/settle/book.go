@@ -51,6 +51,10 @@ type Event struct {
 	Undated bool `wire:"-"`
 	// Void means that its cut was never made, whatever stood in for the plans that a restore lost. It is still booked, since a plan may yet come back.
 	Void bool `wire:"1762,since6"`
+	// Holds means that what is in doubt is held for an operator's ruling. Below level 7 none can be given, and it is paid as estimated.
+	Holds bool `wire:"720,since7"`
+	// AskPerHome is the operator's.
+	AskPerHome protocol.Watts `wire:"-"`
 }
 
 // promisedIn returns the share of its peak that the event was promised in minute m. It is above zero, so that one which is alone gets all.
@@ -119,6 +123,7 @@ type Facts struct {
 	// LostUntil is when the device last showed that it had plans which a restore lost. Unsure means that it has yet to say.
 	LostUntil protocol.Minute
 	Unsure    bool
+	SentBack  SentBack
 	// Arrived is when it last came from another shard, or zero, and Unbooked what that shard's Hand gave.
 	Arrived  protocol.Instant
 	Unbooked []byte
@@ -128,8 +133,14 @@ type Facts struct {
 	Undated bool
 }
 
-// Role says whether a device is on an event's roll, has acknowledged a plan for it, and has overridden one.
-type Role struct{ Planned, Armed, Overrode bool }
+// SentBack is the events that the last of a device's lost plans was made for, and when its last cut ended.
+type SentBack struct {
+	Events []protocol.EventID
+	CutEnd protocol.Minute
+}
+
+// Role says whether a device is on an event's roll, has acknowledged a plan for it, and has overridden one. Restored says that a restored backup had it there.
+type Role struct{ Planned, Armed, Overrode, Restored bool }
 
 // New returns an empty book.
 func New(source Source, roll Roll) *Book { return &Book{source: source, roll: roll} }
@@ -182,6 +193,9 @@ func (b *Book) SetEvent(e Event) {
 		b.sheets = append(b.sheets, s)
 	}
 	if a := s.account(e.ID); a != nil {
+		if a.final {
+			e.Holds = a.Holds
+		}
 		a.Event = e
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // A home's baseline is its mean, so its figure is out by wherever its thermostat was in its cycle, and may be negative though it did
@@ -23,6 +24,9 @@ type Terms struct {
 	Idle bool `json:",omitempty"`
 	// Share is what a pooled home keeps of its figure, in the part's section.
 	Share float64
+	// Doubt is what an operator must rule on, if anything. The part's figure is Less lower with one answer, and More higher with the other.
+	Doubt      schema.Doubt `json:",omitempty"`
+	Less, More float64      `json:",omitempty"`
 }
 
 // claim is a device's figures in one stay, as measured.

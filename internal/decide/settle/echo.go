@@ -13,6 +13,7 @@ func (e *entry) followEchoes(r *row, a *account, sample *forecast.Sample) {
 	if sample.Echoes == 0 {
 		return
 	}
+	r.twinned = sample.Twinned
 	was := *r
 	if r.echoes == 1 && sample.Echoes > 1 {
 		r.echoed = r.actual * (1 - 1/float32(sample.Echoes))

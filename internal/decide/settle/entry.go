@@ -67,6 +67,7 @@ type entry struct {
 	untold, unsure         bool             `wire:"-"`
 	warming                commitment.Span  `wire:"-"`
 	lostUntil              protocol.Minute  `wire:"-"`
+	sentBack               SentBack         `wire:"-"`
 	protection             protection       `wire:"-"`
 	// kept is earlier, saved while the device is silent.
 	kept *protocol.Plan `wire:"203"`
@@ -91,6 +92,7 @@ func (e *entry) afterDecode() {
 // hear takes what the state says of the device.
 func (e *entry) hear(facts *Facts) {
 	e.episodes, e.untold, e.unsure, e.lostUntil = facts.Episodes, facts.Untold || facts.Unsure, facts.Unsure, facts.LostUntil
+	e.sentBack = facts.SentBack
 }
 
 // lostPlans reports whether it has had plans, since it was booked, that a restore has lost.

@@ -16,6 +16,10 @@ type gap struct {
 	until       protocol.Instant
 	// givenUp has the minutes that its last plan shows to have been taken from a cut, by a change that a restore lost.
 	givenUp commitment.Span
+	// doubted has the minutes in which its stand-in is in doubt. sizable says that only the depth is, and depth is the least that its total shows.
+	doubted []doubted
+	sizable bool
+	depth   float32
 	// chill is the watt-minutes by which the house was below its setpoint, before its plan withheld any.
 	chill float32
 	// build is the house that its thermostat is being run in, if any, and cycles the draw in each minute that such runs have found.
@@ -84,6 +88,9 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 
 // fill books measured energy, in watt-minutes, in the shape that was expected.
 func (g *gap) fill(drawn, supplied float32, p *poster) {
+	g.fitDepth(drawn, supplied)
+	p.doubted = g.doubted
+	defer func() { p.doubted = nil }()
 	g.fitTaken(drawn, supplied)
 	g.fitRuns(drawn, p.sheet)
 	var tight, loose, supplies tally
@@ -151,6 +158,8 @@ func (t tally) stretch(power, measured float32) float32 {
 // estimate posts what the device has probably done, allowing for the chance,
 // at the given rate an hour, that its resident has since overridden.
 func (g *gap) estimate(p *poster, overrideRate float32) {
+	p.doubted = g.doubted
+	defer func() { p.doubted = nil }()
 	certainty := unconfirmed
 	if g.until.Sub(g.at) <= forecast.SilentAfter {
 		certainty = confirmed

@@ -116,9 +116,10 @@ func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf f
 		if query.Transformer != "" && query.Transformer != t.name || query.Feeder != "" && query.Feeder != feederOf(t.name) {
 			continue
 		}
-		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: t.cut / cutMinutes / 1000, ReboundKWh: t.rebound / perKWh}
+		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: (t.cut - t.held) / cutMinutes / 1000, HeldKW: t.held / cutMinutes / 1000, ReboundKWh: t.rebound / perKWh}
 		whole, chosen = addParts(whole, part), append(chosen, t)
-		if r.CutKWh += t.cut / perKWh; query.Feeder == "" {
+		r.CutKWh, r.HeldKWh = r.CutKWh+(t.cut-t.held)/perKWh, r.HeldKWh+t.held/perKWh
+		if query.Feeder == "" {
 			part.Name = feederOf(t.name)
 		}
 		if query.Feeder != "" || query.Transformer == "" {
@@ -133,7 +134,7 @@ func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf f
 	case query == (schema.ReductionQuery{}) && len(chosen) == 0:
 		r.Parts = []schema.ReductionPart{{Name: a.Feeder}}
 	}
-	r.Homes, r.MeanKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.ReboundKWh
+	r.Homes, r.MeanKW, r.HeldKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.HeldKW, whole.ReboundKWh
 	r.Points = points(series, a.Start, step, elapsed, a.doubt)
 	return r
 }
@@ -144,7 +145,7 @@ func spread(transformers []*transformerTotals, elapsed float64) (minutes []total
 	for _, t := range transformers {
 		for m := 0; float64(m) < elapsed && m/block < len(t.blocks); m++ {
 			sum, share := t.blocks[m/block], min(elapsed-float64(m), 1)/min(elapsed-float64(m/block*block), float64(block))
-			grown(&minutes, m).add(totals{sum.baseline * share, sum.actual * share, sum.unconfirmed * share, sum.variance * share, sum.elsewhere * share})
+			grown(&minutes, m).add(totals{sum.baseline * share, sum.actual * share, sum.unconfirmed * share, sum.variance * share, sum.elsewhere * share, sum.held * share})
 		}
 	}
 	return minutes
@@ -170,8 +171,8 @@ func (t totals) point(at protocol.Minute, minutes float64, d doubt) schema.Reduc
 	perKW := 1000 * minutes
 	p := schema.ReductionPoint{
 		At: at.Start().Time(), Minutes: int(math.Ceil(minutes)),
-		BaselineKW: t.baseline / perKW, ActualKW: t.actual / perKW,
-		ReductionKW: t.reduction() / perKW, OtherEventsKW: t.elsewhere / perKW, UnconfirmedKW: t.unconfirmed / perKW,
+		BaselineKW: t.baseline / perKW, ActualKW: (t.actual + t.held) / perKW, HeldKW: t.held / perKW,
+		ReductionKW: (t.reduction() - t.held) / perKW, OtherEventsKW: t.elsewhere / perKW, UnconfirmedKW: t.unconfirmed / perKW,
 	}
 	p.CommonErrorKW = d.of(p)
 	p.ErrorKW = band(p, t.variance/perKW/1000)
@@ -195,6 +196,7 @@ func Merge(reports ...schema.Reduction) schema.Reduction {
 		sum.Homes, sum.MissingShards = sum.Homes+r.Homes, sum.MissingShards+r.MissingShards
 		sum.MeanKW += r.MeanKW
 		sum.CutKWh += r.CutKWh
+		sum.HeldKW, sum.HeldKWh = sum.HeldKW+r.HeldKW, sum.HeldKWh+r.HeldKWh
 		sum.ReboundKWh += r.ReboundKWh
 		sum.Parts = append(sum.Parts, r.Parts...)
 		for i, p := range r.Points {
@@ -218,13 +220,14 @@ func addPoints(a, b schema.ReductionPoint) schema.ReductionPoint {
 	a.ReductionKW += b.ReductionKW
 	a.OtherEventsKW += b.OtherEventsKW
 	a.UnconfirmedKW += b.UnconfirmedKW
+	a.HeldKW += b.HeldKW
 	a.CommonErrorKW += b.CommonErrorKW
 	a.ErrorKW = band(a, variance)
 	return a
 }
 
 func addParts(a, b schema.ReductionPart) schema.ReductionPart {
-	return schema.ReductionPart{Name: a.Name, Homes: a.Homes + b.Homes, MeanKW: a.MeanKW + b.MeanKW, ReboundKWh: a.ReboundKWh + b.ReboundKWh}
+	return schema.ReductionPart{Name: a.Name, Homes: a.Homes + b.Homes, MeanKW: a.MeanKW + b.MeanKW, HeldKW: a.HeldKW + b.HeldKW, ReboundKWh: a.ReboundKWh + b.ReboundKWh}
 }
 
 // mergeParts sorts parts by name, and adds up those of one name.

@@ -99,11 +99,12 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 
 func (r *row) part(e *entry, a *account) Part {
 	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted || r.unproven, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
+	terms.Doubt, terms.Less, terms.More = r.stake(a)
 	byCut := a.byCut || !a.final
 	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil && !r.adopted
 	return Part{Served: r.served && !r.late, Since: e.since, After: byCut && e.since >= a.End.Start(), Terms: terms, Settlement: schema.Settlement{
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
-		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh,
+		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh, OtherEventsKWh: float64(r.elsewhere) / perKWh,
 		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
 		Overrode: r.overrode, Unconfirmed: r.estimated, Final: a.final && !a.uncommitted,
 	}}
@@ -121,8 +122,14 @@ func Join(parts []Part) (homes []schema.Settlement) {
 				home.ReductionKWh += parts[0].ReductionKWh
 			}
 		}
-		measured := figureOf(all[:len(all)-len(parts)])
-		if home.ReductionKWh += measured.credit(); !home.Final {
+		own := all[:len(all)-len(parts)]
+		measured := figureOf(own)
+		if measured.gave {
+			home.PooledKWh = measured.kWh - measured.credit()
+		}
+		home.ReductionKWh += measured.credit()
+		home.UnearnedKWh = tidy(home.BaselineKWh - home.ActualKWh - home.OtherEventsKWh - home.PooledKWh - home.ReductionKWh)
+		if hold(&home.Settlement, own); !home.Final {
 			home.Feeder = ""
 		}
 		if home.Served {
@@ -132,12 +139,21 @@ func Join(parts []Part) (homes []schema.Settlement) {
 	return homes
 }
 
+// tidy drops what rounding leaves of a difference of kWh.
+func tidy(kWh float64) float64 {
+	if max(kWh, -kWh) < 1e-4 {
+		return 0
+	}
+	return kWh
+}
+
 func (p *Part) add(later *Part) {
 	if !later.After || p.Transformer == "" {
 		p.Transformer, p.Feeder = later.Transformer, later.Feeder
 	}
 	p.BaselineKWh += later.BaselineKWh
 	p.ActualKWh += later.ActualKWh
+	p.OtherEventsKWh += later.OtherEventsKWh
 	p.ReboundKWh += later.ReboundKWh
 	p.Served = p.Served || later.Served
 	p.Overrode = p.Overrode || later.Overrode

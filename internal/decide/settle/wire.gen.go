@@ -62,6 +62,11 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(7) {
+		if m.Holds {
+			w.Bool(720, bool(m.Holds))
+		}
+	}
 	if w.Has(6) {
 		if m.Void {
 			w.Bool(1762, bool(m.Void))
@@ -95,6 +100,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 720:
+			wire.ReadBool(r, &m.Holds)
 		case 1762:
 			wire.ReadBool(r, &m.Void)
 		default:
@@ -114,6 +121,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Outside)
 	wire.Zero(&m.Shed)
 	wire.Zero(&m.Promised)
+	wire.Zero(&m.Holds)
 	wire.Zero(&m.Void)
 }
 
@@ -163,6 +171,15 @@ func (m *account) WriteWire(w *wire.Writer) {
 				w.PutFloat32(float32(m.minutes[i].elsewhere))
 			}
 			w.End(at)
+		}
+		{
+			if w.Has(7) {
+				at := w.Begin(720)
+				for i := range m.minutes {
+					w.PutFloat32(float32(m.minutes[i].held))
+				}
+				w.End(at)
+			}
 		}
 		w.End(at)
 	}
@@ -270,6 +287,11 @@ func (m *account) ReadWire(r *wire.Reader) {
 					rows := wire.Column(&m.minutes, r.Packed(wire.Fixed32))
 					for i := range rows {
 						wire.ReadFloat32(r, &rows[i].elsewhere)
+					}
+				case 720:
+					rows := wire.Column(&m.minutes, r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].held)
 					}
 				default:
 					r.Skip()
@@ -848,6 +870,16 @@ func (m *row) WriteWire(w *wire.Writer) {
 		w.Bool(540, bool(m.distrusted))
 	}
 	if w.Has(7) {
+		if m.held != 0 {
+			w.Float32(720, float32(m.held))
+		}
+	}
+	if w.Has(7) {
+		if m.twinned {
+			w.Bool(721, bool(m.twinned))
+		}
+	}
+	if w.Has(7) {
 		if m.adopted {
 			w.Bool(740, bool(m.adopted))
 		}
@@ -944,6 +976,10 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.lingers)
 		case 540:
 			wire.ReadBool(r, &m.distrusted)
+		case 720:
+			wire.ReadFloat32(r, &m.held)
+		case 721:
+			wire.ReadBool(r, &m.twinned)
 		case 740:
 			wire.ReadBool(r, &m.adopted)
 		case 760:
@@ -994,6 +1030,8 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.through)
 	wire.Zero(&m.lingers)
 	wire.Zero(&m.distrusted)
+	wire.Zero(&m.held)
+	wire.Zero(&m.twinned)
 	wire.Zero(&m.adopted)
 	wire.Zero(&m.unproven)
 	wire.Zero(&m.late)
@@ -1088,6 +1126,11 @@ func (m *totals) WriteWire(w *wire.Writer) {
 	if m.elsewhere != 0 {
 		w.Float32(5, float32(m.elsewhere))
 	}
+	if w.Has(7) {
+		if m.held != 0 {
+			w.Float32(720, float32(m.held))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1104,6 +1147,8 @@ func (m *totals) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.variance)
 		case 5:
 			wire.ReadFloat32(r, &m.elsewhere)
+		case 720:
+			wire.ReadFloat32(r, &m.held)
 		default:
 			r.Skip()
 		}
@@ -1117,6 +1162,7 @@ func (m *totals) ClearWire() {
 	wire.Zero(&m.unconfirmed)
 	wire.Zero(&m.variance)
 	wire.Zero(&m.elsewhere)
+	wire.Zero(&m.held)
 }
 
 // WriteWire is for package wire.
@@ -1161,6 +1207,15 @@ func (m *transformerTotals) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			if w.Has(7) {
+				at := w.Begin(720)
+				for i := range m.blocks {
+					w.PutFloat32(float32(m.blocks[i].held))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 	if m.cut != 0 {
@@ -1168,6 +1223,11 @@ func (m *transformerTotals) WriteWire(w *wire.Writer) {
 	}
 	if m.rebound != 0 {
 		w.Float64(4, float64(m.rebound))
+	}
+	if w.Has(7) {
+		if m.held != 0 {
+			w.Float64(720, float64(m.held))
+		}
 	}
 }
 
@@ -1206,6 +1266,11 @@ func (m *transformerTotals) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadFloat32(r, &rows[i].elsewhere)
 					}
+				case 720:
+					rows := wire.Column(&m.blocks, r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].held)
+					}
 				default:
 					r.Skip()
 				}
@@ -1215,6 +1280,8 @@ func (m *transformerTotals) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.cut)
 		case 4:
 			wire.ReadFloat64(r, &m.rebound)
+		case 720:
+			wire.ReadFloat64(r, &m.held)
 		default:
 			r.Skip()
 		}
@@ -1227,4 +1294,5 @@ func (m *transformerTotals) ClearWire() {
 	wire.Zero(&m.blocks)
 	wire.Zero(&m.cut)
 	wire.Zero(&m.rebound)
+	wire.Zero(&m.held)
 }

@@ -95,6 +95,8 @@ type Events interface {
 	MeterCheck(ctx context.Context, id protocol.EventID) (schema.MeterCheck, error)
 	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
 	SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error)
+	// Rule answers the doubt for which some of an event's rows are held. The same answer again changes nothing.
+	Rule(ctx context.Context, by string, id protocol.EventID, request schema.RulingRequest, dryRun bool) (schema.Ruling, error)
 	Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
 	// RecordInOrder is Record for a query that names only an event. It yields in the order committed, which is slower.
 	RecordInOrder(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error

@@ -31,6 +31,12 @@ type settlementInput struct {
 	Export
 }
 
+type rulingInput struct {
+	EventPath
+	DryRun bool `query:"dry_run" doc:"Say what it would pay, or give the refusal, and rule nothing."`
+	Body   schema.RulingRequest
+}
+
 type recordInput struct {
 	schema.RecordQuery
 	Export
@@ -82,6 +88,10 @@ func (s *service) routeEvents() {
 	answer(s, classed(scan, operation("GET /v1/events/{event}/settlement/total", schema.RoleViewer, "settlement-total", "Add up the settlement, by feeder")),
 		func(ctx context.Context, in *EventPath) (schema.SettlementTotal, error) {
 			return s.backend.SettlementTotal(ctx, in.Event)
+		})
+	answer(s, classed(scan, operation("POST /v1/events/{event}/rulings", schema.RoleAdmin, "rule", "Answer the doubt for which settlement rows are held")),
+		func(ctx context.Context, in *rulingInput) (schema.Ruling, error) {
+			return s.backend.Rule(ctx, caller(ctx), in.Event, in.Body, in.DryRun)
 		})
 	answer(s, classed(scan, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened")), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,

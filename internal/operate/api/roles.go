@@ -10,7 +10,7 @@ import (
 var narrowRoles = map[schema.Role][]string{
 	schema.RoleFeeds:   {"me", "status", "keys", "feed-meters", "feed-weather", "import-weather", "feed-house-meters", "import-house-meters"},
 	schema.RoleBackup:  {"me", "status", "keys", "backup", "backup-saved"},
-	schema.RoleBilling: {"set-programme", "remove-programme", "issue-statement"},
+	schema.RoleBilling: {"set-programme", "remove-programme", "issue-statement", "rule"},
 	schema.RoleAgent: {
 		"me", "status", "keys", "console-ticket", "sign-out", "search", "account", "home", "story", "outstanding",
 		"release-home", "opt-out", "end-opt-out", "exclude-home", "unenrol-home", "enrol-home",

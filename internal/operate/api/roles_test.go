@@ -14,7 +14,7 @@ func TestANarrowRoleHasOnlyItsOwnRoutes(t *testing.T) {
 	for role, own := range map[schema.Role][]string{
 		schema.RoleFeeds:   {"GET /v1/me", "GET /v1/status", "GET /v1/cluster/keys", "POST /v1/feeds/meters", "POST /v1/feeds/weather", "POST /v1/imports/weather", "POST /v1/feeds/house-meters", "POST /v1/imports/house-meters"},
 		schema.RoleBackup:  {"GET /v1/me", "GET /v1/status", "GET /v1/cluster/keys", "POST /v1/cluster/backup", "POST /v1/cluster/backup/saved"},
-		schema.RoleBilling: {"GET /v1/cluster/keys", "PUT /v1/programmes/{programme}", "DELETE /v1/programmes/{programme}", "POST /v1/statements"},
+		schema.RoleBilling: {"GET /v1/cluster/keys", "PUT /v1/programmes/{programme}", "DELETE /v1/programmes/{programme}", "POST /v1/statements", "POST /v1/events/{event}/rulings"},
 		schema.RoleAgent: {
 			"GET /v1/me", "GET /v1/status", "GET /v1/cluster/keys", "POST /v1/tickets", "DELETE /v1/me/session", "GET /v1/search", "GET /v1/outstanding", "GET /v1/accounts/{account}",
 			"GET /v1/homes/{home}", "GET /v1/homes/{home}/story", "POST /v1/homes/{home}/release", "PUT /v1/homes/{home}/opt-out", "DELETE /v1/homes/{home}/opt-out",

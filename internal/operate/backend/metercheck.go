@@ -46,6 +46,11 @@ func (b *Backend) MeterCheck(ctx context.Context, id protocol.EventID) (schema.M
 	for _, r := range replies {
 		parts = append(parts, r.View.HouseChecks...)
 	}
+	if ruling := b.rulings(id).On(schema.DoubtLostPlans, ""); ruling != nil {
+		for i := range parts {
+			parts[i].Release(ruling.Share)
+		}
+	}
 	return compareWithMeters(&report, hours, parts), errors.Join(errs...)
 }
 
@@ -88,6 +93,9 @@ func compare(parts []owner.HouseCheck, homes int, from time.Time) (schema.MeterC
 			h := &hours[i]
 			h.BaselineKW, h.LoadKW, h.ReportedKW = h.BaselineKW+float64(baseline)/1000, h.LoadKW+float64(part.Metered[i])/1000, h.ReportedKW+share*part.Reported[i]
 			h.MeteredKW = h.BaselineKW - h.LoadKW
+		}
+		for _, held := range part.Held {
+			c.HeldKW += share * held / float64(len(part.Held))
 		}
 		for day, miss := range part.Misses {
 			misses[day] += float64(miss) / 1000

@@ -52,7 +52,7 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 			parts = append(parts, *r.View.Reduction)
 		}
 	}
-	reduction := settle.Merge(parts...)
+	reduction := ruled(settle.Merge(parts...), b.rulings(id))
 	if reduction.Event == 0 && query.Feeder != "" && missing > 0 {
 		return schema.Reduction{}, errMissing(missing)
 	}

@@ -20,6 +20,7 @@ func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield fun
 		return err
 	}
 	var moved []settle.Part
+	rulings := b.rulings(id)
 	for _, holder := range shards {
 		view, err := b.query(ctx, holder, owner.Query{Settlement: id})
 		if err != nil {
@@ -32,15 +33,19 @@ func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield fun
 			}
 			view.Settlement, view.Moved = book.Settlements(id, nil)
 		}
-		if err := yieldAll(b.withFeeders(view.Settlement), yield); err != nil {
+		if err := yieldAll(b.completed(view.Settlement, rulings), yield); err != nil {
 			return err
 		}
 		moved = append(moved, view.Moved...)
 	}
-	return yieldAll(b.withFeeders(settle.Join(moved)), yield)
+	return yieldAll(b.completed(settle.Join(moved), rulings), yield)
 }
 
-func (b *Backend) withFeeders(rows []schema.Settlement) []schema.Settlement {
+// completed gives rows what only the control group knows: their present feeders, and operators' rulings.
+func (b *Backend) completed(rows []schema.Settlement, rulings control.Rulings) []schema.Settlement {
+	for i := range rows {
+		release(&rows[i], rulings)
+	}
 	b.Host.PeekControl(func(s *control.State) {
 		for i := range rows {
 			rows[i].Feeder = cmp.Or(rows[i].Feeder, feederOf(s, rows[i].Transformer))
@@ -74,10 +79,12 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 	}
 	feeders := map[string]schema.SettledSum{}
 	var moved []settle.Part
+	var single []schema.Settlement
+	rulings := b.rulings(id)
 	for _, r := range replies {
 		part := r.View.Settled
-		if moved = append(moved, part.Moved...); part.Reduction != nil {
-			total.CutKWh += part.Reduction.CutKWh
+		if moved, single = append(moved, part.Moved...), append(single, part.Held...); part.Reduction != nil {
+			total.CutKWh += ruled(*part.Reduction, rulings).CutKWh
 		}
 		for feeder, sum := range part.Feeders {
 			feeders[feeder] = feeders[feeder].Plus(sum)
@@ -89,8 +96,12 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 			}
 		})
 	}
-	for _, row := range b.withFeeders(settle.Join(moved)) {
+	for _, row := range b.completed(append(single, settle.Join(moved)...), rulings) {
 		feeders[row.Feeder] = feeders[row.Feeder].Plus(row.Sum())
+		(*heldRows)(&total.Held).add(&row)
+	}
+	for i := range rulings {
+		total.Rulings = append(total.Rulings, rulings[i].Describe())
 	}
 	for _, name := range slices.Sorted(maps.Keys(feeders)) {
 		total.Feeders = append(total.Feeders, schema.FeederSettlement{Feeder: name, SettledSum: feeders[name]})

@@ -31,6 +31,9 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 	}
 	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes, %s in the cut's latest minutes", power(r.MeanKW), power(r.FirmKW), power(r.LatestKW)))
 	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", tenths(r.CutKWh), tenths(r.ReboundKWh)))
+	if r.HeldKWh > 0 {
+		p.row("Held", grouped.Sprintf("%.1f kWh more, if the cut was made; a restore lost its plans, so see `rebound event settled`", tenths(r.HeldKWh)))
+	}
 	p.row("Data from", s.age(r.AsOf))
 	p.missing(r.MissingShards)
 	p.gap()
@@ -54,6 +57,12 @@ func showSettled(s *session, id protocol.EventID, _ []string) error {
 		p.row("Settled", grouped.Sprintf("%.1f kWh in %s, of which %d are provisional", tenths(total.SettledKWh), schema.Count(total.Homes, "row"), total.Provisional))
 		p.row("In no row", grouped.Sprintf("%.1f kWh, from homes in scope that earn no credit, such as those that held no plan", tenths(total.UnsettledKWh)))
 		p.row("Reported", grouped.Sprintf("%.1f kWh cut", tenths(total.CutKWh)))
+		for _, held := range total.Held {
+			p.row("Held", grouped.Sprintf("%.1f kWh more, in %s. %s Run: rebound event rule %s %s (or %s)", tenths(held.KWh), schema.Count(held.Rows, "row"), held.Text, fmt.Sprint(id), held.Yes, held.No))
+		}
+		for _, ruling := range total.Rulings {
+			p.row("Ruled by "+ruling.By, describeRuling(ruling))
+		}
 		p.row("As of", s.local(total.AsOf))
 		p.gap()
 		p.heading("FEEDER", "ROWS", "SETTLED KWH")

@@ -41,7 +41,7 @@ declare namespace API {
   interface Fallback { on: number; period: number; until: number; wait: number }
   interface Fault { block?: string[] | null; clock_step_s?: number; clock_synchronised?: boolean; disk_full?: boolean; fsync_ms?: number; spoil_shard?: number }
   interface Feeder { homes: number; name: string; region?: string; substation?: string; transformers: number }
-  interface FeederCheck { error_kw: number; feeder: string; homes: number; homes_read: number; metered_kw: number; reported_kw: number; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
+  interface FeederCheck { error_kw: number; feeder: string; held_kw?: number; homes: number; homes_read: number; metered_kw: number; reported_kw: number; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
   interface FeederOverload { feeder: string; limit_kw: number; over_min: number; peak_at?: string; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
   interface FeederRating { limit_kw?: number; name: string; substation?: string }
   interface FeederSettlement { feeder: string; homes: number; provisional: number; settled_kwh: number }
@@ -58,6 +58,7 @@ declare namespace API {
   interface GroupRole { group: string; role: 'viewer' | 'agent' | 'billing' | 'operator' | 'admin' }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
+  interface HeldRows { by_home: boolean; doubt: 'lost_plans' | 'twin_meters'; drops: 'cancelled' | 'one_meter'; held_kwh: number; pays: 'made' | 'two_meters'; question: string; rows: number }
   interface Home { account?: string; ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
@@ -81,7 +82,7 @@ declare namespace API {
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
   interface Matches { accounts?: string[] | null; homes: string[] | null; transformers: string[] | null }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; site?: string; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
-  interface MeterCheck { error_kw: number; event: number; feeders: FeederCheck[] | null; from: string; homes: number; homes_read: number; hours: MeterHour[] | null; message: string; metered_kw: number; reported_kw: number; until: string; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
+  interface MeterCheck { error_kw: number; event: number; feeders: FeederCheck[] | null; from: string; held_kw?: number; homes: number; homes_read: number; hours: MeterHour[] | null; message: string; metered_kw: number; reported_kw: number; until: string; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
   interface MeterHour { at: string; baseline_kw: number; load_kw: number; metered_kw: number; reported_kw: number }
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
@@ -116,13 +117,15 @@ declare namespace API {
   interface Ratings { feeders?: FeederRating[] | null; substations?: SubstationRating[] | null }
   interface RatingsResult { changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null; version?: number }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
-  interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
-  interface ReductionPart { homes: number; mean_kw: number; name: string; rebound_kwh: number }
-  interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; common_error_kw: number; error_kw: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
+  interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; held_kw?: number; held_kwh?: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
+  interface ReductionPart { held_kw?: number; homes: number; mean_kw: number; name: string; rebound_kwh: number }
+  interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; common_error_kw: number; error_kw: number; held_kw?: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
   interface Release { force?: boolean; reason?: string; request_id: string }
   interface ReleaseResult { outstanding: Outstanding; released: boolean }
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
+  interface Ruling { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; by: string; dry_run?: boolean; event: number; held_kwh: number; homes?: string[] | null; paid_kwh: number; rows: number; sized_by?: 'estimate' | 'house_meters' | 'operator' }
+  interface RulingRequest { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; homes?: string[] | null; kwh?: number; shown_kwh?: number }
   interface SafeToStop { reason: string; safe: boolean; server: string; site?: string }
   interface ScheduledBackup { bytes: number; path: string; server: string; taken: string }
   interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; paid_kwh: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
@@ -130,8 +133,8 @@ declare namespace API {
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
   interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
-  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; feeder: string; final: boolean; home: string; overrode: boolean; rebound_kwh: number; reduction_kwh: number; transformer: string; unconfirmed: boolean }
-  interface SettlementTotal { as_of: string; cut_kwh: number; event: number; feeders: FeederSettlement[] | null; homes: number; provisional: number; settled_kwh: number; unsettled_kwh: number }
+  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; feeder: string; final: boolean; held_for?: 'lost_plans' | 'twin_meters'; held_kwh?: number; home: string; other_events_kwh: number; overrode: boolean; pooled_kwh: number; rebound_kwh: number; reduction_kwh: number; ruling?: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; transformer: string; unconfirmed: boolean; unearned_kwh: number }
+  interface SettlementTotal { as_of: string; cut_kwh: number; event: number; feeders: FeederSettlement[] | null; held?: HeldRows[] | null; homes: number; provisional: number; rulings?: Ruling[] | null; settled_kwh: number; unsettled_kwh: number }
   interface Shard { epoch: number; feeders?: string[] | null; homes: number; id: number; owner?: string; transformers: number }
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }
   interface Shed { duration_min: number; request_id: string }

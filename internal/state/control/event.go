@@ -50,6 +50,9 @@ type event struct {
 	replacedRevision int `wire:"953,since5"`
 	// restored says that it has come back from a backup whose log ends before its start.
 	restored bool `wire:"1762,since6"`
+	// held counts the rows that its book waits for, until the next of its rulings.
+	rulings Rulings `wire:"720,since7"`
+	held    []Held  `wire:"721,since7"`
 }
 
 // revision is one acknowledged version of an event's order.

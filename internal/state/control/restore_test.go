@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/permit"
@@ -62,7 +63,7 @@ func TestASuspendedEventKeepsTheMinutesThatHavePassed(t *testing.T) {
 	}
 }
 
-func TestOnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut(t *testing.T) {
+func TestAtLevel6OnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut(t *testing.T) {
 	for passed, denied := range map[protocol.Minute]bool{-5: false, 20: true, 70: true} {
 		c := loaded(t)
 		event := c.call(smallCall("first", "f0"))
@@ -71,6 +72,7 @@ func TestOnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut(t *testing.T) {
 		if c.do(&control.Revise{Event: event.ID, Cancel: true}); c.shardOf("f0-t0").state.Event(event.ID).Denied {
 			t.Errorf("a cancel %d minutes after the start takes its pay away", passed)
 		}
+		c.state.Level = wire.Format6
 		_, err := c.state.Apply(&control.Command{At: c.now, Change: &control.Revise{Event: event.ID, ByMin: -60}})
 		c.step()
 		if c.settle(); c.shardOf("f0-t0").state.Event(event.ID).Denied != denied || denied != (err == nil) {
@@ -79,13 +81,14 @@ func TestOnlyShorteningItToNothingAfterItsEndDeniesASuspendedCut(t *testing.T) {
 	}
 }
 
-func TestACutWhoseRowsAreFinalCannotBeShortenedToNothing(t *testing.T) {
+func TestAtLevel6ACutWhoseRowsAreFinalCannotBeShortenedToNothing(t *testing.T) {
 	c := loaded(t)
 	event := c.call(smallCall("first", "f0"))
 	c.restoreAt(c.now)
 	c.startAt((protocol.InstantOf(event.Call.Start).Minute() + 70).Start())
 	c.do(&control.FilePages{Pages: [][]byte{{1}}})
 	c.do(&control.Close{Event: event.ID, Book: control.Paper{Pages: 1}})
+	c.state.Level = wire.Format6
 	command := &control.Command{At: c.now, Change: &control.Revise{Event: event.ID, ByMin: -60}}
 	_, _, dryRun := c.state.Consider(command)
 	_, applied := c.state.Apply(command)

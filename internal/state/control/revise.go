@@ -114,6 +114,8 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, schema.Errorf(schema.Conflict, "event %d was refused, so there is nothing to change", r.Event)
 	case e.successor != 0:
 		return nil, e.errContinued()
+	case made.denies && s.Level.Has(wire.Format7):
+		return nil, schema.Errorf(schema.Conflict, "the cut of event %d is over; its rows are held wherever no plan shows that it was made, so if it had been cancelled, run `rebound event rule %d cancelled`", r.Event, r.Event)
 	case made.denies && s.books.closing(r.Event) != nil:
 		return nil, schema.Errorf(schema.Conflict, "the rows of event %d are final, so it is too late to take back its pay", r.Event)
 	case !r.Cancel && e.unconfirmed(now):

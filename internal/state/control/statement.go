@@ -53,6 +53,8 @@ type Entry struct {
 	// Cuts is false if it was refused or has no minutes, and so will never have rows. Closed is nil until it has final ones.
 	Cuts   bool
 	Closed *Close
+	// Held means that it lacks only an operator's ruling for that.
+	Held bool
 	// Rate is the programme's, or that of the Statement which pays for the event.
 	Rate      season.Rate
 	Statement string
@@ -69,7 +71,7 @@ func (s *State) Entries(span grid.Span, now protocol.Instant) (entries []Entry) 
 		if !found || start < span.From || start >= span.Until {
 			continue
 		}
-		entry := Entry{Event: s.describe(e, now), Start: start, Closed: s.books.closing(e.order.Event), Rate: p.Rate}
+		entry := Entry{Event: s.describe(e, now), Start: start, Closed: s.books.closing(e.order.Event), Held: len(e.held) > 0, Rate: p.Rate}
 		entry.Cuts = e.verdict().Stage != shard.Refused && (e.latest().end > start || e.undated() || e.latest().suspends && s.SuspensionsUndated())
 		for i := range s.books.statements {
 			if issued := &s.books.statements[i]; slices.Contains(issued.Events, entry.ID) {
@@ -144,6 +146,9 @@ func (s *State) Payable(programme string, span grid.Span, now protocol.Instant) 
 	draft := Statement{Programme: programme, From: span.From, Until: span.Until, Rate: p.Rate}
 	entries := slices.DeleteFunc(s.Entries(span, now), func(e Entry) bool { return !e.Cuts || e.Statement != "" })
 	for _, e := range entries {
+		if e.Held {
+			return Statement{}, nil, schema.Errorf(schema.Conflict, "event %d is held for an operator's ruling, on %s Or end the period by %s", e.ID, s.event(e.ID).awaited(), readable(e.Start))
+		}
 		if !e.Final() {
 			return Statement{}, nil, schema.Errorf(schema.Conflict, "event %d is not final, which takes 12 to 24 hours from the end of its cut; wait, or end the period by %s", e.ID, readable(e.Start))
 		}

@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(AcknowledgeAlarms),
 		new(Amend),
 		new(Answer),
+		new(Await),
 		new(BackedUp),
 		new(Batch),
 		new(Briefing),
@@ -37,6 +38,7 @@ func WireMessages() []wire.Message {
 		new(FreeHome),
 		new(GiveTime),
 		new(Grade),
+		new(Held),
 		new(HurryImport),
 		new(Import),
 		new(ImportAge),
@@ -75,6 +77,7 @@ func WireMessages() []wire.Message {
 		new(RevokeNode),
 		new(Ring),
 		new(RotateKey),
+		new(Rule),
 		new(SawPasswords),
 		new(Series),
 		new(SessionAge),
@@ -352,6 +355,18 @@ func WriteWireChange(w *wire.Writer, v Change) {
 	case *TrustClocks:
 		w.Needs(5, "TrustClocks", func() {
 			at := w.Begin(701)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Rule:
+		w.Needs(7, "Rule", func() {
+			at := w.Begin(720)
+			v.WriteWire(w)
+			w.End(at)
+		})
+	case *Await:
+		w.Needs(7, "Await", func() {
+			at := w.Begin(721)
 			v.WriteWire(w)
 			w.End(at)
 		})
@@ -699,6 +714,14 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			m := new(TrustClocks)
 			*v = m
 			r.Member(m)
+		case 720:
+			m := new(Rule)
+			*v = m
+			r.Member(m)
+		case 721:
+			m := new(Await)
+			*v = m
+			r.Member(m)
 		case 900:
 			m := new(RaiseLevel)
 			*v = m
@@ -942,6 +965,50 @@ func (m *Answer) ClearWire() {
 	wire.Zero(&m.Firm)
 	wire.Zero(&m.Shaped)
 	wire.Zero(&m.AsShown)
+}
+
+// WriteWire is for package wire.
+func (m *Await) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Rulings != 0 {
+		w.Int(2, int64(m.Rulings))
+	}
+	if len(m.Held) > 0 {
+		for i := range m.Held {
+			at := w.Begin(3)
+			m.Held[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Await) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Rulings)
+		case 3:
+			next := wire.Next(r, &m.Held)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Await) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Rulings)
+	wire.Zero(&m.Held)
 }
 
 // WriteWire is for package wire.
@@ -2183,6 +2250,42 @@ func (m *Grade) ReadWire(r *wire.Reader) {
 func (m *Grade) ClearWire() {
 	wire.Zero(&m.Severity)
 	wire.Zero(&m.KW)
+}
+
+// WriteWire is for package wire.
+func (m *Held) WriteWire(w *wire.Writer) {
+	if m.Doubt != "" {
+		w.String(1, string(m.Doubt))
+	}
+	if m.Rows != 0 {
+		w.Int(2, int64(m.Rows))
+	}
+	if m.KWh != 0 {
+		w.Float64(3, float64(m.KWh))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Held) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Doubt)
+		case 2:
+			wire.ReadInt(r, &m.Rows)
+		case 3:
+			wire.ReadFloat64(r, &m.KWh)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Held) ClearWire() {
+	wire.Zero(&m.Doubt)
+	wire.Zero(&m.Rows)
+	wire.Zero(&m.KWh)
 }
 
 // WriteWire is for package wire.
@@ -3723,6 +3826,76 @@ func (m *RotateKey) ClearWire() {
 	wire.Zero(&m.From)
 	wire.Zero(&m.Present)
 	wire.Zero(&m.Fresh)
+}
+
+// WriteWire is for package wire.
+func (m *Rule) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Answer != "" {
+		w.String(2, string(m.Answer))
+	}
+	if len(m.Homes) > 0 {
+		for i := range m.Homes {
+			w.String(3, string(m.Homes[i]))
+			w.Break()
+		}
+	}
+	if m.Share != 0 {
+		w.Float64(4, float64(m.Share))
+	}
+	if m.SizedBy != "" {
+		w.String(5, string(m.SizedBy))
+	}
+	if m.Rows != 0 {
+		w.Int(6, int64(m.Rows))
+	}
+	if m.HeldKWh != 0 {
+		w.Float64(7, float64(m.HeldKWh))
+	}
+	if m.by != "" {
+		w.String(8, string(m.by))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Rule) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadString(r, &m.Answer)
+		case 3:
+			next := wire.Next(r, &m.Homes)
+			wire.ReadString(r, next)
+		case 4:
+			wire.ReadFloat64(r, &m.Share)
+		case 5:
+			wire.ReadString(r, &m.SizedBy)
+		case 6:
+			wire.ReadInt(r, &m.Rows)
+		case 7:
+			wire.ReadFloat64(r, &m.HeldKWh)
+		case 8:
+			wire.ReadString(r, &m.by)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Rule) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Answer)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Share)
+	wire.Zero(&m.SizedBy)
+	wire.Zero(&m.Rows)
+	wire.Zero(&m.HeldKWh)
+	wire.Zero(&m.by)
 }
 
 // WriteWire is for package wire.
@@ -6661,6 +6834,26 @@ func (m *event) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(7) {
+		if len(m.rulings) > 0 {
+			for i := range m.rulings {
+				at := w.Begin(720)
+				m.rulings[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(7) {
+		if len(m.held) > 0 {
+			for i := range m.held {
+				at := w.Begin(721)
+				m.held[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 	if w.Has(5) {
 		if m.asShown {
 			w.Bool(800, bool(m.asShown))
@@ -6761,6 +6954,16 @@ func (m *event) ReadWire(r *wire.Reader) {
 		case 240:
 			next := wire.Next(r, &m.carriedTo)
 			wire.ReadString(r, next)
+		case 720:
+			next := wire.Next(r, &m.rulings)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 721:
+			next := wire.Next(r, &m.held)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		case 800:
 			wire.ReadBool(r, &m.asShown)
 		case 950:
@@ -6804,6 +7007,8 @@ func (m *event) ClearWire() {
 	wire.Zero(&m.successor)
 	wire.Zero(&m.predecessor)
 	wire.Zero(&m.carriedTo)
+	wire.Zero(&m.rulings)
+	wire.Zero(&m.held)
 	wire.Zero(&m.asShown)
 	wire.Zero(&m.series)
 	wire.Zero(&m.place)

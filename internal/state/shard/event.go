@@ -141,6 +141,8 @@ type Event struct {
 	Inherited SlotSet `wire:"720,since7"`
 	Armed     SlotSet `wire:"7"`
 	Overrode  SlotSet `wire:"8"`
+	// Restored is what Planned was at the last restore. The promise was made on those devices, and says nothing of any that joined after the backup.
+	Restored SlotSet `wire:"721,since7"`
 	// FirstDay and LastDay bound its entries in the record.
 	FirstDay record.Day `wire:"9"`
 	LastDay  record.Day `wire:"10"`

@@ -44,7 +44,7 @@ func (f *Fence) apply(a *applier) error {
 			continue
 		}
 		if account.Abort(); a.Devices[slot].UnsureUntil != 0 {
-			a.noteLost(slot)
+			a.noteLost(slot, nil)
 		}
 		adoptBy := max(a.now+fenceWindow, a.Devices[slot].ReleasedUntil)
 		if t := a.Transformers[a.Devices[slot].Transformer]; a.Medical(slot) {
@@ -61,11 +61,29 @@ func (f *Fence) apply(a *applier) error {
 	return nil
 }
 
-// noteLost keeps, for settlement, that a device had plans which the restore lost.
-func (a *applier) noteLost(slot grid.Slot) {
+// SentBack is the events that a lost plan was made for, and when its last cut ended. It is empty if the device sent back only a version.
+type SentBack struct {
+	Events []protocol.EventID `wire:"1"`
+	CutEnd protocol.Minute    `wire:"2"`
+}
+
+// noteLost keeps, for settlement, that a device had plans which the restore lost. The last of them is nil if it did not come back.
+func (a *applier) noteLost(slot grid.Slot, last *protocol.Plan) {
+	d := &a.Devices[slot]
 	if a.Level.Has(wire.Format6) {
-		a.Devices[slot].LostUntil = a.now
+		d.LostUntil = a.now
 	}
+	if a.Level.Has(wire.Format7) {
+		d.SentBack = a.SentBackOf(last)
+	}
+}
+
+// SentBackOf reads a plan, which may be nil, that may be from before a restore.
+func (s *State) SentBackOf(plan *protocol.Plan) SentBack {
+	if plan == nil || max(plan.End(), plan.CutEnd) == 0 {
+		return SentBack{}
+	}
+	return SentBack{without(plan.Events, func(id protocol.EventID) bool { return !s.knowsEventOf(plan, id) }), plan.CutEnd}
 }
 
 // Stranded reports whether a device may be held, and cannot wait for room: its home is medical, or it
@@ -124,7 +142,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	served, ours := d.eventsOf(plan.Version)
 	recorded := plan.End() == 0 && sent.Plan(plan.Version) != nil
 	if !recorded {
-		a.noteLost(s.Slot)
+		a.noteLost(s.Slot, plan)
 	}
 	if plan.End() > 0 && plan.Start() <= a.now {
 		owed = max(owed, lostDebt(account))

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -39,6 +40,11 @@ func (r *Restore) apply(a *applier) error {
 		account.Abort()
 		d.UnsureUntil = a.now + ledger.Reach
 		a.result.Devices = append(a.result.Devices, grid.Slot(i))
+	}
+	for _, e := range a.Events {
+		if a.Level.Has(wire.Format7) && len(e.Settled) == 0 {
+			e.Restored = slices.Clone(e.Planned)
+		}
 	}
 	for _, t := range a.Transformers {
 		t.Basis++

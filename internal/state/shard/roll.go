@@ -32,11 +32,13 @@ type Line struct {
 	Place Place
 	// Armed says that it has acknowledged a plan for the cut, and Overrode that its resident has overridden one.
 	Armed, Overrode bool
+	// Restored says that the last backup to be restored had it booked.
+	Restored bool
 }
 
 // Line returns a device's line on an event's roll.
 func (s *State) Line(e *Event, slot grid.Slot) Line {
-	line := Line{Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot)}
+	line := Line{Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot), Restored: e.Restored.Has(slot)}
 	if e.Inherited.Has(slot) || !s.Level.Has(wire.Format7) && s.inferInherited(e, slot) {
 		line.Place = Inherited
 		for _, old := range s.replaced(e) {
@@ -84,7 +86,7 @@ func (b *Book) checkRolls(a *applier, part *Part) error {
 		switch {
 		case b.Withdrawal || b.purpose(part, a.Level) != permit.Cut:
 			return fmt.Errorf("only a booking for a cut adds to the roll of event %d", join.Event)
-		case e == nil || e.Stage != Admitted && !(b.reserves() && b.Promise.Order.Event == e.Event):
+		case e == nil || e.Stage != Admitted && (!b.reserves() || b.Promise.Order.Event != e.Event):
 			return fmt.Errorf("event %d is neither admitted nor being reserved, so nobody can join its roll", join.Event)
 		case !a.InScope(&e.Order, part.Transformer):
 			return fmt.Errorf("transformer %d is not in the scope of event %d", part.Transformer, join.Event)

@@ -202,6 +202,8 @@ type Papers struct {
 	SureIn uint32 `wire:"140"`
 	// LostUntil is when it was last found to have had a plan that a restore lost.
 	LostUntil protocol.Minute `wire:"1360,since6"`
+	// SentBack is what the last of those said of its cuts.
+	SentBack SentBack `wire:"721,since7"`
 	// Issued is its highest version while it has no account.
 	Issued protocol.Version `wire:"6"`
 	// HeldOnLeaving is the version that it had acknowledged when it last left. The record has that already.

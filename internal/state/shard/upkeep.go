@@ -38,7 +38,8 @@ func (s *Sweep) apply(a *applier) error {
 	kept := record.DayOf((at.Minute() - RollKept).Start())
 	for _, e := range a.Events {
 		if e.LastDay < kept && !a.countsOn(e, at.Minute()) {
-			e.Tally, e.Planned, e.Inherited, e.Armed, e.Overrode = a.Tally(e), nil, nil, nil, nil
+			e.Tally = a.Tally(e)
+			e.Planned, e.Inherited, e.Restored, e.Armed, e.Overrode = nil, nil, nil, nil, nil
 		}
 	}
 	a.sweepDiaries(at.Minute())

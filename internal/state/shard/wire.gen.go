@@ -72,6 +72,7 @@ func WireMessages() []wire.Message {
 		new(Rolls),
 		new(Section),
 		new(Seen),
+		new(SentBack),
 		new(Service),
 		new(Settings),
 		new(Shelved),
@@ -1294,6 +1295,15 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(7) {
+		if len(m.Restored) > 0 {
+			at := w.Begin(721)
+			for i := range m.Restored {
+				w.PutUint(uint64(m.Restored[i]))
+			}
+			w.End(at)
+		}
+	}
 	if w.Has(6) {
 		if m.WarmedFrom != 0 {
 			w.Int(1590, int64(m.WarmedFrom))
@@ -1375,6 +1385,11 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 721:
+			rows := wire.Extend(&m.Restored, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
 		case 1590:
 			wire.ReadInt(r, &m.WarmedFrom)
 		case 2100:
@@ -1404,6 +1419,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.HomesAtCall)
 	wire.Zero(&m.Copied)
 	wire.Zero(&m.Inherited)
+	wire.Zero(&m.Restored)
 	wire.Zero(&m.WarmedFrom)
 	wire.Zero(&m.FormerEnd)
 }
@@ -2973,6 +2989,13 @@ func (m *Papers) WriteWire(w *wire.Writer) {
 			w.Uint(720, uint64(m.AmendedAt))
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(721)
+			m.SentBack.WriteWire(w)
+			w.Leave(721, at)
+		}
+	}
 	if w.Has(6) {
 		if m.LostUntil != 0 {
 			w.Int(1360, int64(m.LostUntil))
@@ -3036,6 +3059,10 @@ func (m *Papers) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 720:
 			wire.ReadUint(r, &m.AmendedAt)
+		case 721:
+			end := r.Enter()
+			m.SentBack.ReadWire(r)
+			r.Leave(end)
 		case 1360:
 			wire.ReadInt(r, &m.LostUntil)
 		case 2100:
@@ -3066,6 +3093,7 @@ func (m *Papers) ClearWire() {
 	m.Diary.ClearWire()
 	m.Astray.ClearWire()
 	wire.Zero(&m.AmendedAt)
+	m.SentBack.ClearWire()
 	wire.Zero(&m.LostUntil)
 	wire.Zero(&m.Rebookings)
 }
@@ -4051,6 +4079,43 @@ func (m *Seen) ReadWire(r *wire.Reader) {
 func (m *Seen) ClearWire() {
 	wire.Zero(&m.Slot)
 	wire.Zero(&m.Version)
+}
+
+// WriteWire is for package wire.
+func (m *SentBack) WriteWire(w *wire.Writer) {
+	if len(m.Events) > 0 {
+		at := w.Begin(1)
+		for i := range m.Events {
+			w.PutUint(uint64(m.Events[i]))
+		}
+		w.End(at)
+	}
+	if m.CutEnd != 0 {
+		w.Int(2, int64(m.CutEnd))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *SentBack) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Extend(&m.Events, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		case 2:
+			wire.ReadInt(r, &m.CutEnd)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *SentBack) ClearWire() {
+	wire.Zero(&m.Events)
+	wire.Zero(&m.CutEnd)
 }
 
 // WriteWire is for package wire.

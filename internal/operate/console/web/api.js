@@ -125,6 +125,8 @@ export const eventStatus = id => call('GET', path`/events/${id}`);
 export const reduction = id => call('GET', path`/events/${id}/reduction`);
 /** @type {(id: number) => Promise<API.SettlementTotal>} */
 export const settlementTotal = id => call('GET', path`/events/${id}/settlement/total`);
+/** @type {(id: number, ruling: API.RulingRequest, dryRun: boolean) => Promise<API.Ruling>} */
+export const rule = (id, ruling, dryRun) => planned(path`/events/${id}/rulings?dry_run=${String(dryRun)}`, ruling);
 /** @type {(id: number) => Promise<API.MeterCheck>} */
 export const meterCheck = id => call('GET', path`/events/${id}/meter-check`);
 

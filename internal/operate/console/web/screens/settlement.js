@@ -4,6 +4,7 @@ import * as api from '../api.js';
 import { h } from '../dom.js';
 import { count, minuteMs, number } from '../format.js';
 import { ago, empty, explain, exportButtons, facts, panel, table } from '../widgets.js';
+import { heldRows } from './rulings.js';
 
 /** Adding up every home of a large event is costly. So the screen does not wait for it, and asks again only after this many times as long as it took. */
 const restFactor = 30;
@@ -42,6 +43,7 @@ export async function settlementPanel({ id }) {
   const { value: total, problem } = await totalOf(id);
   return panel('Settlement', [total && h('span', {}, 'added up ', ago(total.as_of)), ...exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`)],
     h('p.problem', {}, problem),
+    total && heldRows(total),
     !total ? empty('Adding up…') : h('div.columns.even.settlement', {},
       facts({
         Settled: `${kwh(total.settled_kwh)} in ${count(total.homes, 'row')}, ${total.provisional ? `${number(total.provisional)} of them provisional` : 'all final'}`,

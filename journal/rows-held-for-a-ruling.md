@@ -1,0 +1,43 @@
+# Rows that are held for a ruling
+
+Some pay depends on a fact that no report can give. After a restore, a cut that was cancelled and one that was made leave the same energy totals and the same bare versions. Two heat pumps on one thermostat report the same figures whether they have one meter or two. Each was paid by a guess, and each guess had a case in which it was wrong by the whole amount:
+
+| Case | Gave | Was paid | Is now |
+|---|---|---|---|
+| Cancelled after the backup | 0 kWh | 46 | Held |
+| Moved by an amendment after the backup | 0 | 54 | Held |
+| Joined after the backup | 27 | 10 | Held, for 19 to 23 |
+| Two units, each with a meter | 83 | 36 | Paid for one, and held for the other |
+
+## What was chosen
+
+A row keeps both figures: its credit with either answer. The control group keeps the rulings, and they are applied as rows are read. The shards never hear of one.
+
+| Option | Result |
+|---|---|
+| Pay only where a plan names the event | Tried earlier: it paid nothing for a real cut of 50 kWh |
+| Send the ruling to the shards, as shortening to nothing was | It came too late once the rows were concluded, and the control group could not know when that was |
+| Close the event without its held rows, and pay them in a later statement | Not built. An event would be in two statements, and after a season's last there is no later one |
+| Let a ruling be changed until the book is closed | Not built. An event outside a programme is never closed, so its rows could never be called final. Closing would also have raced with the change |
+| **Hold the event's book until every held row has a ruling, which stands for good** | Chosen. The command shows the figure first, and is refused if that has moved |
+| Hold every row that rests on a lost plan | Too much: a plan that comes back and names the event proves the cut, and the backup or the promise sizes it |
+
+A doubt is one entry in `schema.Questions`, and one case in `row.stake` that says what it puts at stake.
+
+## Sizing the homes that joined
+
+Ten of twenty homes are silent at the call and at the backup, and then join. They gave 15.3 kWh at an ask of 0.6 kW, and 26.8 at full depth. The columns are the minutes from the cut's end to the restore.
+
+| Estimate | 0.6 kW, at 10 | At 90 | Full depth, at 10 | At 90 |
+|---|---|---|---|---|
+| An even share of the promise, as before | 10.0 | 9.9 | 11.2 | 10.0 |
+| A share of the ask, fitted both ways to the energy total | 13.5 | 3.7 | 19.3 | 9.1 |
+| **The same, only ever deepened by the total** | 15.4 | 11.3 | 23.3 | 19.2 |
+
+We expected the total to size the cut. It does only from below: once a home has caught up under plans that were lost too, its total lacks nothing. House meters can size it, since they have the hours, so a ruling uses them where their error allows.
+
+What is left: the homes that the backup had booked are paid as it planned them, though those that joined relieved them. In the first two columns that is 18 and 20 kWh for 14.8.
+
+## Two meters or one
+
+Most pairs never need a ruling. Units that read different rooms cannot share a thermostat, so figures that agree are one meter's. A cut that holds one and not the other settles it too, and so does a transformer's meter. In the test's homes, the recovery's turns settled half to three quarters of the kWh that were held as the cut ended.
