@@ -264,6 +264,7 @@ func TestABackupOfAnEarlierReleaseIsRestored(t *testing.T) {
 		dir := filepath.Join(t.TempDir(), "restored")
 		must(setup.Restore(dir, backup.Name(), 0, []setup.Founder{{Name: "spare", Addresses: u.Servers()[0].Addresses}}))(t)
 		u.utility = start(t, local.Options{Dir: dir})
+		u.vouchForClocks()
 		u.eventually("the devices have said what they hold", func() bool {
 			for _, d := range u.devices {
 				d.repeat()
@@ -388,6 +389,14 @@ func (u *upgrade) run(program string) {
 		u.check(server.Start())
 	}
 	u.check(u.WaitReady(u.ctx))
+	if program == must(os.Executable())(u) {
+		u.vouchForClocks()
+	}
+}
+
+// vouchForClocks stands in for a time service, since the tests' devices have no clocks to confirm the servers' with.
+func (u *utility) vouchForClocks() {
+	u.check(u.via(u.Servers()...).TrustClocks(u.ctx, schema.TimeTrust{Trust: schema.TrustHosts}))
 }
 
 // stopFor starts the servers again, after so long.
