@@ -160,6 +160,7 @@ func TestARestoreKeepsTheRecordAndRaisesTheGeneration(t *testing.T) {
 	t.Parallel()
 	old := simulated(t, 1)
 	old.load()
+	old.vouchForClocks()
 	devices := old.connect(old.Servers()...)
 	event := old.call(old.admin, smallCall("first", "f0"))
 	old.awaitArmed(event.ID)

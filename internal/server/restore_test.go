@@ -54,6 +54,7 @@ func TestAnEventThatHadNotBegunWaitsAfterARestore(t *testing.T) {
 	t.Parallel()
 	old := simulated(t, 1)
 	old.load()
+	old.vouchForClocks()
 	old.connect(old.Servers()...)
 	wanted, dropped := old.call(old.admin, smallCall("wanted", "f0")), old.call(old.admin, smallCall("dropped", "f1"))
 	old.check(old.admin.SetSettings(old.ctx, schema.Settings{TimeZone: "UTC", AlarmWebhook: old.Servers()[0].URL()}))
