@@ -3,11 +3,12 @@
 //	go run ./internal/verify/oracle/cases [-all] [-v] plant
 //	go run ./internal/verify/oracle/cases [-from COMMIT] gather FILE [PACKAGE...]
 //	go run ./internal/verify/oracle/cases [-for 2m] grow [FILE]
+//	go run ./internal/verify/oracle/cases [-for 2m] cover [PACKAGE...]
 //
 // Plant forces each condition that has changed since the release, each way in turn. It leaves
 // out each changed statement, and raises and lowers each constant where a changed line uses it.
 // Gather samples what a commit's tests and simulations apply. Grow tries those and random variations,
-// and stores the ones that catch a planted change, with the release's verdict.
+// and stores the ones that catch a planted change, with the release's verdict. Cover gathers from HEAD and then grows.
 package main
 
 import (
@@ -55,14 +56,16 @@ func carryOut(verb, file string) error {
 	switch {
 	case verb == "gather" && file != "":
 		return gather(scratch, file, *from, flag.Args()[2:])
-	case verb != "plant" && verb != "grow":
-		return errors.New("say plant, gather FILE, or grow")
-	case !*probed:
-		overlay, err := writeOverlay(scratch, sources)
-		if err != nil {
+	case verb == "cover":
+		file = filepath.Join(scratch, "gathered")
+		if err := gather(scratch, file, "HEAD", flag.Args()[1:]); err != nil {
 			return err
 		}
-		return run("go", append([]string{"run", "-overlay", overlay, "./" + home + "/cases", "-probed"}, os.Args[1:]...)...)
+		return runProbed(scratch, sources, "-for", growFor.String(), "grow", file)
+	case verb != "plant" && verb != "grow":
+		return errors.New("say plant, cover, gather FILE, or grow")
+	case !*probed:
+		return runProbed(scratch, sources, os.Args[1:]...)
 	}
 	if err := markChanged(sites); err != nil {
 		return err
@@ -75,6 +78,15 @@ func carryOut(verb, file string) error {
 		return err
 	}
 	return plant(sites, stored, *everywhere, *verbose)
+}
+
+// runProbed runs this program again, in a build that has the probes.
+func runProbed(scratch string, sources []*source, arguments ...string) error {
+	overlay, err := writeOverlay(scratch, sources)
+	if err != nil {
+		return err
+	}
+	return run("go", append([]string{"run", "-overlay", overlay, "./" + home + "/cases", "-probed"}, arguments...)...)
 }
 
 func grow(sites []site, stored []*replay.Case, file string) (err error) {

@@ -71,7 +71,7 @@ func plant(sites []site, cases []*replay.Case, everywhere, verbose bool) error {
 	}
 	fmt.Printf("Caught %d planted changes, and missed %d. No entry of format %d reaches the other %d.\n", counts[caught], counts[missed], oracle.Level, counts[notReached])
 	if openGates > 0 {
-		return fmt.Errorf("%d checks of the level could go unnoticed; grow the cases", openGates)
+		return fmt.Errorf("%d checks of the level could go unnoticed; commit a test of each, and run this with: cover PACKAGE", openGates)
 	}
 	return nil
 }
