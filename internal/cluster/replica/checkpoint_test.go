@@ -26,8 +26,8 @@ func TestEarlierCheckpointsLeaveNoStateBehind(t *testing.T) {
 			return true
 		}))
 		view.Close()
-		// It may have stopped between saving one and deleting the last.
-		if check(t, db.Close()); len(states) < 1 || len(states) > 2 {
+		// Two may be waiting for an audit, and it may have stopped between saving one and deleting another.
+		if check(t, db.Close()); len(states) < 1 || len(states) > 4 {
 			t.Errorf("%s keeps %d states", s.name, len(states))
 		}
 	}

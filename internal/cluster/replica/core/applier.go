@@ -131,7 +131,7 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 	case task.follow:
 		a.machine.Follow()
 	case task.shipment != nil:
-		task.shipment.Image, task.shipment.Err = a.Capture()
+		task.shipment.Image, task.shipment.Err = a.imageOf(task.shipment.checkpoint)
 	default:
 		task.then()
 	}
@@ -144,13 +144,16 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 
 func (a *Applier) restore(k *store.Checkpoint) error {
 	// A founder's first checkpoint is empty, and stands for the machine as it was made.
-	if k.State != (store.State{}) {
+	if k.State.Pieces > 0 {
 		if err := a.machine.Restore(a.disk.ReadState(a.group, k.State)); err != nil {
 			return fmt.Errorf("%w: the checkpoint of group %d: %w", store.ErrDamaged, a.group, err)
 		}
 	}
 	a.position, a.configuration = k.Position, k.Configuration
 	a.unsaved, a.lastBytes = 0, k.State.Bytes
+	if k.State.Pieces == 0 {
+		a.unsaved = a.threshold() // a server of format 6 cannot be sent an empty one
+	}
 	if k.Generation == a.generation {
 		return nil
 	}
@@ -236,6 +239,15 @@ func (a *Applier) table() store.Table { return a.disk.Table(a.group, a.generatio
 // may be called only from within a task, such as a barrier's callback.
 func (a *Applier) Capture() (*store.Image, error) {
 	return a.disk.Capture(store.Heading{Position: a.position, Configuration: a.configuration}, a.machine.Snapshot, a.table())
+}
+
+// imageOf returns the image of a stored checkpoint, or of the live state if that is nil.
+// Its rows are the present ones, as after a restart: applying the log from there writes them again.
+func (a *Applier) imageOf(k *store.Checkpoint) (*store.Image, error) {
+	if k == nil {
+		return a.Capture()
+	}
+	return a.disk.Capture(store.Heading{Position: k.Position, Configuration: k.Configuration}, a.disk.ReadState(a.group, k.State), a.table())
 }
 
 // Position returns the last entry applied.

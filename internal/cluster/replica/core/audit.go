@@ -13,7 +13,7 @@ import (
 )
 
 // Raft gives every replica the same log. A fault in memory, or a rule that depends on more than
-// the log, can still give one a different state, and a checkpoint would then keep it so for good.
+// the log, can still give one a different state.
 //
 // So a leader logs an empty entry now and then. Each replica takes a digest of its state there, and tells the others.
 // Earlier releases pass over such an entry, so this works at every format level.
@@ -24,6 +24,8 @@ const (
 	auditBytesPerTick = 200 << 10
 	// recheckAfter is the longest wait for the next audit while replicas disagree. One that restarts forgets that it did.
 	recheckAfter = 10 * second
+	// hastening is how much sooner an audit comes while its leader has a checkpoint to confirm.
+	hastening = 4
 	// strayMemory is how long a server tells of a replica that it has reloaded.
 	strayMemory = 3600 * second
 )
@@ -79,29 +81,34 @@ func (g *group) auditAmong(entries []*pb.Entry) (index uint64) {
 
 // tickAudits begins only the one that has waited longest, so that they are spread out.
 func (c *Core) tickAudits() {
-	size := 0
-	for _, g := range c.groups {
-		size += g.state.Bytes
-	}
 	var next *group
 	for _, g := range c.groups[:c.rosterGroup().id] {
 		g.askForImage()
-		if g.auditDue(c.auditEvery+ticks(size/auditBytesPerTick)) && (next == nil || g.audit.last < next.audit.last) {
+		if g.auditDue() && (next == nil || g.audit.last < next.audit.last) {
 			next = g
 		}
 	}
-	if next != nil && !c.paused() {
-		next.audit.last = c.now
-		must(next.node.Propose(nil))
-		next.advance()
+	if next != nil {
+		next.beginAudit()
 	}
 }
 
-func (g *group) auditDue(wait ticks) bool {
+func (g *group) beginAudit() {
+	g.audit.last = g.core.now
+	must(g.node.Propose(nil))
+	g.advance()
+}
+
+func (g *group) auditDue() bool {
+	spacing := ticks(g.core.stateBytes() / auditBytesPerTick)
+	wait := g.core.auditEvery + spacing
+	if len(g.unconfirmed) > 0 {
+		wait = spacing / hastening
+	}
 	if g.audit.unequal {
 		wait = min(wait, recheckAfter)
 	}
-	return g.core.now >= g.audit.last+wait && g.established() && g.leadership.successor == 0 && !g.postponing()
+	return g.core.now >= g.audit.last+wait && g.established() && g.leadership.successor == 0 && !g.postponing() && !g.core.paused()
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -148,7 +155,11 @@ func (g *group) noteDigest(from ServerID, d Digest) {
 		a.disputedSince = g.core.now
 	}
 	a.unequal, a.disputed = unequal, majority == nil
-	if majority != nil && a.digests[majority[0]] != own {
+	switch {
+	case majority == nil:
+	case a.digests[majority[0]] == own:
+		g.confirmCheckpoints(own.At.Index)
+	default:
 		a.majority = majority
 		g.stray()
 	}
@@ -186,6 +197,7 @@ func (g *group) stray() {
 	}
 	g.core.log.Error(StrayMessage, "group", g.id, "index", g.audit.digests[g.core.self.ID].At.Index)
 	g.audit.astray, g.gate.open, g.core.effects.Changed = true, false, true
+	g.dropUnconfirmed(len(g.unconfirmed))
 	if g.role != raft.StateFollower {
 		g.enterTerm(g.term + 1) // a hand-over would leave it leading meanwhile
 	}
@@ -208,7 +220,7 @@ func (g *group) askForImage() {
 // A gated server answers too, since it may be waiting for the asker to lead.
 func (g *group) sendImage(to *peer) {
 	if g.shipments == 0 && g.core.shipments < maxShipments && !g.audit.astray {
-		g.queueShipment(SnapshotHeader{To: to.id, Reload: true})
+		g.queueShipment(SnapshotHeader{To: to.id, Reload: true}, nil)
 	}
 }
 

@@ -264,7 +264,7 @@ func (c *Core) Applied(outcome Outcome) {
 		c.setRoster(*outcome.roster)
 	}
 	if outcome.checkpoint != nil {
-		g.saveCheckpoint(outcome.checkpoint)
+		g.holdCheckpoint(outcome.checkpoint)
 	}
 	if outcome.digest != nil {
 		g.tellDigest(*outcome.digest)

@@ -34,8 +34,11 @@ type group struct {
 	checkpoint    store.Position
 	// base is the index that the stored log follows, once the writes that are under way have ended.
 	base uint64
-	// state is that of the checkpoint on disk.
-	state store.State
+	// saved is the checkpoint on disk, and unconfirmed the later ones that wait for an audit, oldest first.
+	saved       store.Checkpoint
+	unconfirmed []*store.Checkpoint
+	// unconfirmedBytes is the size of the log that is kept while they wait.
+	unconfirmedBytes int
 	// incoming is the checkpoint of the snapshot being offered to Raft.
 	incoming  *store.Checkpoint
 	shipments int
@@ -58,7 +61,7 @@ func newGroup(c *Core, id GroupID, saved *store.Saved) (*group, error) {
 		term: saved.Hard.Term, commit: saved.Hard.Commit,
 		last: saved.Last(), durable: saved.Last(),
 		handed: saved.Checkpoint.Position, checkpoint: saved.Checkpoint.Position,
-		configuration: saved.Checkpoint.Configuration, state: saved.Checkpoint.State,
+		configuration: saved.Checkpoint.Configuration, saved: saved.Checkpoint,
 		base: saved.Base.Index, audit: audit{digests: map[ServerID]Digest{}},
 	}
 	must(g.log.ApplySnapshot(snapshotAt(saved.Base, g.configuration)))
@@ -247,8 +250,8 @@ func (g *group) stored(change *store.Change) {
 		}
 	}
 	if change.Checkpoint != nil {
-		g.discard(g.state)
-		g.state = change.Checkpoint.State
+		g.discard(g.saved.State)
+		g.saved = *change.Checkpoint
 	}
 	if n := len(change.Entries); n > 0 {
 		must(g.log.Append(change.Entries))

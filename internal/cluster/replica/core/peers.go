@@ -197,11 +197,7 @@ func (c *Core) patienceWith(p *peer) ticks {
 // weighStates sets the leeway. Replacing a leader that was only slow costs a takeover, and that load brings
 // the next. So a leader is waited for about as long as its replacement would take, which at worst doubles the delay.
 func (c *Core) weighStates() {
-	bytes := 0
-	for _, g := range c.groups {
-		bytes += g.state.Bytes
-	}
-	c.leeway = max(min(ticks(bytes/(takenOverPerSecond/int(second))), maxPatience), minPatience) - minPatience
+	c.leeway = max(min(ticks(c.stateBytes()/(takenOverPerSecond/int(second))), maxPatience), minPatience) - minPatience
 }
 
 // hears reports whether a server has spoken lately, which shows only that it is running.

@@ -20,7 +20,7 @@ func TestOnlyLargeStatesPutUpWithLongerSilence(t *testing.T) {
 		{bytes: 2000 << 20, silence: maxPatience},
 	} {
 		c := &Core{self: Sender{ID: 1}, now: 100 * second}
-		c.groups = []*group{{state: store.State{Bytes: want.bytes / 2}}, {state: store.State{Bytes: want.bytes / 2}}}
+		c.groups = []*group{{saved: store.Checkpoint{State: store.State{Bytes: want.bytes / 2}}}, {saved: store.Checkpoint{State: store.State{Bytes: want.bytes / 2}}}}
 		p := c.peer(2)
 		p.connected, p.heard = !want.broken, c.now-want.silence
 		if c.weighStates(); c.hears(p.id) != want.heard {

@@ -60,17 +60,6 @@ func TestSpoiled(t *testing.T) {
 	runSeeds(t, cluster.RunSpoiled, cmp.Or(*seeds, 60))
 }
 
-// Expected to fail: see journal/bugs/spoiled_leader_spreads_its_state.md.
-func TestASpoiledLeaderStillSpreadsItsState(t *testing.T) {
-	short.Skip(t)
-	for seed := range uint64(60) {
-		if _, err := cluster.RunSpreading(seed+1, nil); err != nil {
-			return
-		}
-	}
-	t.Error("no seed fails, so the fault is mended: take it out of the README's known issues")
-}
-
 func TestOvertakenOrders(t *testing.T) {
 	short.Skip(t)
 	runSeeds(t, cluster.RunOvertakenOrders, cmp.Or(*seeds, 20))

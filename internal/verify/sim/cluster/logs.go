@@ -10,9 +10,6 @@ import (
 
 // logs is the plain workload: numbered proposals and reads, to any server at any time.
 type logs struct {
-	// damageSpreads means that a spoiled state stays so on a server that is sent it.
-	damageSpreads bool
-
 	*simulation
 	count    int
 	proposed uint64
@@ -36,7 +33,7 @@ func (l *logs) groups() int { return l.count }
 
 func (l *logs) stateMachines(p *process) (machines []core.StateMachine) {
 	for range l.count {
-		machines = append(machines, &tally{logs: l, server: p.id})
+		machines = append(machines, &tally{logs: l})
 	}
 	return machines
 }
@@ -93,7 +90,6 @@ type tally struct {
 	sum   uint64 `wire:"2"`
 	// spoiledOn is the server whose memory has changed the state, or zero.
 	spoiledOn core.ServerID `wire:"3"`
-	server    core.ServerID `wire:"-"`
 }
 
 func (t *tally) Apply(e core.Entry, rows core.Rows) any {
@@ -111,14 +107,7 @@ func (t *tally) Apply(e core.Entry, rows core.Rows) any {
 
 func (t *tally) Snapshot(put func([]byte) error) error { return store.Split(t, put) }
 
-func (t *tally) Restore(pieces store.Pieces) error {
-	err := store.Join(pieces, t)
-	// A leader can send its state before any audit. With faults this frequent, a wrong one would soon have no majority against it.
-	if t.spoiledOn != t.server && !t.logs.damageSpreads {
-		t.spoiledOn = 0
-	}
-	return err
-}
+func (t *tally) Restore(pieces store.Pieces) error { return store.Join(pieces, t) }
 
 func (t *tally) Lead(uint64) {}
 func (t *tally) Follow()     {}

@@ -7,16 +7,10 @@ import (
 )
 
 // RunSpoiled is Run for plain logs, with one server whose memory keeps changing its states. It must end with the others' state and rows.
-func RunSpoiled(seed uint64, trace io.Writer) (Result, error) { return runSpoiled(seed, trace, false) }
-
-// RunSpreading is RunSpoiled, in which the damage goes with any state that the server sends.
-func RunSpreading(seed uint64, trace io.Writer) (Result, error) { return runSpoiled(seed, trace, true) }
-
-func runSpoiled(seed uint64, trace io.Writer, spreads bool) (Result, error) {
+func RunSpoiled(seed uint64, trace io.Writer) (Result, error) {
 	return run(seed, trace, func(s *simulation) {
 		s.auditEvery = time.Second
 		l := newLogs(s)
-		l.damageSpreads = spreads
 		s.assemble(spoiled{l}, pick(s, 3, 3, 5))
 		s.faulty = pick(s, s.machines...)
 		end := l.start()

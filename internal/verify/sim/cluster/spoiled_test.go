@@ -49,3 +49,21 @@ func TestReplicasThatDifferWithNoMajorityOnlySaySo(t *testing.T) {
 		})
 	})
 }
+
+func TestARestartEndsDamageThatNoMajorityCouldJudge(t *testing.T) {
+	tell(t, 3, func(s story) {
+		leader := s.leader()
+		wrong, absent := s.others(leader)[0], s.others(leader)[1]
+		absent.halt(false)
+		wrong.process.watched[0].spoil()
+		for range 4 * s.checkpointBytes / 256 { // enough for several checkpoints
+			s.commit(leader)
+		}
+		wrong.halt(false)
+		wrong.boot()
+		if s.wait(second); wrong.process.watched[0].spoiled() {
+			fail("it restarted with the damage")
+		}
+		absent.boot()
+	})
+}
