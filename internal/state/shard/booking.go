@@ -159,7 +159,7 @@ func (b *Book) enter(a *applier, part *Part) error {
 	block.Headroom = &record.Headroom{Events: b.Events, Committed: committed, Forecast: t.Ledger.Headroom, Accounts: a.figures(&t.Ledger, booking.Grants)}
 	if b.reserves() {
 		t.ReservedFor = b.Promise.Order.Event
-		if a.Level.Has(wire.Format7) {
+		if a.Level.Has(wire.Format7) { //oracle:alike older entries have no rolls
 			t.ReservedRolls = part.Rolls
 		}
 		return nil

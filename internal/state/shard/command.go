@@ -98,7 +98,7 @@ type Refusal struct {
 
 // Apply applies the command in the log entry with the given term and index.
 func (s *State) Apply(command *Command, term, index uint64) *Result {
-	recalls := !s.Level.Has(wire.Format7)
+	recalls := !s.Level.Has(wire.Format7) //oracle:alike only an entry of level 7 asks
 	if recalls && command.Level.Has(wire.Format7) {
 		s.writeInherited()
 	}
@@ -106,7 +106,7 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 		s.OverridesApart = s.LastDay + 1
 	}
 	a := applier{State: s, result: &Result{Command: command, Record: record.Writes{Level: s.Level}}, at: command.At, now: command.At.Minute(), index: index}
-	if recalls && s.Level.Has(wire.Format7) {
+	if recalls && s.Level.Has(wire.Format7) { //oracle:alike adoptRecalls checks the level too
 		for slot := range grid.Slot(len(s.Devices)) {
 			a.adoptRecalls(slot)
 		}

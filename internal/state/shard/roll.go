@@ -100,7 +100,7 @@ func (b *Book) checkRolls(a *applier, part *Part) error {
 // enlist puts a device on the rolls that its booking names, just before its plan is issued. A cut that has ended meanwhile takes nobody.
 func (a *applier) enlist(rolls *Rolls, slot grid.Slot, plan *protocol.Plan) {
 	switch {
-	case !a.Level.Has(wire.Format7):
+	case !a.Level.Has(wire.Format7): //oracle:alike issuing the plan infers the same rolls
 	case rolls == nil: // it was booked before the level rose
 		a.inferRolls(slot, plan)
 	default:

@@ -65,7 +65,7 @@ func plant(sites []site, cases []*replay.Case, everywhere, verbose bool) error {
 		if counts[verdict]++; verbose || site.sort == gate || verdict == missed {
 			fmt.Printf("%-11s %-12s %v\n", verdict, site.sort[turn.Way], site)
 		}
-		if site.sort == gate && verdict == missed {
+		if site.sort == gate && verdict == missed && !site.alike {
 			openGates++
 		}
 	}

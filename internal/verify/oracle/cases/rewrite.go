@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -33,7 +34,12 @@ type site struct {
 	sort        siteSort
 	// changed means that the release lacks one of its lines.
 	changed bool
+	// alike means that its line has the alikeMark.
+	alike bool
 }
+
+// alikeMark, with a reason, ends the line of a gate that does the same either way for entries of the release's level. No case can catch that one.
+const alikeMark = "//oracle:alike "
 
 // siteSort names the changes that deny a site its two turns. A statement has only one.
 type siteSort [2]string
@@ -128,7 +134,8 @@ func (s *source) addProbes(sites []site) []site {
 		if isGate(n) {
 			sort = gate
 		}
-		sites = append(sites, site{s.name, from.Line, until.Line, string(s.text[from.Offset:until.Offset]), sort, false})
+		rest, _, _ := bytes.Cut(s.text[until.Offset:], []byte("\n"))
+		sites = append(sites, site{s.name, from.Line, until.Line, string(s.text[from.Offset:until.Offset]), sort, false, bytes.Contains(rest, []byte(alikeMark))})
 	}
 	for node := range ast.Preorder(s.syntax) {
 		for _, n := range statementsIn(node) {
