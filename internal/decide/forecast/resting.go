@@ -13,7 +13,8 @@ const (
 	// widestOffset is the most degrees for which the setpoint is still taken to be the room's.
 	widestOffset = 5
 	// fewestRuns show where a room rests.
-	fewestRuns = 2
+	fewestRuns                     = 2
+	longestDefrost protocol.Minute = 12
 )
 
 // restingPoint is what a heater has shown of where it keeps its room.
@@ -29,6 +30,19 @@ type restingPoint struct {
 	run mean `wire:"-"`
 	// rested says that the run followed a pause, so the heater can keep up.
 	rested bool `wire:"-"`
+	// gaveUpAt is the temperature at which its last run ended, if that was well under its setpoint.
+	gaveUpAt protocol.CentiC `wire:"-"`
+	// switchedAt is the degrees above its setpoint at which its thermostat last switched.
+	switchedAt float32 `wire:"-"`
+}
+
+// straddles takes a switch, and reports whether it shows how wide deadbands are. One far from the setpoint does only if the last was
+// about as far on the other side. Otherwise the setpoint may not be the one that it heats to, and every neighbour would be taken to swing as widely.
+func (r *restingPoint) straddles(above float32) bool {
+	middle := (above + r.switchedAt) / 2
+	opposite := above*r.switchedAt < 0 && max(middle, -middle) < leastOffset
+	r.switchedAt = above
+	return max(above, -above) < leastOffset || opposite
 }
 
 // ungoverned reports whether its setpoint is not its room's. Nor is its comfort floor then, so it gets no plan.
@@ -64,7 +78,7 @@ func (d *device) watchResting(now protocol.Instant) {
 	r, half := &d.rests, d.transformer.zone.deadband()/2
 	upset := !d.ownSwitch(now) || d.sweptSetpoint != 0 && d.sweptSetpoint != d.setpoint
 	if !d.undisturbed(now) || upset || d.thermometer.Blind() || d.thermometer.Step == 0 || d.conduct.cooling || d.unit.stripsOnly {
-		r.run, r.rested = mean{}, false
+		r.run, r.rested, r.gaveUpAt = mean{}, false, 0
 		return
 	}
 	given := d.setpoint - r.offset
@@ -72,6 +86,7 @@ func (d *device) watchResting(now protocol.Instant) {
 	if !off {
 		r.rested = r.rested || d.conduct.idleFor > max(protocol.Minute(d.rest), usualRest)
 		r.run.add(above, unlimited)
+		r.gaveUpAt = 0
 	}
 	// A heater that runs on in a room which is warm already needs no second run to show it.
 	plain := r.run.count >= 2*shortestRun+d.run && min(above, r.run.value)-celsius(r.offset) > half+leastOffset && !d.inferred() && d.trend.slope.value >= 0
@@ -83,10 +98,17 @@ func (d *device) watchResting(now protocol.Instant) {
 		if plain || ended && r.run.count >= shortestRun && above < -widestOffset {
 			r.runs = mean{r.run.value, fewestRuns}
 		}
+		if ended && r.run.count >= shortestRun && above < -leastOffset {
+			r.gaveUpAt = d.indoor
+		}
 		r.run, r.rested = mean{}, false
 	}
 	if r.past == 0 && d.oddlyWarm() {
 		r.past = d.indoor
+	}
+	// One that stops in a cold room, for longer than a defrost, will not catch up. Its neighbours need not pay for that until it has run twice more.
+	if r.past == 0 && r.gaveUpAt != 0 && d.conduct.idleFor > longestDefrost {
+		r.past = r.gaveUpAt - protocol.CentiC(100*half)
 	}
 	var offset float32
 	past := celsius(r.past - given)

@@ -322,7 +322,9 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	if offset := d.shadow.offset; d.ownSwitch(now) && d.seesFinely() && before.known && before.slip == 0 && before.on != d.shadow.on && d.rests.offset == 0 && d.shadow.atEdge(before) {
 		// It turned between the two readings, and so a little beyond the further of them.
 		moved := offset - before.offset
-		z.noteSwitch(max(offset, -offset, before.offset, -before.offset) + max(moved, -moved)/4)
+		if d.rests.straddles(offset) {
+			z.noteSwitch(max(offset, -offset, before.offset, -before.offset) + max(moved, -moved)/4)
+		}
 	}
 	return d.recentPower()
 }

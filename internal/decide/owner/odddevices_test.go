@@ -209,6 +209,32 @@ func TestHomesWhoseSensorsReadLowStillGiveLittle(t *testing.T) {
 	}
 }
 
+// In an automatic mode, some thermostats report the middle of their heating and cooling setpoints.
+func TestThermostatsThatReportAHighSetpointCostTheirNeighboursLittle(t *testing.T) {
+	short.Skip(t)
+	admitted := func(minutes int, above protocol.CentiC) float64 {
+		r := newSilentRig(t, 2, 20)
+		r.setLimit(68_000)
+		for i, h := range r.homes {
+			if i%20 < 5 { // they are not all in step
+				h.misreport = func(report *protocol.Report) { report.Setpoint += above }
+			}
+		}
+		r.run(minutes)
+		order := r.order(1)
+		order.Start, order.End, order.AskPerHome = r.minute(10), r.minute(130), 3000
+		return float64(r.decide(order))
+	}
+	for _, minutes := range []int{180, 600} {
+		theirs := 0.75 * admitted(minutes, 0)
+		for _, above := range []protocol.CentiC{150, 200, 300} {
+			if share := admitted(minutes, above) / theirs; share < 0.85 {
+				t.Errorf("after %d minutes of setpoints %.1f °C high, the neighbours are admitted %.2f of their part", minutes, above.C(), share)
+			}
+		}
+	}
+}
+
 func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
 	short.Skip(t)
 	for n := range 8 {
