@@ -316,6 +316,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 		}
 		return d.noEventDraw(&d.shadow, elapsed, z.now, z.deadband())
 	}
+	d.rejoinTwin(now)
 	before := d.shadow
 	d.copyIntoShadow()
 	d.watchCrest(now, before.on && before.slip == 0)
