@@ -14,7 +14,7 @@
 //
 // A house learns its normal draw only while no plan has touched it for some
 // hours, so an event never teaches the baseline that it is measured against.
-// After a power cut or a change of setpoint, a twin stands in for that draw (twin.go).
+// After a power cut or a change of setpoint, a twin stands in for that draw (twin.go, rejoin.go).
 // A house with walls, or whose heater modulates, is measured against a mirror instead (mirror.go).
 // Where lessons cannot show the weather, through coarse sensors or in a cut, an audit of the heat used does (audit.go).
 //
