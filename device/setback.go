@@ -128,7 +128,8 @@ func (s *SetBack) Aim(timer protocol.Millis, room Room, scale Scale, power proto
 			top += t.Spec.Deadband // a proportional thermostat begins gently, well above its setpoint
 		}
 		locked := timer < s.run.until
-		s.watchFloor(timer, power > 0 && room.Indoor <= scale.Up(top) || locked && s.run.floor) // it may show the room on that scale too
+		top = max(scale.Up(top), top+SetpointSlack) // it may round the room to that scale too, or to another
+		s.watchFloor(timer, power > 0 && room.Indoor <= top || locked && s.run.floor)
 		if locked && s.run.found && s.mode == protocol.ModePlan {
 			s.mode = protocol.ModeNormal // it is not held yet
 		}
