@@ -18,6 +18,7 @@ type fleet struct {
 	feeders      []feeder
 	unenrolled   int // on each transformer
 	meters       []string
+	hubs         bool
 }
 
 type feeder struct {
@@ -41,6 +42,8 @@ const (
       {heat_kw: {-29: 1.2, -15: 1.9, -8: 2.3, 8: 2.8}, draw_kw: {-29: 0.75, -15: 0.84, -8: 0.82, 8: 0.58}},
       {heat_kw: {-29: 3.6, -15: 5.9, -8: 6.8, 8: 10.2}, draw_kw: {-29: 2.7, -15: 3.05, -8: 3.0, 8: 2.9}}]`
 	battery = inverter + ",\n    battery_kwh: 12, battery_kw: 5, battery_reserve_pct: 25"
+	// Outdoor sensors differ, so a fleet does not lock out in one minute.
+	lockout = " lockout_below_c: {uniform: [-19.8, -15.8]},"
 
 	// otherLoadKW is roughly what a home draws in the evening, apart from its heating, tank and car.
 	otherLoadKW = 1.3
@@ -51,8 +54,7 @@ var homeTypes = map[string]homeType{
 	"gas_thermostat":  {heatKW: 0.3},
 	"inverter":        {2.6, inverter},
 	"inverter_strips": {2.8, inverter + ",\n    backup_strip_kw: {uniform: [5, 8]}"},
-	// Outdoor sensors differ, so a fleet does not lock out in one minute.
-	"relay": {4, compressor + `heat_pump_kw: 3.0, backup_strip_kw: 7.5, reports_nameplate: true, lockout_below_c: {uniform: [-19.8, -15.8]},
+	"relay": {4, compressor + `heat_pump_kw: 3.0, backup_strip_kw: 7.5, reports_nameplate: true,` + lockout + `
     speeds: [{heat_kw: {-25: 3.3, -15: 4.7, -8: 5.9, 8: 10.4}, draw_kw: {-25: 2.0, -15: 2.3, -8: 2.4, 8: 3.0}}]`},
 	"by_room":          {3.6, "resistance_heat_kw: {uniform: [8, 12]}, heat_loss_x: 0.75, rooms: 3"},
 	"inverter_battery": {2.6, battery + ", battery_start_pct: {uniform: [50, 95]}"},
@@ -115,6 +117,7 @@ var flaws = []feature{
 	{name: "version_1", pct: 25, add: func(d *draft, r dice) { d.set("devices", "pct_on_version_1: %d", pick(r, "devices", 20, 50)) }},
 	// A hub cannot see a resident choose the very setpoint that it gave: journal/bugs/hub_misses_its_own_setpoint.md.
 	{name: "hubs", pct: 20, unless: "night_setback", add: func(d *draft, r dice) {
+		d.hubs = true
 		d.set("devices", "pct_behind_hubs: %d", pick(r, "homes", 10, 30, 100))
 	}},
 	{name: "missing_meters", pct: 33, add: func(d *draft, _ dice) { d.meters = append(d.meters, "pct_of_transformers_without_meter: 30") }},
@@ -158,6 +161,9 @@ func (d *draft) writeFleet() {
 		keys := homeTypes[name].keys
 		if name == "solar" {
 			keys += fmt.Sprintf(", battery_start_pct: {uniform: [%d, %d]}", d.eveningCharge(d.runStart(), 4), d.eveningCharge(d.runStart(), 10))
+		}
+		if d.hubs { // a hub cannot foresee a lockout: journal/bugs/lockout_behind_hub_passes_its_turn.md
+			keys = strings.Replace(keys, lockout, "", 1)
 		}
 		if keys != "" {
 			d.set("home_types", "%s: {%s}", name, keys)

@@ -110,3 +110,23 @@ func TestHeatAtAHubsSetpointStandsForTheFirstTurn(t *testing.T) {
 		t.Errorf("it is only %.1f%%, so close journal/bugs/strips_behind_hubs_pick_up_together.md", got)
 	}
 }
+
+// Expected to fail: see journal/bugs/lockout_behind_hub_passes_its_turn.md.
+func TestAHeatPumpThatLocksOutBehindAHubStillPassesItsTurn(t *testing.T) {
+	t.Parallel()
+	const relays = smallStreet + behindHubs + `
+run: {end: d1 19:00}
+weather: {outdoor_c_by_zone: {default: [{at: d1 17:00, c: -9}, {at: d1 19:00, c: -11}]}}
+home_mixes_pct: {typical: {relay: 100}}
+timeline: [{at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 0.5}]
+home_types: {relay: {heat_pump_kw: 3, backup_strip_kw: 7.5, reports_nameplate: true, lockout_below_c: `
+	_, neverLocked := simulate(t, parse(t, relays+"-30}}"), ledger)
+	requirePromises(t, neverLocked)
+	_, result := simulate(t, parse(t, relays+"{uniform: [-11, -9]}}}"), ledger)
+	passed := result.Violations.StalePlanActions
+	if t.Logf("%d draws passed their caps: %q", passed, result.Findings); passed == 0 {
+		t.Error("none did: close the bug, and give relays behind hubs their lockouts in drawn nights")
+	} else if passed > result.Homes {
+		t.Error("each home is known to do that once at most")
+	}
+}
