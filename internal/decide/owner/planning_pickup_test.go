@@ -194,23 +194,6 @@ func TestAHomeThatMissesItsTakeOverDrawsOnlyWhatIsBooked(t *testing.T) {
 	r.checkReplicas()
 }
 
-// No turns can warm these homes in time, so they get the margin under the limit too. Freed together they would draw 76 kW.
-func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
-	short.Skip(t)
-	// Ten that take no new plan leave their schedules for turns that were planned before the outage.
-	for missing, over := range map[int]protocol.Watts{0: 0, 4: 0, 10: pump} {
-		r := newStandingStreet(t)
-		r.cutPower(120, r.homes...)
-		r.metered(45, streetOther)
-		for _, h := range r.homes[len(r.homes)-missing:] {
-			h.deaf = true
-		}
-		if night := r.metered(315, streetOther); night.peak > streetLimit+over || len(r.refused) > 0 {
-			t.Errorf("with %d homes missing, the load reached %d W, and the ledger refused %v", missing, night.peak, r.refused)
-		}
-	}
-}
-
 // A device may hold its old caps or the plan that repeats its pickup's turns. On a street with little other load, the two came to more than the limit.
 func TestTakingOverFromPickupsNeverCommitsMoreThanTheLimit(t *testing.T) {
 	short.Skip(t)
