@@ -39,7 +39,7 @@ func (s *section) followFreeze() {
 func (s *section) replanProblem(errand *Errand, orders []planner.Order, supposed *shard.Event) planner.Problem {
 	orders, recovery := s.standingOrders(orders)
 	problem := s.problem(errand, orders)
-	problem.Recovery, problem.Section = recovery, replanned{onErrand{s, errand}, orders, recovery, supposed}
+	problem.Recovery, problem.Section = recovery, replanned{onErrand{s, errand}, planner.InReach(s.owner.now.Minute(), orders), recovery, supposed}
 	return problem
 }
 
@@ -99,6 +99,7 @@ func awaits(plan *protocol.Plan, orders []planner.Order, now protocol.Minute) bo
 // replanned is a section whose devices' plans are held against their permits. An offer needs none of that, since it takes the devices that cancels concern as fixed.
 type replanned struct {
 	onErrand
+	// orders leaves out those that are too far ahead to be planned. They keep no transformer from its recovery.
 	orders   []planner.Order
 	recovery planner.Recovery
 	// supposed, if not nil, has a cancel or a shortening to take as made.

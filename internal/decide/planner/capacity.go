@@ -57,7 +57,7 @@ func (s *Sizing) pitch() pitch {
 }
 
 func offerIn(p Problem, order Order) Offer {
-	near := inReach(p.Now.Minute(), append(slices.Clip(p.Asks), order))
+	near := InReach(p.Now.Minute(), append(slices.Clip(p.Asks), order))
 	first := firstRounds{problem: p.with(near)}
 	defer first.close()
 	n, size, plan, sizing := around(p, order), first.plans, first.plans, p.Sized

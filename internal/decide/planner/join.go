@@ -57,7 +57,7 @@ func (l LeftOut) Snapshot(p Problem) Problem {
 // Join makes first plans for those homes, beside the ones that their neighbours now hold.
 func (l LeftOut) Join(p Problem) (proposals []Proposal) {
 	p = part{Section: p.Section, positions: shedAfter(0, p.Asks), rest: true}.of(p)
-	if p.Asks = inReach(p.Now.Minute(), p.Asks); len(p.Asks) == 0 {
+	if p.Asks = InReach(p.Now.Minute(), p.Asks); len(p.Asks) == 0 {
 		return nil
 	}
 	r := newRound(p, l.outlook)

@@ -170,10 +170,10 @@ func (s *site) applyOrders(r *round) {
 	}
 }
 
-// inReach returns the orders that can be planned now: those that a plan which began now could see through
+// InReach returns the orders that can be planned now: those that a plan which began now could see through
 // their recovery. A later one waits, even if it is the only one. Devices that held its plans could take none
 // for a call in between, since moving a restart slot by many hours needs room in all of them.
-func inReach(now protocol.Minute, orders []Order) []Order {
+func InReach(now protocol.Minute, orders []Order) []Order {
 	far := func(o Order) bool { return o.Start-constraint.FineMargin > now && o.End > now+reach }
 	if !slices.ContainsFunc(orders, far) {
 		return orders

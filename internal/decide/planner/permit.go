@@ -46,7 +46,7 @@ func (d *Device) mayCut() []commitment.Span {
 func Rehearse(problem Problem) map[grid.Slot]*protocol.Plan {
 	plans := map[grid.Slot]*protocol.Plan{}
 	new(Crew).each(problem, func(p *Planner, part part, own Problem) {
-		if own = own.with(inReach(own.Now.Minute(), own.Asks)); !own.hasCuts() {
+		if own = own.with(InReach(own.Now.Minute(), own.Asks)); !own.hasCuts() {
 			return
 		}
 		r := newRound(own, part.Outlook())

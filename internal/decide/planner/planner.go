@@ -133,7 +133,7 @@ func (p *Planner) replan(problem Problem) (proposals []Proposal) {
 // due takes note of the orders, and returns all that replan would read.
 func (p *Planner) due(problem Problem) (due Reading) {
 	now, section := problem.Now, problem.Section
-	p.noteOrders(now, inReach(now.Minute(), problem.Asks), problem.Recovery.From != 0)
+	p.noteOrders(now, InReach(now.Minute(), problem.Asks), problem.Recovery.From != 0)
 	if len(p.orders) == 0 && !p.recovers {
 		*p = Planner{}
 		return due

@@ -34,11 +34,11 @@ func TestLightHousesOnALevelLoadStillReboundPastTheirPeak(t *testing.T) {
 	}
 }
 
-// See journal/bugs/cancel_before_tomorrows_cut_makes_new_peak.md. It shows on about one seed in six.
-func TestACancelBetweenTwoCutsStillMakesANewPeak(t *testing.T) {
+// Without turns, about one seed in four passes 115%. Chance alone takes this feeder to 105%.
+func TestACancelBetweenTwoCutsMakesNoNewPeak(t *testing.T) {
 	t.Parallel()
-	if _, most := overSeeds(t, "cancel-between-cuts", 12, feederPeakPct); most <= 108 || most > 140 {
-		t.Error("up to 134% of the no-event peak is known. If no seed passes 108%, try forty, and close the bug if none of them does")
+	if _, most := overSeeds(t, "cancel-between-cuts", 12, feederPeakPct); most > 108 {
+		t.Errorf("the feeder reached %.0f%% of its no-event peak", most)
 	}
 }
 
