@@ -1,9 +1,9 @@
-# A cancel in a pickup leaves the cut in plans
+# A cancel in a pickup left the cut in plans
 
-- **Status:** open: partly fixed
+- **Status:** fixed
 - **Found by:** an independent trial
-- **How it showed:** 45 minutes after the cancel, 53 of 60 plans still had the whole cut, with no alarm.
-- **Cause:** The homes counted as preheated, though an outage had left them cold. Their holds were left to the planner, which skips devices in a pickup.
-- **Fix:** An outage that outlasts the preheating before it leaves none. The cut is then withdrawn, and `not_in_force` is raised where the ledger has no room. In the same trial 1 plan of 60 keeps it, with the alarm.
-- **What is left:** A device whose withdrawal is incomplete is not taken over, and follows its pickup to the end. On a tight street, up to 8 of 20 plans kept the cut for lack of room. Taking over with those plans would hold cold homes for the cancelled cut, so that was not tried.
-- **Test:** `TestACancelInAPickupTakesTheCutOutOfMostPlans` and, for what is left, `TestACancelInAPickupStillDelaysItsTakeOver` in internal/decide/owner
+- **How it showed:** 45 minutes after the cancel, 53 of 60 plans still had the whole cut, with no alarm. Once that was mended, up to 8 of 20 kept it on a tight street, and no home there was taken over from its pickup.
+- **Cause:** The homes counted as preheated, though an outage had left them cold. And a device whose withdrawal had no room was not taken over, because any plan from a planner counted as the answer to a cancel, even a copy of the old one.
+- **Fix:** An outage that outlasts the preheating before it leaves none. Bookings [name their purpose](../permits.md), so a take-over no longer answers a cancel. Protection takes over a plan that has no cut left, and makes it afresh.
+  On twelve streets, 19 or 20 of 20 homes were outstanding 80 minutes after the cancel, and none is now. Until plans take over, an hour after the power returns, a tight street's homes are still outstanding for lack of room. They follow their schedules then, and not the cut.
+- **Test:** `TestACancelInAPickupTakesTheCutOutOfMostPlans` and `TestPlansTakeOverFromAPickupInTimeAndWithoutACancelledCut` in internal/decide/owner

@@ -7,6 +7,7 @@ import (
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // newPickingStreet is protected, and has just had its power back.
@@ -92,11 +93,8 @@ func cancelInPickup(t *testing.T) (*rig, shard.Order) {
 	return r, order
 }
 
-func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
-	short.Skip(t)
-	r, order := cancelInPickup(t)
-	r.metered(12, streetOther)
-	var kept int
+// keepingTheCut counts the homes whose plans hold them off for all of a cut.
+func (r *rig) keepingTheCut(order shard.Order) (kept int) {
 	r.each(func(h *home) {
 		caps, m := h.store.Memory.Plan.Caps, order.Start
 		for m < order.End && caps.At(m) == 0 {
@@ -105,25 +103,34 @@ func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
 		if m == order.End {
 			kept++
 		}
+	})
+	return kept
+}
+
+func TestPlansTakeOverFromAPickupInTimeAndWithoutACancelledCut(t *testing.T) {
+	short.Skip(t)
+	r, order := cancelInPickup(t)
+	r.metered(65, streetOther)
+	if kept, left := r.keepingTheCut(order), r.outstanding(schema.OutstandingQuery{}); kept > 0 || r.pickingUp() > 0 || !left.InForce() {
+		t.Errorf("%d plans keep the cut, %d homes follow their schedules, and %+v is outstanding", kept, r.pickingUp(), left)
+	}
+}
+
+func TestACancelInAPickupTakesTheCutOutOfMostPlans(t *testing.T) {
+	short.Skip(t)
+	r, order := cancelInPickup(t)
+	r.metered(12, streetOther)
+	kept := r.keepingTheCut(order)
+	r.each(func(h *home) {
 		if p := r.state.Permit(r.slot(h), r.minute(0)); p.Has(permit.Leaving) {
 			t.Errorf("%s counts as preheated, so its wait would raise no alarm", h.id)
 		}
 	})
-	// The aim of a fifth is expected to fail: see journal/bugs/cancel_in_pickup_leaves_cut_in_plans.md.
-	if kept <= len(r.homes)/5 {
-		t.Errorf("only %d plans kept the cut: require at most a fifth", kept)
+	if left := r.outstanding(schema.OutstandingQuery{}); left.Reachable < kept {
+		t.Errorf("%d plans have no room to lose the cut yet, and %+v is outstanding", kept, left)
 	}
 	if peak := r.meteredUntil(order.End + 240); kept >= len(r.homes)/2 || peak > bookedStreetLimit || len(r.refused) > 0 {
 		t.Errorf("%d plans kept the cut, the load reached %d W, and the ledger refused %v", kept, peak, r.refused)
-	}
-}
-
-// This shows an open bug: journal/bugs/cancel_in_pickup_leaves_cut_in_plans.md.
-func TestACancelInAPickupStillDelaysItsTakeOver(t *testing.T) {
-	short.Skip(t)
-	r, _ := cancelInPickup(t)
-	if r.metered(80, streetOther); r.pickingUp() == 0 {
-		t.Error("plans have taken over in time: the bug is fixed, so expect that")
 	}
 }
 

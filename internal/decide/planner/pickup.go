@@ -231,7 +231,9 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 				next = new(*ledger.StandingBy(held, last))
 			}
 		}
-		serving := old != nil && old.End() > now && !Protective(old)
+		// A full ledger may have no room to withdraw a cancelled cut from beside a pickup. Protection then takes the plan over, and makes it afresh.
+		cancelled := takesOver && picking && !account.Pickup.Presumed() && d.Outdated && len(d.mayCut()) == 0
+		serving := old != nil && old.End() > now && !Protective(old) && !cancelled
 		if serving && next != nil {
 			next = new(*ledger.StandingBy(next, standsByBeside(events, old, now)))
 		}
@@ -255,6 +257,10 @@ func (s *standby) rearm(t *Transformer, events []Order, now, ordered protocol.Mi
 			continue
 		}
 		plan := s.carrying(next, account, now)
+		if cancelled && next != nil && next.TakesOver > now {
+			plan = &protocol.Plan{Caps: plan.Caps, Discharge: plan.Discharge, FloorBelow: plan.FloorBelow, Reserve: plan.Reserve, Fallback: plan.Fallback, Pickup: next}
+			s.repeating = true
+		}
 		if takesOver && !s.fit(&draft, spare, d.Account, account, plan, nextCutStart(events, plan, now)) {
 			continue
 		} else if cut && !takesOver {
