@@ -23,6 +23,8 @@ type Home struct {
 
 	Outstanding Outstanding `json:"outstanding,omitzero" doc:"Whether a confirmed change has yet to reach it."`
 
+	ProtectedBy []int `json:"protected_by,omitempty" doc:"The protection orders that cover it, and have not ended."`
+
 	Ahead []EventAhead `json:"ahead,omitempty" doc:"The events that have it in scope, and have yet to start."`
 
 	Season     *HomeSeason        `json:"season,omitempty" doc:"Absent outside any programme's season."`
@@ -74,8 +76,9 @@ type DeviceState struct {
 	PlanUnknown bool             `json:"plan_unknown,omitempty" doc:"After a restore: it may hold a plan that the backup never saw, so the backup's are not shown."`
 	Outstanding bool             `json:"outstanding,omitempty" doc:"It may hold a plan that a confirmed change has ruled out."`
 
-	Course  Course `json:"course,omitzero" doc:"What the plan that it has acknowledged does from now on. Absent if it is under none."`
-	Summary string `json:"summary,omitempty" doc:"Whether it is held and when that ends, in words. Given when one home is read."`
+	Course  Course    `json:"course,omitzero" doc:"What the plan that it has acknowledged does from now on. Absent if it is under none."`
+	HeldFor []HeldFor `json:"held_for,omitempty" doc:"Why that plan holds it, and on whose orders, in order of time. Given when one home is read."`
+	Summary string    `json:"summary,omitempty" doc:"Whether it is held, why, and when that ends, in words. Given when one home is read."`
 
 	CredentialVersion Version `json:"credential_version,omitempty" doc:"Given when one home is read."`
 }
@@ -97,6 +100,37 @@ type Course struct {
 
 	OverriddenUntil time.Time `json:"overridden_until,omitzero" doc:"The other times are for after its resident's override."`
 }
+
+// HeldFor is one reason for which a device's plan holds it.
+type HeldFor struct {
+	Reason HoldReason `json:"reason" enum:"preheating,cut,recovery,protection,pickup,leaving,withdrawal" doc:"Leaving is the turns of a home that was preheated for a cancelled event. Withdrawal means that no order allows the hold any more."`
+	From   time.Time  `json:"from"`
+	Until  time.Time  `json:"until"`
+
+	Event      protocol.EventID `json:"event,omitempty"`
+	Emergency  bool             `json:"emergency,omitempty" doc:"The event is an emergency cut."`
+	Lost       bool             `json:"lost,omitempty" doc:"A restore has lost the event, so its id may now be another's."`
+	Protection int              `json:"protection,omitempty" doc:"The id of a protection order."`
+	LimitKW    float64          `json:"limit_kw,omitempty" doc:"What that order holds its scope under."`
+
+	Name    string `json:"name,omitempty" doc:"Of the event or the order."`
+	By      string `json:"by,omitempty" doc:"The operator who called the event, or gave the order."`
+	EndedBy string `json:"ended_by,omitempty" doc:"The operator who cancelled the event, or ended the order."`
+}
+
+// HoldReason says what a device is held for.
+type HoldReason string
+
+// The reasons.
+const (
+	ForPreheating HoldReason = "preheating"
+	ForCut        HoldReason = "cut"
+	ForRecovery   HoldReason = "recovery"
+	ForProtection HoldReason = "protection"
+	ForPickup     HoldReason = "pickup"
+	ForLeaving    HoldReason = "leaving"
+	ForWithdrawal HoldReason = "withdrawal"
+)
 
 // Story is a home's record in plain words, oldest first.
 type Story struct {

@@ -32,5 +32,6 @@ type Confirmation struct {
 // ReleaseResult answers a Release.
 type ReleaseResult struct {
 	Released    bool        `json:"released" doc:"False if the home was under no plan. No override is recorded then."`
+	ProtectedBy []int       `json:"protected_by,omitempty" doc:"The protection orders that may hold it again, once its present plans would have ended."`
 	Outstanding Outstanding `json:"outstanding"`
 }

@@ -2,18 +2,47 @@ package views
 
 import (
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/permit"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
-// course goes by the plan that a device has acknowledged, since a newer one may never reach it.
-func (r *Reader) course(account *ledger.Account) (course schema.Course) {
-	plan, now := account.Acknowledged(), r.owner.Now().Minute()
-	// An operator's release counts as an override too, but frees nothing until the device hears of it.
+// followed returns the plan that a device has acknowledged, since a newer one may never reach it, and from when it follows that. The plan may be nil.
+func (r *Reader) followed(account *ledger.Account) (plan *protocol.Plan, from protocol.Minute) {
 	d := &r.state.Devices[account.Slot]
-	from := max(now, d.FreedUntil())
-	if plan == nil || plan.End() <= from || r.planUnknown(account.Slot) || d.Astray.Cause == shard.Forgot {
+	if r.planUnknown(account.Slot) || d.Astray.Cause == shard.Forgot {
+		return nil, 0
+	}
+	// An operator's release counts as an override too, but frees nothing until the device hears of it.
+	return account.Acknowledged(), max(r.owner.Now().Minute(), d.FreedUntil())
+}
+
+// heldFor names the spans of a device's permit that account for its plan. The control group adds whose orders they are.
+func (r *Reader) heldFor(account *ledger.Account, outstanding bool) (reasons []schema.HeldFor) {
+	plan, from := r.followed(account)
+	if plan == nil {
+		return nil
+	}
+	now := r.owner.Now().Minute()
+	p := r.state.Permit(account.Slot, now)
+	var outside []permit.Excess
+	if outstanding { // or else nothing is being withdrawn
+		outside = p.Outside(nil, account, plan, now)
+	}
+	for _, s := range p.Reasons(account, plan, outside, from) {
+		reasons = append(reasons, schema.HeldFor{
+			Reason: schema.HoldReason(s.Purpose.String()), From: timeOf(s.From), Until: timeOf(s.Until),
+			Event: s.Event, Emergency: s.Emergency, Lost: s.LostBefore != 0, Protection: int(s.Order),
+		})
+	}
+	return reasons
+}
+
+func (r *Reader) course(account *ledger.Account) (course schema.Course) {
+	plan, from := r.followed(account)
+	now := r.owner.Now().Minute()
+	if plan == nil || plan.End() <= from {
 		return course
 	}
 	if course.FreeFrom = timeOf(plan.End()); from > now {

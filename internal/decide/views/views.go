@@ -141,7 +141,9 @@ func (r *Reader) Home(id string) (*schema.Home, error) {
 	view := &schema.Home{ID: id, Devices: []schema.DeviceState{}, Outstanding: r.owner.Outstanding(schema.OutstandingQuery{Home: id})}
 	for _, slot := range home.Devices {
 		if account := r.state.Account(slot); account != nil {
-			view.Devices = append(view.Devices, r.deviceView(account, r.owner.Unmet(r.state.Devices[slot].Transformer)))
+			device := r.deviceView(account, r.owner.Unmet(r.state.Devices[slot].Transformer))
+			device.HeldFor = r.heldFor(account, device.Outstanding)
+			view.Devices = append(view.Devices, device)
 		}
 	}
 	return view, nil

@@ -82,8 +82,6 @@ func (s *service) home(ctx context.Context, id string) (schema.Home, story.Telle
 	for _, e := range events {
 		if e.Phase == schema.Scheduled && e.Covers(home.Transformer, home.Feeder) {
 			teller.Booked = append(teller.Booked, e.Event)
-		} else if e.Phase != schema.Scheduled {
-			teller.Begun = append(teller.Begun, e.Event)
 		}
 	}
 	slices.SortStableFunc(teller.Booked, func(a, b schema.Event) int { return a.Call.Start.Compare(b.Call.Start) })

@@ -71,5 +71,6 @@ func (s *service) release(ctx context.Context, in *homeInput[schema.Release]) (s
 	if err != nil {
 		return schema.ReleaseResult{}, err
 	}
-	return schema.ReleaseResult{Released: released, Outstanding: s.outstandingAfter(ctx, in.subject())}, nil
+	home, _ := s.backend.Home(ctx, in.Home) // the release stands, even if its home cannot be read just now
+	return schema.ReleaseResult{Released: released, ProtectedBy: home.ProtectedBy, Outstanding: s.outstandingAfter(ctx, in.subject())}, nil
 }

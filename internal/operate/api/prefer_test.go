@@ -22,6 +22,7 @@ func (*obliging) Outstanding(context.Context, schema.OutstandingQuery) (schema.O
 func (*obliging) Release(context.Context, string, string, schema.Release) (bool, error) {
 	return true, nil
 }
+func (*obliging) Home(context.Context, string) (schema.Home, error)           { return schema.Home{}, nil }
 func (*obliging) OptOut(context.Context, string, string, schema.OptOut) error { return nil }
 func (*obliging) MoveHome(context.Context, string, string, schema.Move) error { return nil }
 func (*obliging) UnenrolHome(context.Context, string, string) error           { return nil }

@@ -83,6 +83,9 @@ func newReleaseCommand() *cobra.Command {
 					return
 				}
 				p.line("Home %s is released as soon as its devices hear of it. If they are offline, the resident can override at the device.", args[0])
+				if len(result.ProtectedBy) > 0 {
+					p.line("Protection may hold it again, once its present plans would have ended. To keep it out, opt it out.")
+				}
 				p.outstanding(result.Outstanding)
 			})
 		})

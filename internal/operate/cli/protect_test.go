@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -93,4 +94,23 @@ func TestProtectingATransformerFromTheListToTheRecord(t *testing.T) {
 	admin.run("rating list", "mill", "210", "110")
 	admin.run("transformer tonight --scope mill", "substation mill", "feeder oak", "order 3")
 	admin.run("record --kind action", "substation mill to 210 kW")
+}
+
+func TestAHomeSaysWhichOrderHoldsItAndThatAReleaseDoesNotEndThat(t *testing.T) {
+	short.Skip(t)
+	town := apitest.Start(t)
+	admin := terminal{t, town.ProfilePath()}
+	admin.run("transformer derate t4 --limit-kw 42 --yes", "is changed")
+	admin.run("protect --scope t4 --name elm --yes", "in force")
+	says := func(home string, words ...string) {
+		apitest.Eventually(t, home+" says "+words[0], func() bool {
+			page, _ := admin.typed("", "home show "+home)
+			return !slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(page, w) })
+		})
+	}
+	says("h62", "under their limits, for protection order 1 (elm).", "Protection order 1 was given by admin.")
+	says("h63", "for protection order 1 (elm).")
+	admin.run("home release h63 --force", "Protection may hold it again")
+	admin.run("protect end 1 --yes", "ended")
+	says("h62", "is let go in its turn, after protection order 1 (elm).", "given by admin, and ended by admin.")
 }

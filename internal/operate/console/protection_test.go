@@ -50,3 +50,18 @@ func TestAnOperatorProtectsATransformerFromTonightsList(t *testing.T) {
 	b.click("button", "Show")
 	b.await("td a", "t4")
 }
+
+func TestAnAgentIsToldWhyProtectionHoldsAHomeAndOnWhoseOrder(t *testing.T) {
+	t.Parallel()
+	town := apitest.Start(t)
+	b := signedIn(t, town, "cal", schema.RoleAgent)
+	if err := town.Admin.Derate(t.Context(), "t4", schema.Derate{LimitKW: 42, Confirm: true}); err != nil {
+		t.Fatal(err)
+	}
+	good(town.Admin.Protect(t.Context(), schema.Protect{RequestID: "p", Name: "<b>elm</b>", Scope: schema.Scope{"t4"}}))(t)
+	b.visit("/homes/h62")
+	b.await(".now-of-home", "under their limits, for protection order 1 (<b>elm</b>).")
+	b.await(".now-of-home", "Protection order 1 was given by admin.")
+	b.click("main button", "Release this home")
+	b.await("dialog", "Protection may hold it again")
+}

@@ -31,7 +31,7 @@ declare namespace API {
   interface DeviceCounts { armed: number; current: number; planned: number }
   interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; kind?: string; normal?: number; owed?: number; rated: number; running?: number; strips?: number; usable?: number }
   interface DeviceRow { capacity_kwh?: number; device_id: string; home_id: string; kind: string; may_export?: boolean; min_rest_s: number; min_run_s: number; rated_kw: number; reserve_kwh?: number; round_trip_pct?: number; status: 'active' | 'removed'; strips_kw: number }
-  interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
+  interface DeviceState { car?: Car; course?: Course; credential_version?: number; held?: number; held_for?: HeldFor[] | null; home: string; id: string; indoor_c?: number; kind: 'heat_pump' | 'resistance' | 'furnace' | 'battery' | 'water_heater' | 'car_charger'; last_report?: string; mode: number; outstanding?: boolean; plan_unknown?: boolean; plans?: Plan[] | null; power_kw: number; rated_kw: number; reading?: string; setpoint_c?: number; silent?: boolean; stored_kwh?: number; summary?: string }
   interface Diff { added: number; changed: number; removed?: number; skipped?: number; unchanged: number }
   interface Entry { action?: Action; at: string; device?: string; echo?: boolean; events?: number[] | null; figures?: BookingFigures; headroom?: Step[] | null; home?: string; kind: string; note?: Note; plan?: Plan; transformer?: string; version?: number }
   interface Episode { cut_end: number; end: number; restart: number }
@@ -58,8 +58,9 @@ declare namespace API {
   interface GroupRole { group: string; role: 'viewer' | 'agent' | 'billing' | 'operator' | 'admin' }
   interface Health { problems?: string[] | null; server: string; servers: number; servers_up: number; state: 'healthy' | 'degraded' | 'down' }
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
+  interface HeldFor { by?: string; emergency?: boolean; ended_by?: string; event?: number; from: string; limit_kw?: number; lost?: boolean; name?: string; protection?: number; reason: 'preheating' | 'cut' | 'recovery' | 'protection' | 'pickup' | 'leaving' | 'withdrawal'; until: string }
   interface HeldRows { by_home: boolean; doubt: 'lost_plans' | 'twin_meters'; drops: 'cancelled' | 'one_meter'; held_kwh: number; pays: 'made' | 'two_meters'; question: string; rows: number }
-  interface Home { account?: string; ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
+  interface Home { account?: string; ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; protected_by?: number[] | null; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
   interface HomeInForce { enrolled: boolean; medical: boolean; transformer_id: string }
@@ -121,7 +122,7 @@ declare namespace API {
   interface ReductionPart { held_kw?: number; homes: number; mean_kw: number; name: string; rebound_kwh: number }
   interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; common_error_kw: number; error_kw: number; held_kw?: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
   interface Release { force?: boolean; reason?: string; request_id: string }
-  interface ReleaseResult { outstanding: Outstanding; released: boolean }
+  interface ReleaseResult { outstanding: Outstanding; protected_by?: number[] | null; released: boolean }
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface Ruling { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; by: string; dry_run?: boolean; event: number; held_kwh: number; homes?: string[] | null; paid_kwh: number; rows: number; sized_by?: 'estimate' | 'house_meters' | 'operator' }

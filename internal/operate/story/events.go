@@ -39,13 +39,7 @@ func (t Teller) describeEvents(d schema.DeviceState) []string {
 	if len(names) == 0 {
 		return nil
 	}
-	sentences := []string{fmt.Sprintf("It holds plan %s, for %s.", version(d.Held), strings.Join(names, " and "))}
-	for _, event := range t.Begun {
-		if slices.Contains(d.Plans[i].Events, event.ID) {
-			sentences = append(sentences, fmt.Sprintf("Event %d was called by %s.", event.ID, event.CalledBy))
-		}
-	}
-	return sentences
+	return []string{fmt.Sprintf("It holds plan %s, for %s.", version(d.Held), strings.Join(names, " and "))}
 }
 
 // tookPart reports whether the home whose entries these are was given a plan for an event's cut.

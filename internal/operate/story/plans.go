@@ -178,7 +178,7 @@ func holdsBack(plan *protocol.Plan, from, until time.Time) bool {
 	return false
 }
 
-// Summary says whether a device is held at a moment and when that ends, by the plan that it has acknowledged, and what has yet to reach it.
+// Summary says whether a device is held at a moment, why, and when that ends, by the plan that it has acknowledged, and what has yet to reach it.
 func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 	t.told = now
 	name := t.device(d.ID)
@@ -186,7 +186,7 @@ func (t Teller) Summary(d schema.DeviceState, now time.Time) string {
 	if d.PlanUnknown {
 		return name + " has not said which plan it holds since the restore."
 	}
-	sentences := slices.Concat([]string{name + t.describeCourse(d)}, t.describeCar(d.Car), t.describeEvents(d))
+	sentences := slices.Concat([]string{name + t.describeCourse(d)}, t.describeCar(d.Car), t.describeEvents(d), t.describeReasons(d, now))
 	switch {
 	case d.Silent && d.LastReport.IsZero():
 		sentences = append(sentences, "It has not been heard from.")

@@ -18,8 +18,6 @@ type Teller struct {
 	Devices []schema.DeviceState
 	// Booked has the events that have the home in scope, and have yet to start.
 	Booked []schema.Event
-	// Begun has those that have started.
-	Begun []schema.Event
 
 	// told is the time of the line being worded. A time on another day is given with its day.
 	told time.Time

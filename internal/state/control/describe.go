@@ -21,6 +21,7 @@ func (s *State) DescribeHome(view *schema.Home, now protocol.Instant) {
 	sources := home.sources()
 	row := sources.inForce()
 	view.Transformer, view.Feeder = row.Transformer, s.Directory.transformers.get(row.Transformer).Feeder
+	s.describeOrders(view, &s.Directory.transformers.get(row.Transformer).Transformer, now.Minute())
 	view.FloorBelowC, view.Medical, view.Unenrolled = row.FloorBelow.C(), row.Medical, home.unenrolled
 	view.Account, view.Corrections.Medical = row.Account, sources.medical
 	if sources.transformer != "" {

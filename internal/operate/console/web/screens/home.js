@@ -83,11 +83,12 @@ function release(id) {
     title: `Release home ${id}`,
     fields: [field('Reason, for the record', reason), mayOperate() && field('Force it, even past the transformer’s limit', h('input', { type: 'checkbox', name: 'force' }))],
     prepare: async ({ force }, requestID) => {
-      const { devices } = await api.home(id);
+      const { devices, protected_by: protectedBy } = await api.home(id);
       if (!devices?.some(mayBeHeld)) return { consequences: h('p', {}, noPlan), verb: 'Release', act: false };
       return {
         consequences: h('p', {}, 'Its devices run normally as soon as they hear of it, and this is recorded as an override. ',
           devices.some(device => device.silent) && 'It is silent, so that may be late; the resident can override at the device. ',
+          Boolean(protectedBy) && 'Protection may hold it again, once its present plans would have ended. To keep it out, opt it out. ',
           force ? 'Its transformer may be overloaded.' : 'Its neighbours make room, and it is refused if they cannot.'),
         verb: force ? 'Force the release' : 'Release',
         act: async () => {

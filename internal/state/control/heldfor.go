@@ -1,0 +1,58 @@
+package control
+
+import (
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/model/protection"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// describeOrders says on whose orders a home's devices are held, which its shard knows only by their numbers.
+func (s *State) describeOrders(view *schema.Home, behind *grid.Transformer, now protocol.Minute) {
+	// A shard forgets an order as it is ended, so what that has left is put down to the one in force, or else to the last that was.
+	var latest *protectionRow
+	for i := range s.protections {
+		row := &s.protections[i]
+		if !row.order.Scope.Covers(behind) {
+			continue
+		}
+		if row.order.Until > now && row.endedBy == "" {
+			view.ProtectedBy = append(view.ProtectedBy, int(row.order.ID))
+		}
+		if row.order.From <= now && now-2*protocol.Horizon < row.order.Until && (latest == nil || row.order.Until >= latest.order.Until) {
+			latest = row
+		}
+	}
+	for _, device := range view.Devices {
+		for i := range device.HeldFor {
+			switch reason := &device.HeldFor[i]; {
+			case reason.Lost:
+			case reason.Event != 0:
+				s.event(reason.Event).describeIn(reason)
+			case reason.Protection != 0:
+				row, _ := s.findProtection(protection.ID(reason.Protection)) // retention may have dropped it
+				row.describeIn(reason)
+			case reason.Reason != schema.ForWithdrawal:
+				latest.describeIn(reason)
+			}
+		}
+	}
+}
+
+// describeIn does nothing if e is nil.
+func (e *event) describeIn(reason *schema.HeldFor) {
+	if e == nil {
+		return
+	}
+	reason.Name, reason.By = e.call.Call.Name, e.revisions[0].by
+	if e.cancelled() {
+		reason.EndedBy = e.latest().by
+	}
+}
+
+// describeIn does nothing if r is nil.
+func (r *protectionRow) describeIn(reason *schema.HeldFor) {
+	if r != nil {
+		reason.Protection, reason.Name, reason.By, reason.EndedBy, reason.LimitKW = int(r.order.ID), r.name, r.by, r.endedBy, r.order.Limit.KW()
+	}
+}
