@@ -248,3 +248,19 @@ func TestAnEarlierCutDoesNotChangeHowPreheatedHomesLeave(t *testing.T) {
 		t.Errorf("%d homes take turns and draw %d W; with no earlier cut, %d draw %d W", after, peak, alone, peakAlone)
 	}
 }
+
+// The first cancel comes before any home is warm, and the second once all are. Their turns are then the second's recovery, and no cut of the first.
+func TestAHomeThatLeavesOneCancelledEventInItsTurnIsNotHeldForAnother(t *testing.T) {
+	r, first := newStreetWithNotice(t, 72_000, 180)
+	r.endCut(first)
+	second := r.admit(2, 100, 60, 1000)
+	r.run(60)
+	r.endCut(second)
+	r.run(30)
+	if left := r.outstanding(schema.OutstandingQuery{Event: 2}); left.Reachable == 0 {
+		t.Fatal("no home takes turns")
+	}
+	if left := r.outstanding(schema.OutstandingQuery{Event: 1}); !left.InForce() {
+		t.Errorf("the first cancel has yet to reach %+v", left)
+	}
+}

@@ -34,6 +34,14 @@ func (o *Owner) easingMarks(index int32) (marks []mark) {
 
 // leavingFrom lists the events that were cancelled once they had preheated a device's home, and whose turns it may still be taking.
 func (o *Owner) leavingFrom(slot grid.Slot) (events []protocol.EventID) {
+	// Most devices are asked every few seconds for hours, long after their plans have dropped the event.
+	cancelled := func(id protocol.EventID) bool { e := o.state.Event(id); return e != nil && e.Cut().Empty() }
+	live := func(plan *protocol.Plan) bool {
+		return plan.End() > o.now.Minute() && slices.ContainsFunc(plan.Events, cancelled)
+	}
+	if !slices.ContainsFunc(o.state.Account(slot).Plans, live) {
+		return nil
+	}
 	for _, span := range o.state.Permit(slot, o.now.Minute()).Spans {
 		if span.Purpose == permit.Leaving {
 			events = append(events, span.Event)

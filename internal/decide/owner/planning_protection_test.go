@@ -26,7 +26,7 @@ func newTightStreet(t *testing.T) *rig {
 }
 
 func (r *rig) protect(orders ...protection.Order) {
-	r.change(&shard.Update{Version: r.state.SettingsVersion + 1, Settings: &shard.Settings{Freeze: shard.Freeze{Frozen: r.state.Frozen}, Protections: orders, Budgets: budgetsOf(orders...)}})
+	r.change(&shard.Update{Version: r.state.SettingsVersion + 1, Overruled: r.state.Overruled, Settings: &shard.Settings{Freeze: shard.Freeze{Frozen: r.state.Frozen}, Protections: orders, Budgets: budgetsOf(orders...)}})
 }
 
 func (r *rig) standingOrder() protection.Order {

@@ -49,6 +49,7 @@ func (p *Problem) protectedUntil(position int, now protocol.Minute) (until proto
 }
 
 // Protective reports whether a plan, which may be nil, was made for a limit and not for an event.
+// Replicas refuse such a plan in a booking for a cut.
 func Protective(plan *protocol.Plan) bool { return plan != nil && ledger.Slotless(plan) }
 
 // deferToProtection has a round for events leave a unit's protecting turns alone until a cut needs it.

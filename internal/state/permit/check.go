@@ -3,6 +3,7 @@ package permit
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -18,6 +19,16 @@ func (p *Permit) Check(account *ledger.Account, plan *protocol.Plan, purpose Pur
 	var cutEnd protocol.Minute
 	for _, old := range held.Plans {
 		cutEnd = max(cutEnd, old.CutEnd)
+	}
+	for _, id := range plan.Events {
+		named := func(old *protocol.Plan) bool { return slices.Contains(old.Events, id) }
+		if !slices.ContainsFunc(p.Spans, func(s Span) bool { return s.Event == id }) && !slices.ContainsFunc(held.Plans, named) {
+			return fmt.Errorf("plan serves event %d, and no order allows that", id)
+		}
+	}
+	// A device sends a plan back with no word of its booking, so the plan itself must show that it is protection's.
+	if ledger.Slotless(plan) && purpose == Cut {
+		return errors.New("plan is booked for a cut, and serves none")
 	}
 	restricted := p.appendRestricted(nil, account, plan, now)
 	excluded := len(restricted) > 0 && restricted[0].Excluded || p.Unenrolled || p.Medical

@@ -147,7 +147,7 @@ func (p *Permit) appendGivenUp(found []Excess, g *GivenUp, account *ledger.Accou
 
 // uncut reports whether a device has nothing to recover from as minute m begins.
 func (p *Permit) uncut(g *GivenUp, account *ledger.Account, plan *protocol.Plan, m, now protocol.Minute) bool {
-	cut := g.Borne != None || slices.ContainsFunc(p.Spans, func(s Span) bool {
+	cut := p.Borne() || slices.ContainsFunc(p.Spans, func(s Span) bool {
 		return s.standingCut() && s.From < m && m < s.Until+protocol.Horizon && (s.Booked || slices.Contains(plan.Events, s.Event))
 	})
 	return !cut || m < g.Until && Untouched(account, plan, m, now)

@@ -57,6 +57,8 @@ func (b *Book) purpose(part *Part, level wire.Level) permit.Purpose {
 	switch {
 	case part.Purpose != permit.None && level.Has(wire.Format7):
 		return part.Purpose
+	case !b.Withdrawal && onlyProtects(&part.Booking):
+		return permit.Protection
 	case !b.Withdrawal:
 		return permit.Cut
 	case b.Planned && level.Has(wire.Format5):
@@ -189,6 +191,7 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 	case !b.Withdrawal && a.Barred(t, a.now) && !a.protects(b, booking):
 		return errUnsure
 	}
+	purpose := b.purpose(part, a.Level)
 	for _, g := range booking.Grants {
 		if g.Plan == nil || g.Account < 0 || g.Account >= len(t.Ledger.Accounts) {
 			return fmt.Errorf("grant for account %d is unknown or empty", g.Account)
@@ -203,7 +206,7 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 		if a.Devices[account.Slot].UnsureUntil > a.now {
 			return errUnsure
 		}
-		if err := a.Check(nil, account, g.Plan, b.purpose(part, a.Level), b.Withdrawal, a.now); err != nil {
+		if err := a.Check(nil, account, g.Plan, purpose, b.Withdrawal, a.now); err != nil {
 			return err
 		}
 	}
@@ -212,8 +215,11 @@ func (b *Book) allows(a *applier, t *Transformer, part *Part) error {
 
 // protects reports whether a booking is protection's alone. That promises nothing, so it can go beside plans that are unknown.
 func (a *applier) protects(b *Book, booking *ledger.Booking) bool {
-	return a.Level.Has(wire.Format6) && !b.reserves() && len(booking.Grants) > 0 &&
-		!slices.ContainsFunc(booking.Grants, func(g ledger.Grant) bool { return g.Plan == nil || !ledger.OnlyProtects(g.Plan) })
+	return a.Level.Has(wire.Format6) && !b.reserves() && onlyProtects(booking)
+}
+
+func onlyProtects(booking *ledger.Booking) bool {
+	return len(booking.Grants) > 0 && !slices.ContainsFunc(booking.Grants, func(g ledger.Grant) bool { return g.Plan == nil || !ledger.OnlyProtects(g.Plan) })
 }
 
 var errUnsure = errors.New("since the restore, some device has not said which plan it holds")

@@ -45,7 +45,7 @@ type Wish struct {
 	Slack func(account int) Course
 	// First means that it comes from a round of first plans, which no wave may follow.
 	First bool
-	// Again means that it is worth sending even if it changes nothing, since only a new version meets a recall.
+	// Again means that it is worth sending even if it changes nothing, since only a new version shows that a cancel is met.
 	Again bool
 	// Needed means that the plan which it replaces no longer suits its orders or its device.
 	Needed bool
