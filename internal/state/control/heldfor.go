@@ -44,7 +44,7 @@ func (e *event) describeIn(reason *schema.HeldFor) {
 	if e == nil {
 		return
 	}
-	reason.Name, reason.By = e.call.Call.Name, e.revisions[0].by
+	reason.Name, reason.By = e.call.Name, e.revisions[0].by
 	if e.cancelled() {
 		reason.EndedBy = e.latest().by
 	}
