@@ -67,10 +67,11 @@ func (w *holdWatch) play() {
 	}
 	w.each(func(h *home) { h.deaf, h.mute = false, false })
 	w.watch(mixMinutes - len(w.loads))
-	// Every cut is long over. Only turns that end as there is room may be left.
-	if alarm := w.view(owner.Query{Alarms: true}).Alarms; slices.ContainsFunc(alarm, func(a schema.Alarm) bool { return a.Code == "not_in_force" && a.Severity == schema.Critical }) {
-		w.Errorf("a change is still not in force: %+v", alarm)
-	}
+	w.each(func(h *home) { // every cut is long over, and every home in touch
+		if unmet := w.state.Unmet(w.slot(h), w.minute(0)); unmet.Any() && w.isOutstanding(h) && !w.Failed() {
+			w.Errorf("%s is still outside its permit: %+v", h.id, unmet)
+		}
+	})
 }
 
 func (w *holdWatch) someHome() *home { return w.homes[w.dice.IntN(len(w.homes))] }
