@@ -136,3 +136,29 @@ func TestAProtectedHomeMayBeHeldInACancelledCutOnlyFromFormat6(t *testing.T) {
 		}
 	}
 }
+
+// The plan's own CutEnd is the later event's throughout, and its home is cold, so only its booking says what it was made for.
+func TestEachShorteningOfAnEarlierCutOutdatesThePlansBeforeIt(t *testing.T) {
+	for _, level := range []wire.Level{wire.Format6, wire.Format7} {
+		r := newReplicaAt(t, level)
+		orders := []shard.Order{{Event: 1, Revision: 1, Start: now + 10, End: now + 120}, {Event: 2, Revision: 1, Start: now + 200, End: now + 230}}
+		for _, order := range orders {
+			r.must(&shard.Verdict{Stage: shard.Admitted, Order: order})
+		}
+		r.must(r.holding(orders, orders))
+		r.acknowledge("a")
+		for r.at = now + 30; orders[0].End > now+60; {
+			orders[0].Revision, orders[0].End = orders[0].Revision+1, orders[0].End-30
+			r.must(&shard.Verdict{Stage: shard.Admitted, Order: orders[0]})
+			if unmet := r.Unmet(r.account("a").Slot, r.at); !slices.Equal(unmet.Events, []protocol.EventID{1}) {
+				t.Errorf("at level %v, %+v is unmet after revision %d", level, unmet, orders[0].Revision)
+			}
+			waiting := orders[0] // a planner may keep a home waiting for its turn
+			waiting.End += 20
+			r.must(r.holding(orders, []shard.Order{waiting, orders[1]}))
+			if r.acknowledge("a"); r.Unmet(r.account("a").Slot, r.at).Any() {
+				t.Errorf("at level %v, the planner's answer to revision %d is still outside its permit", level, orders[0].Revision)
+			}
+		}
+	}
+}

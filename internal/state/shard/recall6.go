@@ -16,7 +16,7 @@ import (
 )
 
 // This file has the rules about holds that replicas apply below level 7, and so is needed to replay old logs. None of them may change.
-// Leaders never call them. They read the permit, to which recalled says what a recall means.
+// Leaders reach them only to foresee what replicas will do. They plan by the permit, to which recalled says what a recall means.
 //
 // A cancel or a shortening left a recall with each device that had a plan for the event, and replicas worked out from each new plan whether that was met.
 
