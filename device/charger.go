@@ -13,6 +13,8 @@ const (
 	unknownNeed protocol.WattHours = 40_000
 	// A car with no deadline is due unknownStay after it was plugged in.
 	unknownStay = 10 * protocol.Hour
+	// Under protection a car keeps outageTime in hand. One that turns have not filled by then would soon run without them anyway.
+	outageTime = protocol.Hour
 )
 
 // ChargerSpec describes a car charger.
@@ -94,7 +96,14 @@ func (c *Charger) Step(timer protocol.Millis, car Car) protocol.Watts {
 }
 
 // due reports whether the car must charge now to be full in time.
-func (c *Charger) due() bool { return c.car.DueIn <= protocol.TimeToCharge(c.car.Needs, c.car.Most) }
+func (c *Charger) due() bool {
+	needs := protocol.TimeToCharge(c.car.Needs, c.car.Most)
+	// A cut's promise counts on the car's last hour, and so does the queue after an outage.
+	if plan := c.Plan(); plan != nil && plan.Pickup != nil && len(plan.Events) == 0 && !c.PickingUp() {
+		needs += outageTime
+	}
+	return c.car.DueIn <= needs
+}
 
 func (c *Charger) sense(timer protocol.Millis, car Car) {
 	switch {

@@ -146,6 +146,16 @@ func TestACarChargesWhateverItsCapOnceItMust(t *testing.T) {
 	}
 }
 
+func TestUnderProtectionACarKeepsAnHourInHand(t *testing.T) {
+	for from, events := range map[protocol.Millis][]protocol.EventID{480 - 205: nil, 480 - 145: {1}} {
+		b, charger, step := newTestCharger(t, 0, &Car{Needs: 14_400, HasDue: true, DueIn: 8 * protocol.Hour}, true)
+		charger.Plan().Events, charger.Plan().Pickup = events, &protocol.Pickup{Standby: zero + 600}
+		b.expectUntil(10, 7200, step)
+		b.expectUntil(from, 0, step)
+		b.expectUntil(from+1, 7200, step)
+	}
+}
+
 func TestACapUnderACarsOwnLeastPowerPausesIt(t *testing.T) {
 	b, _, step := newTestCharger(t, 2000, &Car{Needs: 5000, Least: 4100}, true)
 	b.expectUntil(10, 7200, step)

@@ -15,7 +15,7 @@ const (
 
 var (
 	zeros   [constraint.MaxSteps]float32
-	perfect = Outcome{Load: zeros[:], Over: zeros[:], Cold: zeros[:]}
+	perfect = Outcome{Load: zeros[:], Over: zeros[:], Cold: zeros[:], Uncharged: zeros[:], Late: zeros[:]}
 )
 
 // Gain returns what one outcome saves against another, as a multiple of what makes new plans worth sending. The second may be nil, for a perfect one.
@@ -23,7 +23,7 @@ func (s *Street) Gain(following, ideal *Outcome) float32 {
 	if ideal == nil {
 		ideal = &perfect
 	}
-	var minutes, cold, coldAnyway float32
+	var minutes, cold, coldAnyway, sooner float32
 	for k := 1; k < len(s.Steps) && s.Steps[k].Elapsed < coveredHours; k++ {
 		step := &s.Steps[k]
 		soon, weight := step.Elapsed < soonHours, float32(1)
@@ -36,10 +36,11 @@ func (s *Street) Gain(following, ideal *Outcome) float32 {
 		held := following.Held.Has(k)
 		if minutes += weight * (s.excess(following, k, held) - s.excess(ideal, k, held)) * step.Hours * 60; soon {
 			cold = max(cold, following.Cold[k])
+			sooner = max(sooner, (following.Uncharged[k]-ideal.Uncharged[k])/worthCharging, (following.Late[k]-ideal.Late[k])/tooLate)
 		}
 		coldAnyway = max(coldAnyway, ideal.Cold[k])
 	}
-	return max(minutes/worthSending, (cold-max(coldAnyway, s.MostCold))/mostCold)
+	return max(minutes/worthSending, (cold-max(coldAnyway, s.MostCold))/mostCold, sooner)
 }
 
 // excess returns the share of step k that an outcome is taken to spend over its limits. Held says that homes have turns then.

@@ -13,7 +13,10 @@ func TestHoursOfNarrowMarginAreWorthSendingInPlaceOfASureOverload(t *testing.T) 
 	all := func(value float32) []float32 { return slices.Repeat([]float32{value}, steps) }
 	s := Street{Site: new(allocate.Site), Error: all(1.5)}
 	s.Limit = 48
-	givesUp, narrow := &Outcome{Load: all(40), Over: all(0), Cold: all(0)}, &Outcome{Load: all(46), Over: all(0.2), Cold: all(0)}
+	outcome := func(load, over float32) *Outcome {
+		return &Outcome{Load: all(load), Over: all(over), Cold: all(0), Uncharged: all(0), Late: all(0)}
+	}
+	givesUp, narrow := outcome(40, 0), outcome(46, 0.2)
 	for k := range steps {
 		s.Steps = append(s.Steps, constraint.Step{Elapsed: float32(k) / 4, Hours: 0.25})
 		s.Ordered.Add(k)

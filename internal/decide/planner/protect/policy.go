@@ -114,6 +114,10 @@ func (s *Street) Plan(following *Outcome) *Outcome {
 			chilled = s.try(&p, sparing)
 		}
 	}
+	if chilled == 0 && len(risky) > 0 && p.sigmas == wide && s.tried.leavesCarsLate() {
+		p.batteries, p.sigmas = true, narrow
+		chilled = s.try(&p, bar)
+	}
 	if chilled > 0 && s.shares != nil {
 		chilled = s.easeLeast(&p, bar)
 	}

@@ -201,6 +201,7 @@ func (s *Street) mayGoFree(i, k int, t *tally) bool {
 // closeStep has batteries follow their homes, and notes what the step comes to.
 func (s *Street) closeStep(p *policy, k int, t *tally, o *Outcome) {
 	var cold, felt float32
+	o.Uncharged[k], o.Late[k] = 0, 0
 	for i := range s.Units {
 		u, c := &s.Units[i], &s.courses[i]
 		if c.held {
@@ -214,6 +215,9 @@ func (s *Street) closeStep(p *policy, k int, t *tally, o *Outcome) {
 			if felt++; c.touched && k >= u.KeptUntil && !s.claimed(i, k) && s.Steps[k].From >= s.ExcusedUntil {
 				cold += chanceCold(u, u.Debt(k))
 			}
+		}
+		if isCar(u) && c.held && u.Movable {
+			o.Uncharged[k], o.Late[k] = o.Uncharged[k]+max(0, u.Lack), o.Late[k]+lateness(u, k)
 		}
 		if u.Supply != nil {
 			s.closeSupply(p, i, k, t, o)

@@ -56,6 +56,8 @@ type Claim struct{ From, Until int }
 type Outcome struct {
 	// Load is the mean, Over the chance that the limit is passed, and Cold the share of homes that are a degree colder than with no plan.
 	Load, Over, Cold []float32
+	// Uncharged is the levels that held cars lack together, and Late the sum of their lateness.
+	Uncharged, Late []float32
 	// Held has the steps in which any device is under a cap, and GivenUp those in which the limit is not kept on purpose.
 	Held, GivenUp allocate.Steps
 	// Credit has, for each unit that supplies, the room that it makes. It is nil for the others.
@@ -64,8 +66,11 @@ type Outcome struct {
 
 func (s *Street) newOutcome() *Outcome {
 	n := len(s.Steps)
-	series := make([]float32, 3*n)
-	return &Outcome{Load: series[:n:n], Over: series[n : 2*n : 2*n], Cold: series[2*n:], Credit: make([][]float32, len(s.Units))}
+	series := make([]float32, 5*n)
+	return &Outcome{
+		Load: series[:n:n], Over: series[n : 2*n : 2*n], Cold: series[2*n : 3*n : 3*n],
+		Uncharged: series[3*n : 4*n : 4*n], Late: series[4*n:], Credit: make([][]float32, len(s.Units)),
+	}
 }
 
 // usual returns the devices' load in step k with no plan.

@@ -97,7 +97,11 @@ func (s *Street) need(u *allocate.Unit, k int) float32 {
 	if !u.Waits {
 		return lack
 	}
-	used := measure.Clamp((lack+max(0, u.Unsure)/u.Mass/2)/max(u.Bound(k), resource.LeastShare), 0, 1)
+	likely := lack + max(0, u.Unsure)/u.Mass/2
+	if isCar(u) && lack > charged {
+		return carNeed(u, k, likely)
+	}
+	used := measure.Clamp(likely/max(u.Bound(k), resource.LeastShare), 0, 1)
 	return waiting + (desperate-waiting)*used*used
 }
 
@@ -120,13 +124,20 @@ func (s *Street) giveUp(p *policy, k int, t *tally) {
 		peak -= starting * max(0, t.full.most-t.running)
 		return s.Other[k]+t.running+s.Units[i].FreeDraw() <= peak && s.mayGoFree(i, k, t)
 	}
+	var charging float32
 	for _, i := range s.order {
 		u, c := &s.Units[i], &s.courses[i]
+		var late float32
+		if isCar(u) && lateness(u, k) > charged {
+			late = u.FreeDraw()
+		}
 		switch {
 		case u.Supply != nil && c.held:
 			continue
-		case u.Supply == nil && !fits(i, s.givenUpTo(p, k)):
+		case u.Supply == nil && !fits(i, s.givenUpTo(p, k, charging+late)):
 			c.limit = 0
+		default:
+			charging += late
 		}
 		s.advance(i, k, t)
 	}
@@ -143,9 +154,10 @@ func (s *Street) giveUp(p *policy, k int, t *tally) {
 
 // givenUpTo returns the load up to which homes are left free in step k. To make up in a few steps what turns withhold pays only
 // where those turns are known to be needed. With no meter the limit may be a little higher or lower than it seems, so the load is kept level.
-func (s *Street) givenUpTo(p *policy, k int) float32 {
+// What late cars are charging comes on top: their part of the baseline has passed, so a level load would never have room for one.
+func (s *Street) givenUpTo(p *policy, k int, charging float32) float32 {
 	if s.Unmetered {
-		return min(p.usualPeak, s.Baseline[k]+s.MeanTurn())
+		return min(p.usualPeak, s.Baseline[k]+s.MeanTurn()+charging)
 	}
 	return p.usualPeak
 }
