@@ -84,9 +84,7 @@ func (c *cluster) create(ctx context.Context, program, dir string, command ...st
 		command = append(command, "--server", s.name+"="+s.address(peerPort))
 		placed = append(placed, s.name+"="+s.site())
 	}
-	if c.run.upgradeFrom == "" { // an earlier release knows no sites
-		command = append(command, "--site", strings.Join(placed, ","))
-	}
+	command = append(command, "--site", strings.Join(placed, ","))
 	if err := execute(ctx, program, command...); err != nil {
 		return err
 	}

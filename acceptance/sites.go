@@ -51,9 +51,6 @@ func (b blow) strikeSite(harm fault) (func() error, error) {
 
 // viewSites keeps what a server elsewhere says of the sites, once it has seen which servers are up.
 func (b blow) viewSites(lost string) error {
-	if b.run.upgradeFrom != "" {
-		return nil
-	}
 	_, outside := b.sides()
 	return eventually(b.ctx, serviceLimit, func(ctx context.Context) error {
 		view, err := outside[0].api().Cluster(ctx)

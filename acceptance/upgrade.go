@@ -23,11 +23,6 @@ func (c *cluster) upgrade(ctx context.Context, until time.Time) error {
 		_, err := first.api().FinishUpgrade(ctx, schema.FinishUpgrade{})
 		return err
 	}
-	// The order starts after the run, so that it changes no plan.
-	useNewFeature := func(ctx context.Context) error {
-		_, err := first.api().Protect(ctx, schema.Protect{RequestID: fmt.Sprint(r.prefix, "new-feature-", len(seen.Restarts)), Start: firstDay.Add(20 * day)})
-		return err
-	}
 	steps := []struct {
 		server  *server
 		program string
@@ -35,7 +30,7 @@ func (c *cluster) upgrade(ctx context.Context, until time.Time) error {
 	deck := random.Perm(len(mixedFaults))
 	for i, step := range steps {
 		if step.server == last {
-			seen.EarlyFinish, seen.EarlyFeature = definitely(ctx, finish), definitely(ctx, useNewFeature)
+			seen.EarlyFinish = definitely(ctx, finish)
 		}
 		from := r.clock.now()
 		if err := step.server.restartOn(ctx, step.program); err != nil {
@@ -54,8 +49,7 @@ func (c *cluster) upgrade(ctx context.Context, until time.Time) error {
 		return errors.New("the operators stopped before it was done; give a greater -length")
 	}
 	r.fault("finish the upgrade")
-	seen.FinishAsked = r.clock.now()
-	seen.Finish, seen.Feature = definitely(ctx, finish), definitely(ctx, useNewFeature)
+	seen.Finish = definitely(ctx, finish)
 
 	first.end(syscall.SIGTERM)
 	first.program = r.upgradeFrom

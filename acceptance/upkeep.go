@@ -56,10 +56,7 @@ func (b blow) rejoin() error {
 	if err := errors.Join(err, os.RemoveAll(b.dir), os.RemoveAll(b.oldStore()), os.WriteFile(file, []byte(invitation.Token), 0o600)); err != nil {
 		return err
 	}
-	join := []string{"join", file, "--dir", b.dir, "--listen", b.host()}
-	if b.run.upgradeFrom == "" {
-		join = append(join, "--site", b.site())
-	}
+	join := []string{"join", file, "--dir", b.dir, "--listen", b.host(), "--site", b.site()}
 	return errors.Join(execute(b.ctx, b.binary, join...), b.start())
 }
 

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	"northmere.example/rebound/schema"
 )
@@ -16,16 +15,9 @@ type SiteView struct {
 // Upgrade is how a rolling upgrade went. An empty code is a success.
 type Upgrade struct {
 	Restarts Spans // each with the fault that followed it
-	// These were asked while one server still ran the old release, and the next two after the last had left it.
-	EarlyFinish, EarlyFeature schema.Code
-	Finish, Feature           schema.Code
-	FinishAsked               time.Time
-	OldExited                 bool // when it was started on a directory of the new format
-}
-
-// atOldFormat reports whether an upgrade was surely unfinished at some moment.
-func (h *History) atOldFormat(t time.Time) bool {
-	return h.Upgrade != nil && t.Before(h.Upgrade.FinishAsked)
+	// EarlyFinish was asked while one server still ran the old release, and Finish after the last had left it.
+	EarlyFinish, Finish schema.Code
+	OldExited           bool // when it was started on a directory of the new format
 }
 
 // checkSites requires the cluster to know which losses it would outlive: any when it is whole, and no further one after the first.
@@ -42,8 +34,7 @@ func (v *Verdict) checkSites(h *History) {
 func (v *Verdict) checkUpgrade(h *History) {
 	u := h.Upgrade
 	v.expect(u.EarlyFinish == schema.Conflict, Upgrading, "with an old server left, finishing the upgrade got %q", u.EarlyFinish)
-	v.expect(u.EarlyFeature == schema.Conflict, Upgrading, "with an old server left, a new feature got %q", u.EarlyFeature)
-	v.expect(u.Finish == "" && u.Feature == "", Upgrading, "with every server upgraded, finishing got %q and a new feature %q", u.Finish, u.Feature)
+	v.expect(u.Finish == "", Upgrading, "with every server upgraded, finishing got %q", u.Finish)
 	v.expect(u.OldExited, Upgrading, "the old release ran on after the upgrade was finished")
 	for _, restart := range u.Restarts {
 		served := slices.ContainsFunc(h.Exchanges, func(x *Exchange) bool {

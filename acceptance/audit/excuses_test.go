@@ -150,7 +150,7 @@ func TestAPlanInAFreezeKeepsWithinOneThatTheDeviceMayHold(t *testing.T) {
 	// The first device holds a turn at minute 130. It is issued another plan, which it may answer, and in the freeze a third.
 	frozen := func(second, third protocol.Plan, answers func(sample)) func(sample) {
 		return func(s sample) {
-			s.Upgrade = &Upgrade{FinishAsked: at(300)}
+			third.Events = []protocol.EventID{9} // so that it cannot pass as a later recovery
 			s.issue(21, second)
 			answers(s)
 			s.add(schema.VerbFreeze, 25)
@@ -225,7 +225,7 @@ func TestAHubsHeaterMayOnlyFinishItsMinimumRun(t *testing.T) {
 	walk(t, "drew 3000 W", []edge{{"for five minutes", true, runs(HubHeater, 5)}, {"for six", false, runs(HubHeater, 6)}, {"with no hub", false, runs(Heater, 0)}})
 }
 
-func TestAFreezeAtFormat5AllowsOnlyRecovery(t *testing.T) {
+func TestAFreezeAllowsOnlyRecovery(t *testing.T) {
 	frozen := func(m int, second protocol.Plan, change func(third *protocol.Plan)) func(sample) {
 		return func(s sample) {
 			s.Exchanges[2].Attempts[0].Sent = at(200) // the derating
@@ -321,15 +321,6 @@ func TestACopysShortfallMovesOnlyWithALaterReassessment(t *testing.T) {
 		{"of another event", false, reassess(141, 2, 4)},
 		{"that lowers what was admitted", false, reassess(141, 1, 3)},
 	})
-}
-
-func TestOnlyTheEarlierReleaseMayLeaveOutAnEcho(t *testing.T) {
-	read := func(upgraded int) func(sample) {
-		return func(s sample) {
-			s.Upgrade, s.Excerpts[0].At, s.transformer.Record[1].Echo = &Upgrade{FinishAsked: at(upgraded)}, at(5), true
-		}
-	}
-	walk(t, "do not begin its final record", []edge{{"before the upgrade is finished", true, read(6)}, {"after it", false, read(5)}})
 }
 
 func TestACopysExpectedKWMovesOnlyWithTheClock(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 const bookingMinutes = 5
 
 // checkFreezes requires that no plan but a withdrawal is issued between a freeze and the next request to end it.
-// Recovery is still planned, and from format 5 may end later.
+// Recovery is still planned, and may end later.
 func (v *Verdict) checkFreezes(h *History) {
 	var frozen time.Time
 	records, batteries := map[string][]schema.Entry{}, map[string]bool{}
@@ -115,9 +115,6 @@ func (h *History) onlyRecovers(issued schema.Entry, record []schema.Entry, squee
 	const longestLead = 12 // the minutes for which a plan under way may be beyond change
 	plan, last, now := issued.Plan, planBefore(issued, record), minuteOf(issued.At)
 	if last == nil || now >= last.End() || plan.Start() < last.Start() || plan.Start() >= last.End() {
-		return false
-	}
-	if h.atOldFormat(issued.At) && plan.End() > last.End() {
 		return false
 	}
 	changeable := min(plan.AdoptBy, now+longestLead)

@@ -40,9 +40,6 @@ func (v *Verdict) checkViews(h *History) {
 	}
 	for _, excerpt := range h.Excerpts {
 		earlier, later := shardEntries(excerpt.Record), final[excerpt.Transformer]
-		if h.atOldFormat(excerpt.At) {
-			earlier, later = withoutEchoes(earlier), withoutEchoes(later)
-		}
 		v.expect(begins(earlier, later), Record, "%s: the %d entries that %s gave at %s do not begin its final record",
 			excerpt.Transformer, len(earlier), excerpt.Server, excerpt.At)
 	}
@@ -61,15 +58,6 @@ func (v *Verdict) checkStories(h *History) {
 			}
 		}
 	}
-}
-
-// withoutEchoes clears a mark that the earlier release does not give in its answers.
-func withoutEchoes(record []schema.Entry) []schema.Entry {
-	record = slices.Clone(record)
-	for i := range record {
-		record[i].Echo = false
-	}
-	return record
 }
 
 // shardEntries leaves out operators' actions, which another group orders.

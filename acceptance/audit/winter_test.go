@@ -88,7 +88,7 @@ func newWinter() winter {
 			{Sites: []schema.Site{{Name: "east", Outlived: true}, {Name: "west", Outlived: true}, {Name: "north", Outlived: true}}},
 			{Lost: "east", Sites: []schema.Site{{Name: "east", Outlived: true}, {Name: "west"}, {Name: "north"}}},
 		},
-		Upgrade: &Upgrade{Restarts: Spans{{at(0), at(2)}}, EarlyFinish: schema.Conflict, EarlyFeature: schema.Conflict, OldExited: true},
+		Upgrade: &Upgrade{Restarts: Spans{{at(0), at(2)}}, EarlyFinish: schema.Conflict, OldExited: true},
 		Winter: &Winter{
 			Start: noon, Peaks: []schema.Event{event(1, w.peaks)}, Issued: books(),
 			Programme: schema.Programme{RatePerKWh: "0.55", MaxEvents: 1, MaxHours: 1, MaxEventsPerDay: 1, MaxHoursPerDay: 1},
@@ -211,8 +211,7 @@ func TestEachBrokenPromiseOfAWinterIsFound(t *testing.T) {
 		{Sites, `site "east" lost, the cluster said`, func(w winter) { w.Sites[1].Sites[2].Outlived = true }},
 		{Sites, "the sites listed", func(w winter) { w.Sites[0].Sites = nil }},
 		{Upgrading, "finishing the upgrade got", func(w winter) { w.Upgrade.EarlyFinish = "" }},
-		{Upgrading, "a new feature got", func(w winter) { w.Upgrade.EarlyFeature = "" }},
-		{Upgrading, "every server upgraded", func(w winter) { w.Upgrade.Feature = schema.Conflict }},
+		{Upgrading, "every server upgraded", func(w winter) { w.Upgrade.Finish = schema.Conflict }},
 		{Upgrading, "ran on", func(w winter) { w.Upgrade.OldExited = false }},
 		{Upgrading, "no request was served", func(w winter) { w.Exchanges[0].Attempts[0].Code = schema.Unavailable }},
 	}
