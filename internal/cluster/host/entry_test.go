@@ -2,11 +2,14 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 )
 
@@ -19,6 +22,27 @@ func TestALargeEntryIsPacked(t *testing.T) {
 	}
 	if plain := len(wire.Append(nil, command)); len(data) >= plain || shard.ChangesEnrolment(data) {
 		t.Errorf("%d bytes were logged for %d", len(data), plain)
+	}
+}
+
+func TestWhatIsNewIsRefusedOrLeftOutUntilTheLevelRises(t *testing.T) {
+	for name, c := range map[string]struct {
+		at      func(wire.Level) wire.Message
+		refused bool
+	}{
+		"a kind": {func(l wire.Level) wire.Message { return &control.Command{Level: l, Change: &control.Rule{Event: 1}} }, true},
+		"a value": {func(l wire.Level) wire.Message {
+			return &shard.Command{Level: l, Change: &shard.Stray{Findings: []shard.Finding{{Cause: shard.LeavesPickup}}}}
+		}, true},
+		"a field": {func(l wire.Level) wire.Message {
+			return &shard.Command{Level: l, Change: &shard.Book{Parts: []shard.Part{{Rolls: new(shard.Rolls)}}}}
+		}, false},
+	} {
+		early, refusal := encodeEntry(c.at(wire.Format6))
+		late, err := encodeEntry(c.at(wire.Format7))
+		if err != nil || len(early) >= len(late) || strings.Contains(fmt.Sprint(refusal), "finish-upgrade") != c.refused {
+			t.Errorf("%s takes %d bytes at level 6 (%v), and %d at level 7 (%v)", name, len(early), refusal, len(late), err)
+		}
 	}
 }
 

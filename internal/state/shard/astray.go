@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -22,6 +24,16 @@ const (
 	LeavesPickup
 	FollowsPickup
 )
+
+// Arrived returns the format that a cause came with.
+func (c Cause) Arrived() wire.Level {
+	if c == LeavesPickup || c == FollowsPickup {
+		return wire.Format7
+	}
+	return wire.Format4
+}
+
+func (c Cause) String() string { return fmt.Sprintf("the finding %d", uint8(c)) }
 
 // Astray marks a device that follows no plan. Until its plans end it is charged as if it were overridden.
 // That frees nothing: it may go back to them at any time, so their minutes stay booked too.

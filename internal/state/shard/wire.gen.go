@@ -475,6 +475,7 @@ func (m *ActionLog) ClearWire() {
 // WriteWire is for package wire.
 func (m *Astray) WriteWire(w *wire.Writer) {
 	if m.Cause != 0 {
+		w.NeedsValue(m.Cause.Arrived(), m.Cause.String())
 		w.Uint(1, uint64(m.Cause))
 	}
 	if m.Former != 0 {
@@ -1733,6 +1734,7 @@ func (m *Finding) WriteWire(w *wire.Writer) {
 		w.Uint(2, uint64(m.Serial))
 	}
 	if m.Cause != 0 {
+		w.NeedsValue(m.Cause.Arrived(), m.Cause.String())
 		w.Uint(3, uint64(m.Cause))
 	}
 	if m.Obeying != 0 {

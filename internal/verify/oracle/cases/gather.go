@@ -51,7 +51,9 @@ func gather(scratch, to, commit string, tests []string) error {
 		var r probe.Recording
 		content, unread := os.ReadFile(filepath.Join(records, file.Name()))
 		if err = errors.Join(err, unread); gob.NewDecoder(bytes.NewReader(content)).Decode(&r) == nil { // or else its writer was killed
-			cases = append(cases, caseOf(r))
+			if c := caseOf(r); c != nil {
+				cases = append(cases, c)
+			}
 		}
 	}
 	slices.SortStableFunc(cases, func(a, b *replay.Case) int { return cmp.Compare(sizeOf(a), sizeOf(b)) })
@@ -73,6 +75,7 @@ func hookApply(file, arguments string) error {
 }
 
 // caseOf cuts the owners' saves short. They are most of a shard's bytes, and no rule reads them.
+// It returns nil if the command could not be logged at the release's level.
 func caseOf(r probe.Recording) *replay.Case {
 	cut := func(saves ...*[]byte) {
 		for _, save := range saves {
@@ -99,6 +102,9 @@ func caseOf(r probe.Recording) *replay.Case {
 	}
 	c.State = oracle.EncodeAt(oracle.Level, state)
 	c.Entries = []replica.Entry{{Term: r.Term, Index: r.Index, Data: oracle.EncodeAt(oracle.Level, command)}}
+	if _, err := wire.Encode(command); err != nil {
+		return nil
+	}
 	return c
 }
 
