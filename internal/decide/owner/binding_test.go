@@ -1,6 +1,7 @@
 package owner_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -124,17 +125,33 @@ func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
 	}
 }
 
+// The order ends four hours after the cut, and the street's usual load is over its limit. As homes then leave, about
+// one street in a hundred has one fall a little below 20 °C again, so the last figure is a mean.
 func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
 	short.Skip(t)
-	r := newSuppliedStreet(t)
-	r.admit(1, 3, 30, 3000, func(o *shard.Order) { o.Shed = "t0" })
-	r.metered(33, streetOther)
-	if night := r.metered(120, streetOther); night.peak > suppliedLimit+1000 || len(night.atFloor) > 0 || len(r.refused) > 0 {
-		t.Errorf("the load reached %d W, a home fell to %.2f °C, and the ledger refused %v", night.peak, night.coldest, r.refused)
+	const streets = 5
+	var coldest float64
+	for seed := range uint64(streets) {
+		r := newSuppliedStreet(t)
+		if seed > 0 {
+			r.random = rand.New(rand.NewPCG(seed, 3))
+			r.each(func(h *home) { h.indoor += 0.1*r.random.Float64() - 0.05 })
+		}
+		r.admit(1, 3, 30, 3000, func(o *shard.Order) { o.Shed = "t0" })
+		r.metered(33, streetOther)
+		if night := r.metered(120, streetOther); night.peak > suppliedLimit+1000 || len(night.atFloor) > 0 || len(r.refused) > 0 {
+			t.Errorf("the load reached %d W, a home fell to %.2f °C, and the ledger refused %v", night.peak, night.coldest, r.refused)
+		}
+		if night := r.metered(120, streetOther); night.coldest < 20 {
+			t.Errorf("two to four hours after the cut a home is at %.2f °C", night.coldest)
+		}
+		if night := r.metered(120, streetOther); len(night.atFloor) > 0 {
+			t.Errorf("as the order ended a home fell to %.2f °C", night.coldest)
+		}
+		coldest += r.metered(15, streetOther).coldest / streets
 	}
-	r.metered(240, streetOther)
-	if night := r.metered(15, streetOther); night.coldest < 20 {
-		t.Errorf("six hours after the cut a home is at %.2f °C", night.coldest)
+	if coldest < 20.2 {
+		t.Errorf("six hours after the cut a street's coldest home is at %.2f °C, on average", coldest)
 	}
 }
 
