@@ -16,6 +16,11 @@ const BalanceMinutes = 2
 type Balance struct {
 	// Promised and Measured are for the latest minutes of a cut under way. Both are zero where those were not measured.
 	Promised, Measured commitment.Watts
+	// Reported is the report's mean so far, unless Unmeasured. One standard deviation of its error has a part that adds up over
+	// shards, in watts, and one that adds in squares.
+	Reported                 commitment.Watts
+	CommonError, OwnVariance float64
+	Unmeasured               bool
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
 	// Committed is all that sections have promised, whether or not the control group has been told.
@@ -34,6 +39,8 @@ type Balance struct {
 // Add takes in the balance of other shards.
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
+	b.Reported, b.Unmeasured = b.Reported+other.Reported, b.Unmeasured || other.Unmeasured
+	b.CommonError, b.OwnVariance = b.CommonError+other.CommonError, b.OwnVariance+other.OwnVariance
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
 	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
 	b.ExpectedDrag = b.ExpectedDrag.Plus(other.ExpectedDrag)
@@ -72,7 +79,7 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	balance, now := new(Balance), o.now.Minute()
 	// A new owner only estimates the minutes before it took over.
 	if now < e.Start || o.now.Sub(o.started) < (BalanceMinutes+2)*protocol.OneMinute {
-		return balance
+		return &Balance{Unmeasured: true}
 	}
 	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.lastPlan)
 	if len(report.Points) < BalanceMinutes {
@@ -81,6 +88,10 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	for _, point := range report.Points[len(report.Points)-BalanceMinutes:] {
 		balance.Measured += commitment.Watts(1000 * point.ReductionKW / BalanceMinutes)
 	}
+	const perBand = 1000 / 2 // from a band's kW to one standard deviation's watts
+	latest := report.Points[len(report.Points)-BalanceMinutes]
+	balance.Reported, balance.CommonError = commitment.Watts(1000*(report.MeanKW+report.HeldKW)), perBand*latest.CommonErrorKW
+	balance.OwnVariance = perBand * perBand * (latest.ErrorKW*latest.ErrorKW - latest.CommonErrorKW*latest.CommonErrorKW)
 	balance.Promised = -e.Copied.At(now)
 	for _, s := range o.covered(&e.Order) {
 		order, homes := s.order(&e.Order)
