@@ -182,22 +182,22 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 		baseline = actual
 	}
 	baseline -= (baseline - actual) * p.protection.share(p.targets, m)
-	var weights [ranks]float32
-	var highest rank
+	var weights [tiers]float32
+	var highest tier
 	for i := range p.targets {
-		weight, rank := p.targets[i].claim(m)
-		weights[rank], highest = weights[rank]+weight, max(highest, rank)
+		weight, tier := p.targets[i].claim(m)
+		weights[tier], highest = weights[tier]+weight, max(highest, tier)
 	}
-	if highest == rankNone {
+	if highest == noClaim {
 		baseline = actual
 	}
 	for _, t := range p.targets {
-		weight, rank := t.claim(m)
+		weight, tier := t.claim(m)
 		if t.account == nil || weight == 0 || m < t.from {
 			continue
 		}
 		var share float32
-		if rank == highest && rank != rankNone {
+		if tier == highest && tier != noClaim {
 			share = weight / weights[highest]
 		}
 		if m >= t.event.End && p.entry.warming.Has(m) {

@@ -33,10 +33,11 @@ func (a *account) depthWithout(others, load, over float32) float32 {
 		promised := float32(a.Admitted)
 		return max(1-others, leastShed, promised/max(a.load, promised, 1))
 	}
-	promised := float32(max(a.Admitted, 1))
-	if a.Admitted > 0 { // a section's promise is net of that, so the homes that it holds make up for it
-		promised += max(a.bystanders.catchingUp, 0) + over
+	if a.Admitted <= 0 {
+		return 1 / max(a.load, 1) // next to nothing beside an event that has a promise here
 	}
+	// A section's promise is net of what its other homes draw in catching up, so those that it holds make up for that.
+	promised := float32(a.Admitted) + max(a.bystanders.catchingUp, 0) + over
 	return promised / max(a.load-a.bystanders.load-load, promised/2)
 }
 
@@ -59,47 +60,36 @@ func (s *sheet) beside(one *account, e *entry) target {
 	return t
 }
 
-// rank orders the events that have a claim on a device's minute. Only those of the highest rank share it.
-type rank int
+// tier orders the events that have a claim on a device's minute. Those of the highest tier share it, by their weights.
+type tier int
 
 const (
-	// It has no claim: it never held the device, or is a shed of what an earlier one has taken already.
-	rankNone rank = iota
-	// It had been made up for before a later cut began.
-	rankRepaid
-	// Of those that recover, and of those that cut, one that held the device comes before one that pays it nothing.
-	rankRecovering
-	rankRecoveringGave
-	// It cuts, but has no promise in this section. The promises of those that have one are net of what the device does.
-	rankUnpromised
-	rankCutting
-	rankCuttingGave
-	ranks
+	// noClaim is that of a recovery that never held the device, or of a shed that repeats an earlier one.
+	noClaim tier = iota
+	recovering
+	// A cut's report counts every device in its scope. Only a cut that has the device on its roll can pay it, so that comes first.
+	cuttingAround
+	cutting
+	tiers
 )
 
-// claim returns the event's weight and rank in minute m. The weight is zero if it does not measure that minute.
-func (t *target) claim(m protocol.Minute) (weight float32, r rank) {
-	e := t.event
-	switch {
+// claim returns the event's weight and tier in minute m. The weight is zero if it does not measure that minute.
+func (t *target) claim(m protocol.Minute) (float32, tier) {
+	// leastOwing lets a recovery that is long over keep the minutes that no other claims.
+	const leastOwing = 1e-6
+	switch e := t.event; {
 	case m < e.Start || m >= e.until():
-		return 0, rankNone
+		return 0, noClaim
 	case m < t.ownFrom || t.ownFrom == e.End || m >= e.End && !t.served || t.apart && !t.gave:
-		return 1, rankNone
-	case m < e.End && e.Admitted <= 0 && !e.Shed && !t.gave:
-		return t.sharedDepth * e.promisedIn(m), rankUnpromised
+		return 1, noClaim
+	case m < e.End && t.gave:
+		return t.sharedDepth * e.promisedIn(m), cutting
 	case m < e.End:
-		weight, r = t.sharedDepth*e.promisedIn(m), rankCutting
+		return t.sharedDepth * e.promisedIn(m), cuttingAround
 	case m < t.nextCut:
-		weight, r = t.size(), rankRecovering
-	case t.owing(t.nextCut) == 0:
-		return t.size(), rankRepaid
-	default:
-		weight, r = t.size()*t.owing(t.nextCut), rankRecovering
+		return t.size(), recovering
 	}
-	if t.gave {
-		r++
-	}
-	return weight, r
+	return t.size() * max(t.owing(t.nextCut), leastOwing), recovering
 }
 
 // size returns the depth of the event's cut times the minutes that were its own.

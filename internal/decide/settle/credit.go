@@ -24,6 +24,8 @@ type Terms struct {
 	Idle bool `json:",omitempty"`
 	// Share is what a pooled home keeps of its figure, in the part's section.
 	Share float64
+	// Presumed says that the device is not on the roll, so that it gives its home a row only if that is held.
+	Presumed bool `json:",omitempty"`
 	// Doubt is what an operator must rule on, if anything. The part's figure is Less lower with one answer, and More higher with the other.
 	Doubt      schema.Doubt `json:",omitempty"`
 	Less, More float64      `json:",omitempty"`

@@ -11,8 +11,8 @@ import (
 // Some kWh depend on a fact that no report can give. They are not guessed. A row and a report leave them out, and say how many
 // they are, and an operator's ruling then says what share of them is paid. Archives keep both figures, so a ruling may come at any time.
 
-// leastHeld is the fewest kWh for which a row is held.
-const leastHeld = 0.005
+// leastHeld is the fewest kWh for which a row is held. Less rounds to no watt-hour.
+const leastHeld = 0.0005
 
 // doubted is the minutes of an event's cut for which nothing shows that a device's stand-in plan was followed.
 type doubted struct {
@@ -28,6 +28,8 @@ func (p *poster) doubts(event protocol.EventID, m protocol.Minute) bool {
 func (r *row) stake(a *account) (doubt schema.Doubt, less, more float64) {
 	switch {
 	case !a.Holds:
+	case r.presumed:
+		return schema.DoubtLostPlans, float64(r.baseline-r.actual-r.elsewhere) / perKWh, 0
 	case r.held != 0:
 		return schema.DoubtLostPlans, float64(r.held) / perKWh, 0
 	case r.twinned && r.echoes > 1:

@@ -49,6 +49,7 @@ func (g *gap) standInForLostPlans() {
 		}
 		gave := Restrains(&plan, from, made) || Restrains(g.own.last, max(from, known), a.End) && slices.Contains(g.own.last.Events, a.ID)
 		r.gave = r.gave && from > a.Start || gave && !r.excused
+		r.presumed = r.presumed || r.gave && !r.served
 		r.served, r.awaited, r.estimated = r.served || r.gave, false, r.estimated || from < until
 	}
 	g.own.earlier = &plan

@@ -55,6 +55,8 @@ type row struct {
 	// held is as in totals. twinned says that nothing has shown its echoes to be of one meter.
 	held    float32 `wire:"720,since7"`
 	twinned bool    `wire:"721,since7"`
+	// presumed says that it is not on the roll, and serves only if it had a plan that a restore lost.
+	presumed bool `wire:"722,since7"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -150,6 +152,7 @@ func (r *row) judge(event *Event, episodes []grid.Episode, role Role) {
 			r.freed = true
 		}
 	}
+	r.presumed = r.presumed && !role.Armed
 	r.served = r.served || role.Armed && event.Start < event.End
 	r.gave = r.gave || r.served && !r.excused && (r.awaited || inCut)
 	r.overrode = inCut || undated || r.freed && role.Overrode || !r.freed && r.overrode

@@ -99,6 +99,7 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 
 func (r *row) part(e *entry, a *account) Part {
 	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted || r.unproven, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
+	terms.Presumed = r.presumed && a.Holds
 	terms.Doubt, terms.Less, terms.More = r.stake(a)
 	byCut := a.byCut || !a.final
 	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil && !r.adopted
@@ -132,7 +133,8 @@ func Join(parts []Part) (homes []schema.Settlement) {
 		if hold(&home.Settlement, own); !home.Final {
 			home.Feeder = ""
 		}
-		if home.Served {
+		listed := func(p Part) bool { return p.Served && (p.Terms == nil || !p.Terms.Presumed) }
+		if home.Served && (home.HeldFor != "" || slices.ContainsFunc(own, listed)) {
 			homes = append(homes, home.Settlement)
 		}
 	}

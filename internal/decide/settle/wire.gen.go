@@ -880,6 +880,11 @@ func (m *row) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(7) {
+		if m.presumed {
+			w.Bool(722, bool(m.presumed))
+		}
+	}
+	if w.Has(7) {
 		if m.adopted {
 			w.Bool(740, bool(m.adopted))
 		}
@@ -980,6 +985,8 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.held)
 		case 721:
 			wire.ReadBool(r, &m.twinned)
+		case 722:
+			wire.ReadBool(r, &m.presumed)
 		case 740:
 			wire.ReadBool(r, &m.adopted)
 		case 760:
@@ -1032,6 +1039,7 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.distrusted)
 	wire.Zero(&m.held)
 	wire.Zero(&m.twinned)
+	wire.Zero(&m.presumed)
 	wire.Zero(&m.adopted)
 	wire.Zero(&m.unproven)
 	wire.Zero(&m.late)

@@ -125,6 +125,13 @@ func isIssued(account *ledger.Account, plan *protocol.Plan) bool {
 	return known != nil && bytes.Equal(protocol.AppendPlan(nil, known), protocol.AppendPlan(nil, plan))
 }
 
+// strangerTo reports whether a device cannot have been booked for a known event. A plan for the recovery
+// from a lost event goes on naming that, though its id may since have been given to one on other transformers.
+func (s *State) strangerTo(id protocol.EventID, slot grid.Slot) bool {
+	e := s.Event(id)
+	return s.Level.Has(wire.Format7) && !e.OnRoll(slot) && !s.InScope(&e.Order, s.Devices[slot].Transformer)
+}
+
 // recoverPlan enters a plan that a device has sent back. It is a fact, not a grant: it is charged, and at risk if it does not fit.
 func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	d, plan := &a.Devices[s.Slot], s.Plan
@@ -166,7 +173,7 @@ func (a *applier) recoverPlan(account *ledger.Account, s *Statement) {
 	} else if !recorded && len(later) == 0 {
 		// A lost plan served no event that has been called since, even if a clock that was ahead gave it the later generation.
 		events := slices.DeleteFunc(slices.Clone(plan.Events), func(id protocol.EventID) bool {
-			return !a.knowsEventOf(plan, id) || a.Overruled != 0 && a.Event(id).Generation == a.Overruled
+			return !a.knowsEventOf(plan, id) || a.strangerTo(id, s.Slot) || a.Overruled != 0 && a.Event(id).Generation == a.Overruled
 		})
 		d.serve(plan.Version, events)
 		a.mention(events, func(e *Event) {
