@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -14,9 +15,9 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// pass lets some minutes go by. No home may grow cold but in the cut of an event that counts it.
+// pass lets some minutes go by. No home may grow cold but for an event that counts it, and none past what the planner allows.
 func (x *mix) pass(minutes int) {
-	const waitingForTurn = 0.4 // °C
+	const waitingForTurn, coldestPlanned = 0.4, 21 - 2.05 // °C
 	for range minutes {
 		var load [mixStreets]float64
 		for i, h := range x.homes {
@@ -25,24 +26,47 @@ func (x *mix) pass(minutes int) {
 		x.run(1)
 		for i, h := range x.homes {
 			load[i/mixHomes] += h.drawn * 60 / 1000
-			if slices.ContainsFunc(x.state.Events, func(e *shard.Event) bool {
-				return e.OnRoll(grid.Slot(i)) && e.Start < min(e.End, x.minute(0)) && x.minute(0) <= e.End+shard.Notice
-			}) {
+			switch {
+			case x.Failed():
+			case h.indoor < coldestPlanned:
+				x.Errorf("comfort: %s is down to %.2f °C in minute %d", h.id, h.indoor, len(x.loads))
+			case x.mayCool(i):
 				x.coldest[i] = min(x.coldest[i], h.indoor, 20.3)
-			} else if h.indoor < x.coldest[i]-waitingForTurn && !x.Failed() {
+			case h.indoor < x.coldest[i]-waitingForTurn:
 				x.Errorf("held: %s is down to %.2f °C in minute %d, in no cut that counts it", h.id, h.indoor, len(x.loads))
 			}
 		}
 		x.loads = append(x.loads, load)
 		for _, e := range x.state.Events {
-			if e.Stage == shard.Admitted && e.Cut().Has(x.minute(5)) {
-				b := x.view(owner.Query{Balance: e.Event}).Balance
-				drag, _ := b.Drag.Peak()
-				b.Committed = b.Committed.Over(commitment.Flat(e.Cut(), drag))
-				missing, at := b.Committed.Over(b.Expected.Over(b.ExpectedDrag)).Within(commitment.Span{From: x.minute(3), Until: e.End}).Peak()
-				x.short[e.Event] = x.short[e.Event] || !b.Unsure && 100*missing > control.ShortPct*b.Committed.At(at)
+			if e.Stage == shard.Admitted && e.Cut().Overlaps(commitment.Span{From: x.minute(0), Until: x.minute(6)}) {
+				x.watch(e)
 			}
 		}
+	}
+}
+
+// mayCool reports whether a home is in a cut that counts it, or just after one. Its first turn may be over an hour
+// away, so half an hour of that counts with the cut, unless another cut could be what holds it.
+func (x *mix) mayCool(i int) bool {
+	const firstTurns = 30
+	now, slot := x.minute(0), grid.Slot(i)
+	after := shard.Notice + firstTurns
+	if slices.ContainsFunc(x.state.Events, func(e *shard.Event) bool {
+		return e.Stage == shard.Admitted && e.Cut().Has(now) && !e.OnRoll(slot) && x.state.InScope(&e.Order, int32(i/mixHomes))
+	}) {
+		after = shard.Notice
+	}
+	counts := func(e *shard.Event) bool { return e.OnRoll(slot) && e.Start < min(e.End, now) && now <= e.End+after }
+	return slices.ContainsFunc(x.state.Events, counts) || slices.ContainsFunc(x.forgotten, counts)
+}
+
+// watch has the coordinator's rule say whether an event falls short.
+func (x *mix) watch(e *shard.Event) {
+	b := x.view(owner.Query{Balance: e.Event}).Balance
+	drag, _ := b.Drag.Peak()
+	task := &control.Task{Order: e.Order, Promised: b.Committed.Over(commitment.Flat(e.Cut(), drag)), Shortfall: x.said[e.Event]}
+	if change := coordinator.Assess(x.minute(0), task, b, 0); change != nil {
+		x.said[e.Event], x.short[e.Event] = change.Shortfall, x.short[e.Event] || change.Shortfall != nil
 	}
 }
 
@@ -56,14 +80,18 @@ func (x *mix) checkRolls() {
 		rows := x.view(owner.Query{Settlement: e.Event}).Settlement
 		for i, h := range x.homes {
 			counted := e.OnRoll(grid.Slot(i))
-			if paid := slices.ContainsFunc(rows, func(row schema.Settlement) bool { return row.Home == h.id }); paid != counted {
+			// A restore may have lost a home's place on the roll. It is then paid only by a ruling.
+			earns := func(row schema.Settlement) bool {
+				return row.Home == h.id && (counted || row.HeldFor == "" || math.Abs(row.ReductionKWh) > 1e-4)
+			}
+			if paid := slices.ContainsFunc(rows, earns); paid != counted {
 				x.Errorf("rolls: event %d counts %s: %v, and pays it: %v", e.Event, h.id, counted, paid)
 				return
 			}
 			if first := x.state.Event(e.Continues); !counted || e.Shed != "" || first != nil && !first.Cut().Empty() && first.Planned.Has(grid.Slot(i)) {
 				continue
 			}
-			if used[i]++; x.limitedFrom != 0 && e.Event >= x.limitedFrom && used[i] > x.state.Seasons[0].Events {
+			if used[i]++; x.limitedFrom != 0 && e.Event >= max(x.limitedFrom, x.restoredFrom) && used[i] > x.state.Seasons[0].Events {
 				x.Errorf("limits: event %d takes %s past its limit", e.Event, h.id)
 				return
 			}
@@ -80,16 +108,21 @@ func (x *mix) streetsOf(e *shard.Event) (streets uint) {
 	return streets
 }
 
-// checkPromises holds each event's streets to all that is promised of them alone. Only a shed or a lowered limit excuses a shortfall, and it must be shown.
-func (x *mix) checkPromises(twin *mix, misreported func(string, ...any)) {
-	const meanKW, chanceKW = 0.11 * (21 - outdoor) / 2.5, 0.6 // of a home
+// checkPromises holds each event's streets to all that is promised of them alone. Only a shed, a lowered limit or a restore excuses a shortfall, and it must be shown.
+func (x *mix) checkPromises(baseline func(minute, street int) float64, fail func(string, ...any)) {
+	const chanceKW = 0.6 // of a home
 	for _, e := range x.state.Events {
 		streets, span := x.streetsOf(e), commitment.Span{From: e.Start + shard.Notice, Until: e.End}
+		for _, lost := range x.lost {
+			if lost.Overlaps(span) { // its orders were others then
+				span.From = lost.Until
+			}
+		}
 		if e.Stage != shard.Admitted || span.Until-span.From < 15 {
 			continue
 		}
 		var promised, drag commitment.Profile
-		excused := x.limitedFrom > e.Event
+		excused := max(x.limitedFrom, x.restoredFrom) > e.Event
 		for _, other := range x.state.Events {
 			excused = excused || other.Shed != "" && other.Event > e.Event && other.Start < e.End
 			for i := 0; other.Stage == shard.Admitted && x.streetsOf(other)&^streets == 0 && i < len(other.Commitments); i++ {
@@ -98,27 +131,29 @@ func (x *mix) checkPromises(twin *mix, misreported func(string, ...any)) {
 				}
 			}
 		}
-		// An earlier cut shifts a thermostat's rhythm, so its twin's is no better a baseline than its mean.
-		var againstTwins, againstMean float64
+		var given float64
 		for m := span.From - x.began; m < span.Until-x.began; m++ {
 			for t := range mixStreets {
 				if streets&(1<<t) != 0 {
-					againstTwins, againstMean = againstTwins+twin.loads[m][t]-x.loads[m][t], againstMean+mixHomes*meanKW-x.loads[m][t]
+					given += (baseline(int(m), t) - x.loads[m][t]) / float64(span.Until-span.From)
 				}
 			}
 		}
-		given, owed := max(againstTwins, againstMean)/float64(span.Until-span.From), admitted(promised, drag, span)
-		check := func(fail func(string, ...any), what string, given, owed float64) {
+		owed := admitted(promised, drag, span)
+		check := func(what string, given, owed float64) {
 			if chance := chanceKW * math.Sqrt(float64(mixHomes*bits.OnesCount(streets))); owed > 0 && given < 0.9*owed-chance && (!excused || !x.short[e.Event]) {
 				fail("promise: event %d has %.1f of %.1f kW %s; shown short: %v", e.Event, given, owed, what, x.short[e.Event])
 			}
 		}
-		check(x.Errorf, "from its streets", given, owed)
+		check("from its streets", given, owed)
 		var own, ownDrag commitment.Profile
 		for _, c := range e.Commitments {
 			own, ownDrag = own.Plus(c.Promised), ownDrag.Plus(c.Drag)
 		}
-		check(misreported, "in its report", x.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction.MeanKW, admitted(own, ownDrag, e.Cut()))
+		if x.wasLost(e) {
+			continue // some of its report is held
+		}
+		check("in its report", x.view(owner.Query{Reduction: &owner.ReductionQuery{Event: e.Event}}).Reduction.MeanKW, admitted(own, ownDrag, e.Cut()))
 	}
 }
 
@@ -132,7 +167,7 @@ func (x *mix) checkAmendment(seed int) {
 	if x.amended == nil {
 		return
 	}
-	other := newMix(x.TB.(*testing.T), seed)
+	other := newEvenMix(x.TB.(*testing.T), seed)
 	other.recalls = true
 	if other.play(); x.amended.KW() < 0.9*other.amended.KW()-pump.KW() {
 		x.Errorf("amendment: the first got %.1f kW, and a cancel and a call %.1f", x.amended.KW(), other.amended.KW())

@@ -14,6 +14,7 @@ import (
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/model/season"
+	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
@@ -24,20 +25,20 @@ var (
 	mixedFirst = flag.Int("mixed-first", 1, "the first of those seeds")
 )
 
-// Events of any scope overlap, nest and touch, and are changed in every way, beside a programme's limits.
+// Events of any scope overlap, nest and touch, and are changed in every way, beside a programme's limits and across restores.
 func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 	short.Skip(t)
-	twin := newMix(t, 0)
+	twin := newEvenMix(t, 0)
 	twin.pass(mixMinutes)
 	for seed := *mixedFirst; seed < *mixedFirst+*mixedSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			x := newMix(t, seed)
+			x := newEvenMix(t, seed)
 			x.play()
 			x.pass(mixMinutes - len(x.loads))
 			x.checkReplicas()
 			x.checkRolls()
-			x.checkPromises(twin, t.Errorf)
+			x.checkPromises(func(minute, street int) float64 { return twin.loads[minute][street] }, t.Errorf)
 			x.checkAmendment(seed)
 			if t.Failed() {
 				t.Log("\n" + strings.Join(x.story, "\n"))
@@ -46,59 +47,57 @@ func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 	}
 }
 
-// In these seeds the homes that a small ask has to itself are catching up from a deep cut, and those that it shares make up for them.
-func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
+// playInStep plays a seed with houses that swing together. No hour of their twins' says much, so streets are held to their mean.
+func playInStep(t *testing.T, seed int, fail func(string, ...any)) {
+	x := newMix(t, seed)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	x.checkPromises(func(int, int) float64 { return mixHomes * meanKW }, fail)
+}
+
+func keepsPromisesInStep(t *testing.T, seeds ...int) {
 	short.Skip(t)
-	twin := newMix(t, 0)
-	twin.pass(mixMinutes)
-	for _, seed := range []int{342, 449} {
-		x := newMix(t, seed)
-		x.play()
-		x.pass(mixMinutes - len(x.loads))
-		x.checkPromises(twin, t.Errorf)
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			playInStep(t, seed, t.Errorf)
+		})
 	}
 }
 
-func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) {
-	short.Skip(t)
-	twin, x := newMix(t, 0), newMix(t, 575)
-	twin.pass(mixMinutes)
-	x.play()
-	x.pass(mixMinutes - len(x.loads))
-	x.checkPromises(twin, t.Errorf)
+// In these seeds the homes that a small ask has to itself are catching up from a deep cut, and those that it shares make up for them.
+func TestASmallAskBesideADeepOneIsReportedWithWhatItGets(t *testing.T) {
+	keepsPromisesInStep(t, 342, 449)
 }
 
-func TestStreetsThatWereShedGiveALaterEventItsPromise(t *testing.T) {
-	short.Skip(t)
-	twin, x := newMix(t, 0), newMix(t, 7700135)
-	twin.pass(mixMinutes)
-	x.play()
-	x.pass(mixMinutes - len(x.loads))
-	x.checkPromises(twin, t.Errorf)
-}
+func TestAShedInsideAWiderEventIsReportedWithItsPromise(t *testing.T) { keepsPromisesInStep(t, 575) }
+
+func TestStreetsThatWereShedGiveALaterEventItsPromise(t *testing.T) { keepsPromisesInStep(t, 7700135) }
 
 // In these seeds an event has no promise on one feeder, where homes warm or catch up beside another event's cut.
 func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
-	short.Skip(t)
-	twin := newMix(t, 0)
-	twin.pass(mixMinutes)
-	for _, seed := range []int{830, 844, 990} {
-		x := newMix(t, seed)
-		x.play()
-		x.pass(mixMinutes - len(x.loads))
-		x.checkPromises(twin, t.Errorf)
-	}
+	keepsPromisesInStep(t, 830, 844, 990)
 }
 
-// This is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md. Once that is mended, assert the opposite.
-func TestASmallAskBesideHomesAtTheirLimitIsStillReportedShort(t *testing.T) {
+// In these seeds a small ask was once reported short, with no shortfall shown.
+func TestASmallAskAfterOtherCutsKeepsItsPromise(t *testing.T) {
+	keepsPromisesInStep(t, 1153, 1304, 7700024, 7700125)
+}
+
+// In these seeds houses that an event does not hold swing together by more than it promised.
+// That it then gives less is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md.
+func TestASmallAskThatChanceOutweighsShowsItsShortfall(t *testing.T) {
 	short.Skip(t)
-	twin, x, shown := newMix(t, 0), newMix(t, 602), false
-	twin.pass(mixMinutes)
-	x.play()
-	x.pass(mixMinutes - len(x.loads))
-	if x.checkPromises(twin, func(string, ...any) { shown = true }); !shown {
-		t.Error("this seed's reports now pass: find another, or else close the bug")
+	var missed int
+	for _, seed := range []int{602, 868, 1148, 7700147} {
+		playInStep(t, seed, func(format string, args ...any) {
+			if missed++; args[len(args)-1] == false {
+				t.Errorf("seed %d: %s", seed, fmt.Sprintf(format, args...))
+			}
+		})
+	}
+	if missed == 0 {
+		t.Error("these seeds keep their promises,", mended)
 	}
 }
 
@@ -106,6 +105,8 @@ const (
 	mixStreets, mixHomes = 4, 30
 	// Operators act for mixActive minutes, and every cut is over by mixMinutes.
 	mixActive, mixMinutes = 240, 600
+	// meanKW is a home's, with no event.
+	meanKW = 0.11 * (21 - outdoor) / 2.5
 )
 
 // mix is a rig whose test stands in for the control group.
@@ -125,12 +126,43 @@ type mix struct {
 	// amended is what the first amendment got. With recalls, a cancel and a call take its place, and end the play.
 	amended *commitment.Watts
 	recalls bool
+	// said has the shortfalls that stand.
+	said map[protocol.EventID]*control.Shortfall
+
+	// fate, unless nil, decides when backups are taken and restored.
+	fate       *rand.Rand
+	backup     *mixBackup
+	generation uint32
+	// restoredFrom is the first event since the last restore. lost has the minutes that restores went back over, and forgotten the events as they were before.
+	restoredFrom protocol.EventID
+	lost         []commitment.Span
+	forgotten    []*shard.Event
 }
 
-func newMix(t *testing.T, seed int) *mix {
-	x := &mix{dice: rand.New(rand.NewPCG(uint64(seed), 58)), short: map[protocol.EventID]bool{}}
+// newEvenMix spreads each street's thermostats evenly over their cycle. Like houses would otherwise swing together by 8 kW
+// a street, and what a twin draws in an hour would say little of a promise. It also has restores.
+func newEvenMix(t *testing.T, seed int) *mix {
+	x := newMixOf(t, seed, func(i int, h *home) {
+		const running = meanKW / 3 // of the cycle
+		phase := (float64(i%mixHomes) + 0.25*float64(i/mixHomes) + 0.1) / mixHomes
+		if h.heater.Thermostat.Calling = phase < running; phase < running {
+			h.indoor = 20.5 + phase/running
+		} else {
+			h.indoor = 21.5 - (phase-running)/(1-running)
+		}
+	})
+	x.fate = rand.New(rand.NewPCG(uint64(seed), 72))
+	return x
+}
+
+// newMix leaves the thermostats as chance has them, and has no restores.
+func newMix(t *testing.T, seed int) *mix { return newMixOf(t, seed, func(int, *home) {}) }
+
+func newMixOf(t *testing.T, seed int, prepare func(int, *home)) *mix {
+	x := &mix{dice: rand.New(rand.NewPCG(uint64(seed), 58)), short: map[protocol.EventID]bool{}, said: map[protocol.EventID]*control.Shortfall{}}
 	x.rig = newSilentRig(t, mixStreets, mixHomes, func(fleet *grid.Fleet) { fleet.Transformers[1].Feeder = "elm" })
 	for i, every := 0, 1+x.dice.IntN(3); i < len(x.homes); i++ {
+		prepare(i, x.homes[i])
 		if x.coldest[i] = 20.5; every < 3 && i%every == 0 {
 			x.upgrade(x.homes[i])
 		}
@@ -155,6 +187,7 @@ func (x *mix) play() {
 	acts := []func(){x.callOne, x.callOne, x.callOne, x.callOne, x.series, x.amend, x.amend, x.shed, x.revise, x.suspend, x.override, x.limit}
 	for x.callOne(); len(x.loads) < mixActive && (!x.recalls || x.amended == nil); {
 		x.pass(int(x.upTo(3, 45)))
+		x.mayGoBack()
 		acts[x.dice.IntN(len(acts))]()
 	}
 }
@@ -195,7 +228,7 @@ func (x *mix) draft() shard.Order {
 // book decides an order in one round.
 func (x *mix) book(order shard.Order) commitment.Watts {
 	x.lastID++
-	order.Event, order.Revision = x.lastID, 1
+	order.Event, order.Revision, order.Generation = x.lastID, 1, x.generation
 	reply := x.ask(owner.Request{Reserve: &order})
 	verdict, firm := &shard.Verdict{Order: order, Stage: shard.Admitted}, coordinator.Sum(&reply).Firm
 	if verdict.Order.Peers = nil; firm == 0 && order.Shed == "" {
@@ -271,7 +304,7 @@ func (x *mix) override() {
 
 func (x *mix) limit() {
 	limits := season.Limits{Days: []protocol.Minute{x.began, x.began + 2*protocol.Horizon}, Events: 1 + x.dice.Int32N(2)}
-	x.change(&shard.Update{Version: x.state.SettingsVersion + 10, Settings: &shard.Settings{Seasons: []season.Limits{limits}}})
+	x.change(&shard.Update{Overruled: x.generation, Version: x.state.SettingsVersion + 10, Settings: &shard.Settings{Seasons: []season.Limits{limits}}})
 	x.limitedFrom = x.lastID + 1
 	x.tell("homes may serve %d events", limits.Events)
 }
