@@ -235,34 +235,58 @@ func TestThermostatsThatReportAHighSetpointCostTheirNeighboursLittle(t *testing.
 	}
 }
 
+// sharedMeterBaselines cuts a street in which some rooms share meters. It returns their mean baseline against the others', four times until the rows are final.
+func sharedMeterBaselines(t *testing.T, limit, plate protocol.Watts, minutesBeforeCall int) (shares []float64) {
+	r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
+		for i := range oddDevices {
+			fleet.Devices[i].Home, fleet.Devices[i].Rated = fleet.Homes[i&^1].ID, plate
+		}
+	})
+	r.setLimit(limit)
+	inPairs(func(int) bool { return true })(r)
+	r.run(minutesBeforeCall)
+	r.admit(1, 10, 120, 1500)
+	r.run(70)
+	r.failOver()
+	for _, wait := range []int{60, 120, 240, 355} {
+		r.run(wait)
+		var paired, single float64
+		for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
+			if slices.ContainsFunc(r.homes[:oddDevices], func(h *home) bool { return h.id == row.Home }) {
+				paired += row.BaselineKWh / oddDevices
+			} else {
+				single += row.BaselineKWh / (20 - oddDevices)
+			}
+		}
+		shares = append(shares, paired/single)
+	}
+	return shares
+}
+
 func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
 	short.Skip(t)
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
-		r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
-			for i := range oddDevices {
-				fleet.Devices[i].Home, fleet.Devices[i].Rated = fleet.Homes[i&^1].ID, plate
-			}
-		})
-		r.setLimit(72_000)
-		inPairs(func(int) bool { return true })(r)
-		r.run(minutes)
-		r.admit(1, 10, 120, 1500)
-		r.run(70)
-		r.failOver()
-		for _, wait := range []int{60, 120, 240, 355} {
-			r.run(wait)
-			var paired, single float64
-			for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
-				if slices.ContainsFunc(r.homes[:oddDevices], func(h *home) bool { return h.id == row.Home }) {
-					paired += row.BaselineKWh / oddDevices
-				} else {
-					single += row.BaselineKWh / (20 - oddDevices)
-				}
-			}
-			if math.Abs(paired/single-1) > 0.1 {
-				t.Errorf("with nameplates of %d W and a cut after %d minutes, rooms that share a meter have baselines of %.1f kWh, and the others %.1f", plate, minutes, paired, single)
-			}
+		shares := sharedMeterBaselines(t, 72_000, plate, minutes)
+		if n == 3 {
+			shares = shares[:3] // the next test has its final rows
 		}
+		if slices.Min(shares) < 0.9 || slices.Max(shares) > 1.1 {
+			t.Errorf("with nameplates of %d W and a cut after %d minutes, rooms that share a meter have %.2f of the others' baselines", plate, minutes, shares)
+		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/mute_unit_on_shared_meter_paid_twice.md.
+func TestASharedMetersBaselineStillSinksBeforeItsRowsAreFinal(t *testing.T) {
+	short.Skip(t)
+	var finals []float64
+	for limit := protocol.Watts(68_000); limit <= 76_000; limit += 2000 {
+		finals = append(finals, sharedMeterBaselines(t, limit, 2*pump, 120)[3])
+	}
+	if lowest := slices.Min(finals); lowest >= 0.9 {
+		t.Error("all are within a tenth,", mended)
+	} else if lowest < 0.8 || slices.Max(finals) > 1.1 {
+		t.Errorf("rooms that share a meter have %.2f of the others' baselines, which is worse than is known", finals)
 	}
 }

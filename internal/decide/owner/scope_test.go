@@ -148,23 +148,26 @@ func replacing(event protocol.EventID) func(*shard.Order) {
 
 func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
 	short.Skip(t)
-	r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
-	for _, r := range []*rig{r, fresh} {
-		for _, h := range r.homes[10:] {
-			r.upgrade(h) // so that it is being warmed already
+	// An upgrade is a reboot, and until its echo is known any ask takes about half of the homes.
+	for _, rested := range []int{10, 20, 30, 45, 70} {
+		r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
+		for _, r := range []*rig{r, fresh} {
+			for _, h := range r.homes[10:] {
+				r.upgrade(h) // so that it is being warmed already
+			}
+			r.run(rested)
 		}
-		r.run(2)
-	}
-	old := r.admit(1, 180, 60, 1200)
-	r.run(10)
-	fresh.run(10)
-	r.admit(2, 170, 60, 50, replacing(1))
-	r.endCut(old)
-	fresh.admit(2, 170, 60, 50)
-	r.run(200)
-	fresh.run(200)
-	if got, want := r.state.Event(2).Planned.Len(), fresh.state.Event(2).Planned.Len(); got > want+4 {
-		t.Errorf("it takes %d homes, and %d if it was as low from the first", got, want)
+		old := r.admit(1, 180, 60, 1200)
+		r.run(10)
+		fresh.run(10)
+		r.admit(2, 170, 60, 50, replacing(1))
+		r.endCut(old)
+		fresh.admit(2, 170, 60, 50)
+		r.run(200)
+		fresh.run(200)
+		if got, want := r.state.Event(2).Planned.Len(), fresh.state.Event(2).Planned.Len(); got > min(want+4, len(r.homes)/4) {
+			t.Errorf("after %d minutes it takes %d homes, and %d if it was as low from the first", rested, got, want)
+		}
 	}
 }
 
