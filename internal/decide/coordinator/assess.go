@@ -19,8 +19,8 @@ const (
 	// A cut that is measured gravePct short for staysShort falls short, whatever the shards expect of the rest.
 	staysShort = 10 * protocol.OneMinute
 	// So does one whose report, from firstJudged minutes on, lacks over reportedPct of its promise so far, and over one standard deviation.
-	firstJudged protocol.Minute = 10
-	reportedPct                 = 10
+	firstJudged protocol.Minute  = 10
+	reportedPct commitment.Watts = 10
 )
 
 // measuredShort returns by how much a cut is measured under its promise, if it has stayed far under for some time.

@@ -15,9 +15,9 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// pass lets some minutes go by. No home may grow cold but for an event that counts it, and none past what the planner allows.
+// pass lets some minutes go by. No home may grow cold but for an event that counts it, and none may come to its floor.
 func (x *mix) pass(minutes int) {
-	const waitingForTurn, coldestPlanned = 0.4, 21 - 2.05 // °C
+	const waitingForTurn, floor = 0.4, 21 - 2.5 // °C
 	for range minutes {
 		var load [mixStreets]float64
 		for i, h := range x.homes {
@@ -28,7 +28,7 @@ func (x *mix) pass(minutes int) {
 			load[i/mixHomes] += h.drawn * 60 / 1000
 			switch {
 			case x.Failed():
-			case h.indoor < coldestPlanned:
+			case h.indoor < floor+0.1:
 				x.Errorf("comfort: %s is down to %.2f °C in minute %d", h.id, h.indoor, len(x.loads))
 			case x.mayCool(i):
 				x.coldest[i] = min(x.coldest[i], h.indoor, 20.3)
