@@ -8,19 +8,17 @@ import "northmere.example/rebound/protocol"
 // coldBelow is how far under the bottom of its deadband a room is cold.
 const coldBelow protocol.CentiC = 20
 
-type afterPickup struct {
-	// Only a heater has a room.
-	hasRoom, cold bool
-}
+// afterPickup is what a heater senses for those turns. A tank takes them too, and has its floor.
+type afterPickup struct{ cold bool }
 
 func (a *afterPickup) sense(room Room, deadband protocol.CentiC) {
-	a.hasRoom, a.cold = true, room.Indoor <= room.Setpoint-deadband/2-coldBelow || a.cold && room.Indoor < room.Setpoint
+	a.cold = room.Indoor <= room.Setpoint-deadband/2-coldBelow || a.cold && room.Indoor < room.Setpoint
 }
 
 // outlastPickup is for a pickup that has run its length. A unit that needs every minute, and so perhaps its strips, has no turns to take.
-// Cars, tanks and batteries have had their place in the queue, and would only catch up together later.
+// Nor have cars and batteries, which have had their place in the queue.
 func (f *Follower) outlastPickup(timer protocol.Millis) {
-	if turns := f.pickup.turns; f.after.hasRoom && !f.clock.known && 0 < turns.On && turns.On < turns.Period {
+	if turns := f.pickup.turns; !f.clock.known && 0 < turns.On && turns.On < turns.Period {
 		f.memory.AfterPickup, f.memory.Clockless, f.fallback = turns, timer-f.pickup.began, timer
 	} else {
 		f.memory.Clockless = protocol.Millis(f.memory.Plan.Fallback.Until) * protocol.OneMinute

@@ -65,20 +65,10 @@ func peakAfterAnOutage(t *testing.T, needs float64) protocol.Watts {
 
 func TestCarsWithUsualNeedsKeepTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
 	short.Skip(t)
-	for _, needs := range []float64{12_000, 16_000} {
+	for _, needs := range []float64{12_000, 16_000, 20_000} {
 		if peak := peakAfterAnOutage(t, needs); peak > carStreetLimit {
 			t.Errorf("with cars that need %.0f Wh, the load reached %d W", needs, peak)
 		}
-	}
-}
-
-// This is expected to fail: see journal/bugs/pickup_frees_cars_into_overload.md.
-func TestCarsThatNeed20KWhStillPassTheLimitAfterAnOutageWithNoLinks(t *testing.T) {
-	short.Skip(t)
-	if over := peakAfterAnOutage(t, 20_000) - carStreetLimit; over <= 0 {
-		t.Error("the limit is kept: add this case to the usual needs")
-	} else if over > 1000 {
-		t.Errorf("the limit is passed by %d W, which is more than is known", over)
 	}
 }
 
