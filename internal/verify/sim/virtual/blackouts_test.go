@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"fmt"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/short"
@@ -31,4 +32,33 @@ timeline:
 - {at: d2 04:30, do: grid_outage, scope: all, for_min: 175}
 `), ledger)
 	requirePromises(t, result)
+}
+
+// Expected to fail: see journal/bugs/outage_in_recovery_keeps_homes_cold.md.
+func TestAShortOutageInATightRecoveryStillPutsItOff(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	const seeds, outage, known = 3, 10, 40
+	recovery := func(seed int, later string) float64 {
+		_, result := simulate(t, parse(t, fmt.Sprintf(`
+seed: %d
+run: {start: d1 15:00, end: d2 06:00}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: oak, home_mix: electric, transformers: [{count: 30, kva: 50, homes_each: 20}]}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 2.5}
+`, seed)+later), ledger)
+		if requirePromises(t, result); result.Events[0].RecoveryMinutes == nil {
+			t.Fatalf("on seed %d homes never recover", seed)
+		}
+		return *result.Events[0].RecoveryMinutes
+	}
+	var delay float64
+	for seed := 1; seed <= seeds; seed++ {
+		delay += (recovery(seed, fmt.Sprintf("- {at: d1 20:10, do: grid_outage, scope: all, for_min: %d, links_return_after_s: 60}", outage)) - recovery(seed, "")) / seeds
+	}
+	if t.Logf("it is put off by %.0f minutes", delay); delay <= outage {
+		t.Error("that is no more than the outage: require that, and close the bug")
+	} else if delay > 2*known {
+		t.Errorf("that is far more than the %d that are known", known)
+	}
 }
