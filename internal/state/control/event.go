@@ -202,10 +202,10 @@ func (e *event) noteSwitch(id, from, to string) {
 	}
 }
 
-// callAgain returns an event's call, with names that still reach its transformers if they have changed feeder.
+// callAgain returns an event's call, with names that still reach its transformers if they have changed feeder, or their feeder its region.
 func (s *State) callAgain(e *event) Call {
 	call := e.call
-	if len(e.switched) == 0 {
+	if len(e.switched) == 0 && (call.Shed != "" || !s.Level.Has(wire.Format7)) {
 		return call
 	}
 	call.Scope = slices.DeleteFunc(slices.Clone(call.Scope), func(name string) bool {

@@ -57,3 +57,21 @@ func TestAnAmendmentHasNeitherMoreNorFewerTransformersAfterSwitching(t *testing.
 		}
 	}
 }
+
+func TestAnAmendmentKeepsAFeederThatChangedRegion(t *testing.T) {
+	for _, scope := range []schema.Scope{{"r0"}, {"r1"}, nil} {
+		c, fleet, call := loaded(t), town(3, 2), smallCall("first")
+		c.do(&control.Import{Rows: fleet.Rows()})
+		call.Scope, call.Start = scope, call.Start.AddDate(0, 0, 1)
+		old := c.call(call)
+		for i := range fleet.Transformers[:4] { // of f0, and of f1, which was all of r1
+			fleet.Transformers[i].Region = "elsewhere"
+		}
+		c.do(&control.Import{Rows: fleet.Rows()})
+		if id, err := c.amend(old.ID, schema.Amendment{DurationMin: 45}); err != nil {
+			t.Errorf("in %v: %v", scope, err)
+		} else if e := c.event(id); e.Homes != old.Homes || scope == nil && len(e.Call.Scope) > 0 {
+			t.Errorf("in %v it had %d homes, and has %d in %v", scope, old.Homes, e.Homes, e.Call.Scope)
+		}
+	}
+}
