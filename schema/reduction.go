@@ -32,7 +32,7 @@ type Reduction struct {
 	Points []ReductionPoint `json:"points"`
 	Parts  []ReductionPart  `json:"parts,omitempty" doc:"By feeder, or by transformer in a feeder's report."`
 
-	MissingShards int `json:"missing_shards,omitempty"`
+	MissingShards int `json:"missing_shards,omitempty" doc:"Shards that did not answer. What they said in the last five minutes stands in, so the totals are still of all homes."`
 }
 
 // ReductionPoint holds means over the Minutes from At. A negative reduction is rebound.

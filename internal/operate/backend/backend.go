@@ -45,6 +45,7 @@ type Backend struct {
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 	surveys      surveys
 	finalReports finals[*schema.Reduction]
+	lastParts    lastParts
 	finalTotals  finals[*owner.Settled]
 	discovered   atomic.Pointer[discovered]
 }

@@ -16,7 +16,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Reduction implements api.Events.
+// Reduction implements api.Events. Its totals are of every shard, or it fails.
 func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
 	event, shards, err := b.event(ctx, id)
 	// Final figures keep the name that their feeder had then, so one that is not known now may yet be in the report.
@@ -46,16 +46,11 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 	if err != nil {
 		return schema.Reduction{}, err
 	}
-	var parts []schema.Reduction
-	for _, r := range replies {
-		if r.View.Reduction != nil {
-			parts = append(parts, *r.View.Reduction)
-		}
-	}
-	reduction := ruled(settle.Merge(parts...), b.rulings(id))
-	if reduction.Event == 0 && query.Feeder != "" && missing > 0 {
+	parts, whole := b.lastParts.complete(event, query, shards, replies, b.Now())
+	if !whole {
 		return schema.Reduction{}, errMissing(missing)
 	}
+	reduction := ruled(settle.Merge(parts...), b.rulings(id))
 	if reduction.Event == 0 && unknown != nil {
 		return schema.Reduction{}, unknown
 	}

@@ -51,10 +51,6 @@ func (s *server) reduction(ctx context.Context, l linked, feeder string) (whole 
 		if err != nil {
 			return whole, err
 		}
-		if part.MissingShards > 0 {
-			// The standard cannot mark a report as partial.
-			return whole, schema.Errorf(schema.Unavailable, "part of the fleet did not answer; ask again")
-		}
 		whole.Points = slices.DeleteFunc(whole.Points, func(p schema.ReductionPoint) bool {
 			return len(part.Points) > 0 && p.At.Add(time.Duration(p.Minutes)*time.Minute).After(part.Points[0].At)
 		})

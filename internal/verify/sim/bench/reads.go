@@ -92,7 +92,7 @@ func (b *bench) watchReports(ctx context.Context) error {
 				continue
 			}
 			report, err := b.admin.Reduction(ctx, e.ID, schema.ReductionQuery{})
-			if err != nil {
+			if err != nil && schema.CodeOf(err) != schema.Unavailable {
 				return err
 			}
 			if asOf[e.ID].IsZero() {
