@@ -11,7 +11,9 @@ type Home struct {
 	ID          string `json:"id"`
 	Transformer string `json:"transformer"`
 	Feeder      string `json:"feeder"`
-	Account     string `json:"account,omitempty"`
+
+	Account        string          `json:"account,omitempty" doc:"The one that is paid for an event that starts now."`
+	ComingAccounts []ComingAccount `json:"coming_accounts,omitempty" doc:"Changes of account that are dated ahead, in order."`
 
 	FloorBelowC float64   `json:"floor_below_c"`
 	Medical     bool      `json:"medical,omitempty"`
@@ -35,6 +37,12 @@ type Home struct {
 	Version     Version         `json:"version,omitempty"`
 }
 
+// ComingAccount is paid for a home's events from a later date.
+type ComingAccount struct {
+	Account string    `json:"account,omitempty" doc:"Absent if the home will have none."`
+	From    time.Time `json:"from"`
+}
+
 // EventAhead is what a booked event means for one home.
 type EventAhead struct {
 	Event   protocol.EventID `json:"event"`
@@ -45,7 +53,11 @@ type EventAhead struct {
 type Matches struct {
 	Homes        []string `json:"homes"`
 	Transformers []string `json:"transformers"`
-	Accounts     []string `json:"accounts,omitempty"`
+	Accounts     []string `json:"accounts,omitempty" doc:"Present, former and coming ones."`
+
+	MoreHomes        bool `json:"more_homes,omitempty" doc:"More match than are listed, here and below."`
+	MoreTransformers bool `json:"more_transformers,omitempty"`
+	MoreAccounts     bool `json:"more_accounts,omitempty"`
 }
 
 // HomeCorrections says where operators have overruled a home's imported row.

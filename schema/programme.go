@@ -21,6 +21,7 @@ type Programme struct {
 	MaxHoursPerDay  float64 `json:"max_hours_per_day,omitempty" minimum:"0" maximum:"24" doc:"An event counts in full on the day on which it starts."`
 
 	Version Version `json:"version,omitempty" readOnly:"true"`
+	New     bool    `json:"new,omitempty" writeOnly:"true" doc:"Refuse it with 409 if a programme has this name, and so replace none."`
 }
 
 // ReasonProgramme is the Reason of a transformer whose homes have served all that their programme allows.
@@ -90,6 +91,14 @@ type SeasonReport struct {
 	DeliveredKWh float64 `json:"delivered_kwh"`
 	Earnings
 	Statements []Statement `json:"statements" doc:"Those that have been issued for any part of the period, oldest first."`
+	Skipped    []Skipped   `json:"skipped,omitempty" doc:"In the whole season, whatever the period."`
+}
+
+// Skipped is a period that has events to pay for and no statement, though a later period has one. It needs a statement of its own.
+type Skipped struct {
+	From   time.Time          `json:"from"`
+	Until  time.Time          `json:"until"`
+	Events []protocol.EventID `json:"events"`
 }
 
 // StatementLine is what one account has earned.
@@ -107,7 +116,7 @@ type StatementLine struct {
 // Issue asks for a period's statement to be fixed for good.
 type Issue struct {
 	Programme   string    `json:"programme"`
-	From        time.Time `json:"from,omitzero" doc:"Absent means the end of the last statement, or the start of the season."`
+	From        time.Time `json:"from,omitzero" doc:"Absent means the end of the last statement before until, or the start of the season."`
 	Until       time.Time `json:"until"`
 	ShownAmount string    `json:"shown_amount,omitempty" maxLength:"32" doc:"The total that was confirmed. It gets 409 if the statement's would differ."`
 }
@@ -125,14 +134,16 @@ type Statement struct {
 	Events     []protocol.EventID `json:"events"`
 	Lines      int                `json:"lines"`
 	Earnings
+	Skipped []Skipped `json:"skipped,omitempty" doc:"In a dry run, the periods that would then be skipped."`
 }
 
 // Account is a customer's homes, and what they have earned.
 type Account struct {
 	Account     string         `json:"account"`
-	Homes       []string       `json:"homes"`
+	Homes       []string       `json:"homes" doc:"Those that it has now."`
+	ComingHomes []string       `json:"coming_homes,omitempty" doc:"Those that it will have from a later date."`
 	FormerHomes []string       `json:"former_homes,omitempty"`
-	Events      []AccountEvent `json:"events" doc:"Its final settlement rows in all programmes, newest first. Of over 20 homes, only the first 20 are listed here."`
+	Events      []AccountEvent `json:"events" doc:"Its final settlement rows in all programmes, newest first. Of over 100 homes, the rest are added up in one more row for each event."`
 	Payments    []Payment      `json:"payments" doc:"Its line in each issued statement, newest first."`
 }
 
@@ -149,7 +160,8 @@ type Payment struct {
 // AccountEvent is what one home earned in one event.
 type AccountEvent struct {
 	Event      protocol.EventID `json:"event"`
-	Home       string           `json:"home"`
+	Home       string           `json:"home" doc:"Empty in a row that adds up several."`
+	OtherHomes int              `json:"other_homes,omitempty" doc:"How many homes' rows this one adds up."`
 	Start      time.Time        `json:"start"`
 	End        time.Time        `json:"end"`
 	SettledKWh float64          `json:"settled_kwh"`

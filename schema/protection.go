@@ -37,19 +37,23 @@ const (
 
 // Protection is an order to keep transformers under their limits.
 type Protection struct {
-	ID        int             `json:"id"`
-	RequestID string          `json:"request_id"`
-	Name      string          `json:"name,omitempty"`
-	Scope     Scope           `json:"scope,omitempty"`
-	State     ProtectionState `json:"state" enum:"scheduled,in_force,ended" doc:"Homes are let go one at a time, in the hours after it has ended."`
-	Operator  string          `json:"operator"`
-	GivenAt   time.Time       `json:"given_at"`
-	Start     time.Time       `json:"start"`
-	End       time.Time       `json:"end,omitzero" required:"false" doc:"Absent while it is a standing order."`
-	EndedBy   string          `json:"ended_by,omitempty" doc:"The operator who ended it, unless it ran its time."`
-	LimitKW   float64         `json:"limit_kw,omitempty" doc:"What the whole load of its feeders is held under."`
-	Steps     []LimitStep     `json:"steps,omitempty"`
-	Shares    []FeederShare   `json:"shares,omitempty" doc:"What each feeder has of the limit now, or as the order starts. Absent until it has been divided, which takes a minute or so."`
+	ID         int             `json:"id"`
+	RequestID  string          `json:"request_id"`
+	Name       string          `json:"name,omitempty"`
+	Scope      Scope           `json:"scope,omitempty"`
+	State      ProtectionState `json:"state" enum:"scheduled,in_force,ended" doc:"Homes are let go one at a time, in the hours after it has ended."`
+	Operator   string          `json:"operator"`
+	GivenAt    time.Time       `json:"given_at"`
+	Start      time.Time       `json:"start"`
+	End        time.Time       `json:"end,omitzero" required:"false" doc:"Absent while it is a standing order. It is never before the start."`
+	EndedBy    string          `json:"ended_by,omitempty" doc:"The operator who ended it, unless it ran its time."`
+	NeverBegan bool            `json:"never_began,omitempty" doc:"It was ended before its start."`
+
+	LimitKW        float64       `json:"limit_kw,omitempty" doc:"What the whole load of its feeders is held under, until its first step."`
+	Steps          []LimitStep   `json:"steps,omitempty"`
+	PresentLimitKW float64       `json:"present_limit_kw,omitempty" doc:"Its limit now, or as it starts, or as it ended. Absent in a step that has none."`
+	NextStep       *LimitStep    `json:"next_step,omitempty" doc:"The next change to that."`
+	Shares         []FeederShare `json:"shares,omitempty" doc:"What each feeder has of the limit now, or as the order starts. Absent until it has been divided, which takes a minute or so."`
 }
 
 // OverloadRequest asks which transformers will pass their limits in the next 24 hours, and what protection would do about it.
@@ -115,6 +119,7 @@ const (
 	RemedyEased   Remedy = "eased"
 	RemedyBeyond  Remedy = "beyond"
 	RemedyUnknown Remedy = "unknown"
+	RemedyOutside Remedy = "outside"
 )
 
 // Overload is what is expected of one transformer.
@@ -134,7 +139,7 @@ type Overload struct {
 
 	Protected        bool    `json:"protected" doc:"An order already covers it at its peak."`
 	ProtectedOverMin float64 `json:"protected_over_min"`
-	Remedy           Remedy  `json:"remedy" enum:"saved,eased,beyond,unknown" doc:"saved: protection keeps it under its limit. eased: it takes off at least a quarter of the time over. beyond: it needs more than its homes can give. unknown: turns do little as things are, but a quarter or more of its homes are silent."`
+	Remedy           Remedy  `json:"remedy" enum:"saved,eased,beyond,unknown,outside" doc:"saved: protection keeps it under its limit. eased: it takes off at least a quarter of the time over, and leaves at most an hour. beyond: it needs more than its homes can give. unknown: so it seems, but a quarter or more of its homes are silent. outside: it passes its limit before the order starts or after it ends."`
 	HeldHomes        int     `json:"held_homes"`
 }
 

@@ -111,18 +111,7 @@ func addProspect(into *schema.Overloads, row schema.Overload, p planner.Prospect
 	if row.Chance > 0 {
 		row.From, row.Until = p.From.Start().Time(), p.Until.Start().Time()
 	}
-	// Less than half a step over the limit is more likely none.
-	const negligible, eased = 7.5, 0.75
-	switch {
-	case p.Unavoidable < negligible && p.Protected < max(negligible, p.Minutes/2):
-		row.Remedy = schema.RemedySaved
-	case p.Protected <= eased*p.Minutes:
-		row.Remedy = schema.RemedyEased
-	case silentHomes > 0 && 4*silentHomes >= row.Homes:
-		row.Remedy = schema.RemedyUnknown
-	default:
-		row.Remedy = schema.RemedyBeyond
-	}
+	row.Remedy = remedyOf(p, silentHomes > 0 && 4*silentHomes >= row.Homes)
 	one := schema.OverloadTotals{Transformers: 1, Homes: row.Homes, OverMin: row.OverMin, ProtectedOverMin: row.ProtectedOverMin, TakingTurns: min(1, p.HeldHomes), HeldHomes: p.HeldHomes}
 	if p.Chance > 0.5 {
 		if one.Likely = 1; row.Remedy == schema.RemedySaved {
@@ -132,4 +121,22 @@ func addProspect(into *schema.Overloads, row schema.Overload, p planner.Prospect
 	if into.Add(one); one.Likely+one.TakingTurns > 0 {
 		into.List = append(into.List, row)
 	}
+}
+
+// remedyOf judges protection by the time over the limit that it leaves, and not only by the share that it removes. See journal/what-protection-leaves.md.
+func remedyOf(p planner.Prospect, silent bool) schema.Remedy {
+	// In minutes. Less than half a step over the limit is more likely none.
+	const negligible, slight, bearable = 7.5, 30, 60
+	const eased = 0.75
+	switch {
+	case p.Unavoidable < negligible && p.Protected < min(max(negligible, p.Minutes/2), slight):
+		return schema.RemedySaved
+	case p.Protected <= min(eased*p.Minutes, bearable):
+		return schema.RemedyEased
+	case p.Outside >= negligible && p.Protected-p.Outside <= bearable:
+		return schema.RemedyOutside
+	case silent:
+		return schema.RemedyUnknown
+	}
+	return schema.RemedyBeyond
 }

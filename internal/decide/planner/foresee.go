@@ -16,10 +16,9 @@ const Foresight = protocol.Horizon
 // Prospect is what is expected of one transformer, with no protection and with it.
 type Prospect struct {
 	protect.Prospect
+	protect.Left
 	Transformer int
-	// Protected is its minutes over the limit with protection, and Unavoidable those of them in which it is not kept on purpose.
-	Protected, Unavoidable float32
-	HeldHomes              int
+	HeldHomes   int
 }
 
 // Foresee previews a limit that Holds, in place of the problem's own, for each transformer that it bounds and that has a forecast.
@@ -39,7 +38,7 @@ func Foresee(p Problem, limits ...Limit) (prospects []Prospect, feeder FeederPro
 		st.MostCold, st.Covers = mostCold, measure.Hours(Foresight)
 		st.awaitEvents()
 		prospect, ideal := Prospect{Prospect: st.Unprotected(until), Transformer: position}, st.Plan(st.Follow())
-		prospect.Protected, prospect.Unavoidable = st.Minutes(ideal, until)
+		prospect.Left = st.Left(ideal, until)
 		st.expect(ideal)
 		held := make([]bool, st.Homes)
 		for i := range st.Units {

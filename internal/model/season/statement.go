@@ -2,6 +2,7 @@ package season
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
@@ -39,6 +40,34 @@ func (p *Payee) At(start protocol.Minute) string {
 		account = former.Account
 	}
 	return account
+}
+
+// Changes yields each minute after some minute at which another account takes over, with that account.
+func (p *Payee) Changes(after protocol.Minute) iter.Seq2[protocol.Minute, string] {
+	return func(yield func(protocol.Minute, string) bool) {
+		var dates []protocol.Minute
+		for _, former := range p.Former {
+			if former.Until > after && p.At(former.Until) != p.At(former.Until-1) {
+				dates = append(dates, former.Until)
+			}
+		}
+		slices.Sort(dates)
+		for _, date := range slices.Compact(dates) {
+			if !yield(date, p.At(date)) {
+				return
+			}
+		}
+	}
+}
+
+// Awaits reports whether an account takes the home over after some minute.
+func (p *Payee) Awaits(account string, after protocol.Minute) bool {
+	for _, next := range p.Changes(after) {
+		if next == account {
+			return true
+		}
+	}
+	return false
 }
 
 // Had reports whether an account is among a home's former ones, for some time that no later change has overruled.

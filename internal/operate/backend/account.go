@@ -11,8 +11,8 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// mostHomesOfAccount bounds the homes whose events an account lists, since a landlord may have thousands.
-const mostHomesOfAccount = 20
+// mostHomesOfAccount bounds the homes whose rows an account lists one by one, since a landlord may have thousands.
+const mostHomesOfAccount = 100
 
 // Account implements api.Programmes.
 func (b *Backend) Account(ctx context.Context, number string) (schema.Account, error) {
@@ -22,9 +22,13 @@ func (b *Backend) Account(ctx context.Context, number string) (schema.Account, e
 	entries, err := read(ctx, b, func(s *control.State) ([]control.Entry, error) {
 		for _, home := range s.Directory.HomesOf(number) {
 			payee, position, _ := s.Directory.Payee(home)
-			if holding.Add(payee, position); payee.Account == number || payee.At(b.Host.Clock.Now().Minute()) == number {
+			holding.Add(payee, position)
+			switch now := b.Host.Clock.Now().Minute(); {
+			case payee.At(now) == number:
 				account.Homes = append(account.Homes, home)
-			} else {
+			case payee.Awaits(number, now):
+				account.ComingHomes = append(account.ComingHomes, home)
+			default:
 				account.FormerHomes = append(account.FormerHomes, home)
 			}
 		}
@@ -37,19 +41,17 @@ func (b *Backend) Account(ctx context.Context, number string) (schema.Account, e
 		if kept[e.Statement]++; e.Closed == nil {
 			continue
 		}
+		rows := accountRows{entry: &e}
 		for _, n := range holding.Pages() {
 			err = cmp.Or(err, eachPage(b, e.Closed.Book, n, n+1, func(page *season.Page) error {
 				for home, row := range holding.Rows(page, e.Start) {
-					if earned[e.Statement] += e.Rate.Pay(row.Wh); home < mostHomesOfAccount {
-						account.Events = append(account.Events, schema.AccountEvent{
-							Event: e.ID, Home: holding.Homes[home].Home, Start: e.Start.Start().Time(), End: e.End, SettledKWh: float64(row.Wh) / 1000, Overrode: row.Overrode,
-							Amount: e.Rate.Write(e.Rate.Pay(row.Wh)), Currency: e.Rate.Currency, Statement: e.Statement,
-						})
-					}
+					earned[e.Statement] += e.Rate.Pay(row.Wh)
+					rows.add(holding.Homes[home].Home, home < mostHomesOfAccount, row)
 				}
 				return ctx.Err()
 			}))
 		}
+		account.Events = append(account.Events, rows.all()...)
 	}
 	// What was paid is read from the statements themselves, since an account can be corrected backwards and they cannot.
 	for i := len(statements) - 1; err == nil && i >= 0; i-- {
@@ -69,6 +71,39 @@ func (b *Backend) Account(ctx context.Context, number string) (schema.Account, e
 		err = schema.Errorf(schema.NotFound, "no home has the account %q", number)
 	}
 	return account, err
+}
+
+// accountRows gathers what an account earned in one event. Rows that are not listed are added up in one, so the list still has the whole amount.
+type accountRows struct {
+	entry  *control.Entry
+	listed []schema.AccountEvent
+	rest   season.Sum
+}
+
+func (a *accountRows) add(home string, listed bool, row season.Row) {
+	pay := a.entry.Rate.Pay(row.Wh)
+	if !listed {
+		a.rest.Count(row, pay)
+		return
+	}
+	var one season.Sum
+	one.Count(row, pay)
+	a.listed = append(a.listed, a.describe(one, home, 0))
+}
+
+func (a *accountRows) all() []schema.AccountEvent {
+	if a.rest.Rows == 0 {
+		return a.listed
+	}
+	return append(a.listed, a.describe(a.rest, "", int(a.rest.Rows)))
+}
+
+func (a *accountRows) describe(sum season.Sum, home string, others int) schema.AccountEvent {
+	e := a.entry
+	return schema.AccountEvent{
+		Event: e.ID, Home: home, OtherHomes: others, Start: e.Start.Start().Time(), End: e.End, SettledKWh: sum.KWh(), Overrode: sum.Overrides > 0,
+		Amount: e.Rate.Write(sum.Amount), Currency: e.Rate.Currency, Statement: e.Statement,
+	}
 }
 
 // lineOf returns an account's line in a statement, or nil.

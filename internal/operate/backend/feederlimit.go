@@ -24,7 +24,7 @@ func (b *Backend) divided(ctx context.Context, whole budget.Budget, order *prote
 	for _, share := range whole.Shares {
 		query.Feeders = append(query.Feeders, share.Feeder)
 	}
-	replies, _, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Needs: query}})
+	replies, err := b.gatherAll(ctx, shards, owner.Request{Query: &owner.Query{Needs: query}})
 	for _, r := range replies {
 		r.AddNeeds(needs, r.shard)
 	}
@@ -83,7 +83,8 @@ func feedersUnder(b budget.Budget, loads map[budget.Section]owner.SectionLoad, n
 
 func prospectOf(shares []budget.Share, limitAt func(protocol.Minute) protocol.Watts, loads map[budget.Section]owner.SectionLoad, now protocol.Minute) (p schema.LoadProspect) {
 	worst, worstProtected := math.Inf(-1), math.Inf(-1)
-	for m := now - now%budget.Quarter; m < now+protocol.Horizon-budget.Quarter; m += budget.Quarter {
+	// No plan can reach the present quarter hour, so it counts neither with protection nor without.
+	for m := now - now%budget.Quarter + budget.Quarter; m < now+protocol.Horizon-budget.Quarter; m += budget.Quarter {
 		limit := limitAt(m + budget.Quarter/2)
 		if limit == protocol.Free {
 			continue
@@ -97,9 +98,6 @@ func prospectOf(shares []budget.Share, limitAt func(protocol.Minute) protocol.Wa
 		}
 		if usual > limit.KW() {
 			p.OverMin += int(budget.Quarter)
-		}
-		if m <= now {
-			continue // no plan can reach it
 		}
 		if protected-limit.KW() > worstProtected {
 			worstProtected, p.ProtectedPeakKW = protected-limit.KW(), math.Round(protected)

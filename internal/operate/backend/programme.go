@@ -1,7 +1,9 @@
 package backend
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -43,13 +45,22 @@ func (b *Backend) SetProgramme(ctx context.Context, by string, terms schema.Prog
 	case terms.MaxHours > 0 && minutesOf(terms.MaxHours) == 0, terms.MaxHoursPerDay > 0 && minutesOf(terms.MaxHoursPerDay) == 0:
 		return schema.Errorf(schema.Invalid, "a limit on hours is at least a minute; leave it out for none")
 	}
-	zone, err := read(ctx, b, func(s *control.State) (*time.Location, error) { return localtime.Zone(s.Settings().TimeZone) })
+	arrival := api.ArrivalOf(ctx)
+	var refusal *schema.Error
+	zone, err := read(ctx, b, func(s *control.State) (*time.Location, error) {
+		if _, unknown := s.FindProgramme(terms.Name); terms.New && unknown == nil {
+			refusal = &schema.Error{Code: schema.Conflict, Message: fmt.Sprintf("a programme is already named %q; nothing was changed, so look at its terms", terms.Name)}
+		} else if terms.New { // it must still be unknown when the command is applied
+			arrival.ExpectedVersion = cmp.Or(arrival.ExpectedVersion, s.ProgrammeVersion(terms.Name))
+		}
+		return localtime.Zone(s.Settings().TimeZone)
+	})
 	if err != nil {
 		return err
 	}
 	digits, _ := currency.Standard.Rounding(unit)
 	terms.Version = 0
-	_, err = b.dispatch(api.AsStep(ctx, "", terms), control.Command{By: by, Change: &control.Programme{
+	_, err = b.dispatch(api.AsStep(api.WithArrival(ctx, arrival), "", terms), control.Command{By: by, Refusal: refusal, Change: &control.Programme{
 		Name: terms.Name, Rate: season.Rate{Millionths: millionths, Currency: unit.String(), Digits: int32(digits)},
 		Limits: season.Limits{
 			Days:   daysOf(span, zone),

@@ -49,6 +49,7 @@ func (b *Backend) SeasonReport(ctx context.Context, name string, period schema.P
 				report.Statements = append(report.Statements, issued.Describe())
 			}
 		}
+		report.Skipped = s.Skipped(p, b.Host.Clock.Now())
 		return s.Entries(span, b.Host.Clock.Now()), nil
 	})
 	report.Events = make([]schema.SeasonEvent, len(entries))
@@ -73,7 +74,7 @@ func (b *Backend) SeasonReport(ctx context.Context, name string, period schema.P
 	open = open[max(0, len(open)-mostProvisional):]
 	sched.Each(b.Host, len(open), func(i int) {
 		// An event that cannot be measured now is shown without figures, and is in no total anyway.
-		if r, err := b.Reduction(ctx, open[i].Event, schema.ReductionQuery{}); err == nil && r.MissingShards == 0 && len(r.Points) > 0 {
+		if r, err := b.Reduction(ctx, open[i].Event, schema.ReductionQuery{}); err == nil && len(r.Points) > 0 {
 			open[i].Measured, open[i].DeliveredKW, open[i].FirmKW, open[i].DeliveredKWh, open[i].ReboundKWh = true, r.MeanKW, r.FirmKW, r.CutKWh, r.ReboundKWh
 		}
 	})
@@ -205,14 +206,9 @@ func (b *Backend) payable(ctx context.Context, name string, issue schema.Issue) 
 		if err != nil {
 			return nil, err
 		}
-		span := grid.Span{From: p.Season().From, Until: minuteOf(issue.Until)}
-		for _, issued := range s.Statements(name) {
-			span.From = max(span.From, issued.Until)
-		}
+		span := grid.Span{From: s.PaidUntil(p, minuteOf(issue.Until)), Until: minuteOf(issue.Until)}
 		if !issue.From.IsZero() {
 			span.From = minuteOf(issue.From)
-		} else if span.Until <= span.From && span.From > p.Season().From {
-			span.From = p.Season().From // so that the refusal names the statement that has paid for it
 		}
 		now := b.Host.Clock.Now()
 		if draft, entries, err = s.Payable(name, span, now); err == nil && span.Until > now.Add(-b.Host.Unproven()).Minute() {
@@ -232,6 +228,11 @@ func (b *Backend) foreseeStatement(draft control.Statement, entries []control.En
 	}
 	foreseen := draft.Describe()
 	foreseen.ID, foreseen.IssuedAt = "", b.Now()
+	b.Host.PeekControl(func(s *control.State) {
+		if p, err := s.FindProgramme(draft.Programme); err == nil {
+			foreseen.Skipped = s.Skipped(p, b.Host.Clock.Now(), draft)
+		}
+	})
 	return foreseen, b.inLocalTime(err)
 }
 

@@ -114,7 +114,7 @@ func (s *session) confirmOnHome(id, consequences string) error {
 func (s *session) writeEnrolment(p page, home schema.Home) {
 	p.line("Home %s is behind transformer %s on feeder %s. Its comfort floor is %.1f °C below the setpoint.",
 		home.ID, home.Transformer, home.Feeder, home.FloorBelowC)
-	writeSeason(p, home)
+	s.writeSeason(p, home)
 	if imported := home.Corrections.ImportedTransformer; imported != "" {
 		p.line("An operator corrected that. Its imported transformer is %s.", imported)
 	}

@@ -59,7 +59,21 @@ func (p page) gap() { fmt.Fprintln(p.columns) }
 // missing warns that figures leave out some shards.
 func (p page) missing(shards int) {
 	if shards > 0 {
-		p.line("Incomplete: %s did not answer.", schema.Count(shards, "shard"))
+		p.line("%s", incomplete(shards))
+	}
+}
+
+func incomplete(shards int) string {
+	return fmt.Sprintf("Incomplete: %s did not answer, so some transformers are left out.", schema.Count(shards, "shard"))
+}
+
+// usuallyListed is the length of a forecast's or a survey's list, if it is asked for with no limit.
+const usuallyListed = 100
+
+// stopsAt says that a list is as long as --limit lets it be, if so.
+func (p page) stopsAt(listed, limit int) {
+	if limit > 0 && listed >= limit {
+		p.line("The list stops at %d. To see any more, raise --limit.", listed)
 	}
 }
 

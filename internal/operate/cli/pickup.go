@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,7 +27,10 @@ func newPickupCommand() *cobra.Command {
 		}
 		request.Scope = names
 		forecast, err := s.Pickup(s.ctx, request)
-		return s.show(forecast, err, func(p page) { s.writePickup(p, forecast) })
+		return s.show(forecast, err, func(p page) {
+			s.writePickup(p, forecast)
+			p.stopsAt(len(forecast.List), cmp.Or(request.Limit, usuallyListed))
+		})
 	})
 	command.Flags().String("at", "", "`time` at which the power returns: "+timeForms+" (default now)")
 	command.Flags().String("out-for", "", "take them to have had no power for this `length` by then (default as meters and devices show)")

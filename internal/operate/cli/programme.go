@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,7 +40,7 @@ func (s *session) programme(name string) (schema.Programme, error) {
 	if i := slices.IndexFunc(programmes, func(p schema.Programme) bool { return p.Name == name }); i >= 0 {
 		return programmes[i], nil
 	}
-	return schema.Programme{Name: name}, err
+	return schema.Programme{Name: name, New: true}, err
 }
 
 func onProgramme(command *cobra.Command) *cobra.Command {
@@ -160,6 +161,7 @@ func reportSeason(s *session, args []string) error {
 		if apart := tenths(r.DeliveredKWh - r.SettledKWh); apart != 0 {
 			p.line("Of what was delivered, %.1f kWh is in no row: it is from homes that earn no credit, such as those that held no plan.", apart)
 		}
+		s.writeSkipped(p, r.Programme.Name, r.Skipped)
 		if r.Pending > 0 {
 			p.line("That leaves out %s, not yet final.", schema.Count(r.Pending, "event"))
 		}
@@ -205,9 +207,12 @@ func earnings(e schema.Earnings, currency string) string {
 }
 
 // writeSeason says whom a home pays, and how much of its limits it has used.
-func writeSeason(p page, home schema.Home) {
+func (s *session) writeSeason(p page, home schema.Home) {
 	if home.Account != "" {
 		p.line("Its account is %s.", home.Account)
+	}
+	for _, coming := range home.ComingAccounts {
+		p.line("From %s its account will be %s.", s.format(coming.From, dated), cmp.Or(coming.Account, "none"))
 	}
 	if used := home.Season; used != nil {
 		p.line("In programme %s it has served %s and %.1f hours, and is booked for %d more and %.1f hours. Its limits: %s.", used.Programme.Name,

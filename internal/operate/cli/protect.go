@@ -99,6 +99,9 @@ func endProtection(s *session, args []string) error {
 		if err != nil {
 			return err
 		}
+		if order.State == schema.ProtectionScheduled {
+			return saying(nil, "Order %d would protect %s from %s. It will never begin.", id, scopeInWords(order.Scope), s.local(order.Start))(w)
+		}
 		return saying(nil, "Order %d protects %s. Its homes will be let go one at a time, over two hours, unless another order covers them.", id, scopeInWords(order.Scope))(w)
 	})
 	if err != nil {
@@ -123,15 +126,34 @@ func (s *session) writeProtections(p page, orders ...schema.Protection) {
 	}
 	p.heading("ORDER", "NAME", "STATE", "SCOPE", "FROM", "UNTIL", "GIVEN BY", "ENDED BY")
 	for _, o := range orders {
-		until, scope := "no end", scopeInWords(o.Scope)
-		if o.LimitKW > 0 {
-			scope += fmt.Sprintf(", under %g kW", o.LimitKW)
-		}
-		if !o.End.IsZero() {
+		state, until := strings.ReplaceAll(string(o.State), "_", " "), "no end"
+		switch {
+		case o.NeverBegan:
+			state, until = "never began", "-"
+		case !o.End.IsZero():
 			until = s.local(o.End)
 		}
-		p.row(o.ID, cmp.Or(o.Name, "-"), strings.ReplaceAll(string(o.State), "_", " "), scope, s.local(o.Start), until, o.Operator, cmp.Or(o.EndedBy, "-"))
+		p.row(o.ID, cmp.Or(o.Name, "-"), state, scopeInWords(o.Scope)+s.limitOf(o), s.local(o.Start), until, o.Operator, cmp.Or(o.EndedBy, "-"))
 	}
+}
+
+// limitOf gives an order's limit as it stands, and its next step.
+func (s *session) limitOf(o schema.Protection) string {
+	under := func(kW float64) string {
+		if kW == 0 {
+			return "with no limit"
+		}
+		return fmt.Sprintf("under %g kW", kW)
+	}
+	switch {
+	case o.LimitKW == 0:
+		return ""
+	case o.NextStep != nil:
+		return fmt.Sprintf(", %s, then %s from %s", under(o.PresentLimitKW), under(o.NextStep.LimitKW), s.local(o.NextStep.From))
+	case len(o.Steps) > 0:
+		return fmt.Sprintf(", %s since %s", under(o.PresentLimitKW), s.local(o.Steps[len(o.Steps)-1].From))
+	}
+	return ", " + under(o.PresentLimitKW)
 }
 
 func newOverloadsCommand(use, short string) *cobra.Command {
@@ -142,8 +164,10 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 		}
 		overloads, err := s.Overloads(s.ctx, typed.OverloadRequest)
 		return s.show(overloads, err, func(p page) {
+			most := cmp.Or(typed.Limit, usuallyListed)
 			s.writeOverloads(p, overloads)
-			s.writeLimits(p, overloads.Limits, cmp.Or(typed.Limit, 100))
+			p.stopsAt(len(overloads.List), most)
+			s.writeLimits(p, overloads.Limits, most)
 		})
 	})
 	typed.addTo(command)
@@ -153,6 +177,9 @@ func newOverloadsCommand(use, short string) *cobra.Command {
 
 func describeOverloads(o schema.Overloads) []string {
 	lines := describeTransformerOverloads(o)
+	if o.MissingShards > 0 {
+		lines = append(lines, incomplete(o.MissingShards))
+	}
 	describe := func(what string, p schema.LoadProspect) {
 		lines = append(lines, fmt.Sprintf("%s would reach %.0f kW, and pass its %.0f kW for %s. With the order it would reach %.0f kW, and pass it for %s.",
 			what, p.PeakKW, p.LimitKW, schema.Count(p.OverMin, "minute"), p.ProtectedPeakKW, schema.Count(p.ProtectedOverMin, "minute")))
@@ -163,8 +190,11 @@ func describeOverloads(o schema.Overloads) []string {
 		}
 	}
 	const fewFeeders = 8
-	for i := 0; i < len(o.Feeders) && len(o.Feeders) <= fewFeeders; i++ {
-		describe("Feeder "+o.Feeders[i].Feeder, o.Feeders[i].LoadProspect)
+	if len(o.Feeders) > fewFeeders {
+		return append(lines, fmt.Sprintf("'rebound protect preview --json' has the figures of each of its %d feeders.", len(o.Feeders)))
+	}
+	for _, f := range o.Feeders {
+		describe("Feeder "+f.Feeder, f.LoadProspect)
 	}
 	return lines
 }
@@ -181,6 +211,7 @@ func describeTransformerOverloads(o schema.Overloads) []string {
 
 var remedies = map[schema.Remedy]string{
 	schema.RemedySaved: "saves it", schema.RemedyEased: "eases it", schema.RemedyBeyond: "needs a larger unit", schema.RemedyUnknown: "not known: its devices are silent",
+	schema.RemedyOutside: "over outside the order's time",
 }
 
 func (s *session) writeOverloads(p page, o schema.Overloads) {
@@ -201,5 +232,4 @@ func (s *session) writeOverloads(p page, o schema.Overloads) {
 		}
 		p.row(t.Transformer, t.Feeder, t.LimitKW, t.PeakKW, fmt.Sprintf("%.0f%%", 100*t.Chance), when, int(t.OverMin+0.5), int(t.ProtectedOverMin+0.5), remedy)
 	}
-	p.missing(o.MissingShards)
 }

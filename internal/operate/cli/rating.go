@@ -132,4 +132,5 @@ func (s *session) writeLimits(p page, limits []schema.LimitOverload, most int) {
 		}
 		p.row(name, l.LimitKW, l.PeakKW, s.format(l.PeakAt, "Mon 15:04"), l.OverMin, l.ProtectedPeakKW, l.ProtectedOverMin)
 	}
+	p.stopsAt(min(len(limits), most), most)
 }

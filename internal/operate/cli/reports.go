@@ -26,7 +26,6 @@ func newReductionCommand() *cobra.Command {
 func (s *session) writeReduction(p page, r schema.Reduction) {
 	if len(r.Points) == 0 {
 		p.line("Nothing is measured. The first figures come a minute or two into a cut.")
-		p.missing(r.MissingShards)
 		return
 	}
 	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes, %s in the cut's latest minutes", power(r.MeanKW), power(r.FirmKW), power(r.LatestKW)))
@@ -35,7 +34,6 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 		p.row("Held", grouped.Sprintf("%.1f kWh more, if the cut was made; a restore lost its plans, so see `rebound event settled`", tenths(r.HeldKWh)))
 	}
 	p.row("Data from", s.age(r.AsOf))
-	p.missing(r.MissingShards)
 	p.gap()
 	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED", "OTHER EVENTS")
 	for _, point := range r.Points {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,7 @@ import (
 
 func newStatementCommand() *cobra.Command {
 	issue := confirming(changing(&cobra.Command{Use: "issue PROGRAMME", Short: "Fix a period's statement for good"}, withClock(issueStatement)))
-	issue.Flags().String("from", "", "`time` (default the end of the last statement, or the start of the season)")
+	issue.Flags().String("from", "", "`time` (default the end of the last statement before --until, or the start of the season)")
 	issue.Flags().String("until", "", "pay for events that start before this `time`; a date alone is the start of that day")
 	return family("statement", "Pay accounts for what their homes gave",
 		onProgramme(exporting(periodFlags(timed(&cobra.Command{Use: "draft PROGRAMME", Short: "Export what each account has earned in any period, as things stand"}, draftStatement)))),
@@ -53,7 +54,11 @@ func issueStatement(s *session, args []string) error {
 	err = s.confirm(func(w io.Writer) error {
 		foreseen, err := s.WithRequestID(client.NewRequestID()).IssueStatement(s.ctx, issue, true)
 		if issue.ShownAmount = foreseen.Amount; err == nil {
-			_, err = fmt.Fprintf(w, "It pays %s\nOnce issued, it can never be changed or withdrawn.\n", s.describeStatement(foreseen))
+			err = writePage(w, func(p page) {
+				p.line("It pays %s", s.describeStatement(foreseen))
+				s.writeSkipped(p, foreseen.Programme, foreseen.Skipped)
+				p.line("Once issued, it can never be changed or withdrawn.")
+			})
 		}
 		return err
 	})
@@ -66,7 +71,20 @@ func issueStatement(s *session, args []string) error {
 	return s.show(issued, err, func(p page) {
 		p.line("Statement %s pays %s", issued.ID, s.describeStatement(issued))
 		p.line("For its %s, run: rebound statement export %s --out statement.csv", schema.Count(issued.Lines, "line"), issued.ID)
+		if report, err := s.SeasonReport(s.ctx, issued.Programme, schema.Period{From: issued.From, Until: issued.Until}); err != nil {
+			p.line("It is not known whether an earlier period is left unpaid, since %v.", err)
+		} else {
+			s.writeSkipped(p, issued.Programme, report.Skipped)
+		}
 	})
+}
+
+func (s *session) writeSkipped(p page, programme string, skipped []schema.Skipped) {
+	for _, period := range skipped {
+		p.line("Unpaid: %s from %s until %s, which no later statement takes in. Run: rebound statement issue %s --from %s --until %s",
+			schema.Count(len(period.Events), "event"), s.format(period.From, dated), s.format(period.Until, dated),
+			programme, s.format(period.From, time.RFC3339), s.format(period.Until, time.RFC3339))
+	}
 }
 
 func (s *session) describeStatement(t schema.Statement) string {
@@ -92,6 +110,9 @@ func newAccountCommand() *cobra.Command {
 		account, err := s.Account(s.ctx, args[0])
 		return s.show(account, err, func(p page) {
 			p.row("Homes", cmp.Or(strings.Join(account.Homes, ", "), "none now"))
+			if len(account.ComingHomes) > 0 {
+				p.row("Coming homes", strings.Join(account.ComingHomes, ", "))
+			}
 			if len(account.FormerHomes) > 0 {
 				p.row("Former homes", strings.Join(account.FormerHomes, ", "))
 			}
@@ -108,7 +129,7 @@ func newAccountCommand() *cobra.Command {
 			}
 			p.heading("EVENT", "HOME", "START", "SETTLED KWH", "AMOUNT", "STATEMENT", "NOTES")
 			for _, e := range account.Events {
-				p.row(fmt.Sprint(e.Event), e.Home, s.local(e.Start), fmt.Sprintf("%.3f", e.SettledKWh), e.Amount+" "+e.Currency, cmp.Or(e.Statement, "not yet"), marks(map[string]bool{"overrode": e.Overrode}))
+				p.row(fmt.Sprint(e.Event), cmp.Or(e.Home, schema.Count(e.OtherHomes, "other home")), s.local(e.Start), fmt.Sprintf("%.3f", e.SettledKWh), e.Amount+" "+e.Currency, cmp.Or(e.Statement, "not yet"), marks(map[string]bool{"overrode": e.Overrode}))
 			}
 		})
 	})

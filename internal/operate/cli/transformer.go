@@ -28,7 +28,10 @@ func newTransformerListCommand() *cobra.Command {
 			return err
 		}
 		transformers, err := s.Transformers(s.ctx, query)
-		return s.show(transformers, err, func(p page) { s.writeTransformers(p, transformers...) })
+		return s.show(transformers, err, func(p page) {
+			s.writeTransformers(p, transformers...)
+			p.stopsAt(len(transformers), query.Limit)
+		})
 	})
 	command.Flags().StringVar(&query.Feeder, "feeder", "", "only this feeder")
 	command.Flags().StringVar(&event, "event", "", "only those in this event")

@@ -27,7 +27,10 @@ func newWearCommand() *cobra.Command {
 			query.Limit = usuallyShown
 		}
 		report, err := s.Wear(s.ctx, query)
-		return s.show(report, err, func(p page) { s.writeWear(p, report) })
+		return s.show(report, err, func(p page) {
+			s.writeWear(p, report)
+			p.stopsAt(len(report.List), query.Limit)
+		})
 	})
 	flags := command.Flags()
 	flags.String("from", "", "`time`, such as 2026-11-01 (default 180 days before the end)")

@@ -1,8 +1,8 @@
 // Generated from the OpenAPI document by: go test ./internal/operate/api -update
 declare namespace API {
   interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; notes?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
-  interface Account { account: string; events: AccountEvent[] | null; former_homes?: string[] | null; homes: string[] | null; payments: Payment[] | null }
-  interface AccountEvent { amount: string; currency: string; end: string; event: number; home: string; overrode: boolean; settled_kwh: number; start: string; statement?: string }
+  interface Account { account: string; coming_homes?: string[] | null; events: AccountEvent[] | null; former_homes?: string[] | null; homes: string[] | null; payments: Payment[] | null }
+  interface AccountEvent { amount: string; currency: string; end: string; event: number; home: string; other_homes?: number; overrode: boolean; settled_kwh: number; start: string; statement?: string }
   interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; kw?: number; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }
@@ -23,6 +23,7 @@ declare namespace API {
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; unchanged?: boolean }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade }
+  interface ComingAccount { account?: string; from: string }
   interface Confirmation { outstanding: Outstanding }
   interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
   interface Credential { device: string; password: string }
@@ -60,7 +61,7 @@ declare namespace API {
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
   interface HeldFor { by?: string; emergency?: boolean; ended_by?: string; event?: number; from: string; limit_kw?: number; lost?: boolean; name?: string; protection?: number; reason: 'preheating' | 'cut' | 'recovery' | 'protection' | 'pickup' | 'leaving' | 'withdrawal'; until: string }
   interface HeldRows { by_home: boolean; doubt: 'lost_plans' | 'twin_meters'; drops: 'cancelled' | 'one_meter'; held_kwh: number; pays: 'made' | 'two_meters'; question: string; rows: number }
-  interface Home { account?: string; ahead?: EventAhead[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; protected_by?: number[] | null; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
+  interface Home { account?: string; ahead?: EventAhead[] | null; coming_accounts?: ComingAccount[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; protected_by?: number[] | null; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
   interface HomeInForce { enrolled: boolean; medical: boolean; transformer_id: string }
@@ -81,7 +82,7 @@ declare namespace API {
   interface LimitOverload { kind: 'feeder' | 'substation' | 'order' | 'proposed'; limit_kw: number; name?: string; over_min: number; peak_at?: string; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
   interface LimitStep { from: string; limit_kw?: number }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
-  interface Matches { accounts?: string[] | null; homes: string[] | null; transformers: string[] | null }
+  interface Matches { accounts?: string[] | null; homes: string[] | null; more_accounts?: boolean; more_homes?: boolean; more_transformers?: boolean; transformers: string[] | null }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; site?: string; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }
   interface MeterCheck { error_kw: number; event: number; feeders: FeederCheck[] | null; from: string; held_kw?: number; homes: number; homes_read: number; hours: MeterHour[] | null; message: string; metered_kw: number; reported_kw: number; until: string; verdict: 'waiting' | 'no_baseline' | 'agree' | 'unclear' | 'less' | 'more' }
   interface MeterHour { at: string; baseline_kw: number; load_kw: number; metered_kw: number; reported_kw: number }
@@ -96,7 +97,7 @@ declare namespace API {
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
-  interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond' | 'unknown'; transformer: string; until?: string }
+  interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond' | 'unknown' | 'outside'; transformer: string; until?: string }
   interface OverloadRequest { at_once?: boolean; duration_min?: number; limit?: number; limit_kw?: number; scope?: string[] | null; start?: string }
   interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
@@ -110,10 +111,10 @@ declare namespace API {
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
-  interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; rate_per_kwh: string; until: string; version?: number }
+  interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; new?: boolean; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
   interface Protect { duration_min?: number; limit_kw?: number; name?: string; request_id: string; scope?: string[] | null; start?: string; steps?: LimitStep[] | null }
-  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; operator: string; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended'; steps?: LimitStep[] | null }
+  interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; never_began?: boolean; next_step?: LimitStep; operator: string; present_limit_kw?: number; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended'; steps?: LimitStep[] | null }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface Ratings { feeders?: FeederRating[] | null; substations?: SubstationRating[] | null }
   interface RatingsResult { changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null; version?: number }
@@ -130,7 +131,7 @@ declare namespace API {
   interface SafeToStop { reason: string; safe: boolean; server: string; site?: string }
   interface ScheduledBackup { bytes: number; path: string; server: string; taken: string }
   interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; paid_kwh: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
-  interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; paid_kwh: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; statements: Statement[] | null; until: string }
+  interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; paid_kwh: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; skipped?: Skipped[] | null; statements: Statement[] | null; until: string }
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
   interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
@@ -142,8 +143,9 @@ declare namespace API {
   interface Shortfall { admitted_kw: number; at: string; causes: string[] | null; expected_kw: number; reason: string; since: string }
   interface SignOn { ca_pem?: string; client_id?: string; client_secret?: string; groups_claim?: string; issuer?: string; name_claim?: string; roles?: GroupRole[] | null; scopes?: string; session_hours?: number; sessions?: Operator[] | null; version?: number }
   interface Site { gateways?: string[] | null; name: string; outlived: boolean; reason: string; servers?: string[] | null }
+  interface Skipped { events: number[] | null; from: string; until: string }
   interface Source { cost_kw: number; feeder?: string; home?: string; id: string; kind: 'meter' | 'history' | 'house_meters' | 'weather' | 'device'; message: string; reason: string; since: string; state: 'suspect' | 'set_aside'; transformer?: string }
-  interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; paid_kwh: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; until: string }
+  interface Statement { amount: string; currency: string; events: number[] | null; from: string; id: string; issued_at: string; issued_by: string; lines: number; overrides: number; paid_kwh: number; programme: string; rate_per_kwh: string; rows: number; settled_kwh: number; skipped?: Skipped[] | null; until: string }
   interface StatementLine { account: string; amount: string; currency: string; events: number; homes: string[] | null; overrides: number; paid_kwh: number; settled_kwh: number }
   interface Status { as_of?: string; at_risk_kw: number; awaited?: number; devices: number; freeze: Freeze; health: Health; homes: number; load_kw: number; now: string; outstanding?: Outstanding; reporting: number; speed?: number; time_unsure?: boolean; time_zone: string; transformers: number; unheard?: number; zone_offsets?: ZoneOffset[] | null }
   interface Step { from: number; watts: number }

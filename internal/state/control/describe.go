@@ -23,7 +23,11 @@ func (s *State) DescribeHome(view *schema.Home, now protocol.Instant) {
 	view.Transformer, view.Feeder = row.Transformer, s.Directory.transformers.get(row.Transformer).Feeder
 	s.describeOrders(view, &s.Directory.transformers.get(row.Transformer).Transformer, now.Minute())
 	view.FloorBelowC, view.Medical, view.Unenrolled = row.FloorBelow.C(), row.Medical, home.unenrolled
-	view.Account, view.Corrections.Medical = row.Account, sources.medical
+	payee := s.Directory.payee(home)
+	view.Account, view.Corrections.Medical = payee.At(now.Minute()), sources.medical
+	for from, account := range payee.Changes(now.Minute()) {
+		view.ComingAccounts = append(view.ComingAccounts, schema.ComingAccount{Account: account, From: from.Start().Time()})
+	}
 	if sources.transformer != "" {
 		view.Corrections.ImportedTransformer = sources.imported.Transformer
 	}

@@ -105,6 +105,11 @@ func (s *State) FindProgramme(name string) (Programme, error) {
 	return Programme{}, schema.Errorf(schema.NotFound, "no programme is named %q", name)
 }
 
+// ProgrammeVersion returns the version of a name, whether or not a programme has it.
+func (s *State) ProgrammeVersion(name string) schema.Version {
+	return s.version(subject{programmeSubject, name})
+}
+
 // ProgrammeAt returns the one whose season has a minute.
 func (s *State) ProgrammeAt(m protocol.Minute) (Programme, bool) {
 	if i := slices.IndexFunc(s.books.programmes, func(p Programme) bool { return p.Has(m) }); i >= 0 {

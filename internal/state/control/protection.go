@@ -341,8 +341,18 @@ func (r *protectionRow) steps() protection.Steps {
 
 func (r *protectionRow) view(now protocol.Minute) schema.Protection {
 	view := r.outline(now)
+	if r.order.Until < r.order.From {
+		view.End, view.NeverBegan = view.Start, !r.fromNow
+	}
+	view.PresentLimitKW = view.LimitKW
 	for _, step := range r.steps() {
-		view.Steps = append(view.Steps, schema.LimitStep{From: step.From.Start().Time(), LimitKW: max(step.Watts, 0).KW()})
+		shown := schema.LimitStep{From: step.From.Start().Time(), LimitKW: max(step.Watts, 0).KW()}
+		view.Steps = append(view.Steps, shown)
+		if step.From <= max(now, r.order.From) {
+			view.PresentLimitKW = shown.LimitKW
+		} else if view.NextStep == nil {
+			view.NextStep = &shown
+		}
 	}
 	return view
 }

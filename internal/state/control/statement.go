@@ -126,14 +126,14 @@ func Earnings(sum season.Sum, rate season.Rate) schema.Earnings {
 // Periods are over and do not overlap, so each event is paid for once.
 func (s *State) Payable(programme string, span grid.Span, now protocol.Instant) (Statement, []Entry, error) {
 	p, err := s.FindProgramme(programme)
-	switch kept := max(protocol.Minute(s.retained.FirstDay)*protocol.Horizon, s.books.erasedUntil); {
+	switch {
 	case err != nil:
 	case span.From >= span.Until || !p.Has(span.From) || !p.Has(span.Until-1):
 		err = schema.Errorf(schema.Invalid, "give a period within the season, which is from %s until %s", readable(p.Season().From), readable(p.Season().Until))
 	case span.Until > now.Minute():
 		err = schema.Errorf(schema.Conflict, "the period is not over until %s, so more events could start in it", readable(span.Until))
 	case record.DayOf(span.From.Start()) < s.retained.FirstDay, span.From < s.books.erasedUntil:
-		err = schema.Errorf(schema.Conflict, "retention has erased what came before %s, so start the period there or later", readable(kept))
+		err = schema.Errorf(schema.Conflict, "retention has erased what came before %s, so start the period there or later", readable(s.keptFrom()))
 	}
 	if err != nil {
 		return Statement{}, nil, err
@@ -155,6 +155,44 @@ func (s *State) Payable(programme string, span grid.Span, now protocol.Instant) 
 		draft.Events = append(draft.Events, e.ID)
 	}
 	return draft, entries, nil
+}
+
+// keptFrom is the first minute for which a statement can still be issued.
+func (s *State) keptFrom() protocol.Minute {
+	return max(protocol.Minute(s.retained.FirstDay)*protocol.Horizon, s.books.erasedUntil)
+}
+
+// PaidUntil returns the end of a programme's last statement that ends before a minute, or else the start of its season.
+func (s *State) PaidUntil(p Programme, before protocol.Minute) protocol.Minute {
+	until := p.Season().From
+	for _, issued := range s.Statements(p.Name) {
+		if issued.Until < before {
+			until = max(until, issued.Until)
+		}
+	}
+	return until
+}
+
+// Skipped returns the periods that a programme's statements have passed over, with the events that are yet to be paid for in each.
+// Given drafts, it takes those for issued too.
+func (s *State) Skipped(p Programme, now protocol.Instant, drafts ...Statement) (skipped []schema.Skipped) {
+	statements := append(s.Statements(p.Name), drafts...)
+	slices.SortFunc(statements, func(a, b Statement) int { return cmp.Compare(a.From, b.From) })
+	gap := grid.Span{From: max(p.Season().From, s.keptFrom())}
+	for _, next := range statements {
+		gap.Until = next.From
+		period := schema.Skipped{From: gap.From.Start().Time(), Until: gap.Until.Start().Time()}
+		for _, e := range s.Entries(gap, now) {
+			if e.Cuts && e.Statement == "" {
+				period.Events = append(period.Events, e.ID)
+			}
+		}
+		if len(period.Events) > 0 {
+			skipped = append(skipped, period)
+		}
+		gap.From = max(gap.From, next.Until)
+	}
+	return skipped
 }
 
 func (t *Statement) apply(s *State, c *Command) (Outcome, error) {

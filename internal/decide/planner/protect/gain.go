@@ -48,8 +48,10 @@ func (s *Street) excess(o *Outcome, k int, held bool) float32 {
 	switch {
 	case !held:
 		return o.Over[k] + s.beyondShare(o, k)
-	case o.Load[k] > s.Limit+s.Error[k]:
+	case s.wellOver(o, k):
 		return o.Over[k] + plannedWeight*s.beyondShare(o, k) // nothing is overstated where the mean load itself is well over
 	}
 	return plannedWeight * (o.Over[k] + s.beyondShare(o, k))
 }
+
+func (s *Street) wellOver(o *Outcome, k int) bool { return o.Load[k] > s.Limit+s.Error[k] }

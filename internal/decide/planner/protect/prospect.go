@@ -83,13 +83,25 @@ func (s *Street) chanceEver(loads []load, level float32) float32 {
 	return max(greatest, float32(1-stays))
 }
 
-// Minutes returns how long the street is expected to be over its limit before a minute, and how much of that is in steps that are given up.
-func (s *Street) Minutes(o *Outcome, until protocol.Minute) (minutes, givenUp float32) {
+// Left is the time for which a protected street is still expected to be over its limit.
+type Left struct {
+	// Unavoidable is the part of Protected in which the limit is not kept on purpose, and Outside the part of that in which no order is in force.
+	Protected, Unavoidable, Outside float32
+}
+
+// Left returns what an outcome leaves before a minute.
+func (s *Street) Left(o *Outcome, until protocol.Minute) (left Left) {
 	for k := 1; k < len(s.Steps) && s.Steps[k].From < until; k++ {
 		over := o.Over[k] * s.Steps[k].Hours * 60
-		if minutes += over; o.GivenUp.Has(k) || !s.Ordered.Has(k) {
-			givenUp += over
+		switch {
+		case !s.Ordered.Has(k):
+			left.Unavoidable, left.Outside = left.Unavoidable+over, left.Outside+over
+		case o.GivenUp.Has(k):
+			left.Unavoidable += over
+		case o.Held.Has(k) && !s.wellOver(o, k):
+			over *= plannedWeight
 		}
+		left.Protected += over
 	}
-	return minutes, givenUp
+	return left
 }

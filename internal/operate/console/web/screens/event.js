@@ -40,7 +40,7 @@ export async function event(_, id) {
     h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, event.reason),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     status.late_recovery && h('p.problem', {}, status.late_recovery),
-    incomplete(status.missing_shards || reduction.missing_shards),
+    incomplete(status.missing_shards),
     outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction)),
     h('div.tiles', {}, homeTiles(status)),
@@ -69,7 +69,7 @@ async function openNamed(name) {
 const isMeasured = (event, reduction) => Boolean(reduction.points?.some(point => Date.parse(point.at) >= Date.parse(event.call.start)));
 
 /** @param {API.EventStatus} status @param {API.Reduction} reduction */
-function powerTiles({ event, as_of, at_risk_kw }, reduction) {
+function powerTiles({ event, as_of, at_risk_kw, missing_shards }, reduction) {
   const [cutting, at, measuredAt] = [event.phase === 'cutting', Date.parse(as_of), Date.parse(reduction.as_of)];
   /** @param {number} kw @param {number} from */
   const toneOf = (kw, from) => (kw < promisedShare * admittedBetween(event, from, measuredAt) ? 'warning' : 'active');
@@ -87,13 +87,14 @@ function powerTiles({ event, as_of, at_risk_kw }, reduction) {
     isMeasured(event, reduction)
       ? tile(cutting ? 'Delivered, mean so far' : 'Delivered, mean', write(reduction.mean_kw), `worst 15 minutes ${write(reduction.firm_kw)}`, toneOf(reduction.mean_kw, 0))
       : tile('Delivered', '–', parts.length ? 'not measured yet' : 'there is no cut'),
-    tile('At risk', power(at_risk_kw), 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
+    tile('At risk', !missing_shards ? power(at_risk_kw) : at_risk_kw ? `at least ${power(at_risk_kw)}` : 'unknown', 'above headroom', at_risk_kw > 0 ? 'critical' : ''),
   ].filter(Boolean);
 }
 
 /** @param {API.EventStatus} status */
 function homeTiles({ event, homes, missing_shards }) {
-  if (homes.planned === 0 && missing_shards) return tile('Armed homes', 'unknown');
+  // A count of some shards' homes would be read as that of all.
+  if (missing_shards) return tile('Armed homes', 'unknown');
   if (homes.planned === 0) {
     return event.phase === 'scheduled' ? tile('Armed homes', 'not yet', 'Its homes are chosen, and sent their plans, nearer the time.') : tile('Armed homes', 'none', 'No home was given a plan for it.');
   }

@@ -5,7 +5,7 @@ import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
 import { count, kw, minuteMs, moment, number, parseLocal } from '../format.js';
 import { ago, answerTo, empty, field, following, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
-import { incomplete, namesIn } from './shared.js';
+import { firstOf, incomplete, namesIn } from './shared.js';
 
 /** @param {URLSearchParams} query */
 export async function pickup(query) {
@@ -53,7 +53,7 @@ function describe(forecast, ratings) {
       tile('Will take turns', number(forecast.taking_turns), `of ${count(forecast.devices, 'device')}`),
       tile('Would pass a limit', number(forecast.over_limit), 'if no plan took over', forecast.over_limit > 0 ? 'warning' : '')),
     panel('Load by quarter-hour', legend(series), timeChart({ unit: 'kW', series, share: 1, span: { from: all[0].from, until: all[all.length - 1].until } })),
-    panel('The most loaded', '', table(forecast.list, {
+    panel('The most loaded', firstOf(forecast.list, forecast.out), table(forecast.list, {
       Transformer: t => transformerLink(t.transformer),
       Feeder: t => t.feeder,
       '#Limit': t => kw(t.limit_kw),

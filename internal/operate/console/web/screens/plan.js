@@ -9,7 +9,7 @@ import { now } from '../session.js';
 import { ago, control, empty, explain, facts, field, heading, inZone, outOfRange, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
 import { firmOf, mostMW, parseShape, remarks, shapeHint, stepLines } from './peaks.js';
 import { callSeries } from './series.js';
-import { incomplete, namesIn, scopeName } from './shared.js';
+import { firstOf, incomplete, namesIn, scopeName } from './shared.js';
 
 const noticeMin = 10;
 /** For a little longer than this, the servers keep the plans of a preview for its call. */
@@ -200,7 +200,8 @@ function loadPanel(offer, start) {
 function limitPanel(offer) {
   const reasons = Object.entries(offer.limited ?? {}).sort(([, a], [, b]) => b - a)
     .map(([reason, n]) => h('li', {}, `On ${count(n, 'transformer')}, ${offer.limited_because?.[reason] ?? words(reason)}.`));
-  return panel('Limiting transformers', '', h('ul.reasons', {}, reasons), h('div.scroll.short', {}, table(offer.limits, {
+  const all = Object.values(offer.limited ?? {}).reduce((sum, n) => sum + n, 0);
+  return panel('Limiting transformers', firstOf(offer.limits, all), h('ul.reasons', {}, reasons), h('div.scroll.short', {}, table(offer.limits, {
     Transformer: limit => transformerLink(limit.transformer),
     Feeder: limit => limit.feeder,
     '#Offers': limit => kw(limit.offered_kw),

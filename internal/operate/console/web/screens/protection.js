@@ -7,13 +7,16 @@ import { clock, count, kw, length, minuteMs, moment, number, parseLocal, startOf
 import { now, refresh } from '../session.js';
 import { answerTo, badge, control, exportButtons, facts, field, following, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { limitsPanel } from './ratings.js';
-import { incomplete, namesIn, scopeName } from './shared.js';
+import { firstOf, incomplete, namesIn, scopeName } from './shared.js';
 
 const most = 100;
 const ordersLifeMs = 2000;
 
 /** @type {Record<API.Overload['remedy'], [string, import('../widgets.js').Tone]>} */
-const remedies = { saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Needs a larger unit', 'critical'], unknown: ['Not known: its devices are silent', 'warning'] };
+const remedies = {
+  saved: ['Saves it', 'good'], eased: ['Eases it', 'warning'], beyond: ['Needs a larger unit', 'critical'],
+  unknown: ['Not known: its devices are silent', 'warning'], outside: ['Over outside the order’s time', 'warning'],
+};
 
 /** @param {URLSearchParams} query */
 export async function protection(query) {
@@ -32,7 +35,7 @@ function orders() {
   let shown = '';
   return following(async () => {
     const list = await api.protections();
-    const states = JSON.stringify(list.map(order => [order.id, order.state]));
+    const states = JSON.stringify(list.map(order => [order.id, order.state, order.present_limit_kw]));
     if (shown && states !== shown) refresh(); // tonight's list says what is protected
     shown = states;
     return orderTable(list);
@@ -89,7 +92,7 @@ async function wearBetween(from, until) {
   const unread = report.unread > 0 ? ` No meter was read on ${number(report.unread)}.` : '';
   return [
     h('p.muted', {}, `From ${moment(report.from)} until ${moment(report.until)}, ${number(report.over)} of ${count(report.transformers, 'transformer')} passed a limit.${unread}`),
-    panel('By loss of life', exportButtons(`/wear/export?${period}${period.size ? '&' : ''}`, 'wear'), table(report.list, {
+    panel('By loss of life', [firstOf(report.list, report.transformers - report.unread), ...exportButtons(`/wear/export?${period}${period.size ? '&' : ''}`, 'wear')], table(report.list, {
       Transformer: t => transformerLink(t.transformer),
       Feeder: t => t.feeder,
       '#Hours read': t => number(t.read_hours),
@@ -107,13 +110,21 @@ async function wearBetween(from, until) {
 /** @param {string} value */
 const scopeInput = value => h('input', { name: 'scope', placeholder: 'the whole fleet', value });
 
+/** An order's limit as it stands, and its next step. @param {API.Protection} order */
+function limitOf({ limit_kw, present_limit_kw: present, next_step: next, steps }) {
+  const under = (/** @type {number | undefined} */ limit) => (limit ? `under ${kw(limit)}` : 'with no limit');
+  if (!limit_kw) return '';
+  if (next) return `, ${under(present)}, then ${under(next.limit_kw)} from ${moment(next.from)}`;
+  return `, ${under(present)}${steps?.length ? ` since ${moment(steps.at(-1)?.from)}` : ''}`;
+}
+
 /** @param {API.Protection[]} orders */
 const orderTable = orders => table(orders, {
   Order: order => h('span.wraps.anywhere', {}, `${order.id}${order.name ? ` · ${order.name}` : ''}`),
-  State: order => badge(words(order.state), order.state === 'in_force' ? 'active' : ''),
-  Scope: order => h('span.wraps.anywhere', {}, scopeName(order.scope) + (order.limit_kw ? `, under ${kw(order.limit_kw)}` : '')),
+  State: order => badge(order.never_began ? 'never began' : words(order.state), order.state === 'in_force' ? 'active' : ''),
+  Scope: order => h('span.wraps.anywhere', {}, scopeName(order.scope) + limitOf(order)),
   From: order => moment(order.start),
-  Until: order => (order.end ? moment(order.end) : 'no end'),
+  Until: order => (order.never_began ? '–' : order.end ? moment(order.end) : 'no end'),
   'Given by': order => order.operator,
   '': order => (order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}` : control('button.small', 'End…', () => end(order))),
 }, 'No transformer is protected.');
@@ -162,6 +173,7 @@ function protect(scope) {
               `${kw(f.peak_kw)} and ${count(f.over_min, 'minute')} over; with this order, ${kw(f.protected_peak_kw)} and ${number(f.protected_over_min)}`])),
             'Taking turns': `${freeze.frozen ? 'None is given turns in the freeze. After it, ' : ''}${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
           }),
+          incomplete(overloads.missing_shards),
           freeze.frozen && h('p.problem', {}, 'New plans are frozen, so this order protects nothing until they are unfrozen.'),
           h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),
         ],
@@ -178,7 +190,8 @@ function end(order) {
   confirmAction({
     title: `End order ${order.id}`,
     prepare: async (_, requestID) => ({
-      consequences: [facts({ Scope: scopeName(order.scope) }), h('p', {}, 'Its homes will be let go one at a time, over two hours, unless another order covers them.')],
+      consequences: [facts({ Scope: scopeName(order.scope) }), h('p', {}, Date.parse(order.start) > now()
+        ? `It would start at ${moment(order.start)}, and will now never begin.` : 'Its homes will be let go one at a time, over two hours, unless another order covers them.')],
       verb: 'End protection',
       act: () => api.endProtection(order.id, { requestID, version: undefined }),
     }),

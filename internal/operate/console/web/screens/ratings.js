@@ -5,7 +5,7 @@ import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { kw, moment, number } from '../format.js';
 import { badge, control, field, heading, link, panel, table } from '../widgets.js';
-import { typedName } from './shared.js';
+import { firstOf, typedName } from './shared.js';
 
 /** @param {{limit_kw?: number}} row */
 const rated = row => (row.limit_kw ? kw(row.limit_kw) : '–');
@@ -51,8 +51,8 @@ function rate(kind, { name, substation, limit_kw }) {
 
 /** @param {API.Overloads} overloads */
 export function limitsPanel({ limits }) {
-  const most = 100;
-  return Boolean(limits?.length) && panel('Feeders, substations and orders’ limits', 'in the next 24 hours', h('div.scroll.short', {}, table(limits?.slice(0, most), {
+  const worst = limits?.slice(0, 100) ?? [];
+  return worst.length > 0 && panel('Feeders, substations and orders’ limits', [firstOf(worst, limits?.length ?? 0), 'in the next 24 hours'], h('div.scroll.short', {}, table(worst, {
     'Whole load of': l => `${l.kind} ${l.name}`,
     '#Limit': l => kw(l.limit_kw),
     '#Peak': l => kw(l.peak_kw),

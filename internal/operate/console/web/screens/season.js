@@ -6,7 +6,7 @@ import { h } from '../dom.js';
 import { alwaysMW, clock, count, day, kw, length, minuteMs, moment, number, percent, startOfDay, wholeDate } from '../format.js';
 import { hasRole, now } from '../session.js';
 import { answerTo, badge, control, empty, exportButtons, field, heading, link, panel, search, subject, table, tile } from '../widgets.js';
-import { editProgramme, issueStatement, kwh, lastDay, limitsOf, money, removeProgramme } from './terms.js';
+import { editProgramme, issueShown, issueStatement, kwh, lastDay, limitsOf, money, removeProgramme, unpaid } from './terms.js';
 
 const looks = [{ name: 'Promised', look: 'allowance' }, { name: 'Delivered', look: 'granted' }];
 
@@ -55,7 +55,8 @@ async function seasonReport(chosen, first, last) {
     comparison(events),
     panel('Statements',
       [h('span', {}, `Draft of this period${report.statements?.length ? ', including what has been issued' : ''}`), ...exportButtons(`${api.path`/programmes/${name}/accounts`}?${period}&`, `draft-${name}`),
-        billing('button.small', 'Issue a statement…', () => issueStatement(chosen, first, last))],
+        billing('button.small', 'Issue a statement…', () => issueShown(chosen, first, last))],
+      h('div', {}, report.skipped?.map(skipped => h('p.problem.skipped', {}, unpaid(skipped), ' ', billing('button.small', 'Issue its statement…', () => issueStatement(name, skipped))))),
       statementTable(report.statements ?? [])),
     panel('Events', exportButtons(`${api.path`/programmes/${name}/events`}?${period}&`, `season-${name}`), eventTable(events, currency)),
   ];

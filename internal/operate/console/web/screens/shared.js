@@ -128,12 +128,19 @@ export function alarmPanel(summary) {
  */
 export async function find(kind, typed, routeOf) {
   const asked = location.hash;
-  const ids = (await api.search(typed))[/** @type {const} */ (`${kind}s`)] ?? [];
+  const found = await api.search(typed);
+  const ids = found[`${kind}s`] ?? [];
   const same = ids.includes(typed) ? [typed] : ids.filter(id => id.toLowerCase() === typed.toLowerCase());
   if (same.length === 1 && location.hash === asked) location.replace(`#${routeOf(same[0])}`);
   if (ids.length === 0) return h('p.problem', {}, `No ${kind} is named "${typed}", or has that in its id.`);
-  return panel(`Ids with “${typed}” in them`, 'the closest first', h('div.actions.matches', {}, ids.map(id => link(routeOf(id), id))));
+  return panel(`Ids with “${typed}” in them`, 'the closest first', h('div.actions.matches', {}, ids.map(id => link(routeOf(id), id)), moreMatches(found[`more_${kind}s`])));
 }
+
+/** @param {boolean | undefined} more */
+export const moreMatches = more => more && h('span.muted', {}, 'and more: type more of it');
+
+/** Says that a list has only the first of its rows, if so. @param {unknown[] | null | undefined} listed @param {number} all */
+export const firstOf = (listed, all) => all > (listed?.length ?? 0) && h('span.first-of', {}, `the first ${number(listed?.length ?? 0)} of ${number(all)}`);
 
 /** Reads names between commas. As in CSV, one that has a comma goes in quotes. @param {string} typed */
 export const namesIn = typed => [...typed.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$)|[^,]+/g)].map(([plain, quoted]) => quoted?.replaceAll('""', '"') ?? plain.trim()).filter(name => name !== '');

@@ -62,7 +62,7 @@ export function editProgramme(old) {
       const terms = {
         from: old && values.first === first ? old.from : new Date(startOfDay(values.first)).toISOString(),
         until: old && values.last === last ? old.until : new Date(startOfDay(values.last, 1)).toISOString(),
-        rate_per_kwh: values.rate.trim(), currency: values.currency.toUpperCase(),
+        rate_per_kwh: values.rate.trim(), currency: values.currency.toUpperCase(), new: !old,
         max_events: Number(values.max_events), max_hours: Number(values.max_hours), max_events_per_day: Number(values.max_events_per_day), max_hours_per_day: Number(values.max_hours_per_day),
       };
       return {
@@ -86,23 +86,35 @@ export function removeProgramme({ name = '', version }) {
   });
 }
 
+/** @param {API.Skipped} period */
+export const unpaid = ({ from, until, events }) => `Unpaid: ${count(events?.length ?? 0, 'event')} from ${moment(from)} until ${moment(until)}, which no later statement takes in.`;
+
 /** @param {API.Programme} programme @param {string} firstShown @param {string} lastShown Either day may be empty. */
-export function issueStatement({ name = '', from: seasonBegins, until: seasonEnds }, firstShown, lastShown) {
+export function issueShown({ name = '', from: seasonBegins, until: seasonEnds }, firstShown, lastShown) {
   const latest = Math.min(startOfDay(dateOf(now())), Date.parse(seasonEnds), lastShown ? startOfDay(lastShown, 1) : Infinity);
-  const from = firstShown ? { from: new Date(Math.max(startOfDay(firstShown), Date.parse(seasonBegins))).toISOString() } : {};
+  const from = firstShown ? new Date(Math.max(startOfDay(firstShown), Date.parse(seasonBegins))).toISOString() : undefined;
+  issueStatement(name, { from, until: seasonEnds }, latest);
+}
+
+/**
+ * @param {string} name of the programme
+ * @param {{from?: string, until: string}} within With no start, it follows the statement before it.
+ * @param {number} proposedEnd
+ */
+export function issueStatement(name, within, proposedEnd = Date.parse(within.until)) {
   confirmAction({
     title: `Issue a statement for ${name}`,
-    fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(latest - 1) })),
+    fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(proposedEnd - 1) })),
     prepare: async ({ last }, requestID) => {
-      const until = new Date(Math.min(startOfDay(last, 1), Date.parse(seasonEnds))).toISOString();
-      const foreseen = await api.foreseeStatement({ programme: name, ...from, until });
+      const until = new Date(Math.min(startOfDay(last, 1), Date.parse(within.until))).toISOString();
+      const foreseen = await api.foreseeStatement({ programme: name, from: within.from, until });
       return {
         consequences: [facts({
           Period: `from ${moment(foreseen.from)} until ${moment(foreseen.until)}`,
           Events: number(foreseen.events?.length ?? 0),
           'Paid for': `${kwh(foreseen.paid_kwh)} in ${count(foreseen.rows, 'row')}, with ${count(foreseen.overrides, 'override')}`,
           Amount: money(foreseen.amount, foreseen.currency),
-        }), h('p', {}, 'Once issued, it can never be changed or withdrawn.')],
+        }), ...(foreseen.skipped ?? []).map(period => h('p.problem', {}, unpaid(period))), h('p', {}, 'Once issued, it can never be changed or withdrawn.')],
         verb: `Issue for ${money(foreseen.amount, foreseen.currency)}`,
         act: () => api.issueStatement({ programme: name, from: foreseen.from, until, shown_amount: foreseen.amount }, requestID),
       };
