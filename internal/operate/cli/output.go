@@ -63,6 +63,13 @@ func (p page) missing(shards int) {
 	}
 }
 
+// lagging warns that a report has older figures for some shards.
+func (p page) lagging(shards int) {
+	if shards > 0 {
+		p.line("Incomplete: %s did not answer, so the delivery has figures up to five minutes old.", schema.Count(shards, "shard"))
+	}
+}
+
 func incomplete(shards int) string {
 	return fmt.Sprintf("Incomplete: %s did not answer, so some transformers are left out.", schema.Count(shards, "shard"))
 }

@@ -34,6 +34,7 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 		p.row("Held", grouped.Sprintf("%.1f kWh more, if the cut was made; a restore lost its plans, so see `rebound event settled`", tenths(r.HeldKWh)))
 	}
 	p.row("Data from", s.age(r.AsOf))
+	p.lagging(r.MissingShards)
 	p.gap()
 	p.heading("FROM", "BASELINE", "ACTUAL", "REDUCTION", "±", "UNCONFIRMED", "OTHER EVENTS")
 	for _, point := range r.Points {

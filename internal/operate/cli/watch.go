@@ -67,5 +67,8 @@ func (s *session) watchOnce(id protocol.EventID) (ended bool, err error) {
 	_, err = fmt.Fprintf(s.out, watchLayout, s.format(status.AsOf, "15:04:05 MST"), status.Event.Phase,
 		promised, expected(status.Event), delivered,
 		fmt.Sprintf("%d/%d", homes.Armed, homes.Planned), homes.Silent, homes.Overriding, homes.Held, power(status.AtRiskKW))
-	return ended, cmp.Or(err, writePage(s.out, func(p page) { p.missing(status.MissingShards) }))
+	return ended, cmp.Or(err, writePage(s.out, func(p page) {
+		p.missing(status.MissingShards)
+		p.lagging(reduction.MissingShards)
+	}))
 }

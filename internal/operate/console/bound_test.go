@@ -107,6 +107,7 @@ func TestEveryDialogIsBoundToWhatItShowed(t *testing.T) {
 	known["protection.js"]++ // an order never changes under its number, so ending it has nothing to bind
 	known["home.js"]++       // a release shows no figure, and is safe whatever has changed
 	known["terms.js"]++      // a statement needs final events: see TestAWeekThatHasRunIsPaidForAndLookedInto
+	known["rulings.js"]++    // a ruling needs held rows: see TestHeldRowsAreRuledOnForTheFigureThatWasShown
 	known["changes.js"]++    // a confirmation needs a restore; it sends the event's revision as the other changes do
 
 	found := map[string]int{}
