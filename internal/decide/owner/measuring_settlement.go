@@ -151,8 +151,6 @@ func (r roll) Unanswered(slot grid.Slot) []*protocol.Plan {
 	return nil
 }
 
-func (r roll) Level() wire.Level { return r.state.Level }
-
 func (r roll) Feeder(transformer string) string {
 	if i, known := r.state.FindTransformer(transformer); known {
 		return r.state.Transformers[i].Feeder

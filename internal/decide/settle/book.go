@@ -111,8 +111,6 @@ type Roll interface {
 	Excused(grid.Slot, protocol.EventID, protocol.Minute) bool
 	// Feeder returns a transformer's present feeder.
 	Feeder(transformer string) string
-	// Level returns the shard's format level.
-	Level() wire.Level
 }
 
 // Facts is what is known of a device beside its readings. The book keeps the slices.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -24,7 +23,6 @@ const (
 // homes are four heaters that normally draw 1 kW, on two transformers. Each is
 // held for an hour, waits ten minutes, and then repays at 3 kW for 35 minutes.
 type homes struct {
-	level   wire.Level
 	book    *Book
 	now     protocol.Minute
 	plan    *protocol.Plan
@@ -80,7 +78,6 @@ func (h *homes) Facts(slot grid.Slot) Facts {
 	facts.Episodes = h.episodes[slot]
 	return facts
 }
-func (h *homes) Level() wire.Level { return h.level }
 
 func (h *homes) Feeder(transformer string) string { return cmp.Or(h.feeders[transformer], "F") }
 func (h *homes) Role(slot grid.Slot, event protocol.EventID) Role {

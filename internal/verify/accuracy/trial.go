@@ -1,7 +1,6 @@
 package main
 
 import (
-	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
@@ -233,5 +232,3 @@ func (t *trial) Role(slot grid.Slot, _ protocol.EventID) settle.Role {
 func (t *trial) Unanswered(grid.Slot) []*protocol.Plan                     { return nil }
 func (t *trial) Excused(grid.Slot, protocol.EventID, protocol.Minute) bool { return false }
 func (t *trial) Feeder(string) string                                      { return "" }
-
-func (*trial) Level() wire.Level { return wire.CurrentFormat }
