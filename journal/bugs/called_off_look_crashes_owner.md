@@ -5,4 +5,4 @@
 - **How it showed:** A nil pointer in `protect.Street.Plan`, as an errand was told that its result was no longer wanted.
 - **Cause:** An errand is stopped by a panic from its next simulation. `Plan` had deferred a look at its result, and there was none yet.
 - **Fix:** Nothing is deferred there.
-- **Test:** `TestProtectionThatOnceFailed` in internal/verify/sim/cluster
+- **Test:** `TestScriptsThatOnceFailed` in internal/verify/sim/cluster

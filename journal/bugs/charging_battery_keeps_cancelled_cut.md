@@ -6,4 +6,4 @@
 - **Cause:** It had turns from an earlier event until the cut began. With the cut gone, the first of those became its restart slot, and the transformer had no room for a slot to move by two hours. The withdrawal fitted only once those turns had passed, in the last minutes before the cut.
 - **Fix:** It gives up the turns before its slot, which needs no room. An excluded home may be given no new hold, so its battery loses only its supply, and keeps its turns and slot.
 - **Cost:** Such a battery is refilled later. In an excluded home its charging stays capped, and is listed as outstanding, until there is room.
-- **Test:** The seeds in `TestOrdersThatOnceFailed` and `TestRestoreThatOnceFailed`, and `TestAnExcludedBatteryStopsSupplyingThoughItsSlotCannotMove` in internal/decide/owner
+- **Test:** The seeds in `TestScriptsThatOnceFailed` and `TestScriptsThatOnceFailed`, and `TestAnExcludedBatteryStopsSupplyingThoughItsSlotCannotMove` in internal/decide/owner

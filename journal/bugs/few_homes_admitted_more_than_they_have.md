@@ -9,4 +9,4 @@
   Every home's model has the same daily shape of such gains, and its error covers only the daily mean. A battery's home also drew 0.6 kW for a forecast 0.9.
   By hand, adding the missing error would lower the promise only to 3.91 kW, against a true 3.89.
 - **Fix:** Where a promise rests on 15 devices or fewer, the bound on what they have allows for a further error of 10% in each. Seeds 1 to 700 then passed. Doubling the modelled error everywhere passed seeds 1 to 1,400, but took an offer on 19 new homes from over 15 kW to 13.8.
-- **Test:** `TestAFewHomesAreAdmittedNoMoreThanTheyHave` in internal/verify/sim/cluster
+- **Test:** `TestScriptsThatOnceFailed` in internal/verify/sim/cluster

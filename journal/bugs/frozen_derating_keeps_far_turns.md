@@ -7,4 +7,4 @@
 - **Tried first:** Turns that pass the limit by themselves go with the first wave in which they can, however far ahead.
 - **What that left:** If even that catching up would pass the limit, the turns stay, and `not_in_force` is raised. On the test rig, 192 streets of four or six homes were derated in a freeze. Turns stayed in 12 before and in 10 after, for up to an hour, all with batteries and a limit of 5 kW, which one heater fills. Only a plan that ends later could mend that, and a freeze forbids one.
 - **Fix:** [One planner](../one-planner.md) runs in a freeze, and a plan may end later in one.
-- **Test:** `TestNoTurnStaysPastTheLimitInAFreeze` in internal/decide/owner, and the seed in `TestOrdersThatOnceFailed`
+- **Test:** `TestNoTurnStaysPastTheLimitInAFreeze` in internal/decide/owner, and the seed in `TestScriptsThatOnceFailed`

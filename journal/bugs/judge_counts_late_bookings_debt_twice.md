@@ -7,4 +7,4 @@
   The judge took this for the debt in the booking's minute, and counted the six minutes again. Its own count for that minute is 5,625, and the ledger's, rounded up, was 5,640.
   The error could also excuse too much: a heater that was catching up had its repayment counted twice.
 - **Fix:** The judge keeps the debt from before each stored plan, and judges a booking by the debts of its own minute.
-- **Test:** `TestBookingThatCommitsLateIsJudgedByTheDebtsOfItsOwnMinute` in internal/verify/judge, in which a true overbooking counts the same late as on time, and the seed in `TestOrdersThatOnceFailed`
+- **Test:** `TestBookingThatCommitsLateIsJudgedByTheDebtsOfItsOwnMinute` in internal/verify/judge, in which a true overbooking counts the same late as on time, and the seed in `TestScriptsThatOnceFailed`

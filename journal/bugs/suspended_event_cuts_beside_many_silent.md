@@ -14,4 +14,4 @@
 - **Fix:** Recovery is now [planned](../one-planner.md) beside the lost plans. The cut itself cannot go. On the test street, ten silent homes at 3 kW and 30 kW of other load leave 8 kW of 68 for ten homes that need 13. Six could be spared. Two nearly are, since holds that are left before the cut bring catching up into it. The alarm comes five minutes after the suspension, and names the homes.
   A later sweep took limits of 62 to 72 kW, five notices outside preheating, and as many silent homes as leave room for the others' normal draw. With up to six silent, no home in touch kept a hold. With seven or eight, 22 streets of 30 kept some, mostly in the night, and 6 in the cut. Any plan with a hold is charged 45 minutes of catching up, and with under 3 kW to spare those charges cannot be got past each other.
   Expecting silent homes to draw only their normal load, against the feeder's ceiling, changed nothing in 96 streets. What binds is the transformer: at 78 kW, eight silent homes take 24 kW of the 35 that are left beside other load and the margin for its forecast.
-- **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` and `TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody` in internal/decide/owner, and `TestSuspendedCutsEndInWarmHomes` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` and `TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom` in internal/decide/owner are expected to fail. In the second, three homes are spared where five have room
+- **Test:** `TestSuspendedEventCutsNoHomeInTouchBesideSilentOnes` and `TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody` in internal/decide/owner, and `TestScriptsThatOnceFailed` in internal/verify/sim/cluster. `TestSuspendedEventStillCutsHomesBesideManySilentOnes` and `TestBesideManySilentHomesASuspendedEventStillHoldsSomeThatHaveRoom` in internal/decide/owner are expected to fail. In the second, three homes are spared where five have room

@@ -4,7 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
-	"io"
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica/core"
@@ -21,8 +20,8 @@ var budgetsScenario []byte
 
 // RunBudgets is Run for two feeders in different shards, under a substation's rating and an order's limit. It checks,
 // from what the shards have committed, that no share is ever raised to watts that another shard still has.
-func RunBudgets(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunBudgets(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		s.assemble(&sharers{fleet: newFleet(s, budgetsScenario), shares: map[budget.Key]*[shardCount + 1]budget.Budget{}}, pick(s, 3, 3, 5))
 		s.storm()
 	})

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"io"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -45,8 +44,8 @@ type clocks struct {
 
 // RunClocks is Run on the small fleet, where any set of wall clocks jumps by seconds to years in either direction:
 // while the servers run, or while they are off. harm.go says what must hold.
-func RunClocks(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunClocks(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		c := newClocks(s, fleetScenario)
 		end := c.start()
 		s.runUntil(func() bool { return s.now >= end })
@@ -111,7 +110,9 @@ func (c *clocks) start() millis {
 	c.after(c.between(0, 12*second), func() {
 		c.every(pick[millis](c.simulation, 2000, 5000, 15000), func() {
 			if !c.faults.stopped {
-				pick(c.simulation, kinds...)()
+				if kind := pick(c.simulation, kinds...); kind != nil {
+					kind()
+				}
 			}
 		})
 	})

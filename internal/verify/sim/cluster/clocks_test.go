@@ -22,11 +22,3 @@ func TestSynchronisedClocks(t *testing.T) {
 	short.Skip(t)
 	runSeeds(t, cluster.RunTimeSources, cmp.Or(*seeds, 20))
 }
-
-// See journal/bugs/restarted_server_keeps_clock_past_tolerance.md.
-func TestARestartSpreadsNoClockPastTheTolerance(t *testing.T) {
-	short.Skip(t)
-	if _, err := cluster.RunClocks(63100061, nil); err != nil {
-		t.Error(err)
-	}
-}

@@ -8,6 +8,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -47,6 +48,14 @@ type workload interface {
 	conclude()
 }
 
+// Options change how a seed is run. Any of them may be nil, and so may they all.
+type Options struct {
+	// Trace is told each step.
+	Trace io.Writer
+	// Play has faults and requests to make in place of the seed's. Keep is given those that are made.
+	Play, Keep *Script
+}
+
 // Result describes a run that passed.
 type Result struct {
 	// Digest sums up all that was applied, and when. A seed always gives the same one.
@@ -70,7 +79,7 @@ func must(err error) {
 
 // simulation is one run.
 type simulation struct {
-	random *rand.Rand
+	random *dice
 	now    millis
 	steps  int
 	events timed.Queue[func()]
@@ -97,11 +106,11 @@ type simulation struct {
 	auditEvery time.Duration
 }
 
-// Run simulates one seed, and describes its steps to trace unless that is nil.
+// Run simulates one seed.
 // One seed in four runs the dispatcher on a small fleet. The others run plain
 // logs, which leaves more of their time for faults in replication.
-func Run(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func Run(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		if servers := pick(s, 3, 3, 5, 5, 5); seed%4 == 0 {
 			s.assemble(newFleet(s, fleetScenario), servers)
 		} else {
@@ -114,20 +123,20 @@ func Run(seed uint64, trace io.Writer) (Result, error) {
 // RunOrders is Run with an office that tries every operator's action on the small fleet. It also checks that a
 // confirmed change is in force within a bound, and that admitted kW never exceeds what can be given.
 // Most seeds have long outages that spare a majority, and the rest have Run's storm of faults.
-func RunOrders(seed uint64, trace io.Writer) (Result, error) { return runOrders(seed, trace, nil) }
+func RunOrders(seed uint64, options *Options) (Result, error) { return runOrders(seed, options, nil) }
 
 // RunRushedOrders is RunOrders with an office that calls for the next minute, and makes extensions at once.
-func RunRushedOrders(seed uint64, trace io.Writer) (Result, error) {
-	return runOrders(seed, trace, (*shift).rushed)
+func RunRushedOrders(seed uint64, options *Options) (Result, error) {
+	return runOrders(seed, options, (*shift).rushed)
 }
 
 // RunOvertakenOrders is RunOrders with an office that sheds a transformer while each call is being planned.
-func RunOvertakenOrders(seed uint64, trace io.Writer) (Result, error) {
-	return runOrders(seed, trace, (*shift).overtaken)
+func RunOvertakenOrders(seed uint64, options *Options) (Result, error) {
+	return runOrders(seed, options, (*shift).overtaken)
 }
 
-func runOrders(seed uint64, trace io.Writer, actions func(*shift) []func()) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func runOrders(seed uint64, options *Options, actions func(*shift) []func()) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)
 		f.watch.actions = actions
@@ -156,8 +165,8 @@ func (s *simulation) storm() {
 }
 
 // run has begin run a cluster under faults, and then requires it to recover and finish its work.
-func run(seed uint64, trace io.Writer, begin func(*simulation)) (Result, error) {
-	s := newSimulation(seed, trace)
+func run(seed uint64, options *Options, begin func(*simulation)) (Result, error) {
+	s := newSimulation(seed, options)
 	err := s.guard(func() {
 		begin(s)
 		s.faults.stop()
@@ -177,8 +186,10 @@ func run(seed uint64, trace io.Writer, begin func(*simulation)) (Result, error) 
 	return result, nil
 }
 
-func newSimulation(seed uint64, trace io.Writer) *simulation {
-	return &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}}
+func newSimulation(seed uint64, options *Options) *simulation {
+	options = cmp.Or(options, new(Options))
+	random := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), played: options.Play, kept: options.Keep}
+	return &simulation{random: random, trace: options.Trace, counts: map[string]int{}}
 }
 
 // guard turns a failed check, or a panic in the code under test, into an error.
@@ -239,7 +250,7 @@ func (s *simulation) after(d millis, event func()) { s.events.Add(protocol.Insta
 
 // every repeats an event at random intervals of up to twice mean.
 func (s *simulation) every(mean millis, event func()) {
-	s.after(s.between(1, 2*mean), func() {
+	s.after(s.interval(mean), func() {
 		event()
 		s.every(mean, event)
 	})
@@ -316,18 +327,4 @@ func (s *simulation) note(kind string, details ...any) {
 	if s.trace != nil {
 		fmt.Fprintln(s.trace, append([]any{s.now, kind}, details...)...)
 	}
-}
-
-func (s *simulation) between(low, high millis) millis {
-	return low + millis(s.random.Int64N(int64(high-low+1)))
-}
-
-func (s *simulation) chance(p float64) bool { return s.random.Float64() < p }
-
-// pick returns one of the choices, or the zero value if there are none.
-func pick[T any](s *simulation, choices ...T) (choice T) {
-	if len(choices) > 0 {
-		choice = choices[s.random.IntN(len(choices))]
-	}
-	return choice
 }

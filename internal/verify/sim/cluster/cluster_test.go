@@ -3,8 +3,6 @@ package cluster_test
 import (
 	"cmp"
 	"flag"
-	"fmt"
-	"io"
 	"maps"
 	"os"
 	"runtime"
@@ -22,6 +20,7 @@ var (
 	seeds  = flag.Uint64("seeds", 0, "how many seeds to run, if not a few")
 	first  = flag.Uint64("first", 1, "the first seed")
 	replay = flag.Uint64("replay", 0, "a seed to run alone, with a trace")
+	keep   = flag.String("keep", "", "a `file` for the script of that seed")
 	enough = flag.Int("enough", 5, "how many failures end a run")
 )
 
@@ -70,41 +69,6 @@ func TestRushedOrders(t *testing.T) {
 	runSeeds(t, cluster.RunRushedOrders, cmp.Or(*seeds, 20))
 }
 
-// See journal/bugs/few_homes_admitted_more_than_they_have.md.
-func TestAFewHomesAreAdmittedNoMoreThanTheyHave(t *testing.T) {
-	short.Skip(t)
-	for _, seed := range []uint64{169, 383, 474, 692} {
-		if _, err := cluster.RunRushedOrders(seed, nil); err != nil {
-			t.Error(err)
-		}
-	}
-	if _, err := cluster.RunOrders(77120115, nil); err != nil {
-		t.Error(err)
-	}
-}
-
-// These seeds once left a home held against a confirmed change, or admitted too much.
-func TestOrdersThatOnceFailed(t *testing.T) {
-	short.Skip(t)
-	for _, seed := range []uint64{76, 380, 727, 731, 963, 1054, 1120, 1234, 1434, 1713, 2017, 2366, 4657, 4796, 5969, 7201, 7690, 8427, 9142, 21000349, 21000840, 22001514, 22003016, 23001122, 26000237, 42002134, 77110493} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			if _, err := cluster.RunOrders(seed, nil); err != nil {
-				t.Error(err)
-			}
-		})
-	}
-}
-
-func TestProtectionThatOnceFailed(t *testing.T) {
-	short.Skip(t)
-	for _, seed := range []uint64{126, 178, 205, 239, 295, 304, 471, 1087, 1133} {
-		if _, err := cluster.RunProtection(seed, nil); err != nil {
-			t.Error(err)
-		}
-	}
-}
-
 func TestEveryServerIsLentTheOwnersModels(t *testing.T) {
 	short.Skip(t)
 	for seed := range uint64(10) {
@@ -117,10 +81,16 @@ func TestEveryServerIsLentTheOwnersModels(t *testing.T) {
 	t.Error("in no run did all servers end with the same loans")
 }
 
-func runSeeds(t *testing.T, run func(uint64, io.Writer) (cluster.Result, error), count uint64) {
+func runSeeds(t *testing.T, run runner, count uint64) {
 	if *replay != 0 {
-		if _, err := run(*replay, os.Stdout); err != nil {
-			t.Fatal(err)
+		script := new(cluster.Script)
+		if _, err := run(*replay, &cluster.Options{Trace: os.Stdout, Keep: script}); err != nil {
+			t.Error(err)
+		}
+		if *keep != "" {
+			if err := os.WriteFile(*keep, []byte(script.String()), 0o600); err != nil {
+				t.Error(err)
+			}
 		}
 		return
 	}
@@ -167,22 +137,6 @@ func TestASeedReplaysExactly(t *testing.T) {
 		}
 		if again, _ := run(seed, nil); once.Digest != again.Digest || !maps.Equal(once.Counts, again.Counts) {
 			t.Errorf("seed %d ran differently the second time", seed)
-		}
-	}
-}
-
-// In this seed a server's replacement joins while the leader still takes the old one to be running, and is then lost too.
-func TestAQuickReplacementDoesNotVoteBesideTheDeadServer(t *testing.T) {
-	if _, err := cluster.Run(8003890, nil); err != nil {
-		t.Fatal(err)
-	}
-}
-
-func TestRestoreThatOnceFailed(t *testing.T) {
-	short.Skip(t)
-	for _, seed := range []uint64{601960, 9801265, 20000893} {
-		if _, err := cluster.RunRestores(seed, nil); err != nil {
-			t.Error(err)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (f *faults) start(s *simulation, more ...func()) {
 	} else {
 		kinds = append(kinds, f.rollBack, f.rollBack, f.rollBack)
 	}
-	kinds = slices.DeleteFunc(kinds, func(func()) bool { return s.chance(0.4) })
+	kinds = s.someOf(0.4, kinds)
 	s.every(pick[millis](s, 200, 600, 2000), func() {
 		if kind := pick(s, kinds...); kind != nil && !f.stopped {
 			kind()

@@ -3,7 +3,6 @@ package cluster
 import (
 	"encoding/binary"
 	"fmt"
-	"io"
 	"slices"
 
 	"northmere.example/rebound/internal/cluster/replica/core"
@@ -13,8 +12,8 @@ import (
 // RunForks forces the gate over old disks, up to four times, so that confirmed changes are given up. The servers that were
 // missing then return with them. It requires that none of those answers from its own history, that what has been confirmed since
 // the last forcing is kept, and that no server which took part in that forcing stops.
-func RunForks(seed uint64, trace io.Writer) (Result, error) {
-	s := newSimulation(seed, trace)
+func RunForks(seed uint64, options *Options) (Result, error) {
+	s := newSimulation(seed, options)
 	if err := s.guard(func() { (&forks{simulation: s, count: 1 + s.random.IntN(3)}).run() }); err != nil {
 		return Result{}, fmt.Errorf("seed %d, %w", seed, err)
 	}

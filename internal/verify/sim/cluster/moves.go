@@ -2,14 +2,13 @@ package cluster
 
 import (
 	"fmt"
-	"io"
 	"slices"
 )
 
 // RunMoves is Run on plain logs, with servers that also move to each other's
 // old addresses, are replaced at such addresses, keep standing still, or have disks that hang.
-func RunMoves(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunMoves(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		servers := pick(s, 3, 3, 5)
 		for i := range servers + 2 {
 			s.hints = append(s.hints, fmt.Sprint("address ", i))

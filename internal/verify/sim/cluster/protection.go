@@ -4,7 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
-	"io"
 	"slices"
 
 	"northmere.example/rebound/internal/operate/backend"
@@ -18,8 +17,8 @@ var protectionScenario []byte
 
 // RunProtection is Run with a protection order, and power cuts in the homes. The judge requires that
 // no booking adds to a minute that is full, with the pickups that devices have told of counted in.
-func RunProtection(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunProtection(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		p := &protected{newFleet(s, withPowerCuts(s, protectionScenario))}
 		if s.assemble(p, pick(s, 3, 3, 5)); s.chance(0.3) {
 			s.storm()

@@ -3,7 +3,6 @@ package cluster
 import (
 	"bytes"
 	"encoding/binary"
-	"io"
 	"slices"
 	"time"
 
@@ -21,22 +20,22 @@ import (
 
 // RunRestores is Run for a small fleet whose cluster, amid the other faults, is backed up, lost whole
 // and restored, or forced through its gate on old disks, once or twice. It is judged by what the devices hold and which passwords they are given.
-func RunRestores(seed uint64, trace io.Writer) (Result, error) {
-	return runDisasters(seed, trace, false, false)
+func RunRestores(seed uint64, options *Options) (Result, error) {
+	return runDisasters(seed, options, false, false)
 }
 
 // RunForcedGates is RunRestores with an operator who always forces the gate, which few of those seeds have.
-func RunForcedGates(seed uint64, trace io.Writer) (Result, error) {
-	return runDisasters(seed, trace, true, false)
+func RunForcedGates(seed uint64, options *Options) (Result, error) {
+	return runDisasters(seed, options, true, false)
 }
 
 // RunLateRestores is RunRestores with servers that start up to two hours after the restore, whose machine may have had a wrong clock.
-func RunLateRestores(seed uint64, trace io.Writer) (Result, error) {
-	return runDisasters(seed, trace, false, true)
+func RunLateRestores(seed uint64, options *Options) (Result, error) {
+	return runDisasters(seed, options, false, true)
 }
 
-func runDisasters(seed uint64, trace io.Writer, forcing, late bool) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func runDisasters(seed uint64, options *Options, forcing, late bool) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		s.alwaysForcing = forcing
 		f := newFleet(s, ordersScenario)
 		f.watch = newInForce(f)

@@ -22,13 +22,3 @@ func TestForcedGates(t *testing.T) {
 	short.Skip(t)
 	runSeeds(t, cluster.RunForcedGates, cmp.Or(*seeds, 30))
 }
-
-// These seeds once left a home that was still warm in a suspended cut, with room for a turn and none to be freed.
-func TestSuspendedCutsEndInWarmHomes(t *testing.T) {
-	short.Skip(t)
-	for _, seed := range []uint64{197, 8100681, 9400017} {
-		if _, err := cluster.RunRestores(seed, nil); err != nil {
-			t.Errorf("seed %d: %v", seed, err)
-		}
-	}
-}

@@ -4,7 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"fmt"
-	"io"
 	"time"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -25,8 +24,8 @@ const (
 
 // RunSeason runs a programme from its first call to its last statement, under outages or a storm.
 // No home may serve more than its limits, and no issued statement may change, or pay other than its events' rows earn.
-func RunSeason(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunSeason(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		f := newFleet(s, seasonScenario)
 		f.watch = newInForce(f) // for the plans that it sees; it is given no duty
 		m := &manager{fleet: f, rows: f.world.Fleet(f.world.TransformersIn(nil)), issued: map[string]*issued{}}

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
@@ -40,10 +39,10 @@ func (o *office) planShift(watch *inForce) {
 	}
 	s.promises.nameplates = s.rows.Devices
 	o.at(2, 10, s.callTonight)
-	actions := slices.DeleteFunc([]func(){
+	actions := o.someOf(0.5, []func(){
 		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
 		s.flagMedical, s.reimport, s.unenrol, s.derate, s.rerate, s.move, s.rename, s.revoke, s.freeze,
-	}, func(func()) bool { return o.chance(0.5) })
+	})
 	if watch.actions != nil {
 		actions = watch.actions(s)
 	}

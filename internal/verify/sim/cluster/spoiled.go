@@ -1,14 +1,13 @@
 package cluster
 
 import (
-	"io"
 	"slices"
 	"time"
 )
 
 // RunSpoiled is Run for plain logs, with one server whose memory keeps changing its states. It must end with the others' state and rows.
-func RunSpoiled(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunSpoiled(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		s.auditEvery = time.Second
 		l := newLogs(s)
 		s.assemble(spoiled{l}, pick(s, 3, 3, 5))

@@ -27,7 +27,7 @@ func tellWith(t *testing.T, seed uint64, trace io.Writer, servers int, script fu
 }
 
 func tellOfGroups(t *testing.T, seed uint64, trace io.Writer, servers, groups int, script func(story)) {
-	s := newSimulation(seed, trace)
+	s := newSimulation(seed, &Options{Trace: trace})
 	if err := s.guard(func() {
 		l := newLogs(s)
 		l.count = groups

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"fmt"
-	"io"
 	"slices"
 	"time"
 
@@ -30,8 +29,8 @@ func (c *clocks) synchronised(m *machine) (time.Duration, bool) {
 // RunTimeSources is RunClocks on hosts that have a time service, which comes and goes. In half of the seeds a wrong clock
 // may claim to be synchronised. In the others none does, a power cut may take every device's clock, and no server may
 // ever be sure of a wrong time. At the end the services return, or else an administrator gives the time and the clocks stay wrong.
-func RunTimeSources(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunTimeSources(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		services, file := &timeServices{lying: s.chance(0.5), lost: map[*machine]bool{}}, fleetScenario
 		if services.lying {
 			s.note("lying clocks")

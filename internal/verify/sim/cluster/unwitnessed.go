@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"io"
 	"math"
 	"strings"
 
@@ -15,8 +14,8 @@ import (
 // RunUnwitnessed restarts every server during an event, on clocks that are right or ahead, with the way to the homes down.
 // One device may get through for a while. The office then releases a home and cancels the event, and both must be taken.
 // When the clocks are corrected and the devices return, the cut must end at once. harm.go says what else must hold.
-func RunUnwitnessed(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunUnwitnessed(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		c := newClocks(s, fleetScenario)
 		c.beat()
 		c.office.load()

@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"context"
-	"io"
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
@@ -12,8 +11,8 @@ import (
 )
 
 // RunUpgrades is RunOrders for a cluster at the last release's format level, which is raised at any moment amid the faults.
-func RunUpgrades(seed uint64, trace io.Writer) (Result, error) {
-	return run(seed, trace, func(s *simulation) {
+func RunUpgrades(seed uint64, options *Options) (Result, error) {
+	return run(seed, options, func(s *simulation) {
 		f := newFleet(s, ordersScenario)
 		f.watch, f.foundLevel = newInForce(f), wire.Format6
 		s.after(s.between(10*second, outagesFor), func() { f.office.submit("the raising of the level", raiseLevel, must) })
