@@ -8,4 +8,4 @@
   The first change alone gave 0.84 for 1.03. The first two let the feeder reach 107% on two seeds of five, since the wrong weather had raised its ceiling. With all three, three of those seeds gave 0.80 to 0.88 for 0.90 to 0.95, and at most 100.5%. One still failed `delivered`: the baseline jumps for ten minutes as the cut first shows the houses.
   Of 12 fresh drawn scenarios with coarse sensors, the one with only inverters went from 28% delivered to 108%, and its report from 0.05 low to 0.07. The rest hardly moved.
   The cost is about 1 kB for each further diary, and the time to fit it, which was not measured.
-- **Test:** `TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards` in internal/verify/sim/virtual. `TestCoarseInvertersStillFallShortOnSomeSeeds` there is expected to fail
+- **Test:** `TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards` in internal/verify/sim/virtual. `TestCoarseInvertersStillFallShort` there is expected to fail

@@ -15,5 +15,5 @@
 - **Cause:** Traced on new homes only. An offer preheats every home, whatever depth it tries. They come through a short cut with heat to spare, and then call together, so the simulation leaves 3.3% cold at every depth from nothing to 45%, against a bound of 2.4%.
 - **Fix so far:** Where the search keeps half of the depth or less, it is made again with no preheating, and the deeper cut is taken. That costs up to about ten more simulations, in such sections only.
   Of 128 offers on eight feeders, six were nothing, and none is now. The four calls are admitted with 0.70 to 0.95 kW a home, give 1.77 to 2.06, and fail no guard. They are too small for their feeder's rebound to be judged.
-- **What is left:** The 60 homes now get 53 kW for one hour and 42 for two, but 47 and 82 when asked later. At -16 °C, 240 homes get 170 and 238, and the test now uses those. Homes recover far better than the simulation expects of so short a cut.
-- **Test:** `TestAnHourOnAColdMorningIsNotRefusedForItsPreheating` and `TestOnAColdMorningSixtyHomesGetAsMuchForOneHourAsForTwo` in internal/verify/sim/virtual, and `TestOnAColdMorningOneHourStillGetsLessThanTwo`, which is expected to fail
+- **What is left:** The 60 homes now get 53 kW for one hour and 42 for two, but 47 and 82 when asked later. At -16 °C, 240 homes get 170 and 238. Which of the two lengths gets more is nearly a toss of a coin from seed to seed, so the test takes sixteen. Homes recover far better than the simulation expects of so short a cut.
+- **Test:** `TestAnHourOnAColdMorningIsNotRefusedForItsPreheating` in internal/verify/sim/virtual, and `TestOnAColdMorningOneHourStillGetsLessThanTwo`, which is expected to fail

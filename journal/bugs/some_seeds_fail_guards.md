@@ -6,4 +6,4 @@
   On feeders too small for the guards, `two-peaks` has rebounded to 115%, and a peak that was booked the day before has had a firm cut of three quarters of its promise.
 - **At 42b72631:** Of seeds 8401 to 8405 and 9801 to 9805, `untidy` fails a guard on four, and `cold-week` on five.
 - **Cause:** Not traced. In `untidy`, [a late recovery's smaller reserve](../room-in-a-recovery.md) is the first suspect.
-- **Test:** `TestAnUntidyGridStillFailsAGuardOnSomeSeeds` in internal/verify/sim/virtual, which is expected to fail
+- **Test:** `TestAnUntidyGridStillComesNearItsGuards` in internal/verify/sim/virtual, which is expected to fail

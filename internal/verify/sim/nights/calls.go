@@ -15,8 +15,8 @@ const (
 func (m minute) String() string { return fmt.Sprintf("d%d %02d:%02d", m/day+1, m%day/hour, m%hour) }
 
 // moment returns a minute from one to another.
-func (d dice) moment(name string, from, until minute) minute {
-	return minute(d.whole(name, int(from), int(max(from, until))))
+func (d dice) moment(from, until minute) minute {
+	return minute(d.whole("at", int(from), int(max(from, until))))
 }
 
 // cut is what a call asks for.
@@ -95,7 +95,7 @@ var bookings = []feature{
 	}},
 	{name: "amendment", pct: 15, add: func(d *draft, r dice) {
 		d.main = cut{event: "E1a", start: d.first.start + minute(pick(r, "later", 10, 30, 60)), length: d.first.length, askKW: pick(r, "ask", 0.5, 1, 1.5)}
-		d.book(r.moment("at", d.called+3, d.first.start-5), d.main.end(), "call_event, %s, replaces: E1%s", d.main.keys(), d.ceiling)
+		d.book(r.moment(d.called+3, d.first.start-5), d.main.end(), "call_event, %s, replaces: E1%s", d.main.keys(), d.ceiling)
 	}},
 	{name: "overlap", pct: 15, add: func(d *draft, r dice) {
 		other := cut{event: "E3", start: d.main.start + minute(pick(r, "later", 0, 30, 50)), length: minute(pick(r, "length", 60, 120)), askKW: pick(r, "ask", 0.3, 0.5)}
@@ -108,6 +108,6 @@ var bookings = []feature{
 	}},
 	{name: "shortening", pct: 10, unless: "extension", add: func(d *draft, r dice) {
 		d.main.length -= 30
-		d.do(r.moment("at", d.main.start, d.main.end()-15), "extend_event, event: %s, by_min: -30", d.main.event)
+		d.do(r.moment(d.main.start, d.main.end()-15), "extend_event, event: %s, by_min: -30", d.main.event)
 	}},
 }

@@ -33,7 +33,7 @@ var mishaps = []feature{
 		d.do(d.during(r), "freeze_meter_readings, pct_of_transformers: 20, for_min: %d", pick(r, "length", 60, 240))
 	}},
 	{name: "override_wave", pct: 8, add: func(d *draft, r dice) {
-		d.do(r.moment("at", d.main.start, d.main.end()), "override_wave, scope: %s, pct_of_homes: %d, within_min: 20", d.anyScope(r), pick(r, "homes", 5, 10))
+		d.do(r.moment(d.main.start, d.main.end()), "override_wave, scope: %s, pct_of_homes: %d, within_min: 20", d.anyScope(r), pick(r, "homes", 5, 10))
 	}},
 	{name: "storm_reserve", pct: 15, needs: "inverter_battery", add: func(d *draft, r dice) {
 		d.do(d.during(r), "battery_storm_reserve, pct_of_homes: 20, new_reserve_pct: 80")
@@ -51,7 +51,7 @@ var mishaps = []feature{
 
 // outages cuts the power once or twice, after the last cut.
 func outages(d *draft, r dice) {
-	at := r.moment("at", d.lastEnd+5, d.lastEnd+2*hour)
+	at := r.moment(d.lastEnd+5, d.lastEnd+2*hour)
 	for _, which := range []string{"first", "second"}[:r.whole("count", 1, 2)] {
 		length := pick(r.of(which), "length", 2, 20, 45)
 		d.do(at, "grid_outage, for_min: %d, links_return_after_s: {uniform: [60, 900]}", length)

@@ -5,9 +5,9 @@ import "strings"
 // during returns a moment from just after the call until an hour after the main cut, or one time in three after the last.
 func (s *schedule) during(r dice) minute {
 	if r.percent("late", 33) {
-		return r.moment("at", s.called+3, s.lastEnd+hour)
+		return r.moment(s.called+3, s.lastEnd+hour)
 	}
-	return r.moment("at", s.called+3, s.main.end()+hour)
+	return r.moment(s.called+3, s.main.end()+hour)
 }
 
 // someHomes returns about a percentage of the homes.
@@ -29,7 +29,7 @@ var orders = []feature{
 		}
 	}},
 	{name: "emergency_cut", pct: 20, add: func(d *draft, r dice) {
-		at, length := r.moment("at", d.called+3, d.main.end()+2*hour), pick(r, "length", 30, 60)
+		at, length := r.moment(d.called+3, d.main.end()+2*hour), pick(r, "length", 30, 60)
 		transformer := r.whole("transformer", 0, d.feeders[0].transformers+d.feeders[1].transformers-1)
 		d.book(at, at+minute(length)+5, "shed_transformer, event: S1, scope: t%d, duration_min: %d", transformer, length)
 	}},
@@ -40,16 +40,16 @@ var orders = []feature{
 				from = max(from, s.at+1)
 			}
 		}
-		d.do(r.moment("at", from, d.main.end()-20), "cancel_event, event: %s", d.main.event)
+		d.do(r.moment(from, d.main.end()-20), "cancel_event, event: %s", d.main.event)
 	}},
 	{name: "freeze", pct: 10, add: func(d *draft, r dice) {
-		d.do(r.moment("at", d.lastBooking+45, d.main.end()+hour), "freeze_dispatch, for_min: %d", pick(r, "length", 30, 120))
+		d.do(r.moment(d.lastBooking+45, d.main.end()+hour), "freeze_dispatch, for_min: %d", pick(r, "length", 30, 120))
 	}},
 	{name: "derating", pct: 25, add: func(d *draft, r dice) {
 		d.do(d.during(r), "derate_transformers, scope: %s, most_loaded: 2, limit_pct_of_before: 85", d.anyScope(r))
 	}},
 	{name: "opt_outs", pct: 12, add: func(d *draft, r dice) {
-		d.do(r.moment("at", d.called-30, d.main.end()), "opt_out_homes, homes: %d, for_min: %d", d.someHomes(pick(r, "homes", 1, 3)), pick(r, "length", 180, 1440))
+		d.do(r.moment(d.called-30, d.main.end()), "opt_out_homes, homes: %d, for_min: %d", d.someHomes(pick(r, "homes", 1, 3)), pick(r, "length", 180, 1440))
 	}},
 	{name: "exclusions", pct: 10, add: func(d *draft, r dice) { d.do(d.during(r), "exclude_homes, homes: %d", d.someHomes(1)) }},
 	{name: "releases", pct: 10, add: func(d *draft, r dice) { d.do(d.during(r), "release_homes, homes: %d", d.someHomes(1)) }},

@@ -18,13 +18,12 @@ grid:
 // Heat and batteries alone are promised about 1.1 kW a home on this evening.
 func TestFirstPlansForTanksAndCarsKeepALargerPromiseAlone(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, withAppliances+`
+	result := requireAsRecorded(t, parse(t, withAppliances+`
 run: {start: d1 14:00, end: d2 07:00}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 2.5}
 - {at: d1 16:50:20, do: kill_servers, which: all, restart_after_s: 86400}
-`), ledger)
-	expectKnownFailures(t, "appliances", result)
+`), everyGuard...)
 	if e := result.Events[0]; e.Admitted < 1.35 || *e.Firm < e.Admitted {
 		t.Errorf("%.2f kW a home was admitted and %.2f given, want 1.35 or more of each", e.Admitted, *e.Firm)
 	}
@@ -44,23 +43,13 @@ timeline:
 }
 
 // This is expected to fail: see journal/bugs/cars_add_overload_on_tight_streets.md.
-func TestManyCarsAddNoOverloadWithNoServers(t *testing.T) {
+func TestManyCarsStillAddOverloadWithNoServers(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, withAppliances+`
+	requireMeansAsRecorded(t, firstSeeds(parse(t, withAppliances+`
 run: {start: d1 14:00, end: d2 09:00}
 timeline:
 - {at: d1 14:50, do: call_event, event: E1, start: d1 15:00, duration_min: 30, ask_kw_per_home: 1}
 - {at: d1 14:50:20, do: call_event, event: E2, start: d1 23:00, duration_min: 60, ask_kw_per_home: 0.5}
 - {at: d1 14:50:35, do: kill_servers, which: all, restart_after_s: 86400}
-`), ledger)
-	requirePromises(t, result)
-	const worst = 8
-	switch n := result.AddedOverloadTransformers; {
-	case n <= 1:
-		t.Error("it now passes: close the bug, and take it out of the README")
-	case n > worst:
-		t.Errorf("%d transformers of 50 had added overload, and no more than %d are known to", n, worst)
-	default:
-		t.Logf("%d transformers of 50 had added overload, as is known", n)
-	}
+`), 3), overloaded.stillOver(1))
 }

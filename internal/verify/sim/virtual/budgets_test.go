@@ -1,8 +1,9 @@
 package virtual
 
 import (
-	"slices"
 	"testing"
+
+	"northmere.example/rebound/internal/verify/judge"
 
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/protocol"
@@ -31,12 +32,11 @@ func TestFeedersThatPeakInTurnKeepOneLimit(t *testing.T) {
 	eachSeed(t, 1, func(t *testing.T, seed int64) {
 		s := parse(t, twoPeaksOneLimit)
 		s.Seed = seed
-		_, result := simulate(t, s, ledger)
-		if requirePromises(t, result); len(result.GuardsFailed) > 0 {
-			t.Errorf("guards failed:\n%s", asJSON(result))
-		}
+		requireAsRecorded(t, s, everyGuard...)
 	})
 }
+
+var scopePeakPct = figure{name: "scope_peak_pct", limit: 106, luck: peakPct.luck, of: func(r *judge.Result) float64 { return *r.ScopePeakPct }}
 
 // The cut has been made, and cannot be repaid under the limit. So that is passed, but evenly and by little.
 func TestALimitThatComesDuringACutMakesNoNewPeak(t *testing.T) {
@@ -52,11 +52,7 @@ timeline:
 - {at: d1 16:01, do: protect, limit_kw_per_home: 2.25}
 `)
 		s.Seed = seed
-		_, result := simulate(t, s, ledger)
-		others := slices.ContainsFunc(result.GuardsFailed, func(guard string) bool { return guard != "scope_limit" })
-		if requirePromises(t, result); others || *result.ScopePeakPct > 106 {
-			t.Errorf("it made a peak, or left homes cold:\n%s", asJSON(result))
-		}
+		requireAsRecorded(t, s, append(guardsBut("scope_limit"), scopePeakPct)...)
 	})
 }
 
@@ -77,7 +73,7 @@ timeline: [{at: d1 12:03, do: protect, limit_kw_per_home: `+limit+`}]
 					t.Errorf("after %d minutes the list has %+v: %v", minutes, o.Limits, err)
 				}
 			})
-			if requirePromises(t, result); *result.WorstFeederReboundPct > 100 || *result.ProtectedColdPct > 5 || badness("over_limit", result) > 20 {
+			if requirePromises(t, result); *result.WorstFeederReboundPct > 100 || *result.ProtectedColdPct > 5 || *result.OverLimitPct > 20 {
 				t.Errorf("it did harm:\n%s", asJSON(result))
 			}
 		})

@@ -10,14 +10,10 @@ import (
 // See journal/bugs/deep_cold_report_off_again.md.
 func TestTheReportInDeepColdIsTrueOnSeedsThatOnceWereOff(t *testing.T) {
 	t.Parallel()
-	const wanted = 0.07
 	for _, seed := range []int64{1, 2, 9} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			_, result := simulate(t, load(t, "real-homes-cold", scenario.Options{Scale: 0.4, Seed: &seed, Until: "d1 20:12"}), ledger)
-			if off := badness("reported", result); off > wanted {
-				t.Errorf("the report was off by %.3f kW a home, want at most %g", off, wanted)
-			}
+			requireAsRecorded(t, load(t, "real-homes-cold", scenario.Options{Scale: 0.4, Seed: &seed, Until: "d1 20:12"}), reportErrorKW)
 		})
 	}
 }

@@ -19,17 +19,13 @@ func TestAFlickerInARecoveryMakesNoNewPeak(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			_, result := simulate(t, parse(t, fmt.Sprintf(`
+			requireAsRecorded(t, parse(t, fmt.Sprintf(`
 run: {start: d1 15:00}
 devices: {pct_that_keep_their_call: %d}
 grid: {limit_x_nameplate: 1.5, feeders: [{name: elm, home_mix: typical, transformers: [{count: 50, kva: 50, homes_each: 20}]}]}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.2}
-`+flicker, c.keepingPct, "19:10")+c.later), ledger)
-			requirePromises(t, result)
-			if t.Logf("the feeder reached %.0f%% of its no-event peak", *result.WorstFeederReboundPct); len(result.GuardsFailed) > 0 {
-				t.Errorf("guards failed: %q", result.Findings)
-			}
+`+flicker, c.keepingPct, "19:10")+c.later), everyGuard...)
 		})
 	}
 }

@@ -66,11 +66,7 @@ func TestAHubKeepsASetpointThatIsLoweredExactlyToItsHold(t *testing.T) {
 func TestHubsThatRebootDoNotUpsetTheReportOfARoughNight(t *testing.T) {
 	t.Parallel()
 	options := scenario.Options{Scale: 0.35, Until: "d1 20:10", Seed: new(int64(7001))}
-	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(scenarioText(t, "rough-night")+behindHubs), "", options)), ledger)
-	requirePromises(t, result)
-	if got := badness("reported", result); got > 0.07 {
-		t.Errorf("the report was off by %.3f kW a home, want at most 0.07", got)
-	}
+	requireAsRecorded(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(scenarioText(t, "rough-night")+behindHubs), "", options)), reportErrorKW)
 }
 
 // This seed once added overload to two transformers: see journal/bugs/deep_cold_behind_hubs_adds_overload.md.
@@ -80,11 +76,7 @@ func TestDeepColdBehindHubsAddsNoOverload(t *testing.T) {
 		t.Skip("it takes over a minute on one core; give -kinds")
 	}
 	text, options := scenarioText(t, "real-homes-cold")+behindHubs, scenario.Options{Scale: 0.4, Seed: new(int64(41))}
-	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), ledger)
-	requirePromises(t, result)
-	if got := result.AddedOverloadTransformers; got > 1 {
-		t.Errorf("it adds overload to %d transformers, and the guard allows one", got)
-	}
+	requireAsRecorded(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), guard("added_overload"))
 }
 
 // This is expected to fail: see journal/bugs/hubs_give_under_half_a_kw.md.

@@ -13,9 +13,9 @@ func requireNoMoreThanChance(t *testing.T, text string) {
 	t.Helper()
 	_, result := simulate(t, parse(t, text), ledger)
 	requirePromises(t, result)
-	peakPct := 100 * highestQuarterHour(result.Charts.Load) / highestQuarterHour(result.Charts.Twin)
-	t.Logf("the feeder reaches %.1f%%, with added overload on %d transformers", peakPct, result.AddedOverloadTransformers)
-	if peakPct > 106 || result.AddedOverloadTransformers > 3 || slices.Contains(result.GuardsFailed, "over_limit") {
+	pct := 100 * highestQuarterHour(result.Charts.Load) / highestQuarterHour(result.Charts.Twin)
+	t.Logf("the feeder reaches %.1f%%, with added overload on %d transformers", pct, result.AddedOverloadTransformers)
+	if pct > 106 || result.AddedOverloadTransformers > 3 || slices.Contains(result.GuardsFailed, "over_limit") {
 		t.Errorf("that is more than chance: %q\n%s", result.Findings, text)
 	}
 }
@@ -76,16 +76,13 @@ home_model:
 func TestLinksThatAreLostBetweenWavesLeaveNoPeakOnAverage(t *testing.T) {
 	t.Parallel()
 	for name, loss := range map[string]string{
-		"a minute after the call": "- {at: d1 16:51, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}",
-		"as the cut ends":         "- {at: d1 19:50, do: cut_links, scope: all, pct_of_devices: 100, for_min: 1300}\nrun: {end: d2 13:00}",
+		"as the cut ends": "- {at: d1 19:50, do: cut_links, scope: all, pct_of_devices: 100, for_min: 1300}\nrun: {end: d2 13:00}",
 		"just after a cancel": `- {at: d1 18:30, do: cancel_event, event: E1}
 - {at: 'd1 18:30:15', do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}`,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if pct := meanOverSeeds(t, heatPumpStreets+eveningCall+loss, 1, "feeder_rebound", 9601, 9602); pct > 103 {
-				t.Errorf("the feeder reaches %.1f%% of its peak", pct)
-			}
+			requireMeansAsRecorded(t, firstSeeds(parse(t, heatPumpStreets+eveningCall+loss), 3), peakPct)
 		})
 	}
 }

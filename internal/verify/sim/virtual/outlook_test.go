@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"os"
 	"testing"
@@ -108,19 +109,30 @@ grid:
 	return *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW
 }
 
-func TestOnAColdMorningSixtyHomesGetAsMuchForOneHourAsForTwo(t *testing.T) {
-	short.Skip(t)
-	t.Parallel()
-	if short, long := coldMorning(t, "7", "3", -18); short < long || long == 0 {
-		t.Errorf("one hour gets %.0f kW, and two get %.0f", short, long)
-	}
-}
-
-// This is expected to fail: see journal/bugs/cold_morning_hour_gets_less.md. Once that is mended, assert the opposite.
+// No hour may be refused, and in all they must get about as much as two hours do. That some get less is expected
+// to fail: see journal/bugs/cold_morning_hour_gets_less.md.
 func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	if short, long := coldMorning(t, "9", "12", -16); short >= long {
-		t.Errorf("the fault is mended: one hour gets %.0f kW, and two get %.0f", short, long)
+	const seeds = 16
+	muchLess := 0
+	for streets, outdoorC := range map[string]float64{"3": -18, "12": -16} {
+		var hours, twoHours float64
+		for seed := range seeds {
+			short, long := coldMorning(t, fmt.Sprint(seed+1), streets, outdoorC)
+			if short == 0 || long == 0 {
+				t.Errorf("%s streets, seed %d: one hour gets %.0f kW, and two get %.0f", streets, seed+1, short, long)
+			} else if short < 0.8*long {
+				muchLess++
+			}
+			hours, twoHours = hours+short, twoHours+long
+		}
+		// The ratio is known to be about 1, with a standard error of 0.1.
+		if t.Logf("%s streets get %.0f kW for an hour, and %.0f for two", streets, hours/seeds, twoHours/seeds); hours < 0.7*twoHours {
+			t.Error("that is worse than is known")
+		}
+	}
+	if t.Logf("%d offers of %d get a fifth less", muchLess, 2*seeds); muchLess == 0 {
+		t.Error("the fault is mended: require that, and close the bug")
 	}
 }

@@ -16,10 +16,6 @@ extends: two-peaks.yaml
 run: {start: d1 15:00, end: d1 17:01}
 timeline: [{at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_min: 60, ask_kw_per_home: 0.4}]
 `
-	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, scenario.Options{})), ledger)
-	if used := result.AllowanceUsed["overshoot"]; used <= 1 {
-		t.Errorf("it uses %.2f of the guard's allowance: try twenty seeds, and close the bug if they pass", used)
-	} else {
-		t.Logf("it uses %.2f of the guard's allowance", used)
-	}
+	s := must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, scenario.Options{}))
+	requireMeansAsRecorded(t, firstSeeds(s, 3), guard("overshoot").stillOver(1))
 }

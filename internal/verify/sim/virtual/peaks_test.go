@@ -1,7 +1,6 @@
 package virtual
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +9,7 @@ import (
 
 func TestAnAmendedEventDeliversEachStepThoughHomesHoldTheOldPlans(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	result := requireAsRecorded(t, parse(t, `
 run: {start: d1 15:30, end: d1 19:30}
 grid:
   limit_x_nameplate: 1.3
@@ -19,11 +18,8 @@ timeline:
 - {at: d1 15:40, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.5}
 - {at: d1 16:00, do: call_event, event: E2, replaces: E1, start: d1 18:00, duration_min: 120, ask_kw_per_home: 1.5}
 - {at: d1 17:00, do: call_event, event: E3, replaces: E2, start: d1 17:10, shape: [{for_min: 60, ask_kw_per_home: 0.5}, {for_min: 60, ask_kw_per_home: 0.8}]}
-`), ledger)
-	requirePromises(t, result)
-	// Its shallow step is overshot: see journal/bugs/cuts_overshoot_their_asks.md.
-	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "overshoot" })
-	if e := result.Events; len(failed) > 0 || e[1].Admitted < 0.9*e[0].Admitted || e[2].Status != "admitted" || *e[2].Firm < 0.9*e[2].Admitted {
+`), everyGuard...)
+	if e := result.Events; e[1].Admitted < 0.9*e[0].Admitted || e[2].Status != "admitted" || *e[2].Firm < 0.9*e[2].Admitted {
 		t.Errorf("%s\n%s", asJSON(result), strings.Join(result.Findings, "\n"))
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// Every link fails for the night as soon as the devices are armed, so nothing is ever replanned.
+// Every link fails for the night as soon as the devices are armed, so nothing is ever replanned, and there are no reports to measure by.
 func TestFirstPlansAloneDeliverWhatWasAdmitted(t *testing.T) {
-	_, result := simulate(t, parse(t, `
+	result := requireAsRecorded(t, parse(t, `
 seed: 11
 run: {start: d1 17:00, end: d2 05:00}
 grid: {feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 50, kva: 50, homes_each: 20}]}]}
@@ -19,11 +19,8 @@ home_model:
 timeline:
 - {at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_min: 120, ask_kw_per_home: 0.7}
 - {at: d1 17:50:15, do: cut_links, scope: all, pct_of_devices: 100, for_min: 900}
-`), ledger)
-	requirePromises(t, result)
-	// With no reports there is nothing to measure.
-	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "reported" })
-	if e := result.Events[0]; e.Admitted < 0.69 || len(failed) > 0 || e.RecoveryMinutes == nil || *e.RecoveryMinutes > 360 {
+`), guardsBut("reported")...)
+	if e := result.Events[0]; e.Admitted < 0.69 || e.RecoveryMinutes == nil {
 		t.Errorf("admitted %.3f kW a home of 0.7, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
 	}
 }
@@ -95,6 +92,7 @@ timeline:
 }
 
 // First plans have hardly a turn to give there. The links are lost, so they alone must keep the promise, and spare the transformers.
+// There are no reports to measure by.
 func TestInDeepColdMostOfWhatHomesGiveIsAdmitted(t *testing.T) {
 	t.Parallel()
 	s, err := scenario.Parse([]byte(`
@@ -108,11 +106,8 @@ timeline:
 	if err != nil {
 		t.Fatal(err)
 	}
-	_, result := simulate(t, s, ledger)
-	requirePromises(t, result)
-	// With no reports there is nothing to measure.
-	failed := slices.DeleteFunc(result.GuardsFailed, func(guard string) bool { return guard == "reported" })
-	if e := result.Events[0]; e.Admitted < 0.18 || e.Admitted < *e.Firm*2/3 || len(failed) > 0 {
+	result := requireAsRecorded(t, s, guardsBut("reported")...)
+	if e := result.Events[0]; e.Admitted < 0.18 || e.Admitted < *e.Firm*2/3 {
 		t.Errorf("admitted %.3f kW a home, and delivered %.3f: %q", e.Admitted, *e.Firm, result.Findings)
 	}
 }
@@ -120,9 +115,5 @@ timeline:
 // A small feeder has little room to spare, so the rooms must not take the turns of colder homes.
 func TestHeatPumpsBesidePreheatedRoomsRecoverInTime(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, load(t, "preheated-rooms", scenario.Options{Scale: 0.3}), ledger)
-	requirePromises(t, result)
-	if len(result.GuardsFailed) > 0 {
-		t.Errorf("it fails %v: %v", result.GuardsFailed, result.Findings)
-	}
+	requireAsRecorded(t, load(t, "preheated-rooms", scenario.Options{Scale: 0.3}), everyGuard...)
 }

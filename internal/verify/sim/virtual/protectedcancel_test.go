@@ -8,7 +8,7 @@ import (
 // Homes that were warmed for the cut rest together, and then all call.
 func TestACancelUnderProtectionKeepsTheFeedersPeak(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	requireAsRecorded(t, parse(t, `
 run: {start: d1 13:00, end: d2 02:00}
 grid:
   limit_x_nameplate: 1.3
@@ -18,10 +18,7 @@ timeline:
 - {at: d1 13:01, do: protect}
 - {at: d1 13:20, do: call_event, event: E1, start: d1 18:00, duration_min: 180, ask_kw_per_home: 2.5}
 - {at: d1 17:30, do: cancel_event, event: E1}
-`), ledger)
-	if requirePromises(t, result); len(result.GuardsFailed) > 0 {
-		t.Errorf("it fails %v, and the feeder reached %.1f%%", result.GuardsFailed, *result.WorstFeederReboundPct)
-	}
+`), everyGuard...)
 }
 
 // A home that cannot hear a cancel keeps the cut that it holds. Its neighbours must not pay for that, and it must be warmed once it is back.

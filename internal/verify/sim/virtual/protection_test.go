@@ -12,7 +12,7 @@ import (
 // Houses that learned nothing under their turns were taken to be in a wind once the cut began.
 func TestAnEventOnTopOfANewOrderPassesItsGuards(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	requireAsRecorded(t, parse(t, `
 seed: 1
 run: {end: d2 00:30}
 weather:
@@ -22,10 +22,7 @@ grid: {limit_x_nameplate: 1.3, feeders: [{name: uplands, home_mix: typical, tran
 timeline:
 - {at: d1 16:05, do: protect, operator: day-shift, scope: all}
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
-`), ledger)
-	if requirePromises(t, result); len(result.GuardsFailed) > 0 {
-		t.Errorf("it fails %v", result.GuardsFailed)
-	}
+`), everyGuard...)
 }
 
 // Turns keep the load level, and what was left of the heaters' steps had sound meters read as a third of the truth.
@@ -56,8 +53,8 @@ timeline:
 - {at: d1 13:20, do: call_event, event: E1, start: d1 18:00, duration_min: 180, ask_kw_per_home: 2.5}
 - {at: d1 17:30, do: cancel_event, event: E1}
 `), ledger)
-	if requirePromises(t, result); badness("over_limit", result) > 10 || result.AddedOverloadTransformers > 0 {
-		t.Errorf("%.0f%% of the twins' time over the limit, and added overload on %d", badness("over_limit", result), result.AddedOverloadTransformers)
+	if requirePromises(t, result); *result.OverLimitPct > 10 || result.AddedOverloadTransformers > 0 {
+		t.Errorf("%.0f%% of the twins' time over the limit, and added overload on %d", *result.OverLimitPct, result.AddedOverloadTransformers)
 	}
 }
 

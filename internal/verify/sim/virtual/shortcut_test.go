@@ -14,7 +14,7 @@ import (
 
 func TestAnHourOnAColdMorningIsNotRefusedForItsPreheating(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	result := requireAsRecorded(t, parse(t, `
 seed: 7702
 run: {start: d1 18:00, end: d2 19:00}
 weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -16}, {at: d3 06:30, c: -16}]}}
@@ -23,8 +23,7 @@ grid:
   feeders: [{name: oak, home_mix: new_build, transformers: [{count: 12, kva: 50, homes_each: 20}]}]
 timeline:
 - {at: d1 20:00, do: call_event, event: E1, operator: ana, scope: all, start: d2 06:00, duration_min: 60, ask_kw_per_home: 2.0}
-`), ledger)
-	expectKnownFailures(t, "cold-morning-hour", result)
+`), everyGuard...)
 	if e := result.Events[0]; e.Admitted < 0.5 || *e.Firm < e.Admitted {
 		t.Errorf("%.2f kW a home were admitted: %+v", e.Admitted, e)
 	}

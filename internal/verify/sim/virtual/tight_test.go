@@ -1,32 +1,30 @@
 package virtual
 
 import (
-	"slices"
 	"testing"
 )
 
 // With no event these transformers are at their limits all evening, and a few kW under them at night.
 func TestTransformersWithNoRoomForTurnsStillGiveInDeepCold(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	result := requireAsRecorded(t, parse(t, `
 weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -24}]}}
 grid:
   limit_x_nameplate: 1.2
   feeders: [{name: oak, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
-`), ledger)
-	requirePromises(t, result)
+`), everyGuard...)
 	e := result.Events[0]
 	t.Logf("%.2f kW a home are admitted, and the mean is %.2f", e.Admitted, *e.Mean)
-	if e.Admitted < 0.33 || *e.Mean < e.Admitted || len(result.GuardsFailed) > 0 {
-		t.Errorf("it gives %.2f kW a home, and fails %v", *e.Mean, result.GuardsFailed)
+	if e.Admitted < 0.33 || *e.Mean < e.Admitted {
+		t.Error("that is too little")
 	}
 }
 
 func TestASmallCutOnTheNextMorningIsNotPreheatedForAndSparesTheEveningsPeak(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	result := requireAsRecorded(t, parse(t, `
 seed: 3
 run: {start: d1 16:45, end: d2 21:00}
 grid:
@@ -35,10 +33,9 @@ grid:
 weather: {forecast_too_warm_by_c: 0.5}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, start: d2 06:09, duration_min: 90, ask_kw_per_home: 0.57}
-`), ledger)
-	requirePromises(t, result)
-	if mean := *result.Events[0].Mean; mean > 0.8 || slices.Contains(result.GuardsFailed, "feeder_rebound") {
-		t.Errorf("it gives %.2f kW a home, and the feeder reaches %.1f%% of its peak", mean, *result.WorstFeederReboundPct)
+`), guard("feeder_rebound"))
+	if mean := *result.Events[0].Mean; mean > 0.8 {
+		t.Errorf("it gives %.2f kW a home", mean)
 	}
 }
 
@@ -54,17 +51,10 @@ timeline:
 // Held under the morning's peak, this recovery ended on top of the evening's.
 func TestACutOnTheNextMorningMakesNoNewPeak(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), ledger)
-	requirePromises(t, result)
-	if slices.Contains(result.GuardsFailed, "feeder_rebound") {
-		t.Errorf("the feeder reaches %.1f%% of its peak", *result.WorstFeederReboundPct)
-	}
+	requireAsRecorded(t, parse(t, "seed: 516\nrun: {start: d1 16:45, end: d2 22:00}"+morningCut), guard("feeder_rebound"))
 }
 
 func TestAMorningCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), ledger)
-	if requirePromises(t, result); slices.Contains(result.GuardsFailed, "feeder_rebound") {
-		t.Errorf("the feeder reaches %.1f%% of its peak", badness("feeder_rebound", result))
-	}
+	requireAsRecorded(t, parse(t, "seed: 3\nrun: {start: d1 16:45, end: d2 18:00}"+morningCut), guard("feeder_rebound"))
 }

@@ -2,7 +2,6 @@ package virtual
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 )
 
@@ -28,10 +27,9 @@ timeline:
 		for _, pct := range []int{100, 50} {
 			t.Run(fmt.Sprint(name, " ", pct), func(t *testing.T) {
 				t.Parallel()
-				_, result := simulate(t, parse(t, fmt.Sprintf(evening, pct, c.transformers, c.ending)), ledger)
-				requirePromises(t, result)
-				if len(result.GuardsFailed) > 0 || len(result.NotRun) > 0 || len(result.TooSmall) > 0 {
-					t.Errorf("guards failed: %q; not run: %q; not judged: %q\n%s", result.GuardsFailed, result.NotRun, result.TooSmall, strings.Join(result.Findings, "\n"))
+				result := requireAsRecorded(t, parse(t, fmt.Sprintf(evening, pct, c.transformers, c.ending)), everyGuard...)
+				if len(result.NotRun) > 0 || len(result.TooSmall) > 0 {
+					t.Errorf("not run: %q; not judged: %q", result.NotRun, result.TooSmall)
 				}
 				if firm := result.Events[0].Firm; c.ending == "" && *firm < 0.5 {
 					t.Errorf("%.3f firm kW a home, want 0.5 or more", *firm)

@@ -1,16 +1,11 @@
 package virtual
 
-import (
-	"fmt"
-	"testing"
-)
+import "testing"
 
-// This is expected to fail: see journal/bugs/frosting_heat_pumps_misreported.md.
-func TestTheReportOfFrostingHeatPumpsIsKnownToBeOffOnSomeSeeds(t *testing.T) {
+// Expected to fail: see journal/bugs/frosting_heat_pumps_misreported.md.
+func TestTheReportOfFrostingHeatPumpsIsStillOff(t *testing.T) {
 	t.Parallel()
-	for seed := 9401; seed <= 9404; seed++ {
-		_, result := simulate(t, parse(t, fmt.Sprintf(`
-seed: %d
+	requireMeansAsRecorded(t, firstSeeds(parse(t, `
 run: {end: d1 20:15}
 grid: {limit_x_nameplate: 1.3, feeders: [{name: yew, home_mix: weak, transformers: [{count: 60, kva: 50, homes_each: 20}]}]}
 home_mixes_pct: {weak: {frosting: 80, gas_thermostat: 20}}
@@ -23,13 +18,5 @@ home_types:
     defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
-`, seed)), ledger)
-		switch got := badness("reported", result); {
-		case got > 0.12:
-			t.Fatalf("the report was off by %.3f kW a home, which is worse than is known", got)
-		case got > 0.07:
-			return
-		}
-	}
-	t.Error("the report is true on four seeds. If it is mended, require that here")
+`), 3), reportErrorKW.stillOver(0.04))
 }

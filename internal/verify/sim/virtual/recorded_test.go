@@ -1,0 +1,232 @@
+package virtual
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"maps"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+	"northmere.example/rebound/internal/verify/sim/world"
+)
+
+// Any change to the planner deals a run's luck afresh, so a figure that is near its limit may pass it by chance.
+// These tests therefore pair each figure with a record of the same seeds. docs/simulator.md gives the rule.
+
+var recording = flag.Bool("record", false, "write the figures of the tests that are run to "+recordFile)
+
+const (
+	recordFile = "testdata/recorded.json"
+	// A mean may pass its record by so many standard errors of luck.
+	luckAllowed = 3
+)
+
+// The first deal is always played. If that leaves doubt, the rest are too, and the mean of them all decides.
+// A record has deals of its own, so that no change can be fitted to their luck.
+var testedDeals, recordedDeals = []int{0, 2, 3, 4}, []int{1, 5, 6, 7}
+
+// recordBook holds each test's figures, as means over its seeds.
+type recordBook map[string]map[string]float64
+
+var recordLock sync.Mutex
+
+func readRecord(t *testing.T) (book recordBook) {
+	recordLock.Lock()
+	defer recordLock.Unlock()
+	return readRecordLocked(t)
+}
+
+func readRecordLocked(t *testing.T) (book recordBook) {
+	if err := json.Unmarshal(must[[]byte](t)(os.ReadFile(recordFile)), &book); err != nil {
+		t.Fatal(err)
+	}
+	return book
+}
+
+// writeRecord keeps each test on a line of its own, so that changes read well and merge.
+func writeRecord(t *testing.T, figures map[string]float64) {
+	recordLock.Lock()
+	defer recordLock.Unlock()
+	book := readRecordLocked(t)
+	book[t.Name()] = figures
+	var lines []string
+	for _, name := range slices.Sorted(maps.Keys(book)) {
+		lines = append(lines, fmt.Sprintf("%q: %s", name, must[[]byte](t)(json.Marshal(book[name]))))
+	}
+	if err := os.WriteFile(recordFile, []byte("{\n"+strings.Join(lines, ",\n")+"\n}\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// onSeeds returns a scenario on each of some seeds.
+func onSeeds(s *scenario.Scenario, seeds ...int64) (runs []*scenario.Scenario) {
+	for _, seed := range seeds {
+		run := *s
+		run.Seed = seed
+		runs = append(runs, &run)
+	}
+	return runs
+}
+
+func firstSeeds(s *scenario.Scenario, count int64) (runs []*scenario.Scenario) {
+	for seed := range count {
+		runs = append(runs, onSeeds(s, seed+1)...)
+	}
+	return runs
+}
+
+// playDeals plays each scenario on each deal. Every run must keep the promises.
+func playDeals(t *testing.T, runs []*scenario.Scenario, deals ...int) []*judge.Result {
+	t.Helper()
+	type play struct {
+		scenario scenario.Scenario
+		result   *judge.Result
+		err      error
+	}
+	var plays []*play
+	for _, deal := range deals {
+		for _, s := range runs {
+			p := &play{scenario: *s}
+			p.scenario.Links.Deal = deal
+			plays = append(plays, p)
+		}
+	}
+	inParallel(plays, func(p *play) { _, p.result, p.err = Run(t.Context(), world.New(&p.scenario), ledger) })
+	var results []*judge.Result
+	for _, p := range plays {
+		if p.err != nil {
+			t.Fatal(p.err)
+		}
+		requirePromises(t, p.result)
+		for _, guard := range p.result.GuardsFailed {
+			if _, graded := guardLuck[guard]; !graded {
+				t.Errorf("it fails %s: %q", guard, p.result.Findings)
+			}
+		}
+		results = append(results, p.result)
+	}
+	return results
+}
+
+// figure is a number that a test holds down.
+type figure struct {
+	name string
+	// limit is what is wanted of it. luck is its standard deviation over the deals of one seed.
+	limit, luck float64
+	// open means that it is over its limit by an open bug, which is mended once it is not.
+	open bool
+	of   func(*judge.Result) float64
+}
+
+// stillOver returns the figure of an open bug, whose mean is expected to stay over what is wanted.
+func (f figure) stillOver(wanted float64) figure {
+	f.limit, f.open = wanted, true
+	return f
+}
+
+func (f figure) mean(results []*judge.Result) (mean float64) {
+	for _, r := range results {
+		mean += f.of(r) / float64(len(results))
+	}
+	return math.Round(1000*mean) / 1000
+}
+
+// fault says what is wrong with a mean over some seeds, if anything is.
+func (f figure) fault(mean, recorded float64, seeds int) string {
+	switch most := max(f.limit, recorded+luckAllowed*f.luck/math.Sqrt(float64(seeds))); {
+	case mean > most:
+		return fmt.Sprintf("%s is %g. Its record is %g, and it may be %.3f", f.name, mean, recorded, most)
+	case f.open && mean <= f.limit:
+		return fmt.Sprintf("%s is %g, which is within %g: try twenty seeds, and close the bug if they pass", f.name, mean, f.limit)
+	}
+	return ""
+}
+
+// requireAsRecorded plays a scenario, and requires each figure to be within its limit, or else no worse than its record.
+func requireAsRecorded(t *testing.T, s *scenario.Scenario, figures ...figure) *judge.Result {
+	t.Helper()
+	return requireMeansAsRecorded(t, []*scenario.Scenario{s}, figures...)[0]
+}
+
+// requireMeansAsRecorded does the same for means over several seeds. It returns the results of the first deal.
+func requireMeansAsRecorded(t *testing.T, runs []*scenario.Scenario, figures ...figure) []*judge.Result {
+	t.Helper()
+	if *recording {
+		return makeRecord(t, runs, figures)
+	}
+	results := playDeals(t, runs, testedDeals[0])
+	recorded := readRecord(t)[t.Name()] // with none, each figure is held to its limit
+	var doubted []figure
+	for _, f := range figures {
+		if mean := f.mean(results); mean != 0 || recorded[f.name] != 0 {
+			t.Logf("%s is %g, and its record %g", f.name, mean, recorded[f.name])
+		}
+		if f.fault(f.mean(results), recorded[f.name], len(runs)) != "" {
+			doubted = append(doubted, f)
+		}
+	}
+	if len(doubted) > 0 {
+		all := slices.Concat(results, playDeals(t, runs, testedDeals[1:]...))
+		for _, f := range doubted {
+			if fault := f.fault(f.mean(all), recorded[f.name], len(runs)); fault != "" {
+				t.Errorf("over four deals, %s\n%s", fault, strings.Join(results[0].Findings, "\n"))
+			} else {
+				t.Logf("over four deals, %s is %g", f.name, f.mean(all))
+			}
+		}
+	}
+	return results
+}
+
+// makeRecord plays more deals if a figure is over its limit by what may be luck, since the record would excuse that for good.
+func makeRecord(t *testing.T, runs []*scenario.Scenario, figures []figure) []*judge.Result {
+	t.Helper()
+	results := playDeals(t, runs, recordedDeals[0])
+	if slices.ContainsFunc(figures, func(f figure) bool {
+		over := f.mean(results) - f.limit
+		return !f.open && over > 0 && over < 2*luckAllowed*f.luck
+	}) {
+		results = append(results, playDeals(t, runs, recordedDeals[1:]...)...)
+	}
+	means := map[string]float64{}
+	for _, f := range figures {
+		if mean := f.mean(results); mean != 0 {
+			means[f.name] = mean
+		}
+		if f.open && f.mean(results) <= f.limit {
+			t.Error(f.fault(f.mean(results), f.limit, len(runs)))
+		}
+	}
+	writeRecord(t, means)
+	return results[:len(runs)]
+}
+
+func TestAFigureMayPassItsLimitOnlyByTheLuckOfItsRecord(t *testing.T) {
+	peak := figure{limit: 103, luck: 1}
+	for name, c := range map[string]struct {
+		figure         figure
+		mean, recorded float64
+		seeds          int
+		passes         bool
+	}{
+		"far worse, but within its limit": {peak, 103, 90, 1, true},
+		"past its limit":                  {peak, 103.1, 100, 1, false},
+		"unlucky":                         {peak, 104.9, 102, 1, true},
+		"worse than luck":                 {peak, 105.1, 102, 1, false},
+		"worse than the luck of nine":     {peak, 103.1, 102, 9, false},
+		"an open bug":                     {peak.stillOver(103), 104, 110, 1, true},
+		"one that has grown":              {peak.stillOver(103), 114, 110, 1, false},
+		"one that is mended":              {peak.stillOver(103), 103, 110, 1, false},
+	} {
+		if fault := c.figure.fault(c.mean, c.recorded, c.seeds); (fault == "") != c.passes {
+			t.Errorf("%s: got %q", name, fault)
+		}
+	}
+}
