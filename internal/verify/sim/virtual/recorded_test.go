@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
 )
@@ -85,6 +86,7 @@ func firstSeeds(s *scenario.Scenario, count int64) (runs []*scenario.Scenario) {
 // playDeals plays each scenario on each deal. Every run must keep the promises.
 func playDeals(t *testing.T, runs []*scenario.Scenario, deals ...int) []*judge.Result {
 	t.Helper()
+	short.Skip(t)
 	type play struct {
 		scenario scenario.Scenario
 		result   *judge.Result
