@@ -27,7 +27,7 @@ type Call struct {
 
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
 
-	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The firm kW of the preview that was confirmed. No more is admitted. The event is refused if it would give less by over 1% and 0.5 kW, or more by over a tenth and 5 kW."`
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The firm kW of the preview that was confirmed. No more is admitted. The event is refused if it would give less by over 1%, or more by over a tenth and 5 kW."`
 }
 
 // AsShown reports whether a figure is close to the one that an operator confirmed, if they confirmed any.
@@ -35,9 +35,9 @@ func AsShown(shownKW *float64, kw float64) bool {
 	return shownKW == nil || math.Abs(kw-*shownKW) <= *shownKW/10+5
 }
 
-// KeepsShown is AsShown, but allows a lower figure only for rounding.
+// KeepsShown is AsShown, but demands 99% of the figure.
 func KeepsShown(shownKW *float64, kw float64) bool {
-	return shownKW == nil || AsShown(shownKW, kw) && kw >= *shownKW*0.99-0.5
+	return shownKW == nil || AsShown(shownKW, kw) && kw >= *shownKW*0.99
 }
 
 // Decision is the answer to a call.
@@ -137,7 +137,7 @@ type Shortfall struct {
 	At         time.Time `json:"at" doc:"The minute that falls shortest, which the two figures are for."`
 	AdmittedKW float64   `json:"admitted_kw"`
 	ExpectedKW float64   `json:"expected_kw"`
-	Causes     []string  `json:"causes" doc:"Stable codes: homes_withdrawn, derated, frozen, shed, programme_limit, devices_unavailable or forecast."`
+	Causes     []string  `json:"causes" doc:"Stable codes: homes_withdrawn, derated, feeder_limit, frozen, shed, programme_limit, devices_unavailable or forecast."`
 	Reason     string    `json:"reason" doc:"The same in one sentence."`
 }
 
@@ -145,6 +145,7 @@ type Shortfall struct {
 const (
 	CauseWithdrawn   = "homes_withdrawn"
 	CauseDerated     = "derated"
+	CauseFeederLimit = "feeder_limit"
 	CauseFrozen      = "frozen"
 	CauseShed        = "shed"
 	CauseUnavailable = "devices_unavailable"
@@ -186,6 +187,7 @@ var reasonWords = map[string]string{
 	CauseUnavailable:       "devices are silent, overridden, opted out or excluded",
 	CauseWithdrawn:         "homes have since been excluded, opted out, unenrolled or moved",
 	CauseDerated:           "transformers' limits have since been lowered",
+	CauseFeederLimit:       "the limit of a feeder or a substation has since been lowered",
 	CauseFrozen:            "new plans are frozen",
 	CauseShed:              "a transformer is being shed",
 	CauseForecast:          "the latest forecast and readings leave less to cut",
@@ -208,7 +210,7 @@ type ChangeRequest struct {
 	Amend     *Amendment `json:"amend,omitempty" doc:"Changes the start or the ask, until 3 minutes before the cut. The answer has a new event, which takes the old one's place unless it is refused."`
 	DryRun    bool       `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
 
-	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an amendment, as in a call. For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1% and 0.5 kW, or more by over a tenth and 5 kW."`
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an amendment, as in a call. For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1%, or more by over a tenth and 5 kW."`
 }
 
 // Change is an acknowledged ChangeRequest.

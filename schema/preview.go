@@ -38,6 +38,7 @@ type Offer struct {
 	FirmKW        float64        `json:"firm_kw"`
 	FirmKWPerHome float64        `json:"firm_kw_per_home"`
 	Steps         []AnsweredStep `json:"steps,omitempty" doc:"What each step of a shape would get. firm_kw is then their mean by length."`
+	MinKW         float64        `json:"min_kw,omitempty" doc:"Below this a call would be refused. An amendment may have it from its event."`
 	PlannedHomes  int            `json:"planned_homes"`
 	RecoveredBy   time.Time      `json:"recovered_by,omitzero"`
 

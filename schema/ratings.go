@@ -1,6 +1,10 @@
 package schema
 
-import "time"
+import (
+	"time"
+
+	"northmere.example/rebound/protocol"
+)
 
 // The tables of an import of ratings.
 const (
@@ -36,6 +40,17 @@ type RatingsResult struct {
 	NeedsConfirming []RowError  `json:"needs_confirming,omitempty" doc:"Why it is refused unless it is confirmed."`
 	IgnoredColumns  []string    `json:"ignored_columns,omitempty"`
 	Notes           []string    `json:"notes,omitempty"`
+
+	AtStake []CutAtStake `json:"at_stake,omitempty" doc:"Booked cuts on feeders whose rating, or whose substation's, is lowered. They may fall short, since they must recover under it. The first 100."`
+}
+
+// CutAtStake is an admitted event whose promise a change may break.
+type CutAtStake struct {
+	Event      protocol.EventID `json:"event"`
+	Name       string           `json:"name,omitempty"`
+	Start      time.Time        `json:"start"`
+	End        time.Time        `json:"end"`
+	AdmittedKW float64          `json:"admitted_kw"`
 }
 
 // LimitStep changes an order's limit at a time.

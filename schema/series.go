@@ -28,7 +28,7 @@ type Peak struct {
 	MinKWPerHome      float64   `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100"`
 	MinKW             float64   `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
 	ReboundCeilingPct float64   `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
-	ShownKW           *float64  `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"Its firm kW in the dry run that was confirmed, which binds as in a call."`
+	ShownKW           *float64  `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"Its firm kW in the dry run that was confirmed, which binds as in a call. If any peak would not get its figure, the answer is 409 and none is called."`
 }
 
 // Call returns the peak as a call with a request id.
@@ -60,6 +60,6 @@ type Amendment struct {
 	AskKWPerHome float64   `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100"`
 	AskKW        float64   `json:"ask_kw,omitempty" exclusiveMinimum:"0" maximum:"1e9"`
 	Shape        []AskStep `json:"shape,omitempty" maxItems:"48"`
-	MinKWPerHome float64   `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the change is refused. The event's own minimum lapses with a new ask."`
+	MinKWPerHome float64   `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this the change is refused. Left out, the event's own minimum stays, as far as the new ask reaches."`
 	MinKW        float64   `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
 }

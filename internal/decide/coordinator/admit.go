@@ -197,6 +197,7 @@ type Offers struct {
 	uncovered commitment.Watts
 	// These are as in a reply.
 	Parts    []owner.SupposedPart
+	Shown    []shard.Shown
 	shared   commitment.Watts
 	peersGet []commitment.Watts
 }
@@ -215,7 +216,7 @@ func Sum(replies ...*owner.Reply) (sum Offers) {
 	drag, _ := all.Drag.Peak()
 	sum.uncovered = max(0, drag-sum.Firm)
 	sum.Firm, sum.Shaped = max(0, sum.Firm-drag), sum.Shaped.Over(all.Drag)
-	sum.Parts, sum.shared, sum.peersGet = all.Parts, all.Shared, all.PeersGet
+	sum.Parts, sum.Shown, sum.shared, sum.peersGet = all.Parts, all.Shown, all.Shared, all.PeersGet
 	return sum
 }
 

@@ -95,6 +95,8 @@ type Transformer struct {
 	ID    string
 	Limit protocol.Watts
 	Meter MeterState
+	// Unkept is as in Outlook, under its own limit.
+	Unkept protocol.Watts
 	// Other is the expected load of everything but the enrolled devices, and of batteries that charge for their owners.
 	Other Blocks
 	// Heating is the part of Other that goes with the weather, as that is now.
@@ -182,6 +184,7 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	for i, t := range s.transformers {
 		view := &o.Transformers[i]
 		t.forecast(view, later, &climates[t.zone.index])
+		view.Unkept = protocol.Watts(t.protected.unkept())
 		t.addOverstated(view, &climates[t.zone.index])
 		t.allowForDoubted(view)
 		t.allowForLowMeter(view, now.Minute())

@@ -15,9 +15,9 @@ type sectionCalls struct {
 	// offering makes first plans for a call. It needs no planner, so a cancel can be planned beside it.
 	offering *Errand
 	// redone is the last event whose offer was made again, because the section had changed under it.
-	redone  protocol.EventID
-	quotes  []*quote // oldest first
-	weighed []weighed
+	redone   protocol.EventID
+	quotes   []*quote        // oldest first
+	standing []standingOffer // oldest first
 	// sounded is its answer to the latest sounding, or nil.
 	sounded *sounding
 }

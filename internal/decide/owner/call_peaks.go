@@ -26,6 +26,8 @@ func (s *section) peers(order *shard.Order) (peers []planner.Order) {
 	for i := range order.Peers {
 		if peer := &order.Peers[i]; s.owner.state.Covers(peer, s.index) {
 			planned, _ := s.order(peer)
+			// Where one peak must make up for other sections, so will the next.
+			planned.Ask = narrow(commitment.Watts(planned.Ask) * commitment.Watts(order.AskPerHome) / commitment.Watts(max(order.Asked(), 1)))
 			peers = append(peers, planned)
 		}
 	}

@@ -67,6 +67,7 @@ func (r *Reply) Add(other *Reply) {
 	r.Offer.Add(*other.Offer)
 	r.Limits, r.Rooms = append(r.Limits, other.Limits...), append(r.Rooms, other.Rooms...)
 	r.Drag, r.Shared, r.Parts = r.Drag.Plus(other.Drag), r.Shared+other.Shared, append(r.Parts, other.Parts...)
+	r.Shown = append(r.Shown, other.Shown...)
 	for i, gets := range other.PeersGet {
 		if i == len(r.PeersGet) {
 			r.PeersGet = append(r.PeersGet, 0)
@@ -88,7 +89,7 @@ func (s *section) preview(errand *Errand, r *Request, total *Reply) (work, then 
 	case len(s.members) == 0 || !o.state.Covers(order, s.index):
 		return nil, nil
 	case e != nil && e.Stage == shard.Admitted:
-		return s.previewRevision(errand, order, total)
+		return s.previewRevision(errand, r, total)
 	}
 	return s.previewCall(errand, r, total)
 }
@@ -128,7 +129,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 			total.Parts = []SupposedPart{{was.firstTransformer(), promise.Over(order.Cut()), o.unneeded(order, &offer)}}
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
-		total.Offer.Add(commitment.Offer{Margin: commitment.Watts(max(0, offer.Expected-offer.Firm)), PlannedHomes: q.homes + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
+		total.Offer.Add(commitment.Offer{Margin: commitment.Watts(max(0, offer.Expected-offer.Firm)), PlannedHomes: q.planned + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})
 		for _, p := range offer.Proposals {
 			for _, g := range p.Booking.Grants {
 				total.Offer.RecoveredBy = max(total.Offer.RecoveredBy, g.Plan.End())

@@ -201,26 +201,16 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, new(Request))
 	}
 	promise := &shard.Promise{Order: e.Order}
+	promise.Order.Shown = nil // every section's booking would carry all the others'
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
 		return s.replan(errand, from, promise)
 	}
-	planned, _ := s.order(&e.Order)
-	problem, orders, crew := s.problemFor(errand, planned), s.admitted(0), s.planner
+	x, orders, crew := s.extend(errand, &e.Order, true), s.admitted(0), s.planner
 	promise.Away = s.manyAway()
-	var offer planner.Offer
 	var proposals []planner.Proposal
-	work = func() {
-		offer = planner.Propose(problem, planned)
-		if i := slices.IndexFunc(orders, func(order planner.Order) bool { return order.Event == planned.Event }); i >= 0 {
-			if orders[i].Promised = offer.Firm; offer.Capped {
-				orders[i].Ask = offer.Firm
-			}
-		}
-		problem.Asks = orders
-		proposals = planner.Solve(problem, crew).Proposals
-	}
+	work = func() { proposals = planner.Solve(x.propose(orders), crew).Proposals }
 	return work, func() {
-		if !s.pledge(promise, &offer) {
+		if !s.pledge(promise, &x.offer) {
 			proposals, s.urgent = nil, true
 			crew.Retry()
 		}

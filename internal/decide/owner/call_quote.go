@@ -12,7 +12,7 @@ import (
 )
 
 // A section keeps its latest offers with their plans. A call that was confirmed on a preview then gets the
-// preview's own figure with no planning, and a raise plans again only the sections that can give more, without sizing them again.
+// preview's own plans, and a raise plans again only the sections that can give more.
 const (
 	// quoteLife leaves a quote's plans at least a minute in which to be adopted.
 	quoteLife = protocol.OneMinute
@@ -24,15 +24,13 @@ const (
 
 // quote is an offer, and what it rests on.
 type quote struct {
+	enquiry
 	from     *footing
 	asked    planner.Order
 	admitted []planner.Order
-	// away counts the homes that were out of touch, and forecasts is the owner's count.
-	away, forecasts int
-	offer           planner.Offer
-	limits          []planner.Limit
-	// homes counts those to which it gives a plan.
-	homes int
+	offer    planner.Offer
+	// planned counts the homes to which it gives a plan.
+	planned int
 	// outlook is a sounding's forecast, until outlookLife is over.
 	outlook *forecast.Outlook
 }
@@ -48,32 +46,29 @@ func (s foreseen) Outlook() *forecast.Outlook { return s.outlook }
 
 // quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
 func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote, func()) {
-	away, homes := s.away()
 	supposed := s.suppose(r.Supposed)
-	q := &quote{from: s.footing(), asked: asked, admitted: append(s.beside(asked), supposed.orders...), away: away, forecasts: s.owner.forecasts}
-	q.from.urgent, q.limits = true, s.protectingLimits()
-	var sized *quote
+	q := &quote{from: s.footing(), asked: asked, admitted: append(s.beside(asked), supposed.orders...)}
+	q.from.urgent = true
+	q.enquiry = s.enquire(asked, q.admitted, r.Quoted)
+	var sounded *quote
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
-		same := r.Quoted && old.forecasts == q.forecasts && 100*(away-old.away) <= homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.limits, q.limits)
-		same = same && slices.EqualFunc(old.from.transformers, q.from.transformers, func(a, b standing) bool { return a.basis == b.basis })
+		same := r.Quoted && 100*(q.away-old.away) <= q.homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.ground, q.ground)
 		if !same || s.owner.elapsed(old.from.at, quoteLife) {
 			continue
 		}
 		if old.answers(asked) && (r.Sounding || !old.offer.Unplanned) && s.fits(old.asked, old.from, old.offer.Proposals) {
 			return old, nil
 		}
-		if sized == nil && old.sizes(asked) && s.standsOn(old.from) && 100*(old.away-away) <= homes {
-			sized = old
+		if old.outlook != nil && s.standsOn(old.from) && old.from.at.Minute() == q.from.at.Minute() {
+			sounded = old
 		}
 	}
 	problem := s.problem(errand, slices.Clone(q.admitted))
 	supposed.Section = problem.Section
 	problem.Section = supposed
-	if problem.Lately = s.lately(asked); sized != nil {
-		if problem.Sized = sized.offer.Sizing; sized.outlook != nil && sized.from.at.Minute() == q.from.at.Minute() {
-			problem.Section = foreseen{problem.Section, sized.outlook}
-		}
+	if problem.Sized = q.standing.sizing; sounded != nil {
+		problem.Section = foreseen{problem.Section, sounded.outlook}
 	}
 	if problem = problem.Snapshot(asked); r.Sounding {
 		problem.Sounding, q.outlook = true, problem.Section.Outlook()
@@ -85,7 +80,7 @@ func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote
 			q.offer.Load = planner.Propose(problem, idle).Load
 		}
 		for _, p := range q.offer.Proposals {
-			q.homes += plannedHomes(problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Homes, p.Booking.Grants)
+			q.planned += plannedHomes(problem.Section.(*planner.Snapshot).Transformers[p.Transformer].Homes, p.Booking.Grants)
 		}
 	}
 }
@@ -96,13 +91,6 @@ func (q *quote) answers(asked planner.Order) bool {
 		asked.Ask = min(asked.Ask, q.asked.Ask) // a shape rises with it, and is planned again
 	}
 	return reflect.DeepEqual(q.asked, asked)
-}
-
-// sizes reports whether the quote is for an order that differs only in how much it asks, or in wanting plans. A shape's steps bear on the capacity.
-func (q *quote) sizes(asked planner.Order) bool {
-	differs := asked.Ask != q.asked.Ask || q.offer.Unplanned
-	asked.Ask = q.asked.Ask
-	return differs && reflect.DeepEqual(q.asked, asked)
 }
 
 // offerTo returns the offer as it answers an order. Its plans are still the quote's.
@@ -117,7 +105,7 @@ func (q *quote) offerTo(asked planner.Order) planner.Offer {
 
 // keep makes a quote the section's newest.
 func (s *section) keep(q *quote) {
-	s.remember(q)
+	s.stand(&q.enquiry, q.offer.Sizing)
 	s.quotes = append(slices.DeleteFunc(s.quotes, func(old *quote) bool { return reflect.DeepEqual(old.asked, q.asked) }), q)
 	s.quotes = slices.Delete(s.quotes, 0, max(0, len(s.quotes)-quotesKept))
 }

@@ -73,40 +73,35 @@ func (s *section) outlived(e *shard.Event) bool {
 }
 
 // previewRevision works out what catchUp would do if an admitted event were changed to order.
-func (s *section) previewRevision(errand *Errand, order *shard.Order, total *Reply) (work, then func()) {
-	o, members := s.owner, slices.Clone(s.members)
+func (s *section) previewRevision(errand *Errand, r *Request, total *Reply) (work, then func()) {
+	o, order, members := s.owner, r.Preview, slices.Clone(s.members)
 	now, orders := o.now, s.admitted(order.Event)
 	revised, _ := s.order(order)
-	added := o.state.Unanswered(order, s.index)
-	problem, extends := s.problem(errand, s.admitted(order.Event)), !added.Empty()
 	if order.Start < order.End {
 		orders = append(orders, revised)
 	}
-	if !extends {
-		replan := s.replanProblem(errand, orders, o.state.Supposing(order))
-		orders, problem.Recovery, problem.Section = replan.Asks, replan.Recovery, replan.Section
-	}
-	problem = problem.Snapshot(revised)
-	var offer planner.Offer
 	var plans map[grid.Slot]*protocol.Plan
-	work = func() {
-		if extends {
-			offer = planner.Propose(problem, revised)
-			last := &orders[len(orders)-1]
-			if last.Promised = offer.Firm; offer.Capped {
-				last.Ask = offer.Firm
-			}
-		}
-		problem.Asks = orders
-		plans = planner.Rehearse(problem)
+	rehearsed := func() {
+		total.Offer.Add(commitment.Offer{From: now.Minute() + shard.Notice})
+		o.addReplanned(total.Offer, order, members, plans)
 	}
-	return work, func() {
-		total.Offer.Add(commitment.Offer{Moving: commitment.Watts(offer.Firm), From: now.Minute() + shard.Notice})
-		if offer.Firm == 0 { // as Owner.revised will
-			drag, _ := offer.Drag.Within(added).Peak()
+	if o.state.Unanswered(order, s.index).Empty() {
+		replan := s.replanProblem(errand, orders, o.state.Supposing(order))
+		problem := s.problem(errand, replan.Asks)
+		problem.Recovery, problem.Section = replan.Recovery, replan.Section
+		problem = problem.Snapshot(revised)
+		return func() { plans = planner.Rehearse(problem) }, rehearsed
+	}
+	x := s.extend(errand, order, r.Quoted)
+	return func() { plans = planner.Rehearse(x.propose(orders)) }, func() {
+		s.stand(&x.enquiry, x.offer.Sizing)
+		shown := x.show()
+		promised, _ := shown.Promised.Least(x.added)
+		if total.Shown, total.Offer.Moving = []shard.Shown{shown}, promised; promised == 0 { // as Owner.revised will
+			drag, _ := shown.Drag.Peak()
 			total.Offer.Moving -= drag
 		}
-		o.addReplanned(total.Offer, order, members, plans)
+		rehearsed()
 	}
 }
 

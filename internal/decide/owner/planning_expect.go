@@ -156,6 +156,7 @@ func (s *section) changes(e *shard.Event) (causes []string) {
 	}
 	blame(schema.CauseWithdrawn, now.Rated < then.Rated)
 	blame(schema.CauseDerated, now.Limit < then.Limit)
+	blame(schema.CauseFeederLimit, o.state.FeederLimit(s.index, commitment.Held(e.Cut())) < e.Commitment(s.index).FeederLimit)
 	blame(schema.CauseFrozen, o.state.Frozen)
 	blame(schema.CauseShed, slices.ContainsFunc(o.active, func(shed *shard.Event) bool {
 		return shed.Shed != "" && shed.Event > e.Event && commitment.Touch(shed.Cut(), e.Cut()) && o.state.Covers(&shed.Order, s.index)

@@ -6,8 +6,7 @@ import (
 	"northmere.example/rebound/internal/verify/short"
 )
 
-// This shows an open bug: journal/bugs/protected_echo_overstates_promise.md.
-func TestAPromiseInAProtectedEchoIsStillTooHigh(t *testing.T) {
+func TestAPromiseInAProtectedEchoComesOnTopOfProtection(t *testing.T) {
 	short.Skip(t)
 	var drawn [2]float64
 	var firm float64
@@ -28,7 +27,7 @@ func TestAPromiseInAProtectedEchoIsStillTooHigh(t *testing.T) {
 		r.each(func(h *home) { drawn[i] += h.drawn })
 	}
 	given := drawn[1] - drawn[0]
-	if t.Logf("%.0f W were promised, and %.0f given", firm, given); given >= firm {
-		t.Error("the promise is kept: the bug is fixed, so expect that")
+	if t.Logf("%.0f W were promised, and %.0f given", firm, given); given < firm || firm < 0.8*given {
+		t.Fail()
 	}
 }

@@ -36,7 +36,7 @@ type Request struct {
 	DryRun bool `wire:"21"`
 	// SoFar goes with Reserve, which then plans nothing and is answered at once, with what has been booked.
 	SoFar bool `wire:"800,since5"`
-	// Quoted goes with Reserve or Preview. A section that has just worked out the same offer may then give it again.
+	// Quoted goes with Reserve or Preview. A section that has just worked out the same offer may then give it again, plans and all.
 	Quoted bool `wire:"801,since5"`
 	// NextEvent goes with the Preview of a call. It is the id that the call would get, on which its plans depend.
 	NextEvent protocol.EventID `wire:"802,since5"`
@@ -84,6 +84,8 @@ type Reply struct {
 	PeersGet []commitment.Watts `wire:"1202,since6"`
 	// Parts goes with the preview of a call. It has what each section would commit to.
 	Parts []SupposedPart `wire:"1203,since6"`
+	// Shown goes with the preview of an extension. It has what each section would commit to.
+	Shown []shard.Shown `wire:"2700,since7"`
 }
 
 // Room is how much more a section could give than it has offered.

@@ -193,6 +193,16 @@ func (m *Reply) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if len(m.Shown) > 0 {
+			for i := range m.Shown {
+				at := w.Begin(2700)
+				m.Shown[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -258,6 +268,11 @@ func (m *Reply) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 2700:
+			next := wire.Next(r, &m.Shown)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -281,6 +296,7 @@ func (m *Reply) ClearWire() {
 	wire.Zero(&m.Shared)
 	wire.Zero(&m.PeersGet)
 	wire.Zero(&m.Parts)
+	wire.Zero(&m.Shown)
 }
 
 // WriteWire is for package wire.

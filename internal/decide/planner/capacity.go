@@ -24,6 +24,10 @@ type pitch struct {
 	roughly bool
 	// afresh means that what is planned for earlier cuts may change too.
 	afresh bool
+	// judged means that the strain on the guards is wanted too.
+	judged bool
+	// offered, if not nil, is what this pitch has given before.
+	offered *capacity
 }
 
 // Sizing is the part of an offer that does not depend on the ask, and takes most of the work.
@@ -31,6 +35,20 @@ type Sizing struct {
 	whole Offer // with no plans
 	// sampled means that its capacity is a sample's, and rough that its ease is too.
 	sampled, rough bool
+	// peers has what its peers have been found to get beside it.
+	peers []peerCapacity
+}
+
+// sizingOf returns the sizing of the capacity's own offer.
+func sizingOf(whole *Offer) *Sizing {
+	s := &Sizing{whole: Offer{Capacity: whole.Capacity, Steps: whole.Steps, Beside: whole.Beside, yielded: whole.yielded, pitch: whole.pitch}}
+	s.whole.pitch.offered = capacityOf(whole)
+	return s
+}
+
+// Repeats reports whether it rests on the same search as an earlier sizing, which may be nil.
+func (s *Sizing) Repeats(earlier *Sizing) bool {
+	return earlier != nil && s.whole.pitch == earlier.whole.pitch
 }
 
 // lightens reports whether an ask should have lighter plans than the capacity's.
@@ -52,8 +70,28 @@ func wellWithin(ask, capacity protocol.Watts) bool { return ask < capacity-capac
 // pitch returns that of the capacity's own plans.
 func (s *Sizing) pitch() pitch {
 	at := s.whole.pitch
-	at.aim = everything
+	if !s.whole.yielded {
+		at.aim = everything
+	}
 	return at
+}
+
+// wholeOffer returns the capacity's own offer, and the sizing by which that stands. It searches only if an earlier sizing is nil, or no longer holds.
+func wholeOffer(earlier *Sizing, size func(pitch) Offer) (Offer, *Sizing) {
+	if earlier != nil && earlier.whole.Capacity > 0 {
+		at := earlier.pitch()
+		at.sized = !earlier.rough
+		switch whole := size(at); {
+		case at.offered == nil: // it was a sample's
+			sizing := sizingOf(&whole)
+			sizing.sampled = true
+			return whole, sizing
+		case at.offered.stands(&whole):
+			return whole, earlier
+		}
+	}
+	whole := size(pitch{aim: everything})
+	return whole, sizingOf(&whole)
 }
 
 func offerIn(p Problem, order Order) Offer {
@@ -93,15 +131,15 @@ func offerIn(p Problem, order Order) Offer {
 	var offer Offer
 	switch {
 	case sizing == nil || len(order.Peers) > 0:
-		offer = size(pitch{aim: everything})
-		sizing = &Sizing{whole: Offer{Capacity: offer.Capacity, Steps: offer.Steps, Beside: offer.Beside, yielded: offer.yielded, pitch: offer.pitch}}
+		offer, sizing = wholeOffer(sizing, size)
 		if offer.Unplanned = p.Sounding && order.Ask < offer.Capacity && len(order.Peers) == 0; offer.Unplanned {
 			offer.Proposals = nil
 		} else {
-			offer = share(p, offer, order, plan)
+			sizing = new(*sizing)
+			offer = share(p, offer, order, plan, &sizing.peers)
 		}
 	case !sizing.lightens(order.Ask):
-		offer = size(sizing.pitch())
+		offer, sizing = wholeOffer(sizing, size)
 	case p.Sounding && sizing.sampled:
 		offer = Offer{Firm: order.Ask, Capacity: sizing.whole.Capacity, Unplanned: true}
 	default:
@@ -110,11 +148,11 @@ func offerIn(p Problem, order Order) Offer {
 		whole.Firm, whole.pitch = order.Ask, sizing.pitch()
 		// The capacity's own plans are needed only if no lighter ones will do.
 		if offer, lighter = lighten(whole, &order, sizing.firstAim(order.Ask), plan); !lighter {
-			whole.pitch.sized = !sizing.rough
-			offer = size(whole.pitch)
+			offer, sizing = wholeOffer(sizing, size)
 		}
 	}
-	if offer.Sizing = sizing; offer.Firm == 0 && !order.Shed {
+	offer.Sizing, offer.pitch.offered = sizing, nil
+	if offer.Firm == 0 && !order.Shed {
 		offer.Drag = n.drag(order)
 	}
 	n.blamePromises(&offer, order)
@@ -124,7 +162,7 @@ func offerIn(p Problem, order Order) Offer {
 // lighten gives an ask that is under the capacity plans which aim no deeper than it needs. The capacity's own are the last resort.
 func lighten(whole Offer, order *Order, firstAim protocol.Watts, plan func(pitch) Offer) (_ Offer, lighter bool) {
 	at, ask := whole.pitch, float64(order.Ask)
-	at.aim = firstAim
+	at.aim, at.offered = firstAim, nil
 	for i := 1; i <= allocate.Tries && !order.Shed && 0 < order.Ask && at.aim < whole.Capacity; i++ {
 		light := plan(at)
 		if light.Firm == order.Ask && len(whole.Steps.Over(light.Steps)) == 0 {

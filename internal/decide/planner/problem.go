@@ -21,10 +21,8 @@ type Problem struct {
 	Asks []Ask
 	// Recovery is for homes that are held though no ask has a claim on them.
 	Recovery Recovery
-	// Sized, if not nil, is from an offer to the same order with another ask, when the section stood as it does now.
+	// Sized, if not nil, is from a recent offer to the same order with any ask, since when only the state of the devices has changed.
 	Sized *Sizing
-	// Lately, if not nil, is from an offer of some minutes ago for much the same cut. It settles what simulations cannot.
-	Lately *Sizing
 	// Sounding means that the ask may yet be raised. So a section that has more than that makes no plans for it.
 	Sounding bool
 

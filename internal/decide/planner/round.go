@@ -97,7 +97,7 @@ func newRoundOver(length protocol.Minute, p Problem, forecast *forecast.Outlook)
 func (r *round) sumAsks() {
 	for k := range r.Steps {
 		step := &r.Steps[k]
-		step.Ask, step.Promised = 0, 0
+		step.Ask, step.Promised, step.Anyway = 0, 0, 0
 		for i := range r.orders {
 			if o := &r.orders[i]; step.Cutting && o.cut().Has(step.From) {
 				step.Ask += measure.KW(o.wantedAt(step.From)) / r.Sure(k)
@@ -209,6 +209,11 @@ func (r *round) ceilingPct(m protocol.Minute) int32 {
 		return 100
 	}
 	return pct(binding)
+}
+
+// booksItsPlans is false for a round that only works out a figure. An extension's plans are made afterwards, by a replan.
+func (r *round) booksItsPlans() bool {
+	return !r.wary && !slices.ContainsFunc(r.orders, func(o Order) bool { return o.proposed && len(o.Earlier) > 0 })
 }
 
 // expected returns the plan that a device is taken to follow, or nil if none is in force.

@@ -34,6 +34,8 @@ type site struct {
 	members []member
 	// unitOf has, for each account with a unit, its place among them.
 	unitOf []int
+	// unkept is the kW by which protection has lately let its load stand above its limit.
+	unkept float32
 }
 
 // load reads the transformer at a position into s. It reports false if there is no forecast for it.
@@ -45,7 +47,7 @@ func (r *round) load(s *site, position int) bool {
 	}
 	outlook = Distrust(outlook, r.Outlook.Start, &s.view.Trusted)
 	s.position, s.Homes, s.Offset = position, len(s.view.Homes), float32(position*7%10)/10
-	s.Position = position
+	s.Position, s.unkept = position, measure.KW(outlook.Unkept)
 	s.applyOrders(r)
 	s.Open(&r.Frame, outlook, s.view.Limit, position)
 	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}

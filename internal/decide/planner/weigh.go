@@ -95,8 +95,18 @@ func (n *neighbourhood) reaches(r *round) bool { return r.End() >= n.lastEnd+con
 // A shed saves a transformer, so it takes what it needs, and the other events show the loss.
 func (n *neighbourhood) weigh(order Order, at pitch) Offer {
 	offer := n.try(order, at)
-	if offer.Capacity > 0 && !order.Shed && slices.Min(offer.kept) < 1 {
-		offer = n.yield(order, offer)
+	if offer.coldAhead {
+		offer = n.easedAsAlone(order, offer)
+	}
+	if at.offered != nil && offer.Capacity >= at.offered.firm {
+		offer.yielded = at.offered.yielded
+	} else if !order.Shed {
+		if offer.Capacity > 0 && slices.Min(offer.kept) < 1 {
+			offer = n.yield(order, offer)
+		}
+		if order.Replaced != nil {
+			offer = n.asReplaced(order, offer)
+		}
 	}
 	// What gets nothing must not be planned for later either, out of what the others were promised.
 	offer.Capped = offer.yielded && offer.Firm < order.Ask || offer.Firm == 0 && !order.Shed && len(n.others) > 0
@@ -106,28 +116,24 @@ func (n *neighbourhood) weigh(order Order, at pitch) Offer {
 	return offer
 }
 
-// yield lowers an offer until every promise is kept as well as it would be without the order, or as it is beside the one that it replaces.
+// easedAsAlone keeps an offer to a cut from which homes would recover in time with no later cut, as the first peak of a series is.
+func (n *neighbourhood) easedAsAlone(order Order, offer Offer) Offer {
+	sooner := *n
+	sooner.others = slices.DeleteFunc(slices.Clone(n.others), func(o Order) bool { return o.Start > order.End })
+	at := offer.pitch
+	if ease := sooner.try(order, pitch{aim: at.aim, afresh: at.afresh}).pitch.ease; ease > at.ease {
+		at.ease = ease
+		return n.try(order, at)
+	}
+	return offer
+}
+
+// yield lowers an offer until every promise is kept as well as it would be without the order.
 func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 	without := order
 	without.Ask, without.End = 0, max(order.Start, order.Earlier.End())
 	nothing := n.try(without, pitch{ease: whole.pitch.ease, sized: true})
-	var had protocol.Watts
-	if old := order.Replaced; old != nil {
-		had = max(old.Promised, old.Earlier.Peak())
-		standing := n.try(*old, pitch{aim: had, ease: whole.pitch.ease, sized: true})
-		for i := range n.others {
-			nothing.kept[i] = min(nothing.kept[i], standing.kept[i])
-		}
-	}
-	lowers := func(offer Offer) bool {
-		for i := range offer.kept {
-			if offer.kept[i] < min(1, nothing.kept[i]-tolerance) {
-				return true
-			}
-		}
-		return false
-	}
-	if !lowers(whole) {
+	if !whole.lowers(nothing.kept) {
 		return whole
 	}
 	best := Offer{Baseline: whole.Baseline, Load: nothing.Load, Shares: whole.Shares}
@@ -135,24 +141,58 @@ func (n *neighbourhood) yield(order Order, whole Offer) Offer {
 		best.Shares[i].Firm = 0
 	}
 	at := whole.pitch
-	at.aim = whole.Capacity
+	at.aim, at.offered = whole.Capacity, nil
 	for low, high, i := protocol.Watts(0), at.aim, 0; i <= allocate.Tries && low < high; i++ {
-		if offer := n.try(order, at); lowers(offer) {
+		if offer := n.try(order, at); offer.lowers(nothing.kept) {
 			high = at.aim
 		} else {
 			low, best = at.aim, offer
 		}
 		at.aim = low + (high-low)/2
 	}
-	// An offer must aim deeper than a promise of as much, so the search would not find what the old order had.
-	if at.aim = min(had, whole.Firm); at.aim > best.Firm && !lowers(n.try(order.promisedWith(at.aim), at)) {
-		firm := at.aim
-		at.aim = protocol.Watts(allocate.Alarming * float64(firm) * float64(whole.Expected) / float64(whole.Capacity))
-		best = n.try(order, at)
-		best.Firm, best.Capacity = min(best.Firm, firm), min(best.Capacity, firm)
-	}
 	best.yielded = true
 	return best
+}
+
+// lowers reports whether a weighed offer keeps some promise less well than given, by more than chance.
+func (o *Offer) lowers(kept []float32) bool {
+	for i := range kept {
+		if o.kept[i] < kept[i]-o.chance[i] {
+			return true
+		}
+	}
+	return false
+}
+
+// asReplaced raises an amendment's offer towards what its event has, as far as that is no worse for the guards and for other promises.
+// They have to bear that much anyway, since the event stands if the amendment is refused.
+func (n *neighbourhood) asReplaced(order Order, offer Offer) Offer {
+	old := order.Replaced
+	low, high := offer.Capacity, max(old.Promised, old.Earlier.Peak())
+	if low >= high {
+		return offer
+	}
+	at := pitch{aim: high, sized: true, unwarmed: offer.pitch.unwarmed, afresh: offer.pitch.afresh, judged: true}
+	standing := n.try(*old, at)
+	for i := 0; i <= allocate.Tries && low < high; i++ {
+		if moved := n.try(order.promisedWith(at.aim), at); moved.lowers(standing.kept[:len(n.others)]) || moved.strain > max(1, allocate.AsStrained*standing.strain) {
+			high = at.aim
+		} else {
+			low = at.aim
+		}
+		at.aim = low + (high-low)/2
+	}
+	if low == offer.Capacity {
+		return offer
+	}
+	// An offer must aim deeper than a promise of as much.
+	at.aim, at.judged = protocol.Watts(allocate.Alarming*float64(low)), false
+	raised := n.try(order, at)
+	if raised.Capacity <= offer.Capacity {
+		return offer
+	}
+	raised.Firm, raised.Capacity, raised.yielded = min(raised.Firm, low), min(raised.Capacity, low), true
+	return raised
 }
 
 // try simulates an order. What the others want beyond their promises gives way to it.
@@ -164,14 +204,20 @@ func (n *neighbourhood) try(order Order, at pitch) Offer {
 	if r.hasNotice(&order) {
 		r.returning.heardSince = n.problem.Now.Add(-protocol.Hour)
 	}
-	if r.sizeFirst(at); r.hasNotice(&order) {
+	var strain float32
+	if r.sizeFirst(at); at.judged {
+		strain = r.StrainOfOffer()
+	}
+	if r.hasNotice(&order) {
 		r.simulateLater()
 	} else {
 		r.simulateWarm()
 	}
 	offer := r.offer(at)
+	offer.coldAhead, offer.strain = r.ColdAhead, strain
 	for i := range r.orders {
 		offer.kept = append(offer.kept, r.kept(&r.orders[i], order.Start)) // homes are never warmed for it during another cut
+		offer.chance = append(offer.chance, r.chance(&r.orders[i]))
 		if r.clearOf(&order, &r.orders[i]) {
 			offer.kept[i] = 1
 		}
@@ -268,6 +314,13 @@ func (r *round) kept(order *Order, from protocol.Minute) float32 {
 	return share
 }
 
+// chance returns the share of an order's promise by which two simulations that should keep it alike may differ. Its worst step turns
+// on which thermostats happen to be on, and that is dealt afresh by any change to the hours before, however small.
+func (r *round) chance(order *Order) float32 {
+	const most = 0.05
+	return measure.Clamp(r.Feeder.Swing()/2/measure.KW(max(order.Promised, order.Earlier.Peak(), 1)), tolerance, most)
+}
+
 // blamePromises names the other orders as the limit, where they and not a transformer's own troubles keep an offer down.
 func (n *neighbourhood) blamePromises(offer *Offer, order Order) {
 	var taken protocol.Watts
@@ -280,12 +333,25 @@ func (n *neighbourhood) blamePromises(offer *Offer, order Order) {
 	if offer.Firm >= order.Ask || !offer.yielded && float32(taken) <= resource.LeastShare*float32(min(order.Ask-offer.Firm, offer.most)) {
 		return
 	}
+	blamed := BoundPromised
+	if n.ceilingBinds(offer, order) {
+		blamed = BoundFeeder
+	}
 	for i := range offer.Shares {
 		share := &offer.Shares[i]
 		if slices.ContainsFunc(n.others, func(o Order) bool { return o.covers(share.Transformer) }) && share.Firm < share.Asked && share.Bound != BoundDevices && share.Bound != BoundProgramme && share.Bound != BoundReach {
-			share.Bound = BoundPromised
+			share.Bound = blamed
 		}
 	}
+}
+
+// ceilingBinds reports whether an order that has lowered its ceiling would get a good deal more without that, beside the same promises.
+func (n *neighbourhood) ceilingBinds(offer *Offer, order Order) bool {
+	if order.CeilingPct == 0 || order.CeilingPct >= 100 {
+		return false
+	}
+	order.CeilingPct = 0
+	return float32(n.weigh(order, pitch{aim: everything}).Firm) > allocate.Alarming*float32(offer.Firm)
 }
 
 // Expectation is how an admitted order is now expected to fare.

@@ -83,10 +83,8 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 func (b *Backend) revise(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
 	command := control.ReviseCommand(by, id, change)
 	if change.DryRun {
-		return b.consider(ctx, id, command)
-	}
-	if err := b.checkAsShown(ctx, id, command, change); err != nil {
-		return schema.ChangeResult{}, err
+		result, _, err := b.consider(ctx, command, true)
+		return result, err
 	}
 	outcome, err := b.dispatch(ctx, *command)
 	if err != nil {
@@ -102,24 +100,6 @@ func (b *Backend) revise(ctx context.Context, by string, id protocol.EventID, ch
 	return result, err
 }
 
-// checkAsShown refuses an extension that would not give what its sender confirmed. It is committed before it is planned, so that is tried first.
-func (b *Backend) checkAsShown(ctx context.Context, id protocol.EventID, command *control.Command, change schema.ChangeRequest) error {
-	if change.ShownKW == nil {
-		return nil
-	}
-	if _, answered, err := b.answered(ctx, *command); answered || err != nil {
-		return err
-	}
-	trial, err := b.consider(ctx, id, command)
-	if kw := trial.BookedKW + trial.MovingKW; err == nil && !schema.KeepsShown(change.ShownKW, kw) {
-		err = schema.Errorf(schema.Conflict, "the extension would now give %.1f kW, and not the %.1f kW that was shown; nothing was changed, so look at it again", kw, *change.ShownKW)
-	}
-	if err != nil {
-		return b.refuse(ctx, *command, err)
-	}
-	return nil
-}
-
 // checkOrderTaken fails while any shard has yet to commit the decision of an event, since its homes have no plans until then.
 func (b *Backend) checkOrderTaken(id protocol.EventID) error {
 	shards, err := peek(b, func(s *control.State) ([]grid.Shard, error) {
@@ -132,7 +112,9 @@ func (b *Backend) checkOrderTaken(id protocol.EventID) error {
 	return err
 }
 
-func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *control.Command) (schema.ChangeResult, error) {
+// consider tries a Revise. It also gives what each section would promise to an extension.
+func (b *Backend) consider(ctx context.Context, command *control.Command, dryRun bool) (schema.ChangeResult, []shard.Shown, error) {
+	revise := command.Change.(*control.Revise)
 	var order shard.Order
 	var result func(commitment.Offer) schema.ChangeResult
 	shards, err := read(ctx, b, func(s *control.State) (_ []grid.Shard, err error) {
@@ -141,19 +123,20 @@ func (b *Backend) consider(ctx context.Context, id protocol.EventID, command *co
 		if order, result, err = s.Consider(command); err != nil {
 			return nil, err
 		}
-		return s.EventShards(id)
+		return s.EventShards(revise.Event)
 	})
 	if err == nil {
 		err = b.checkLimits(ctx, command)
 	}
 	if err != nil {
-		return schema.ChangeResult{}, err
+		return schema.ChangeResult{}, nil, err
 	}
-	replies, err := b.gatherAll(ctx, shards, owner.Request{Preview: &order})
+	replies, err := b.gatherAll(ctx, shards, owner.Request{Preview: &order, Quoted: !dryRun})
 	if err != nil {
-		return schema.ChangeResult{}, err
+		return schema.ChangeResult{}, nil, err
 	}
-	return result(sumOffers(replies).Offer), nil
+	offers := sumOffers(replies)
+	return result(offers.Offer), offers.Shown, nil
 }
 
 func sumOffers(replies []shardReply) coordinator.Offers {

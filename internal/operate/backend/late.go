@@ -75,7 +75,7 @@ func (b *Backend) submit(ctx context.Context, command control.Command) (control.
 	command = b.ofRequest(ctx, command)
 	for {
 		attempt := command
-		if err := b.checkLimits(ctx, &attempt); control.Lasting(err) {
+		if err := b.check(ctx, &attempt); control.Lasting(err) {
 			attempt.Refusal, _ = errors.AsType[*schema.Error](err) // a repeat still gets its first answer
 		} else if err != nil {
 			return control.Outcome{}, err

@@ -22,7 +22,7 @@ func (b *Backend) beginSurvey(s *control.State, name string, scope schema.Scope,
 	if err == nil && reach.Homes == 0 {
 		err = schema.Errorf(schema.Invalid, "no enrolled home is in scope; import a fleet, or widen the scope")
 	}
-	wanted := &survey{name: fmt.Sprintf("%s of %q", name, reach.Feeders), scope: scope, sample: s.Directory.Sample(reach, cmp.Or(b.SampledHomes, sampledHomes)), basis: fmt.Sprint(s.ImportBasis())}
+	wanted := &survey{name: fmt.Sprintf("%s of %q", name, reach.Feeders), scope: scope, sample: s.Directory.Sample(reach, cmp.Or(b.SampledHomes, sampledHomes)), basis: fmt.Sprint(s.ImportBasis(), s.LimitsBasis())}
 	progress.Homes, progress.SampledHomes = reach.Homes, reach.Homes
 	if err == nil && wanted.sample != nil {
 		var sampled control.Reach

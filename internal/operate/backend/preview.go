@@ -61,7 +61,10 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial c
 		sounding := first && coordinator.Sounds(round)
 		asked := order
 		asked.AskPerHome, asked.KeepsPct = round.AskPerHome, round.KeepsPct
-		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Sounding: sounding, Quoted: !first, Supposed: before})
+		if round.Raises > 0 {
+			asked.OwnAsk = order.AskPerHome
+		}
+		replies, missing, err := b.gather(ctx, reach.Shards, owner.Request{Preview: &asked, NextEvent: id, Sounding: sounding, Quoted: !first || round.Call.ShownKW != nil, Supposed: before})
 		if err != nil {
 			return owner.Supposed{}, err
 		}
@@ -82,7 +85,7 @@ func (b *Backend) addOffer(ctx context.Context, preview *schema.Preview, trial c
 }
 
 func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers *coordinator.Offers) schema.Offer {
-	offer := schema.Offer{DurationMin: round.Call.DurationMin, PlannedHomes: offers.PlannedHomes, Load: offers.Load}
+	offer := schema.Offer{DurationMin: round.Call.DurationMin, MinKW: round.Minimum().KW(), PlannedHomes: offers.PlannedHomes, Load: offers.Load}
 	flat, mean := round.Flattened(offers.Offer)
 	if offer.FirmKW = mean.Firm.KW(); !round.Call.AllAvailable {
 		offer.FirmKW = min(mean.Firm, flat.Asked()).KW()

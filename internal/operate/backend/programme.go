@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"golang.org/x/text/currency"
@@ -140,15 +139,7 @@ func (b *Backend) checkLimits(ctx context.Context, command *control.Command) err
 	if b.Host.PeekControl(func(s *control.State) { programme, _ = s.ProgrammeAt(minuteOf(event.Call.Start)) }); err != nil || !programme.Any() {
 		return err
 	}
-	// A call that is being decided may be taking the same hours, and shards count it only once it is admitted.
-	var schedule control.Schedule
-	var decided shard.Version
-	err = b.await(ctx, decisionPatience, func(s *control.State) bool {
-		if schedule.Mark == 0 && s.Pending() == nil {
-			schedule, decided = s.Schedule(), s.Version()
-		}
-		return schedule.Mark != 0 && !slices.ContainsFunc(shards, func(to grid.Shard) bool { return !s.CaughtUp(to, decided) })
-	})
+	schedule, err := b.settledSchedule(ctx, shards)
 	if err == nil {
 		err = b.syncShards(ctx, shards)
 	}

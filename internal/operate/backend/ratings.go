@@ -19,6 +19,7 @@ func (b *Backend) Rate(ctx context.Context, by string, ratings schema.Ratings, o
 	change := control.RateOf(ratings)
 	result, err := read(ctx, b, func(s *control.State) (schema.RatingsResult, error) {
 		result, err := s.CheckRate(change)
+		result.AtStake = s.AtStake(change, b.Host.Clock.Now())
 		if options.DryRun {
 			result.DryRun, result.Version = true, s.RateVersion(change)
 		}

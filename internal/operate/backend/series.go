@@ -65,6 +65,11 @@ func (b *Backend) previewTrials(ctx context.Context, command *control.Command, c
 		return nil, err
 	}
 	defer done()
+	return b.tryCalls(ctx, command, consider)
+}
+
+// tryCalls is previewTrials, however many previews are under way.
+func (b *Backend) tryCalls(ctx context.Context, command *control.Command, consider func(*control.State) ([]control.Trial, error)) ([]schema.Preview, error) {
 	command.At, command.Expected = b.Host.Clock.Now(), api.ArrivalOf(ctx).ExpectedVersion
 	trials, err := read(ctx, b, consider)
 	previews, byStart := make([]schema.Preview, len(trials)), make([]int, len(trials))

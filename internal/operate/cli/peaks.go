@@ -104,6 +104,9 @@ func (s *session) amendEvent(id protocol.EventID, change schema.ChangeRequest) e
 	trial.DryRun = true
 	write := func(p page, result schema.ChangeResult) {
 		p.line("Event %s has %s admitted from %s to %s. This would take its place.", eventTitle(result.Event), admitted(result.Event), s.local(result.Event.Call.Start), s.local(result.Event.End))
+		if least := result.Preview.Offers[0].MinKW; least > 0 {
+			p.line("Its minimum would be %s.", power(least))
+		}
 		s.writePreview(p, *result.Preview)
 	}
 	if change.DryRun {

@@ -45,8 +45,11 @@ func newRatingCommand() *cobra.Command {
 		remote(&cobra.Command{Use: "list", Short: "List substations and feeders"}, listRatings),
 		confirming(feeder), confirming(whole),
 		newImportCommand("import", "Import ratings, all or nothing", fleetcsv.RatingTables, func(s *session, files fleetcsv.Files, options schema.ImportOptions) error {
+			if _, err := s.readClock(); err != nil { // cuts that are at stake are shown in the cluster's zone
+				return err
+			}
 			result, err := s.change().ImportRatings(s.ctx, files, options)
-			return s.show(result, err, func(p page) { writeRated(p, result) })
+			return s.show(result, err, func(p page) { s.writeRated(p, result) })
 		}),
 	)
 }
@@ -64,33 +67,40 @@ func parseRating(text string) (*float64, error) {
 }
 
 func (s *session) rate(ratings schema.Ratings) error {
+	if _, err := s.readClock(); err != nil {
+		return err
+	}
 	err := s.confirm(func(w io.Writer) error {
 		result, err := s.Rate(s.ctx, ratings, schema.ImportOptions{DryRun: true})
 		if err != nil {
 			return err
 		}
 		s.shown = result.Version
-		return saying(nil, "%s\nEvents' recovery will keep to it. Homes take turns for it only under a protection order.", strings.Join(describeRated(result), "\n"))(w)
+		return saying(nil, "%s\nEvents' recovery will keep to it. Homes take turns for it only under a protection order.", strings.Join(s.describeRated(result), "\n"))(w)
 	})
 	if err != nil {
 		return err
 	}
 	result, err := s.change().Rate(s.ctx, ratings, schema.ImportOptions{Confirm: true})
-	return s.show(result, err, func(p page) { writeRated(p, result) })
+	return s.show(result, err, func(p page) { s.writeRated(p, result) })
 }
 
-func describeRated(result schema.RatingsResult) (lines []string) {
+func (s *session) describeRated(result schema.RatingsResult) (lines []string) {
 	for _, change := range result.Changes {
 		lines = append(lines, fmt.Sprintf("The %s %s: %s.", strings.TrimSuffix(change.Table, "s"), change.ID, change.Change))
 	}
 	for _, row := range result.NeedsConfirming {
 		lines = append(lines, fmt.Sprintf("For %s, %s.", row.ID, row.Message))
 	}
+	for _, cut := range result.AtStake {
+		lines = append(lines, fmt.Sprintf("Event %s has %s admitted from %s to %s, and may fall short under a lower rating.",
+			eventTitle(schema.Event{ID: cut.Event, Call: schema.Call{Name: cut.Name}}), power(cut.AdmittedKW), s.local(cut.Start), s.local(cut.End)))
+	}
 	return append(lines, fmt.Sprintf("That is %s.", schema.Count(result.Changed, "change")))
 }
 
-func writeRated(p page, result schema.RatingsResult) {
-	for _, line := range describeRated(result) {
+func (s *session) writeRated(p page, result schema.RatingsResult) {
+	for _, line := range s.describeRated(result) {
 		p.line("%s", line)
 	}
 	writeImportNotes(p, result.Notes, result.IgnoredColumns, result.DryRun)

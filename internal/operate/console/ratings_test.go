@@ -35,6 +35,16 @@ func TestTheRatingsPage(t *testing.T) {
 			}
 		}
 	})
+	b.step("a lower rating names the cuts that it puts at stake", func(t *testing.T, b browser) {
+		good(town.Admin.Call(t.Context(), schema.Call{Name: "Monday", Start: january(19, 16), DurationMin: 120, AskKW: 12}))(t)
+		b.visitAfresh("/protection/ratings")
+		b.find("tr", "1st", "(found.querySelector('button').click(), true)")
+		b.fillIn("limit", "30")
+		b.await("dialog .at-stake", "Monday has 0.012 MW admitted from Jan 19, 16:00")
+		b.fillIn("limit", "50")
+		b.await("dialog:not(:has(.at-stake)) p", "50 kW")
+		b.click("dialog button", "Go back")
+	})
 	b.step("a name with a comma leads to its protection", func(_ *testing.T, b browser) {
 		b.visitAfresh("/protection/ratings")
 		b.click("td a", "1st")

@@ -28,6 +28,7 @@ declare namespace API {
   interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
   interface Credential { device: string; password: string }
   interface CredentialsRequest { devices?: string[] | null; scope?: string[] | null }
+  interface CutAtStake { admitted_kw: number; end: string; event: number; name?: string; start: string }
   interface Derate { limit_kw?: number; pct_of_before?: number; request_id: string }
   interface DeviceCounts { armed: number; current: number; planned: number }
   interface DeviceFigures { battery?: boolean; booked?: boolean; device: string; held?: number; issued?: number; kind?: string; normal?: number; owed?: number; rated: number; running?: number; strips?: number; usable?: number }
@@ -92,7 +93,7 @@ declare namespace API {
   interface NewMember { address?: string; gateway?: boolean; name: string }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
   interface NoticeWebhook { failure?: string; secret?: string; url?: string; version?: number }
-  interface Offer { beside?: Event[] | null; confidence_pct?: number; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; expected_kw: number; expected_kw_per_home: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
+  interface Offer { beside?: Event[] | null; confidence_pct?: number; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; expected_kw: number; expected_kw_per_home: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; min_kw?: number; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
   interface Operator { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; version?: number }
   interface OperatorToken { expires?: string; name: string; role: 'metrics' | 'viewer' | 'operator' | 'admin' | 'feeds' | 'backup' | 'agent' | 'billing'; token: string; version?: number }
   interface OptOut { from?: string; until?: string }
@@ -117,7 +118,7 @@ declare namespace API {
   interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; never_began?: boolean; next_step?: LimitStep; operator: string; present_limit_kw?: number; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended'; steps?: LimitStep[] | null }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
   interface Ratings { feeders?: FeederRating[] | null; substations?: SubstationRating[] | null }
-  interface RatingsResult { changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null; version?: number }
+  interface RatingsResult { at_stake?: CutAtStake[] | null; changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null; version?: number }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
   interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; held_kw?: number; held_kwh?: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
   interface ReductionPart { held_kw?: number; homes: number; mean_kw: number; name: string; rebound_kwh: number }

@@ -70,12 +70,12 @@ func TestASeriesIsWhatItsDialogShows(t *testing.T) {
 		b.await("dialog:not(:has(.decision)) .confirm:enabled", "Call 2 peaks")
 		rival := takeAll(t, town, january(20, 6))
 		b.click("dialog button", "Call 2 peaks")
-		b.await("dialog:has(.decision) > .problem", "nothing was done")
+		b.await("dialog:has(.decision) > .problem", "o peak was called")
 		if id := newestEvent(t, town).ID; id != rival.ID {
 			t.Errorf("event %d has been called", id)
 		}
 	})
-	b.step("one that comes at the last moment refuses its peak, and that is told", func(t *testing.T, b browser) {
+	b.step("so does one that comes at the last moment", func(t *testing.T, b browser) {
 		for id := newestEvent(t, town).ID; id > 1; id-- {
 			good(town.Admin.Change(t.Context(), id, schema.ChangeRequest{Cancel: true}))(t)
 		}
@@ -85,9 +85,13 @@ func TestASeriesIsWhatItsDialogShows(t *testing.T) {
 			window.fetch = async (url, options) => (url.endsWith('/series') && !options.body.includes('dry_run') && await held, plain(url, options))`)
 		b.click("dialog button", "Call 2 peaks")
 		b.await("dialog", "Sending")
-		takeAll(t, town, january(21, 6))
+		rival := takeAll(t, town, january(21, 6))
 		b.script("send()")
-		b.await(".notice", "Only 1 of 2 peaks could be called. The peak at Jan 21, 06:00 EST was refused.")
+		b.await("dialog > .problem", "o peak was called, since peak 1 would be refused.")
+		if id := newestEvent(t, town).ID; id != rival.ID {
+			t.Errorf("event %d has been called", id)
+		}
+		b.click("dialog button", "Go back")
 	})
 	b.step("a half-typed start is pointed out", func(_ *testing.T, b browser) {
 		b.visit("/plan")
@@ -108,20 +112,18 @@ func TestASeriesIsWhatItsDialogShows(t *testing.T) {
 	})
 }
 
-// confirmSeries confirms a series, and again if its figures have moved with the minute.
+// confirmSeries confirms a series, once.
 func (b browser) confirmSeries(verb string) {
 	b.t.Helper()
 	b.script(`document.querySelector('dialog').addEventListener('click', () => { window.lastFigure = document.querySelector('dialog tr:last-child td.number').textContent; }, true)`)
 	b.click("dialog .confirm", verb)
-	b.find("body", "", `(!document.querySelector('dialog') ||
-		(document.querySelector('dialog > .problem').textContent.includes('Read it again') && document.querySelector('dialog .confirm').click(), false))`)
 	b.await("body:not(:has(.notice)) h1", "Events")
 }
 
 func TestAnAmendmentAndARefusalHaveOneFigure(t *testing.T) {
 	t.Parallel()
 	town, b := atTheSlowConsole(t, 20)
-	good(town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: january(19, 16), DurationMin: 120, AskKW: 12}))(t)
+	good(town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: january(19, 16), DurationMin: 120, AskKW: 12, MinKW: 2}))(t)
 
 	b.step("the button, the reason and the event agree", func(_ *testing.T, b browser) {
 		b.visit("/events/2")
@@ -131,6 +133,7 @@ func TestAnAmendmentAndARefusalHaveOneFigure(t *testing.T) {
 			b.fillIn("mw", "5", "minutes", minutes, "start", "2027-01-19T17:00")
 			b.find("dialog:has(.confirm:enabled)", "Amend to", `found.textContent.includes('Only ' + found.textContent.match(/Amend to (.*)$/)[1])`)
 		}
+		b.await("dialog dl", "Refused below2.0 kW")
 		b.confirmCall("Amend to", "h1", "Event 3")
 	})
 	b.step("each event says what became of it", func(_ *testing.T, b browser) {

@@ -283,7 +283,7 @@ func (d *Decide) apply(s *State, c *Command) (Outcome, error) {
 	s.orderChanged(e)
 	s.settle(func(row *action) bool {
 		if row.event == d.Event {
-			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), e.admitted().KW())
+			row.detail += fmt.Sprintf("; %s, with %.1f kW promised", strings.ReplaceAll(string(e.decision), "_", " "), s.recordedAsAdmitted(e).KW())
 		}
 		return row.event == d.Event
 	})

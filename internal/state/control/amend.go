@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -60,12 +61,24 @@ func (k *Amend) replacement(s *State, c *Command) (*event, error) {
 		return nil, schema.Errorf(schema.Conflict, "event %d begins within %d minutes or has begun, so only its end can be changed", k.Event, shard.Notice)
 	}
 	call := Call{Call: amended(s.callAgain(old).Call, int(old.latest().end-old.order.Start), k.To)}
+	if call.MinKW+call.MinKWPerHome == 0 && s.Level.Has(wire.Format7) {
+		s.keepMinimum(&call, old)
+	}
 	call.RequestID, call.ShownKW = c.RequestID, k.ShownKW
 	e, err := call.event(s, c)
 	if err == nil {
 		e.order.Replaces, e.replacedRevision, e.series = k.Event, len(old.revisions), old.series
 	}
 	return e, err
+}
+
+// keepMinimum gives an amended call the old event's minimum, or its own ask if that is now less.
+func (s *State) keepMinimum(call *Call, old *event) {
+	call.MinKW, call.MinKWPerHome = old.call.MinKW, old.call.MinKWPerHome
+	reach, _ := s.reachOf(*call) // the call is checked next
+	if flat, _ := (Round{Call: call.Call, Homes: reach.Homes}).Flattened(commitment.Offer{}); flat.Minimum() > flat.Asked() {
+		call.MinKW, call.MinKWPerHome = flat.Asked().KW(), 0
+	}
 }
 
 // amendable reports whether new plans could still reach homes before the cut begins.

@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
@@ -145,6 +146,18 @@ func TestACallGetsTheFigureThatWasShownOrSaysWhyNot(t *testing.T) {
 				t.Errorf("asked for %v and shown %v kW, it got %v, want %v: %s", ask, *call.ShownKW, e.Promises, want, e.Reason)
 			}
 		}
+	}
+}
+
+// A shard's owner may be a new one, or find another figure, by the time that it plans an extension.
+func TestAnExtensionIsPromisedWhatItsSectionsShowed(t *testing.T) {
+	c := loadedInOne(t)
+	event := c.call(smallCall("first", "f0"))
+	end := protocol.InstantOf(event.End).Minute()
+	added := commitment.Span{From: end, Until: end + 30}
+	c.do(&control.Revise{Event: event.ID, ByMin: 30, Shown: []shard.Shown{{Transformer: "f0-t0", Promised: commitment.Flat(added, 432)}}})
+	if kW := c.event(event.ID).AdmittedAt(event.End); kW != 0.432 {
+		t.Errorf("it is promised %v kW", kW)
 	}
 }
 

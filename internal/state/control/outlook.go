@@ -2,6 +2,8 @@ package control
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 
@@ -19,6 +21,16 @@ func (d *Directory) Sample(reach Reach, homes int) (sample schema.Scope) {
 		sample = append(sample, feeders[(2*i+1)*len(feeders)/(2*n)].Name)
 	}
 	return sample
+}
+
+// LimitsBasis changes whenever a transformer's limit, a rating or an order to protect does.
+func (s *State) LimitsBasis() uint32 {
+	sum := crc32.NewIEEE()
+	fmt.Fprint(sum, s.Directory.substations.rows, s.Directory.feeders.rows, s.protectionsOwed())
+	for i := range s.Directory.transformers.rows {
+		fmt.Fprintln(sum, s.Directory.transformers.rows[i].Limit)
+	}
+	return sum.Sum32()
 }
 
 // Climate is the weather of a reach.

@@ -52,6 +52,34 @@ func TestAStepThatCannotBeMetCostsTheOthersNothing(t *testing.T) {
 	}
 }
 
+func TestAShapeIsAdmittedTheMeanOfItsSteps(t *testing.T) {
+	c, call := loaded(t), shapedCall("uneven", 20, 20)
+	start := protocol.InstantOf(schema.NextMinute(call.Start)).Minute()
+	order, reach, err := c.state.OrderFor(control.Call{Call: call}, c.now, protocol.Horizon)
+	if err != nil {
+		t.Fatal(err)
+	}
+	// Plans miss the first two minutes, and homes that catch up take most of a quarter hour in the second step.
+	offered := commitment.Flat(commitment.Span{From: start + 2, Until: start + 30}, 30_000).Plus(commitment.Flat(commitment.Span{From: start + 30, Until: start + 90}, 12_000)).
+		Over(commitment.Flat(commitment.Span{From: start + 45, Until: start + 60}, 9000))
+	round, offer := control.Round{Call: call, Homes: reach.Homes}, commitment.Offer{Firm: 30_000, Shaped: offered, From: start + 2}
+	offer.Shaped = c.state.Answer(round, &order, &control.Decide{Offer: offer}, c.now.Minute()).Shaped
+	if _, mean := round.Flattened(offer); mean.Firm != (30_000+2*3000)/3 || offer.Shaped.At(start+80) != 3000 {
+		t.Errorf("it is admitted %d W, and its steps %v", mean.Firm, offer.Shaped)
+	}
+}
+
+func TestAnAmendmentKeepsTheMinimumAsFarAsItsAskReaches(t *testing.T) {
+	for askKW, want := range map[float64]float64{9: 4, 3: 3} {
+		c, call := loaded(t), smallCall("first")
+		call.AskKWPerHome, call.AskKW, call.MinKW = 0, 6, 4
+		c.do(&control.Amend{Event: c.call(call).ID, To: schema.Amendment{AskKW: askKW}})
+		if amended := c.event(2); amended.Call.MinKW != want || amended.Decision != schema.Admitted {
+			t.Errorf("asked for %v kW, it has %+v", askKW, amended)
+		}
+	}
+}
+
 func TestAFaultyShapeIsRefused(t *testing.T) {
 	for says, spoil := range map[string]func(*schema.Call){
 		"not both":         func(c *schema.Call) { c.AskKW = 1 },

@@ -156,6 +156,44 @@ func (s *State) CheckRate(r *Rate) (schema.RatingsResult, error) {
 	return result, nil
 }
 
+// AtStake lists the cuts that are not over on feeders which a change would put under a lower rating.
+func (s *State) AtStake(r *Rate, now protocol.Instant) (cuts []schema.CutAtStake) {
+	d := &s.Directory
+	lower := func(before, after rating) bool {
+		return after.limit != 0 && (before.limit == 0 || after.limit < before.limit)
+	}
+	substation := func(name string) (before, after rating) {
+		row := ratingRow{rating: rating{name: name}}
+		if i := slices.IndexFunc(r.substations, func(given ratingRow) bool { return given.name == name }); i >= 0 {
+			row = r.substations[i]
+		}
+		return row.over(&d.substations)
+	}
+	given, lowered := map[string]ratingRow{}, map[string]bool{}
+	for _, row := range r.feeders {
+		given[row.name] = row
+	}
+	for _, f := range d.Summary().Feeders {
+		row := given[f.Name]
+		row.name = f.Name
+		before, after := row.over(&d.feeders)
+		was, will := substation(after.substation)
+		if after.substation != before.substation {
+			was = rating{}
+		}
+		if lower(before, after) || lower(was, will) {
+			lowered[f.Name] = true
+		}
+	}
+	for _, e := range s.ScopedEvents(now) {
+		under := len(e.Feeders) == 0 && len(lowered) > 0 || slices.ContainsFunc(e.Feeders, func(name string) bool { return lowered[name] })
+		if under && (e.Phase == schema.Scheduled || e.Phase == schema.Cutting) && len(cuts) < schema.MaxRowErrors {
+			cuts = append(cuts, schema.CutAtStake{Event: e.ID, Name: e.Call.Name, Start: e.Call.Start, End: e.End, AdmittedKW: e.AdmittedKW})
+		}
+	}
+	return cuts
+}
+
 // String implements fmt.Stringer.
 func (r rating) String() string {
 	words := "no rating"

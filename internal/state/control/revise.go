@@ -23,11 +23,14 @@ type Revise struct {
 	Event  protocol.EventID `wire:"1"`
 	ByMin  protocol.Minute  `wire:"2"`
 	Cancel bool             `wire:"3"`
+	// ShownKW is the figure on which an extension was confirmed, if any. A server tries it, and gives the sections' parts of it as Shown.
+	ShownKW *float64      `wire:"-"`
+	Shown   []shard.Shown `wire:"2700,since7"`
 }
 
 // ReviseCommand returns the command for an operator's change. The host sets its time.
 func ReviseCommand(by string, id protocol.EventID, change schema.ChangeRequest) *Command {
-	return &Command{By: by, RequestID: change.RequestID, Change: &Revise{Event: id, ByMin: protocol.Minute(change.ByMin), Cancel: change.Cancel}}
+	return &Command{By: by, RequestID: change.RequestID, Change: &Revise{Event: id, ByMin: protocol.Minute(change.ByMin), Cancel: change.Cancel, ShownKW: change.ShownKW}}
 }
 
 // Schedule is when each event's cut ends. Shards hear of a change a moment after it is made.
@@ -145,6 +148,9 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 	revised := *e
 	revised.revisions = append(slices.Clone(e.revisions), made)
 	revised.order.Eased = e.order.Eased.Within(commitment.Span{From: e.order.Start, Until: made.end}) // an extension is promised afresh
+	if r.ByMin > 0 {
+		revised.order.Shown = r.Shown
+	}
 	return &revised, nil
 }
 

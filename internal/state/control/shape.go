@@ -3,6 +3,7 @@ package control
 import (
 	"math"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -75,18 +76,34 @@ func (r Round) shapeOrder(order *shard.Order) {
 	}
 }
 
-// Admissible returns what some offers give to a shaped call, within its ask.
-func (r Round) Admissible(offer *commitment.Offer) commitment.Profile {
-	return offer.Shaped.Within(commitment.Span{From: offer.From, Until: r.cut().Until}).Under(r.Shape())
+// least returns what a promise gives to a step, in its worst minute that plans can reach.
+func least(promised commitment.Profile, step commitment.Span, reached protocol.Minute) commitment.Watts {
+	watts, from := promised.Least(commitment.Span{From: max(step.From, reached), Until: step.Until})
+	if from > max(step.From, reached) {
+		return 0
+	}
+	return watts
 }
 
-// Flattened returns a round and its offers as the operator is told of them. For a shape that is the mean over the minutes that plans can reach.
+// Admissible returns what some offers give to a shaped call, within its ask. Each step has one figure, as a flat call does.
+func (r Round) Admissible(offer *commitment.Offer) (promised commitment.Profile) {
+	for span, asked := range r.steps {
+		reached := commitment.Span{From: max(span.From, offer.From), Until: span.Until}
+		promised = promised.Plus(commitment.Flat(reached, min(asked, least(offer.Shaped, span, offer.From))))
+	}
+	return promised
+}
+
+// Flattened returns a round and its offers as the operator is told of them. For a shape that is the mean of its steps, by length.
 func (r Round) Flattened(offer commitment.Offer) (Round, commitment.Offer) {
 	if !r.shaped() {
 		return r, offer
 	}
-	reached := commitment.Span{From: max(offer.From, r.cut().From), Until: r.cut().Until}
-	offer.Firm, offer.Shaped = r.Admissible(&offer).Mean(reached), nil
+	var steps commitment.Profile
+	for span, asked := range r.steps {
+		steps = steps.Plus(commitment.Flat(span, min(asked, least(offer.Shaped, span, offer.From))))
+	}
+	offer.Firm, offer.Shaped = steps.Mean(r.cut()), nil
 	mean, inAll := r.Shape().Mean(r.cut()), r.Call.Shape[0].AskKW > 0
 	if r.Call.Shape, r.Call.DurationMin = nil, r.Call.Length(); inAll {
 		r.Call.AskKW = mean.KW()
@@ -99,11 +116,7 @@ func (r Round) Flattened(offer commitment.Offer) (Round, commitment.Offer) {
 // Steps says what each step of a shape gets of a promise, in its worst minute that plans can reach.
 func (r Round) Steps(promised commitment.Profile, reached protocol.Minute) (steps []schema.AnsweredStep) {
 	for span, asked := range r.steps {
-		least, from := promised.Least(span)
-		if from > max(span.From, reached) {
-			least = 0
-		}
-		steps = append(steps, schema.AnsweredStep{From: span.From.Start().Time(), Until: span.Until.Start().Time(), AskedKW: asked.KW(), AdmittedKW: least.KW()})
+		steps = append(steps, schema.AnsweredStep{From: span.From.Start().Time(), Until: span.Until.Start().Time(), AskedKW: asked.KW(), AdmittedKW: least(promised, span, reached).KW()})
 	}
 	return steps
 }
@@ -137,4 +150,13 @@ func (e *event) viewShape(view *schema.Event) {
 func (e *event) admitted() commitment.Watts {
 	_, mean := e.round().Flattened(e.revision(1).offer)
 	return mean.Firm
+}
+
+// recordedAsAdmitted returns that for the record. Until format 7, a shape had the mean of each minute that plans could reach.
+func (s *State) recordedAsAdmitted(e *event) commitment.Watts {
+	round, offer := e.round(), &e.revision(1).offer
+	if !round.shaped() || s.Level.Has(wire.Format7) {
+		return e.admitted()
+	}
+	return offer.Shaped.Under(round.Shape()).Mean(commitment.Span{From: max(offer.From, round.cut().From), Until: round.cut().Until})
 }

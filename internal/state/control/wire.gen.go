@@ -3653,6 +3653,16 @@ func (m *Revise) WriteWire(w *wire.Writer) {
 	if m.Cancel {
 		w.Bool(3, bool(m.Cancel))
 	}
+	if w.Has(7) {
+		if len(m.Shown) > 0 {
+			for i := range m.Shown {
+				at := w.Begin(2700)
+				m.Shown[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3665,6 +3675,11 @@ func (m *Revise) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.ByMin)
 		case 3:
 			wire.ReadBool(r, &m.Cancel)
+		case 2700:
+			next := wire.Next(r, &m.Shown)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3676,6 +3691,7 @@ func (m *Revise) ClearWire() {
 	wire.Zero(&m.Event)
 	wire.Zero(&m.ByMin)
 	wire.Zero(&m.Cancel)
+	wire.Zero(&m.Shown)
 }
 
 // WriteWire is for package wire.

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/model/budget"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
@@ -34,6 +35,8 @@ type Commitment struct {
 	Unneeded []grid.Slot `wire:"1200,since6"`
 	// Drag is what the section takes from the others' promises in minutes for which it has made none, since its homes catch up from another cut.
 	Drag commitment.Profile `wire:"1201,since6"`
+	// FeederLimit is as State.FeederLimit gave it for the promise, or zero if that is not known.
+	FeederLimit protocol.Watts `wire:"2700,since7"`
 }
 
 // Resources is what some transformers have to give a cut with.
@@ -126,6 +129,22 @@ func (s *State) Resources(cut commitment.Span, transformers ...int32) (sum Resou
 		}
 	}
 	return sum
+}
+
+// FeederLimit returns the lowest limit in a span on the whole load of a section's feeder, or of any feeders that it is one of. It is budget.Ample if there is none.
+func (s *State) FeederLimit(section int32, span commitment.Span) protocol.Watts {
+	lowest := budget.Ample
+	for _, b := range s.Budgets {
+		if !slices.ContainsFunc(b.Shares, func(share budget.Share) bool { return share.Feeder == s.Sections[section].Feeder }) {
+			continue
+		}
+		for _, step := range b.Limit {
+			if limit := b.Limit.At(max(step.From, span.From)); step.From < span.Until && limit != protocol.Free {
+				lowest = min(lowest, limit)
+			}
+		}
+	}
+	return lowest
 }
 
 // ratedFor returns one device's part of Resources.Rated.

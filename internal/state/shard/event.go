@@ -60,6 +60,18 @@ type Order struct {
 	Denied bool `wire:"1762,since6"`
 	// Eased is the share of each section's promise that it need not give, by minute, in which WholeStep stands for all of it.
 	Eased commitment.Profile `wire:"1860,since6"`
+	// Shown is what sections must promise for the minutes of its latest extension, if an operator confirmed that on a figure.
+	Shown []Shown `wire:"2700,since7"`
+}
+
+// Shown is what one section offered in the trial of an extension.
+type Shown struct {
+	// Transformer is the section's first, which names it in any shard.
+	Transformer string `wire:"1"`
+	// The rest is as in a Commitment, for the added minutes alone.
+	Promised commitment.Profile `wire:"2"`
+	Drag     commitment.Profile `wire:"3"`
+	Capped   bool               `wire:"4"`
 }
 
 // WholeStep is the value of an order's Shape in its deepest step.

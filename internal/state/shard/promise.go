@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -141,6 +142,9 @@ func (p *Promise) enter(a *applier, section int32) {
 		// What the earlier minutes rest on is not forgotten, or an extension would hide why they fall short.
 		now := a.Resources(commitment.Held(c.Cut), a.Sections[section].Transformers...)
 		c.Resources = Resources{max(c.Resources.Rated, now.Rated), max(c.Resources.Limit, now.Limit)}
+		if a.Level.Has(wire.Format7) {
+			c.FeederLimit = max(c.FeederLimit, a.FeederLimit(section, commitment.Held(c.Cut)))
+		}
 	}
 }
 

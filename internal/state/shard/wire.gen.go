@@ -76,6 +76,7 @@ func WireMessages() []wire.Message {
 		new(Service),
 		new(Settings),
 		new(Shelved),
+		new(Shown),
 		new(State),
 		new(Statement),
 		new(Stray),
@@ -746,6 +747,11 @@ func (m *Commitment) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if m.FeederLimit != 0 {
+			w.Int(2700, int64(m.FeederLimit))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -792,6 +798,8 @@ func (m *Commitment) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 2700:
+			wire.ReadInt(r, &m.FeederLimit)
 		default:
 			r.Skip()
 		}
@@ -812,6 +820,7 @@ func (m *Commitment) ClearWire() {
 	wire.Zero(&m.OpenFrom)
 	wire.Zero(&m.Unneeded)
 	wire.Zero(&m.Drag)
+	wire.Zero(&m.FeederLimit)
 }
 
 // WriteWire is for package wire.
@@ -2738,6 +2747,16 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if len(m.Shown) > 0 {
+			for i := range m.Shown {
+				at := w.Begin(2700)
+				m.Shown[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2807,6 +2826,11 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 2700:
+			next := wire.Next(r, &m.Shown)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2841,6 +2865,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.KeepsPct)
 	wire.Zero(&m.Denied)
 	wire.Zero(&m.Eased)
+	wire.Zero(&m.Shown)
 }
 
 // WriteWire is for package wire.
@@ -4333,6 +4358,64 @@ func (m *Shelved) ClearWire() {
 	wire.Zero(&m.Until)
 	m.Kept.ClearWire()
 	m.Seen.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Shown) WriteWire(w *wire.Writer) {
+	if m.Transformer != "" {
+		w.String(1, string(m.Transformer))
+	}
+	if len(m.Promised) > 0 {
+		for i := range m.Promised {
+			at := w.Begin(2)
+			m.Promised[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Drag) > 0 {
+		for i := range m.Drag {
+			at := w.Begin(3)
+			m.Drag[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.Capped {
+		w.Bool(4, bool(m.Capped))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Shown) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Transformer)
+		case 2:
+			next := wire.Next(r, &m.Promised)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.Drag)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			wire.ReadBool(r, &m.Capped)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Shown) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Promised)
+	wire.Zero(&m.Drag)
+	wire.Zero(&m.Capped)
 }
 
 // WriteWire is for package wire.

@@ -83,7 +83,7 @@ func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
 	if !x.First { // only a later round can take their turns away
 		m.Rationed = max(0, reduction-x.heldOff(k))
 	}
-	expected = max(reduction, min(reduction*(1+min(x.awaited(), PassingSilence)), x.DepthOf(x.Steps[k].Cut).Later, x.aim(k, math.MaxFloat32))) - m.missed
+	expected = max(reduction, min(reduction*(1+min(x.awaited(), PassingSilence)), x.DepthOf(x.Steps[k].Cut).Later+x.Steps[k].Anyway, x.aim(k, math.MaxFloat32))) - m.missed
 	return expected, min(reduction-m.missed, expected-m.Margin(expected))
 }
 
@@ -114,5 +114,5 @@ func (x *Section) heldOff(k int) (given float32) {
 // aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
 func (x *Section) aim(k int, level float32) float32 {
 	step, m := &x.Steps[k], &x.margins[k]
-	return max(min(x.recall(&m.ask, k, step.Ask)*overshoot, level), x.recall(&m.promise, k, step.Promised))
+	return max(min(x.recall(&m.ask, k, step.Ask)*overshoot, level+step.Anyway), x.recall(&m.promise, k, step.Promised))
 }

@@ -1,6 +1,7 @@
 package allocate
 
 import (
+	"cmp"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
@@ -26,6 +27,8 @@ const (
 	nearEnough = 0.05
 	// Alarming is how many times its bound a figure may be once a cut has begun, or if no shallower one would lower it. That is still within the guards.
 	Alarming = 1.2
+	// AsStrained is how many times another's a simulation's strain may be by chance.
+	AsStrained = 1.1
 )
 
 // Verdict is what a simulation expects of the guards.
@@ -89,6 +92,13 @@ func (x *Section) AtRisk() bool {
 	return x.Verdict.Strain() > Alarming
 }
 
+// StrainOfOffer returns the strain that the sizing of first plans would find at the present ease.
+func (x *Section) StrainOfOffer() float32 {
+	x.First, x.offering = false, true
+	defer func() { x.First = true }()
+	return x.probe(1-x.Guide.Ease, 1).strain
+}
+
 // answersFor returns the cut whose guards are judged as step k begins, or -1. It is the last that has ended, once its recovery is due.
 func (x *Section) answersFor(k int) int {
 	from, i := x.Steps[k].From, len(x.Cuts)-1
@@ -140,7 +150,13 @@ func (x *Section) judge(k int) bool {
 		debt, felt = debt+part*owed*(1-u.Overridden), felt+part
 	}
 	felt = max(felt, float32(x.Feeder.Homes), 1)
-	if v.Late = max(v.Late, cold/felt); x.Cuts[i].Last > 0 && x.Cuts[i].End > x.SizedFrom || i == len(x.Cuts)-1 { // or nothing that is sized now could mend it
+	v.Late = max(v.Late, cold/felt)
+	switch last := i == len(x.Cuts)-1; {
+	case !last && (x.Cuts[i].Last <= 0 || x.Cuts[i].End <= x.SizedFrom): // nothing that is sized now could mend it
+	case !last && x.offering && step.From >= x.Cuts[i+1].Start-commitment.Preheat:
+		whole := cmp.Or(x.whole, x)
+		whole.ColdAhead = whole.ColdAhead || cold/felt > MostCold
+	default:
 		v.Cold = max(v.Cold, cold/felt)
 	}
 	if i == len(x.Cuts)-1 && (step.From >= x.Cuts[i].End+commitment.Recovery || k == len(x.Steps)-1) {
@@ -162,7 +178,7 @@ func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool
 	defer func() { x.First = x.offering }()
 	m := x.sample()
 	if m == nil {
-		x.Guide.Ease = 1 - x.unwarmedIfDeeper(x.steadied(x.deepestShare(bound), bound), bound)
+		x.Guide.Ease = 1 - x.unwarmedIfDeeper(x.deepestShare(bound), bound)
 		return false
 	}
 	// An offer's first plans are flattened again, but a later round's depth is what homes get.

@@ -68,7 +68,7 @@ func (x *Section) Roughly() func(k int) float32 {
 	m.simulate(Afresh, x.Overrides.Rate, true)
 	load := m.Load()
 	return func(k int) float32 {
-		_, firm := m.Promise(k, min(m.Feeder.Baseline[k]-load[k], m.DepthOf(m.Steps[k].Cut).Safe))
+		_, firm := m.Promise(k, min(m.Feeder.Baseline[k]-load[k], m.DepthOf(m.Steps[k].Cut).Safe+m.Steps[k].Anyway))
 		return firm * float32(x.Feeder.Homes) / float32(m.Feeder.Homes)
 	}
 }
@@ -82,7 +82,7 @@ func (x *Section) sample() *Section {
 	}
 	share := float32(m.Feeder.Homes) / float32(x.Feeder.Homes)
 	for k := range x.Steps {
-		m.Steps[k].Ask, m.Steps[k].Promised = share*x.Steps[k].Ask, share*x.Steps[k].Promised
+		m.Steps[k].Ask, m.Steps[k].Promised, m.Steps[k].Anyway = share*x.Steps[k].Ask, share*x.Steps[k].Promised, share*x.Steps[k].Anyway
 	}
 	m.Guide.Keep(&x.Guide)
 	m.Guide.Level *= share

@@ -166,7 +166,9 @@ func (x *Section) asking(c *constraint.Cut, o *Scope, do func()) {
 	for k := c.First; k <= c.Last; k++ {
 		step := &x.Steps[k]
 		defer func(was constraint.Step) { *step = was }(*step)
-		step.Ask, step.Promised = x.sumWithin(o, func(inner *Scope) float32 { return inner.wanted[k] }), x.Owed(o, k)
+		owed := x.Owed(o, k)
+		step.Anyway *= owed / max(step.Promised, 1e-6)
+		step.Ask, step.Promised = x.sumWithin(o, func(inner *Scope) float32 { return inner.wanted[k] }), owed
 	}
 	do()
 }

@@ -52,6 +52,8 @@ type Step struct {
 	Opens bool
 	// Ask and Promised are summed over the orders in force, in kW. They are raised by as much as the forecast is unsure.
 	Ask, Promised float32
+	// Anyway is the part of Promised that protection would withhold with no event. A cut is flat on top of it.
+	Anyway float32
 	// sharp means that it begins at the same minute on every transformer.
 	sharp bool
 }

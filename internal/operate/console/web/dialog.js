@@ -12,6 +12,7 @@ import { empty, explain, fieldsOf, outOfRange, unfinished } from './widgets.js';
  * @property {Content} consequences
  * @property {string} verb
  * @property {(() => Promise<unknown>) | false} act false if the change would be refused
+ * @property {boolean} [held] act carries the figures that are shown, and the servers book those or change nothing. So it never grows old
  * @property {number} [lapsesAt] when, on the cluster's clock, it must be worked out again
  * @property {string} [changed] how it differs from the one before, or '' if in nothing that needs asking again. Without it, the two must read the same
  */
@@ -88,7 +89,7 @@ export function confirmAction({ title, fields, grave, prepare }) {
       update(outcome, proposal.consequences);
       update(asOf, `As of ${clockToSecond(now())}`);
       update(go, proposal.verb);
-      go.onclick = () => act && (asTyped() !== typed ? consider() : fresh() ? carryOut(act) : reconsider());
+      go.onclick = () => act && (asTyped() !== typed ? consider() : proposal.held || fresh() ? carryOut(act) : reconsider());
       go.toggleAttribute('disabled', !act);
       return proposal;
     } catch (error) {

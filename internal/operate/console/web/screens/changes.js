@@ -24,6 +24,7 @@ async function prepareChange({ id, revision }, change) {
   const addedKW = result.booked_kw + result.moving_kw;
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   return {
+    held: extending,
     consequences: [
       meanwhile.map(other => h('p.problem', {}, `${other.by} has changed this event meanwhile. ${changeName(event, other)}, at ${clock(other.at)}.`)),
       facts({

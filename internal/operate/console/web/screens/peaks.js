@@ -60,18 +60,22 @@ export function amend(shown) {
   const { id } = shown;
   confirmAction({
     title: `Amend ${eventName(shown)}`,
-    fields: [field(inZone('Start'), h('input', { name: 'start', type: 'datetime-local' })), askFields('as it is')],
+    fields: [
+      field(inZone('Start'), h('input', { name: 'start', type: 'datetime-local' })), askFields('as it is'),
+      field('Refuse the change below, MW', h('input', { name: 'least_mw', type: 'number', min: 0.001, max: mostMW, step: 'any', placeholder: shown.call.min_kw || shown.call.min_kw_per_home ? 'as it is' : 'no minimum' }))],
     prepare: async (typed, requestID) => {
-      const amendment = { ...askOf(typed), start: typed.start ? new Date(parseLocal(typed.start)).toISOString() : undefined };
+      const amendment = { ...askOf(typed), start: typed.start ? new Date(parseLocal(typed.start)).toISOString() : undefined, min_kw: 1000 * Number(typed.least_mw) || undefined };
       if (Object.values(amendment).every(value => value === undefined)) return notYet('Fill in what is to change.', 'Amend');
       const { event, preview, former_revision } = await api.changeEvent({ id }, { request_id: requestID, amend: amendment, dry_run: true });
       const [offer] = preview?.offers ?? [];
-      const [firmKW, refused] = [offer.decision === 'admitted' ? offer.firm_kw : firmOf(offer, 0, amendment.ask_kw ? 0 : event.call.min_kw), offer.decision === 'refused'];
+      const [firmKW, refused] = [offer.decision === 'admitted' ? offer.firm_kw : firmOf(offer, 0, offer.min_kw), offer.decision === 'refused'];
       return {
+        held: true,
         consequences: [
           facts({
             Now: `${admittedRange(event)} from ${moment(event.call.start)} to ${clock(event.end)}`,
             'In its place': !refused && `${mw(firmKW)} for ${length(offer.duration_min)} from ${moment(preview?.start)}`,
+            'Refused below': Boolean(offer.min_kw) && mw(offer.min_kw ?? 0),
             Steps: Boolean(offer.steps) && stepLines(offer.steps),
           }),
           offer.decision !== 'admitted' && h('p.problem.decision', {}, `This would be ${words(offer.decision)}. ${offer.reason}`),

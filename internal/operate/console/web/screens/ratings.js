@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { kw, moment, number } from '../format.js';
+import { clock, kw, moment, mw, number } from '../format.js';
 import { badge, control, field, heading, link, panel, table } from '../widgets.js';
 import { firstOf, typedName } from './shared.js';
 
@@ -38,10 +38,14 @@ function rate(kind, { name, substation, limit_kw }) {
       const row = { name, limit_kw: Number(values.limit) === (limit_kw ?? 0) ? undefined : Number(values.limit) };
       const moved = kind === 'feeder' && values.substation.trim() !== (substation ?? '');
       const change = kind === 'feeder' ? { feeders: [{ ...row, substation: moved ? values.substation.trim() : undefined }] } : { substations: [row] };
-      const { changes, needs_confirming, version } = await api.tryRatings(change);
+      const { changes, needs_confirming, at_stake, version } = await api.tryRatings(change);
       const words = changes?.length ? `It will have ${changes[0].change}.` : 'Nothing will change.';
       return {
-        consequences: [h('p', {}, words), ...(needs_confirming ?? []).map(doubt => h('p.problem', {}, `Note that ${doubt.message}.`))],
+        consequences: [
+          h('p', {}, words),
+          (needs_confirming ?? []).map(doubt => h('p.problem', {}, `Note that ${doubt.message}.`)),
+          (at_stake ?? []).map(cut => h('p.problem.at-stake', {}, link(`/events/${cut.event}`, cut.name || `Event ${cut.event}`),
+            ` has ${mw(cut.admitted_kw)} admitted from ${moment(cut.start)} to ${clock(cut.end)}, and may fall short under a lower rating.`))],
         verb: 'Set rating',
         act: () => api.rate(change, { requestID, version }),
       };

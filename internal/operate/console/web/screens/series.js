@@ -1,7 +1,7 @@
 // The dialog that calls a series of peaks.
 
 import * as api from '../api.js';
-import { atOnce, confirmAction } from '../dialog.js';
+import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { count, dateOf, minuteMs, moment, mw, parseLocal, startOfDay, words } from '../format.js';
 import { now, session } from '../session.js';
@@ -34,8 +34,7 @@ export function callSeries(scope, given) {
       const all = (await answers(peaks, requestID)).sort((a, b) => a.peak.start.localeCompare(b.peak.start));
       const called = all.filter(isCalled);
       return {
-        // The servers hold each peak to its figure by itself. Only a fresh look can stop them all.
-        lapsesAt: atOnce,
+        held: true,
         consequences: [
           table(all, { Start: each => moment(each.peak.start), '#Firm': each => (isCalled(each) ? mw(figure(each)) : '–'), Answer: each => words(each.offer.decision) }, ''),
           all.filter(({ offer }) => remarks(offer).some(Boolean)).map(({ peak, offer }) => h('div', {}, h('b', {}, moment(peak.start)), remarks(offer)))],
