@@ -52,6 +52,7 @@ func reportedShort(now protocol.Minute, e *control.Task, b *owner.Balance) commi
 	}
 	owed := e.Promised.Mean(sofar)
 	tolerated := max(owed*reportedPct/100, commitment.Watts(math.Sqrt(b.OwnVariance+b.CommonError*b.CommonError)))
+	tolerated = min(tolerated, owed/2) // chance or not, so much is news
 	if e.Shortfall != nil {
 		tolerated /= 2
 	}

@@ -73,6 +73,7 @@ func TestAnEventFallsShortWheneverItsReportDoes(t *testing.T) {
 	}{
 		"a fifth under":        {30, owner.Balance{Reported: 8000}, true},
 		"adding load":          {10, owner.Balance{Reported: -5000, OwnVariance: 9e6}, true},
+		"half, by chance":      {30, owner.Balance{Reported: 4000, OwnVariance: 4e8}, true},
 		"near the end":         {55, owner.Balance{Reported: 8500}, true},
 		"a little under":       {30, owner.Balance{Reported: 9200}, false},
 		"within chance":        {30, owner.Balance{Reported: 8000, OwnVariance: 9e6}, false},
