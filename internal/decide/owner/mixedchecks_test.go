@@ -163,13 +163,13 @@ func admitted(promised, drag commitment.Profile, span commitment.Span) float64 {
 	return promised.Over(commitment.Flat(span, worst)).Mean(span).KW()
 }
 
-func (x *mix) checkAmendment(seed int) {
+func (x *mix) checkAmendment(seed int, fail func(string, ...any)) {
 	if x.amended == nil {
 		return
 	}
 	other := newEvenMix(x.TB.(*testing.T), seed)
 	other.recalls = true
 	if other.play(); x.amended.KW() < 0.9*other.amended.KW()-pump.KW() {
-		x.Errorf("amendment: the first got %.1f kW, and a cancel and a call %.1f", x.amended.KW(), other.amended.KW())
+		fail("amendment: the first got %.1f kW, and a cancel and a call %.1f", x.amended.KW(), other.amended.KW())
 	}
 }

@@ -38,8 +38,8 @@ func TestMixedEventsEachHaveTheirOwnHomes(t *testing.T) {
 			x.pass(mixMinutes - len(x.loads))
 			x.checkReplicas()
 			x.checkRolls()
-			x.checkPromises(func(minute, street int) float64 { return twin.loads[minute][street] }, t.Errorf)
-			x.checkAmendment(seed)
+			x.checkPromises(twin.load, t.Errorf)
+			x.checkAmendment(seed, t.Errorf)
 			if t.Failed() {
 				t.Log("\n" + strings.Join(x.story, "\n"))
 			}
@@ -81,23 +81,65 @@ func TestAnEventIsNotLeftShortByAFeederThatPromisedItNothing(t *testing.T) {
 
 // In these seeds a small ask was once reported short, with no shortfall shown.
 func TestASmallAskAfterOtherCutsKeepsItsPromise(t *testing.T) {
-	keepsPromisesInStep(t, 1153, 1304, 7700024, 7700125)
+	keepsPromisesInStep(t, 1153, 7700024, 7700125)
+}
+
+// In these seeds a small ask follows a cut that was given up or lost, whose homes are still in step.
+func TestASmallAskMakesUpForHomesThatAnEarlierCutStirred(t *testing.T) {
+	short.Skip(t)
+	for _, seed := range []int{9200174, 9201498} {
+		playEvenly(t, seed, t.Errorf)
+	}
+}
+
+func playEvenly(t *testing.T, seed int, fail func(string, ...any)) {
+	twin, x := newEvenMix(t, 0), newEvenMix(t, seed)
+	twin.pass(mixMinutes)
+	x.play()
+	x.pass(mixMinutes - len(x.loads))
+	x.checkPromises(twin.load, fail)
 }
 
 // In these seeds houses that an event does not hold swing together by more than it promised.
 // That it then gives less is expected to fail: see journal/bugs/small_ask_beside_kept_out_homes_reported_short.md.
 func TestASmallAskThatChanceOutweighsShowsItsShortfall(t *testing.T) {
 	short.Skip(t)
+	missesAndSaysSo(t, func(seed int, fail func(string, ...any)) { playInStep(t, seed, fail) }, 602, 868, 1148, 1304, 7700147)
+}
+
+// This is expected to fail in the same way: see journal/bugs/event_beside_homes_it_cannot_hold_falls_short.md.
+func TestAnEventBesideHomesThatItCannotHoldStillFallsShort(t *testing.T) {
+	short.Skip(t)
+	missesAndSaysSo(t, func(seed int, fail func(string, ...any)) { playEvenly(t, seed, fail) }, 9300024, 9301024, 9301584)
+}
+
+// missesAndSaysSo requires a shortfall to be shown for every promise that some seeds miss, and that they still miss one.
+func missesAndSaysSo(t *testing.T, play func(seed int, fail func(string, ...any)), seeds ...int) {
 	var missed int
-	for _, seed := range []int{602, 868, 1148, 7700147} {
-		playInStep(t, seed, func(format string, args ...any) {
-			if missed++; args[len(args)-1] == false {
-				t.Errorf("seed %d: %s", seed, fmt.Sprintf(format, args...))
+	for _, seed := range seeds {
+		play(seed, func(format string, args ...any) {
+			missed++
+			if miss := fmt.Sprintf(format, args...); strings.HasSuffix(miss, "shown short: false") {
+				t.Errorf("seed %d: %s", seed, miss)
 			}
 		})
 	}
 	if missed == 0 {
 		t.Error("these seeds keep their promises,", mended)
+	}
+}
+
+// This is expected to fail: see journal/bugs/amendment_gets_less_than_cancel_and_call.md.
+func TestAnAmendmentStillGetsLessThanACancelAndACall(t *testing.T) {
+	short.Skip(t)
+	var less bool
+	for _, seed := range []int{9200010, 9300072} {
+		x := newEvenMix(t, seed)
+		x.play()
+		x.checkAmendment(seed, func(string, ...any) { less = true })
+	}
+	if !less {
+		t.Error("these amendments get as much,", mended)
 	}
 }
 
@@ -171,6 +213,8 @@ func newMixOf(t *testing.T, seed int, prepare func(int, *home)) *mix {
 	x.began = x.minute(0)
 	return x
 }
+
+func (x *mix) load(minute, street int) float64 { return x.loads[minute][street] }
 
 func (x *mix) tell(format string, args ...any) {
 	x.story = append(x.story, fmt.Sprintf("%3d: ", len(x.loads))+fmt.Sprintf(format, args...))

@@ -203,7 +203,7 @@ func (u *Unit) Spare() { u.Movable, u.spared = false, true }
 // with no event, and where few homes can be held, those cannot make up for the swings of all the others.
 func (x *Section) CentreFree() {
 	for u := range x.units {
-		if u.Felt && u.Following.Caps == nil && !u.Overriding && (!u.enlisted || u.spared) {
+		if u.Felt && u.Following.Caps == nil && !u.Overriding && !u.Stirred && (!u.enlisted || u.spared) {
 			u.Centre()
 		}
 	}

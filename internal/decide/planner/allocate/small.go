@@ -5,6 +5,7 @@ import "northmere.example/rebound/internal/decide/planner/constraint"
 // A large cut holds the section's load flat, so the homes in it also make up for the chance swings of those that are not.
 // For an ask that is smaller than those swings, that would take many times the homes that it needs. They would swing just the
 // same with no event, so they are taken at their mean, and the cut is what the few that are held give up.
+// That is not so of homes that an earlier cut has put in step, so their rhythms are still simulated.
 
 // SpareSmallAsk prepares the section for its deepest ask, in kW, once it has all its sites.
 func (x *Section) SpareSmallAsk(ask float32) {
@@ -13,7 +14,7 @@ func (x *Section) SpareSmallAsk(ask float32) {
 	}
 	x.smallAsk = ask
 	for u := range x.units {
-		if u.Following.Caps == nil && !u.Overriding {
+		if u.Following.Caps == nil && !u.Overriding && !u.Stirred {
 			u.Blur()
 		}
 	}
