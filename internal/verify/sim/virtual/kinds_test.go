@@ -6,12 +6,15 @@ import (
 	"encoding/csv"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/sim/chance"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -40,20 +43,43 @@ func TestGuardsHoldInEveryKindOfScenario(t *testing.T) {
 	if !*kinds {
 		t.Skip("run with -kinds")
 	}
+	var mu sync.Mutex
+	used := map[string]map[string]float64{}
+	t.Cleanup(func() { requireNoDrift(t, used) })
 	for _, name := range everyKind(t) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, result := simulate(t, loadKind(t, name), ledger)
+			result := requireAsRecorded(t, loadKind(t, name), everyGuard...)
+			mu.Lock()
+			defer mu.Unlock()
+			used[t.Name()] = result.AllowanceUsed
 			for _, e := range result.Events {
 				if e.Firm != nil {
 					t.Logf("%s: admitted %.3f, firm %.3f, added overload on %d of %d", e.Event, e.Admitted, *e.Firm, result.AddedOverloadTransformers, result.Transformers)
 				}
 			}
-			expectKnownFailures(t, name, result)
 			if len(result.NotRun) > 0 && slices.Contains(judgedWhole, name) {
 				t.Errorf("it does not judge %v", result.NotRun)
 			}
 		})
+	}
+}
+
+// requireNoDrift pairs the allowance that each scenario used with its record. A change too small to tell from luck in any one shows in them all.
+func requireNoDrift(t *testing.T, used map[string]map[string]float64) {
+	const surprising, tolerated = 0.002, 0.1
+	book := readRecord(t)
+	for name := range guardLuck {
+		var hundredths []int
+		var sum float64
+		for test, now := range used {
+			if share, judged := now[name]; judged {
+				hundredths, sum = append(hundredths, int(math.Round(100*(share-book[test][name])))), sum+share-book[test][name]
+			}
+		}
+		if drift := sum / float64(len(hundredths)); drift > tolerated && chance.OfSum(hundredths) < surprising {
+			t.Errorf("%d scenarios use %.2f more of the allowance of %s than their records, on average", len(hundredths), drift, name)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"fmt"
@@ -122,16 +123,18 @@ type figure struct {
 	name string
 	// limit is what is wanted of it. luck is its standard deviation over the deals of one seed.
 	limit, luck float64
-	// open means that it is over its limit by an open bug, which is mended once it is not.
-	open bool
-	of   func(*judge.Result) float64
+	// usual is zero, unless the figure is that of an open bug. It then keeps the usual limit, and the bug is mended once the figure is within limit.
+	usual float64
+	of    func(*judge.Result) float64
 }
 
 // stillOver returns the figure of an open bug, whose mean is expected to stay over what is wanted.
 func (f figure) stillOver(wanted float64) figure {
-	f.limit, f.open = wanted, true
+	f.limit, f.usual = wanted, f.limit
 	return f
 }
+
+func (f figure) open() bool { return f.usual != 0 }
 
 func (f figure) mean(results []*judge.Result) (mean float64) {
 	for _, r := range results {
@@ -142,10 +145,12 @@ func (f figure) mean(results []*judge.Result) (mean float64) {
 
 // fault says what is wrong with a mean over some seeds, if anything is.
 func (f figure) fault(mean, recorded float64, seeds int) string {
-	switch most := max(f.limit, recorded+luckAllowed*f.luck/math.Sqrt(float64(seeds))); {
+	// Like any count, a figure that is many times its limit varies by the root of that.
+	luck := f.luck * math.Sqrt(max(recorded/cmp.Or(f.usual, f.limit), 1)/float64(seeds))
+	switch most := max(f.limit, recorded+luckAllowed*luck); {
 	case mean > most:
 		return fmt.Sprintf("%s is %g. Its record is %g, and it may be %.3f", f.name, mean, recorded, most)
-	case f.open && mean <= f.limit:
+	case f.open() && mean <= f.limit:
 		return fmt.Sprintf("%s is %g, which is within %g: try twenty seeds, and close the bug if they pass", f.name, mean, f.limit)
 	}
 	return ""
@@ -193,7 +198,7 @@ func makeRecord(t *testing.T, runs []*scenario.Scenario, figures []figure) []*ju
 	results := playDeals(t, runs, recordedDeals[0])
 	if slices.ContainsFunc(figures, func(f figure) bool {
 		over := f.mean(results) - f.limit
-		return !f.open && over > 0 && over < 2*luckAllowed*f.luck
+		return !f.open() && over > 0 && over < 2*luckAllowed*f.luck
 	}) {
 		results = append(results, playDeals(t, runs, recordedDeals[1:]...)...)
 	}
@@ -202,7 +207,7 @@ func makeRecord(t *testing.T, runs []*scenario.Scenario, figures []figure) []*ju
 		if mean := f.mean(results); mean != 0 {
 			means[f.name] = mean
 		}
-		if f.open && f.mean(results) <= f.limit {
+		if f.open() && f.mean(results) <= f.limit {
 			t.Error(f.fault(f.mean(results), f.limit, len(runs)))
 		}
 	}
@@ -218,14 +223,15 @@ func TestAFigureMayPassItsLimitOnlyByTheLuckOfItsRecord(t *testing.T) {
 		seeds          int
 		passes         bool
 	}{
-		"far worse, but within its limit": {peak, 103, 90, 1, true},
-		"past its limit":                  {peak, 103.1, 100, 1, false},
-		"unlucky":                         {peak, 104.9, 102, 1, true},
-		"worse than luck":                 {peak, 105.1, 102, 1, false},
-		"worse than the luck of nine":     {peak, 103.1, 102, 9, false},
-		"an open bug":                     {peak.stillOver(103), 104, 110, 1, true},
-		"one that has grown":              {peak.stillOver(103), 114, 110, 1, false},
-		"one that is mended":              {peak.stillOver(103), 103, 110, 1, false},
+		"far worse, but within its limit":  {peak, 103, 90, 1, true},
+		"past its limit":                   {peak, 103.1, 100, 1, false},
+		"unlucky":                          {peak, 104.9, 102, 1, true},
+		"worse than luck":                  {peak, 105.1, 102, 1, false},
+		"worse than the luck of nine":      {peak, 103.1, 102, 9, false},
+		"the luck of four times its limit": {peak, 417.9, 412, 1, true},
+		"an open bug":                      {peak.stillOver(103), 104, 110, 1, true},
+		"one that has grown":               {peak.stillOver(103), 114, 110, 1, false},
+		"one that is mended":               {peak.stillOver(103), 103, 110, 1, false},
 	} {
 		if fault := c.figure.fault(c.mean, c.recorded, c.seeds); (fault == "") != c.passes {
 			t.Errorf("%s: got %q", name, fault)
