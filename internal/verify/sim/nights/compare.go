@@ -13,11 +13,14 @@ import (
 )
 
 const (
-	// surprising is the chance under which a change is put down to the code. About eight measures have enough
-	// failures to reach it, so chance alone fails under one comparison in 25.
-	surprising = 0.005
-	// keptTolerance is the share of the kept kW that a change may cost. Pairs of nights can show a far smaller loss to be real.
-	keptTolerance = 0.01
+	// surprising is the chance under which a change is put down to the code. There are some twenty measures, of which
+	// half have enough nights near a limit to reach it. So luck alone fails about one comparison in thirty.
+	surprising = 0.003
+	// Pairs of nights can show a change to be real that is too small to matter. A change may cost keptTolerance of the
+	// kept kW, and use usedTolerance more of a guard's allowance.
+	keptTolerance, usedTolerance = 0.01, 0.05
+	// mostUsed is the most of an allowance that one night counts for, so that no few nights decide.
+	mostUsed = 2
 )
 
 // Change is what became of one measure, over the nights that two records share.
@@ -61,15 +64,30 @@ func Compare(before, after *Record) Comparison {
 	}
 	c.Paired = len(pairs)
 	for _, guard := range slices.Sorted(maps.Keys(guards)) {
-		c.Changes = append(c.Changes, change(guard, pairs, func(o *Outcome) int {
-			if slices.Contains(o.Failed, guard) {
-				return 1
-			}
-			return 0
-		}))
+		c.Changes = append(c.Changes, failuresOf(guard, pairs), allowanceOf(guard, pairs))
 	}
 	c.Changes = append(c.Changes, change("all guards", pairs, func(o *Outcome) int { return len(o.Failed) }), keptChange(pairs))
 	return c
+}
+
+func failuresOf(guard string, pairs [][2]*Outcome) Change {
+	return change(guard, pairs, func(o *Outcome) int {
+		if slices.Contains(o.Failed, guard) {
+			return 1
+		}
+		return 0
+	})
+}
+
+// allowanceOf compares the mean share of a guard's allowance that nights use. That shows a rise in its rate of failure
+// with far fewer nights than a count does, since those that stay on one side of the limit tell of it too.
+func allowanceOf(guard string, pairs [][2]*Outcome) Change {
+	used := change(guard+" used", pairs, func(o *Outcome) int { return int(math.Round(100 * min(o.Used[guard], mostUsed))) })
+	used.Before, used.After = mean(used.Before/100, len(pairs)), mean(used.After/100, len(pairs))
+	if math.Abs(used.After-used.Before) <= usedTolerance {
+		used.Verdict = 0
+	}
+	return used
 }
 
 func keptChange(pairs [][2]*Outcome) Change {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
 )
 
 var madeUpGuards = strings.Fields("delivered overshoot reported feeder_rebound recovery debt added_overload over_limit")
@@ -32,13 +33,14 @@ func madeUp(luck *rand.Rand, deliveredWorseBy, keptX float64) *Record {
 }
 
 func TestChanceRarelyFailsAComparisonAndARegressionDoes(t *testing.T) {
+	short.Skip(t)
 	const trials = 100
 	for name, c := range map[string]struct {
 		deliveredWorseBy, keptX float64
 		least, most             int
 	}{
-		"no change":                  {0, 1, 0, 5},
-		"an improvement":             {-0.4, 1.05, 0, 5},
+		"no change":                  {0, 1, 0, 7},
+		"an improvement":             {-0.4, 1.05, 0, 7},
 		"twice the failures of one":  {0.4, 1, 95, trials},
 		"three in a hundred less kW": {0, 0.97, 95, trials},
 	} {

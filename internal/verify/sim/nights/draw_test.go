@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -19,6 +20,7 @@ func parse(t *testing.T, night Night) *scenario.Scenario {
 }
 
 func TestEveryNightIsASoundScenarioAndEveryFeatureIsDrawn(t *testing.T) {
+	short.Skip(t)
 	seen := map[string]bool{}
 	for seed := range int64(400) {
 		night := Recipe{Homes: UsualHomes}.Draw(seed)
