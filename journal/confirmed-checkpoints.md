@@ -30,6 +30,9 @@ A receiver replays the log since the checkpoint, as a restarted server does. The
 
 My wrong guess was that an audit within a second would be soon enough. A test that writes many checkpoints in less than that then kept its whole log, and sent no snapshot.
 
+A second wrong guess was that a server of format 6, which cannot read an empty checkpoint, would never be sent one if each group took a real one at once. An outside test replaced such a server's disk in mid-upgrade, and it was sent one both times.
+A server now says in its beacon that it can read one. Any other is sent the live state of such a group, as before.
+
 ## What is left
 
 Rows are not compared, and a backup is of the live state. A dispute that outlasts 64 MiB of log saves an unconfirmed checkpoint, because the alternative is to run out of memory.

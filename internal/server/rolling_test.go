@@ -129,6 +129,24 @@ func TestAnUpgradeIsFinishedWithoutAnAbsentServerOnlyOnRequest(t *testing.T) {
 	}
 }
 
+// Its groups are too young to have checkpoints of their own.
+func TestAServerOfTheLastReleaseGetsANewDiskInMidUpgrade(t *testing.T) {
+	released, this := releasedProgram(t, lastRelease), must(os.Executable())(t)
+	t.Parallel()
+	u := startEarlier(t, local.Options{Servers: 3, Binary: released})
+	u.load()
+	upgraded, old := u.Servers()[:2], u.Servers()[2]
+	for _, server := range upgraded {
+		u.restartOn(server, this)
+	}
+	u.destroy(old)
+	u.check(old.Start())
+	u.check(old.WaitReady(u.ctx))
+	if got, want := must(u.via(old).Status(u.ctx))(t).Homes, must(u.via(upgraded...).Status(u.ctx))(t).Homes; got != want {
+		t.Errorf("it has %v homes, and the others %v", got, want)
+	}
+}
+
 func (u *utility) verifyBackupWith(program string) string {
 	backup := must(os.Create(filepath.Join(u.TempDir(), "backup")))(u)
 	u.check(errors.Join(u.admin.Backup(u.ctx, backup), backup.Close()))

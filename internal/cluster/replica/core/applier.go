@@ -151,9 +151,6 @@ func (a *Applier) restore(k *store.Checkpoint) error {
 	}
 	a.position, a.configuration = k.Position, k.Configuration
 	a.unsaved, a.lastBytes = 0, k.State.Bytes
-	if k.State.Pieces == 0 {
-		a.unsaved = a.threshold() // a server of format 6 cannot be sent an empty one
-	}
 	if k.Generation == a.generation {
 		return nil
 	}

@@ -85,6 +85,8 @@ type Beacon struct {
 	Awaited []ServerID `wire:"15"`
 	// Covered is the groups that it leads in which no committed entry rests on a server outside Hears. It is empty if it hears all.
 	Covered []GroupID `wire:"360"`
+	// TakesEmpty means that it can be sent a founder's empty checkpoint, which a server of format 6 takes for a damaged one.
+	TakesEmpty bool `wire:"2700,since7"`
 }
 
 // CommittedChange names a committed change of configuration.

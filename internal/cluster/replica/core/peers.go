@@ -155,7 +155,7 @@ func (c *Core) beacon() *Beacon {
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
 		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.writingFor() > hangLimit-hangNotice,
 		Name: c.name, Stalling: c.stalling(c.self.ID), SlowDisk: c.slowDisk(c.self.ID), Laggards: c.laggards, Quiet: c.quietPeers(), Awaited: c.awaited(),
-		Covered: c.coveredGroups(),
+		Covered: c.coveredGroups(), TakesEmpty: true,
 	}
 }
 

@@ -54,9 +54,12 @@ func (g *group) ship(m *pb.Message) {
 	g.queueShipment(SnapshotHeader{To: m.GetTo(), Term: g.term}, g.checkpointFor(m.GetTo()))
 }
 
-// checkpointFor returns the saved checkpoint as a follower must be sent it.
+// checkpointFor returns the saved checkpoint as a follower must be sent it, or nil if it could not read it.
 func (g *group) checkpointFor(to ServerID) *store.Checkpoint {
 	k := g.saved
+	if k.State.Pieces == 0 && !g.core.peer(to).beacon.TakesEmpty {
+		return nil
+	}
 	// Raft ignores a snapshot that does not name its receiver. A learner counts towards no majority, so it may be named early.
 	if !slices.Contains(k.Configuration.Voters, to) && !slices.Contains(k.Configuration.Learners, to) {
 		k.Configuration.Learners = append(slices.Clone(k.Configuration.Learners), to)

@@ -154,6 +154,11 @@ func (m *Beacon) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(7) {
+		if m.TakesEmpty {
+			w.Bool(2700, bool(m.TakesEmpty))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -216,6 +221,8 @@ func (m *Beacon) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 2700:
+			wire.ReadBool(r, &m.TakesEmpty)
 		default:
 			r.Skip()
 		}
@@ -240,6 +247,7 @@ func (m *Beacon) ClearWire() {
 	wire.Zero(&m.Quiet)
 	wire.Zero(&m.Awaited)
 	wire.Zero(&m.Covered)
+	wire.Zero(&m.TakesEmpty)
 }
 
 // WriteWire is for package wire.
