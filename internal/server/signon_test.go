@@ -134,7 +134,6 @@ func TestASessionEndsWhenTheProviderRemovesOrDemotesItsPerson(t *testing.T) {
 	}
 }
 
-// Expected to fail, as an open bug: see journal/bugs/sessions_and_backups_unsafe_by_default.md.
 func TestALeaderThatFailsWhileItAsksTheProviderEndsNoSoundSession(t *testing.T) {
 	short.Skip(t)
 	u := start(t, local.Options{Servers: 1, Shards: 1})

@@ -1,10 +1,11 @@
 # A flicker hours before a cut skews its pay
 
-- **Status:** fixed
+- **Status:** open in part. It is mended for sensors that read half degrees or finer
 - **Found by:** an independent trial
 - **How it showed:** Three hours after a one-minute flicker, homes gave 78.8 kW. The promise was 38.9, and 49.0 was reported and paid.
 - **Cause:** The twin took every thermostat to come back at rest. Those that keep their call have no such echo.
 - **Fix:** A heater that was running when its power failed shows which kind it is, if its room is inside the deadband. The others follow a neighbour that has shown it. The answer is saved from format 6. The same trial now has 60 kW promised, 73.8 given and 68.9 paid. A first version wanted a report in the minute before the outage, and learned nothing where reports were three minutes apart.
-- **Limit:** A home that is free after the flicker now needs no kind: see [the echo, from the home itself](../the-echo-from-the-home-itself.md). With sensors that read whole degrees, an hour's baseline can still be 25% out. Homes that are held from the flicker on are taken to come back as their neighbours did, or else at rest.
+- **Limit:** A home that is free after the flicker now needs no kind: see [the echo, from the home itself](../the-echo-from-the-home-itself.md). Homes that are held from the flicker on are taken to come back as their neighbours did, or else at rest.
+- **What is left:** A sensor that reads whole degrees does not show where in its deadband a room is. With 300 such homes that come back at rest, the two hours of a cut have baselines of 0.75 and 0.86 of the truth if it starts 30 minutes after the flicker, and 0.84 and 1.29 after 60. Two hours after it, or with no flicker, they are within 9%.
 - **Also tried:** Learning from restarts with no power cut too. The changed forecast let a home fall to 18.91 °C, against a bound of 19, in one of the 20 cases of `TestAfterADeepDeratingHomesNeitherChillNorComeBackInStep`. Why the planner chilled it was not found. So only noted power cuts teach a kind.
-- **Test:** `TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker` in internal/decide/forecast
+- **Test:** `TestTheBaselineFollowsHowThermostatsComeBackFromAFlicker` in internal/decide/forecast, and `TestAfterAFlickerWholeDegreesStillSkewAnHoursBaseline`, which is expected to fail

@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -66,5 +67,33 @@ func TestACutAfterAFlickerHasATrueBaselineHoweverThermostatsCameBack(t *testing.
 				}
 			})
 		}
+	}
+}
+
+// Expected to fail: see journal/bugs/flicker_hours_before_cut_skews_pay.md.
+func TestAfterAFlickerWholeDegreesStillSkewAnHoursBaseline(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	const wanted, known = 0.1, 0.29 // with no flicker, such sensors are up to 0.09 out
+	var worst float64
+	for _, minutes := range []int{30, 60} {
+		s := newStreet(300)
+		s.learn(s.history())
+		s.readInSteps(100)
+		s.run(480)
+		s.powerCut(1)
+		for i := range s.homes {
+			s.homes[i].on, s.homes[i].startedAt = false, s.now
+		}
+		s.run(minutes)
+		s.handOver(t)
+		for _, ratio := range s.heldBaselines(2) {
+			worst = max(worst, math.Abs(ratio-1))
+		}
+	}
+	if t.Logf("an hour's baseline is %.0f%% out", 100*worst); worst <= wanted {
+		t.Error("that is within chance: add whole degrees to the test above, and close the bug")
+	} else if worst > known+0.06 {
+		t.Error("that is worse than is known")
 	}
 }

@@ -2,6 +2,7 @@ package owner_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -126,11 +127,12 @@ func TestBatteriesThatLeaveStopOnceTheirTurnsAreTakenBack(t *testing.T) {
 }
 
 // The order ends four hours after the cut, and the street's usual load is over its limit. As homes then leave, about
-// one street in a hundred has one fall a little below 20 °C again, so the last figure is a mean.
+// one street in a hundred has one fall a little below 20 °C again, so one street may, by little.
 func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
 	short.Skip(t)
 	const streets = 5
-	var coldest float64
+	var coldest []float64
+	var mean float64
 	for seed := range uint64(streets) {
 		r := newSuppliedStreet(t)
 		if seed > 0 {
@@ -148,10 +150,11 @@ func TestRecoveryKeepsALimitThatOnlyBatteriesCan(t *testing.T) {
 		if night := r.metered(120, streetOther); len(night.atFloor) > 0 {
 			t.Errorf("as the order ended a home fell to %.2f °C", night.coldest)
 		}
-		coldest += r.metered(15, streetOther).coldest / streets
+		last := r.metered(15, streetOther).coldest
+		coldest, mean = append(coldest, last), mean+last/streets
 	}
-	if coldest < 20.2 {
-		t.Errorf("six hours after the cut a street's coldest home is at %.2f °C, on average", coldest)
+	if slices.Sort(coldest); mean < 20.2 || coldest[0] < 19.7 || coldest[1] < 20 {
+		t.Errorf("six hours after the cut the streets' coldest homes are at %.2f °C", coldest)
 	}
 }
 

@@ -234,19 +234,25 @@ func TestPlansTakeOverFromAPickupThatARestoreLost(t *testing.T) {
 }
 
 func TestProtectingPlansAreWithdrawnAfterABackupFromBeforeTheirOrderIsRestored(t *testing.T) {
-	r := newTightStreet(t)
-	backup := roundTrip(t, r.state)
-	r.protect(r.standingOrder())
-	r.keepsLimit(30)
-	r.restoreTo(backup)
-	r.metered(5, streetOther)
-	r.setLimit(2 * streetLimit) // so that no home needs turns to recover
-	r.removeDevices(r.homes[19])
-	if r.metered(10, streetOther); r.homes[19].heldOff(r.minute(0), r.minute(600)) > 0 {
-		t.Errorf("a device that was removed holds %v", r.homes[19].heater.Plan())
-	}
-	if r.metered(150, streetOther); len(r.planEnds()) > 0 || len(r.refused) > 0 {
-		t.Errorf("%d homes are still held, and the ledger refused %d bookings", len(r.planEnds()), len(r.refused))
+	for _, roomy := range []bool{true, false} {
+		r := newTightStreet(t)
+		backup := roundTrip(t, r.state)
+		r.protect(r.standingOrder())
+		r.keepsLimit(30)
+		r.restoreTo(backup)
+		r.metered(5, streetOther)
+		within := 300 // on a tight street homes recover by turns, even one that is removed
+		if roomy {
+			r.setLimit(2 * streetLimit)
+			within = 150
+		}
+		r.removeDevices(r.homes[19])
+		if r.metered(10, streetOther); roomy && r.homes[19].heldOff(r.minute(0), r.minute(600)) > 0 {
+			t.Errorf("a device that was removed holds %v", r.homes[19].heater.Plan())
+		}
+		if night := r.metered(within, streetOther); len(r.planEnds()) > 0 || night.coldest < 20 || len(r.refused) > 0 {
+			t.Errorf("after %d minutes %d homes are still held, one fell to %.2f °C, and the ledger refused %d bookings", within, len(r.planEnds()), night.coldest, len(r.refused))
+		}
 	}
 }
 

@@ -146,28 +146,42 @@ func replacing(event protocol.EventID) func(*shard.Order) {
 	return func(order *shard.Order) { order.Replaces = event }
 }
 
+// lowerAnAsk calls some minutes after most devices have rebooted. It returns the homes that the ask takes once it is lowered, and if it was as low from the first.
+func lowerAnAsk(t *testing.T, rested int) (lowered, afresh int) {
+	r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
+	for _, r := range []*rig{r, fresh} {
+		for _, h := range r.homes[10:] {
+			r.upgrade(h) // so that it is being warmed already
+		}
+		r.run(rested)
+	}
+	old := r.admit(1, 180, 60, 1200)
+	r.run(10)
+	fresh.run(10)
+	r.admit(2, 170, 60, 50, replacing(1))
+	r.endCut(old)
+	fresh.admit(2, 170, 60, 50)
+	r.run(200)
+	fresh.run(200)
+	return r.state.Event(2).Planned.Len(), fresh.state.Event(2).Planned.Len()
+}
+
 func TestALoweredAskLetsGoOfTheHomesThatItNoLongerNeeds(t *testing.T) {
 	short.Skip(t)
-	// An upgrade is a reboot, and until its echo is known any ask takes about half of the homes.
 	for _, rested := range []int{10, 20, 30, 45, 70} {
-		r, fresh := newOneFeeder(t, 2), newOneFeeder(t, 2)
-		for _, r := range []*rig{r, fresh} {
-			for _, h := range r.homes[10:] {
-				r.upgrade(h) // so that it is being warmed already
-			}
-			r.run(rested)
+		if lowered, afresh := lowerAnAsk(t, rested); lowered > min(afresh+4, 10) {
+			t.Errorf("after %d minutes it takes %d homes of 40, and %d if it was as low from the first", rested, lowered, afresh)
 		}
-		old := r.admit(1, 180, 60, 1200)
-		r.run(10)
-		fresh.run(10)
-		r.admit(2, 170, 60, 50, replacing(1))
-		r.endCut(old)
-		fresh.admit(2, 170, 60, 50)
-		r.run(200)
-		fresh.run(200)
-		if got, want := r.state.Event(2).Planned.Len(), fresh.state.Event(2).Planned.Len(); got > min(want+4, len(r.homes)/4) {
-			t.Errorf("after %d minutes it takes %d homes, and %d if it was as low from the first", rested, got, want)
-		}
+	}
+}
+
+// Expected to fail: see journal/bugs/lowered_ask_keeps_every_home.md.
+func TestAnAskThatIsLoweredJustAfterAMassRebootStillKeepsTooManyHomes(t *testing.T) {
+	short.Skip(t)
+	if lowered, afresh := lowerAnAsk(t, 2); lowered <= afresh+4 && lowered <= 10 {
+		t.Errorf("it takes %d homes, %s", lowered, mended)
+	} else if lowered > 18+4 {
+		t.Errorf("it takes %d homes of 40, and 18 are known", lowered)
 	}
 }
 

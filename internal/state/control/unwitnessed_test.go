@@ -109,6 +109,9 @@ func TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes(t *testin
 					each.call(smallCall("first"))
 					each.now = each.now.Add(after)
 				}
+				if restarts { // every timer is then lost, so the change counts from when homes could first hear of it
+					right.now = right.now.Add(unheard)
+				}
 				c.coordinator.SetWary(true)
 				for _, change := range changes {
 					_, _ = right.apply(control.ReviseCommand("ann", 1, change)) // a cut that is over cannot be shortened
@@ -130,12 +133,6 @@ func TestAChangeOnClocksThatAreBehindEndsTheCutAsOneOnTheRightTimeDoes(t *testin
 				c.settle()
 				right.settle()
 				got, want, held := c.event(1), right.event(1), c.shardOf("f0-t0").state.Event(1)
-				if restarts { // the change is dated up to the time for which homes could not hear of it
-					if late := got.End.Sub(want.End); late < 0 || late > unheard.Duration() && got.End.After(c.now.Time()) || held.End.Start().Time() != got.End || held.Undated {
-						t.Errorf("%s after %v and a restart: it ends at %v, and should at %v", name, after.Duration(), got.End, want.End)
-					}
-					continue
-				}
 				if got.End != want.End || got.Cancelled != want.Cancelled || !slices.Equal(got.Promises, want.Promises) || held.End.Start().Time() != want.End || held.Undated {
 					t.Errorf("%s after %v: got %+v, and want %+v", name, after.Duration(), got, want)
 				}
