@@ -7,9 +7,10 @@ import (
 	"testing"
 )
 
+const kindsTest = "TestGuardsHoldInEveryKindOfScenario/"
+
 // A record excuses a failed guard, so recording a new failure must not go unseen.
 func TestRecordedFailuresAreTheDocumentedOnes(t *testing.T) {
-	const kindsTest = "TestGuardsHoldInEveryKindOfScenario/"
 	_, table, _ := strings.Cut(string(must[[]byte](t)(os.ReadFile(scenarioFolder+"../docs/performance.md"))), "| Guard | Known to fail in | Why |\n|---|---|---|\n")
 	table, _, _ = strings.Cut(table, "\n\n")
 	documented := map[string][]string{}

@@ -172,6 +172,10 @@ func requireMeansAsRecorded(t *testing.T, runs []*scenario.Scenario, figures ...
 	recorded := readRecord(t)[t.Name()] // with none, each figure is held to its limit
 	var doubted []figure
 	for _, f := range figures {
+		// The named scenarios' failures are listed in docs/performance.md instead.
+		if recorded[f.name] > f.limit && !f.open() && !strings.HasPrefix(t.Name(), kindsTest) {
+			t.Errorf("the record of %s is %g, which is over its limit: mend it, or file a bug and expect that with stillOver", f.name, recorded[f.name])
+		}
 		if mean := f.mean(results); mean != 0 || recorded[f.name] != 0 {
 			t.Logf("%s is %g, and its record %g", f.name, mean, recorded[f.name])
 		}
