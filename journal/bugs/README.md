@@ -4,21 +4,16 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Open
 
-- [An event's `admitted_kw` can be above the mean of its steps](admitted_kw_above_its_steps.md)
-- [Every server came to doubt the time as shards moved](all_servers_doubt_time_as_shards_move.md)
-- [An amendment beside another event can leave empty rows in its settlement](amendment_beside_an_event_leaves_empty_rows.md)
-- [A server that stalls as a rotation begins ends sound devices' sessions](begin_beside_pause_ends_good_sessions.md)
+- [An amendment can get less than a cancel and a call](amendment_gets_less_than_cancel_and_call.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
-- [A cancel in preheating between two other cuts makes a new peak](cancel_before_tomorrows_cut_makes_new_peak.md)
-- [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
-- [A cancel in a pickup leaves the cut in plans](cancel_in_pickup_leaves_cut_in_plans.md)
-- [Two homes were not told of a cancel during an upgrade](cancel_notice_lost_in_upgrade.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
-- [A charger's password is sent in the clear, and any card is accepted](charger_in_the_clear_takes_any_card.md)
 - [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [A cut just after an outage can add catching up to minutes that are full](cut_after_an_outage_adds_to_full_minutes.md)
+- [A cut that runs while the time is set hours back is measured wrongly](cut_on_time_set_back_is_mismeasured.md)
+- [A cut can give far more than was asked](cuts_overshoot_their_asks.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
@@ -27,9 +22,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A wind that drops in a cut leaves it short](dropping_wind_leaves_cut_short.md)
 - [A cancel in preheating holds homes on roomy transformers for an hour](early_cancel_holds_homes_on_roomy_transformers.md)
 - [Cars stay held for hours after an order's end](ended_order_holds_cars_all_night.md)
+- [An event falls short beside homes that it cannot hold](event_beside_homes_it_cannot_hold_falls_short.md)
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
+- [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
 - [A flicker before a cut lifts preheating's ceiling](flicker_lifts_preheating_ceiling.md)
 - [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
 - [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
@@ -50,46 +47,40 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
 - [A feeder's limit that came during a cut made a higher peak than no limit](limit_in_a_cut_makes_new_peak.md)
 - [Links that were lost after a call made a new peak](links_lost_between_waves.md)
+- [Behind a hub, a heat pump that locks out in a turn passes its cap](lockout_behind_hub_passes_its_turn.md)
 - [A long echo of a lost order passes for an override](long_echo_is_an_override.md)
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
+- [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
 - [A shared meter that only one unit reports was paid over twice](mute_unit_on_shared_meter_paid_twice.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
 - [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
-- [A hybrid inverter's panels count as its battery](panels_counted_as_battery.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
+- [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
 - [Pickup schedules free cars into an overload](pickup_frees_cars_into_overload.md)
 - [A pickup refuses tomorrow's call](pickup_refuses_tomorrows_call.md)
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
-- [A promise in the echo of a flicker is too high under protection](protected_echo_overstates_promise.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Light houses on a level load rebound far above their peak](recovery_deadline_makes_new_peak.md)
-- [Correcting an account's date pays an account that never held the home](redating_pays_overruled_account.md)
 - [Relays that burn gas were excused as late figures](relays_on_gas_are_reported_as_cut.md)
 - [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
-- [After a failover in a review, a removed person keeps their session for a time](removed_person_keeps_an_hour_after_failover.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
-- [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
-- [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
-- [A backup that an admin takes by hand is unencrypted by default](sessions_and_backups_unsafe_by_default.md)
 - [A shape's shallow first step gives far more than it asks](shallow_first_step_overshot.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
-- [A small ask beside homes at their limit can be reported as nothing](small_ask_beside_kept_out_homes_reported_short.md)
+- [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
 - [On untidy grids and in the coldest week, several seeds fail a guard](some_seeds_fail_guards.md)
-- [A leader whose memory is damaged can give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [Heat pumps with strips behind hubs pick up together](strips_behind_hubs_pick_up_together.md)
 - [With strips in every home, a report is slightly high](strips_report_is_slightly_high.md)
 - [A suspended event still cuts homes in touch beside many silent ones](suspended_event_cuts_beside_many_silent.md)
-- [Thermostats that restart by their setpoint are overpaid after a flicker](thermostats_that_restart_by_setpoint_overpaid.md)
+- [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [A timed limit that has run out starts again after a cut](timed_battery_limit_starts_again.md)
-- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Two devices that are wrong alike stop right servers that have no time service](two_wrong_devices_stop_right_servers.md)
 - [Another transformer's meter, or its history, adds false headroom until it is named](wrong_meter_adds_headroom_until_named.md)
 - [Meters that are all wrong alike scale sound devices' watts](wrong_meters_scale_sound_devices.md)
@@ -106,12 +97,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An acknowledged alarm stayed so when it got worse](acknowledged_alarm_gets_worse.md)
 - [An acknowledged alarm kept the webhook failing](acknowledged_alarm_keeps_webhook_failing.md)
 - [A device that was added in a cut left its home's row unconfirmed for good](added_device_leaves_row_unconfirmed.md)
+- [An event's `admitted_kw` could be above the mean of its steps](admitted_kw_above_its_steps.md)
 - [An alarm that had come again could be posted before its earlier self](alarm_passes_its_earlier_self.md)
+- [Every server came to doubt the time as shards moved](all_servers_doubt_time_as_shards_move.md)
 - [A meter that had the wrong multiplier from the start was never named](always_wrong_meter_never_named.md)
 - [An amended event loses its homes to a later call](amended_event_loses_its_homes.md)
 - [Homes ran in step after an amendment and a cancel](amended_then_cancelled_homes_run_in_step.md)
+- [An amendment beside another event can leave empty rows in its settlement](amendment_beside_an_event_leaves_empty_rows.md)
 - [An amendment cut a transformer that had only visited its feeder](amendment_cuts_visiting_transformer.md)
+- [An amendment drops a feeder that has changed region](amendment_drops_feeder_that_changed_region.md)
 - [An amendment dropped a transformer that had changed feeder](amendment_drops_switched_transformer.md)
+- [An amendment of the ask dropped the minimum](amendment_drops_the_minimum.md)
 - [An amendment forgot a renamed region](amendment_forgets_renamed_region.md)
 - [Homes that an amendment let go got empty rows in its settlement](amendment_gives_rows_to_homes_let_go.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
@@ -128,11 +124,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Taking a rotation back left the discarded passwords' sessions open](back_keeps_discarded_passwords_connected.md)
 - [A backup was dated by a time that was not known](backup_dated_by_unknown_time.md)
 - [A backup replaced the named pipe that it was to go through](backup_replaces_named_pipe.md)
+- [A scheduled backup that did not fit stopped each leader in turn](backup_stops_every_server.md)
 - [A bank lost its weakest unit's limit](bank_loses_weakest_limit.md)
 - [Batteries that may not discharge are promised](barred_batteries_are_promised.md)
 - [Barred batteries cancel the heat pumps' cut](barred_batteries_cancel_heat_pumps_cut.md)
 - [Batteries that may export could overload their transformer backwards](batteries_export_past_the_limit.md)
-- [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
 - [A battery got back a limit that its owner had lifted](battery_gets_back_a_lifted_limit.md)
@@ -141,6 +137,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)
 - [A battery's new rating scaled what it was forecast to charge and supply](battery_rating_scales_its_habit.md)
 - [A battery's supply to a silent charger was paid for](battery_supply_to_silent_car_paid.md)
+- [A server that stalled as a rotation began ended sound devices' sessions](begin_beside_pause_ends_good_sessions.md)
+- [A binding ceiling was blamed on other events](binding_ceiling_blamed_on_other_events.md)
 - [A partly blank net column dropped homes](blank_net_column_drops_homes.md)
 - [Empty variables ended all of a home's opt-outs](blank_opt_out_ends_all.md)
 - [A transformer with no region took its feeder out of the region's count](blank_region_doubles_setpoint.md)
@@ -148,6 +146,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An event showed more kW booked than were admitted](booked_more_than_admitted.md)
 - [Under a boost, a minimum run could heat a house over 1.5 °C above its setpoint](boosted_run_passes_ceiling.md)
 - [Heaters whose breakers had been off for hours were credited](breaker_off_heaters_credited.md)
+- [A Mosquitto bridge could never log in](bridge_is_refused_in_wrong_form.md)
 - [Bright days in a history were taken for events](bright_days_taken_for_events.md)
 - [Part of an export passed for the whole over HTTP/1.0](broken_export_looks_whole_over_http10.md)
 - [A broken link made drains and moves fail](broken_link_blocks_drain.md)
@@ -170,12 +169,15 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel of a suspended event was taken back when devices returned](cancel_after_restore_is_taken_back.md)
 - [A cancel in a cut's first minute made a new peak](cancel_at_start_makes_new_peak.md)
 - [A cancel after preheating made a new peak](cancel_before_peak.md)
+- [A cancel in preheating between two other cuts made a new peak](cancel_before_tomorrows_cut_makes_new_peak.md)
+- [A cancel is dated late if all servers restart again and its machine reboots](cancel_dated_late_after_reboot.md)
 - [A cancel was dated late if all servers restarted again](cancel_dated_late_after_second_restart.md)
 - [A cancel before an event's start ended its homes' protection for a day](cancel_ends_protection_for_a_day.md)
 - [After a cancel, a second event's homes got no protecting turns](cancel_forbids_protecting_turns.md)
 - [A cancel began to hold an overridden home whose thermostat was reset unannounced](cancel_holds_overridden_home_that_forgot.md)
 - [A cancel changed nothing beside a small event for the same hour](cancel_ignored_beside_small_event.md)
 - [A cancel in a cut's first minute gave a report of megawatts](cancel_in_first_minute_reports_megawatts.md)
+- [A cancel in a pickup left the cut in plans](cancel_in_pickup_leaves_cut_in_plans.md)
 - [A cancel in preheating did not say when its turns end](cancel_in_preheating_names_no_end.md)
 - [A cancel in preheating overloaded transformers](cancel_in_preheating_overloads.md)
 - [Preheated homes that are freed at once overload transformers](cancel_in_preheating_overloads_transformer.md)
@@ -184,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cancel misses homes that overrode the peak before](cancel_misses_home_overridden_in_earlier_peak.md)
 - [A cancel missed homes that were between shards](cancel_misses_moving_home.md)
 - [A cancel misses devices that a later cut does not need](cancel_misses_tanks_and_cars.md)
+- [Two homes were not told of a cancel during an upgrade](cancel_notice_lost_in_upgrade.md)
 - [The cancel or confirming of a suspended event was never posted](cancel_of_suspended_event_untold.md)
 - [A cancel on clocks that were behind erased minutes that homes had given](cancel_on_slow_clock_erases_cut.md)
 - [A cancel on an unproven time was confirmed, and the homes were cut all the same](cancel_on_unproven_time_cuts_homes.md)
@@ -204,6 +207,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An emergency cut that is changed as it takes over never does](changed_emergency_cut_never_begins_sooner.md)
 - [A new notice had the id of an old one](changed_notice_repeats_an_id.md)
 - [A shard that kept changing owner learned nothing, and misreported its cuts](changing_owners_learn_nothing.md)
+- [A charger's password was sent in the clear, and any card was accepted](charger_in_the_clear_takes_any_card.md)
 - [A charger whose clock goes back draws no energy](charger_with_late_clock_draws_no_energy.md)
 - [A restart drops a charger's counter](chargers_counter_dropped_at_restart.md)
 - [A charger's fault puts off its car's deadline](chargers_fault_puts_off_cars_deadline.md)
@@ -220,10 +224,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)
 - [A healthy cluster refused the coldest night's call](cold_call_misses_deadline.md)
+- [With no fault, a cold call raised `at_risk` on a third of transformers](cold_call_raises_at_risk.md)
 - [In deep cold the report for heavy houses is still too low on some seeds](cold_heavy_houses_underreported.md)
 - [Cold homes all passed the ceiling as their recovery came due](cold_homes_come_due_together.md)
 - [After a cancel and a derating, one home's late turn kept it cold and a neighbour held](cold_homes_turn_keeps_uncut_home_held.md)
 - [After a cancel in a freeze, cold homes wait while warm neighbours hold turns](cold_homes_wait_behind_warm_ones.md)
+- [An account that is dated ahead is shown as the present one](coming_account_shown_as_present.md)
 - [A feeder with a comma in its name broke its link to protection](comma_in_feeder_breaks_link.md)
 - [A command gives up behind three frozen servers](command_never_passes_three_frozen_servers.md)
 - [The command line took the time from a server with a wrong clock](command_takes_time_from_gated_server.md)
@@ -284,6 +290,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A damaged file makes a hub hold under the floor](damaged_file_lowers_floor.md)
 - [One bad bit in the write-ahead log dropped the changes after it](damaged_log_drops_changes_unseen.md)
 - [After a full restart, one offline feeder delayed every call and had it scaled down](dark_feeder_holds_up_calls_after_restart.md)
+- [The dashboard mixed the clusters of one Prometheus](dashboard_hides_second_region.md)
 - [A day on one row was dated by its end](day_rows_dated_by_their_end.md)
 - [A day's flags were read as its energy](day_rows_flags_read_as_energy.md)
 - [Behind a dead hub, a weak heat pump's room passes its floor](dead_hub_lets_room_pass_floor.md)
@@ -306,6 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that gave no time could ignore its plans](device_without_time_may_ignore_plans.md)
 - [Devices that took no plan were promised, and not named](devices_that_take_no_plan_are_promised.md)
 - [A device that disobeyed ignored a tighter floor](disobeying_device_ignores_tighter_floor.md)
+- [An opt-out for next month took a transformer out of a call](distant_opt_out_refuses_booking.md)
 - [Two ditto marks swallowed the rows between them](ditto_marks_swallow_medical_rows.md)
 - [Beside a doubted device, a running minute's headroom was lowered below what had been drawn](doubt_lowers_running_minutes_headroom.md)
 - [Moving a doubted home freed its old transformer](doubted_home_moved_frees_transformer.md)
@@ -351,6 +359,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A season that is extended forgets what homes have served](extended_season_resets_homes_limits.md)
 - [An extension made while devices were out of touch listed 0 kW for good, and was cut in full](extension_after_restart_promised_nothing.md)
 - [An extension that a freeze overtook was admitted 0 kW, and was then cut in full](extension_beside_freeze_told_nothing.md)
+- [An extension was booked at a third of the figure that was confirmed](extension_books_less_than_was_confirmed.md)
 - [An extension during another call was admitted nothing, and then cut in full](extension_during_call_told_nothing.md)
 - [An extension that reaches the next event ends the running cut](extension_ends_the_cut_it_extends.md)
 - [An extension changed a shortfall's cause to `forecast`](extension_erases_shortfall_cause.md)
@@ -358,6 +367,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An extension's dry run left out a recovery in its scope](extensions_dry_run_ignores_recovery.md)
 - [A backup that could not be saved counted as taken](failed_backup_counts_as_taken.md)
 - [A restore that filled its disk could not be tried again](failed_restore_blocks_retry.md)
+- [A failed search is shown as no match](failed_search_shown_as_no_match.md)
 - [Read-only storage kept a stored override from being sent](failed_storage_withholds_saved_notes.md)
 - [A server whose tables could not be written stayed healthy](failed_table_writes_go_unseen.md)
 - [A failover just after a flicker halves a later cut, which is paid in full](failover_after_flicker_gives_false_echo.md)
@@ -396,7 +406,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
 - [A flicker after an outage frees cold homes](flicker_after_outage_frees_cold_homes.md)
 - [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
-- [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
 - [A flicker in a recovery makes a new peak](flicker_in_recovery_makes_new_peak.md)
 - [A flicker makes true watts count as overstated](flicker_scales_down_sound_watts.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
@@ -439,6 +448,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Keeping fewer backups did not free a full volume](full_shelf_ignores_lower_keep.md)
 - [A store with no room for a plan raised no fault](full_storage_raises_no_fault.md)
 - [A silent inverter under a part cap was booked as off](gap_takes_part_cap_for_hold.md)
+- [Rows of gas were counted as kWh](gas_rows_counted_as_kwh.md)
 - [A gateway forgot the servers that it had learned of](gateway_forgets_new_servers.md)
 - [After a restore, a gateway took one device for another](gateway_mixes_devices_after_restore.md)
 - [A gateway was ready while its only server was gated](gateway_ready_while_all_gated.md)
@@ -455,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A held inverter was its own baseline](held_inverter_is_its_own_baseline.md)
 - [A heater with no turn and a slot in the past keeps a cancelled cut](held_past_its_slot_after_cancel.md)
 - [A resident who chooses the held setpoint is overruled for good](held_setpoint_is_undone_for_good.md)
+- [Thermostats in an automatic mode halved their neighbours' admission](high_setpoints_halve_neighbours.md)
 - [Blank readings were counted as used](history_counts_unused_readings.md)
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
@@ -470,8 +481,10 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heat pumps that gave an hour's mean as their watts were left cold and unpaid](hourly_watts_leave_homes_cold.md)
 - [The house-meter feed answered before it stored](house_meter_feed_answers_before_storing.md)
 - [House meters hide a quarter-hour that is high every day](house_meters_hide_quarter_hours.md)
+- [Zeros for house meters' missed readings lowered the forecast](house_meters_zeros_lower_forecast.md)
 - [No alarm names a home that was set back just before its cut](hub_dead_before_cut_is_not_named.md)
 - [Homes behind hubs got turns that they could not use](hub_homes_planned_as_firmware.md)
+- [A hub that was killed as it stopped counted nothing for its time off](hub_killed_as_it_stops_counts_nothing.md)
 - [A hub could leave a setpoint above the resident's](hub_leaves_setpoint_too_high.md)
 - [A hub moved a resident's own setpoint](hub_moved_residents_setpoint.md)
 - [The hub restarts a session that a resident stopped](hub_restarts_session_that_resident_stopped.md)
@@ -497,6 +510,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An import is lost when a slow time is corrected](import_on_slow_time_is_lost.md)
 - [An import on a time that was set back erases a later account](import_on_time_behind_erases_account.md)
 - [An import on an unknown time was confirmed and lost](import_on_unknown_time_is_lost.md)
+- [A hot spot of 505 °C was given, and nothing was doubted](impossible_hot_spot_is_not_doubted.md)
 - [A limit that could not be kept did harm](impossible_limit_does_harm.md)
 - [Inverters were overpaid as a cold snap eased](inverters_overpaid_as_a_snap_eases.md)
 - [Inverters' rests mislead the audit of the weather](inverters_rests_mislead_the_audit.md)
@@ -532,6 +546,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A charger's own stop, told late, strands its car](late_own_stop_strands_car.md)
 - [A late report from before a reset lost a later note](late_report_after_reset_loses_notes.md)
 - [Two late reports are taken for a lost memory](late_reports_taken_for_lost_memory.md)
+- [Late reports made running servers doubt a right time](late_reports_veto_running_time.md)
 - [A slow move of shards undid a later one](late_shard_move_undoes_newer.md)
 - [A slow weather feed undid a later one](late_weather_feed_undoes.md)
 - [Cancelling the later of two events left its holds in the plans](later_cancel_keeps_cut.md)
@@ -543,6 +558,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A cut that is put off pays for the one that it replaces](later_start_pays_for_the_cut_it_replaces.md)
 - [The next day's weather moved a silent home's pay](later_weather_moves_silent_homes_pay.md)
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
+- [The ledger booked more than fits after an outage](ledger_overbooks_after_outage.md)
 - [A limit that is lifted by its switch alone comes back](lifted_battery_limit_comes_back.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
@@ -550,6 +566,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A link on a very slow path never got a report through](link_never_reports_on_slow_path.md)
 - [Links that were lost just after a cancel in the cut left a new peak](links_lost_after_a_cancel.md)
 - [Listing the orders took a server past its memory](list_of_orders_kills_server.md)
+- [Lists stop short with no notice](lists_stop_short_with_no_notice.md)
 - [A cut of nine to twelve hours was offered little or nothing](long_cut_gets_nothing.md)
 - [A long id without its leading zero was added as a new home](long_damaged_id_not_challenged.md)
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
@@ -564,7 +581,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A lost sensor reads as an empty tank](lost_sensor_reads_as_empty_tank.md)
 - [A history that read low overloaded its transformer](low_history_overloads_its_transformer.md)
 - [Homes whose devices understate their draw recovered a little late](low_watts_recovers_a_little_late.md)
-- [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
+- [A lower rating of booked feeders warned of nothing](lower_rating_warns_of_nothing.md)
 - [A shortfall from a lowered limit blames the forecast](lowered_limit_blames_the_forecast.md)
 - [What shared homes make up for one event is reported for another](make_up_is_reported_for_the_other_event.md)
 - [Outlooks that are asked for side by side never finish](many_outlooks_never_finish.md)
@@ -600,6 +617,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A moved home's meter counted on two transformers](moved_homes_meter_counts_twice.md)
 - [A moved home's new rating split the replicas](moved_homes_rating_splits_replicas.md)
 - [An inverter with a new address stays out of reach](moved_inverter_stays_out_of_reach.md)
+- [A peak that was moved by an hour lost two thirds of its kW](moved_peak_loses_most_of_its_kw.md)
 - [A gateway that reached a peer port exited as removed](moved_server_ends_gateways.md)
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
@@ -608,6 +626,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
 - [Narrow roles could not follow a rotation](narrow_roles_cannot_follow_rotation.md)
+- [A reversed house meter lowered the forecast](negative_deliveries_lower_forecast.md)
 - [Exports were taken off a net reading again](net_readings_lose_exports_twice.md)
 - [A channel called "Net Usage" lost its exports twice](net_usage_rows_lose_exports_twice.md)
 - [A home's new account was not told of a booked event](new_account_is_not_told_of_booked_event.md)
@@ -701,6 +720,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An update moved an OpenADR limit to its program's new target](openadr_put_moves_limit_to_other_feeder.md)
 - [An update restarted an OpenADR limit that had begun now](openadr_put_restarts_limit.md)
 - [A `PUT` that got 413 extended the event](openadr_refused_put_is_made.md)
+- [OpenADR refused three sound ways to write an event](openadr_refuses_sound_spellings.md)
 - [A copy of an OpenADR call made a second cut after an amendment](openadr_repeat_after_amendment_cuts_twice.md)
 - [The body of an open event got 400](openadr_repeat_of_open_event_refused.md)
 - [A copy of a create undid an update](openadr_repeated_create_undoes_update.md)
@@ -721,9 +741,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Pickup schedules counted on homes that had opted out](opted_out_homes_overload_pickup.md)
 - [An order that was ended late in an outage ended the pickup](order_ended_in_outage_ends_pickup.md)
 - [An order from now stops when a fast time is corrected](order_given_on_fast_clocks_stops.md)
+- [An order is shown at its first limit, or as ending before it starts](order_shown_at_first_step.md)
 - [Three of 10,000 seeds of `TestOrders` admitted more than the homes could give](orders_test_over_admits.md)
 - [A thermostat's other mode keeps the hub's setback](other_mode_keeps_hubs_setback.md)
 - [Losing the servers just after a call left the whole event an estimate](outage_after_call_settles_on_estimates.md)
+- [Under protection, a morning outage left cars short](outage_leaves_protected_cars_short.md)
 - [An outage after a corrected time erases pay](outage_returns_to_save_of_wrong_time.md)
 - [Homes that take turns after a cancel in preheating raise no alarm](outstanding_homes_raise_no_alarm.md)
 - [Outstanding showed -1 silent homes](outstanding_miscounts_silent_homes.md)
@@ -731,6 +753,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A refusal for a programme's hours blames other events](overlap_refusal_hides_programme_limit.md)
 - [An overlapping event took credit from a home that it never held](overlap_takes_credit_from_silent_home.md)
 - [Once some hours had been sent twice, a vendor's correction was ignored](overlap_voids_vendors_correction.md)
+- [Overlapping exports were refused when the clocks went back](overlapping_exports_refused_at_clock_change.md)
 - [The overload alarm flapped with a meter in whole kW](overload_flaps_with_whole_kw_meter.md)
 - [No overload alarm came while a transformer's devices were silent](overload_unseen_while_devices_silent.md)
 - [No overload alarm came from a meter that was six minutes late](overload_unseen_with_late_meter.md)
@@ -751,6 +774,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A limit that is set just after a new order is erased](owners_limit_lost_while_load_moves.md)
 - [A limit that a battery's owner sets in a cut is erased](owners_new_battery_limit_erased.md)
 - [Pairing undoes another command](pairing_undoes_other_commands.md)
+- [A hybrid inverter's panels counted as its battery](panels_counted_as_battery.md)
 - [Removals sent at once left no running majority](parallel_removals_pass_the_check.md)
 - [A correction of a few hours of history left the old wear](partial_correction_leaves_wear.md)
 - [A correction of some hours was mishandled for a home that had moved](partial_correction_misses_moved_home.md)
@@ -790,6 +814,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that answered within five minutes was said to take no plan](prompt_device_said_to_take_no_plan.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
+- [A promise on protected transformers counted what protection withholds anyway](protected_echo_overstates_promise.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
 - [Protection added overload in deep cold](protection_fails_two_scenarios.md)
 - [Protection ignored a forecast that had turned colder](protection_ignores_colder_forecast.md)
@@ -826,6 +851,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Rows of the record changed after they had been read](record_rows_rewritten.md)
 - [A device that sent back a lost plan was charged no catching up](recovered_plan_owes_nothing.md)
 - [A recovery passed a protected limit](recovery_passes_protected_limit.md)
+- [Correcting an account's date pays an account that never held the home](redating_pays_overruled_account.md)
 - [A proxy's sign-in page was taken for success](redirect_reported_as_done.md)
 - [A home that was unenrolled in a cut and soon enrolled again lost its pay](reenrolled_home_loses_its_pay.md)
 - [A home that was enrolled again after a restore was not doubted](reenrolled_home_not_doubted_after_restore.md)
@@ -833,6 +859,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A refused `event confirm` gave the wrong reason, and was recorded as confirmed](refused_confirm_misleads.md)
 - [What was left of a refused meter's file displaced sound loads when the devices were revised](refused_meter_file_gets_in_later.md)
 - [One refused notice stopped all others](refused_notice_stops_all_notices.md)
+- [A refusal other than `invalid_grant` left a removed admin their session](refused_refresh_keeps_removed_admin.md)
 - [A removal that was refused was carried out all the same](refused_removal_is_carried_out.md)
 - [The repeat of a refused removal was answered as done](refused_removal_repeated_says_done.md)
 - [A delayed copy of a refused request made the change](refused_request_repeats_as_change.md)
@@ -865,6 +892,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A gateway from a restore on a fast clock could not be removed](removed_gateway_works_after_second_restore.md)
 - [A removed home that overrode offline was paid as if it had obeyed, if its transformer changed feeder](removed_overrider_paid_after_feeder_change.md)
 - [A removed person kept a session under another spelling](removed_person_keeps_admin_session.md)
+- [After a failover in a review, a removed person kept their session for an hour](removed_person_keeps_an_hour_after_failover.md)
 - [An unrelated removed row refused an import that was on its way](removed_row_refuses_other_import.md)
 - [A gate opened without a removed server that had the only copy of a change](removed_server_held_only_copy.md)
 - [A rename and then a failover lost every model of a feeder](rename_and_failover_lose_models.md)
@@ -893,6 +921,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With no server up through two cuts, the second is reported 0.15 kW a home low](report_guesses_across_long_outage.md)
 - [The report was about 0.1 kW a home low for heavy houses after sunset](report_lags_heavy_houses_at_sunset.md)
 - [On some seeds the report is still 0.1 kW a home too high](report_off_on_some_seeds.md)
+- [A report's totals leave out shards that did not answer](report_totals_leave_out_missing_shards.md)
 - [A device whose sequence started again was unheard for ten minutes](reports_dropped_after_memory_loss.md)
 - [Resetting a device's credential ended its resident's override](reset_ends_override.md)
 - [Announcing a reset recorded a note twice](reset_records_notes_twice.md)
@@ -923,6 +952,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restore on a clock that was ahead revived a cancelled event](restore_on_fast_clock_skips_suspension.md)
 - [A restore on a clock that was behind left no device in doubt](restore_on_slow_clock_skips_doubt.md)
 - [After a restore, a cancelled cut was paid for](restore_pays_for_cancelled_cut.md)
+- [A late restore pays for a cut that was cancelled](restore_pays_for_cut_never_planned.md)
 - [After a restore, a booked peak earned nothing](restore_pays_nothing_for_booked_peak.md)
 - [A restore refused a fresh volume](restore_refuses_fresh_volume.md)
 - [A restore gave out orders' numbers again](restore_reuses_order_numbers.md)
@@ -949,6 +979,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server at another's old address opened the gate over an old disk](reused_address_opens_gate.md)
 - [Asking the provider again ended sound sessions](review_ends_sound_sessions.md)
 - [Where no device has a clock, a right meter feed does not stop servers that are all slow](right_meters_do_not_deny_slow_servers.md)
+- [After a backup of format 4 is restored, a server that goes back to 982751f3 drops parts of logged plans](rollback_after_restore_drops_pickups.md)
 - [Firmware that was rolled back is counted on in a pickup](rolled_back_firmware_counts_in_pickup.md)
 - [Firmware that was rolled back is sent episodes](rolled_back_firmware_gets_episodes.md)
 - [A rotation left the old key's connections open](rotation_leaves_old_connections.md)
@@ -956,6 +987,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Behind hubs, a rough night's report misses its guard](rough_night_behind_hubs_misreported.md)
 - [rough-night failed its guards on some seeds](rough_night_fails_guards.md)
 - [With tanks and cars, a rough night's report misses its guard](rough_night_with_appliances_misreported.md)
+- [Behind a hub, a floor run was reported as heat under the plan](rounded_room_hides_floor_run.md)
+- [A history with a row only on a change was misread](rows_on_change_raise_forecast.md)
 - [The runbook for a restore did not say whose the restored files must be](runbook_restore_omits_chown.md)
 - [The runbook preferred a salvage that was older than the backup](runbook_salvage_older_than_backup.md)
 - [safe-to-stop counted on a server that was over a minute behind](safe_to_stop_counts_lagging_server.md)
@@ -970,6 +1003,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A last disk could not be salvaged if its log was damaged before its last block](salvage_stops_at_damaged_log.md)
 - [A salvage suspended an event that had run](salvage_unbegins_finished_event.md)
 - [An amendment that changes nothing loses two thirds](same_amendment_loses_two_thirds.md)
+- [A series that was scaled down could not be confirmed in the console](scaled_down_series_cannot_be_confirmed.md)
 - [A schedule is only half resumed](schedule_half_resumed.md)
 - [After a power cut, a transformer's new schedules were refused again and again](schedules_refused_together.md)
 - [A second cancel took silent homes off the first one's count](second_cancel_hides_first.md)
@@ -978,6 +1012,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The report of a day's second event was off after a night setback](second_event_report_misses_echo.md)
 - [A server from an earlier forcing stopped the majority of a later one](second_forced_gate_stops_majority.md)
 - [A second slip in a season raised no alarm](second_narrowing_raises_no_alarm.md)
+- [Of two who add one programme, the second replaces the first's terms](second_new_programme_replaces_first.md)
 - [A second outage starts no pickup behind a hub](second_outage_starts_no_pickup.md)
 - [Waves on a tight transformer stalled, and left homes cold](second_plans_stall_and_chill.md)
 - [A second power cut was paid as a reduction](second_power_cut_is_paid.md)
@@ -985,6 +1020,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A second release was in no record of its home](second_release_not_recorded.md)
 - [A second cut in the retention hid behind the first one's acknowledged alarm](second_retention_cut_raises_nothing.md)
 - [A second shed was credited with half of the first's cut](second_shed_takes_half.md)
+- [A second try hid the provider's reason](second_try_hides_providers_reason.md)
 - [One vendor's device history dropped another's](second_vendor_drops_first_history.md)
 - [A second wrong time erased pay](second_wrong_time_erases_pay.md)
 - [Four things seen under protection](seen_under_protection.md)
@@ -992,9 +1028,12 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A new device's sequence fell when its storage appeared late](sequence_falls_when_storage_appears.md)
 - [A series books less than its preview showed](series_books_less_than_its_preview.md)
 - [A series books a peak that its prompt showed as refused](series_calls_peak_shown_as_refused.md)
+- [A series moved a time that the clocks skip an hour earlier](series_moves_skipped_time_earlier.md)
 - [A peak gives way to the next until it is refused](series_shares_a_peak_below_its_minimum.md)
+- [Under its systemd unit, a server could not see that its clock was synchronised](service_never_learns_the_time.md)
 - [A session outlasted its person at the provider](session_outlasts_its_person.md)
 - [A session that began on clocks which were ahead lasted that much longer](session_outlasts_wrong_clock.md)
+- [A backup that an admin took by hand was unencrypted by default](sessions_and_backups_unsafe_by_default.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [The time could be moved under protection with no force](set_time_under_protection_needs_no_force.md)
 - [A shape passes its minimum on its last step alone](shape_passes_minimum_on_its_last_step.md)
@@ -1006,6 +1045,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A shed held homes behind other transformers for two more hours](shed_holds_other_transformers.md)
 - [An emergency cut inside a deep event was reported short](shed_inside_event_reported_short.md)
 - [A shed lifted a call's rebound ceiling](shed_lifts_feeder_ceiling.md)
+- [After an emergency cut, a later event adds load](shed_street_and_its_section_undo_a_later_cut.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
@@ -1029,6 +1069,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In its first hour a simulated cluster took any restart's time as proven](simulation_first_hour_proves_restart.md)
 - [After a forced gate, the simulation judged new plans against an old booking](simulation_judges_old_booking_again.md)
 - [Five servers fell over when 6,000,000 devices were protected at once](six_million_devices_fall_over.md)
+- [A day that statements passed over is never paid for](skipped_day_is_never_paid.md)
 - [A promise of a few watts takes a fifth of a neighbour's pay](sliver_of_an_event_takes_neighbours_pay.md)
 - [A slow car freed the next](slow_car_frees_the_next.md)
 - [A slow car is held past its deadline](slow_car_held_past_its_deadline.md)
@@ -1057,8 +1098,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A smaller ask got less than a larger one](smaller_ask_gets_less.md)
 - [A street with snow on its solar panels was overloaded after a cut](snow_on_solar_overloads.md)
 - [A sound device could still raise `device_forgot`](sound_device_said_to_forget.md)
+- [A day's spare columns shifted it by an hour](spare_columns_shift_every_day.md)
 - [A spared home is counted in an earlier event](spared_home_counted_in_earlier_event.md)
+- [A leader whose memory was damaged could give its state to other servers](spoiled_leader_spreads_its_state.md)
 - [A stale running state hides a heater's draw](stale_idle_hides_heaters_draw.md)
+- [Registers that stood still hid the peak](stale_registers_hide_the_peak.md)
 - [A bridge's old state leaves a hold for good](stale_schedule_leaves_hold_for_good.md)
 - [An export that the client had given up on could pass for a whole one](stalled_export_passes_for_whole.md)
 - [A hub that stalls loses the limit of a Fronius battery's owner](stalled_fronius_loses_owners_limit.md)
@@ -1099,13 +1143,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A transformer that was switched to another feeder kept its turns](switched_transformer_ignores_protect_end.md)
 - [Taking over from pickups committed more than a transformer's limit](take_over_commits_past_limit.md)
 - [A take-over was lost with the next plan](take_over_lost_with_next_plan.md)
-- [Plans that took over from pickups passed the limit for comfort](take_over_passes_limit.md)
 - [A shard waited for its takeover under its lock](takeover_waits_under_lock.md)
 - [An owner panics when a water heater leaves a transformer that changed feeder](tank_leaves_and_owner_panics.md)
 - [A tank's own restart is recorded as an override](tanks_own_restart_is_an_override.md)
 - [A car that slowed as it filled hid its next charge](tapering_car_hides_next_charge.md)
 - [The test of what an ask gets raced a wave of overrides](test_of_asks_raced_overrides.md)
 - [The test of retries failed whenever its drain moved the control group's leader](test_of_retries_forbade_a_new_leader.md)
+- [Thermostats that restart by their setpoint are overpaid after a flicker](thermostats_that_restart_by_setpoint_overpaid.md)
 - [3.500 W was read as 3.5 W in a file with tabs](thousands_point_read_as_decimal.md)
 - [A tight protected street passed its limit with charge to spare](tight_street_passes_limit_with_charge_to_spare.md)
 - [A tighter floor did not reach a home that was in touch](tighter_floor_finds_no_room.md)
@@ -1120,14 +1164,17 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Opt-outs for tomorrow ended a running pickup](tomorrows_opt_outs_end_running_pickup.md)
 - [In a recovery, tonight's list and the alarm `beyond_protection` disagreed](tonight_and_alarm_disagree.md)
 - [Tonight's list says that protection is on, though the order is for another day](tonight_counts_a_later_order.md)
+- [Tonight's verdicts disagree with their figures](tonights_verdicts_ignore_what_is_left.md)
 - [An event on a named transformer is given by its neighbours](transformer_event_given_by_others.md)
 - [An event on named transformers is left out, inside its neighbours' event](transformer_event_inside_another_left_out.md)
 - [The list of transformers gave an old limit with the new version](transformer_list_old_limit_new_version.md)
+- [Unsynchronised servers that restart on a wrong time outvote devices with right clocks](trusted_hosts_outvote_right_devices.md)
 - [Inverters that were turned up miss their promise](turned_up_inverters_miss_promise.md)
 - [Under protection, sound meters were doubted](turns_get_sound_meters_doubted.md)
 - [A compressor with a long minimum run got turns too short to start in](turns_shorter_than_a_run.md)
 - [A schedule that shows stale twice leaves the hub's setpoint](twice_stale_schedule_leaves_hold.md)
 - [Two sound heat pumps were paid as one](twinned_heat_pumps_paid_as_one.md)
+- [After two cancels, homes were outstanding for the first all night](two_cancels_leave_homes_outstanding_all_night.md)
 - [Four corrected hours, days apart, threw away what a week had taught](two_corrected_hours_wipe_house_models.md)
 - [Two devices of a later generation ignored every plan](two_devices_deaf_after_second_restore.md)
 - [Two extensions at once could both pass a programme's limit](two_extensions_pass_the_limit.md)
@@ -1182,11 +1229,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an upgrade, a vendor's correction changed nothing](upgrade_voids_vendors_correction.md)
 - [A backup could not be verified from a pipe](verify_cannot_read_pipe.md)
 - [A viewer could void an operator's console link](viewer_voids_console_links.md)
+- [A charger that waits for its central system never charged](waiting_charger_never_charges.md)
 - [Units that read warm were taken to have heat to spare](warm_sensor_chills_and_underpays.md)
 - [A promise ignored a forecast that had turned warmer](warmer_forecast_ignored_in_promise.md)
 - [A water heater at 120 °F is never held](water_heater_at_120f_never_held.md)
 - [A water setpoint was read as a frost setting](water_setpoint_overloads_transformer.md)
 - [Two neighbours were each sent 60 plans while a restart slot waited](waves_trade_a_turn_back_and_forth.md)
+- [The season's wear ignored house meters](wear_ignores_house_meters.md)
 - [Wear ignored readings that came late](wear_ignores_late_readings.md)
 - [Wear was lost after a wrong time](wear_lost_after_wrong_time.md)
 - [Since the weather is audited, two scenarios fail their guards](weather_audit_fails_two_scenarios.md)
@@ -1215,5 +1264,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 
 ## Closed with evidence
 
+- [With links cut all night, batteries' turns can meet a coincidence of free heaters](batteries_refill_beside_free_heaters.md)
 - [In deep cold, heat pumps behind hubs can add overload](deep_cold_behind_hubs_adds_overload.md)
 - [The ledger, events, protection and the judge each have a no-event peak](four_no_event_peaks.md)
+- [A home's record seemed to differ between servers](homes_record_seemed_to_differ_by_server.md)
+- [A small fleet's cut is reported 9 to 12% above its twins](small_fleet_reported_above_its_twins.md)
