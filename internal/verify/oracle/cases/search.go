@@ -18,6 +18,8 @@ const (
 	fuel = 3_000_000
 	// keenTries is how often a change is planted in vain before it is tried ever less often. Many change nothing.
 	keenTries = 30
+	// siegeTries is how many variations each missed gate gets between two ordinary ones.
+	siegeTries = 50
 )
 
 // search finds out which cases catch which planted changes. It works only in a build that has the probes.
@@ -73,6 +75,33 @@ func (s *search) try(c *replay.Case, thorough bool) (reaches, catches bool) {
 	return reaches, catches
 }
 
+// besiege looks for a case that catches one of the gates that are still missed, and returns nil if it finds none for now.
+// It plants only that change, and so tries far more variations than try could.
+func (s *search) besiege() *replay.Case {
+	for turn, near := range s.near {
+		if site := s.sites[turn.Site]; site.sort != gate || site.alike {
+			continue
+		}
+		for range siegeTries {
+			c := oracle.Vary(s.random, near)
+			sound := s.run(c, nil)
+			if sound.Crash != "" || probe.Reached[turn.Site][turn.Way] == 0 {
+				continue
+			}
+			if s.run(c, &turn).Digest != sound.Digest {
+				return c
+			}
+			if len(near) < siegeTries*keenTries {
+				near = append(near, c) // so that changes add up
+			} else {
+				near[keenTries+s.random.IntN(len(near)-keenTries)] = c
+			}
+		}
+		s.near[turn] = near
+	}
+	return nil
+}
+
 // grow returns the smallest cases that catch most, out of some that are given and their variations. Each has the release's verdict.
 func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, d time.Duration) ([]*replay.Case, error) {
 	var useful []*replay.Case
@@ -102,6 +131,11 @@ func (s *search) grow(release *oracle.Release, stored, gathered []*replay.Case, 
 	fmt.Printf("%d cases take %d turns, and catch a change to %d.\n", len(stored)+len(gathered), len(s.tries), len(s.caught))
 	varied := 0
 	for end := time.Now().Add(d); time.Now().Before(end); varied++ {
+		if c := s.besiege(); c != nil {
+			if err := consider(c, false); err != nil {
+				return nil, err
+			}
+		}
 		from := useful
 		if missed := slices.Collect(maps.Values(s.near)); len(missed) > 0 && varied%2 == 0 {
 			from = missed[s.random.IntN(len(missed))]
