@@ -173,6 +173,7 @@ func (v *variation) alter(value reflect.Value, at place) {
 		v.changeKind(value)
 	case len(known) > 0 && kind != reflect.Bool && v.IntN(2) == 0:
 		value.Set(pick(v.Rand, known))
+		unshare(value)
 	case kind == reflect.Pointer:
 		value.Set(reflect.New(value.Type().Elem()))
 	case !value.IsZero() && v.IntN(4) == 0:
@@ -192,6 +193,20 @@ func (v *variation) alter(value reflect.Value, at place) {
 	case kind == reflect.Slice:
 		v.resize(value)
 	}
+}
+
+// unshare gives a value its own lists and pointers. A later change could otherwise put one inside itself.
+func unshare(value reflect.Value) {
+	walk(value, nil, func(part reflect.Value, _ []any) {
+		switch {
+		case part.Kind() == reflect.Slice && part.Len() > 0:
+			part.Set(reflect.AppendSlice(reflect.Zero(part.Type()), part))
+		case part.Kind() == reflect.Pointer && !part.IsNil():
+			own := reflect.New(part.Type().Elem())
+			own.Elem().Set(part.Elem())
+			part.Set(own)
+		}
+	})
 }
 
 // reshape moves the later steps of a schedule, and may change one. Other changes seldom leave it valid.
