@@ -238,8 +238,12 @@ func (l *Ledger) Following(now protocol.Minute) *Ledger {
 
 // overTakes checks a plan that ends a device's pickup, in a draft that already counts it. Its caps may have been charged all
 // along, but they were never fitted beside its neighbours' pickups. So whatever it adds to the pickup's own turns must fit.
+// A device that may be in no pickup may follow any plan at once, so each of its plans is checked.
 func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (e OverbookedError, broken bool) {
-	if a.Pickup == nil || a.PickupEnd() <= max(d.From, a.PickupEndUnder(p)) {
+	if a.Pickup == nil || a.PickupEnd() <= d.From {
+		return e, false
+	}
+	if ends := a.PickupEndUnder(p) < a.PickupEnd(); !ends && (!a.Pickup.Presumed() || !a.Pickup.FullDebt) {
 		return e, false
 	}
 	follower := *a

@@ -112,3 +112,14 @@ func TestATakeOverCannotTakePlansPastTheLimit(t *testing.T) {
 		t.Errorf("the ledger says %v", err)
 	}
 }
+
+func TestAPresumedPickupGivesNoPlanAnyRoom(t *testing.T) {
+	s := newPair(t)
+	s.other = pump
+	back := s.cutPower()
+	presumed := *s.Accounts[0].Pickup
+	presumed.Told, presumed.FullDebt = 0, true
+	if s.Accounts[0].Pickup = &presumed; s.fits(t, s.alternating(0, back, 0)) {
+		t.Error("a plan that does not take over got turns where the pickup's were charged, in its neighbour's caps")
+	}
+}

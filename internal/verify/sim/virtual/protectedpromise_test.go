@@ -24,7 +24,6 @@ func TestAPromiseOnProtectedTransformersComesOnTopOfProtection(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			eachSeed(t, 1, func(t *testing.T, seed int64) {
-				seed++ // the first has an open bug of the ledger's, and a test of its own
 				night := fmt.Sprintf(`seed: %d
 run: {start: d1 16:00, end: d1 19:05}
 grid: {limit_x_nameplate: %g, feeders: [{name: elm, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]}
@@ -58,21 +57,5 @@ timeline:
 				}
 			})
 		})
-	}
-}
-
-// This is expected to fail: see journal/bugs/cut_after_an_outage_adds_to_full_minutes.md. Once that is mended, give its seed back to the test above.
-func TestACutAfterAnOutageStillAddsToMinutesThatAreFull(t *testing.T) {
-	t.Parallel()
-	_, result := simulate(t, parse(t, `seed: 1
-run: {start: d1 16:00, end: d1 19:05}
-grid: {limit_x_nameplate: 1.1, feeders: [{name: elm, home_mix: typical, transformers: [{count: 20, kva: 50, homes_each: 20}]}]}
-timeline:
-- {at: d1 16:01, do: protect, scope: all}
-- {at: d1 16:10, do: grid_outage, scope: all, for_min: 60, links_return_after_s: 60}
-- {at: d1 17:40, do: call_event, event: E1, start: d1 18:00, duration_min: 60, ask_kw_per_home: 0.5}
-`), ledger)
-	if result.Violations.OverbookedMinutes == 0 {
-		t.Error("this night now passes: find another, or else close the bug")
 	}
 }
