@@ -33,3 +33,16 @@ In the lines that format 5 changed or moved, the cases catch 584 of the 797 chan
 By a reading of the list, most of the other 213 make no difference at level 4, or only to an answer. Some are true edges, such as the 64th waiting call. Gathering 61,000 more entries and trying 48,000 variations gained only 18.
 
 Four entries from today's tests, lowered to level 4, did differ from the release. Three carry a reason that no owner gives at that level. By its fields, the fourth decides a call after a later shed, which needs level 5 too.
+
+## Gates of level 7
+
+The first day's rules of level 7 left ten gates that the stored cases reached and yet missed.
+
+| Gates | What closed them |
+|---|---|
+| Four | Nothing could: both ways do the same at level 6. They are marked `//oracle:alike`, with the reason. |
+| Two | Cases from the new rules' own tests, lowered to level 6. |
+| Three | More such tests, and a search that varies entries at a missed gate alone. Which of the two closed each was not recorded. |
+| One | No search found it. The old and new rules differ only for a plan that names eight events, so a test was written for that. |
+
+The search also showed two new findings of owners that the encoder would have let through at level 6. Their proposer did ask the level, so no server logged one.
