@@ -211,7 +211,7 @@ func (o *office) checkAccount() {
 	}
 }
 
-// takesOver reports whether an event is a shed that begins sooner than the one which it replaces, because an earlier one was cut short.
+// takesOver reports whether an event is a shed that begins sooner than the one which it replaces, because an earlier one was cut short or refused.
 func takesOver(e schema.Event, all []schema.Event) bool {
 	i := slices.IndexFunc(all, func(old schema.Event) bool { return old.ID == e.Replaces })
 	if e.Shed == "" || i < 0 || all[i].Call.RequestID != e.Call.RequestID || !e.Call.Start.Before(all[i].Call.Start) {
@@ -219,6 +219,7 @@ func takesOver(e schema.Event, all []schema.Event) bool {
 	}
 	cutShort := func(c schema.Change) bool { return (c.Cancel || c.ByMin < 0) && !c.At.After(e.CalledAt) }
 	return (e.Decision == schema.Refused || all[i].ContinuedAs == e.ID) && slices.ContainsFunc(all, func(earlier schema.Event) bool {
-		return earlier.Shed == e.Shed && earlier.ContinuedAs == 0 && earlier.Call.Start.Before(all[i].Call.Start) && slices.ContainsFunc(earlier.Changes, cutShort)
+		leftGap := slices.ContainsFunc(earlier.Changes, cutShort) || earlier.Decision == schema.Refused && earlier.Replaces == 0 && earlier.ID < e.ID
+		return earlier.Shed == e.Shed && earlier.ContinuedAs == 0 && earlier.Call.Start.Before(all[i].Call.Start) && leftGap
 	})
 }
