@@ -62,4 +62,4 @@ For the second I first took over with a plan that had only the pickup's turns. T
 
 - A programme's limits are not in the permit. The planner shares them out among events, some of them still undecided, and a rule in replicas that differed from its own would refuse plans that a promise rests on.
 - A shard forgets a protection order as it is ended. Its homes' time to leave is the planner's, and a page puts their turns down to the last order that covered them.
-- A recovering home that catches up in a free spell falls outside its permit with no command to say so, if a cancelled event's minutes lie ahead. It shows as outstanding only from the next booking or change on its transformer.
+- A plan can leave its permit by time alone, and the owner takes up to five minutes to [notice](bugs/home_leaves_permit_unnoticed.md).

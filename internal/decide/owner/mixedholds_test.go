@@ -23,12 +23,22 @@ func TestMixedOrdersHoldHomesOnlyWithinTheirPermits(t *testing.T) {
 	for seed := *mixedFirst; seed < *mixedFirst+*mixedSeeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			w := &holdWatch{mix: newMix(t, seed), orders: map[protocol.EventID]shard.Order{}, judged: map[string]int{}}
-			w.play()
-			if w.checkReplicas(); t.Failed() {
-				t.Log("\n" + strings.Join(w.story, "\n"))
-			}
+			watchHolds(t, seed)
 		})
+	}
+}
+
+// In this seed a recovering home leaves its permit 20 minutes after a cancel, with no command to say so.
+func TestAHomeThatLeavesItsPermitByTimeAloneIsNoticed(t *testing.T) {
+	short.Skip(t)
+	watchHolds(t, 720245)
+}
+
+func watchHolds(t *testing.T, seed int) {
+	w := &holdWatch{mix: newMix(t, seed), orders: map[protocol.EventID]shard.Order{}, judged: map[string]int{}, overlooked: map[string]int{}}
+	w.play()
+	if w.checkReplicas(); t.Failed() {
+		t.Log("\n" + strings.Join(w.story, "\n"))
 	}
 }
 
@@ -41,6 +51,8 @@ type holdWatch struct {
 	protectedFrom protocol.Minute
 	// judged counts, by device, the plans that have been checked.
 	judged map[string]int
+	// overlooked counts, by home, the minutes in a row for which it has been outside its permit and not outstanding.
+	overlooked map[string]int
 	// backup, unless it is nil, and backedUp are a state and its record.
 	backup   *shard.State
 	backedUp store
@@ -166,6 +178,7 @@ func (w *holdWatch) watch(minutes int) {
 			if w.checkSent(h); (i+len(w.loads))%5 == 0 {
 				w.checkStored(h)
 			}
+			w.checkNoticed(h)
 		}
 	}
 }
@@ -200,6 +213,16 @@ func (w *holdWatch) mayHold(h *home, earlier []*protocol.Plan, m protocol.Minute
 		}
 	}
 	return false
+}
+
+// checkNoticed requires a home that leaves its permit, even with no command to say so, to be freed or outstanding within five minutes.
+func (w *holdWatch) checkNoticed(h *home) {
+	unmet := w.state.Unmet(w.slot(h), w.minute(0))
+	if !unmet.Any() || w.state.Devices[w.slot(h)].OverriddenUntil > w.minute(0) || w.isOutstanding(h) {
+		delete(w.overlooked, h.id)
+	} else if w.overlooked[h.id]++; w.overlooked[h.id] > 5 {
+		w.Errorf("in minute %d, %s has been outside its permit for five minutes, and is not outstanding: %+v", len(w.loads), h.id, unmet)
+	}
 }
 
 // checkStored holds the plan that a home follows against its page. A hold that a change has ruled out must be outstanding, and any other must have its true reason.

@@ -17,6 +17,8 @@ const (
 	wavePatience = 15 * protocol.Second
 	// idleReview is how often a transformer is looked at when it waits for nothing but silent devices or more room.
 	idleReview protocol.Minute = 10
+	// lapseReview is how often one that waits for nothing is looked at.
+	lapseReview protocol.Minute = 5
 	// After briskWaves since an operator last changed anything on a transformer, its next wave waits a minute, answered or not.
 	briskWaves = 40
 )
@@ -140,6 +142,7 @@ func (o *Owner) reviewBacklog() {
 	again := o.reviewedIn != now
 	if o.reviewedIn = now; again {
 		o.datePlannedMarks()
+		o.listLapsed(now)
 	}
 	for _, s := range o.sections {
 		if again {
@@ -166,6 +169,16 @@ func (o *Owner) reviewBacklog() {
 		o.liftStranded(index)
 		if due {
 			o.list(index, false)
+		}
+	}
+}
+
+// listLapsed looks at a share of the transformers each minute, for plans that have left their permits by time alone. A home that
+// catches up in a free spell has nothing more to recover from, and so may no longer be held in minutes that an event has given up.
+func (o *Owner) listLapsed(now protocol.Minute) {
+	for index, t := range o.state.Transformers {
+		if (now+protocol.Minute(index))%lapseReview == 0 && !o.transformers[index].listed && o.anyUnsettled(t) {
+			o.list(int32(index), false)
 		}
 	}
 }
