@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/internal/verify/short"
@@ -121,6 +122,21 @@ func TestACutThatNoPlanShowsIsHeldForAnOperator(t *testing.T) {
 		if _, paid := r.payAfterALateRestore(made); paid > 0.01 || r.heldKWh() < 30 {
 			t.Errorf("of a cut of %d minutes, %.1f kWh is paid for, and %.1f held", made, paid, r.heldKWh())
 		}
+	}
+}
+
+// This is expected to fail: see journal/bugs/old_backup_pays_cancelled_cut.md.
+func TestACancelledCutIsStillPaidAfterARestoreAtLevel6(t *testing.T) {
+	short.Skip(t)
+	r := newPayRig(t, true)
+	r.state.Level, r.follower.Level = wire.Format6, wire.Format6
+	r.payAfterALateRestore(0)
+	r.upgrading = true
+	if r.run(10); !r.state.Level.Has(wire.Format7) {
+		t.Fatal("the level did not rise")
+	}
+	if paid := r.settledKWh(); paid < 30 || r.heldKWh() > 0 {
+		t.Errorf("%.1f kWh is paid for, and %.1f held: if the bug is fixed, require that all of it is held", paid, r.heldKWh())
 	}
 }
 
