@@ -35,12 +35,13 @@ See [elections](elections.md), [congested servers](congested-servers.md), [deaf 
 | A leader goes silent | The others elect after 0.5 s. That grows to at most 4 s while servers are seen to stall and come back, as on a machine short of CPU, and shrinks by 50 ms a second. |
 | A leader is cut off from the majority | It can commit and confirm nothing. After 2 s it stops sending, so that servers which still hear it can elect another, and later it steps down. |
 | A write takes over 3 s, or three in a row over 2 s, which health names; or the server is [not sure of the time](../docs/time.md), drained or leaving | It hands its groups on, and leads only if no other can. After 4 s of one write it falls silent as a leader, if the others can elect without it. |
-| A server keeps standing still: twice in a minute for 2 s, or for over a third of the time | It hands its groups on until it has run smoothly for 15 s. Health and the alarm `server_down` name it, it fails `/readyz`, and `safe-to-stop` does not count it. |
+| A server keeps standing still: twice in a minute for 2 s, or for over a third of the time | It hands its groups on, five in each second that it runs, until it has run smoothly for 15 s. Health and the alarm `server_down` name it, it fails `/readyz`, and `safe-to-stop` does not count it. |
 | A server lacks entries that were committed 3 s ago | It is handed no group. Health names it, it fails `/readyz`, and `safe-to-stop` does not count it. |
-| Round trips to so many of the others that no majority is left have been 100 ms above their best for 3 s | The server counts itself as congested until 10 s after that ends, and hands its groups on as above. When it ends, the streams between them are reopened. |
+| Round trips to so many of the others that no majority is left have been 100 ms above their best, for 3 s or in four spells among 64 probes. Four times the longest recent wait for a processor, at either end, is allowed on top | The server counts itself as congested until 10 s after that ends, and hands on a group a second. When 3 s or more of it end, the streams between them are reopened. |
 | A server is heard but does not hear, or has its own links to less than a majority | It is handed no group. Those that it does not hear count it as out of reach, in health and in `safe-to-stop`. |
 | The link between two servers is down, one way or both | After half a second their messages, and requests to leaders, go through a third server. Both keep their groups and stay current. Health and the alarm `link_down` name the link. Snapshots and changes of membership take the same way, and so do devices' messages within about 5 s. |
-| A server leads two groups more than another | After 10 s it hands one over each second, but not during a call. Moving a shard by hand lasts only as long as that leaves things even. |
+| Over half of the running voters stand still or are congested | Until 10 s after that ends, no group is moved for slowness or for evenness. See [steady under overload](steady-under-overload.md). |
+| A server owns more devices than another, by 1.25 times those of one of its shards; or it leads two groups more, and one is empty | After 10 s it hands one such over each second, but not during a call. Moving a shard by hand lasts only as long as that leaves things even. |
 
 A leader is waited for about as long as replacing it would take. Above 160 MiB of state in all, which is about a million devices, the times for silence, standstills and writes grow by a second for each 320 MiB, and by 3.5 s at most.
 

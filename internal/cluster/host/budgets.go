@@ -43,16 +43,21 @@ func (h *Host) AdmitPreview() (done func(), err error) {
 	}
 }
 
-// optional is a shard's upkeep and views, which wait behind all else.
+// optional is work that waits behind all else. A shard has one queue for upkeep and views, and one for the brief
+// views that go into the answer to a change. Each has its own share, so that those never wait for the others.
 type optional struct {
 	queue chan input
 	// spent is the time that they have had beyond their share, as of the timer's reading at.
 	spent, at time.Duration
 }
 
-// serveOptional does a slice of upkeep and views. If more pressing work is due, it does so only within their share.
-func (g *Shard) serveOptional(pressed bool) {
-	b, now := &g.optional, g.host.Elapsed()
+// serveOptional does a slice of a queue. If more pressing work is due, it does so only within the queue's share.
+// It reports whether anything was waiting.
+func (g *Shard) serveOptional(b *optional, pressed bool) bool {
+	if len(b.queue) == 0 {
+		return false
+	}
+	now := g.host.Elapsed()
 	if b.spent = max(0, b.spent-(now-b.at)/optionalShare); !pressed {
 		b.spent = 0
 	}
@@ -60,4 +65,8 @@ func (g *Shard) serveOptional(pressed bool) {
 		(<-b.queue)(g.owner, g.clock.Now())
 		b.spent += g.host.Elapsed() - now
 	}
+	if g.owner != nil {
+		g.flush()
+	}
+	return true
 }

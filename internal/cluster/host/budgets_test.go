@@ -8,9 +8,11 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/verify/sim/tasks"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // stoppedHost returns a host whose timer moves only when the test moves it.
@@ -30,14 +32,43 @@ func TestViewsKeepToTheirShareOfABusyShard(t *testing.T) {
 	}
 	for range 1000 {
 		*now += step
-		g.serveOptional(true)
+		g.serveOptional(&g.optional, true)
 	}
 	if share := float64(viewing) / float64(*now-began); share < 0.15 || share > 0.21 {
 		t.Errorf("views had %.2f of the time, want a fifth", share)
 	}
 	before := viewing
-	if g.serveOptional(false); viewing != before+survey {
+	if g.serveOptional(&g.optional, false); viewing != before+survey {
 		t.Errorf("an idle shard spent %v on views in one turn, want one survey", viewing-before)
+	}
+}
+
+func TestTheAnswerToAChangeWaitsForNoView(t *testing.T) {
+	h, _, now := stoppedHost(t)
+	g, surveys, counted := h.Shard(1), 0, false
+	for post(g.queueFor(&owner.Request{Query: &owner.Query{Alarms: true}}), func(*owner.Owner, protocol.Instant) { *now, surveys = *now+time.Second, surveys+1 }) {
+	}
+	count := &owner.Request{Query: &owner.Query{Outstanding: &schema.OutstandingQuery{Home: "h1"}}}
+	post(g.queueFor(count), func(*owner.Owner, protocol.Instant) { counted = surveys == 0 })
+	if g.Turn(false); !counted {
+		t.Error("the count was refused, or waited behind a survey")
+	}
+}
+
+func TestOnlySomeShardsWorkOnViewsAtOnceAndTheRestStillTakeChanges(t *testing.T) {
+	h := New(Surroundings{Shards: 2, Scheduler: sched.Machine{}, Clock: stoppedClock(1), Viewers: 1})
+	busy, g, viewed, changed := h.shards[0], h.shards[1], false, false
+	h.viewers.admit(busy, false)
+	post(g.optional.queue, func(*owner.Owner, protocol.Instant) { viewed = true })
+	post(g.inputs, func(*owner.Owner, protocol.Instant) { changed = true })
+	if _, again := g.admittedTurn(false); viewed || !changed || again {
+		t.Errorf("with no place free: viewed %t, changed %t, wants another turn %t", viewed, changed, again)
+	}
+	if h.viewers.leave(busy); len(g.wake) == 0 {
+		t.Error("the shard was not woken for its place")
+	}
+	if g.admittedTurn(false); !viewed || !h.viewers.admit(busy, false) {
+		t.Errorf("viewed is %t, or the place was kept", viewed)
 	}
 }
 

@@ -173,3 +173,5 @@ func (g *controlGroup) Lead(term uint64) {
 }
 
 func (g *controlGroup) Follow() { g.Lead(0) }
+
+func (*controlGroup) Weight() int { return 0 }

@@ -111,6 +111,8 @@ type Surroundings struct {
 	SideBySide owner.Each
 	// Takeovers is how many shards may read their models at once, or zero for any number.
 	Takeovers int
+	// Viewers is the same for work on views and upkeep. If those had every processor, each step of a change would wait for one.
+	Viewers int
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.
@@ -132,7 +134,7 @@ type Host struct {
 	// whyAside holds a string.
 	whyAside atomic.Value
 
-	takeovers takeovers
+	takeovers, viewers line
 	// previews are the places for those that operators ask of this server.
 	previews   slots
 	processors processors
@@ -144,7 +146,7 @@ type Host struct {
 // New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
-	h.takeovers.places = with.Takeovers
+	h.takeovers.places, h.viewers.places = with.Takeovers, with.Viewers
 	h.levels = make([]atomic.Uint32, 1+with.Shards)
 	h.control, h.previews, h.processors.count = newControlGroup(h), newSlots(previewsAtOnce), with.Processors
 	if with.Processors == nil {

@@ -38,10 +38,7 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 		g.hearMeters(request.Readings)
 	}
 	open := &openRequest{done: make(chan struct{})}
-	queue := g.inputs
-	if request.Query != nil || request.Preview != nil || request.History != nil || request.Houses != nil {
-		queue = g.optional.queue
-	}
+	queue := g.queueFor(&request)
 	err := g.send(queue, func(o *owner.Owner, now protocol.Instant) {
 		if o == nil || ctx.Err() != nil {
 			open.answer(owner.Reply{Err: errNotOwner})
@@ -69,6 +66,16 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 		return nil, open.reply.Err
 	}
 	return &open.reply, nil
+}
+
+func (g *Shard) queueFor(request *owner.Request) chan input {
+	switch q := request.Query; {
+	case q != nil && (q.Outstanding != nil || q.Home != ""):
+		return g.brief.queue
+	case q != nil || request.Preview != nil || request.History != nil || request.Houses != nil:
+		return g.optional.queue
+	}
+	return g.inputs
 }
 
 // meter returns the input that gives readings to an owner. They are soft state, so nobody waits.

@@ -62,7 +62,7 @@ func Open(config Config) (*Server, error) {
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
 		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(), Boot: boot, Began: up - sched.Machine{}.Elapsed(),
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(sched.Cores), SurvivePanics: true,
-		Takeovers: max(sched.Cores/4, 2),
+		Takeovers: max(sched.Cores/4, 2), Viewers: max(sched.Cores/2, 1),
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.Hub.SetReady(false)

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/edge/relay"
@@ -60,7 +61,7 @@ type Shard struct {
 	// What devices say waits for the beat. Other inputs do not.
 	urgent, telemetry backlog
 	inputs            chan input
-	optional          optional
+	optional, brief   optional
 	taken             takenReadings
 	// wake asks for a turn at once, and hurry for one on the next quick beat.
 	wake, hurry chan struct{}
@@ -76,7 +77,7 @@ func newShard(h *Host, id grid.Shard) *Shard {
 	return &Shard{
 		host: h, id: id, clock: clock, state: state, open: map[uint64]*openRequest{}, endErrands: func() {},
 		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
-		inputs: make(chan input, inputDepth), optional: optional{queue: make(chan input, inputDepth)},
+		inputs: make(chan input, inputDepth), optional: optional{queue: make(chan input, inputDepth)}, brief: optional{queue: make(chan input, inputDepth)},
 		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 	}
 }
@@ -141,6 +142,17 @@ func (g *Shard) Restore(pieces replica.Pieces) error {
 	g.host.noteLevel(replica.GroupID(g.id), state.Level)
 	g.noteUndated()
 	return nil
+}
+
+// Weight implements replica.StateMachine. Below level 7 a server of the last release may be running,
+// which counts groups and would hand back what others had weighed.
+func (g *Shard) Weight() int {
+	g.stateMu.RLock()
+	defer g.stateMu.RUnlock()
+	if !g.state.Level.Has(wire.Format7) {
+		return 0
+	}
+	return len(g.state.Devices)
 }
 
 // Lead implements replica.StateMachine.

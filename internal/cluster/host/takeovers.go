@@ -7,9 +7,9 @@ import (
 	"northmere.example/rebound/internal/state/shard"
 )
 
-// takeovers lets only a few shards read their models at once. The rest wait here, with no lock held,
-// so they go on applying entries, and one that loses the lead meanwhile reads nothing.
-type takeovers struct {
+// line lets only a few shards at once read their models for a takeover, or work on views. The rest wait here,
+// with no lock held, so they go on applying entries, and one that loses the lead meanwhile reads nothing.
+type line struct {
 	mu sync.Mutex
 	// places is zero for no limit.
 	places          int
@@ -18,53 +18,62 @@ type takeovers struct {
 	pressing int
 }
 
-// admit reports whether a shard may take over now. If not, it is woken when that may have changed.
-func (t *takeovers) admit(g *Shard, pressing bool) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if slices.Contains(t.running, g) || t.places == 0 {
+// admit reports whether a shard may go ahead now. If not, it is woken when that may have changed.
+func (l *line) admit(g *Shard, pressing bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Contains(l.running, g) || l.places == 0 {
 		return true
 	}
-	if !slices.Contains(t.queued, g) {
-		t.queued = append(t.queued, g)
+	if !slices.Contains(l.queued, g) {
+		l.queued = append(l.queued, g)
 	}
-	if i := slices.Index(t.queued, g); pressing && i >= t.pressing {
-		t.queued = slices.Insert(slices.Delete(t.queued, i, i+1), t.pressing, g)
-		t.pressing++
+	if i := slices.Index(l.queued, g); pressing && i >= l.pressing {
+		l.queued = slices.Insert(slices.Delete(l.queued, i, i+1), l.pressing, g)
+		l.pressing++
 	}
-	t.fill(g)
-	return slices.Contains(t.running, g)
+	l.fill(g)
+	return slices.Contains(l.running, g)
 }
 
 // leave gives up a shard's place, or its wait for one.
-func (t *takeovers) leave(g *Shard) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if slices.Contains(t.queued[:t.pressing], g) {
-		t.pressing--
+func (l *line) leave(g *Shard) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Contains(l.queued[:l.pressing], g) {
+		l.pressing--
 	}
 	same := func(other *Shard) bool { return other == g }
-	t.running, t.queued = slices.DeleteFunc(t.running, same), slices.DeleteFunc(t.queued, same)
-	t.fill(g)
+	l.running, l.queued = slices.DeleteFunc(l.running, same), slices.DeleteFunc(l.queued, same)
+	l.fill(g)
 }
 
-func (t *takeovers) fill(awake *Shard) {
-	for len(t.queued) > 0 && len(t.running) < t.places {
-		next := t.queued[0]
-		t.running, t.queued, t.pressing = append(t.running, next), t.queued[1:], max(0, t.pressing-1)
+func (l *line) fill(awake *Shard) {
+	for len(l.queued) > 0 && len(l.running) < l.places {
+		next := l.queued[0]
+		l.running, l.queued, l.pressing = append(l.running, next), l.queued[1:], max(0, l.pressing-1)
 		if next != awake {
 			signal(next.wake)
 		}
 	}
 }
 
-// admittedTurn is Turn, unless that would be a takeover which must wait.
+// admittedTurn is Turn, less a takeover or views for which the shard must wait in line.
 func (g *Shard) admittedTurn(onBeat bool) (owned, worked bool) {
-	if due, pressing := g.takeoverDue(); due && !g.host.takeovers.admit(g, pressing) {
+	h := g.host
+	due, pressing := g.takeoverDue()
+	if due {
+		h.viewers.leave(g) // or its place would stand empty for as long as the takeover
+	}
+	if due && !h.takeovers.admit(g, pressing) {
 		return false, false
 	}
-	defer g.host.takeovers.leave(g)
-	return g.Turn(onBeat)
+	defer h.takeovers.leave(g)
+	viewing := due || len(g.optional.queue) > 0 && h.viewers.admit(g, false)
+	if viewing {
+		defer h.viewers.leave(g)
+	}
+	return g.takeTurn(onBeat, viewing)
 }
 
 func (g *Shard) takeoverDue() (due, pressing bool) {

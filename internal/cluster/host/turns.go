@@ -69,7 +69,9 @@ func (g *Shard) hear(queue *backlog, work input, bytes int) bool {
 
 // Turn passes on what was waiting when it began, and lets the owner take one step. It reports
 // whether there is an owner, and whether more may be due at once.
-func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
+func (g *Shard) Turn(onBeat bool) (owned, worked bool) { return g.takeTurn(onBeat, true) }
+
+func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.survive()
@@ -101,19 +103,16 @@ func (g *Shard) Turn(onBeat bool) (owned, worked bool) {
 	for g.turn = g.waiting(onBeat); len(g.turn) > 0; {
 		g.nextInput()(g.owner, g.now())
 	}
-	if g.owner == nil {
-		g.serveOptional(false)
-		return false, len(g.optional.queue) > 0
+	if g.owner != nil {
+		g.flush() // so that no answer waits for a plan
+		worked = g.owner.Tick(g.now())
+		g.flush()
 	}
-	g.flush() // so that no answer waits for a plan
-	worked = g.owner.Tick(g.now())
-	g.flush()
-	if len(g.optional.queue) == 0 {
-		return true, worked
+	served := g.serveOptional(&g.brief, worked)
+	if viewing {
+		served = g.serveOptional(&g.optional, worked) || served
 	}
-	g.serveOptional(worked)
-	g.flush()
-	return true, true
+	return g.owner != nil, worked || served
 }
 
 // takeOver gives the shard an owner, unless its models are not yet there to read.
@@ -182,5 +181,5 @@ func (g *Shard) HouseMeters(streets []grid.Street) (taken bool) {
 func (g *Shard) Requests() (queued, open int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return len(g.inputs) + len(g.optional.queue), len(g.open)
+	return len(g.inputs) + len(g.brief.queue) + len(g.optional.queue), len(g.open)
 }

@@ -21,10 +21,12 @@ func hindrance(m core.MemberStatus) string {
 		return "it is behind"
 	case m.Stalling:
 		return "it keeps standing still"
+	case m.Congested:
+		return "its links are congested, or lose packets"
 	case m.Draining:
 		return "it is drained"
 	}
-	return "it is stopping, or doubts its clock or its links"
+	return "it is stopping, or doubts its clock"
 }
 
 // logHindrances gives the reason that a server is about to lose its groups.

@@ -77,6 +77,8 @@ func (l *list) Lead(term uint64) {
 
 func (l *list) Follow() { l.Lead(0) }
 
+func (*list) Weight() int { return 0 }
+
 func (l *list) read() (items []string, leading uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -67,8 +67,11 @@ func (n *Node) tick(c *core.Core, beat *metronome) {
 		c.Tick()
 	}
 	n.drainInbox(c) // a heartbeat that is waiting here is not late
-	c.Starved(time.Since(beat.ringing))
-	c.SetWilling(!n.unwilling.Load() && !n.resigned.Load() && !n.choked.Load())
+	late := time.Since(beat.ringing)
+	c.Starved(late)
+	n.transport.Starved(late)
+	c.SetWilling(!n.unwilling.Load() && !n.resigned.Load())
+	c.SetCongested(n.choked.Load())
 	c.ProbeDisk()
 	c.Tick()
 	n.publish(c, false)

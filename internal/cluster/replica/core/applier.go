@@ -41,6 +41,8 @@ type StateMachine interface {
 	Lead(term uint64)
 	// Follow says that the leadership announced by Lead has ended. It may have ended some time ago.
 	Follow()
+	// Weight is how much work it is to lead the group, in a unit that all groups share. It must depend on the state alone.
+	Weight() int
 }
 
 // TermWatcher may be implemented by a StateMachine.
@@ -84,6 +86,7 @@ type Outcome struct {
 
 	group      GroupID
 	applied    uint64
+	weight     int
 	checkpoint *store.Checkpoint
 	roster     *Roster
 	digest     *Digest
@@ -138,7 +141,7 @@ func (a *Applier) Run(task Task) (Outcome, error) {
 	if machine, ok := a.machine.(*rosterMachine); ok && (task.restore != nil || task.entries != nil) {
 		outcome.roster = machine.current()
 	}
-	outcome.applied = a.position.Index
+	outcome.applied, outcome.weight = a.position.Index, a.machine.Weight()
 	return outcome, err
 }
 

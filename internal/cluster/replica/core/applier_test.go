@@ -13,6 +13,8 @@ import (
 // echo is a machine whose results are its entries.
 type echo struct{ StateMachine }
 
+func (echo) Weight() int { return 0 }
+
 type word string
 
 func (echo) Apply(e Entry, _ Rows) any         { return word(e.Data) }

@@ -71,10 +71,12 @@ type Core struct {
 	slowWrites int
 	// pausingUntil ends this server's request for a pause.
 	pausingUntil ticks
-	// shedAfter is when this server may next give a group away for being behind.
-	shedAfter                     ticks
+	// shedAfter is when this server may next give a group away for being slow or behind.
+	shedAfter ticks
+	// overloadedUntil is a while after most servers were last slow.
+	overloadedUntil               ticks
 	unwilling, leaving, dismissed bool
-	forked                        bool
+	choked, forked                bool
 	// foundingTerms is Identity.FoundingTerms.
 	foundingTerms uint64
 	auditEvery    ticks
@@ -272,7 +274,7 @@ func (c *Core) Applied(outcome Outcome) {
 	if outcome.reloaded {
 		g.reloaded()
 	}
-	g.applied = max(g.applied, outcome.applied)
+	g.applied, g.weight = max(g.applied, outcome.applied), outcome.weight
 	for _, m := range outcome.responses {
 		g.step(m)
 	}

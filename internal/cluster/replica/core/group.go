@@ -31,6 +31,7 @@ type group struct {
 	handed        store.Position
 	configuration store.Configuration
 	applied       uint64
+	weight        int // as the state machine last gave it
 	checkpoint    store.Position
 	// base is the index that the stored log follows, once the writes that are under way have ended.
 	base uint64

@@ -4,9 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -18,8 +16,6 @@ const (
 
 	// handOverLimit is how long proposals wait for a transfer of leadership before it is given up.
 	handOverLimit = second
-	// settleTime is how long a leader, or a returned server, is left alone before leaders are evened out.
-	settleTime = 10 * second
 	// deafAfter is how long a leader goes on speaking to a group when it hears no majority.
 	deafAfter = 2 * second
 	// pauseLimit is the longest that a backup holds proposals back.
@@ -142,7 +138,7 @@ func (g *group) tickLeadership() {
 		return
 	}
 	if l.successor != 0 && g.core.now >= l.handOverUntil {
-		if g.core.unwilling {
+		if g.core.unwilling || g.core.choked {
 			g.forceElection(l.successor)
 		}
 		l.successor = 0
@@ -204,73 +200,4 @@ func (c *Core) Pause(on bool) {
 
 func (c *Core) paused() bool {
 	return c.now < c.pausingUntil || slices.ContainsFunc(c.peers, func(p *peer) bool { return p.beacon.Pause && c.hears(p.id) })
-}
-
-// balance gives away every group if this server should not lead, and otherwise
-// one group if it has two more than a peer. A move costs the new leader its
-// soft state, so servers take turns and nothing moves in a burst or until it has settled.
-func (c *Core) balance() {
-	load := map[ServerID]int{}
-	for _, g := range c.groups {
-		if l := g.leadership; l != nil && l.successor != 0 {
-			load[l.successor]++
-		} else {
-			load[g.leader]++
-		}
-	}
-	unfit := !c.fit(c.self.ID)
-	// Lag is often load, and a burst of takeovers would put the others behind too. Its own groups still work.
-	lagging := unfit && c.fitButForLag(c.self.ID)
-	if lagging && c.now < c.shedAfter || !unfit && (c.now/(second/5))%5 != ticks(c.self.ID%5) {
-		return
-	}
-	for _, g := range c.groups {
-		if !g.established() || g.leadership.successor != 0 {
-			continue
-		}
-		to := g.leastLoaded(load, c.fitToRelieve)
-		if to == 0 && c.leaving { // it cannot leave while it leads
-			to = g.leastLoaded(load, func(id ServerID) bool { return c.ready(id) && !c.roster.unwanted(id) })
-		}
-		if to == 0 {
-			continue
-		}
-		settled := !g.postponing() && c.now-max(g.leadership.since, c.peer(to).fitSince) >= settleTime
-		if unfit || (settled && load[c.self.ID] > load[to]+1) {
-			g.beginHandOver(to)
-			load[to]++
-			if lagging {
-				c.shedAfter = c.now + lagSeconds*second + c.leeway
-			}
-			if !unfit || lagging {
-				return
-			}
-		}
-	}
-}
-
-// fitToRelieve is fit, but when a whole machine or cluster has been stalling, the first server to recover is not given every group.
-func (c *Core) fitToRelieve(id ServerID) bool {
-	return c.fit(id) && (!c.stalling(c.self.ID) || c.now-c.peer(id).fitSince >= second)
-}
-
-// leastLoaded returns the suitable, caught-up follower that leads fewest groups, or zero.
-func (g *group) leastLoaded(load map[ServerID]int, suitable func(ServerID) bool) (best ServerID) {
-	for _, id := range g.configuration.Voters {
-		if id != g.core.self.ID && suitable(id) && g.keepsUp(id) && (best == 0 || load[id] < load[best]) {
-			best = id
-		}
-	}
-	return best
-}
-
-// keepsUp reports whether a follower is being sent entries as they come.
-func (g *group) keepsUp(follower ServerID) (yes bool) {
-	const slack = 64
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == follower {
-			yes = progress.State == tracker.StateReplicate && progress.Match+slack >= g.commit
-		}
-	})
-	return yes
 }

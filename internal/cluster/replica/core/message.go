@@ -87,6 +87,8 @@ type Beacon struct {
 	Covered []GroupID `wire:"360"`
 	// TakesEmpty means that it can be sent a founder's empty checkpoint, which a server of format 6 takes for a damaged one.
 	TakesEmpty bool `wire:"2700,since7"`
+	// Congested is described on Core.SetCongested.
+	Congested bool `wire:"2701,since7"`
 }
 
 // CommittedChange names a committed change of configuration.

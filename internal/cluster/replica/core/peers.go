@@ -155,7 +155,7 @@ func (c *Core) beacon() *Beacon {
 		Address: c.address, Gated: !c.open(), Fit: c.fit(c.self.ID), Hears: c.heardLately(), Indirect: c.heardIndirectly(),
 		Pause: c.now < c.pausingUntil, Configured: c.configured(), Changes: c.leaderlessChanges(), Hung: c.writingFor() > hangLimit-hangNotice,
 		Name: c.name, Stalling: c.stalling(c.self.ID), SlowDisk: c.slowDisk(c.self.ID), Laggards: c.laggards, Quiet: c.quietPeers(), Awaited: c.awaited(),
-		Covered: c.coveredGroups(), TakesEmpty: true,
+		Covered: c.coveredGroups(), TakesEmpty: true, Congested: c.choked,
 	}
 }
 
@@ -245,10 +245,11 @@ func (c *Core) ready(id ServerID) bool {
 }
 
 // fit reports whether a server is a good choice of leader.
-func (c *Core) fit(id ServerID) bool { return c.fitButForLag(id) && !c.behind(id) }
+func (c *Core) fit(id ServerID) bool { return c.eligible(id) && !c.slow(id) && !c.behind(id) }
 
-func (c *Core) fitButForLag(id ServerID) bool {
-	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.working(id) {
+// eligible reports whether nothing counts against a server as a leader but what load can cause. A peer must say that it is fit.
+func (c *Core) eligible(id ServerID) bool {
+	if member := c.roster.byID(id); member == nil || member.Stage != Voting || member.Draining || !c.ready(id) || c.slowDisk(id) {
 		return false
 	}
 	if id != c.self.ID {

@@ -65,6 +65,19 @@ func (c *Core) stalling(id ServerID) bool {
 	return c.hears(id) && c.peer(id).beacon.Stalling
 }
 
+// SetCongested sets whether every majority that this server could lead needs a link that is congested or loses packets.
+func (c *Core) SetCongested(congested bool) { c.choked = congested }
+
+func (c *Core) congested(id ServerID) bool {
+	if id == c.self.ID {
+		return c.choked
+	}
+	return c.hears(id) && c.peer(id).beacon.Congested
+}
+
+// slow reports whether a running server would hold up the groups that it led.
+func (c *Core) slow(id ServerID) bool { return c.stalling(id) || c.congested(id) }
+
 // writingFor returns how long the write that is out has taken.
 func (c *Core) writingFor() ticks {
 	if c.writing == nil {

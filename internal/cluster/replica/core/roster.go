@@ -175,6 +175,7 @@ func (m *rosterMachine) Restore(pieces store.Pieces) error { return store.Join(p
 
 func (m *rosterMachine) Lead(uint64) {}
 func (m *rosterMachine) Follow()     {}
+func (m *rosterMachine) Weight() int { return 0 }
 
 func (m *rosterMachine) current() *Roster {
 	return &Roster{Members: slices.Clone(m.roster.Members), LastID: m.roster.LastID}

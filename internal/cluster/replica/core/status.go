@@ -43,6 +43,8 @@ type MemberStatus struct {
 	Stalling, Behind bool
 	// SlowDisk means that its writes take seconds.
 	SlowDisk bool
+	// Congested is described on Core.SetCongested.
+	Congested bool
 	// Fit means sound, and able and willing to lead.
 	Fit bool
 	// Via, if the link to it is down, is a server with links to both. It is zero if there is none.
@@ -99,7 +101,7 @@ func (c *Core) Status() Status {
 		}
 		status.Members = append(status.Members, MemberStatus{
 			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID), Via: c.via(m.ID), Hung: c.hung(m.ID),
-			Stalling: c.stalling(m.ID), Behind: c.behind(m.ID), SlowDisk: c.slowDisk(m.ID),
+			Stalling: c.stalling(m.ID), Behind: c.behind(m.ID), SlowDisk: c.slowDisk(m.ID), Congested: c.congested(m.ID),
 		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)

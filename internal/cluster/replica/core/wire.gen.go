@@ -159,6 +159,11 @@ func (m *Beacon) WriteWire(w *wire.Writer) {
 			w.Bool(2700, bool(m.TakesEmpty))
 		}
 	}
+	if w.Has(7) {
+		if m.Congested {
+			w.Bool(2701, bool(m.Congested))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -223,6 +228,8 @@ func (m *Beacon) ReadWire(r *wire.Reader) {
 			}
 		case 2700:
 			wire.ReadBool(r, &m.TakesEmpty)
+		case 2701:
+			wire.ReadBool(r, &m.Congested)
 		default:
 			r.Skip()
 		}
@@ -248,6 +255,7 @@ func (m *Beacon) ClearWire() {
 	wire.Zero(&m.Awaited)
 	wire.Zero(&m.Covered)
 	wire.Zero(&m.TakesEmpty)
+	wire.Zero(&m.Congested)
 }
 
 // WriteWire is for package wire.

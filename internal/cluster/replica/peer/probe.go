@@ -25,11 +25,11 @@ func (l *link) probe() {
 	began := time.Now()
 	flows, question := l.askAfterStreams()
 	// Even a refusal is an answer.
-	answer, err := l.transport.post(ctx, l.transport.client, l.address, callPath+"clock", bytes.NewReader(question))
+	answer, header, err := l.transport.exchange(ctx, l.transport.client, l.address, callPath+"clock", bytes.NewReader(question))
 	if err == nil {
 		l.judgeStreams(flows, answer)
 	}
-	l.timeProbe(time.Since(began))
+	l.timeProbe(time.Since(began), l.transport.waitedAtEitherEnd(header))
 	l.transport.config.Probed(err)
 	if ctx.Err() != nil {
 		l.endSession()

@@ -72,6 +72,7 @@ type Transport struct {
 	// client gives each request a connection. calls shares a few, so that a crowd of them takes no more files.
 	client, calls *http.Transport
 	arrivals      arrivals
+	waits         waits
 	ctx           context.Context
 	cancel        context.CancelFunc
 
@@ -106,7 +107,7 @@ func New(config Config) *Transport {
 	t.calls.HTTP2.SendPingTimeout = pingAfter
 	mux := http.NewServeMux()
 	mux.HandleFunc("POST /lane/{lane}", t.serveLane)
-	mux.HandleFunc("POST "+callPath+"clock", t.serveCall(t.arrivals.answerProbe))
+	mux.HandleFunc("POST "+callPath+"clock", t.serveProbe)
 	for name, handler := range config.Handlers {
 		mux.HandleFunc("POST "+callPath+name, t.serveCall(handler))
 	}
@@ -213,26 +214,31 @@ func (t *Transport) Upload(ctx context.Context, address, handler string, write f
 }
 
 func (t *Transport) post(ctx context.Context, client *http.Transport, address, path string, body io.Reader) ([]byte, error) {
+	reply, _, err := t.exchange(ctx, client, address, path, body)
+	return reply, err
+}
+
+func (t *Transport) exchange(ctx context.Context, client *http.Transport, address, path string, body io.Reader) ([]byte, http.Header, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, body)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	response, err := client.RoundTrip(request)
 	if err != nil {
-		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+		return nil, nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
 	}
 	defer response.Body.Close()
 	reply, err := ReadAll(response.Body)
 	switch {
 	case err != nil:
-		return nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
+		return nil, nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
 	case response.StatusCode == http.StatusNotFound:
 		t.warnOfFormat(address)
-		return nil, fmt.Errorf("%s: %w", address, errOtherFormat)
+		return nil, nil, fmt.Errorf("%s: %w", address, errOtherFormat)
 	case response.StatusCode != http.StatusOK:
-		return nil, RemoteError(bytes.TrimSpace(reply))
+		return nil, nil, RemoteError(bytes.TrimSpace(reply))
 	}
-	return reply, nil
+	return reply, response.Header, nil
 }
 
 // ReadAll reads a request or reply of at most maxCallBytes.

@@ -203,3 +203,4 @@ func (n *numbers) Restore(pieces store.Pieces) error {
 
 func (*numbers) Lead(uint64) {}
 func (*numbers) Follow()     {}
+func (*numbers) Weight() int { return 0 }

@@ -15,6 +15,8 @@ type logs struct {
 	proposed uint64
 	// padding is how many bytes follow the number in each proposal.
 	padding int
+	// weights has those of the groups that weigh anything.
+	weights map[core.GroupID]int
 	// refused and applied must have no proposal in common.
 	refused, applied map[uint64]bool
 	// closing is set once the cluster has recovered. Each group must then take a write and serve a read.
@@ -32,8 +34,8 @@ func newLogs(s *simulation) *logs {
 func (l *logs) groups() int { return l.count }
 
 func (l *logs) stateMachines(p *process) (machines []core.StateMachine) {
-	for range l.count {
-		machines = append(machines, &tally{logs: l})
+	for group := range l.count {
+		machines = append(machines, &tally{logs: l, group: core.GroupID(group)})
 	}
 	return machines
 }
@@ -85,12 +87,15 @@ func (l *logs) conclude() {}
 
 // tally sums proposals. It writes, overwrites and deletes rows, to exercise their replay.
 type tally struct {
-	logs  *logs  `wire:"-"`
-	count uint64 `wire:"1"`
-	sum   uint64 `wire:"2"`
+	logs  *logs        `wire:"-"`
+	group core.GroupID `wire:"-"`
+	count uint64       `wire:"1"`
+	sum   uint64       `wire:"2"`
 	// spoiledOn is the server whose memory has changed the state, or zero.
 	spoiledOn core.ServerID `wire:"3"`
 }
+
+func (t *tally) Weight() int { return t.logs.weights[t.group] }
 
 func (t *tally) Apply(e core.Entry, rows core.Rows) any {
 	number := binary.BigEndian.Uint64(e.Data)
