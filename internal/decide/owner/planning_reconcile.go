@@ -39,9 +39,6 @@ type backlog struct {
 	// wavedAt is when it was last sent withdrawals, and liftedAt when a lost plan was last lifted there.
 	wavedAt, liftedAt protocol.Instant
 	waves             int
-	// lostTurns is the most that releases have seen drawn under plans that a restore lost, since lostTurnsAt.
-	lostTurns   protocol.Watts
-	lostTurnsAt protocol.Instant
 }
 
 // mark is a device in which some change is not in force.
@@ -328,7 +325,6 @@ func (o *Owner) withSilence(change shard.Change) shard.Change {
 					release.Silent = append(release.Silent, o.state.Devices[a.Slot].ID)
 				}
 			}
-			o.addLostTurns(&release, home.Behind())
 		}
 		return &release
 	case *shard.Update:

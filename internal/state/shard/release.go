@@ -28,7 +28,7 @@ type FreeHome struct {
 	// Silent names the devices on its transformer whose turns cannot be taken back. The shard's owner fills it in.
 	Silent []string `wire:"4"`
 	// Lost names those that are in touch and under a plan that a restore lost, and LostTurns is the most that such devices
-	// have lately drawn there together. The owner fills them in too.
+	// have lately drawn there together. Only owners of format 6 and earlier filled them in.
 	Lost      []string       `wire:"141"`
 	LostTurns protocol.Watts `wire:"142"`
 	// Forecast, if it has one, is the present one, which the owner fills in too. The ledger may have none, or one from before a freeze.
@@ -148,7 +148,13 @@ func (f *FreeHome) check(a *applier, t *Transformer, slots []grid.Slot) error {
 		f.holdNeighbours(a, trial, slots, lifted != nil)
 		drafts[i].Open(trial, trial.Headroom, nil, a.now, a.now+Notice+ledger.LongestCatchUp)
 	}
-	if full := drafts[1].Outgrows(&drafts[0], t.Limit, a.now+Notice); full != nil {
+	full := drafts[1].Outgrows(&drafts[0], t.Limit, a.now+Notice)
+	if full != nil && a.Unsure(t, a.now) && a.Level.Has(wire.Format7) {
+		return schema.Errorf(schema.Conflict, "releasing home %s could take %.1f kW on transformer %s, where its limit of %.1f kW leaves %.1f kW: since the restore, "+
+			"some of its devices have not said which plan they hold, so each counts at full power; wait for restore_pending to end, or force it",
+			f.Home, full.Load.KW(), t.ID, t.Limit.KW(), max(0, full.Room).KW())
+	}
+	if full != nil {
 		return schema.Errorf(schema.Conflict, "releasing home %s would take %.1f kW on transformer %s in %d minutes, with homes that are free or silent, "+
 			"where its limit of %.1f kW leaves %.1f kW even with every reachable neighbour held off; wait for earlier releases to catch up, or force it",
 			f.Home, full.Load.KW(), t.ID, full.Minute-a.now, t.Limit.KW(), max(0, full.Room).KW())
@@ -188,8 +194,7 @@ func (f *FreeHome) holdNeighbours(a *applier, trial *ledger.Ledger, slots []grid
 		case a.Yields(account, a.now) && !slices.Contains(f.Silent, d.ID):
 			account.Suppose(permit.NextHeld(account, a.now), 0, a.now)
 		case d.UnsureUntil > a.now && d.OverriddenUntil <= a.now && slices.Contains(f.Lost, d.ID):
-			// Its plan is unknown. At rated power for each such neighbour, no home could be released until all had answered.
-			// So they count as they have drawn together: one's turn begins about as another's ends.
+			// Such neighbours once counted as they had drawn together. One that is not named counts at rated power.
 			turn := min(lostTurns, account.Draws())
 			account.Suppose(a.now, turn, a.now)
 			lostTurns -= turn
