@@ -11,7 +11,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
-- [A cut just after an outage can add catching up to minutes that are full](cut_after_an_outage_adds_to_full_minutes.md)
 - [A cut that runs while the time is set hours back is measured wrongly](cut_on_time_set_back_is_mismeasured.md)
 - [A cut can give far more than was asked](cuts_overshoot_their_asks.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
@@ -56,6 +55,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
+- [After a backup from before level 7 is restored, a cancelled cut can be paid](old_backup_pays_cancelled_cut.md)
 - [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
@@ -68,7 +68,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Light houses on a level load rebound far above their peak](recovery_deadline_makes_new_peak.md)
 - [Relays that burn gas were excused as late figures](relays_on_gas_are_reported_as_cut.md)
-- [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A shape's shallow first step gives far more than it asks](shallow_first_step_overshot.md)
@@ -265,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home’s story hid the plan that held it](console_story_hides_the_holding_plan.md)
 - [Four of the console's tests are outrun by the town's clock](console_tests_outrun_by_the_clock.md)
 - [An unknown scope in the address planned for the whole fleet](console_unknown_scope_is_whole_fleet.md)
+- [Open consoles held up changes](consoles_hold_up_changes.md)
 - [A corrected history never changed a battery's habit](corrected_history_keeps_battery_habit.md)
 - [A corrected history left the weekly pattern that the wrong one showed](corrected_history_keeps_weekly_pattern.md)
 - [A history that was cut short by a wrong rating was not mended by importing it again](corrected_rating_keeps_wrong_house.md)
@@ -278,6 +278,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A restart forgot logins with new passwords](crash_forgets_new_passwords_logins.md)
 - [A crash in a pickup changes its turns](crash_in_pickup_swaps_turns.md)
 - [Wall clocks that crept took the cluster's time with them](creeping_clocks_move_time.md)
+- [A cut just after an outage added catching up to minutes that were full](cut_after_an_outage_adds_to_full_minutes.md)
 - [A cut that ended during an outage could be marked cancelled](cut_ended_in_outage_marked_cancelled.md)
 - [A console whose server was cut off linked to no other](cut_off_console_links_to_nobody.md)
 - [A server that was cut off denied a confirmed freeze](cut_off_server_denies_freeze.md)
@@ -470,6 +471,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A large history killed servers that had 1 GiB of memory](history_import_outgrows_hard_limit.md)
 - [A device's hours at over twice its rating were dropped, and counted as used](history_over_rating_counted_as_used.md)
 - [A devices' history without temperatures erased those that an earlier one gave](history_without_rooms_erases_them.md)
+- [A home could leave its permit, and be neither freed nor outstanding](home_leaves_permit_unnoticed.md)
 - [A home named Total Care 12 was skipped as a summary](home_named_like_a_total_is_skipped.md)
 - [A home was read with its old opt-outs and its new version](home_read_old_value_new_version.md)
 - [Homes were in events whose cuts they never reached](homes_in_events_they_never_reach.md)
@@ -572,6 +574,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A long outage of the servers settled every home on its estimate](long_outage_settles_on_estimates.md)
 - [Hours on a slow time erase pay](long_slow_time_erases_pay.md)
 - [Names that pass for others were accepted](lookalike_names_accepted.md)
+- [A leader that lost packets kept its groups](lossy_leader_keeps_groups.md)
 - [An event that a forced gate lost still cut homes, if the clocks were ahead](lost_event_on_fast_clock_still_cuts.md)
 - [Devices that had lost their plans were still counted as held](lost_memory_overloads_transformer.md)
 - [After a restore, overrides were filed under the wrong event](lost_override_filed_under_old_event.md)
@@ -882,6 +885,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A released home was not told that it is free](released_home_not_told_free.md)
 - [A released home that had not heard was not counted as held](released_offline_home_not_counted_held.md)
 - [A home that was released and then moved was overpaid](released_then_moved_overpaid.md)
+- [Releases after a restore were checked with no forecast](releases_after_restore_overload.md)
 - [Releases counted on medical neighbours to give up their heat](releases_beside_medical_overload.md)
 - [Releases of homes on strips overloaded their transformer](releases_on_strips_overload.md)
 - [A removal that was cut short left the certificate good](removal_cut_short_keeps_certificate.md)
@@ -936,6 +940,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a restart, a raise from before the call counted as an answer to it](restart_takes_earlier_raise_for_a_later.md)
 - [A restarted hub can undo a setback to the value that it had held](restart_undoes_residents_setback.md)
 - [A cancel on slow clocks kept its wrong date if the leader had restarted](restarted_leader_forgets_cancels_lag.md)
+- [Restarts left one server with most of the fleet](restarted_server_gets_all_homes.md)
 - [A server that restarted took a clock past the tolerance, and the others followed](restarted_server_keeps_clock_past_tolerance.md)
 - [A restore carried out a retention that had been taken back](restore_carries_out_retention_typo.md)
 - [A restore ended a pickup's schedules within minutes](restore_cuts_pickup_short.md)
@@ -1048,6 +1053,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After an emergency cut, a later event adds load](shed_street_and_its_section_undo_a_later_cut.md)
 - [When one emergency cut takes over from another, the answers mislead](shed_takeover_is_told_badly.md)
 - [A transformer's report of a 12-minute cut had a firm figure of 0](short_cut_transformer_report_firm_zero.md)
+- [Servers that were short of CPU passed all their shards round](short_of_cpu_herds_shards.md)
 - [A shortening erased a shortfall that still applied](shortening_erases_shortfall.md)
 - [Shortening a restored event to nothing was confirmed when it could no longer act](shortening_to_nothing_too_late_says_cancelled.md)
 - [In deep cold, a short afternoon cut is offered less than a long one](shorter_cut_gets_less_in_deep_cold.md)
