@@ -9,9 +9,9 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// takeOverPeaks returns how far each of some streets passes its limit as plans take over from a pickup, which some homes miss.
+// takeOverPeaks returns how far each of some streets passes its limit as plans take over from a pickup, which some homes miss, and for how many minutes on average.
 // No turns can warm these homes in time, so they get the margin under the limit too. Freed together they would draw 76 kW.
-func takeOverPeaks(t *testing.T, streets uint64, missing int) (overs []protocol.Watts) {
+func takeOverPeaks(t *testing.T, streets uint64, missing int) (overs []protocol.Watts, minutes float64) {
 	for seed := range streets {
 		r := newStandingStreet(t)
 		r.random = rand.New(rand.NewPCG(seed, 3))
@@ -21,19 +21,25 @@ func takeOverPeaks(t *testing.T, streets uint64, missing int) (overs []protocol.
 		for _, h := range r.homes[len(r.homes)-missing:] {
 			h.deaf = true
 		}
-		overs = append(overs, r.metered(315, streetOther).peak-streetLimit)
+		night := r.metered(315, streetOther)
+		overs = append(overs, night.peak-streetLimit)
+		for _, load := range night.means {
+			if load > streetLimit {
+				minutes += 1 / float64(streets)
+			}
+		}
 		if len(r.refused) > 0 {
 			t.Errorf("with %d homes missing, the ledger refused %v", missing, r.refused)
 		}
 	}
-	return overs
+	return overs, minutes
 }
 
 func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 	short.Skip(t)
 	// Ten that take no new plan leave their schedules for turns that were planned before the outage.
 	for missing, allowed := range map[int]protocol.Watts{4: 0, 10: pump} {
-		if overs := takeOverPeaks(t, 3, missing); slices.Max(overs) > allowed {
+		if overs, _ := takeOverPeaks(t, 3, missing); slices.Max(overs) > allowed {
 			t.Errorf("with %d homes missing, the streets passed their limits by %v W", missing, overs)
 		}
 	}
@@ -43,12 +49,16 @@ func TestPlansThatTakeOverKeepTheLimit(t *testing.T) {
 func TestPlansThatTakeOverInEveryHomeStillPassTheLimit(t *testing.T) {
 	short.Skip(t)
 	const streets, knownMean, knownMost = 10, 2800, 2*pump + 500
-	overs := takeOverPeaks(t, streets, 0)
+	overs, minutes := takeOverPeaks(t, streets, 0)
 	var mean protocol.Watts
 	for _, over := range overs {
 		mean += over / streets
 	}
-	t.Logf("the streets passed their limits by %v W", overs)
+	t.Logf("the streets passed their limits by %v W, for %.0f minutes on average", overs, minutes)
+	// The part that is mended gave much the same peaks, but kept them up for hours.
+	if minutes > 45 {
+		t.Error("that is for too long")
+	}
 	if most := slices.Max(overs); most <= 0 {
 		t.Error("none passes it: require that, and close the bug")
 	} else if most > knownMost || mean > knownMean+pump { // a heat pump is three standard errors

@@ -20,8 +20,9 @@ const usualOther protocol.Watts = 20_000
 
 // night is what a metered street went through.
 type night struct {
-	// peak is its highest load over a quarter of an hour.
+	// peak is its highest load over a quarter of an hour, and means has that load as of each minute.
 	peak    protocol.Watts
+	means   []protocol.Watts
 	atFloor map[*home]bool
 	coldest float64
 }
@@ -48,7 +49,7 @@ func (r *rig) metered(minutes int, other protocol.Watts) night {
 		}
 		r.owner.Meter(r.now, grid.MeterReading{Transformer: "t0", End: r.now, Interval: protocol.OneMinute, Load: load})
 		sum, last[i%15] = sum+load-last[i%15], load
-		n.peak = max(n.peak, sum/15)
+		n.peak, n.means = max(n.peak, sum/15), append(n.means, sum/15)
 	}
 	return n
 }
