@@ -1,6 +1,9 @@
 package migrate
 
 import (
+	"fmt"
+	"os"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -12,10 +15,24 @@ import (
 	"northmere.example/rebound/internal/decide/settle"
 )
 
-func TestFullSavesOfEarlyFormatsAreReadToday(t *testing.T) {
-	stamp := unsigned(1, wire.Format4)
-	check(t, wire.Decode(join(stamp, writeModels(filled[oldforecast.Saved]())), new(forecast.Saved)))
-	check(t, wire.Decode(join(stamp, writeSheet(filled[oldsettle.Sheet]())), new(settle.Saved)))
+// The files are what 5446114d made of saves with every field set. It carried each field by its name, and refused to drop one.
+func TestFullSavesOfEarlyFormatsLoseNoField(t *testing.T) {
+	readsAsStored[forecast.Saved](t, writeModels(filled[oldforecast.Saved]()), "testdata/full-models.bin")
+	readsAsStored[settle.Saved](t, writeSheet(filled[oldsettle.Sheet]()), "testdata/full-sheet.bin")
+}
+
+func readsAsStored[T any, P interface {
+	*T
+	wire.Message
+}](t *testing.T, written []byte, file string) {
+	stored, err := os.ReadFile(file)
+	check(t, err)
+	var got, want T
+	check(t, wire.Decode(join(unsigned(1, wire.Format4), written), P(&got)))
+	check(t, wire.Decode(stored, P(&want)))
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("got %.2000s\nand %s has %.2000s", fmt.Sprintf("%+v", got), file, fmt.Sprintf("%+v", want))
+	}
 }
 
 func TestFinalRowsOfEarlyFormatsReadAsTheyDid(t *testing.T) {
