@@ -84,6 +84,15 @@ func TestASmallAskAfterOtherCutsKeepsItsPromise(t *testing.T) {
 	keepsPromisesInStep(t, 1153, 7700024, 7700125)
 }
 
+// In these seeds a deep cut on one street has no other homes, and a wide one has.
+func TestANarrowEventInsideAWideOneIsReportedWithItsPromise(t *testing.T) {
+	short.Skip(t)
+	playInStep(t, 779, t.Errorf)
+	for _, seed := range []int{9300466, 9301201, 9301258} {
+		playEvenly(t, seed, t.Errorf)
+	}
+}
+
 // In these seeds a small ask follows a cut that was given up or lost, whose homes are still in step.
 func TestASmallAskMakesUpForHomesThatAnEarlierCutStirred(t *testing.T) {
 	short.Skip(t)

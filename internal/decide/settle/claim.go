@@ -12,6 +12,8 @@ import (
 const (
 	// leastShed is the weight that a shed keeps, however much other events have promised.
 	leastShed = 0.1
+	// leastKept is the share of its weight that any other event keeps, however much its other devices give.
+	leastKept = 0.05
 	// repayMinutes is the time in which homes make up a cut, if no other comes.
 	repayMinutes = 6 * 60
 )
@@ -57,6 +59,9 @@ func (s *sheet) beside(one *account, e *entry) target {
 		}
 	}
 	t.depth, t.sharedDepth = one.depth(others), one.sharedDepth(othersShared)
+	if others > 1 && !one.Shed { // they want more than the device draws, so each asks of it only what its other devices leave
+		t.sharedDepth = max(one.depthWithout(0, one.bystanders.unshared, one.bystanders.unsharedOver), leastKept*t.depth)
+	}
 	return t
 }
 

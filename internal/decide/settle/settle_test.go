@@ -250,11 +250,11 @@ func TestOverlappingEventsShareEachWatt(t *testing.T) {
 	h.book.SetEvent(Event{ID: 2, Feeder: "F", Start: start + 20, End: start + 40, Admitted: 1000, Only: []string{"T1"}})
 	h.runUntil(end + 120)
 	first, second := h.report(1), h.report(2)
-	// On T1 the first has promised 1.5 kW, and the second 1.
-	near(t, "the second event's kW", second.MeanKW, 0.8)
+	// T1 has 2 kW. The first needs 1 of them beside what T0 gives, and the second has no other homes.
+	near(t, "the second event's kW", second.MeanKW, 1)
 	both := first.Points[30]
 	near(t, "the first's baseline meanwhile", both.BaselineKW, 4)
-	near(t, "its kW that went to the second", both.OtherEventsKW, 0.8)
+	near(t, "its kW that went to the second", both.OtherEventsKW, 1)
 	near(t, "kWh cut by both", first.CutKWh+second.CutKWh, 4)
 	near(t, "kWh of rebound from both", first.ReboundKWh+second.ReboundKWh, 4)
 }
