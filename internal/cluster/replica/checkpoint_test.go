@@ -15,6 +15,7 @@ func TestEarlierCheckpointsLeaveNoStateBehind(t *testing.T) {
 	c.write(200) // some tens of checkpoints, and a snapshot for the one that is away
 	c.start(away)
 	c.verify()
+	c.verify() // an applier deletes states behind the entries that it had yet to apply
 	c.stop(c.running()...)
 	for _, s := range c.servers {
 		db, err := store.OpenPebble(s.fs, "data", slog.New(slog.DiscardHandler), func(err error) { t.Error(err) })

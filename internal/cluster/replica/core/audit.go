@@ -158,7 +158,9 @@ func (g *group) noteDigest(from ServerID, d Digest) {
 	switch {
 	case majority == nil:
 	case a.digests[majority[0]] == own:
-		g.confirmCheckpoints(own.At.Index)
+		if g.confirmCheckpoints(own.At.Index) {
+			g.hastenAudit()
+		}
 	default:
 		a.majority = majority
 		g.stray()

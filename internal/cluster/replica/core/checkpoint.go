@@ -27,6 +27,7 @@ func (g *group) holdCheckpoint(k *store.Checkpoint) {
 		g.discard(k.State)
 		return
 	}
+	g.spared++
 	// The oldest is the first that an audit can confirm, and the newest frees the most log.
 	if len(g.unconfirmed) > 1 {
 		g.discard(g.unconfirmed[1].State)
@@ -36,21 +37,29 @@ func (g *group) holdCheckpoint(k *store.Checkpoint) {
 	g.unconfirmedBytes = g.bytesThrough(k.Index) - g.bytesThrough(g.unconfirmed[0].Index)
 	if g == g.core.rosterGroup() || g.core.keepsTooMuch(func(g *group) int { return g.unconfirmedBytes }) {
 		g.confirmCheckpoints(math.MaxUint64)
-	} else if len(g.unconfirmed) == 1 && g.auditDue() {
+	} else if len(g.unconfirmed) == 1 {
+		g.hastenAudit()
+	}
+}
+
+// hastenAudit lets a leader's checkpoints keep up with a burst.
+func (g *group) hastenAudit() {
+	if len(g.unconfirmed) > 0 && g.auditDue() {
 		g.beginAudit()
 	}
 }
 
-// confirmCheckpoints saves the latest that was taken before an entry.
-func (g *group) confirmCheckpoints(before uint64) {
+// confirmCheckpoints saves the latest that was taken before an entry, and reports whether there was one.
+func (g *group) confirmCheckpoints(before uint64) bool {
 	for i, k := range slices.Backward(g.unconfirmed) {
 		if k.Index < before {
 			g.dropUnconfirmed(i)
 			g.unconfirmed = g.unconfirmed[1:]
 			g.saveCheckpoint(k)
-			return
+			return true
 		}
 	}
+	return false
 }
 
 // dropUnconfirmed discards the oldest n.
@@ -71,7 +80,7 @@ func (g *group) saveCheckpoint(k *store.Checkpoint) {
 		return
 	}
 	change := store.Change{Group: g.id, Checkpoint: k}
-	if g.spared++; !g.followerNeeds(g.checkpoint) {
+	if !g.followerNeeds(g.checkpoint) {
 		g.spared = 0
 	}
 	if g.sparedBytes = g.bytesThrough(g.checkpoint.Index); g.spared > 0 && g.core.keepsTooMuch(func(g *group) int { return g.sparedBytes }) {

@@ -43,7 +43,7 @@ type group struct {
 	// incoming is the checkpoint of the snapshot being offered to Raft.
 	incoming  *store.Checkpoint
 	shipments int
-	// spared counts the latest checkpoints at which some follower was behind the one before.
+	// spared counts the latest checkpoints, confirmed or not, at which some follower was behind the one before.
 	spared int
 	// sparedBytes is the size of the log that is kept only for such followers.
 	sparedBytes int
