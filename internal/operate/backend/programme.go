@@ -58,7 +58,7 @@ func (b *Backend) SetProgramme(ctx context.Context, by string, terms schema.Prog
 		return err
 	}
 	digits, _ := currency.Standard.Rounding(unit)
-	terms.Version = 0
+	terms.Version, terms.New = 0, false // a repeat of the request finds both changed
 	_, err = b.dispatch(api.AsStep(api.WithArrival(ctx, arrival), "", terms), control.Command{By: by, Refusal: refusal, Change: &control.Programme{
 		Name: terms.Name, Rate: season.Rate{Millionths: millionths, Currency: unit.String(), Digits: int32(digits)},
 		Limits: season.Limits{
