@@ -26,7 +26,7 @@ The first 80 nights broke a promise seven times, by three causes:
 | 76 | [A lockout behind a hub](bugs/lockout_behind_hub_passes_its_turn.md). Open, and that pair is no longer drawn |
 | 74 | Overbooking after an outage, which had been found already. Fixed |
 
-On a later build, night 30 overbooked one minute by 681 W after its outage.
+On a later build, night 30 overbooked one minute by 681 W after its outage. That too is fixed.
 
 ## The rule
 
