@@ -203,14 +203,15 @@ func (e *event) noteSwitch(id, from, to string) {
 }
 
 // callAgain returns an event's call, with names that still reach its transformers if they have changed feeder, or their feeder its region.
+// A name that has come to mean other feeders too gives way to those that the event has.
 func (s *State) callAgain(e *event) Call {
 	call := e.call
 	if len(e.switched) == 0 && (call.Shed != "" || !s.Level.Has(wire.Format7)) {
 		return call
 	}
 	call.Scope = slices.DeleteFunc(slices.Clone(call.Scope), func(name string) bool {
-		_, _, err := s.Directory.Select(schema.Scope{name})
-		return err != nil
+		named, _, err := s.Directory.Select(schema.Scope{name})
+		return err != nil || s.Level.Has(wire.Format7) && s.widens(e, named.Feeders)
 	})
 	named, _, _ := s.Directory.Select(call.Scope) // each name is known
 	for _, feeder := range e.order.Feeders {
@@ -224,6 +225,17 @@ func (s *State) callAgain(e *event) Call {
 		}
 	}
 	return call
+}
+
+// widens reports whether some feeders include one that an event was not called on, other than one of its own under a new name.
+func (s *State) widens(e *event, feeders []string) bool {
+	others := slices.DeleteFunc(slices.Clone(feeders), func(feeder string) bool { return slices.Contains(e.order.Feeders, feeder) })
+	for i := range s.Directory.transformers.rows {
+		if t := &s.Directory.transformers.rows[i]; slices.Contains(others, t.Feeder) && !slices.Contains(e.switched, t.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *State) describe(e *event, now protocol.Instant) schema.Event {
