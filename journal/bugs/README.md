@@ -64,6 +64,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
+- [A cut on tight protected transformers is overstated and overpaid](protected_cut_is_overpaid.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Light houses on a level load rebound far above their peak](recovery_deadline_makes_new_peak.md)
@@ -110,6 +111,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [An amendment forgot a renamed region](amendment_forgets_renamed_region.md)
 - [Homes that an amendment let go got empty rows in its settlement](amendment_gives_rows_to_homes_let_go.md)
 - [An amendment of an event on named transformers was promised nothing](amendment_of_named_transformers_gets_nothing.md)
+- [An amendment takes in a feeder that has joined the region](amendment_takes_in_feeder_that_joined_region.md)
 - [An amendment leaves silent homes unpaid](amendment_unpays_silent_homes.md)
 - [Callers with no token could kill a server by asking for gzip](anonymous_gzip_readers_kill.md)
 - [Callers with no token could kill a server over HTTP/2](anonymous_http2_kills.md)
