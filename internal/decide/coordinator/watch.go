@@ -29,6 +29,8 @@ func (k *Coordinator) askBalances() {
 		return
 	}
 	k.askEmigrants()
+	// A server from before level 7 does not say what its report has. Replies must not read the state.
+	unmeasured := !k.state.Level.Has(wire.Format7)
 	last := k.watch
 	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}}
 	for _, e := range k.state.Committed(now.Minute()) {
@@ -44,8 +46,7 @@ func (k *Coordinator) askBalances() {
 					sum.Unsure = true
 				}
 				if waiting--; waiting == 0 && k.watch.askedAt == now {
-					// A server from before level 7 does not say what its report has.
-					sum.Unmeasured = sum.Unmeasured || !k.state.Level.Has(wire.Format7)
+					sum.Unmeasured = sum.Unmeasured || unmeasured
 					if len(e.Order.Eased) > 0 {
 						sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
 					}
