@@ -29,6 +29,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/local"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
@@ -49,6 +50,7 @@ var refusedVersion = fmt.Sprintf("it is version %d and this release reads", wire
 var convertedReleases = []string{"f10456f", "4558ad1", "1bad0f5", "83ba994"}
 
 func releasedProgram(t *testing.T, commit string) string {
+	short.Skip(t)
 	dir := os.Getenv(releasesDir)
 	if dir == "" {
 		t.Skipf("set %s to a directory of the released programs", releasesDir)
