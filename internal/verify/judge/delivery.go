@@ -73,7 +73,7 @@ func (c *conclusion) judgeSteps(e *event, scope *area, result *EventResult) {
 	for i, s := range steps {
 		length := float64(max(s.until-s.from, 1))
 		admitted, minutes = admitted+s.admittedKW*length, minutes+length
-		if len(e.call.Shape) > 0 {
+		if len(e.call.Shape)+len(e.targets) > 0 {
 			result.Steps = append(result.Steps, StepResult{
 				Minutes: s.until - s.from, Asked: s.askPerHome.KW(), Admitted: round(s.admittedKW * scope.perHome()), Firm: firm(c.cutIn(e, steps, i, scope)),
 			})
@@ -134,6 +134,7 @@ func (c *conclusion) judgeDelivery(e *event, result *EventResult) {
 		c.skip("delivered")
 		c.skip("overshoot")
 	}
+	c.judgeTracking(e, result)
 	reportDue := min(e.end, c.serversLost()-protocol.Minute(maxReportAge/protocol.OneMinute))
 	if reportDue < e.end {
 		c.skip("reported")

@@ -15,6 +15,7 @@ type event struct {
 	call       *Exchange
 	scope      scope
 	exchanges  []*Exchange // the acknowledged ones, the call first
+	targets    []target    // those that took the place of the call's
 	start, end protocol.Minute
 	homes      int
 	// asked, promised and reported are in kW for each minute of the run.
@@ -35,7 +36,7 @@ func (e *event) over() protocol.Minute {
 	return min(e.end, e.exchanges[len(e.exchanges)-1].Answered.Minute())
 }
 
-// steps returns each step of the call with its promise. A flat ask has one.
+// steps returns each step of the call with its promise. A flat ask has one, and each new target makes another.
 func (e *event) steps() (steps []step) {
 	x := e.call
 	shape, admitted := x.Shape, x.StepsKW
@@ -57,6 +58,9 @@ func (e *event) steps() (steps []step) {
 			}
 		}
 		steps, from = append(steps, s), s.until
+	}
+	for _, t := range e.targets {
+		steps = t.replace(steps)
 	}
 	return steps
 }
@@ -109,6 +113,10 @@ func bookedTogether(a, b *Exchange) bool {
 
 func (c *conclusion) applyExchange(e *event, x *Exchange) {
 	e.exchanges = append(e.exchanges, x)
+	if x.Action == Retarget {
+		c.retarget(e, x)
+		return
+	}
 	end := max(x.End, e.start)
 	added := e.steps()
 	if x != e.call {

@@ -77,6 +77,8 @@ type EventResult struct {
 	ReportError  *float64 `json:"worst_report_error_kw_per_home"`
 	// Overshoot is the most by which the cut passed 115% of the ask in 15 minutes. It is negative if it never did.
 	Overshoot *float64 `json:"overshoot_kw_per_home"`
+	// TrackedPct is the share of the five-minute periods after new targets in which the cut was on its target.
+	TrackedPct *float64 `json:"tracked_pct,omitempty"`
 	// OverrodePct is the share of the homes in scope whose residents overrode a plan, in the cut or its recovery.
 	OverrodePct     *float64 `json:"overrode_pct"`
 	RecoveryMinutes *float64 `json:"recovery_min"`
@@ -93,7 +95,7 @@ type EventResult struct {
 	ArmedOfAllPct *float64 `json:"armed_by_start_pct_with_late_joiners"`
 	// RejoinP99 is the time from a cut link's return until the device was armed for this event.
 	RejoinP99 *float64 `json:"rejoin_p99_s"`
-	// Steps is for a shaped ask.
+	// Steps is for a shaped ask, or one whose target moved.
 	Steps []StepResult `json:"steps,omitempty"`
 	// DrewMore names the feeders that drew more in the cut than with no event, beyond chance.
 	DrewMore []string `json:"feeders_that_drew_more,omitempty"`

@@ -49,6 +49,8 @@ const (
 	Call   Action = "call"
 	Extend Action = "extend" // or shorten
 	Cancel Action = "cancel"
+	// Retarget asks for AskPerHome in the rest of a cut. Its Status and AdmittedKW are the answer to that, and not to the call.
+	Retarget Action = "retarget"
 	// Protect orders protection from its answer until End, or for good if that is zero.
 	Protect Action = "protect"
 )
@@ -84,7 +86,7 @@ type Exchange struct {
 	Status string           `json:"status,omitempty"` // admitted, scaled_down or refused
 	// End is the event's end after this request. A cancelled event ends when cancelled.
 	End protocol.Minute `json:"end,omitempty"`
-	// AdmittedKW is the promise: for a call, over the event; for an extension, over the added minutes.
+	// AdmittedKW is the promise: for a call, over the event; for an extension, over the added minutes; for a new target, over the rest.
 	AdmittedKW float64 `json:"admitted_kw,omitempty"`
 	// StepsKW is the promise in each step of a call's Shape.
 	StepsKW []float64 `json:"steps_kw,omitempty"`

@@ -105,6 +105,8 @@ func (o *Operator) Perform(ctx context.Context, index int) {
 		o.setProgramme(ctx, index)
 	case scenario.ExtendEvent, scenario.CancelEvent:
 		o.change(ctx, index)
+	case scenario.RetargetEvent:
+		o.Skip(index, "a target cannot be moved")
 	default:
 		o.changeFleet(ctx, index)
 	}

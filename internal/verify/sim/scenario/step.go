@@ -16,6 +16,7 @@ type Action string
 const (
 	CallEvent             Action = "call_event"
 	ExtendEvent           Action = "extend_event"
+	RetargetEvent         Action = "retarget_event"
 	CancelEvent           Action = "cancel_event"
 	Protect               Action = "protect"
 	ShedTransformer       Action = "shed_transformer"
@@ -72,6 +73,7 @@ var actions = map[Action]struct {
 	CancelEvent: {OnEvents, "event", "operator request_id via expect"},
 	Protect:     {OnEvents, "", "operator scope for_min limit_kw limit_kw_per_home request_id via expect"},
 
+	RetargetEvent:   {OnEvents, "event ask_kw_per_home", "operator request_id via expect"},
 	ShedTransformer: {OnEvents, "event scope duration_min", "operator request_id via expect"},
 	FreezeDispatch:  {OnEvents, "for_min", "operator"},
 	SetProgramme:    {OnEvents, "", "operator max_events_per_day max_hours_per_day"},
