@@ -6,6 +6,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/schema"
 )
 
@@ -23,8 +24,15 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 	town, b := atTheConsole(t)
 	night := time.Date(2027, 1, 19, 4, 0, 0, 0, time.UTC)
 	const tonight = "/plan?scope=east&mw=15&start=2027-01-18T23:00"
+	available := func(t *testing.T) (kW float64) {
+		t.Helper()
+		preview, err := town.Admin.Preview(t.Context(), schema.PreviewRequest{Scope: schema.Scope{"east"}, Start: night, DurationsMin: []int{120}})
+		must(t, err)
+		return preview.Offers[0].FirmKW
+	}
 	rivalCall := func(t *testing.T, b browser) (cancel func()) {
 		t.Helper()
+		before := available(t)
 		rival, err := town.Admin.Call(t.Context(), schema.Call{Scope: schema.Scope{"east"}, Start: night, DurationMin: 120, AskKW: 25})
 		must(t, err)
 		b.click("dialog button", "of 45 homes")
@@ -33,6 +41,8 @@ func TestOnlyWhatWasConfirmedIsDone(t *testing.T) {
 		return func() {
 			_, err := town.Admin.Change(t.Context(), rival.ID, schema.ChangeRequest{Cancel: true})
 			must(t, err)
+			// Shards hear of a cancel just after it is confirmed, and until then a dialog shows what is left beside the rival.
+			apitest.Eventually(t, "the rival's kW are on offer again", func() bool { return available(t) > before-rival.AdmittedKW/2 })
 		}
 	}
 
