@@ -92,7 +92,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	routes := http.NewServeMux()
 	routes.Handle("/", api.New(b, n.log))
 	limitHeap() // after the API has taken its budgets from the limits that were given
-	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b}, eventCollector{b})))
+	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b}, eventCollector{b}, liveCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, requireMajority(b, profiles())))
 	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, requireMajority(b, commits(b.Server))))
 	stopHTTP, err := n.serveHTTP(routes)
@@ -112,6 +112,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	defer stop()
 	chores.Go(func() { b.WatchAlarms(ctx) })
 	chores.Go(func() { b.KeepBooks(ctx) })
+	chores.Go(func() { b.FeedLive(ctx) })
 	chores.Go(func() { b.TellResidents(ctx) })
 	chores.Go(func() { b.WatchSessions(ctx) })
 	chores.Go(func() { b.TakeBackups(ctx) })

@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/decide/views"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/internal/state/shard"
@@ -27,6 +28,8 @@ type ownerMeasuring struct {
 	book   *settle.Book
 	draft  ledger.Draft
 	filing filing
+	// lastLive is its part of the live feed's latest sample.
+	lastLive *views.Live
 
 	// forecasts counts the weather and histories that it has been given.
 	forecasts int

@@ -41,6 +41,8 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.HouseChecks, view.Archived = o.houseChecks(q.HouseChecks), o.archived(q.HouseChecks)
 	case q.HouseMeters != nil:
 		view.HouseMeters = o.houseMeters(q.HouseMeters)
+	case q.Live != 0:
+		view.Live = o.live(q.Live)
 	case q.Balance != 0:
 		view.Balance = o.balance(q.Balance)
 	case q.Emigrants:

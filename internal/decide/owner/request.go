@@ -120,6 +120,8 @@ type Query struct {
 	HouseMeters []string `json:",omitempty"`
 	// HouseChecks names an event, to compare with billing meters.
 	HouseChecks protocol.EventID `json:",omitempty"`
+	// Live is the time of a sample of the live feed.
+	Live protocol.Instant `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
 	Balance protocol.EventID `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
@@ -145,6 +147,7 @@ type View struct {
 	Reduction    *schema.Reduction      `json:",omitempty"`
 	Settlement   []schema.Settlement    `json:",omitempty"`
 	Moved        []settle.Part          `json:",omitempty"` // goes with Settlement
+	Live         *views.Live            `json:",omitempty"`
 	Settled      *Settled               `json:",omitempty"`
 	Heating      []schema.Heating       `json:",omitempty"`
 	Balance      *Balance               `json:",omitempty"`

@@ -54,6 +54,7 @@ func New(backend Backend, log *slog.Logger) http.Handler {
 	s.routeHomes()
 	s.routeProgrammes()
 	s.routeOutlooks()
+	s.routeLive()
 	s.routeOperations()
 	s.routeCluster()
 	s.routeHealth(mux)

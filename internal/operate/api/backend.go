@@ -29,6 +29,7 @@ type Backend interface {
 	Protections
 	Programmes
 	Outlooks
+	Live
 	Settings
 	Sessions
 	Operations

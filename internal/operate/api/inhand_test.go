@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/operate/callers"
@@ -197,6 +198,9 @@ func (b *slowReads) Alarms(context.Context) (none []schema.Alarm, _ error)  { re
 func (b *slowReads) Cluster(context.Context) (none schema.Cluster, _ error) { return none, b.work() }
 func (b *slowReads) SafeToStop(context.Context, string) (none schema.SafeToStop, _ error) {
 	return none, b.work()
+}
+func (b *slowReads) NextLive(context.Context, time.Time) (*schema.LiveSample, error) {
+	return nil, b.work()
 }
 func (b *slowReads) Events(context.Context) (none []schema.Event, _ error) { return none, b.work() }
 func (b *slowReads) Protections(context.Context) (none []schema.Protection, _ error) {

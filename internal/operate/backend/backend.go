@@ -20,6 +20,7 @@ import (
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
+	"northmere.example/rebound/internal/operate/livefeed"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -44,6 +45,7 @@ type Backend struct {
 
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 	surveys      surveys
+	live         livefeed.Feed
 	finalReports finals[*schema.Reduction]
 	lastParts    lastParts
 	finalTotals  finals[*owner.Settled]

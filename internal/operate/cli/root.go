@@ -60,7 +60,7 @@ func newRoot() *cobra.Command {
 	root.PersistentFlags().Lookup("yes").Hidden = true
 	addGroup(root, "Control room:",
 		newAlarmCommand(), newConsoleCommand(), newEventCommand(), newFreezeCommand(), newHomeCommand(),
-		newPreviewCommand(), newProtectCommand(), newQualityCommand(), newRatingCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),
+		newLiveCommand(), newPreviewCommand(), newProtectCommand(), newQualityCommand(), newRatingCommand(), newRecordCommand(), newStatusCommand(), newTransformerCommand(), newUnfreezeCommand(),
 	)
 	addGroup(root, "Programmes and pay:", newAccountCommand(), newCapacityCommand(), newProgrammeCommand(), newStatementCommand(), newWeekCommand())
 	addGroup(root, "Administration:",

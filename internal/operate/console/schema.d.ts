@@ -82,6 +82,10 @@ declare namespace API {
   interface Limit { asked_kw: number; detail?: string; feeder: string; offered_kw: number; reason: string; transformer: string }
   interface LimitOverload { kind: 'feeder' | 'substation' | 'order' | 'proposed'; limit_kw: number; name?: string; over_min: number; peak_at?: string; peak_kw: number; protected_over_min: number; protected_peak_kw: number }
   interface LimitStep { from: string; limit_kw?: number }
+  interface LiveEvent { error_kw: number; event: number; phase: 'cutting' | 'recovering'; reduction_kw: number; room_down_kw: number; room_up_kw: number; target_kw: number }
+  interface LiveFeeder { as_of: string; devices_kw: number; error_kw: number; feeder: string; load_kw: number; quality: 'good' | 'estimated' | 'stale' | 'partial'; reduction_kw: number; room_down_kw: number; room_up_kw: number; target_kw: number }
+  interface LiveFigures { as_of: string; devices_kw: number; error_kw: number; load_kw: number; quality: 'good' | 'estimated' | 'stale' | 'partial'; reduction_kw: number; room_down_kw: number; room_up_kw: number; target_kw: number }
+  interface LiveSample { at: string; events?: LiveEvent[] | null; feeders?: LiveFeeder[] | null; fleet: LiveFigures }
   interface LoadPoint { at: string; baseline_kw: number; predicted_kw: number }
   interface Matches { accounts?: string[] | null; homes: string[] | null; more_accounts?: boolean; more_homes?: boolean; more_transformers?: boolean; transformers: string[] | null }
   interface Member { address: string; certificate_expires?: string; clock_ahead_s?: number; clock_doubted?: boolean; clock_unsynchronised?: boolean; control?: boolean; disk_hung?: boolean; draining?: boolean; format?: number; gated?: boolean; name: string; shards: number; site?: string; transformers: number; up: boolean; url?: string; version?: string; voter: boolean }

@@ -1,0 +1,78 @@
+package backend
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/decide/views"
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/livefeed"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	liveEvery = protocol.Millis(schema.LiveEvery / time.Millisecond)
+	// livePatience is how long a sample waits for a shard, whose last figures then stand in.
+	livePatience = 3 * time.Second
+	// shortestLivePause keeps a sped-up clock from spending the servers on samples.
+	shortestLivePause = time.Second
+)
+
+// NextLive implements api.Live.
+func (b *Backend) NextLive(ctx context.Context, after time.Time) (*schema.LiveSample, error) {
+	return b.live.Next(ctx, after)
+}
+
+// FeedLive takes the live feed's samples until ctx ends. Every server takes them all, so that a reader can resume on any.
+func (b *Backend) FeedLive(ctx context.Context) {
+	defer b.live.Fail(schema.Errorf(schema.Unavailable, "this server is stopping"))
+	last := map[grid.Shard]*views.Live{}
+	for {
+		now := b.Host.Clock.Now()
+		at := now - now%protocol.Instant(liveEvery)
+		if sample, err := b.sampleLive(ctx, at, last); err != nil {
+			b.live.Fail(err)
+		} else {
+			b.live.Add(sample)
+		}
+		if !clock.Sleep(ctx, max(b.Config.Cluster.Clock.Real(at.Add(liveEvery).Sub(b.Host.Clock.Now())), shortestLivePause)) {
+			return
+		}
+	}
+}
+
+// sampleLive brings each shard's last part up to date, and adds them up. It fails if no shard answers.
+func (b *Backend) sampleLive(ctx context.Context, at protocol.Instant, last map[grid.Shard]*views.Live) (*schema.LiveSample, error) {
+	ctx, cancel := context.WithTimeout(ctx, livePatience)
+	defer cancel()
+	var shards []grid.Shard
+	var events []livefeed.Event
+	b.Host.PeekControl(func(s *control.State) {
+		shards = s.Directory.Shards()
+		for _, e := range slices.Backward(s.Events(at)) {
+			if e.Phase == schema.Cutting || e.Phase == schema.Recovering {
+				events = append(events, livefeed.Event{ID: e.ID, Phase: e.Phase, TargetKW: e.AdmittedAt(at.Time())})
+			}
+		}
+	})
+	parts := make([]*views.Live, len(shards))
+	errs := b.each(shards, func(i int, id grid.Shard) error {
+		view, err := b.query(ctx, id, owner.Query{Live: at})
+		if parts[i] = last[id]; err == nil {
+			parts[i] = view.Live
+		}
+		return err
+	})
+	for i, id := range shards {
+		last[id] = parts[i]
+	}
+	if len(errs) > 0 && !slices.Contains(errs, nil) {
+		return nil, schema.Errorf(schema.Unavailable, "this server has no live figures, since no shard answered it: %v", errs[0])
+	}
+	return livefeed.Sum(at, parts, events), nil
+}

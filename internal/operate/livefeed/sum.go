@@ -1,0 +1,132 @@
+package livefeed
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/views"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+const (
+	// A part is stale after staleAfter. Its figures stand in until lostAfter, which is how far a report may lag.
+	staleAfter = 15 * protocol.Second
+	lostAfter  = 5 * protocol.OneMinute
+	// With over one device in unheardOneIn out of touch, figures are estimated.
+	unheardOneIn = 10
+)
+
+// Event is what is known of a running event as a whole.
+type Event struct {
+	ID       protocol.EventID
+	Phase    schema.Phase
+	TargetKW float64
+}
+
+// Sum adds up the latest part of each shard, which is nil for one that has never answered.
+func Sum(at protocol.Instant, parts []*views.Live, events []Event) *schema.LiveSample {
+	unknown := slices.Contains(parts, nil) // such a shard may hold a part of any feeder
+	fleet, feeders := &place{asOf: at, partial: unknown}, map[string]*place{}
+	for _, part := range parts {
+		if part == nil {
+			continue
+		}
+		for _, section := range part.Sections {
+			if feeders[section.Feeder] == nil {
+				feeders[section.Feeder] = &place{asOf: at, partial: unknown}
+			}
+			fleet.add(at, part.AsOf, section)
+			feeders[section.Feeder].add(at, part.AsOf, section)
+		}
+	}
+	sample := &schema.LiveSample{At: at.Time(), Fleet: fleet.figures(at, events, fleet)}
+	for _, e := range events {
+		sample.Events = append(sample.Events, schema.LiveEvent{Event: e.ID, Phase: e.Phase, LiveCut: fleet.figures(at, []Event{e}, fleet).LiveCut})
+	}
+	for _, name := range slices.Sorted(maps.Keys(feeders)) {
+		sample.Feeders = append(sample.Feeders, schema.LiveFeeder{Feeder: name, LiveFigures: feeders[name].figures(at, events, fleet)})
+	}
+	return sample
+}
+
+// place adds up the sections of a feeder, or of the fleet.
+type place struct {
+	asOf              protocol.Instant
+	partial           bool
+	loadKW, devicesKW float64
+	devices, unheard  int
+	cuts              map[protocol.EventID]cut
+}
+
+// cut adds up a place's parts in one event. As in a report, errors that homes share add up, and the rest add in squares.
+type cut struct {
+	reductionKW, promisedKW, roomKW float64
+	commonKW, ownSquared            float64
+}
+
+func (p *place) add(at, asOf protocol.Instant, section views.LiveSection) {
+	if at.Sub(asOf) > lostAfter {
+		p.partial = true
+		return
+	}
+	p.asOf = min(p.asOf, asOf)
+	p.loadKW, p.devicesKW = p.loadKW+section.LoadKW, p.devicesKW+section.DevicesKW
+	p.devices, p.unheard = p.devices+section.Devices, p.unheard+section.Unheard
+	if p.cuts == nil {
+		p.cuts = map[protocol.EventID]cut{}
+	}
+	for _, part := range section.Cuts {
+		sum := p.cuts[part.Event]
+		sum.reductionKW += part.ReductionKW
+		sum.promisedKW += part.PromisedKW
+		sum.roomKW += part.RoomKW
+		sum.commonKW += part.CommonErrorKW
+		sum.ownSquared += max(part.ErrorKW*part.ErrorKW-part.CommonErrorKW*part.CommonErrorKW, 0)
+		p.cuts[part.Event] = sum
+	}
+}
+
+func (p *place) figures(at protocol.Instant, events []Event, fleet *place) schema.LiveFigures {
+	var sum schema.LiveCut
+	for _, e := range events {
+		own := p.cuts[e.ID]
+		// Feeders promise a little more between them than is admitted, so each has its share of that.
+		if p == fleet {
+			sum.TargetKW += e.TargetKW
+		} else if own.promisedKW > 0 {
+			sum.TargetKW += e.TargetKW * own.promisedKW / fleet.cuts[e.ID].promisedKW
+		}
+		sum.ReductionKW += own.reductionKW
+		sum.ErrorKW += math.Hypot(math.Sqrt(own.ownSquared), own.commonKW)
+		if e.Phase == schema.Cutting {
+			sum.RoomUpKW += own.roomKW
+		}
+	}
+	return schema.LiveFigures{
+		AsOf: p.asOf.Time(), Quality: p.quality(at), LoadKW: round(p.loadKW), DevicesKW: round(p.devicesKW),
+		LiveCut: schema.LiveCut{
+			TargetKW: round(sum.TargetKW), ReductionKW: round(sum.ReductionKW), ErrorKW: round(sum.ErrorKW),
+			RoomUpKW: round(sum.RoomUpKW), RoomDownKW: round(sum.TargetKW),
+		},
+	}
+}
+
+func (p *place) quality(at protocol.Instant) schema.LiveQuality {
+	switch {
+	case p.partial:
+		return schema.LivePartial
+	case at.Sub(p.asOf) > staleAfter:
+		return schema.LiveStale
+	case p.unheard*unheardOneIn > p.devices:
+		return schema.LiveEstimated
+	}
+	return schema.LiveGood
+}
+
+// round keeps a figure to the watt, which halves the length of a sample.
+func round(kW float64) float64 { return math.Round(1000*kW) / 1000 }
+
+func compareName(feeder schema.LiveFeeder, name string) int { return cmp.Compare(feeder.Feeder, name) }
