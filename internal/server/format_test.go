@@ -64,7 +64,7 @@ func TestDataDirectoriesOfEveryReleasedFormatOpen(t *testing.T) {
 			if u.alarmed("models_lost") {
 				t.Error("the learned models or the settlement's totals could not be read")
 			}
-			u.finishUpgradeAndCompare(want.Bodies)
+			u.finishUpgradeAndCompare(wire.OldestRunning, want.Bodies)
 			// It also goes on from there.
 			u.connect(u.Servers()...)
 			must(u.admin.Change(u.ctx, want.Events[0].ID, schema.ChangeRequest{RequestID: "upgraded", ByMin: -5}))(t)
@@ -90,14 +90,14 @@ func TestStoredBackupsAreRestored(t *testing.T) {
 			if u.compare(got, want); u.alarmed("models_lost") {
 				t.Error("the learned models or the settlement's totals could not be read")
 			}
-			u.finishUpgradeAndCompare(want.Bodies)
+			u.finishUpgradeAndCompare(wire.CurrentFormat, want.Bodies)
 		})
 	}
 }
 
 // finishUpgradeAndCompare requires the same answers under the latest rules, also from owners that begin under those.
-func (u *utility) finishUpgradeAndCompare(bodies map[string][]any) {
-	if upgrade := must(u.admin.Cluster(u.ctx))(u).Upgrade; upgrade.Level != int(wire.OldestRunning) {
+func (u *utility) finishUpgradeAndCompare(from wire.Level, bodies map[string][]any) {
+	if upgrade := must(u.admin.Cluster(u.ctx))(u).Upgrade; upgrade.Level != int(from) {
 		u.Errorf("it serves at %+v", upgrade)
 	}
 	must(u.admin.FinishUpgrade(u.ctx, schema.FinishUpgrade{}))(u)

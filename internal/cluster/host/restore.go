@@ -73,7 +73,7 @@ func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, 
 			}
 			// A shard can be ahead of the control group, since devices can raise its generation.
 			state.Generation = max(state.Generation, r.generationAfter(state.Generation)-1)
-			return errors.Join(state.Apply(&shard.Command{Level: wire.OldestRunning, At: now, Change: overrule}, 0, 0).Err, replica.Split(state, put))
+			return errors.Join(state.Apply(&shard.Command{Level: wire.CurrentFormat, At: now, Change: overrule}, 0, 0).Err, replica.Split(state, put))
 		}
 		restored = new(control.State)
 		if err := replica.Join(pieces, restored); err != nil {
@@ -81,9 +81,9 @@ func (r Restore) Rebase(base clock.Clock) func(replica.GroupID, replica.Pieces, 
 		}
 		taken := r.BackupTime(restored, base)
 		now = startedAt(base, restored.ClockOrigin()).At(r.At)
-		// An older backup is raised first, so that it is restored by today's rules.
-		old := !restored.Level.Has(wire.OldestRunning)
-		restored.Level = max(restored.Level, wire.OldestRunning)
+		// An older backup is raised first, so that it is restored by today's rules. Earlier ones pay for cuts that may never have been made.
+		old := !restored.Level.Has(wire.CurrentFormat)
+		restored.Level = wire.CurrentFormat
 		restored.Refound(r.Founders)
 		restored.Restore(r.generationAfter(restored.Generation()), now)
 		if restored.Suspend(taken, now); r.Salvaged {
