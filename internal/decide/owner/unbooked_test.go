@@ -181,7 +181,7 @@ func TestASuspendedCutThatCannotGoRaisesAnAlarmInTimeAndChillsNobody(t *testing.
 // Released homes come back together four or five hours later, when the turns of lost plans are at their height.
 func TestReleasesLeaveRoomForTheLaterTurnsOfLostPlans(t *testing.T) {
 	short.Skip(t)
-	for _, limit := range []protocol.Watts{62_000, 66_000, 70_000, 78_000, 86_000} {
+	for _, limit := range []protocol.Watts{62_000, 66_000, 70_000, 78_000, 86_000, 96_000} {
 		for _, wait := range []int{0, 25, 60} {
 			peak := func(release bool) (peak protocol.Watts, released int) {
 				r := newRestoredStreet(t, limit, false)
