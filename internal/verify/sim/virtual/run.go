@@ -53,6 +53,8 @@ type Options struct {
 	Reported func(schema.Reduction)
 	// Checked, if not nil, is given what house meters show of each event as the run ends.
 	Checked func(schema.MeterCheck)
+	// Truths, if not nil, is given what happened behind each transformer as the run ends.
+	Truths func([]*judge.Truth)
 
 	adminHash []byte // of the first admin's token
 }
@@ -190,6 +192,9 @@ func (s *simulation) conclude(ctx context.Context) (*judge.Run, *judge.Result, e
 			return nil, nil, c.err
 		}
 		tallies = append(tallies, c.tally)
+	}
+	if s.options.Truths != nil {
+		s.options.Truths(judge.Merge(tallies...).Truths)
 	}
 	if s.options.History != "" {
 		if err := judge.WriteRun(s.options.History, run); err != nil {

@@ -3,6 +3,7 @@ package world
 import (
 	"iter"
 	"math"
+	"slices"
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/model/grid"
@@ -86,24 +87,34 @@ func (w *World) homesOn(t int) iter.Seq2[int, *traits] {
 }
 
 func (w *World) traitsOf(home, transformer int) *traits {
-	return w.drawTraits(w.homeChance(home), w.feederOf(transformer).mix, home)
+	if w.given != nil {
+		return w.given[transformer].enrolled[home-w.Transformers[transformer].FirstHome]
+	}
+	return w.drawFrom(w.homeChance(home), w.feederOf(transformer).mix, home)
 }
 
 func (w *World) homeChance(home int) chance.Stream { return w.chance.Named("home").For(home) }
 
 // neighborsOn returns the traits of the homes on a transformer that are not enrolled.
 func (w *World) neighborsOn(t int) []*traits {
+	if w.given != nil {
+		return slices.Clone(w.given[t].others)
+	}
 	feeder, transformer := w.feederOf(t), &w.Transformers[t]
 	neighbors := make([]*traits, feeder.Spec.Unenrolled)
 	for i := range neighbors {
-		neighbors[i] = w.drawTraits(w.chance.Named("neighbor").For(t).For(i), feeder.neighborMix, transformer.FirstHome+transformer.Homes+i)
+		neighbors[i] = w.drawFrom(w.chance.Named("neighbor").For(t).For(i), feeder.neighborMix, transformer.FirstHome+transformer.Homes+i)
 	}
 	return neighbors
 }
 
+func (w *World) drawFrom(root chance.Stream, mix mix, position int) *traits {
+	return drawTraits(root, &w.HomeModel, mix.draw(root), position)
+}
+
 // drawTraits deals load profiles out by position, so that homes on one transformer share one only if they must.
-func (w *World) drawTraits(root chance.Stream, mix mix, position int) *traits {
-	model, kind, s := &w.HomeModel, mix.draw(root), root.Named("traits")
+func drawTraits(root chance.Stream, model *scenario.HomeModel, kind *homeType, position int) *traits {
+	s := root.Named("traits")
 	t := &traits{
 		chance:     root,
 		rooms:      max(kind.Rooms, 1),

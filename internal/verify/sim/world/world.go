@@ -35,6 +35,8 @@ type World struct {
 	strays    map[int][]int
 	choices   []choice // by timeline step
 	cutsPower bool     // whether any step does
+
+	given []givenStreet // by transformer; nil unless Lay made the world
 }
 
 // Feeder is one feeder, after splitting.
@@ -186,6 +188,6 @@ func (w *World) transformerRow(t int) grid.Transformer {
 	transformer, feeder := &w.Transformers[t], w.feederOf(t)
 	return grid.Transformer{
 		ID: TransformerID(t), Feeder: feeder.Name, Region: feeder.Spec.Region, WeatherZone: feeder.Spec.WeatherZone,
-		Nameplate: transformer.Nameplate, Limit: transformer.Limit, OtherHomes: int32(feeder.Spec.Unenrolled),
+		Nameplate: transformer.Nameplate, Limit: transformer.Limit, OtherHomes: int32(w.othersOn(t)),
 	}
 }
