@@ -141,6 +141,9 @@ func parseCell(text string, least, greatest float64) (float64, error) {
 
 // readCSV returns a heading row and at least one more, all of one length.
 func readCSV(folder, name string) ([][]string, error) {
+	if folder == builtIn {
+		return nil, errors.New("that data is not built in; copy the scenario's file from the repository, and put the data where it says")
+	}
 	if !filepath.IsAbs(name) {
 		name = filepath.Join(folder, name)
 	}

@@ -2,7 +2,9 @@ package scenario
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"path/filepath"
 	"slices"
@@ -27,13 +29,48 @@ type Options struct {
 	With  string  // the path of a file to lay over it
 }
 
-// Load reads and checks a scenario file.
+// builtIn stands for the folder of the scenarios that are built in.
+const builtIn = "<built in>"
+
+// BuiltInNames lists the scenarios that Load knows by name.
+func BuiltInNames() (names []string) {
+	files, _ := fs.Glob(scenarios.Files, "*.yaml") // the pattern is sound
+	for _, file := range files {
+		if file != "defaults.yaml" {
+			names = append(names, strings.TrimSuffix(file, ".yaml"))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// readScenario returns a file's text. One that is not in the folder may be built in, and then so is its folder.
+func readScenario(folder, name string) (text []byte, in string, err error) {
+	if folder != builtIn {
+		if text, err = readAtMost(filepath.Join(folder, name), maxFileBytes); !errors.Is(err, fs.ErrNotExist) {
+			return text, folder, err
+		}
+	}
+	if text, missing := scenarios.Files.ReadFile(name); missing == nil {
+		return text, builtIn, nil
+	}
+	return nil, folder, cmp.Or(err, fs.ErrNotExist)
+}
+
+// Load reads and checks a scenario file, or a built-in scenario if it is given a name with no folder or extension.
 func Load(path string, options Options) (*Scenario, error) {
+	folder := filepath.Dir(path)
 	text, err := readAtMost(path, maxFileBytes)
+	if err != nil && slices.Contains(BuiltInNames(), path) {
+		text, folder, err = readScenario(builtIn, path+".yaml")
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, &Error{Problem: err.Error() + "; give a file, or one of the names that 'rebound sim list' shows"}
+	}
 	if err != nil {
 		return nil, &Error{Problem: err.Error()}
 	}
-	s, err := Parse(text, filepath.Dir(path), options)
+	s, err := Parse(text, folder, options)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -100,12 +137,12 @@ func overlay(s *Scenario, text []byte, folder string, depth int) (*decoder, erro
 // extend lays the file that name gives over s.
 func extend(s *Scenario, name value, folder string, depth int) error {
 	if name.Kind != yaml.ScalarNode || name.Value != filepath.Base(name.Value) {
-		return name.errorf("expected the name of a scenario file in the same folder")
+		return name.errorf("expected the name of a scenario file in the same folder, or of one that is built in")
 	}
 	if depth > maxExtends {
 		return name.errorf("the files extend each other in a circle, or more than %d deep", maxExtends)
 	}
-	text, err := readAtMost(filepath.Join(folder, name.Value), maxFileBytes)
+	text, folder, err := readScenario(folder, name.Value)
 	if err == nil {
 		_, err = overlay(s, text, folder, depth)
 	}
