@@ -2,6 +2,7 @@ package schema
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/protocol"
@@ -73,6 +74,8 @@ type Settlement struct {
 	ReductionKWh   float64 `json:"reduction_kwh" doc:"The credit: baseline_kwh less actual_kwh, other_events_kwh, unearned_kwh and pooled_kwh. Only an override makes it negative."`
 	ReboundKWh     float64 `json:"rebound_kwh"`
 
+	RestsOn RestsOn `json:"rests_on,omitempty" enum:"device,estimate,class_mean,house_meter,transformer_meter" doc:"What the figures rest on. A row that became final before rows said so has none."`
+
 	Overrode    bool `json:"overrode"`
 	Unconfirmed bool `json:"unconfirmed" doc:"A device has not reported since the cut ended."`
 	Final       bool `json:"final" doc:"False while the figures are provisional, or the row is held."`
@@ -80,6 +83,32 @@ type Settlement struct {
 	HeldFor Doubt   `json:"held_for,omitempty" enum:"lost_plans,twin_meters" doc:"Why the row waits for an operator's ruling."`
 	HeldKWh float64 `json:"held_kwh,omitempty" doc:"What reduction_kwh leaves out until then."`
 	Ruling  Answer  `json:"ruling,omitempty" enum:"made,cancelled,two_meters,one_meter" doc:"The answer, if the row was held."`
+}
+
+// RestsOn is the evidence for a settlement's row.
+type RestsOn string
+
+// What a row can rest on.
+const (
+	// RestsOnDevice is its devices' own energy totals.
+	RestsOnDevice RestsOn = "device"
+	// RestsOnEstimate is a plan or a total that says little of the cut, where there is nothing better.
+	RestsOnEstimate RestsOn = "estimate"
+	// RestsOnClassMean is the mean of measured devices of the same kind.
+	RestsOnClassMean RestsOn = "class_mean"
+	// RestsOnHouseMeter is the home's billing meter.
+	RestsOnHouseMeter RestsOn = "house_meter"
+	// RestsOnTransformerMeter is a transformer's meter, which has shown that a device draws nothing of what it reports.
+	RestsOnTransformerMeter RestsOn = "transformer_meter"
+)
+
+// With returns what a row rests on, if it has both. That is the one which is furthest from devices' own figures.
+func (r RestsOn) With(other RestsOn) RestsOn {
+	order := []RestsOn{RestsOnDevice, RestsOnEstimate, RestsOnClassMean, RestsOnTransformerMeter, RestsOnHouseMeter}
+	if slices.Index(order, other) > slices.Index(order, r) {
+		return other
+	}
+	return r
 }
 
 // SettledSum adds up some rows of a settlement.

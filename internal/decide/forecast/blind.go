@@ -17,9 +17,7 @@ func (d *device) takeBlindLesson(a thermal.Air) {
 	if during < 2*protocol.OneMinute {
 		return
 	}
-	// A room on a shared meter has nothing else to go by, so it learns under plans too: its sensor shows what it has yet to make up.
-	unknown := d.standIn.why == intake.DeviceSharedMeter && !d.thermometer.Blind() && d.upkeep.hours < hoursPerDay
-	ordinary := (unknown || d.undisturbed(d.lesson.at)) && d.twin == nil && !d.conduct.leftAlone() && !d.energy.Unmeasured() && d.normal < d.plant.Rated
+	ordinary := d.undisturbed(d.lesson.at) && d.twin == nil && !d.conduct.leftAlone() && !d.energy.Unmeasured() && d.normal < d.plant.Rated
 	byTotals := (d.thermometer.Blind() || d.inferred()) && d.standIn.why != intake.DeviceNoMeter
 	if !byTotals || !ordinary || during > 30*protocol.OneMinute || !intake.PossibleEnergy(energy, protocol.Watts(d.most()), during) {
 		d.blind = upkeep{}

@@ -41,6 +41,8 @@ type conduct struct {
 	// lingered says that its draws above its caps have all come soon after those began, and tardyAt is when it then last went without.
 	lingered bool            `wire:"770,since5"`
 	tardyAt  protocol.Minute `wire:"771,since5"`
+	// laggedAt is when it last seemed to have stopped, and then drew within a lag of being let run.
+	laggedAt protocol.Minute `wire:"3400,since7"`
 
 	// Each counts the minutes running for which something has been so.
 	defiantFor, obedientFor, unusedFor, idleFor, coldFor, lateFor, mutedFor protocol.Minute `wire:"-"`
@@ -115,7 +117,7 @@ func (d *device) watchConduct(now protocol.Instant, plan *protocol.Plan) {
 	started := !off && c.idleFor > 0
 	free := !capped && d.Mode != protocol.ModeFallback && (plan != nil || d.Mode != protocol.ModePlan) // a restore may have lost its plan
 	count(&c.idleFor, off)
-	d.watchRedemption(now.Minute(), off)
+	d.watchLateStart(now.Minute(), off)
 	d.watchLull(now.Minute(), off, limit == 0)
 	usual := d.usualHouse()
 	if c.skipped += usual.Warming * usual.Loss * (celsius(d.setpoint) - z.now.Balance) / 60; !off || !free || offset > z.deadband() || d.livesOnWalls() {

@@ -158,7 +158,9 @@ type deviceMemory struct {
 	// mirror is nil unless its house has walls or its heater modulates.
 	mirror *mirror `wire:"840,since5"`
 	// diary is nil unless its sensor is coarse.
-	diary *diary `wire:"1460,since6"`
+	diary   *diary    `wire:"1460,since6"`
+	still   stillness `wire:"3400,since7"`
+	bearing bearing   `wire:"3401,since7"`
 	// appliance is nil in a heater or a battery.
 	appliance *applianceMemory `wire:"930,since5"`
 }
@@ -180,6 +182,9 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 		at = now
 	}
 	during, late := max(at.Sub(cmp.Or(d.At, d.heard)), 0), d.energy.Late()
+	if d.plant.Kind != grid.Battery {
+		d.watchStillness(r, at, during)
+	}
 	if rating := (intake.Rating{Most: d.most(), Supplies: d.plant.Kind.Supplies()}); d.At == 0 {
 		d.energy.Start(r, rating)
 	} else {

@@ -47,14 +47,22 @@ func (b *billing) taughtAt(start protocol.Minute) int16 {
 }
 
 // LearnHouses takes billing meters' readings, and says which it will not use. The events are as for LearnHistory.
-func (m *Models) LearnHouses(now protocol.Instant, streets []grid.Street, events []Span) (unused intake.Refusals) {
+func (m *Models) LearnHouses(now protocol.Instant, streets []grid.Street, events []Span) intake.Refusals {
+	return m.ShareHouses(now, streets, events, func(string, *grid.HouseReadings, iter.Seq[intake.Interval]) {})
+}
+
+// ShareHouses is LearnHouses, and also passes on each run's believed readings, with their feeder. The models keep only sums.
+func (m *Models) ShareHouses(now protocol.Instant, streets []grid.Street, events []Span, share func(string, *grid.HouseReadings, iter.Seq[intake.Interval])) (unused intake.Refusals) {
 	var histories []grid.History
 	for i := range streets {
 		if t := m.streetOf(&streets[i], &unused); t != nil {
 			if t.billing == nil {
 				t.billing = new(billing)
 			}
-			if t.billing.sums.Add(now.Minute(), &streets[i], t.site, &unused) || t.billing.homes != max(float32(t.homes+t.otherHomes), t.billing.read) {
+			believed := func(run *grid.HouseReadings, readings iter.Seq[intake.Interval]) {
+				share(t.section.feeder, run, readings)
+			}
+			if t.billing.sums.AddAndShare(now.Minute(), &streets[i], t.site, &unused, believed) || t.billing.homes != max(float32(t.homes+t.otherHomes), t.billing.read) {
 				histories = append(histories, t.untaughtHours(now.Minute()))
 			}
 		}

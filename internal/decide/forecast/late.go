@@ -22,8 +22,6 @@ type lateness struct {
 	// freedAt is when its last hold ended, and vouched says that the meter has belied its present run.
 	freedAt protocol.Minute
 	vouched bool
-	// redeemed says that its present run was reported soon after its room began to warm, while it seemed to have stopped.
-	redeemed bool
 }
 
 // lingers reports whether a draw above its cap could be from before that cap.
@@ -86,16 +84,19 @@ func (d *device) askMeter(now protocol.Minute) {
 	}
 }
 
-// watchRedemption finds a heater that only seemed to leave its turn unused, because its figures had yet to show it.
-// One that comes back from gas looks alike, but has gone without for longer than any lag. A fine sensor needs no such guess: it shows a lag at the next switch.
-func (d *device) watchRedemption(now protocol.Minute, off bool) {
-	l, c := &d.lateness, &d.conduct
-	lagged := now-c.lull.missedAt <= longestLag && !d.seesFinely()
-	l.redeemed = !off && (l.redeemed || c.stopped && lagged && c.warmth.warmed > 0)
+// watchLateStart finds a heater that may only have seemed to leave its turn unused, because its figures had yet to show it.
+// One that comes back from gas just then looks alike. A fine sensor shows a lag at the next switch.
+func (d *device) watchLateStart(now protocol.Minute, off bool) {
+	switch c := &d.conduct; {
+	case !off && c.stopped && now-c.lull.letRunAt <= longestLag && !d.seesFinely():
+		c.laggedAt = now
+	case now-c.laggedAt > besideLasts:
+		c.laggedAt = 0
+	}
 }
 
 // watchTardiness tells a heater that keeps each hold late from one that ignores them. With a coarse or a late sensor and no prompt meter, nothing
-// shows whether it is the heater that is late or only its figures. So it is not counted on, but is paid for what those show.
+// shows whether it is the heater that is late or only its figures. So it is not counted on, and is not measured.
 func (d *device) watchTardiness(now protocol.Minute) {
 	switch c := &d.conduct; {
 	case c.wentWithout && c.lingered:

@@ -46,6 +46,7 @@ type transformer struct {
 	overstated float32
 	switches   switchLog
 	unreported unreported
+	switchers  switchers
 	// unreportedStep is how far that moves in a few quiet minutes.
 	unreportedStep float32
 	savedAt        protocol.Instant // of the save that it was restored from

@@ -15,6 +15,7 @@ type Sample struct {
 	Device, Home, Transformer string
 	// First is true of one device in each home.
 	First   bool
+	Kind    grid.Kind
 	Battery bool
 	// Waits means that it is an appliance, which takes back just what was withheld. House has that debt.
 	Waits bool
@@ -75,6 +76,13 @@ type Sample struct {
 	TimedSince protocol.Minute
 	// Cleared means that its room has shown that it obeyed, whatever its watts said.
 	Cleared bool
+	// Figures is what its own are worth, and StandIn what they are worth whatever its transformer's meter shows. That last bore them out at BorneOutAt.
+	Figures, StandIn Figures
+	BorneOutAt       protocol.Minute
+	// Thaw is its last, or nil.
+	Thaw *Thaw
+	// HousesRead is how far its transformer's house meters have been read, or zero.
+	HousesRead protocol.Minute
 	// Protection would have withheld these shares of what plans just did, to keep the limits of its transformer and of its feeder.
 	ForTransformer, ForFeeder float32
 	// Dark means that its transformer's meter shows a power cut.
@@ -215,6 +223,9 @@ func (m *Models) Sample(slot grid.Slot, visit func(*Sample)) bool {
 func (m *Models) describeSite(t *transformer, sample *Sample) {
 	sample.Transformer, sample.Dark = t.id, t.meter.state(m.swept.Start()) == MeterDark
 	sample.ForTransformer, sample.ForFeeder = t.protected.share, t.section.protected.share
+	if sample.HousesRead = 0; t.billing != nil {
+		sample.HousesRead = t.billing.newest
+	}
 }
 
 func (m *Models) describe(slot grid.Slot, sample *Sample) {
@@ -222,6 +233,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	t := d.transformer
 	sample.Reading, sample.Slot, sample.Battery = d.Reading, slot, d.plant.Kind.Supplies()
 	sample.Device, sample.Home, sample.First, sample.Waits = d.id, d.home, d.first, d.appliance != nil
+	sample.Kind = d.nameplate.Kind
 	sample.Rated, sample.Most = protocol.Watts(d.fullCap(d.unit.stripsOnly)), protocol.Watts(d.most())
 	sample.Running = min(cmp.Or(d.unit.ran, d.plant.Rated), d.plant.Rated)
 	sample.Normal, sample.Luck = d.baseline(m.swept.Start())
@@ -230,7 +242,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 		sample.Phase = d.shadowed - sample.Normal
 	}
 	sample.Mirrored = d.plant.Heats() && d.mirrored()
-	tardy := d.conduct.tardyAt != 0
+	tardy := d.conduct.tardyAt != 0 || d.conduct.lingered && d.bearing.odds >= beliedOdds
 	if sample.Defiant, sample.DefiedAt = d.conduct.defiedAt != 0, d.conduct.defiedAt; tardy {
 		sample.Defiant, sample.DefiedAt = false, 0
 	}
@@ -249,7 +261,8 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	if share := d.provenShare(); share < 1 {
 		sample.Normal, sample.Luck, sample.Phase, sample.Need = share*sample.Normal, share*sample.Luck, share*sample.Phase, share*sample.Need
 	}
-	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy || d.lateness.redeemed)
+	sample.Figures, sample.StandIn, sample.BorneOutAt, sample.Thaw = d.figures(), d.ownFigures(), d.bearing.since, d.still.thaw
+	sample.UnprovenAt, sample.Cleared = d.unprovenAt(), !sample.Defiant && (d.inferred() || d.energy.Late() || d.conduct.besideAt != 0 || tardy || sample.Figures == Unmeasured)
 	if sample.TimedSince = 0; sample.Waits {
 		sample.TimedSince = d.appliance.car.timedSince()
 	}

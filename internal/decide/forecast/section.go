@@ -277,6 +277,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	if d.At != d.sweptAt && !d.energy.Unmeasured() {
 		d.watchTrend()
 		d.watchLateness(now.Minute(), plan)
+		d.watchBearing(now)
 		d.followStandIn(now, plan)
 		d.watchResting(now)
 		d.watchCall(plan)

@@ -25,15 +25,15 @@ type lull struct {
 	drawn  protocol.WattHours `wire:"3"`
 	// overdue says that it has let its room fall below where thermostats start.
 	overdue bool `wire:"760,since5"`
-	// missedAt is when its draw was first missed: its room had warmed from its coldest, or it had been found to have stopped.
-	missedAt  protocol.Minute `wire:"1790,since6"`
-	coldest   protocol.CentiC `wire:"1791,since6"`
-	coldestAt protocol.Minute `wire:"1792,since6"`
+	// letRunAt is when a hold first ended, or zero.
+	letRunAt protocol.Minute `wire:"3400,since7"`
+	_        struct{}        `wire:"1790"`
+	_        struct{}        `wire:"1791"`
+	_        struct{}        `wire:"1792"`
 }
 
 // watchLull takes a new report. After a silence or a change of owner, its total shows whether it ran unseen.
 func (d *device) watchLull(now protocol.Minute, off, held bool) {
-	const flickerMinutes = 10 // for which noise may lift a coarse reading
 	l := &d.conduct.lull
 	gap := d.At.Sub(l.seenAt)
 	unseen := gap > SilentAfter || gap > 0 && l.seenAt != d.sweptAt
@@ -42,11 +42,8 @@ func (d *device) watchLull(now protocol.Minute, off, held bool) {
 	}
 	if off && (l.from != 0 || !held) {
 		l.from, l.seenAt, l.drawn = cmp.Or(l.from, now), d.At, d.Drawn
-		if d.indoor <= l.coldest || now-l.from < coldMinutes { // a house goes on warming after a run
-			l.coldest, l.coldestAt = d.indoor, now
-		}
-		if d.conduct.stopped || now-l.coldestAt > flickerMinutes {
-			l.missedAt = cmp.Or(l.missedAt, l.coldestAt)
+		if l.letRunAt == 0 && !held && d.lateness.freedAt == now {
+			l.letRunAt = now
 		}
 	}
 }

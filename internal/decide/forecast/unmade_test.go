@@ -55,7 +55,7 @@ func TestAHeaterThatSeemedToHaveStoppedIsClearedByItsLateDraw(t *testing.T) {
 	s := newStreet(20)
 	s.learn(s.history())
 	var late [8]lateFigures
-	var void, suspected, warmed [len(late)]bool
+	var void, suspected [len(late)]bool
 	s.flaw = func(home int, r *protocol.Report) {
 		if home < len(late) {
 			late[home].spoil(r)
@@ -70,24 +70,14 @@ func TestAHeaterThatSeemedToHaveStoppedIsClearedByItsLateDraw(t *testing.T) {
 			sample := s.sample(grid.Slot(i))
 			void[i] = sample.StoppedAt != 0 || void[i] && !sample.Cleared
 			suspected[i] = suspected[i] || void[i]
-			if n := len(late[i]); sample.Power == 0 && s.now.Minute() > s.plan.CutEnd {
-				warmed[i] = warmed[i] || (late[i][n-1].Indoor+25)/50 > (late[i][n-2].Indoor+25)/50
-			}
 		}
 	}
-	cleared := 0
+	if suspected == [len(late)]bool{} || void != [len(late)]bool{} {
+		t.Errorf("these seemed to have stopped: %v, and these have void rows: %v", suspected, void)
+	}
 	for i := range late {
-		if suspected[i] && void[i] == warmed[i] {
-			t.Errorf("heater %d, whose sensor showed its turn first: %v, has a void row: %v", i, warmed[i], void[i])
-		} else if suspected[i] && warmed[i] {
-			cleared++
+		if suspected[i] && s.sample(grid.Slot(i)).Figures != Unmeasured {
+			t.Errorf("heater %d is paid by its late figures", i)
 		}
-	}
-	if cleared == 0 {
-		t.Error("none was cleared")
-	}
-	// Expected to fail, as an open bug: see journal/bugs/late_figures_with_coarse_sensor_underpaid.md.
-	if void == [len(late)]bool{} {
-		t.Error("one whose draw shows before its sensor moves is cleared too, so update the bug")
 	}
 }

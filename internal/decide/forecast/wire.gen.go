@@ -14,6 +14,7 @@ func WireMessages() []wire.Message {
 		new(anchor),
 		new(applianceMemory),
 		new(audit),
+		new(bearing),
 		new(billing),
 		new(blockOfLoad),
 		new(calibration),
@@ -63,6 +64,7 @@ func WireMessages() []wire.Message {
 		new(sharing),
 		new(soundState),
 		new(standIn),
+		new(stillness),
 		new(tally),
 		new(tank),
 		new(taughtDay),
@@ -366,6 +368,42 @@ func (m *audit) ClearWire() {
 	wire.Zero(&m.owed)
 	wire.Zero(&m.agreed)
 	wire.Zero(&m.differed)
+}
+
+// WriteWire is for package wire.
+func (m *bearing) WriteWire(w *wire.Writer) {
+	if m.odds != 0 {
+		w.Float32(1, float32(m.odds))
+	}
+	if m.since != 0 {
+		w.Int(2, int64(m.since))
+	}
+	if m.slow {
+		w.Bool(3, bool(m.slow))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *bearing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.odds)
+		case 2:
+			wire.ReadInt(r, &m.since)
+		case 3:
+			wire.ReadBool(r, &m.slow)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *bearing) ClearWire() {
+	wire.Zero(&m.odds)
+	wire.Zero(&m.since)
+	wire.Zero(&m.slow)
 }
 
 // WriteWire is for package wire.
@@ -865,6 +903,11 @@ func (m *conduct) WriteWire(w *wire.Writer) {
 			w.Int(771, int64(m.tardyAt))
 		}
 	}
+	if w.Has(7) {
+		if m.laggedAt != 0 {
+			w.Int(3400, int64(m.laggedAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -895,6 +938,8 @@ func (m *conduct) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.lingered)
 		case 771:
 			wire.ReadInt(r, &m.tardyAt)
+		case 3400:
+			wire.ReadInt(r, &m.laggedAt)
 		default:
 			r.Skip()
 		}
@@ -914,6 +959,7 @@ func (m *conduct) ClearWire() {
 	wire.Zero(&m.wentWithout)
 	wire.Zero(&m.lingered)
 	wire.Zero(&m.tardyAt)
+	wire.Zero(&m.laggedAt)
 }
 
 // WriteWire is for package wire.
@@ -1259,6 +1305,20 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3400)
+			m.still.WriteWire(w)
+			w.Leave(3400, at)
+		}
+	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3401)
+			m.bearing.WriteWire(w)
+			w.Leave(3401, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1433,6 +1493,14 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.ifKept.ReadWire(r)
 			r.Leave(end)
+		case 3400:
+			end := r.Enter()
+			m.still.ReadWire(r)
+			r.Leave(end)
+		case 3401:
+			end := r.Enter()
+			m.bearing.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1492,6 +1560,8 @@ func (m *deviceMemory) ClearWire() {
 	m.call.ClearWire()
 	wire.Zero(&m.interruptedUntil)
 	wire.Zero(&m.ifKept)
+	m.still.ClearWire()
+	m.bearing.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -2568,19 +2638,9 @@ func (m *lull) WriteWire(w *wire.Writer) {
 			w.Bool(760, bool(m.overdue))
 		}
 	}
-	if w.Has(6) {
-		if m.missedAt != 0 {
-			w.Int(1790, int64(m.missedAt))
-		}
-	}
-	if w.Has(6) {
-		if m.coldest != 0 {
-			w.Int(1791, int64(m.coldest))
-		}
-	}
-	if w.Has(6) {
-		if m.coldestAt != 0 {
-			w.Int(1792, int64(m.coldestAt))
+	if w.Has(7) {
+		if m.letRunAt != 0 {
+			w.Int(3400, int64(m.letRunAt))
 		}
 	}
 }
@@ -2597,12 +2657,8 @@ func (m *lull) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.drawn)
 		case 760:
 			wire.ReadBool(r, &m.overdue)
-		case 1790:
-			wire.ReadInt(r, &m.missedAt)
-		case 1791:
-			wire.ReadInt(r, &m.coldest)
-		case 1792:
-			wire.ReadInt(r, &m.coldestAt)
+		case 3400:
+			wire.ReadInt(r, &m.letRunAt)
 		default:
 			r.Skip()
 		}
@@ -2615,9 +2671,7 @@ func (m *lull) ClearWire() {
 	wire.Zero(&m.seenAt)
 	wire.Zero(&m.drawn)
 	wire.Zero(&m.overdue)
-	wire.Zero(&m.missedAt)
-	wire.Zero(&m.coldest)
-	wire.Zero(&m.coldestAt)
+	wire.Zero(&m.letRunAt)
 }
 
 // WriteWire is for package wire.
@@ -4365,6 +4419,60 @@ func (m *standIn) ClearWire() {
 	wire.Zero(&m.heads)
 	wire.Zero(&m.lowest)
 	wire.Zero(&m.highest)
+}
+
+// WriteWire is for package wire.
+func (m *stillness) WriteWire(w *wire.Writer) {
+	if m.drawn != 0 {
+		w.Int(1, int64(m.drawn))
+	}
+	if m.power != 0 {
+		w.Int(2, int64(m.power))
+	}
+	if m.since != 0 {
+		w.Int(3, int64(m.since))
+	}
+	if m.step != 0 {
+		w.Float32(4, float32(m.step))
+	}
+	if m.roomSince != 0 {
+		w.Int(5, int64(m.roomSince))
+	}
+	if m.room != 0 {
+		w.Int(6, int64(m.room))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *stillness) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.drawn)
+		case 2:
+			wire.ReadInt(r, &m.power)
+		case 3:
+			wire.ReadInt(r, &m.since)
+		case 4:
+			wire.ReadFloat32(r, &m.step)
+		case 5:
+			wire.ReadInt(r, &m.roomSince)
+		case 6:
+			wire.ReadInt(r, &m.room)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *stillness) ClearWire() {
+	wire.Zero(&m.drawn)
+	wire.Zero(&m.power)
+	wire.Zero(&m.since)
+	wire.Zero(&m.step)
+	wire.Zero(&m.roomSince)
+	wire.Zero(&m.room)
 }
 
 // WriteWire is for package wire.

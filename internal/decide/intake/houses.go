@@ -125,6 +125,11 @@ type offered struct {
 
 // Add takes a request's readings, and reports whether any hour has changed. An hour is corrected if the request has all that belongs in it.
 func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unused *Refusals) (changed bool) {
+	return h.AddAndShare(now, street, site, unused, func(*grid.HouseReadings, iter.Seq[Interval]) {})
+}
+
+// AddAndShare is Add, and also passes on the readings of each run that pass the screen. Exports are negative.
+func (h *Billing) AddAndShare(now protocol.Minute, street *grid.Street, site Site, unused *Refusals, share func(*grid.HouseReadings, iter.Seq[Interval])) (changed bool) {
 	h.reach(now)
 	for i, m := range h.meters {
 		if !m.left && (slices.Contains(street.Left, m.id) || slices.Contains(street.Left, m.home)) {
@@ -137,6 +142,17 @@ func (h *Billing) Add(now protocol.Minute, street *grid.Street, site Site, unuse
 		runs[at] = append(runs[at], &street.Meters[i])
 	}
 	h.screen(runs, street.Transformer, grid.Span{From: h.Start(), Until: now}, site, unused)
+	for i := range h.meters {
+		for _, run := range runs[i] {
+			share(run, func(yield func(Interval) bool) {
+				for r := range usable(run, grid.Span{From: h.Start(), Until: now}, site, func(Finding) {}) {
+					if !yield(Interval{r.from, r.until, r.load}) {
+						return
+					}
+				}
+			})
+		}
+	}
 	before := slices.Clone(h.meters)
 	// Whether a minute is net is said by the reading that is in its sum. That is a repeated one only where its hour is corrected.
 	replaced := &Billing{until: h.until, meters: slices.Clone(h.meters)}

@@ -61,7 +61,7 @@ func (o *Owner) learnHouses(r *Request) {
 		o.reply(r.ID, Reply{Unused: o.models.CheckHouses(o.now, streets).List}, nil)
 		return
 	}
-	unused := o.models.LearnHouses(o.now, streets, o.pastEvents()).List
+	unused := o.models.ShareHouses(o.now, streets, o.pastEvents(), o.book.TakeHouseMeter).List
 	sections := o.taught(len(streets), func(i int) string { return streets[i].Transformer })
 	for _, s := range o.sections {
 		if !slices.Contains(sections, s) && o.models.ChecksOthers(s.stored().Feeder, streets) {

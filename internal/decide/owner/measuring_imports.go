@@ -44,7 +44,7 @@ func (o *Owner) relearn() {
 		var r Request
 		o.modelsLost = errors.Join(o.modelsLost, wire.Decode(lesson.Request, &r))
 		o.models.LearnHistory(o.now, r.History, o.pastEvents())
-		o.models.LearnHouses(o.now, r.Houses, o.pastEvents())
+		o.models.ShareHouses(o.now, r.Houses, o.pastEvents(), o.book.TakeHouseMeter)
 	}
 	sections := o.taught(len(o.state.Transformers), func(i int) string { return o.state.Transformers[i].ID })
 	left := len(sections)

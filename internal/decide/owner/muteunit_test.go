@@ -12,7 +12,6 @@ import (
 
 func TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut(t *testing.T) {
 	short.Skip(t)
-	lowest := 1.0
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
 		r := newSilentRig(t, 1, 20, func(fleet *grid.Fleet) {
@@ -26,7 +25,7 @@ func TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut(t *testing.T) {
 		r.admit(1, 10, 120, 1500)
 		r.run(70)
 		r.failOver()
-		for step, wait := range []int{180, 240, 355} {
+		for _, wait := range []int{180, 240, 355} {
 			r.run(wait)
 			var paired, single float64
 			for _, row := range r.view(owner.Query{Settlement: 1}).Settlement {
@@ -36,14 +35,9 @@ func TestAMeterThatOnlyOneUnitReportsIsPaidOnceForAnEarlyCut(t *testing.T) {
 					single += row.BaselineKWh / (20 - oddDevices)
 				}
 			}
-			lowest = min(lowest, paired/single)
-			if paired > 1.1*single || paired < 0.7*single || step == 0 && paired < 0.9*single {
+			if paired > 1.1*single || paired < 0.9*single {
 				t.Errorf("with nameplates of %d W and a cut after %d minutes, rooms that share a meter have baselines of %.1f kWh, and the others %.1f", plate, minutes, paired, single)
 			}
 		}
-	}
-	// Expected to fail, as an open bug: see journal/bugs/mute_unit_on_shared_meter_paid_twice.md.
-	if lowest >= 0.9 {
-		t.Error("baselines stay right as the rooms are learned, so update the bug")
 	}
 }

@@ -176,7 +176,7 @@ func TestDevicesThatObeyAndMisreportFareAsSoundOnesDo(t *testing.T) {
 func TestAHeaterThatSeemsToKeepEachHoldLateIsPaidAndWarmed(t *testing.T) {
 	short.Skip(t)
 	got, want := oddEvening(t, 6*60, false, inHalfDegrees(lateFigures)), oddEvening(t, 6*60, false, nil)
-	if got.paidOdd < 0.6*want.paidOdd || got.paidOdd > want.paidOdd || got.coldest < 19.6 {
+	if math.Abs(got.paidOdd/want.paidOdd-1) > 0.1 || got.coldest < 19.6 {
 		t.Errorf("%+v, and with no flaw %+v", got, want)
 	}
 }
@@ -268,25 +268,19 @@ func TestASharedMeterIsPaidOnceForACutThatComesAtOnce(t *testing.T) {
 	for n := range 8 {
 		minutes, plate := []int{2, 15, 45, 120}[n%4], []protocol.Watts{2 * pump, pump}[n/4] // its outdoor unit's nameplate, or its own
 		shares := sharedMeterBaselines(t, 72_000, plate, minutes)
-		if n == 3 {
-			shares = shares[:3] // the next test has its final rows
-		}
 		if slices.Min(shares) < 0.9 || slices.Max(shares) > 1.1 {
 			t.Errorf("with nameplates of %d W and a cut after %d minutes, rooms that share a meter have %.2f of the others' baselines", plate, minutes, shares)
 		}
 	}
 }
 
-// This is expected to fail: see journal/bugs/mute_unit_on_shared_meter_paid_twice.md.
-func TestASharedMetersBaselineStillSinksBeforeItsRowsAreFinal(t *testing.T) {
+func TestASharedMetersBaselineHoldsUntilItsRowsAreFinal(t *testing.T) {
 	short.Skip(t)
 	var finals []float64
 	for limit := protocol.Watts(68_000); limit <= 76_000; limit += 2000 {
 		finals = append(finals, sharedMeterBaselines(t, limit, 2*pump, 120)[3])
 	}
-	if lowest := slices.Min(finals); lowest >= 0.9 {
-		t.Error("all are within a tenth,", mended)
-	} else if lowest < 0.8 || slices.Max(finals) > 1.1 {
-		t.Errorf("rooms that share a meter have %.2f of the others' baselines, which is worse than is known", finals)
+	if slices.Min(finals) < 0.9 || slices.Max(finals) > 1.1 {
+		t.Errorf("rooms that share a meter have %.2f of the others' baselines", finals)
 	}
 }

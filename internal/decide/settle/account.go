@@ -37,6 +37,10 @@ type account struct {
 	weighed []uint32 `wire:"740,since7"`
 	// leapt says that the time has leapt forward past its start. If the clocks were wrong, that gap looks like a great reduction.
 	leapt bool `wire:"741,since7"`
+	// evidenced says that it was concluded with what each row rests on.
+	evidenced bool `wire:"3400,since7"`
+	// meters is in order of home.
+	meters []*houseMeter `wire:"3401,since7"`
 	// apart is as SetApart last gave it.
 	apart map[string]bool `wire:"-"`
 }
@@ -87,7 +91,7 @@ func (a *account) covers(transformer string) bool {
 
 // clone copies the totals, so that estimates can be added to them.
 func (a *account) clone() *account {
-	c := &account{Event: a.Event, load: a.load, doubt: a.doubt, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
+	c := &account{Event: a.Event, load: a.load, doubt: a.doubt, meters: a.meters, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
 	for _, t := range a.transformers {
 		own := *t
 		own.blocks = slices.Clone(t.blocks)
@@ -187,6 +191,9 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	for i := range p.targets {
 		weight, tier := p.targets[i].claim(m)
 		weights[tier], highest = weights[tier]+weight, max(highest, tier)
+		if t := &p.targets[i]; t.account != nil && p.into == p.only && m >= t.from { // a draft leaves no trace
+			p.entry.record(t.event, m, actual*part)
+		}
 	}
 	if highest == noClaim {
 		baseline = actual

@@ -53,6 +53,8 @@ type Event struct {
 	Void bool `wire:"1762,since6"`
 	// Holds means that what is in doubt is held for an operator's ruling. Below level 7 none can be given, and it is paid as estimated.
 	Holds bool `wire:"720,since7"`
+	// WantsMeters means that its total goes by house meters, so that it waits for those of all its homes.
+	WantsMeters bool `wire:"-"`
 	// AskPerHome is the operator's.
 	AskPerHome protocol.Watts `wire:"-"`
 }
@@ -320,9 +322,11 @@ func (b *Book) Events() (ids []protocol.EventID) {
 // Forget drops an event, once its final figures are stored elsewhere.
 func (b *Book) Forget(id protocol.EventID) {
 	for _, s := range b.sheets {
+		s.byHome = nil
 		s.accounts = slices.DeleteFunc(s.accounts, func(a *account) bool { return a.ID == id })
 		s.entries = slices.DeleteFunc(s.entries, func(e *entry) bool {
 			e.rows = slices.DeleteFunc(e.rows, func(r row) bool { return r.event == id })
+			e.traces = slices.DeleteFunc(e.traces, func(t trace) bool { return t.event == id })
 			spent := len(s.accounts) == 0 || e.left != 0 && len(e.rows) == 0
 			if spent && b.bySlot[e.slot] == e {
 				b.bySlot[e.slot] = nil

@@ -9,11 +9,26 @@ import (
 // have come since it was last booked, and estimates for what has yet to be reported.
 type draft struct {
 	account *account
-	rows    map[*entry]row // those that differ from the book's; nil if they are not wanted
+	// These have what differs from the book's.
+	rows   map[*entry]row
+	traces map[*entry]*trace
 }
 
-func (b *Book) draft(s *sheet, a *account, held forecast.Held, rows map[*entry]row) draft {
-	d := draft{account: a, rows: rows}
+// row returns a device's row, or nil. It must not be changed.
+func (d *draft) row(e *entry, id protocol.EventID) *row {
+	if r, differs := d.rows[e]; differs {
+		return new(r)
+	}
+	return e.findRow(id)
+}
+
+func newDraft(a *account) *draft {
+	return &draft{account: a, rows: map[*entry]row{}, traces: map[*entry]*trace{}}
+}
+
+// draft brings all rows up to the present only if they are wanted. The totals are the same either way.
+func (b *Book) draft(s *sheet, a *account, held forecast.Held, wantsRows bool) *draft {
+	d := newDraft(a)
 	if a.final {
 		return d
 	}
@@ -32,11 +47,12 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, rows map[*entry]r
 			spare.advance(sample, held, &p)
 		}
 		spare.estimate(sample, until, held, &p, overrideRate)
-		if d.rows != nil {
-			d.rows[e] = *spare.row(a.ID)
+		if r := spare.row(a.ID); wantsRows || r.lacksFigures() || r.void() || len(a.meters) > 0 && until >= a.End.Start() {
+			d.rows[e] = *r
 		}
 	})
-	s.discountIdle(d.account, until)
+	s.weigh(d, until)
+	s.discountIdle(d, until)
 	return d
 }
 

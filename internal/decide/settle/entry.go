@@ -72,7 +72,13 @@ type entry struct {
 	// kept is earlier, saved while the device is silent.
 	kept *protocol.Plan `wire:"203"`
 
-	rows []row `wire:"12"`
+	kind  grid.Kind      `wire:"3400,since7"`
+	rated protocol.Watts `wire:"3401,since7"`
+	// housesRead is as in its last sample.
+	housesRead protocol.Minute `wire:"-"`
+
+	rows   []row   `wire:"12"`
+	traces []trace `wire:"3402,since7"`
 }
 
 // house is a forecast.House. The models go on guessing at a silent one, so only the entry knows how its gap began.

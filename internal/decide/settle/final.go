@@ -21,7 +21,8 @@ func (b *Book) concludeDue(sheets []*sheet, held forecast.Held) {
 	passed, concluded := b.now.Add(-b.unproven).Minute(), map[protocol.EventID][]*account{}
 	for _, s := range sheets {
 		for _, a := range s.accounts {
-			if !a.final && !a.Undated && (min(a.confirmed, passed) >= a.until() || passed >= a.until()+Patience+b.missed(a.ID)) {
+			heard := min(a.confirmed, passed) >= a.until() || passed >= a.until()+Patience+b.missed(a.ID)
+			if !a.final && !a.Undated && heard && (passed >= a.until()+MeterPatience || !s.awaitsMeters(a)) {
 				b.conclude(s, a, held)
 				concluded[a.ID] = append(concluded[a.ID], a)
 			}
@@ -60,8 +61,11 @@ func (b *Book) conclude(s *sheet, a *account, held forecast.Held) {
 			a.refed = append(a.refed, now)
 		}
 	}
-	s.discountIdle(a, a.End.Start())
-	a.final, a.pooled, a.byCut, a.uncommitted = true, true, true, true
+	d := newDraft(a)
+	s.weigh(d, a.until().Start())
+	s.discountIdle(d, a.End.Start())
+	s.keep(d)
+	a.final, a.pooled, a.byCut, a.evidenced, a.uncommitted = true, true, true, true, true
 }
 
 // feederOf returns the feeder under which a concluded account settled a transformer's homes, or nothing if it did not keep that.

@@ -7,10 +7,11 @@ import (
 
 // discountIdle takes out of an account's totals the baselines of heaters that would have drawn nothing in the cut anyway.
 // That may show only in their turns after it, so they have been booked like the rest. Their rows are void already.
-func (s *sheet) discountIdle(a *account, until protocol.Instant) {
+func (s *sheet) discountIdle(d *draft, until protocol.Instant) {
+	a := d.account
 	const idleShare = 0.1 // of its baseline, which controls and fans may take
 	for _, e := range s.entries {
-		r := e.findRow(a.ID)
+		r := d.row(e, a.ID)
 		if r == nil || !r.unproven && !r.defied || r.actual < 0 || r.actual >= idleShare*r.baseline {
 			continue
 		}
@@ -20,15 +21,24 @@ func (s *sheet) discountIdle(a *account, until protocol.Instant) {
 
 // amend spreads a change over the cut, as far as some moment.
 func (a *account) amend(transformer string, change totals, until protocol.Instant) {
-	minutes := min(int(min(until.Minute(), a.End)-a.Start), len(a.minutes))
-	if minutes <= 0 {
+	a.amendDuring(transformer, change, a.Start, min(until.Minute(), a.End))
+}
+
+// amendDuring spreads a change over some minutes of the cut, or of its recovery.
+func (a *account) amendDuring(transformer string, change totals, from, until protocol.Minute) {
+	first, last := int(from-a.Start), min(int(until-a.Start), len(a.minutes))
+	if last <= first {
 		return
 	}
-	t, n := a.totalsOf(transformer), float64(minutes)
+	t, n := a.totalsOf(transformer), float64(last-first)
 	each := totals{baseline: change.baseline / n, actual: change.actual / n, elsewhere: change.elsewhere / n}
-	for m := range minutes {
+	for m := first; m < last; m++ {
 		a.minutes[m].add(each)
 		grown(&t.blocks, m/int(forecast.BlockMinutes)).add(each)
-		t.cut += each.reduction()
+		if from < a.End {
+			t.cut += each.reduction()
+		} else {
+			t.rebound -= each.reduction()
+		}
 	}
 }

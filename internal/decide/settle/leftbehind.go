@@ -91,6 +91,7 @@ func (b *Book) adopt(s *sheet, a *account, old *sheet, theirs *account) {
 	stays := map[grid.Slot][]*entry{}
 	for _, e := range s.entries {
 		e.rows = slices.DeleteFunc(e.rows, func(r row) bool { return r.event == a.ID })
+		e.traces = slices.DeleteFunc(e.traces, func(t trace) bool { return t.event == a.ID })
 		stays[e.slot] = append(stays[e.slot], e)
 	}
 	for _, then := range old.entries {
@@ -108,6 +109,7 @@ func (b *Book) adopt(s *sheet, a *account, old *sheet, theirs *account) {
 		if same == nil { // it has left since
 			same = new(*then)
 			same.sheet, same.rows, same.left, same.closed, same.passedOn = s, nil, max(then.left, then.at), true, false
+			same.traces = nil
 			s.entries = append(s.entries, same)
 		} else if !same.counted && then.counted { // it has not been heard since, so its totals will fill the gap
 			same.at, same.counted, same.unheard, same.drawn, same.supplied = then.at, true, false, then.drawn, then.supplied
@@ -115,6 +117,9 @@ func (b *Book) adopt(s *sheet, a *account, old *sheet, theirs *account) {
 		}
 		r.adopted = then.at.Minute() >= a.End
 		same.rows = append(same.rows, *r)
+		if t := then.findTrace(a.ID); t != nil {
+			same.traces = append(same.traces, *t)
+		}
 	}
 	s.byHome = nil
 }

@@ -51,7 +51,7 @@ func (b *Book) reduction(id protocol.EventID, query schema.ReductionQuery, held 
 		if query.Transformer != "" && homes[query.Transformer] == 0 && a.byName[query.Transformer] == nil {
 			continue
 		}
-		parts = append(parts, b.draft(s, a, held, nil).account.report(b.asOf(s), homes, feederOf, query))
+		parts = append(parts, b.draft(s, a, held, false).account.report(b.asOf(s), homes, feederOf, query))
 	}
 	return Merge(parts...), len(parts) > 0
 }

@@ -57,6 +57,12 @@ type row struct {
 	twinned bool    `wire:"721,since7"`
 	// presumed says that it is not on the roll, and serves only if it had a plan that a restore lost.
 	presumed bool `wire:"722,since7"`
+	// figures and frozen are what is known against its own figures, and basis what has been put in their place.
+	figures forecast.Figures `wire:"3400,since7"`
+	frozen  freeze           `wire:"3401,since7"`
+	basis   basis            `wire:"3402,since7"`
+	// scale is the mean by which a heater's watts were corrected in the cut, or zero.
+	scale float32 `wire:"3403,since7"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -79,6 +85,7 @@ func (e *entry) row(event protocol.EventID) *row {
 // watch notes power cuts, and the device's part in each event.
 func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held forecast.Held) {
 	s := e.sheet
+	e.kind, e.rated, e.housesRead = sample.Kind, sample.Rated, sample.HousesRead
 	if e.hear(facts); slices.ContainsFunc(s.accounts, func(a *account) bool { return a.cuts(s.through - 1) }) {
 		e.protection.add(sample)
 	}
@@ -109,6 +116,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 			r.defied, r.distrusted = r.defied && (!sample.Cleared || sample.StoppedAt != 0), r.distrusted && !sample.Cleared
 			r.defied = r.defied || sample.TimedSince != 0 && sample.TimedSince < a.End
 		}
+		r.watchFigures(a, sample, s.through)
 		r.judge(&a.Event, e.episodes, roll.Role(e.slot, a.ID))
 	}
 }

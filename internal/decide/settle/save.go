@@ -52,6 +52,7 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 			part.entries = append(part.entries, &entry{
 				device: e.device, home: e.home, transformer: e.transformer, first: e.first,
 				since: e.since, from: e.from, left: e.left, roams: e.roams, passedOn: e.passedOn, guestIn: e.guestIn, rows: rows,
+				traces: slices.DeleteFunc(slices.Clone(e.traces), func(t trace) bool { return t.event != id }),
 			})
 		}
 	}

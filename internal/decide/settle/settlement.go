@@ -75,7 +75,7 @@ func (b *Book) claims(id protocol.EventID, held forecast.Held) (all []claim) {
 }
 
 func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []claim) {
-	estimated := b.draft(s, a, held, map[*entry]row{}).rows
+	estimated := b.draft(s, a, held, true).rows
 	for _, e := range s.entries {
 		r, found := estimated[e]
 		if booked := e.findRow(a.ID); !found && booked != nil {
@@ -98,7 +98,7 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 }
 
 func (r *row) part(e *entry, a *account) Part {
-	terms := &Terms{Device: e.device, Void: r.defied || r.distrusted || r.unproven, Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised, Share: a.share}
+	terms := &Terms{Device: e.device, Void: r.void(), Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised || r.basis == byEstimate && r.frozen.minutes > 0 || r.basis == byHouseMeter, Share: a.share}
 	terms.Presumed = r.presumed && a.Holds
 	terms.Doubt, terms.Less, terms.More = r.stake(a)
 	byCut := a.byCut || !a.final
@@ -107,7 +107,7 @@ func (r *row) part(e *entry, a *account) Part {
 		Event: r.event, Home: e.home, Transformer: e.transformer, Feeder: a.feederOf(e.transformer),
 		BaselineKWh: float64(r.baseline) / perKWh, ActualKWh: float64(r.actual) / perKWh, OtherEventsKWh: float64(r.elsewhere) / perKWh,
 		ReductionKWh: float64(r.baseline-r.actual-r.elsewhere) / perKWh, ReboundKWh: float64(r.rebound) / perKWh,
-		Overrode: r.overrode, Unconfirmed: r.estimated, Final: a.final && !a.uncommitted,
+		RestsOn: r.restsOn(a), Overrode: r.overrode, Unconfirmed: r.estimated, Final: a.final && !a.uncommitted,
 	}}
 }
 
@@ -157,6 +157,7 @@ func (p *Part) add(later *Part) {
 	p.ActualKWh += later.ActualKWh
 	p.OtherEventsKWh += later.OtherEventsKWh
 	p.ReboundKWh += later.ReboundKWh
+	p.RestsOn = p.RestsOn.With(later.RestsOn)
 	p.Served = p.Served || later.Served
 	p.Overrode = p.Overrode || later.Overrode
 	p.Unconfirmed = p.Unconfirmed || later.Unconfirmed

@@ -52,6 +52,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 			last.left, last.ending = s.through.Start(), true
 		}
 		*e = *last
+		e.traces = nil
 		e.since, e.left, e.rows, e.guestIn, e.passedOn, e.ending, last.passedOn = last.left, 0, nil, nil, false, false, true
 	case !here && e.takeOver(s, facts):
 	case arrived > since.Start():
@@ -91,7 +92,7 @@ func (b *Book) entry(s *sheet, sample *forecast.Sample, facts *Facts, since, ope
 		}
 	}
 	b.index(s, e)
-	s.entries = append(s.entries, e)
+	s.entries, s.byHome = append(s.entries, e), nil
 	return e
 }
 

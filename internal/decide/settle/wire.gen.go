@@ -12,15 +12,19 @@ func WireMessages() []wire.Message {
 		new(Event),
 		new(account),
 		new(bystanders),
+		new(channel),
 		new(doubt),
 		new(entry),
 		new(figure),
+		new(freeze),
 		new(house),
+		new(houseMeter),
 		new(mark),
 		new(refed),
 		new(row),
 		new(sheet),
 		new(totals),
+		new(trace),
 		new(transformerTotals),
 	}
 }
@@ -247,6 +251,21 @@ func (m *account) WriteWire(w *wire.Writer) {
 			w.Leave(1460, at)
 		}
 	}
+	if w.Has(7) {
+		if m.evidenced {
+			w.Bool(3400, bool(m.evidenced))
+		}
+	}
+	if w.Has(7) {
+		if len(m.meters) > 0 {
+			for i := range m.meters {
+				at := w.Begin(3401)
+				m.meters[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -336,6 +355,14 @@ func (m *account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.bystanders.ReadWire(r)
 			r.Leave(end)
+		case 3400:
+			wire.ReadBool(r, &m.evidenced)
+		case 3401:
+			next := wire.Next(r, &m.meters)
+			wire.New(next)
+			end := r.Enter()
+			(*next).ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -359,6 +386,8 @@ func (m *account) ClearWire() {
 	m.doubt.ClearWire()
 	wire.Zero(&m.byCut)
 	m.bystanders.ClearWire()
+	wire.Zero(&m.evidenced)
+	wire.Zero(&m.meters)
 }
 
 // FinishWire is for package wire.
@@ -414,6 +443,61 @@ func (m *bystanders) ClearWire() {
 	wire.Zero(&m.catchingUp)
 	wire.Zero(&m.unshared)
 	wire.Zero(&m.unsharedOver)
+}
+
+// WriteWire is for package wire.
+func (m *channel) WriteWire(w *wire.Writer) {
+	if m.mark != 0 {
+		w.Uint(1, uint64(m.mark))
+	}
+	if m.exported {
+		w.Bool(2, bool(m.exported))
+	}
+	if m.net {
+		w.Bool(3, bool(m.net))
+	}
+	if m.from != 0 {
+		w.Int(4, int64(m.from))
+	}
+	if len(m.read) > 0 {
+		at := w.Begin(5)
+		for i := range m.read {
+			w.PutInt(int64(m.read[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *channel) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.mark)
+		case 2:
+			wire.ReadBool(r, &m.exported)
+		case 3:
+			wire.ReadBool(r, &m.net)
+		case 4:
+			wire.ReadInt(r, &m.from)
+		case 5:
+			rows := wire.Extend(&m.read, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *channel) ClearWire() {
+	wire.Zero(&m.mark)
+	wire.Zero(&m.exported)
+	wire.Zero(&m.net)
+	wire.Zero(&m.from)
+	wire.Zero(&m.read)
 }
 
 // WriteWire is for package wire.
@@ -557,6 +641,27 @@ func (m *entry) WriteWire(w *wire.Writer) {
 			w.Bool(2900, bool(m.unmodelled))
 		}
 	}
+	if w.Has(7) {
+		if m.kind != 0 {
+			w.NeedsValue(m.kind.Arrived(), m.kind.String())
+			w.Uint(3400, uint64(m.kind))
+		}
+	}
+	if w.Has(7) {
+		if m.rated != 0 {
+			w.Int(3401, int64(m.rated))
+		}
+	}
+	if w.Has(7) {
+		if len(m.traces) > 0 {
+			for i := range m.traces {
+				at := w.Begin(3402)
+				m.traces[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -633,6 +738,15 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.tether)
 		case 2900:
 			wire.ReadBool(r, &m.unmodelled)
+		case 3400:
+			wire.ReadUint(r, &m.kind)
+		case 3401:
+			wire.ReadInt(r, &m.rated)
+		case 3402:
+			next := wire.Next(r, &m.traces)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -669,6 +783,9 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.out)
 	wire.Zero(&m.tether)
 	wire.Zero(&m.unmodelled)
+	wire.Zero(&m.kind)
+	wire.Zero(&m.rated)
+	wire.Zero(&m.traces)
 }
 
 // FinishWire is for package wire.
@@ -721,6 +838,48 @@ func (m *figure) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *freeze) WriteWire(w *wire.Writer) {
+	if m.minutes != 0 {
+		w.Float32(1, float32(m.minutes))
+	}
+	if m.least != 0 {
+		w.Float32(2, float32(m.least))
+	}
+	if m.even != 0 {
+		w.Float32(3, float32(m.even))
+	}
+	if m.until != 0 {
+		w.Int(4, int64(m.until))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *freeze) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.minutes)
+		case 2:
+			wire.ReadFloat32(r, &m.least)
+		case 3:
+			wire.ReadFloat32(r, &m.even)
+		case 4:
+			wire.ReadInt(r, &m.until)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *freeze) ClearWire() {
+	wire.Zero(&m.minutes)
+	wire.Zero(&m.least)
+	wire.Zero(&m.even)
+	wire.Zero(&m.until)
+}
+
+// WriteWire is for package wire.
 func (m *house) WriteWire(w *wire.Writer) {
 	if m.Known {
 		w.Bool(1, bool(m.Known))
@@ -754,6 +913,50 @@ func (m *house) ClearWire() {
 	wire.Zero(&m.Known)
 	wire.Zero(&m.Heating)
 	wire.Zero(&m.Debt)
+}
+
+// WriteWire is for package wire.
+func (m *houseMeter) WriteWire(w *wire.Writer) {
+	if m.home != "" {
+		w.String(1, string(m.home))
+	}
+	if len(m.channels) > 0 {
+		for i := range m.channels {
+			at := w.Begin(2)
+			m.channels[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.longest != 0 {
+		w.Int(3, int64(m.longest))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *houseMeter) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.home)
+		case 2:
+			next := wire.Next(r, &m.channels)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			wire.ReadInt(r, &m.longest)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *houseMeter) ClearWire() {
+	wire.Zero(&m.home)
+	wire.Zero(&m.channels)
+	wire.Zero(&m.longest)
 }
 
 // WriteWire is for package wire.
@@ -941,6 +1144,28 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Int(1767, int64(m.perNeedAt))
 		}
 	}
+	if w.Has(7) {
+		if m.figures != 0 {
+			w.Uint(3400, uint64(m.figures))
+		}
+	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3401)
+			m.frozen.WriteWire(w)
+			w.Leave(3401, at)
+		}
+	}
+	if w.Has(7) {
+		if m.basis != 0 {
+			w.Uint(3402, uint64(m.basis))
+		}
+	}
+	if w.Has(7) {
+		if m.scale != 0 {
+			w.Float32(3403, float32(m.scale))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1012,6 +1237,16 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadFloat32(r, &m.perNeed)
 		case 1767:
 			wire.ReadInt(r, &m.perNeedAt)
+		case 3400:
+			wire.ReadUint(r, &m.figures)
+		case 3401:
+			end := r.Enter()
+			m.frozen.ReadWire(r)
+			r.Leave(end)
+		case 3402:
+			wire.ReadUint(r, &m.basis)
+		case 3403:
+			wire.ReadFloat32(r, &m.scale)
 		default:
 			r.Skip()
 		}
@@ -1051,6 +1286,10 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.echoed)
 	wire.Zero(&m.perNeed)
 	wire.Zero(&m.perNeedAt)
+	wire.Zero(&m.figures)
+	m.frozen.ClearWire()
+	wire.Zero(&m.basis)
+	wire.Zero(&m.scale)
 }
 
 // WriteWire is for package wire.
@@ -1171,6 +1410,49 @@ func (m *totals) ClearWire() {
 	wire.Zero(&m.variance)
 	wire.Zero(&m.elsewhere)
 	wire.Zero(&m.held)
+}
+
+// WriteWire is for package wire.
+func (m *trace) WriteWire(w *wire.Writer) {
+	if m.event != 0 {
+		w.Uint(1, uint64(m.event))
+	}
+	if m.from != 0 {
+		w.Int(2, int64(m.from))
+	}
+	if len(m.drew) > 0 {
+		at := w.Begin(3)
+		for i := range m.drew {
+			w.PutInt(int64(m.drew[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *trace) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.event)
+		case 2:
+			wire.ReadInt(r, &m.from)
+		case 3:
+			rows := wire.Extend(&m.drew, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *trace) ClearWire() {
+	wire.Zero(&m.event)
+	wire.Zero(&m.from)
+	wire.Zero(&m.drew)
 }
 
 // WriteWire is for package wire.

@@ -20,14 +20,14 @@ type sheet[Row any] struct {
 var settlementSheet = sheet[schema.Settlement]{
 	header: []string{
 		"event", "home_id", "transformer_id", "baseline_kwh", "actual_kwh", "reduction_kwh", "rebound_kwh", "overrode", "unconfirmed", "final", "feeder",
-		"other_events_kwh", "unearned_kwh", "pooled_kwh", "held_for", "held_kwh", "ruling",
+		"other_events_kwh", "unearned_kwh", "pooled_kwh", "held_for", "held_kwh", "ruling", "rests_on",
 	},
 	cells: func(s schema.Settlement) []string {
 		return []string{
 			fmt.Sprint(s.Event), fleetcsv.Text(s.Home), fleetcsv.Text(s.Transformer),
 			number(s.BaselineKWh), number(s.ActualKWh), number(s.ReductionKWh), number(s.ReboundKWh),
 			strconv.FormatBool(s.Overrode), strconv.FormatBool(s.Unconfirmed), strconv.FormatBool(s.Final), fleetcsv.Text(s.Feeder),
-			number(s.OtherEventsKWh), number(s.UnearnedKWh), number(s.PooledKWh), string(s.HeldFor), number(s.HeldKWh), string(s.Ruling),
+			number(s.OtherEventsKWh), number(s.UnearnedKWh), number(s.PooledKWh), string(s.HeldFor), number(s.HeldKWh), string(s.Ruling), string(s.RestsOn),
 		}
 	},
 }

@@ -140,7 +140,7 @@ declare namespace API {
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
   interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }
-  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; feeder: string; final: boolean; held_for?: 'lost_plans' | 'twin_meters'; held_kwh?: number; home: string; other_events_kwh: number; overrode: boolean; pooled_kwh: number; rebound_kwh: number; reduction_kwh: number; ruling?: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; transformer: string; unconfirmed: boolean; unearned_kwh: number }
+  interface Settlement { actual_kwh: number; baseline_kwh: number; event: number; feeder: string; final: boolean; held_for?: 'lost_plans' | 'twin_meters'; held_kwh?: number; home: string; other_events_kwh: number; overrode: boolean; pooled_kwh: number; rebound_kwh: number; reduction_kwh: number; rests_on?: 'device' | 'estimate' | 'class_mean' | 'house_meter' | 'transformer_meter'; ruling?: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; transformer: string; unconfirmed: boolean; unearned_kwh: number }
   interface SettlementTotal { as_of: string; cut_kwh: number; event: number; feeders: FeederSettlement[] | null; held?: HeldRows[] | null; homes: number; provisional: number; rulings?: Ruling[] | null; settled_kwh: number; unsettled_kwh: number }
   interface Shard { epoch: number; feeders?: string[] | null; homes: number; id: number; owner?: string; transformers: number }
   interface ShardMove { scope?: string[] | null; shards?: number[] | null; to?: string }

@@ -1,0 +1,164 @@
+package settle
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// Every device in an event's scope has its draw kept by the clock's quarter hours, as billing meters count, from preheating to recovery.
+
+const (
+	// Quarter is the length of an interval.
+	Quarter = forecast.BlockMinutes
+	// Lead is how long before a cut its intervals may begin. No plan preheats earlier.
+	Lead protocol.Minute = 9 * 60
+)
+
+// trace is what one device drew around one event, in watt-hours less those that it supplied.
+type trace struct {
+	event protocol.EventID `wire:"1"`
+	from  protocol.Minute  `wire:"2"`
+	drew  []int16          `wire:"3"`
+	// carry is what rounding has left over.
+	carry float32 `wire:"-"`
+}
+
+func quarterOf(m protocol.Minute) protocol.Minute { return m - m%Quarter }
+
+func (e *entry) findTrace(event protocol.EventID) *trace {
+	for i := range e.traces {
+		if e.traces[i].event == event {
+			return &e.traces[i]
+		}
+	}
+	return nil
+}
+
+// record adds some watt-minutes of minute m to an event's trace.
+func (e *entry) record(event *Event, m protocol.Minute, wattMinutes float32) {
+	if m < quarterOf(event.Start-Lead) || m >= event.until() || event.End <= event.Start {
+		return
+	}
+	t := e.findTrace(event.ID)
+	if t == nil {
+		e.traces = append(e.traces, trace{event: event.ID, from: quarterOf(m)})
+		t = &e.traces[len(e.traces)-1]
+	}
+	if m < t.from {
+		return
+	}
+	i := int((m - t.from) / Quarter)
+	if i >= len(t.drew) {
+		t.drew = append(t.drew, make([]int16, i+1-len(t.drew))...)
+	}
+	exact := float32(t.drew[i]) + wattMinutes/60 + t.carry
+	t.drew[i] = wholeWattHours(exact)
+	t.carry = min(max(exact-float32(t.drew[i]), -1), 1)
+}
+
+func wholeWattHours(exact float32) int16 {
+	return int16(min(max(math.Round(float64(exact)), -math.MaxInt16), math.MaxInt16))
+}
+
+// at returns the watt-hours of the quarter hour that begins in minute m.
+func (t *trace) at(m protocol.Minute) (float32, bool) {
+	if t == nil || m < t.from || m >= t.until() {
+		return 0, false
+	}
+	return float32(t.drew[(m-t.from)/Quarter]), true
+}
+
+func (t *trace) until() protocol.Minute { return t.from + Quarter*protocol.Minute(len(t.drew)) }
+
+// HomeIntervals is what one home drew around an event, while it was in this shard.
+type HomeIntervals struct {
+	Home, Transformer, Feeder string
+	// Served means that some device of it held a plan for the event.
+	Served  bool           `json:",omitempty"`
+	RestsOn schema.RestsOn `json:",omitempty"`
+	// CutWh is what its devices drew in the cut, which need not begin or end on a quarter hour.
+	CutWh float64
+	// Devices and Meter have the watt-hours of each quarter hour from From. Meter has Unread where the house meter gave none.
+	From    protocol.Minute
+	Devices []int32
+	Meter   []int32 `json:",omitempty"`
+	// MeterMinutes is the longest interval that the house meter gave. Such a reading is spread evenly.
+	MeterMinutes protocol.Minute `json:",omitempty"`
+}
+
+// Unread marks a quarter hour with no reading.
+const Unread = math.MinInt16
+
+// Intervals returns every home in an event's scope, in order. Until the event is final they lack what silent devices have yet to report.
+func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeIntervals {
+	var all []HomeIntervals
+	for _, s := range b.sheets {
+		a := s.account(id)
+		if a == nil || a.Void || a.End <= a.Start {
+			continue
+		}
+		d, feederOf := b.draft(s, a, held, true), b.feeders(a)
+		for _, e := range s.entries {
+			t, r := cmp.Or(d.traces[e], e.findTrace(id)), d.row(e, id)
+			if t == nil || !a.includes(e) {
+				continue
+			}
+			home := HomeIntervals{Home: e.home, Transformer: e.transformer, Feeder: feederOf(e.transformer), From: t.from, Devices: make([]int32, len(t.drew))}
+			for i, wh := range t.drew {
+				home.Devices[i] = int32(wh)
+			}
+			if r != nil {
+				home.Served, home.RestsOn, home.CutWh = r.served && !r.late, r.restsOn(a), float64(r.actual)/60
+			}
+			if meter := a.meterOf(e.home); meter != nil {
+				home.MeterMinutes = meter.longest
+				for m := t.from; m < t.until(); m += Quarter {
+					wh, read := meter.at(m)
+					if !read {
+						wh = Unread
+					}
+					home.Meter = append(home.Meter, int32(wh))
+				}
+			}
+			all = append(all, home)
+		}
+	}
+	return JoinIntervals(all)
+}
+
+// JoinIntervals adds up the parts that are of one home, as when it has several devices or has moved. It reorders them.
+func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
+	slices.SortStableFunc(parts, func(a, b HomeIntervals) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.From, b.From)) })
+	for _, p := range parts {
+		if len(homes) == 0 || homes[len(homes)-1].Home != p.Home {
+			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, From: p.From})
+		}
+		homes[len(homes)-1].add(&p)
+	}
+	return homes
+}
+
+func (h *HomeIntervals) add(later *HomeIntervals) {
+	h.Served, h.RestsOn, h.CutWh = h.Served || later.Served, h.RestsOn.With(later.RestsOn), h.CutWh+later.CutWh
+	h.MeterMinutes = max(h.MeterMinutes, later.MeterMinutes)
+	first := int((later.From - h.From) / Quarter)
+	for i, wh := range later.Devices {
+		for first+i >= len(h.Devices) {
+			h.Devices = append(h.Devices, 0)
+		}
+		h.Devices[first+i] += wh
+	}
+	for i, wh := range later.Meter {
+		for first+i >= len(h.Meter) {
+			h.Meter = append(h.Meter, Unread)
+		}
+		if wh != Unread {
+			h.Meter[first+i] = wh
+		}
+	}
+}
