@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"northmere.example/rebound/client"
 	"northmere.example/rebound/internal/operate/fleetcsv"
@@ -76,19 +77,31 @@ func newImportCommand(use, short string, tables []string, send importFunc) *cobr
 	flags := command.Flags()
 	var fileFlags []string
 	for i, table := range tables {
-		fileFlags = append(fileFlags, strings.ReplaceAll(table, "_", "-"))
-		flags.StringVar(&paths[i], fileFlags[i], "", "CSV `file` with the columns "+strings.Join(fleetcsv.Columns(table), ", "))
+		fileFlags = append(fileFlags, flagOf(table))
+		flags.StringVar(&paths[i], fileFlags[i], "", fileHelp(table))
 	}
 	command.MarkFlagsOneRequired(fileFlags...)
 	flags.BoolVar(&options.DryRun, "dry-run", false, "check and compare, and change nothing")
 	flags.BoolVarP(&options.Confirm, "yes", "y", false, "go ahead with an import that is refused as needing confirming")
+	readingFlags(flags, &options)
+	return command
+}
+
+// flagOf returns the name of the flag that takes a table's file.
+func flagOf(table string) string { return strings.ReplaceAll(table, "_", "-") }
+
+func fileHelp(table string) string {
+	return "CSV `file` with the columns " + strings.Join(fleetcsv.Columns(table), ", ")
+}
+
+// readingFlags declares the options for files that look different.
+func readingFlags(flags *pflag.FlagSet, options *schema.ImportOptions) {
 	flags.StringArrayVar(&options.Map, "map", nil, "take a column from under another header: `table.column=Header`")
 	flags.StringArrayVar(&options.Set, "set", nil, "fill a column that is absent or blank: `table.column=value`")
 	flags.StringArrayVar(&options.Unit, "unit", nil, "give a column's unit, such as kWh, W or F: `table.column=unit`")
 	flags.StringVar(&options.TimeZone, "time-zone", "", "`zone` of times without an offset, such as America/New_York or -05:00")
 	flags.StringVar(&options.DateOrder, "date-order", "", "mdy or dmy, for dates such as 01/02/2027")
 	flags.StringVar(&options.Decimal, "decimal", "", "point or comma, for numbers such as 1,250")
-	return command
 }
 
 func importFleet(s *session, files fleetcsv.Files, options schema.ImportOptions) error {

@@ -72,7 +72,7 @@ func newRoot() *cobra.Command {
 	)
 	addGroup(root, "In the home:", hubcommand.New("hub"))
 	addGroup(root, "Simulation and testing:",
-		newDemoCommand(), newDeviceCommand(), newSimCommand(),
+		newDemoCommand(), newDeviceCommand(), newEstimateCommand(), newSimCommand(),
 	)
 	return root
 }

@@ -31,7 +31,7 @@ var simModes = map[string]func(context.Context, *world.World, *simRun) (*judge.R
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sim", Short: "Run scenarios on simulated homes, and judge them"}
-	command.AddCommand(newSimRunCommand(), newSimNightsCommand(), newSimBenchCommand(), newSimCheckCommand(), newSimLoadCommand(), newSimMergeCommand())
+	command.AddCommand(newSimRunCommand(), newSimListCommand(), newSimExportCommand(), newSimNightsCommand(), newSimBenchCommand(), newSimCheckCommand(), newSimLoadCommand(), newSimMergeCommand())
 	return command
 }
 
@@ -48,11 +48,11 @@ type simRun struct {
 func newSimRunCommand() *cobra.Command {
 	var flags simRun
 	command := &cobra.Command{
-		Use:   "run FILE --out DIR",
+		Use:   "run NAME|FILE --out DIR",
 		Short: "Run a scenario, and write result.json and report.html",
 		Long: "Run a scenario, and write result.json and report.html.\n\n" +
 			"The exit status is 0 if the promises held, 1 if one broke, and 2 for a bad file or flag.",
-		Example: "  rebound sim run scenarios/textbook.yaml --out out\n  rebound sim run scenarios/northmere.yaml --out out --scale 0.02",
+		Example: "  rebound sim run textbook --out out\n  rebound sim run northmere --out out --scale 0.02\n  rebound sim run elm.yaml --out out",
 		RunE:    flags.run,
 	}
 	set := command.Flags()

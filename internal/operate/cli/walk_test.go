@@ -16,7 +16,7 @@ import (
 
 func TestMain(m *testing.M) { apitest.Main(m) }
 
-// terminal runs commands as one operator.
+// terminal runs commands as one operator, or with no cluster if it has no profile.
 type terminal struct {
 	t       *testing.T
 	profile string
@@ -25,7 +25,11 @@ type terminal struct {
 // typed runs a command with some input, and returns all that it printed and its exit status.
 func (term terminal) typed(input, line string) (string, int) {
 	var out bytes.Buffer
-	status := cli.Run(term.t.Context(), append(strings.Fields(line), "--profile", term.profile), strings.NewReader(input), &out, &out)
+	args := strings.Fields(line)
+	if term.profile != "" {
+		args = append(args, "--profile", term.profile)
+	}
+	status := cli.Run(term.t.Context(), args, strings.NewReader(input), &out, &out)
 	return out.String(), status
 }
 

@@ -8,17 +8,16 @@ import (
 	"html/template"
 	"os"
 	"path/filepath"
-	"time"
 
 	"northmere.example/rebound/internal/base/localtime"
 	"northmere.example/rebound/internal/verify/judge"
-	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/internal/verify/sim/chart"
 )
 
 //go:embed report.html
 var pageSource string
 
-var page = template.Must(template.New("report").Funcs(template.FuncMap{"figure": figure}).Parse(pageSource))
+var page = template.Must(template.New("report").Funcs(template.FuncMap{"figure": figure}).Parse(chart.Template + pageSource))
 
 // PageName is the file, in the output directory, that holds the charts.
 const PageName = "report.html"
@@ -41,7 +40,7 @@ func Write(dir string, run *judge.Run, result *judge.Result, yardsticks ...Yards
 	var html bytes.Buffer
 	err = page.Execute(&html, map[string]any{
 		"Result": result, "Promises": promises(result), "Zone": zone.String(),
-		"Charts": charts(timeAxis(run, zone), &result.Charts, yardsticks),
+		"Charts": charts(chart.Hours(run.Start, run.End, zone), &result.Charts, yardsticks),
 	})
 	if err != nil {
 		return err
@@ -49,46 +48,25 @@ func Write(dir string, run *judge.Run, result *judge.Result, yardsticks ...Yards
 	return os.WriteFile(filepath.Join(dir, PageName), html.Bytes(), 0o644)
 }
 
-func charts(hours axis, c *judge.Charts, yardsticks []Yardstick) []chart {
+func charts(hours chart.Axis, c *judge.Charts, yardsticks []Yardstick) []chart.Chart {
 	cut := make([]float64, len(c.Load))
 	for i := range cut {
 		cut[i] = c.Twin[i] - c.Load[i]
 	}
-	fleet := []line{{"No event", "twin", c.Twin}, {"This run", "main", c.Load}}
-	peaks := []line{{"No event", "twin", c.TwinPeakPcts}, {"This run", "main", c.PeakPcts}}
+	fleet := []chart.Line{chart.LineOf("No event", "twin", c.Twin), chart.LineOf("This run", "main", c.Load)}
+	peaks := []chart.Line{chart.LineOf("No event", "twin", c.TwinPeakPcts), chart.LineOf("This run", "main", c.PeakPcts)}
 	for _, y := range yardsticks {
-		fleet = append(fleet, line{y.Name, "other", y.Result.Charts.Load})
-		peaks = append(peaks, line{y.Name, "other", y.Result.Charts.PeakPcts})
+		fleet = append(fleet, chart.LineOf(y.Name, "other", y.Result.Charts.Load))
+		peaks = append(peaks, chart.LineOf(y.Name, "other", y.Result.Charts.PeakPcts))
 	}
-	return []chart{
-		plot("Load, kW a home", hours, fleet...),
-		plot("Reduction, kW a home", hours, line{"Promised", "limit", c.Promised}, line{"Reported", "other", c.Reported}, line{"True", "main", cut}),
-		plot("Each transformer's highest 15 minutes, % of its limit, lowest first", rankAxis(len(c.PeakPcts)), peaks...),
-		plot("The most loaded transformer, "+c.WorstTransformer+", 15-minute mean in kW", hours,
-			line{"Limit", "limit", c.WorstLimit}, line{"No event", "twin", c.WorstTwin}, line{"This run", "main", c.WorstLoad}),
-		plot("Homes more than 1 °C below their twin, %", hours, line{"This run", "main", c.ColdPct}),
+	return []chart.Chart{
+		chart.Plot("Load, kW a home", hours, fleet...),
+		chart.Plot("Reduction, kW a home", hours, chart.LineOf("Promised", "limit", c.Promised), chart.LineOf("Reported", "other", c.Reported), chart.LineOf("True", "main", cut)),
+		chart.Plot("Each transformer's highest 15 minutes, % of its limit, lowest first", chart.Ranks(len(c.PeakPcts)), peaks...),
+		chart.Plot("The most loaded transformer, "+c.WorstTransformer+", 15-minute mean in kW", hours,
+			chart.LineOf("Limit", "limit", c.WorstLimit), chart.LineOf("No event", "twin", c.WorstTwin), chart.LineOf("This run", "main", c.WorstLoad)),
+		chart.Plot("Homes more than 1 °C below their twin, %", hours, chart.LineOf("This run", "main", c.ColdPct)),
 	}
-}
-
-func timeAxis(run *judge.Run, zone *time.Location) axis {
-	minutes := run.End - run.Start
-	every := protocol.Minute(5)
-	if minutes > 60 {
-		every = 60 * (1 + minutes/900)
-	}
-	a := axis{points: int(minutes)}
-	for m := (run.Start + every - 1) / every * every; m < run.End; m += every {
-		a.marks = append(a.marks, mark{float64(m - run.Start), m.Start().Time().In(zone).Format("15:04")})
-	}
-	return a
-}
-
-func rankAxis(transformers int) axis {
-	a := axis{points: transformers}
-	for pct := 0; pct <= 100; pct += 25 {
-		a.marks = append(a.marks, mark{float64(pct*max(transformers-1, 1)) / 100, fmt.Sprintf("%d%%", pct)})
-	}
-	return a
 }
 
 func figure(format string, v *float64) string {

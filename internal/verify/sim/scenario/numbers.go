@@ -32,6 +32,12 @@ func (n Number) Given() bool { return n.given }
 // Or returns n if the file gave it, and otherwise the constant x.
 func (n Number) Or(x float64) Number { return cmp.Or(n, Constant(x)) }
 
+// Times returns the Number whose draws are n's multiplied by a factor above zero.
+func (n Number) Times(factor float64) Number {
+	n.low, n.high, n.median = n.low*factor, n.high*factor, n.median*factor
+	return n
+}
+
 // Draw returns one value. It advances s equally for every kind of number, so
 // that changing one key of a scenario leaves the other draws as they were.
 func (n Number) Draw(s *chance.Stream) float64 {
