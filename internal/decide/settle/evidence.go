@@ -2,6 +2,7 @@ package settle
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -46,7 +47,13 @@ type freeze struct {
 }
 
 // watchFigures notes what a device's figures of a cut are worth. That may take until its recovery to show.
-func (r *row) watchFigures(a *account, sample *forecast.Sample, now protocol.Minute) {
+func (r *row) watchFigures(a *account, sample *forecast.Sample, plan *protocol.Plan, now protocol.Minute) {
+	if a.cuts(now - 1) {
+		r.watched++
+		if plan != nil && plan.Caps.At(now-1) != protocol.Free && plan.Caps.At(now-1) < sample.Rated {
+			r.capped++
+		}
+	}
 	if t := sample.Thaw; t != nil && t.Until > r.frozen.until {
 		if inCut := float32(inMinutes(min(t.Until, a.End.Start()).Sub(max(t.From, a.Start.Start())))); inCut > 0 {
 			whole, drawn, f := float32(inMinutes(t.Until.Sub(t.From))), 60*sample.Scale*float32(t.Drawn), r.frozen
@@ -80,10 +87,20 @@ type class struct {
 	kind grid.Kind
 	// shared says that another event had a part in their figures.
 	gave, chose, shared bool
+	// depth is the quarters of the cut for which plans capped them, or anyDepth.
+	depth int
 }
 
+const anyDepth = -1
+
 func classOf(e *entry, r *row) class {
-	return class{e.kind, r.gave && !r.freed, r.overrode || r.raised, r.elsewhere != 0}
+	return class{e.kind, r.gave && !r.freed, r.overrode || r.raised, r.elsewhere != 0, int(math.Round(4 * float64(r.capped) / float64(max(r.watched, 1))))}
+}
+
+func (c class) andWider() [2]class {
+	wider := c
+	wider.depth = anyDepth
+	return [2]class{c, wider}
 }
 
 // fewestInClass is how many measured devices it takes to stand for another.
@@ -186,7 +203,7 @@ func (w *weighing) stayed(e *entry) bool {
 	return e.from <= a.Start.Start() && (e.left == 0 || e.left >= a.End.Start()) && e.retired == 0 && len(e.out) == 0
 }
 
-// sumOf returns a class's sum, or nil if it is too small. It goes by what has been booked, so that every question gets the same.
+// sumOf returns a class's sum, or that of all depths if it is too small, or nil. It goes by what has been booked, so that every question gets the same.
 func (w *weighing) sumOf(c class) *classSum {
 	if w.classes == nil {
 		w.classes = map[class]*classSum{}
@@ -196,16 +213,18 @@ func (w *weighing) sumOf(c class) *classSum {
 			if !w.measured(e, r) || w.row(e, r.event).unmeasured() {
 				continue
 			}
-			sum := w.classes[classOf(e, r)]
-			if sum == nil {
-				sum = &classSum{drew: make([]float32, quarters), drewRated: make([]float32, quarters)}
-				w.classes[classOf(e, r)] = sum
+			for _, c := range classOf(e, r).andWider() {
+				if w.classes[c] == nil {
+					w.classes[c] = &classSum{drew: make([]float32, quarters), drewRated: make([]float32, quarters)}
+				}
+				w.classes[c].add(e, r, w.from)
 			}
-			sum.add(e, r, w.from)
 		}
 	}
-	if sum := w.classes[c]; sum != nil && sum.devices >= fewestInClass && sum.rated > 0 {
-		return sum
+	for _, c := range c.andWider() {
+		if sum := w.classes[c]; sum != nil && sum.devices >= fewestInClass && sum.rated > 0 {
+			return sum
+		}
 	}
 	return nil
 }

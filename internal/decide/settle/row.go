@@ -63,6 +63,9 @@ type row struct {
 	basis   basis            `wire:"3402,since7"`
 	// scale is the mean by which a heater's watts were corrected in the cut, or zero.
 	scale float32 `wire:"3403,since7"`
+	// Its plan capped it in so many of the minutes of the cut that an owner watched.
+	capped  uint16 `wire:"3404,since7"`
+	watched uint16 `wire:"3405,since7"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -116,7 +119,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 			r.defied, r.distrusted = r.defied && (!sample.Cleared || sample.StoppedAt != 0), r.distrusted && !sample.Cleared
 			r.defied = r.defied || sample.TimedSince != 0 && sample.TimedSince < a.End
 		}
-		r.watchFigures(a, sample, s.through)
+		r.watchFigures(a, sample, held(e.slot), s.through)
 		r.judge(&a.Event, e.episodes, roll.Role(e.slot, a.ID))
 	}
 }

@@ -1166,6 +1166,16 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Float32(3403, float32(m.scale))
 		}
 	}
+	if w.Has(7) {
+		if m.capped != 0 {
+			w.Uint(3404, uint64(m.capped))
+		}
+	}
+	if w.Has(7) {
+		if m.watched != 0 {
+			w.Uint(3405, uint64(m.watched))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1247,6 +1257,10 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.basis)
 		case 3403:
 			wire.ReadFloat32(r, &m.scale)
+		case 3404:
+			wire.ReadUint(r, &m.capped)
+		case 3405:
+			wire.ReadUint(r, &m.watched)
 		default:
 			r.Skip()
 		}
@@ -1290,6 +1304,8 @@ func (m *row) ClearWire() {
 	m.frozen.ClearWire()
 	wire.Zero(&m.basis)
 	wire.Zero(&m.scale)
+	wire.Zero(&m.capped)
+	wire.Zero(&m.watched)
 }
 
 // WriteWire is for package wire.
