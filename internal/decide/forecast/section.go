@@ -195,10 +195,10 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		s.calibration.compare(t)
 		rest := t.otherNow(now)
 		other, load.usual, load.actual = other+rest, load.usual+rest, t.noEvent-load.withheld+rest
-		t.protected.follow(load, cutting)
+		t.protected.follow(load, now.Minute(), cutting)
 		whole.add(load)
 	}
-	s.protected.follow(whole, cutting)
+	s.protected.follow(whole, now.Minute(), cutting)
 	s.guessCalls(now.Minute())
 	s.doubtCalls()
 	for _, z := range s.zones {
@@ -256,6 +256,9 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		}
 		if d.At != d.sweptAt {
 			d.judgeDevice(now.Minute())
+		}
+		if t.protected.limit != 0 && len(t.protected.foreseen) > 0 {
+			load.measure(d, now, power)
 		}
 		if load.withheld += scale * (d.shadowed - power); d.plant.Heats() {
 			t.switches.note(d, now)

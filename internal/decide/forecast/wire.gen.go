@@ -11,6 +11,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(HouseCheck),
 		new(Saved),
+		new(Withheld),
 		new(anchor),
 		new(applianceMemory),
 		new(audit),
@@ -26,6 +27,7 @@ func WireMessages() []wire.Message {
 		new(days),
 		new(deviceMemory),
 		new(diary),
+		new(foreseen),
 		new(foreshown),
 		new(frost),
 		new(gainsPart),
@@ -200,6 +202,36 @@ func (m *Saved) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Saved) ClearWire() {
 	m.savedSection.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Withheld) WriteWire(w *wire.Writer) {
+	if m.Watts != 0 {
+		w.Int(1, int64(m.Watts))
+	}
+	if m.Of != 0 {
+		w.Int(2, int64(m.Of))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Withheld) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Watts)
+		case 2:
+			wire.ReadInt(r, &m.Of)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Withheld) ClearWire() {
+	wire.Zero(&m.Watts)
+	wire.Zero(&m.Of)
 }
 
 // WriteWire is for package wire.
@@ -1795,6 +1827,56 @@ func (m *diary) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *foreseen) WriteWire(w *wire.Writer) {
+	if m.at != 0 {
+		w.Int(1, int64(m.at))
+	}
+	if m.from != 0 {
+		w.Int(2, int64(m.from))
+	}
+	if m.until != 0 {
+		w.Int(3, int64(m.until))
+	}
+	if len(m.watts) > 0 {
+		for i := range m.watts {
+			at := w.Begin(4)
+			m.watts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *foreseen) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.at)
+		case 2:
+			wire.ReadInt(r, &m.from)
+		case 3:
+			wire.ReadInt(r, &m.until)
+		case 4:
+			next := wire.Next(r, &m.watts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *foreseen) ClearWire() {
+	wire.Zero(&m.at)
+	wire.Zero(&m.from)
+	wire.Zero(&m.until)
+	wire.Zero(&m.watts)
+}
+
+// WriteWire is for package wire.
 func (m *foreshown) WriteWire(w *wire.Writer) {
 	if !wire.IsZero(&m.net) {
 		at := w.Begin(1)
@@ -3302,6 +3384,16 @@ func (m *protected) WriteWire(w *wire.Writer) {
 		m.over.WriteWire(w)
 		w.Leave(1, at)
 	}
+	if w.Has(7) {
+		if len(m.foreseen) > 0 {
+			for i := range m.foreseen {
+				at := w.Begin(3400)
+				m.foreseen[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3312,6 +3404,11 @@ func (m *protected) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.over.ReadWire(r)
 			r.Leave(end)
+		case 3400:
+			next := wire.Next(r, &m.foreseen)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3321,6 +3418,7 @@ func (m *protected) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *protected) ClearWire() {
 	m.over.ClearWire()
+	wire.Zero(&m.foreseen)
 }
 
 // WriteWire is for package wire.

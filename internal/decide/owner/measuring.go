@@ -60,6 +60,10 @@ type sectionMeasuring struct {
 	awaitingSave []func(error)
 	// joined says that it has a transformer whose models are saved only with another section's.
 	joined bool
+	// withholding plans what protection would withhold in a cut.
+	withholding *Errand
+	// protecting has each device's last protecting plan, or nil.
+	protecting map[grid.Slot]*protocol.Plan
 }
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
@@ -111,6 +115,7 @@ func (o *Owner) learnMinute() {
 	o.followEvents()
 	for _, s := range o.sections {
 		s.measureProtection()
+		s.foreseeWithheld()
 	}
 	o.models.Tick(o.now, o.followed)
 	o.book.Tick(o.now, o.lastPlan)

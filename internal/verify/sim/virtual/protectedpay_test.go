@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
@@ -9,20 +10,32 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// This is expected to fail: see journal/bugs/protected_cut_is_overpaid.md.
-func TestACutUnderProtectionIsStillOverpaid(t *testing.T) {
+func TestACutUnderProtectionIsPaidWhatItGaveBeyondThat(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
-	var given, settled float64
-	for seed := range int64(3) {
-		hour := hourAgainstItsTwin(t, 2+seed, 1.05, "- {at: d1 16:01, do: protect, scope: all}\n")
-		t.Logf("seed %d: %+v", 2+seed, hour)
-		given, settled = given+hour.given, settled+hour.settled
-	}
-	if settled < 1.1*given {
-		t.Errorf("%.0f kWh are settled for %.0f: if that holds on other seeds and after an outage, close the bug", settled, given)
-	} else if settled > 1.4*given {
-		t.Errorf("%.0f kWh are settled for %.0f, which is worse than is known", settled, given)
+	const outage = "- {at: d1 16:30, do: grid_outage, scope: all, for_min: %d, links_return_after_s: 60}\n"
+	for name, c := range map[string]struct {
+		limitX float64
+		steps  string
+		// within is in kWh, for 400 homes.
+		within float64
+	}{
+		"tight":           {1.05, "", 25},
+		"after a flicker": {1.1, fmt.Sprintf(outage, 1), 30},
+		"after an outage": {1.4, fmt.Sprintf(outage, 60), 50},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var over float64
+			for seed := range int64(2) {
+				hour := hourAgainstItsTwin(t, 2+seed, c.limitX, "- {at: d1 16:01, do: protect, scope: all}\n"+c.steps)
+				t.Logf("seed %d: %+v", 2+seed, hour)
+				over += (hour.settled - hour.given) / 2
+			}
+			if math.Abs(over) > c.within {
+				t.Errorf("the pay is %.0f kWh over what was given", over)
+			}
+		})
 	}
 }
 
