@@ -77,7 +77,7 @@ func (d *device) wish(m protocol.Minute, homeLoad float32) float32 {
 	if !known {
 		power = min(d.lately.value, 0)
 	}
-	if d.use.follows && power < -little || d.use.following && power <= little && (!known || !d.stoppedByClock(m)) {
+	if d.use.follows && power < -little || (d.use.following || d.use.follows && known) && power <= little && (!known || !d.stoppedByClock(m)) {
 		return min(max(-homeLoad, -d.mostUnasked()), d.plant.Rated)
 	}
 	return power
@@ -365,24 +365,4 @@ func (d *device) learnUse(p *past, power series) {
 	} else if !had && !d.use.follows && suppliesUnevenly(p, power, leastUse*d.plant.Rated) {
 		d.use.follows, d.use.presumed = true, true
 	}
-}
-
-// suppliesUnevenly reports whether a battery's supply differs from hour to hour as a home's load does, and a set rate does not.
-// What such a battery gave on past evenings is no limit to what it will give when it is fuller.
-func suppliesUnevenly(p *past, power series, little float32) bool {
-	const fewest = 3
-	var supplies []float32
-	for hour := range power.hours {
-		before, _ := power.at(max(hour-1, 0))
-		if after, _ := power.at(hour + 1); !p.disturbed[hour] && max(before, power.value[hour], after) < -little {
-			supplies = append(supplies, -power.value[hour])
-		}
-	}
-	var uneven int
-	for i := 1; i < len(supplies); i++ {
-		if a, b := supplies[i-1], supplies[i]; min(a, b) < (1-sameLevel)*max(a, b) {
-			uneven++
-		}
-	}
-	return uneven >= fewest && 2*uneven > len(supplies)
 }

@@ -5,7 +5,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// battery describes a battery. What it usually draws to charge is added to its transformer's other load.
+// battery describes a battery, once its transformer's heaters and appliances have been. What it usually draws to charge is added to its transformer's other load.
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
 	b := Battery{Slot: slot, Heard: d.heard, Power: d.lastPower(), SupplyLimit: d.use.allowed, section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
@@ -22,10 +22,19 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	if b.Filling {
 		b.toReserve = new(Blocks)
 	}
+	var load [BlockCount]float32
+	if b.Covers = d.covers(); d.use.follows || d.use.following {
+		b.load = new(Blocks)
+		for block := range load {
+			load[block] = max(d.household.or(1)*float32(o.Other[block])/sectionSize, d.transformer.section.householdAt(middleOf(o.Start, block)))
+			b.load[block] = protocol.Watts(d.share() * load[block])
+		}
+		d.addEnrolled(&load, view, o.Start)
+	}
 	const hours = float32(BlockMinutes) / 60
 	charge := float32(d.resting)
 	for block := range b.supply {
-		wish := d.wish(middleOf(o.Start, block), d.usualHomeLoad(float32(o.Other[block])/sectionSize))
+		wish := d.wish(middleOf(o.Start, block), d.share()*load[block])
 		programme := protocol.Watts(max(wish, 0))
 		if filling := d.filling(charge, hours); b.Filling && filling > 0 {
 			wish = max(wish, filling)
@@ -53,6 +62,8 @@ type Battery struct {
 	SupplyLimit protocol.Watts
 	// Disobeys means that a plan would not change its power.
 	Disobeys bool
+	// Covers means that whenever it supplies its home with no event, it supplies all that the home draws.
+	Covers bool
 	// Guessed means that its home's load has yet to be read, and is taken to be its feeder's mean.
 	Guessed bool
 	// Filling means that with no event it would be charging to its reserve. Other load includes that.
@@ -61,6 +72,7 @@ type Battery struct {
 	household float32 // as a share of the section's other load
 	section   *Outlook
 	supply    *Blocks // negative while it charges, and nil if it rests
+	load      *Blocks // its HomeLoad, and nil unless it follows that
 	toReserve *Blocks // the part of its charging that is only to reach its reserve, and nil unless Filling
 	sun       sun
 }
@@ -93,6 +105,9 @@ func (b *Battery) NightCharge(m protocol.Minute) protocol.Watts {
 func (b *Battery) HomeLoad(m protocol.Minute) protocol.Watts {
 	if b.section == nil {
 		return 0
+	}
+	if b.load != nil {
+		return b.load[b.section.Block(m)]
 	}
 	return protocol.Watts(b.household * float32(b.section.Other[b.section.Block(m)]))
 }

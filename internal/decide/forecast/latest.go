@@ -192,6 +192,7 @@ func (p *past) teachDevices(devices []device, now protocol.Minute) {
 			d.appliance.model().teach(d, l, l.power[i])
 		default:
 			d.learnUse(l, l.power[i])
+			d.learnCovered(l, l.power[i])
 		}
 	}
 	// A few hours do not take the place of weeks that are no longer kept.

@@ -198,19 +198,19 @@ func (m *Models) outlookOfParts(feeder string, now, later protocol.Instant) *Out
 	for i, t := range s.transformers {
 		view, climate, first := &o.Transformers[i], &climates[t.zone.index], len(heaters)
 		for _, slot := range t.slots {
-			d := &m.devices[slot]
-			if d.appliance != nil {
+			if d := &m.devices[slot]; d.appliance != nil {
 				view.Appliances = append(view.Appliances, d.describeAppliance(slot, o, now.Minute(), later.Minute()))
-				continue
+			} else if !d.plant.Kind.Supplies() {
+				heaters = append(heaters, d.heater(slot, t.zone, climate, later.Minute()))
+				d.assumeRunning(&heaters[len(heaters)-1], running)
 			}
-			if d.plant.Kind.Supplies() {
-				view.Batteries = append(view.Batteries, d.battery(slot, o, view, size))
-				continue
-			}
-			heaters = append(heaters, d.heater(slot, t.zone, climate, later.Minute()))
-			d.assumeRunning(&heaters[len(heaters)-1], running)
 		}
 		view.Heaters = heaters[first:len(heaters):len(heaters)]
+		for _, slot := range t.slots {
+			if d := &m.devices[slot]; d.plant.Kind.Supplies() {
+				view.Batteries = append(view.Batteries, d.battery(slot, o, view, size))
+			}
+		}
 	}
 	m.findUnproven(o, later.Minute())
 	if later == now && m.supposed == nil {

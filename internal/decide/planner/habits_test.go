@@ -72,3 +72,23 @@ func TestABatterysNightChargingWaitsForColdHomes(t *testing.T) {
 		t.Errorf("%d batteries of %d still have a cap as their own charging begins", held, batteries)
 	}
 }
+
+// A named discharge replaces the battery's own, so a forecast that is too low would make its home draw more than with no event.
+func TestABatteryThatWouldCoverItsHomeAnywayIsNamedNoDischarge(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStreet(t, 10, 2*roomy, 2, func(h *testHome) { h.ownUse = 5000 })
+	order := s.order(10, 60, 3000)
+	s.call(order)
+	var covering int
+	for home := range s.eachHome {
+		if b := home.battery; b.nameplate != nil && home.stored > 4 {
+			if covering++; b.plan != nil && b.plan.Discharge.At(order.Start+10) != protocol.Free {
+				t.Errorf("a battery with %.1f kWh is held to a supply of %d W", home.stored, b.plan.Discharge.At(order.Start+10))
+			}
+		}
+	}
+	if covering == 0 {
+		t.Error("no battery has the charge to cover its home")
+	}
+}

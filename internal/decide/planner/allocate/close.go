@@ -66,7 +66,7 @@ func (x *Section) award(s *Site, u *Unit, k int) float32 {
 func (x *Section) closeSupply(s *Site, u *Unit, k int) {
 	step, home := &x.Steps[k], &x.homes[u.Home]
 	load := u.Supply.HomeLoad[k] + home.draw
-	if u.deciding && u.enlisted && u.InScope.Has(k) {
+	if u.deciding && u.enlisted && u.InScope.Has(k) && !u.leftToItself(k) {
 		if u.forgone > 0 {
 			u.limit = max(0, u.Supplying(u.limit, load, step.Hours)-u.forgone)
 		}

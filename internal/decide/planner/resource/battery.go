@@ -27,7 +27,7 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 	rated, capacity := measure.KW(nameplate.Rated), measure.KWh(nameplate.Capacity)
 	turn := min(rated, capacity/refillHours)
 	supply := &Supply{
-		Most: rated, Exports: nameplate.MayExport, efficiency: max(0.5, float32(nameplate.RoundTripPct)/100),
+		Most: rated, covers: model.Covers, Exports: nameplate.MayExport, efficiency: max(0.5, float32(nameplate.RoundTripPct)/100),
 		HomeLoad: times.Series(), own: times.Series(),
 	}
 	if model.SupplyLimit > 0 {

@@ -9,6 +9,8 @@ type Supply struct {
 	// Most is the highest power that it gives. Unless it Exports, it gives no more than its home draws.
 	Most    float32
 	Exports bool
+	// covers means that its own programme supplies all that its home draws, whenever it supplies any.
+	covers bool
 	// efficiency is that of a round trip. All the loss falls on refilling.
 	efficiency float32
 	// HomeLoad is what its home draws apart from enrolled devices, and own what it supplies with no event, by step.
@@ -32,6 +34,9 @@ func (s *Store) OwnSupply(k int) float32 {
 	}
 	return s.Supply.own[k]
 }
+
+// Covering reports whether it would be supplying all of its home's load in step k with no event.
+func (s *Store) Covering(k int) bool { return s.OwnSupply(k) > 0 && s.Supply.covers }
 
 // OwnCharge returns what it would draw from the grid in step k with no event.
 func (s *Store) OwnCharge(k int) float32 {
