@@ -70,6 +70,13 @@ var searches = []struct {
 	{model: "budget", defines: "OWN_IS_FREE", violates: "booked"},
 	{model: "budget", defines: "NEVER_MOVES", violates: "share"},
 
+	{model: "lease"},
+	{model: "lease", defines: "NO_EPOCH", violates: "from"},
+	{model: "lease", defines: "NO_NUMBER", violates: "lastNumber"},
+	{model: "lease", defines: "BY_NAME", violates: "from"},
+	{model: "lease", defines: "KEEPS_LEASE", violates: "history"},
+	{model: "lease", defines: "COUNTS_ON", violates: "highest"},
+
 	{model: "pause"},
 	{model: "pause", defines: "NO_STAMP", violates: "confirmed"},
 	{model: "pause", defines: "NO_DROP", violates: "confirmed"},

@@ -96,9 +96,9 @@ type proposal struct {
 
 var errDropped = errors.New("the log did not take the command")
 
-// New takes over a shard in the given term.
-func New(state *shard.State, term uint64, now protocol.Instant, from Inheritance) *Owner {
-	o := &Owner{state: state, epoch: term, started: now, now: now}
+// New takes over a shard in the given epoch.
+func New(state *shard.State, epoch uint64, now protocol.Instant, from Inheritance) *Owner {
+	o := &Owner{state: state, epoch: epoch, proposed: state.Lease.Number, started: now, now: now}
 	o.sweptAt, o.models = now.Add(firstHearing-sweepEvery), forecast.New()
 	o.unlogged = max(0, now.Sub(state.Clock))
 	o.book, o.reportGap = settle.New(o.models, roll{o}), max(state.ReportGap, usualReportGap)
@@ -126,7 +126,7 @@ func New(state *shard.State, term uint64, now protocol.Instant, from Inheritance
 	return o
 }
 
-// Proposing reports whether any command is in flight. If none is, a new Owner can take this one's place within the term.
+// Proposing reports whether any command is in flight. If none is, a new Owner can take this one's place within the epoch.
 func (o *Owner) Proposing() bool { return len(o.proposals) > 0 }
 
 // Stats returns the owner's counters.
@@ -186,7 +186,7 @@ func (o *Owner) propose(change shard.Change, done func(*shard.Result)) *shard.Co
 // Applied takes the result of each command, straight after Apply.
 func (o *Owner) Applied(now protocol.Instant, result *shard.Result) {
 	o.now = now
-	if result.Err == nil {
+	if _, assigns := result.Command.Change.(*shard.Assign); result.Err == nil && !assigns {
 		o.follow(result)
 	}
 	if result.Command.Epoch != o.epoch {

@@ -12,7 +12,7 @@ import (
 
 // Refusals that are no fault of the request. The next owner, or a fresh plan, may succeed.
 var (
-	ErrFenced = errors.New("the command was proposed in another term")
+	ErrFenced = errors.New("the command was proposed in another epoch")
 	ErrStale  = errors.New("the shard changed after the booking was planned")
 )
 
@@ -20,7 +20,7 @@ var (
 type Command struct {
 	// Level is set by the host. It raises the shard's, if that is lower.
 	Level wire.Level `wire:"1"`
-	// Epoch is the term in which its owner took over. Number counts that owner's commands.
+	// Epoch is its owner's, and Number counts that owner's commands from one. A leader's own has its term, and no number.
 	Epoch  uint64 `wire:"2"`
 	Number uint64 `wire:"3"`
 	// At is the owner's time. No other clock ever reaches the state.
@@ -47,7 +47,7 @@ type Change interface {
 }
 
 // ChangesEnrolment reports whether an encoded command decides which homes and
-// devices the shard has, or what their passwords are. It skips the change itself.
+// devices the shard has, what their passwords are, or who owns it. It skips the change itself.
 func ChangesEnrolment(encoded []byte) bool {
 	var command Command
 	if wire.DecodeHeading(encoded, &command) != nil {
@@ -56,7 +56,7 @@ func ChangesEnrolment(encoded []byte) bool {
 	switch command.Change.(type) {
 	case *Update:
 		return !command.OrdersOnly
-	case *Enrol, *Unenrol, *Revoke, *Restore, *Overrule:
+	case *Enrol, *Unenrol, *Revoke, *Restore, *Overrule, *Assign:
 		return true
 	}
 	return false
@@ -111,15 +111,14 @@ func (s *State) Apply(command *Command, term, index uint64) *Result {
 			a.adoptRecalls(slot)
 		}
 	}
-	switch {
-	case command.Epoch != term:
-		a.result.Err = ErrFenced
+	switch a.result.Err = s.fence(command, term); {
+	case a.result.Err != nil:
 	case command.Change == nil:
 		a.result.Err = errors.New("the command is empty")
 	default:
 		a.result.Err = command.Change.apply(&a)
 	}
-	if a.result.Err == nil {
+	if _, assigns := command.Change.(*Assign); a.result.Err == nil && !assigns {
 		s.Clock = command.At
 	}
 	if (a.rerated || !s.RatedAlike) && s.Level.Has(wire.Format6) {

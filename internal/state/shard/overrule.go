@@ -37,6 +37,7 @@ func (o *Overrule) apply(a *applier) error {
 		return nil
 	}
 	a.Overruled, a.DoubtUndated = o.Generation, true
+	a.Lease.Holder = Holder{} // it may know of commands that were lost
 	if !o.Forced {
 		a.UnbarredFrom = 0
 	} else if a.UnbarredFrom == 0 {

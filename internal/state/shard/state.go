@@ -52,7 +52,9 @@ type State struct {
 	RatedAlike bool `wire:"1206,since6"`
 	// Lessons are in the order of the log.
 	Lessons []Lesson `wire:"1205,since6"`
-	// Clock is the time of the last command.
+	// Lease is zero below level 7.
+	Lease Lease `wire:"3500,since7"`
+	// Clock is the time of the last command but an Assign.
 	Clock protocol.Instant `wire:"4"`
 	// SettingsVersion is that of the freeze, the retention and the past overrides.
 	SettingsVersion Version       `wire:"5"`

@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(Absence),
 		new(Action),
 		new(ActionLog),
+		new(Assign),
 		new(Astray),
 		new(Book),
 		new(Command),
@@ -38,11 +39,13 @@ func WireMessages() []wire.Message {
 		new(FreeHome),
 		new(Freeze),
 		new(Handover),
+		new(Holder),
 		new(Home),
 		new(HomeUpdate),
 		new(Join),
 		new(Learn),
 		new(Learned),
+		new(Lease),
 		new(Lesson),
 		new(Limit),
 		new(MeterMinute),
@@ -212,6 +215,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Assign:
+		w.Needs(7, "Assign", func() {
+			at := w.Begin(3500)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -324,6 +333,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1380:
 			m := new(FileWear)
+			*v = m
+			r.Member(m)
+		case 3500:
+			m := new(Assign)
 			*v = m
 			r.Member(m)
 		default:
@@ -471,6 +484,40 @@ func (m *ActionLog) ReadWire(r *wire.Reader) {
 func (m *ActionLog) ClearWire() {
 	wire.Zero(&m.Last)
 	wire.Zero(&m.Refused)
+}
+
+// WriteWire is for package wire.
+func (m *Assign) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Holder.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.After != 0 {
+		w.Uint(2, uint64(m.After))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Assign) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Holder.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.After)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Assign) ClearWire() {
+	m.Holder.ClearWire()
+	wire.Zero(&m.After)
 }
 
 // WriteWire is for package wire.
@@ -1981,6 +2028,42 @@ func (m *Handover) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Holder) WriteWire(w *wire.Writer) {
+	if m.Server != 0 {
+		w.Uint(1, uint64(m.Server))
+	}
+	if m.Worker != "" {
+		w.String(2, string(m.Worker))
+	}
+	if m.Run != 0 {
+		w.Uint(3, uint64(m.Run))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Holder) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Server)
+		case 2:
+			wire.ReadString(r, &m.Worker)
+		case 3:
+			wire.ReadUint(r, &m.Run)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Holder) ClearWire() {
+	wire.Zero(&m.Server)
+	wire.Zero(&m.Worker)
+	wire.Zero(&m.Run)
+}
+
+// WriteWire is for package wire.
 func (m *Home) WriteWire(w *wire.Writer) {
 	{
 		at := w.Enter(1)
@@ -2334,6 +2417,52 @@ func (m *Learned) ClearWire() {
 	wire.Zero(&m.Device)
 	wire.Zero(&m.Model)
 	wire.Zero(&m.Unbooked)
+}
+
+// WriteWire is for package wire.
+func (m *Lease) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Holder.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Epoch != 0 {
+		w.Uint(2, uint64(m.Epoch))
+	}
+	if m.Number != 0 {
+		w.Uint(3, uint64(m.Number))
+	}
+	if m.Applied != 0 {
+		w.Uint(4, uint64(m.Applied))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Lease) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Holder.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Epoch)
+		case 3:
+			wire.ReadUint(r, &m.Number)
+		case 4:
+			wire.ReadUint(r, &m.Applied)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Lease) ClearWire() {
+	m.Holder.ClearWire()
+	wire.Zero(&m.Epoch)
+	wire.Zero(&m.Number)
+	wire.Zero(&m.Applied)
 }
 
 // WriteWire is for package wire.
@@ -4634,6 +4763,13 @@ func (m *State) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3500)
+			m.Lease.WriteWire(w)
+			w.Leave(3500, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4780,6 +4916,10 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3500:
+			end := r.Enter()
+			m.Lease.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4820,6 +4960,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.RatedAlike)
 	wire.Zero(&m.Budgets)
 	wire.Zero(&m.Releases)
+	m.Lease.ClearWire()
 }
 
 // FinishWire is for package wire.
