@@ -137,7 +137,7 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 		n.log.Info("handing over before stopping")
 		patient, cancel := context.WithTimeout(context.WithoutCancel(ctx), handOverPatience)
 		defer cancel()
-		if err := b.Server.Node.Resign(patient); err != nil {
+		if err := b.Server.Resign(patient); err != nil {
 			n.log.Warn("stopping without having handed everything over", "error", err)
 		}
 	}

@@ -80,12 +80,12 @@ func without(claims []*claim, c *claim) []*claim {
 // runErrands has a new owner's errands run until it is retired. The caller holds mu.
 func (g *Shard) runErrands() {
 	h, of := g.host, g.owner
+	ctx, cancel := context.WithCancel(context.Background())
+	g.owning, g.endErrands = ctx, cancel
 	if h.with.ShardErrand != nil {
 		of.SetAside(func(e *owner.Errand) { h.with.ShardErrand(g.id, e) })
 		return
 	}
-	ctx, cancel := context.WithCancel(context.Background())
-	g.endErrands = cancel
 	of.SetAside(func(e *owner.Errand) {
 		c := h.processors.claim(g.id, e.Rank, e.Homes())
 		h.Go(func() {

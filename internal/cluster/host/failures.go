@@ -30,9 +30,8 @@ func (g *Shard) survive() {
 func (g *Shard) fail(cause any, stack []byte) {
 	g.host.log.Error("a shard's owner has failed, and is started afresh; please report this", "shard", g.id, "cause", cause, "stack", string(stack))
 	g.failedAt.Store(int64(g.host.Elapsed()))
-	g.failed = true
-	g.host.with.Link.Disown(g.id)
-	g.retire()
+	g.failed = g.term != 0
+	g.dismiss()
 	for len(g.turn) > 0 {
 		g.nextInput()(nil, g.now())
 	}

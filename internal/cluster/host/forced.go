@@ -38,9 +38,13 @@ func (g *controlGroup) forcing(term uint64) *control.Command {
 
 // unsettled reports whether the shard must commit something before it may have an owner. The caller holds mu.
 func (g *Shard) unsettled() bool {
+	return g.failed || g.needsRaising() || g.awaitsOverrule() || g.owner == nil && (g.mayDateDoubt() || g.state.Forgotten() != nil)
+}
+
+// awaitsOverrule reports whether the cluster has gone back in its history since the shard last did. The caller holds mu.
+func (g *Shard) awaitsOverrule() bool {
 	c := g.host.control
-	return g.failed || g.needsRaising() || core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load() ||
-		g.owner == nil && (g.mayDateDoubt() || g.state.Forgotten() != nil)
+	return core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load()
 }
 
 // mayDateDoubt reports whether a DateDoubt is due. An owner stays on meanwhile, with what devices have told it, but grants nothing.
@@ -72,6 +76,7 @@ func (g *Shard) settle() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.settling, g.failed = false, g.failed && !mended
+		signal(h.leasing)
 		signal(g.wake)
 	})
 }

@@ -44,6 +44,12 @@ type call struct {
 	// Token is the hash of one to judge.
 	Token []byte      `wire:"420"`
 	Loan  *owner.Loan `wire:"1020,since5"`
+	// Passed goes with a Request that the shard's leader has passed on to the holder of its lease.
+	Passed bool `wire:"3500,since7"`
+	// The rest are for a shard's leader. Release gives back the lease of an epoch, and Take asks it to hold the lease itself.
+	Proposals *proposals `wire:"3501,since7"`
+	Release   uint64     `wire:"3502,since7"`
+	Take      bool       `wire:"3503,since7"`
 }
 
 // answer is the reply to a call.
@@ -239,10 +245,14 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		g.loans.take(c.Loan)
 	case !h.Ready():
 		err = errNotReady
-	case c.Sent != nil:
-		a.Reply, err = g.feed(ctx, *c.Request, *c.Sent)
 	case c.Request != nil:
-		a.Reply, err = g.request(ctx, *c.Request)
+		a.Reply, err = g.route(ctx, c)
+	case c.Proposals != nil:
+		err = g.accept(ctx, c.Proposals)
+	case c.Release != 0:
+		g.noteRelease(c.Release)
+	case c.Take:
+		err = g.take(ctx)
 	}
 	return a, err
 }

@@ -58,7 +58,7 @@ type Replica interface {
 
 // Link is the way to devices. Each method is described on relay.Hub.
 type Link interface {
-	Own(shard grid.Shard, term uint64)
+	Own(shard grid.Shard, epoch uint64)
 	Disown(grid.Shard)
 	Send(grid.Route, *protocol.Downlink)
 	Flush()
@@ -87,6 +87,10 @@ type Surroundings struct {
 	// Boot and Began are as in a control.Timer.
 	Boot  uint64
 	Began time.Duration
+	// Incarnation, drawn at random at each start, names this run in leases. Without one there are none, and leaders own their shards.
+	// HandOver goes with it, and is described on replica.Node.
+	Incarnation uint64
+	HandOver    func(replica.GroupID, replica.ServerID)
 	// FoundLevel is the format level of a new cluster, if that is not the latest.
 	FoundLevel wire.Level
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
@@ -139,6 +143,9 @@ type Host struct {
 	previews   slots
 	processors processors
 
+	// leasing asks for a look at the leases.
+	leasing chan struct{}
+
 	// opened is closed once Node is set, and synced once the control state has first caught up.
 	opened, synced chan struct{}
 }
@@ -146,6 +153,7 @@ type Host struct {
 // New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
+	h.leasing = make(chan struct{}, 1)
 	h.takeovers.places, h.viewers.places = with.Takeovers, with.Viewers
 	h.levels = make([]atomic.Uint32, 1+with.Shards)
 	h.control, h.previews, h.processors.count = newControlGroup(h), newSlots(previewsAtOnce), with.Processors
@@ -187,6 +195,9 @@ func (h *Host) Run(ctx context.Context) {
 	}
 	if h.with.Keeper != nil {
 		work = append(work, h.keepTime)
+	}
+	if h.with.Incarnation != 0 {
+		work = append(work, h.keepLeases)
 	}
 	sched.Each(h, len(work), func(i int) { work[i](ctx) })
 }

@@ -34,6 +34,9 @@ func (h *Host) setLevel(group replica.GroupID, command wire.Message) {
 	case *control.Command:
 		c.Level = max(c.Level, h.levelOf(group))
 	case *shard.Command:
+		if c.Level != 0 {
+			return // it is being offered again, and may be being encoded
+		}
 		c.Level = max(h.levelOf(group), wire.OldestRunning)
 		if update, ok := c.Change.(*shard.Update); ok {
 			c.Level = max(c.Level, update.Level)

@@ -89,7 +89,7 @@ func (g *Shard) meter(readings []grid.MeterReading) input {
 }
 
 func (g *Shard) send(queue chan<- input, work input) error {
-	if g.host.Node.Leader(replica.GroupID(g.id)) != g.host.Node.ID() {
+	if _, epoch := g.Lease(); epoch == 0 && g.host.Node.Leader(replica.GroupID(g.id)) != g.host.Node.ID() {
 		return errNotOwner
 	}
 	if !post(queue, work) {

@@ -62,6 +62,7 @@ func Open(config Config) (*Server, error) {
 		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
 		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(), Boot: boot, Began: up - sched.Machine{}.Elapsed(),
 		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(sched.Cores), SurvivePanics: true,
+		Incarnation: rand.Uint64() | 1, HandOver: func(group replica.GroupID, to replica.ServerID) { s.Node.HandOver(group, to) },
 		Takeovers: max(sched.Cores/4, 2), Viewers: max(sched.Cores/2, 1),
 	})
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
@@ -88,13 +89,21 @@ func Open(config Config) (*Server, error) {
 	return s, nil
 }
 
-// Close stops the server. It hands nothing over: call Node.Resign first for that.
+// Close stops the server. It hands nothing over: call Resign first for that.
 func (s *Server) Close() error {
 	s.Hub.Close()
 	s.stop()
 	err := s.Node.Close()
 	s.running.Wait()
 	return err
+}
+
+// Resign hands this server's groups and leases to the others, ahead of a planned stop.
+func (s *Server) Resign(ctx context.Context) error {
+	if err := s.Node.Resign(ctx); err != nil {
+		return err
+	}
+	return s.AwaitRelief(ctx, s.Node.ID())
 }
 
 // tellReadiness lets gateways know whether this server is any use to them.

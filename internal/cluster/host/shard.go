@@ -1,7 +1,7 @@
 package host
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"hash/fnv"
 	"sync"
@@ -17,7 +17,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Shard is one shard as a replica.StateMachine, and its owner while this server leads.
+// Shard is one shard as a replica.StateMachine, and its owner while this node holds the lease.
 //
 // The replica calls it on a goroutine of the group's own, so a long turn delays
 // only this shard's entries, and never an election or a heartbeat. A second
@@ -34,7 +34,18 @@ type Shard struct {
 
 	mu    sync.Mutex
 	term  uint64       // zero unless this server leads
-	owner *owner.Owner // nil until the term's first turn
+	owner *owner.Owner // nil until the lease's first turn
+	// epoch is the owner's, and owning ends with it. spent is that of the last lease which this node has given up.
+	epoch, spent uint64
+	owning       context.Context
+	// outbox has the owner's proposals, in order, and forwarding means that a task is sending them to the leader.
+	outbox     []*outgoing
+	forwarding bool
+	tenure     atomic.Pointer[tenure]
+	// confirmed is the timer's reading at the last sign of a leader, and released the last epoch that a holder has given back.
+	confirmed atomic.Int64
+	released  atomic.Uint64
+	tending   atomic.Bool
 	// settling means that an entry is on its way which must precede any owner.
 	settling bool
 	// failed lasts from an owner's panic until all that it proposed is applied. failedAt is the timer's reading at the last one.
@@ -74,12 +85,14 @@ func newShard(h *Host, id grid.Shard) *Shard {
 	}
 	state := shard.New()
 	state.Level = firstLevel
-	return &Shard{
+	g := &Shard{
 		host: h, id: id, clock: clock, state: state, open: map[uint64]*openRequest{}, endErrands: func() {},
 		urgent: backlog{limit: urgentBytes}, telemetry: backlog{limit: telemetryBytes},
 		inputs: make(chan input, inputDepth), optional: optional{queue: make(chan input, inputDepth)}, brief: optional{queue: make(chan input, inputDepth)},
 		wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1),
 	}
+	g.tenure.Store(new(tenure))
+	return g
 }
 
 // Apply implements replica.StateMachine.
@@ -109,7 +122,7 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 	if observe := g.host.with.ShardApplied; observe != nil {
 		observe(g.id, g.state, result)
 	}
-	if g.owner != nil {
+	if g.checkLease(); g.owner != nil {
 		g.applied(result)
 	}
 	return result
@@ -120,6 +133,7 @@ func (g *Shard) applied(result *shard.Result) {
 	for _, slot := range result.Disconnect {
 		g.host.with.Link.Kick(grid.Route{Shard: g.id, Slot: slot})
 	}
+	g.concluded(result.Command)
 	g.owner.Applied(g.now(), result)
 	g.flush()
 	signal(g.wake)
@@ -136,9 +150,13 @@ func (g *Shard) Restore(pieces replica.Pieces) error {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if g.owner != nil {
+		g.dismiss() // it has missed entries
+	}
 	g.stateMu.Lock()
 	defer g.stateMu.Unlock()
 	g.state = state
+	g.noteTenure()
 	g.host.noteLevel(replica.GroupID(g.id), state.Level)
 	g.noteUndated()
 	return nil
@@ -160,6 +178,7 @@ func (g *Shard) Lead(term uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.term = term
+	g.noteTenure()
 	signal(g.wake)
 }
 
@@ -168,15 +187,15 @@ func (g *Shard) Follow() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.term, g.readUntil = 0, 0
-	g.host.with.Link.Disown(g.id)
-	g.retire()
+	g.confirmed.Store(int64(g.host.Elapsed()))
+	g.checkLease()
 	signal(g.wake) // it may be waiting to take over
 }
 
 // retire drops the owner, if there is one.
 func (g *Shard) retire() {
 	g.endErrands()
-	g.retired, g.owner = g.stats(), nil
+	g.retired, g.owner, g.outbox = g.stats(), nil, nil
 	for _, open := range g.open {
 		open.answer(owner.Reply{Err: errNotOwner})
 	}
@@ -223,12 +242,10 @@ func markOf(device *shard.Device) uint64 {
 func (g *Shard) flush() {
 	effects := g.owner.Take()
 	for _, command := range effects.Proposals {
-		g.host.submit(replica.GroupID(g.id), g.term, command, func(refusal any, err error) {
-			if refusal != nil || err != nil && !errors.Is(err, replica.ErrUnknownOutcome) {
-				g.dropped(command)
-			}
-		})
+		g.host.setLevel(replica.GroupID(g.id), command)
+		g.outbox = append(g.outbox, &outgoing{command: command})
 	}
+	g.offer()
 	for i := range effects.Downlinks {
 		d := &effects.Downlinks[i]
 		g.host.with.Link.Send(grid.Route{Shard: g.id, Slot: d.Slot}, &d.Downlink)
@@ -242,14 +259,5 @@ func (g *Shard) flush() {
 	for _, reply := range effects.Replies {
 		g.open[reply.ID].answer(reply)
 		delete(g.open, reply.ID)
-	}
-}
-
-func (g *Shard) dropped(command *shard.Command) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	defer g.survive()
-	if g.owner != nil {
-		g.owner.Dropped(g.now(), command)
 	}
 }

@@ -79,7 +79,7 @@ func (g *Shard) admittedTurn(onBeat bool) (owned, worked bool) {
 func (g *Shard) takeoverDue() (due, pressing bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.owner != nil || g.term == 0 {
+	if g.owner != nil || g.entitlement() == 0 {
 		return false, false
 	}
 	now := g.clock.Now().Minute()

@@ -75,20 +75,19 @@ func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	defer g.survive()
-	if g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
+	if g.checkLease(); g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
 		g.retire() // what it holds is dated by the time before the leap
 	}
 	if g.term != 0 && g.unsettled() {
 		if g.owner != nil {
-			g.host.with.Link.Disown(g.id)
-			g.retire()
+			g.dismiss()
 		}
 		g.settle()
-	} else if g.owner == nil && g.term != 0 {
+	} else if g.owner == nil && g.entitlement() != 0 {
 		g.takeOver()
 	}
 	if g.owner != nil {
-		if g.mayDateDoubt() {
+		if g.term != 0 && g.mayDateDoubt() {
 			g.settle()
 		}
 		trusted, unproven := g.clock.Trusted() && !g.state.DoubtUndated, g.host.Unproven()
@@ -120,11 +119,12 @@ func (g *Shard) takeOver() {
 	g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
 	began := g.host.Elapsed()
 	if from, ready := g.inherit(); ready {
-		g.owner = owner.New(g.state, g.term, g.now(), from)
+		g.epoch = g.entitlement()
+		g.owner = owner.New(g.state, g.epoch, g.now(), from)
 		g.runErrands()
 		g.owner.SetTimers(ownersTimers{g.host})
-		g.host.with.Link.Own(g.id, g.term)
-		g.host.log.Info("took over a shard", "shard", g.id, "epoch", g.term, "format", g.state.Level, "took", g.host.Elapsed()-began)
+		g.host.with.Link.Own(g.id, g.epoch)
+		g.host.log.Info("took over a shard", "shard", g.id, "epoch", g.epoch, "format", g.state.Level, "took", g.host.Elapsed()-began)
 	}
 }
 

@@ -15,6 +15,7 @@ func WireMessages() []wire.Message {
 		new(agedTimer),
 		new(answer),
 		new(call),
+		new(proposals),
 		new(sending),
 		new(tokenVerdict),
 	}
@@ -438,6 +439,28 @@ func (m *call) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(7) {
+		if m.Passed {
+			w.Bool(3500, bool(m.Passed))
+		}
+	}
+	if w.Has(7) {
+		if m.Proposals != nil {
+			at := w.Begin(3501)
+			m.Proposals.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		if m.Release != 0 {
+			w.Uint(3502, uint64(m.Release))
+		}
+	}
+	if w.Has(7) {
+		if m.Take {
+			w.Bool(3503, bool(m.Take))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -478,6 +501,17 @@ func (m *call) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Loan.ReadWire(r)
 			r.Leave(end)
+		case 3500:
+			wire.ReadBool(r, &m.Passed)
+		case 3501:
+			wire.New(&m.Proposals)
+			end := r.Enter()
+			m.Proposals.ReadWire(r)
+			r.Leave(end)
+		case 3502:
+			wire.ReadUint(r, &m.Release)
+		case 3503:
+			wire.ReadBool(r, &m.Take)
 		default:
 			r.Skip()
 		}
@@ -497,6 +531,54 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Sent)
 	wire.Zero(&m.Token)
 	wire.Zero(&m.Loan)
+	wire.Zero(&m.Passed)
+	wire.Zero(&m.Proposals)
+	wire.Zero(&m.Release)
+	wire.Zero(&m.Take)
+}
+
+// WriteWire is for package wire.
+func (m *proposals) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Holder.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Epoch != 0 {
+		w.Uint(2, uint64(m.Epoch))
+	}
+	if len(m.Entries) > 0 {
+		for i := range m.Entries {
+			w.Bytes(3, m.Entries[i])
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *proposals) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Holder.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Epoch)
+		case 3:
+			next := wire.Next(r, &m.Entries)
+			wire.ReadBytes(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *proposals) ClearWire() {
+	m.Holder.ClearWire()
+	wire.Zero(&m.Epoch)
+	wire.Zero(&m.Entries)
 }
 
 // WriteWire is for package wire.

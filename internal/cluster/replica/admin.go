@@ -178,6 +178,11 @@ func (n *Node) Transfer(ctx context.Context, group GroupID, to ServerID) error {
 	}
 }
 
+// HandOver begins to hand a group to another server, if this one leads it and the other is fit. It does not wait.
+func (n *Node) HandOver(group GroupID, to ServerID) {
+	_ = n.post(func(c *core.Core) { _ = c.Transfer(group, to) }) // Status shows what came of it
+}
+
 func (n *Node) serveTransfer(ctx context.Context, t *transfer) (wire.Message, error) {
 	if int(t.Group) >= len(n.config.Machines) {
 		return nil, fmt.Errorf("there is no group %d", t.Group)

@@ -15,6 +15,8 @@ type Status struct {
 	Cluster uint64
 	// Ready means that the start-up gate is open in every group.
 	Ready bool
+	// Overloaded is described on core.Status.
+	Overloaded bool
 	// Waiting names the servers that the gate needs to hear from if there is no leader.
 	Waiting          []string
 	Members          []MemberStatus
@@ -81,7 +83,7 @@ func (n *Node) Changed() <-chan struct{} { return n.picture.Load().changed }
 func (n *Node) Status() Status {
 	p := n.picture.Load()
 	status := Status{Self: p.Self, Cluster: n.cluster.Load(), Ready: p.Ready, Waiting: p.Waiting, Groups: p.Groups, Hearing: p.Hearing, Detours: p.Detours, DiskFree: n.diskFree.Load()}
-	status.Strayed, status.Disputed = p.Strayed, p.Disputed
+	status.Strayed, status.Disputed, status.Overloaded = p.Strayed, p.Disputed, p.Overloaded
 	for _, m := range p.Members {
 		if m.ID != p.Self {
 			n.transport.Watch(m.Address)

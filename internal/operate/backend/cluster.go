@@ -51,7 +51,16 @@ func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) 
 	if !drain {
 		what = "resume server " + name
 	}
-	return b.administer(ctx, by, what, func() error { return b.Server.Node.Drain(ctx, name, drain) }, control.DrainSubject(name))
+	return b.administer(ctx, by, what, func() error {
+		if err := b.Server.Node.Drain(ctx, name, drain); err != nil || !drain {
+			return err
+		}
+		m, err := member(b.Host.Node.Status(), name)
+		if err != nil {
+			return err
+		}
+		return b.Host.AwaitRelief(ctx, m.ID)
+	}, control.DrainSubject(name))
 }
 
 // MoveShards implements api.Cluster.
@@ -83,7 +92,10 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 			if err != nil {
 				return err
 			}
-			return b.Server.Node.Transfer(ctx, replica.GroupID(id), to)
+			if err := b.Server.Node.Transfer(ctx, replica.GroupID(id), to); err != nil {
+				return err
+			}
+			return b.Host.MoveLease(ctx, id)
 		})...)
 	}, subjects...)
 }

@@ -7,8 +7,10 @@ import (
 	"strings"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
 )
@@ -167,8 +169,8 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		for i := range cluster.Shards {
 			shard := &cluster.Shards[i]
-			shard.Epoch = status.Groups[shard.ID].Term
-			if status.Groups[shard.ID].Leader == m.ID {
+			var holder replica.ServerID
+			if holder, shard.Epoch = b.holderOf(status, grid.Shard(shard.ID)); holder == m.ID {
 				shard.Owner = m.Name
 				row.Shards++
 				row.Transformers += shard.Transformers
@@ -177,6 +179,21 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		cluster.Members = append(cluster.Members, row)
 	}
 	return cluster, nil
+}
+
+// holderOf returns the server that owns a shard, or zero if none is known to, and the shard's epoch.
+func (b *Backend) holderOf(status replica.Status, id grid.Shard) (_ replica.ServerID, epoch uint64) {
+	holder, epoch := b.Host.Shard(id).Lease()
+	group := status.Groups[id]
+	switch {
+	case epoch == 0 && b.Host.Level().Has(wire.Format7) && !b.Host.Ready(): // it may have yet to apply the lease
+		return 0, group.Term
+	case epoch == 0:
+		return group.Leader, group.Term
+	case group.Leader == 0 || !slices.ContainsFunc(status.Members, func(m replica.MemberStatus) bool { return m.ID == holder.Server && m.Reachable }):
+		return 0, epoch
+	}
+	return holder.Server, epoch
 }
 
 func (b *Backend) serverAlarms() (alarms []schema.Alarm) {

@@ -34,6 +34,9 @@ type election struct {
 	votes   []heldVote
 	// petition is the latest pre-vote that Raft has ignored because of a leader that has not spoken since.
 	petition *pb.Message
+	// invitedBy is the last leader that told this server to stand, and invitedTo the term that it meant.
+	invitedBy ServerID
+	invitedTo uint64
 }
 
 type heldVote struct {
@@ -195,4 +198,11 @@ func (g *group) receiveCheck(from *peer, check VoteCheck) {
 	for _, vote := range votes {
 		g.step(vote.message)
 	}
+}
+
+func (g *group) handedBy() ServerID {
+	if g.election.invitedTo != g.term {
+		return 0
+	}
+	return g.election.invitedBy
 }

@@ -139,6 +139,10 @@ func (g *group) receive(from *peer, m *pb.Message) {
 		if g.core.hung(g.core.self.ID) {
 			return // each answer would wait for the disk, in memory
 		}
+	case pb.MsgTimeoutNow:
+		if m.GetTerm() == g.term {
+			g.election.invitedBy, g.election.invitedTo = from.id, g.term+1
+		}
 	case pb.MsgReadIndex:
 		if !g.established() {
 			return

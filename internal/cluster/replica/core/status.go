@@ -15,7 +15,9 @@ type Status struct {
 	Strayed, Disputed []GroupID
 	// Established means that the cluster has held an election, so it is too late to found it.
 	Established bool
-	Members     []MemberStatus
+	// Overloaded means that most servers are slow, or lately were.
+	Overloaded bool
+	Members    []MemberStatus
 	// Groups are the host's. RosterLeader leads the one more that holds Members.
 	Groups       []GroupStatus
 	RosterLeader ServerID
@@ -37,6 +39,8 @@ type MemberStatus struct {
 	Member
 	// Heard means that it is running, and Reachable that it also hears this server.
 	Heard, Reachable bool
+	// Connected means that its connection has not broken, as a killed server's does. It may still be silent.
+	Connected bool
 	// Ready means reachable, through its gate, and not Hung, which is a disk that has stopped answering.
 	Ready, Hung bool
 	// Stalling means that it keeps standing still, and Behind that it lacks entries which were committed seconds ago.
@@ -60,6 +64,8 @@ type GroupStatus struct {
 	Leader                ServerID
 	Term, Commit, Applied uint64
 	Voters                []ServerID
+	// HandedBy is the leader that handed the group to this server for this term, or zero.
+	HandedBy ServerID
 }
 
 func (s *Status) noteHearing(id ServerID, all, indirect []ServerID) {
@@ -73,6 +79,7 @@ func (s *Status) noteHearing(id ServerID, all, indirect []ServerID) {
 func (c *Core) Status() Status {
 	roster := c.rosterGroup()
 	status := Status{Self: c.self.ID, Ready: c.open(), RosterLeader: roster.leader, Hearing: Hearing{}, Detours: Hearing{}}
+	status.Overloaded = c.now < c.overloadedUntil
 	awaited := c.awaited()
 	for _, p := range c.peers {
 		if status.Ready && c.hears(p.id) {
@@ -86,7 +93,7 @@ func (c *Core) Status() Status {
 		terms += g.term
 		if g != roster {
 			status.Groups = append(status.Groups, GroupStatus{
-				Leader: g.leader, Term: g.term, Commit: g.commit, Applied: g.applied, Voters: g.configuration.Voters,
+				Leader: g.leader, Term: g.term, Commit: g.commit, Applied: g.applied, Voters: g.configuration.Voters, HandedBy: g.handedBy(),
 			})
 		}
 	}
@@ -102,6 +109,7 @@ func (c *Core) Status() Status {
 		status.Members = append(status.Members, MemberStatus{
 			Member: m, Heard: c.hears(m.ID), Reachable: c.reachable(m.ID), Ready: c.ready(m.ID), Fit: c.fit(m.ID), Via: c.via(m.ID), Hung: c.hung(m.ID),
 			Stalling: c.stalling(m.ID), Behind: c.behind(m.ID), SlowDisk: c.slowDisk(m.ID), Congested: c.congested(m.ID),
+			Connected: m.ID == c.self.ID || c.peer(m.ID).connected,
 		})
 		if slices.Contains(awaited, m.ID) {
 			status.Waiting = append(status.Waiting, m.Name)

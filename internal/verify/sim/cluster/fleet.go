@@ -42,6 +42,7 @@ type fleet struct {
 	judge   *judge.Judge
 	gateway gateway
 	office  office
+	tenures [shardCount + 1]tenures
 	// watch is nil unless the office tries every action. outages is nil in a storm of faults.
 	watch   *inForce
 	outages *outages

@@ -76,7 +76,8 @@ func (g *gateway) Meters(_ protocol.Instant, readings []grid.MeterReading) {
 // link is one server's host.Link.
 type link struct{ *server }
 
-func (l link) Own(number grid.Shard, _ uint64) {
+func (l link) Own(number grid.Shard, epoch uint64) {
+	l.fleet.tenures[number].claimed(l.server, number, epoch)
 	claims := &l.fleet.gateway.claims[number]
 	*claims = append(*claims, l.server)
 }
@@ -111,10 +112,11 @@ func (l link) Send(to grid.Route, downlink *protocol.Downlink) {
 }
 
 // applied tells the judge the committed headroom, at the moment that any server first learns of it.
-func (l link) applied(number grid.Shard, _ *shard.State, result *shard.Result) {
+func (l link) applied(number grid.Shard, state *shard.State, result *shard.Result) {
 	if !l.watched[number].first {
 		return
 	}
+	l.fleet.tenures[number].applied(l.simulation, number, state, result)
 	operator.EachEvidence(&result.Record, func(evidence judge.Entry) {
 		if evidence.Kind == judge.Headroom {
 			evidence.At = l.fleet.trueTime()

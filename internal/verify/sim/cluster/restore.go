@@ -143,6 +143,7 @@ func (d *disasters) restore(b *backup) {
 	if d.late {
 		how.At = how.At.Add(pick(d.simulation, 0, 0, 5*time.Hour))
 	}
+	d.wentBack(how.At.After(d.clock().Time()))
 	if d.late && !f.stopped { // or the delay would count as a failure to recover
 		downFor = d.between(0, 2*protocol.Hour/speedUp)
 	}

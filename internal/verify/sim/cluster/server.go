@@ -51,6 +51,7 @@ func newServer(f *fleet, p *process, amendments ...func(*server, *host.Surroundi
 	with := host.Surroundings{
 		Shards: shardCount, Scheduler: &s.tasks, Clock: s, Pace: clock.Clock{Speed: speedUp}, Link: link{s}, Log: log,
 		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, FoundLevel: f.foundLevel, ShardApplied: link{s}.applied,
+		Incarnation: p.incarnation | 1, HandOver: func(group core.GroupID, to core.ServerID) { _ = p.core.Transfer(group, to) },
 	}
 	for _, amend := range amendments {
 		amend(s, &with)
@@ -75,7 +76,7 @@ func (s *server) work() {
 // publish renews the status.
 func (s *server) publish(changed bool) {
 	now := s.core.Status()
-	status := replica.Status{Self: now.Self, Ready: now.Ready, Waiting: now.Waiting, Groups: now.Groups, Hearing: now.Hearing}
+	status := replica.Status{Self: now.Self, Ready: now.Ready, Waiting: now.Waiting, Groups: now.Groups, Hearing: now.Hearing, Overloaded: now.Overloaded}
 	for _, m := range now.Members {
 		status.Members = append(status.Members, replica.MemberStatus{MemberStatus: m})
 	}
