@@ -2,7 +2,6 @@ package settle
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -80,6 +79,9 @@ func (r *row) unmeasured() bool { return r.figures != forecast.Measured || r.fro
 // lacksFigures reports whether a row would be better for a house meter.
 func (r *row) lacksFigures() bool { return r.unmeasured() || r.estimated }
 
+// free returns the share of the cut for which no plan capped the device.
+func (r *row) free() float32 { return 1 - float32(r.capped)/float32(max(r.watched, 1)) }
+
 func (r *row) void() bool { return r.defied || r.distrusted || r.unproven }
 
 // class is devices that are alike in kind, and in what the event did to them.
@@ -87,20 +89,10 @@ type class struct {
 	kind grid.Kind
 	// shared says that another event had a part in their figures.
 	gave, chose, shared bool
-	// depth is the quarters of the cut for which plans capped them, or anyDepth.
-	depth int
 }
-
-const anyDepth = -1
 
 func classOf(e *entry, r *row) class {
-	return class{e.kind, r.gave && !r.freed, r.overrode || r.raised, r.elsewhere != 0, int(math.Round(4 * float64(r.capped) / float64(max(r.watched, 1))))}
-}
-
-func (c class) andWider() [2]class {
-	wider := c
-	wider.depth = anyDepth
-	return [2]class{c, wider}
+	return class{e.kind, r.gave && !r.freed, r.overrode || r.raised, r.elsewhere != 0}
 }
 
 // fewestInClass is how many measured devices it takes to stand for another.
@@ -110,6 +102,8 @@ const fewestInClass = 5
 type classSum struct {
 	devices                                     int
 	rated, baseline, actual, elsewhere, rebound float32
+	// free is their ratings, each times the share of the cut for which no plan capped it.
+	free float32
 	// drew has the watt-hours of each quarter hour of the weighing, and the ratings of those that have one.
 	drew, drewRated []float32
 }
@@ -203,7 +197,7 @@ func (w *weighing) stayed(e *entry) bool {
 	return e.from <= a.Start.Start() && (e.left == 0 || e.left >= a.End.Start()) && e.retired == 0 && len(e.out) == 0
 }
 
-// sumOf returns a class's sum, or that of all depths if it is too small, or nil. It goes by what has been booked, so that every question gets the same.
+// sumOf returns a class's sum, or nil if it is too small. It goes by what has been booked, so that every question gets the same.
 func (w *weighing) sumOf(c class) *classSum {
 	if w.classes == nil {
 		w.classes = map[class]*classSum{}
@@ -213,25 +207,22 @@ func (w *weighing) sumOf(c class) *classSum {
 			if !w.measured(e, r) || w.row(e, r.event).unmeasured() {
 				continue
 			}
-			for _, c := range classOf(e, r).andWider() {
-				if w.classes[c] == nil {
-					w.classes[c] = &classSum{drew: make([]float32, quarters), drewRated: make([]float32, quarters)}
-				}
-				w.classes[c].add(e, r, w.from)
+			c := classOf(e, r)
+			if w.classes[c] == nil {
+				w.classes[c] = &classSum{drew: make([]float32, quarters), drewRated: make([]float32, quarters)}
 			}
+			w.classes[c].add(e, r, w.from)
 		}
 	}
-	for _, c := range c.andWider() {
-		if sum := w.classes[c]; sum != nil && sum.devices >= fewestInClass && sum.rated > 0 {
-			return sum
-		}
+	if sum := w.classes[c]; sum != nil && sum.devices >= fewestInClass && sum.rated > 0 {
+		return sum
 	}
 	return nil
 }
 
 func (c *classSum) add(e *entry, r *row, from protocol.Minute) {
 	rated, t := float32(e.rated), e.findTrace(r.event)
-	c.devices, c.rated = c.devices+1, c.rated+rated
+	c.devices, c.rated, c.free = c.devices+1, c.rated+rated, c.free+rated*r.free()
 	c.baseline, c.actual, c.elsewhere, c.rebound = c.baseline+r.baseline, c.actual+r.actual, c.elsewhere+r.elsewhere, c.rebound+r.rebound
 	for i := range c.drew {
 		if wh, has := t.at(from + Quarter*protocol.Minute(i)); has {
@@ -265,6 +256,14 @@ func (w *weighing) replace(e *entry, r row) {
 			if _, has := t.at(m); has && sum.drewRated[i] > 0 {
 				t.drew[(m-t.from)/Quarter] = wholeWattHours(wh * float32(e.rated) / sum.drewRated[i])
 			}
+		}
+		// It draws as they did in each minute that its own plan left free.
+		whileFree := cut
+		if sum.free > 0 {
+			whileFree = min(max(sum.actual/sum.free, 0), cut)
+		}
+		if !e.kind.Traits().Supplies {
+			w.shift(&r, t, max(stayed*whileFree*float32(e.rated)*(r.free()-sum.free/sum.rated), -r.actual))
 		}
 	default:
 		r.basis = byEstimate
