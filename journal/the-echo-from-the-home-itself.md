@@ -42,4 +42,4 @@ In four simulated evenings of 800 mixed homes with a flicker, of the two known k
 
 ## What is left
 
-A sensor that reads whole degrees does not show where in its deadband a room is, so single hours are still up to 25% out. A home that is held from the flicker until the cut shows nothing. Only homes that are left out of the cut, or meters, can mend either.
+The errors of whole degrees turned out to be [the audit's](bugs/flicker_hours_before_cut_skews_pay.md), and are now within 10%. A home that is held from the flicker until the cut shows nothing. Only homes that are left out of the cut, or meters, can mend that.

@@ -67,6 +67,8 @@ func (t *timing) hundredthsLate() int32 {
 // keepDiary takes the minute's report.
 func (d *device) keepDiary(now protocol.Instant, due bool) {
 	const longestSilence = 3 * protocol.Hour
+	// A diary outlasts a short power cut. One that began afresh would take a street of rooms that cool in step for a change of weather.
+	const longestOutage = 30
 	if d.At == 0 || d.silent(now) || d.Adrift {
 		return
 	}
@@ -87,7 +89,7 @@ func (d *device) keepDiary(now protocol.Instant, due bool) {
 	}
 	next.own, next.warmth, next.size = y.own, y.warmth, y.size
 	during, count := d.At.Sub(y.at), int((next.until-y.until)/lessonMinutes)
-	if count < 1 || during > longestSilence || d.PowerBackAt >= y.at.Minute() || !intake.PossibleEnergy(d.Drawn-y.drawn, protocol.Watts(d.most()), during) {
+	if count < 1 || during > longestSilence || d.PowerBackAt >= y.at.Minute() && d.PowerBackAt-d.PowerCutAt > longestOutage || !intake.PossibleEnergy(d.Drawn-y.drawn, protocol.Watts(d.most()), during) {
 		return
 	}
 	p, before := page{watts: protocol.Watts(float32(d.Drawn-y.drawn) / hours(during)), seconds: int32(during/protocol.Second) / int32(count)}, y.first
