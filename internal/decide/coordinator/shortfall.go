@@ -25,6 +25,8 @@ const (
 	makeUpGain = 2.5
 	// Beyond ampleShare of the promise, half of the excess is given back.
 	ampleShare = 1.25
+	// triedLean is a lean that shows steering alone to have too little room.
+	triedLean = 0.05
 	// chanceWatts times the root of the number of homes is a shortfall that their thermostats make by chance.
 	chanceWatts = 500
 )
@@ -101,6 +103,9 @@ func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
 		return
 	}
 	id, present := e.Order.Event, e.Order.MakeUp
+	if leaning := k.watch.leans[id]; trimmable(balance, leaning.now()) {
+		return
+	}
 	makeUp := wanted(e, balance, present)
 	if last := k.watch.changes[id]; k.now.Sub(last.at) < takingEffect {
 		// The balance does not show the last change yet, so only a shortfall that has grown by a quarter is news.
@@ -113,6 +118,11 @@ func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
 	if makeUp != present {
 		k.propose(&control.Raise{Event: id, Round: e.Round.Raises, AskPerHome: e.Order.AskPerHome + makeUp, Admitted: true})
 	}
+}
+
+// trimmable reports whether a shortfall is left to steering. It is if it is small, until that has been tried for some minutes.
+func trimmable(b *owner.Balance, lean float64) bool {
+	return b.Measured < b.Promised && 100*(b.Promised-b.Measured) < reportedPct*b.Promised && lean < triedLean
 }
 
 // adjustable reports whether the event's cut has had time to show in the balance, and has time left to be changed.

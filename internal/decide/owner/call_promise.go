@@ -130,7 +130,7 @@ func (s *section) ordersGiving(gives giving, except protocol.EventID) []planner.
 		if s.owner.state.Capped(e, s.index) {
 			keepToPromise(&order)
 		} else if s.roomy(e, homes) {
-			order.Ask = askOf(order.Ask, e.MakeUp, homes)
+			order.Ask, order.MakeUp = askOf(order.Ask, e.MakeUp, homes), askOf(0, e.MakeUp, homes)
 			for i := range max(0, len(order.Shape)-1) {
 				order.Shape[i].Watts = askOf(order.Shape[i].Watts, e.MakeUp, homes)
 			}

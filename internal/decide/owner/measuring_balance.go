@@ -78,7 +78,7 @@ func (o *Owner) balance(id protocol.EventID) *Balance {
 func (o *Owner) measure(e *shard.Event) *Balance {
 	balance, now := new(Balance), o.now.Minute()
 	// A new owner only estimates the minutes before it took over.
-	if now < e.Start || o.now.Sub(o.started) < (BalanceMinutes+2)*protocol.OneMinute {
+	if now < e.Start || !o.measures() {
 		return &Balance{Unmeasured: true}
 	}
 	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.lastPlan)

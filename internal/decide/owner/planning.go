@@ -21,6 +21,7 @@ const (
 type ownerPlanning struct {
 	aside     func(*Errand)
 	expecting *Errand
+	leans     []lean
 
 	// backlog lists the transformers on which some change may not be in force.
 	backlog []int32
@@ -182,6 +183,9 @@ func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) 
 	if due := s.due(problem); due.Any() {
 		if due.Whole {
 			s.joiners = nil
+		}
+		if problem.Feedback != nil { // the planner has had this minute's, and its work may not read the owner
+			problem.Feedback = func() (none planner.Feedback) { return none }
 		}
 		problem.Section = due.Snapshot(problem.Section)
 		work = func() { proposals = planner.Solve(problem, crew).Proposals }

@@ -39,6 +39,9 @@ func (s *section) followFreeze() {
 func (s *section) replanProblem(errand *Errand, orders []planner.Order, supposed *shard.Event) planner.Problem {
 	orders, recovery := s.standingOrders(orders)
 	problem := s.problem(errand, orders)
+	if !s.owner.state.Frozen {
+		problem.Feedback = s.feedback
+	}
 	problem.Recovery, problem.Section = recovery, replanned{onErrand{s, errand}, planner.InReach(s.owner.now.Minute(), orders), recovery, supposed}
 	return problem
 }

@@ -124,6 +124,8 @@ type Query struct {
 	Live protocol.Instant `json:",omitempty"`
 	// Balance names an event, to compare with its promise.
 	Balance protocol.EventID `json:",omitempty"`
+	// Lean goes with that. It is the share by which the event's sections should give more than their own parts, or less.
+	Lean float32 `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
 	Emigrants bool             `json:",omitempty"`
 	Answered  []shard.Emigrant `json:",omitempty"`

@@ -64,10 +64,11 @@ type Planner struct {
 	// behindUntil is until when its recovery counts as running late.
 	behindUntil protocol.Minute
 	// outlook and guide are from the last whole round.
-	outlook *forecast.Outlook
-	guide   allocate.Guide
-	notes   []notes // by position
-	view    Transformer
+	outlook  *forecast.Outlook
+	guide    allocate.Guide
+	steering steering
+	notes    []notes // by position
+	view     Transformer
 }
 
 // notes is what a Planner remembers of one transformer.
@@ -127,6 +128,9 @@ func (p *Planner) replan(problem Problem) (proposals []Proposal) {
 	for _, position := range due.Positions {
 		proposals = p.attend(proposals, problem, position)
 	}
+	if due.Trims {
+		proposals = p.trim(proposals, problem)
+	}
 	return proposals
 }
 
@@ -149,6 +153,7 @@ func (p *Planner) due(problem Problem) (due Reading) {
 			due.Positions = append(due.Positions, position)
 		}
 	}
+	due.Trims = p.trimDue(&problem)
 	return due
 }
 
@@ -226,6 +231,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	p.keepInHand(r)
 	r.simulate(allocate.AsPlanned)
 	p.steer(r, changed)
+	p.steering.noteAims(r)
 	p.homes, p.leisure = r.Feeder.Homes, (p.leisure+r.Verdict.Leisure())/2
 	if c := r.Steps[1].Cut; c != nil && c.End <= r.Origin()+brink && r.Verdict.Cold > allocate.Alarming*allocate.Alarming*allocate.MostCold {
 		p.behindUntil = c.Due + constraint.FineMargin
@@ -248,6 +254,9 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 			n.overload = 0
 		} else if replace {
 			n.overload = s.Following.Overload
+		}
+		if !changed && p.steering.steers(now.Minute()) && !s.overloaded() && !s.view.Recovering {
+			s.steeredUntil = min(r.Origin()+steeredMinutes, r.Steps[1].Until)
 		}
 		if changed {
 			p.notes[s.position].left = nil

@@ -25,6 +25,8 @@ type Problem struct {
 	Sized *Sizing
 	// Sounding means that the ask may yet be raised. So a section that has more than that makes no plans for it.
 	Sounding bool
+	// Feedback, unless it is nil, has a cut under way steered. It is called once a minute, by Due if that comes first.
+	Feedback func() Feedback
 
 	work *Work
 }

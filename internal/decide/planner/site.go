@@ -36,6 +36,8 @@ type site struct {
 	unitOf []int
 	// unkept is the kW by which protection has lately let its load stand above its limit.
 	unkept float32
+	// steeredUntil, unless it is zero, is the minute before which its plans are left to steering.
+	steeredUntil protocol.Minute
 }
 
 // load reads the transformer at a position into s. It reports false if there is no forecast for it.
@@ -47,7 +49,7 @@ func (r *round) load(s *site, position int) bool {
 	}
 	outlook = Distrust(outlook, r.Outlook.Start, &s.view.Trusted)
 	s.position, s.Homes, s.Offset = position, len(s.view.Homes), float32(position*7%10)/10
-	s.Position, s.unkept = position, measure.KW(outlook.Unkept)
+	s.Position, s.unkept, s.steeredUntil = position, measure.KW(outlook.Unkept), 0
 	s.applyOrders(r)
 	s.Open(&r.Frame, outlook, s.view.Limit, position)
 	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
@@ -245,6 +247,9 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			}
 			if u.KeptUntil > 0 {
 				wish.From = r.Boundary(u.KeptUntil, s.Phase)
+			}
+			if s.steeredUntil > wish.From && !urgent && !m.stale && m.plan != nil {
+				wish.From = s.steeredUntil
 			}
 			if u.RecoverOnly {
 				if confine(&wish, m.plan, &u.Terms, r.now.Minute()); !u.Protected {

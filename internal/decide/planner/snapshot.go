@@ -41,22 +41,23 @@ func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order 
 
 // Reading is what a planner is about to read of its section. The zero value is nothing.
 type Reading struct {
-	// Whole is every transformer, and a fresh forecast.
-	Whole     bool
-	Positions []int
+	// Whole and Trims are each every transformer, and a fresh forecast: for a whole round, and for steering.
+	Whole, Trims bool
+	Positions    []int
 }
 
 // Any reports whether there is anything to read, and so any planning to do.
-func (r Reading) Any() bool { return r.Whole || len(r.Positions) > 0 }
+func (r Reading) Any() bool { return r.Whole || r.Trims || len(r.Positions) > 0 }
 
 // Snapshot copies just that much of a section. It serves for Solve alone.
 func (r Reading) Snapshot(section Section) *Snapshot {
 	s := &Snapshot{Transformers: make([]Transformer, section.Len()), simulating: section.Simulating}
-	if r.Whole {
+	all := r.Whole || r.Trims
+	if all {
 		s.outlook = section.Outlook()
 	}
 	for position := range s.Transformers {
-		if r.Whole || slices.Contains(r.Positions, position) {
+		if all || slices.Contains(r.Positions, position) {
 			s.copy(section, position)
 		}
 	}

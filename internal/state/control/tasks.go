@@ -31,6 +31,14 @@ func (e *event) task() *Task {
 	}
 }
 
+// AskedAt returns what the operator wants of a minute of the cut.
+func (t *Task) AskedAt(m protocol.Minute) commitment.Watts {
+	if len(t.Order.Shape) == 0 {
+		return t.Round.Asked()
+	}
+	return t.Order.Shape.Share(t.Round.Asked(), shard.WholeStep).At(m)
+}
+
 // Pending returns the event that is to be decided next, or nil.
 func (s *State) Pending() *Task {
 	if e := s.pending(); e != nil {

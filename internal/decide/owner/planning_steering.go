@@ -1,0 +1,56 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/planner"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// leanLasts is how long a lean is kept to with no word from the coordinator.
+const leanLasts = 3 * protocol.OneMinute
+
+// lean is the share by which the coordinator wants more of an event's sections than their own parts, or less. It is soft.
+type lean struct {
+	event protocol.EventID
+	share float32
+	at    protocol.Instant
+}
+
+func (o *Owner) takeLean(id protocol.EventID, share float32) {
+	o.leans = slices.DeleteFunc(o.leans, func(l lean) bool { return l.event == id || o.elapsed(l.at, leanLasts) })
+	if share != 0 {
+		o.leans = append(o.leans, lean{id, share, o.now})
+	}
+}
+
+// feedback returns what the section's cuts gave in the last minute, by their reports.
+func (s *section) feedback() (f planner.Feedback) {
+	o, last := s.owner, s.owner.now.Minute()-1
+	var promised, leaned float32
+	for _, e := range o.active {
+		if e.Stage != shard.Admitted || e.Shed != "" || !e.Cut().Has(last) || !o.state.Covers(&e.Order, s.index) {
+			continue
+		}
+		own := float32(e.Promised(s.index).At(last))
+		promised += own
+		for _, l := range o.leans {
+			if l.event == e.Event && !o.elapsed(l.at, leanLasts) {
+				leaned += own * l.share
+			}
+		}
+		report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{Feeder: s.stored().Feeder}, o.lastPlan)
+		if i := int(last - e.Start); i < len(report.Points) && o.measures() {
+			f.Measured, f.Known = f.Measured+protocol.WattsOf(report.Points[i].ReductionKW), true
+		}
+	}
+	f.Lean = leaned / max(promised, 1)
+	return f
+}
+
+// measures reports whether the latest minutes of a report are measured. A new owner only estimates those before it took over.
+func (o *Owner) measures() bool {
+	return o.now.Sub(o.started) >= (BalanceMinutes+2)*protocol.OneMinute
+}
