@@ -201,16 +201,17 @@ func ExplainReason(reason string) string {
 	return reason
 }
 
-// ChangeRequest extends, shortens, amends or cancels an event.
+// ChangeRequest extends, shortens, amends, retargets or cancels an event.
 type ChangeRequest struct {
 	RequestID string     `json:"request_id" minLength:"1" maxLength:"128" doc:"A retry with the same id makes no second change."`
 	ByMin     int        `json:"by_min,omitempty" minimum:"-720" maximum:"720" doc:"Moves the end of the cut; negative shortens."`
 	Cancel    bool       `json:"cancel,omitempty"`
 	Confirm   bool       `json:"confirm,omitempty" doc:"Calls what is left of an event that a restore suspended. The answer has the new event, which may be scaled down or refused."`
 	Amend     *Amendment `json:"amend,omitempty" doc:"Changes the start or the ask, until 3 minutes before the cut. The answer has a new event, which takes the old one's place unless it is refused."`
+	Retarget  *Retarget  `json:"retarget,omitempty" doc:"Moves the ask for the rest of a running cut. It stays the same event. A raise may be scaled down or refused: see the answer's target."`
 	DryRun    bool       `json:"dry_run,omitempty" doc:"Give the consequences and change nothing."`
 
-	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an amendment, as in a call. For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1%, or more by over a tenth and 5 kW."`
+	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"For an amendment or a new target, as in a call. For an extension, booked_kw and moving_kw together in the dry run that was confirmed. It gets 409 if they would be less by over 1%, or more by over a tenth and 5 kW."`
 }
 
 // Change is an acknowledged ChangeRequest.
@@ -223,6 +224,7 @@ type Change struct {
 	End        time.Time `json:"end"`
 	AdmittedKW float64   `json:"admitted_kw,omitempty" doc:"Promised for the minutes that an extension adds."`
 	Pending    bool      `json:"pending,omitempty" doc:"Some shards have yet to plan them, so admitted_kw is only what the others give."`
+	Target     *Target   `json:"target,omitempty" doc:"The answer, if it asked for a new target."`
 }
 
 // ChangeResult gives the consequences of a change, made or only considered.
@@ -230,6 +232,7 @@ type ChangeResult struct {
 	Event       Event     `json:"event" doc:"As it stands, or would stand, after the change."`
 	DryRun      bool      `json:"dry_run,omitempty"`
 	Preview     *Preview  `json:"preview,omitempty" doc:"In the dry run of an amendment, what the new event would get. The event is then the old one."`
+	Target      *Target   `json:"target,omitempty" doc:"The answer to a new target."`
 	Unchanged   bool      `json:"unchanged,omitempty" doc:"There was nothing to cancel: the cut is over, or cancelled already."`
 	BookedKW    float64   `json:"booked_kw" doc:"Firm in the added minutes with the plans booked so far."`
 	MovingKW    float64   `json:"moving_kw" doc:"Expected on top, as acknowledgements let restart slots move."`

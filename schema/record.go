@@ -123,6 +123,7 @@ const (
 	VerbCall      Verb = "call"
 	VerbExtend    Verb = "extend"
 	VerbShorten   Verb = "shorten"
+	VerbRetarget  Verb = "retarget"
 	VerbCancel    Verb = "cancel"
 	VerbReassess  Verb = "reassess" // by the dispatcher itself: an event is expected to fall short, or no longer, or is promised more
 	VerbRule      Verb = "rule"     // on settlement rows that were held

@@ -34,6 +34,9 @@ func (c Call) Length() int {
 
 // LastAdmittedKW returns what the call was promised for its last step, which is the most that an extension can get.
 func (e Event) LastAdmittedKW() float64 {
+	if targets := e.Targets(); len(targets) > 0 {
+		return targets[len(targets)-1].AdmittedKW
+	}
 	if n := len(e.Steps); n > 0 {
 		return e.Steps[n-1].AdmittedKW
 	}

@@ -95,7 +95,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 		rows.Put(limitsKey(outcome.Event), wire.AppendAt(g.state.Level, nil, &decide.Limits))
 	}
 	switch command.Change.(type) {
-	case *control.Call, *control.Revise, *control.Confirm, *control.CallSeries, *control.Amend:
+	case *control.Call, *control.Revise, *control.Confirm, *control.CallSeries, *control.Amend, *control.Retarget:
 		g.clearTheWay(outcome.Event)
 	}
 	if kept := g.state.OldestEvent(); kept > oldest {

@@ -50,6 +50,6 @@ func (l leans) next(e *control.Task, b *owner.Balance, now protocol.Instant) lea
 // corridor returns the least and the most that an event should give in a minute. Steady means that it has had the time to.
 func corridor(e *control.Task, now protocol.Minute) (least, most commitment.Watts, steady bool) {
 	promised, since := e.Promised.At(now), now-protocol.Minute(takingEffect/protocol.OneMinute)
-	least, most = commitment.Corridor(promised, e.AskedAt(now), e.Round.Homes, e.Round.Homes, false)
+	least, most = commitment.Corridor(promised, e.AskedAt(now), e.Round.Homes, e.Round.Homes, e.Order.Target != nil)
 	return least, most, promised > 0 && promised == e.Promised.At(since) && e.AskedAt(now) == e.AskedAt(since)
 }

@@ -128,6 +128,9 @@ func trimmable(b *owner.Balance, lean float64) bool {
 // adjustable reports whether the event's cut has had time to show in the balance, and has time left to be changed.
 func adjustable(e *control.Task, now protocol.Instant) bool {
 	shown := max(e.Order.Start.Start().Add(owner.BalanceMinutes*protocol.OneMinute), e.CalledAt.Add(takingEffect))
+	if target := e.Order.Target; target != nil {
+		shown = max(shown, target.From.Start().Add(takingEffect))
+	}
 	return e.Order.Shed == "" && shown < now && now.Add(takingEffect) < e.Order.End.Start()
 }
 

@@ -20,4 +20,8 @@ type sectionCalls struct {
 	standing []standingOffer // oldest first
 	// sounded is its answer to the latest sounding, or nil.
 	sounded *sounding
+	// reaching works out one of reaches, and reachCheckedIn is when those were last compared with the section.
+	reaching       *Errand
+	reaches        []reach
+	reachCheckedIn protocol.Minute
 }

@@ -56,6 +56,10 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 		planned.Ask = min(planned.Ask, narrow(promised+lacking*commitment.Watts(100-order.SparedPct)/100))
 		planned.Shape = scheduleOf(order.Shaped(s.askedOf(order, order.Asked(), homes)))
 	}
+	if e := o.state.Event(order.Event); e != nil && order.Target != nil {
+		part, _ := e.Promised(s.index).Within(commitment.Span{From: order.Target.From, Until: e.End}).Peak()
+		planned.Ask, planned.Shape, planned.Followed = narrow(part), nil, true
+	}
 	if old := o.state.Event(order.Replaces); old != nil && !old.Cut().Empty() && old.Commitment(s.index) != nil {
 		replaced, _ := s.order(&old.Order)
 		planned.Replaced = &replaced
@@ -200,8 +204,7 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 	if e.Commitment(s.index) == nil {
 		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, new(Request))
 	}
-	promise := &shard.Promise{Order: e.Order}
-	promise.Order.Shown = nil // every section's booking would carry all the others'
+	promise := &shard.Promise{Order: e.Order.Brief()}
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
 		return s.replan(errand, from, promise)
 	}

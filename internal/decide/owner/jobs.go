@@ -35,6 +35,8 @@ func (o *Owner) Request(now protocol.Instant, r *Request) {
 		o.previews = append(o.previews, o.foreseePickup(r))
 	case r.Query != nil && r.Query.Needs != nil:
 		o.previews = append(o.previews, o.needs(r))
+	case r.Query != nil && r.Query.Rest != nil:
+		o.previews = append(o.previews, o.rests(r))
 	case r.Query != nil:
 		view, err := o.view(r.Query)
 		o.reply(r.ID, Reply{View: view}, err)

@@ -24,7 +24,7 @@ func (o *Owner) live(at protocol.Instant) *views.Live {
 			}
 			if report, has := o.book.Reduction(e.Event, schema.ReductionQuery{Feeder: part.Feeder}, o.lastPlan); has {
 				cut := lastMinute(&report)
-				cut.PromisedKW = e.Promised(s.index).At(at.Minute()).KW()
+				cut.PromisedKW, cut.RoomKW = e.Promised(s.index).At(at.Minute()).KW(), s.roomUp(e).KW()
 				part.Cuts = append(part.Cuts, cut)
 			}
 		}

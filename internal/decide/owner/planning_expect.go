@@ -67,7 +67,7 @@ func (s *section) expectation(id protocol.EventID) *expectation {
 	return &s.expected[i]
 }
 
-// expect works out one expectation that is due, unless a call is waiting.
+// expect works out one expectation or reach that is due, unless a call is waiting.
 func (o *Owner) expect() {
 	if len(o.jobs) > 0 || o.timeInDoubt() || o.expecting.open() {
 		return
@@ -85,6 +85,10 @@ func (o *Owner) expect() {
 			}
 			if x := s.expectation(e.Event); o.now >= x.due || x.due.Sub(o.now) > o.expectPause(e) {
 				o.expecting = s.start(Routine, &Errand{begin: func(errand *Errand) (work, then func()) { return s.expect(errand, e) }})
+				return
+			}
+			if s.reachDue(e) {
+				o.expecting = s.findReach(Routine, e)
 				return
 			}
 		}

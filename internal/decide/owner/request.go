@@ -126,6 +126,8 @@ type Query struct {
 	Balance protocol.EventID `json:",omitempty"`
 	// Lean goes with that. It is the share by which the event's sections should give more than their own parts, or less.
 	Lean float32 `json:",omitempty"`
+	// Rest is for a new target, and gives Rests.
+	Rest *RestQuery `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
 	Emigrants bool             `json:",omitempty"`
 	Answered  []shard.Emigrant `json:",omitempty"`
@@ -152,6 +154,7 @@ type View struct {
 	Live         *views.Live            `json:",omitempty"`
 	Settled      *Settled               `json:",omitempty"`
 	Heating      []schema.Heating       `json:",omitempty"`
+	Rests        []SectionRest          `json:",omitempty"`
 	Balance      *Balance               `json:",omitempty"`
 	Emigrants    []shard.Emigrant       `json:",omitempty"`
 	Outstanding  *schema.Outstanding    `json:",omitempty"`

@@ -72,6 +72,14 @@ func (p Profile) Least(span Span) (least Watts, from protocol.Minute) {
 	return least, within[0].From
 }
 
+// Lowest returns the lowest value in a span, counting minutes that have none.
+func (p Profile) Lowest(span Span) Watts {
+	if least, from := p.Least(span); from == span.From {
+		return least
+	}
+	return 0
+}
+
 // Plus returns the sum of two profiles.
 func (p Profile) Plus(q Profile) Profile {
 	return combine(p, q, func(a, b Watts) Watts { return a + b })

@@ -84,7 +84,7 @@ type Events interface {
 	Call(ctx context.Context, by string, call schema.Call) (schema.Event, error)
 	// CallSeries returns once every peak is decided, without their Limits.
 	CallSeries(ctx context.Context, by string, series schema.Series) (schema.SeriesResult, error)
-	// Change has one of Cancel, Confirm, Amend and a ByMin other than zero.
+	// Change has one of Cancel, Confirm, Amend, Retarget and a ByMin other than zero.
 	Change(ctx context.Context, by string, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error)
 	// Events lists all events, newest first, without their Limits.
 	Events(ctx context.Context) ([]schema.Event, error)

@@ -157,6 +157,12 @@ func selectRecord(ctx context.Context, read recordReader, in schema.RecordQuery,
 }
 
 func (s *service) change(ctx context.Context, in *changeInput) (schema.ChangeResult, error) {
+	if in.Body.Retarget != nil {
+		if in.Body.Amend != nil || in.Body.Cancel || in.Body.Confirm || in.Body.ByMin != 0 {
+			return schema.ChangeResult{}, schema.Errorf(schema.Invalid, "give retarget without by_min, cancel, confirm or amend")
+		}
+		return s.backend.Change(ctx, caller(ctx), in.Event, in.Body)
+	}
 	if in.Body.Amend != nil {
 		return s.amend(ctx, in)
 	}

@@ -66,6 +66,9 @@ func (b *Backend) Change(ctx context.Context, by string, id protocol.EventID, ch
 	if change.Amend != nil {
 		return b.amend(ctx, by, id, change)
 	}
+	if change.Retarget != nil {
+		return b.retarget(ctx, by, id, change)
+	}
 	if change.Confirm {
 		event, err := b.admit(ctx, &control.Command{By: by, RequestID: change.RequestID, Change: &control.Confirm{Event: id}})
 		return schema.ChangeResult{Event: event}, err

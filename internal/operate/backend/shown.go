@@ -20,6 +20,10 @@ func (b *Backend) check(ctx context.Context, command *control.Command) error {
 		if change.ShownKW != nil && change.ByMin > 0 && command.Refusal == nil {
 			return b.checkExtension(ctx, command, *change)
 		}
+	case *control.Retarget:
+		if command.Refusal == nil {
+			return b.checkTarget(ctx, command)
+		}
 	case *control.CallSeries:
 		if slices.ContainsFunc(change.Calls, isBound) && command.Refusal == nil {
 			return b.checkSeries(ctx, *command, change.Calls)

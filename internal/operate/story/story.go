@@ -68,6 +68,10 @@ func (t Teller) eventLines(event schema.Event) []schema.StoryLine {
 		switch {
 		case change.Cancel:
 			text = fmt.Sprintf("%s cancelled %s.", change.By, name)
+		case change.Target != nil && change.Target.Decision == schema.Refused:
+			text = fmt.Sprintf("%s asked %s for %.0f kW, which was refused.", change.By, name, change.Target.AskedKW)
+		case change.Target != nil:
+			text = fmt.Sprintf("%s moved the target of %s to %.0f kW, from %s.", change.By, name, change.Target.AdmittedKW, t.clock(change.Target.From))
 		case change.ByMin < 0:
 			text = fmt.Sprintf("%s shortened %s by %s, to %s.", change.By, name, schema.Count(-event.MovedMin(i), "minute"), t.clock(change.End))
 		}
@@ -134,6 +138,7 @@ var deeds = map[schema.Verb]string{
 	schema.VerbReassess: "reassessed the event",
 	schema.VerbCall:     "called an event",
 	schema.VerbExtend:   "extended an event",
+	schema.VerbRetarget: "moved an event's target",
 	schema.VerbShorten:  "shortened an event",
 	schema.VerbCancel:   "cancelled an event",
 	schema.VerbShed:     "called an emergency cut",

@@ -77,7 +77,7 @@ type Timer struct {
 // A change that ends a cut sooner is taken, and dated later.
 func (c *Command) NeedsTrustedClock() bool {
 	switch change := c.Change.(type) {
-	case *Call, *Confirm, *CallSeries, *Amend, *Protect:
+	case *Call, *Confirm, *CallSeries, *Amend, *Protect, *Retarget:
 		return true
 	case *Revise:
 		return change.ByMin > 0

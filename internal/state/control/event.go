@@ -81,6 +81,8 @@ type revision struct {
 	shortfall *Shortfall `wire:"1201,since6"`
 	// denies marks a cancel of a restored event whose whole cut had passed.
 	denies bool `wire:"1762,since6"`
+	// target is the answer, if it asked for a new one.
+	target *Target `wire:"3200,since7"`
 }
 
 func (s *State) event(id protocol.EventID) *event {
@@ -281,10 +283,11 @@ func (e *event) view(now protocol.Instant) schema.Event {
 	view.ExpectedKW, view.Shortfall = e.expectation(now.Minute())
 	e.explainSuspension(&view, now.Minute())
 	view.AdmittedKWPerHome = view.AdmittedKW / float64(max(e.homes, 1))
-	for _, r := range e.revisions[1:] {
-		change := schema.Change{RequestID: r.requestID, By: r.by, At: r.at.Time(), ByMin: int(r.byMin), Cancel: r.cancel, End: r.end.Start().Time()}
+	for i := 1; i < len(e.revisions); i++ {
+		r := &e.revisions[i]
+		change := schema.Change{RequestID: r.requestID, By: r.by, At: r.at.Time(), ByMin: int(r.byMin), Cancel: r.cancel, End: r.end.Start().Time(), Target: r.target.view()}
 		if r.byMin > 0 {
-			change.AdmittedKW = e.extended(&r).KW()
+			change.AdmittedKW = e.extended(r).KW()
 		}
 		view.Changes = append(view.Changes, change)
 	}

@@ -51,8 +51,11 @@ func (t *Task) Untold(committed commitment.Profile) commitment.Profile {
 	return untold
 }
 
-// most returns what can be admitted: the ask for the call's minutes, and for an extension's no more than the event has had.
+// most returns what can be admitted: the ask for the call's minutes, and for an extension's no more than the event has had. A target takes the place of both.
 func (e *event) most() commitment.Profile {
+	if target := e.targetBefore(nil); target != nil {
+		return commitment.Flat(commitment.Span{From: target.From, Until: e.latest().end}, target.Admitted)
+	}
 	called := e.order.Cut()
 	for i := range e.revisions {
 		called.Until = min(called.Until, e.revisions[i].end)

@@ -86,6 +86,8 @@ func subjectOf(change Change) (_ subject, changes bool) {
 		}
 	case *Revise:
 		return subjectOfEvent(change.Event), true
+	case *Retarget:
+		return subjectOfEvent(change.Event), true
 	case *Amend:
 		return subjectOfEvent(change.Event), true
 	case *Confirm:

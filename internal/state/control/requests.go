@@ -148,6 +148,9 @@ func fingerprint(change Change) string {
 		change = plain
 	case *Amend:
 		change = &Amend{Event: asked.Event, To: asked.To}
+	case *Retarget:
+		plain := *asked
+		plain.Answer, plain.Parts, change = Target{}, nil, &plain
 	}
 	// What a later level only adds to a request is left out too, so that a retry is known as the level rises.
 	encoded, err := wire.Encode(&Command{Level: wire.Format4, Change: change})

@@ -136,7 +136,7 @@ func (r *Revise) revised(s *State, c *Command) (*event, error) {
 		return nil, schema.Errorf(schema.Conflict, "new plans are frozen, so no event can be extended; unfreeze them first")
 	case made.end > e.order.Start+maxCut:
 		return nil, schema.Errorf(schema.Invalid, "an event lasts at most %d minutes, so this one can be extended by %d", maxCut, e.order.Start+maxCut-before)
-	case len(e.revisions) >= maxRevisions:
+	case len(e.revisions)-e.targets() >= maxRevisions:
 		return nil, schema.Errorf(schema.TooLarge, "event %d has been changed %d times, and can now only be cancelled", r.Event, maxRevisions-1)
 	}
 	if c.Unwitnessed > 0 && made.end < before {
@@ -209,7 +209,7 @@ func (s *State) ChangeResult(outcome Outcome, now protocol.Instant) (schema.Chan
 
 func (e *event) changeResult(number int32, now protocol.Instant) schema.ChangeResult {
 	r := e.revision(number)
-	result := schema.ChangeResult{Event: e.view(now), Homes: r.offer.PlannedHomes, TakenOverBy: r.takenOverBy}
+	result := schema.ChangeResult{Event: e.view(now), Homes: r.offer.PlannedHomes, TakenOverBy: r.takenOverBy, Target: r.target.view()}
 	former := *e
 	former.revisions = e.revisions[:max(number-1, 1)]
 	result.FormerEnd, result.FormerRevision = former.latest().end.Start().Time(), len(former.revisions)

@@ -53,7 +53,7 @@ func (r *Reassess) apply(s *State, c *Command) (Outcome, error) {
 	return Outcome{}, nil
 }
 
-// promised returns what the operator was promised, by the call and by each extension, for the cut as it now stands.
+// promised returns what the operator was promised, by the call and by each extension and target, for the cut as it now stands.
 func (e *event) promised() (promised commitment.Profile) {
 	end := e.order.Start
 	for i := range e.revisions {
@@ -62,15 +62,21 @@ func (e *event) promised() (promised commitment.Profile) {
 		if i == 0 && e.round().shaped() {
 			added = r.offer.Shaped
 		}
-		end = r.end
+		if end = r.end; r.target.stands() {
+			promised = promised.Within(commitment.Span{From: e.order.Start, Until: r.target.From})
+			added = commitment.Flat(commitment.Span{From: r.target.From, Until: end}, r.target.Admitted)
+		}
 		promised = promised.Plus(added).Plus(r.joined).Within(commitment.Span{From: e.order.Start, Until: end})
 	}
 	return promised
 }
 
-// extended returns what is promised for the minutes that a revision adds. It is no more than for the call.
+// extended returns what is promised for the minutes that a revision adds. It is no more than for the call, or for the target that took its place.
 func (e *event) extended(r *revision) commitment.Watts {
 	called, offered := &e.revision(1).offer, max(0, r.offer.Firm+r.offer.Moving)
+	if target := e.targetBefore(r); target != nil {
+		return min(offered, target.Admitted)
+	}
 	if e.round().shaped() {
 		most, _ := e.lastStepOn(called.Shaped).Least(commitment.Span{From: r.end - r.byMin, Until: r.end})
 		return min(offered, most)

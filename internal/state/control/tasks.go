@@ -31,8 +31,11 @@ func (e *event) task() *Task {
 	}
 }
 
-// AskedAt returns what the operator wants of a minute of the cut.
+// AskedAt returns what the operator wants of a minute of the cut. Once the target has moved, that is just what was admitted.
 func (t *Task) AskedAt(m protocol.Minute) commitment.Watts {
+	if t.Order.Target != nil {
+		return t.Promised.At(m)
+	}
 	if len(t.Order.Shape) == 0 {
 		return t.Round.Asked()
 	}

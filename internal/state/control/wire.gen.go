@@ -70,6 +70,7 @@ func WireMessages() []wire.Message {
 		new(Reenrol),
 		new(RemoveOperator),
 		new(RemoveProgramme),
+		new(Retarget),
 		new(RetireNode),
 		new(Reviewed),
 		new(Revise),
@@ -99,6 +100,7 @@ func WireMessages() []wire.Message {
 		new(Statement),
 		new(Sweep),
 		new(Tally),
+		new(Target),
 		new(Telling),
 		new(Timer),
 		new(Told),
@@ -520,6 +522,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Retarget:
+		w.Needs(7, "Retarget", func() {
+			at := w.Begin(3200)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -820,6 +828,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1860:
 			m := new(Ease)
+			*v = m
+			r.Member(m)
+		case 3200:
+			m := new(Retarget)
 			*v = m
 			r.Member(m)
 		default:
@@ -3539,6 +3551,78 @@ func (m *RemoveProgramme) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Retarget) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.AskKW != 0 {
+		w.Float64(2, float64(m.AskKW))
+	}
+	if m.AskKWPerHome != 0 {
+		w.Float64(3, float64(m.AskKWPerHome))
+	}
+	if m.MinKW != 0 {
+		w.Float64(4, float64(m.MinKW))
+	}
+	if m.MinKWPerHome != 0 {
+		w.Float64(5, float64(m.MinKWPerHome))
+	}
+	{
+		at := w.Enter(6)
+		m.Answer.WriteWire(w)
+		w.Leave(6, at)
+	}
+	if len(m.Parts) > 0 {
+		for i := range m.Parts {
+			at := w.Begin(7)
+			m.Parts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Retarget) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadFloat64(r, &m.AskKW)
+		case 3:
+			wire.ReadFloat64(r, &m.AskKWPerHome)
+		case 4:
+			wire.ReadFloat64(r, &m.MinKW)
+		case 5:
+			wire.ReadFloat64(r, &m.MinKWPerHome)
+		case 6:
+			end := r.Enter()
+			m.Answer.ReadWire(r)
+			r.Leave(end)
+		case 7:
+			next := wire.Next(r, &m.Parts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Retarget) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.AskKW)
+	wire.Zero(&m.AskKWPerHome)
+	wire.Zero(&m.MinKW)
+	wire.Zero(&m.MinKWPerHome)
+	m.Answer.ClearWire()
+	wire.Zero(&m.Parts)
+}
+
+// WriteWire is for package wire.
 func (m *RetireNode) WriteWire(w *wire.Writer) {
 	if m.Name != "" {
 		w.String(1, string(m.Name))
@@ -5398,6 +5482,54 @@ func (m *Tally) ClearWire() {
 	wire.Zero(&m.Changed)
 	wire.Zero(&m.Removed)
 	wire.Zero(&m.Skipped)
+}
+
+// WriteWire is for package wire.
+func (m *Target) WriteWire(w *wire.Writer) {
+	if m.From != 0 {
+		w.Int(1, int64(m.From))
+	}
+	if m.Asked != 0 {
+		w.Int(2, int64(m.Asked))
+	}
+	if m.Admitted != 0 {
+		w.Int(3, int64(m.Admitted))
+	}
+	if m.Decision != "" {
+		w.String(4, string(m.Decision))
+	}
+	if m.Reason != "" {
+		w.String(5, string(m.Reason))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Target) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.From)
+		case 2:
+			wire.ReadInt(r, &m.Asked)
+		case 3:
+			wire.ReadInt(r, &m.Admitted)
+		case 4:
+			wire.ReadString(r, &m.Decision)
+		case 5:
+			wire.ReadString(r, &m.Reason)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Target) ClearWire() {
+	wire.Zero(&m.From)
+	wire.Zero(&m.Asked)
+	wire.Zero(&m.Admitted)
+	wire.Zero(&m.Decision)
+	wire.Zero(&m.Reason)
 }
 
 // WriteWire is for package wire.
@@ -8277,6 +8409,13 @@ func (m *revision) WriteWire(w *wire.Writer) {
 			w.Bool(1762, bool(m.denies))
 		}
 	}
+	if w.Has(7) {
+		if m.target != nil {
+			at := w.Begin(3200)
+			m.target.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -8324,6 +8463,11 @@ func (m *revision) ReadWire(r *wire.Reader) {
 			r.Leave(end)
 		case 1762:
 			wire.ReadBool(r, &m.denies)
+		case 3200:
+			wire.New(&m.target)
+			end := r.Enter()
+			m.target.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -8347,6 +8491,7 @@ func (m *revision) ClearWire() {
 	wire.Zero(&m.takenOverBy)
 	wire.Zero(&m.shortfall)
 	wire.Zero(&m.denies)
+	wire.Zero(&m.target)
 }
 
 // WriteWire is for package wire.

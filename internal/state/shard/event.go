@@ -62,6 +62,8 @@ type Order struct {
 	Eased commitment.Profile `wire:"1860,since6"`
 	// Shown is what sections must promise for the minutes of its latest extension, if an operator confirmed that on a figure.
 	Shown []Shown `wire:"2700,since7"`
+	// Target is nil unless an operator has moved its ask.
+	Target *Target `wire:"3200,since7"`
 }
 
 // Shown is what one section offered in the trial of an extension.

@@ -47,7 +47,7 @@ func (p *Promise) Span(s *State, section int32, now protocol.Minute) commitment.
 // Over returns what p promises for some minutes.
 func (p *Promise) Over(span commitment.Span) commitment.Profile {
 	firm := commitment.Flat(span, commitment.Watts(p.Firm))
-	if len(p.Order.Shape) == 0 {
+	if len(p.Order.Shape) == 0 || p.Order.Target != nil {
 		return firm
 	}
 	return firm.Under(p.Steps)

@@ -32,7 +32,7 @@ func (v *Verdict) apply(a *applier) error {
 	case e.Stage != Admitted || v.Stage != Admitted:
 	case v.Order.Revision > e.Revision:
 		// No plan changes yet. The owner books new ones, as the ledgers allow.
-		formerEnd, dated := e.End, e.Undated && !v.Order.Undated
+		formerEnd, had, dated := e.End, e.Revision, e.Undated && !v.Order.Undated
 		if e.Order, a.live = v.Order, nil; e.End < formerEnd {
 			a.giveUp(e, formerEnd)
 			e.trimCommitments()
@@ -41,6 +41,7 @@ func (v *Verdict) apply(a *applier) error {
 		} else {
 			a.review(e)
 		}
+		a.retarget(e, had)
 		a.rebase(&e.Order)
 	case v.Order.Revision == e.Revision && (v.Order.Raises > e.Raises || e.Undated && !v.Order.Undated):
 		e.Order = v.Order

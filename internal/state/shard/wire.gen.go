@@ -85,6 +85,8 @@ func WireMessages() []wire.Message {
 		new(Stray),
 		new(Sweep),
 		new(Tally),
+		new(Target),
+		new(TargetPart),
 		new(Timer),
 		new(Transformer),
 		new(Undated),
@@ -2886,6 +2888,13 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if m.Target != nil {
+			at := w.Begin(3200)
+			m.Target.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2960,6 +2969,11 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3200:
+			wire.New(&m.Target)
+			end := r.Enter()
+			m.Target.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -2995,6 +3009,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Denied)
 	wire.Zero(&m.Eased)
 	wire.Zero(&m.Shown)
+	wire.Zero(&m.Target)
 }
 
 // WriteWire is for package wire.
@@ -5168,6 +5183,84 @@ func (m *Tally) ClearWire() {
 	wire.Zero(&m.Overriding)
 	wire.Zero(&m.DevicesPlanned)
 	wire.Zero(&m.DevicesArmed)
+}
+
+// WriteWire is for package wire.
+func (m *Target) WriteWire(w *wire.Writer) {
+	if m.Revision != 0 {
+		w.Int(1, int64(m.Revision))
+	}
+	{
+		at := w.Enter(2)
+		m.Span.WriteWire(w)
+		w.Leave(2, at)
+	}
+	if len(m.Parts) > 0 {
+		for i := range m.Parts {
+			at := w.Begin(3)
+			m.Parts[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Target) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Revision)
+		case 2:
+			end := r.Enter()
+			m.Span.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.Parts)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Target) ClearWire() {
+	wire.Zero(&m.Revision)
+	m.Span.ClearWire()
+	wire.Zero(&m.Parts)
+}
+
+// WriteWire is for package wire.
+func (m *TargetPart) WriteWire(w *wire.Writer) {
+	if m.Transformer != "" {
+		w.String(1, string(m.Transformer))
+	}
+	if m.Promised != 0 {
+		w.Int(2, int64(m.Promised))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *TargetPart) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Transformer)
+		case 2:
+			wire.ReadInt(r, &m.Promised)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *TargetPart) ClearWire() {
+	wire.Zero(&m.Transformer)
+	wire.Zero(&m.Promised)
 }
 
 // WriteWire is for package wire.

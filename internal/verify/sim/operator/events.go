@@ -112,6 +112,26 @@ func (o *Operator) change(ctx context.Context, index int) {
 	})
 }
 
+// retarget moves the ask of a running cut.
+func (o *Operator) retarget(ctx context.Context, index int) {
+	step := &o.world.Timeline[index]
+	exchange, e := o.begin(index, judge.Retarget), o.awaitCall(step.Event)
+	change := schema.ChangeRequest{RequestID: exchange.RequestID, Retarget: &schema.Retarget{AskKWPerHome: step.AskKWPerHome}}
+	var answer schema.ChangeResult
+	err := o.persist(step, func(c Client) (err error) {
+		o.host.Called(c)
+		defer o.host.Called(c)
+		answer, err = c.Change(ctx, e.id, change)
+		return err
+	})
+	o.locked(func() {
+		o.conclude(exchange, &answer.Event, err)
+		if exchange.AskPerHome = protocol.WattsOf(step.AskKWPerHome); answer.Target != nil {
+			exchange.Status, exchange.AdmittedKW = string(answer.Target.Decision), answer.Target.AdmittedKW
+		}
+	})
+}
+
 // awaitCall returns the named event once its call has been answered, since a change needs its number.
 func (o *Operator) awaitCall(name string) (e *event) {
 	for waiting := true; waiting; waiting = waiting && o.host.Sleep(retryPause) {

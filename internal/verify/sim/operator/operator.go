@@ -106,7 +106,7 @@ func (o *Operator) Perform(ctx context.Context, index int) {
 	case scenario.ExtendEvent, scenario.CancelEvent:
 		o.change(ctx, index)
 	case scenario.RetargetEvent:
-		o.Skip(index, "a target cannot be moved")
+		o.retarget(ctx, index)
 	default:
 		o.changeFleet(ctx, index)
 	}

@@ -198,6 +198,10 @@ func (y *yardstick) Change(_ context.Context, id protocol.EventID, change schema
 	if end < soonest {
 		return schema.ChangeResult{}, schema.Errorf(schema.Conflict, "event %d is over", id)
 	}
+	if change.Retarget != nil {
+		e.Changes = append(e.Changes, schema.Change{RequestID: change.RequestID})
+		return schema.ChangeResult{Event: e.Event, Target: &schema.Target{Decision: schema.Refused, Reason: "A yardstick has no target."}}, nil
+	}
 	end += protocol.Minute(change.ByMin)
 	if change.Cancel {
 		end = soonest

@@ -1,0 +1,30 @@
+package schema
+
+import "time"
+
+// Retarget is a new ask for the rest of a running cut.
+type Retarget struct {
+	AskKWPerHome float64 `json:"ask_kw_per_home,omitempty" exclusiveMinimum:"0" maximum:"100" doc:"Over the event's homes. Give this or ask_kw."`
+	AskKW        float64 `json:"ask_kw,omitempty" exclusiveMinimum:"0" maximum:"1e9" doc:"The ask in all."`
+	MinKWPerHome float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Below this a raise is refused, and the target stays."`
+	MinKW        float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The minimum in all, in place of min_kw_per_home."`
+}
+
+// Target is the answer to a Retarget.
+type Target struct {
+	From       time.Time `json:"from" doc:"The first minute that new plans can reach. The target holds from then until the cut ends, or the next one."`
+	AskedKW    float64   `json:"asked_kw"`
+	AdmittedKW float64   `json:"admitted_kw" doc:"What is promised, and steered to. It is zero in a refusal, which leaves the target as it was."`
+	Decision   Decision  `json:"decision" enum:"admitted,scaled_down,refused"`
+	Reason     string    `json:"reason,omitempty" doc:"Why it was scaled down or refused."`
+}
+
+// Targets lists those that have moved the event's ask, in order.
+func (e Event) Targets() (targets []Target) {
+	for _, change := range e.Changes {
+		if change.Target != nil && change.Target.Decision != Refused {
+			targets = append(targets, *change.Target)
+		}
+	}
+	return targets
+}
