@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"math"
+	"slices"
 
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -15,35 +16,50 @@ import (
 const (
 	// leanDelay is the number of balances after which a lean shows in one.
 	leanDelay = int(takingEffect / watchEvery)
+	// lasting is the number for which a gap must have been there. A change of turns can leave one for a few minutes.
+	lasting = 10
 	// leanGain is the part of the way to the lean that a balance calls for, which is gone each time.
-	leanGain = 0.1
+	leanGain = 0.15
 	// leanChances is how many chance swings outside its corridor a cut may be. Sections mend those by themselves.
-	leanChances = 3
+	leanChances = 2
 	// leanFading is the part of a lean that is given up each time, while the cut is within its corridor.
 	leanFading = 0.05
 	// A lean can double an ask, as a make-up can, or take a third off it.
 	leastLean, mostLean = -0.33, 1
 )
 
-// leans has an event's latest, with the newest last.
-type leans [leanDelay]float64
+// leaning is what is remembered of an event's balances, with the newest last.
+type leaning struct {
+	leans [leanDelay]float64
+	// gaps has the watts by which each was short of its corridor, or negative ones if it was past it.
+	gaps [lasting]float64
+}
 
-func (l *leans) now() float64 { return l[leanDelay-1] }
+func (l *leaning) lean() float64 { return l.leans[leanDelay-1] }
 
-// next returns them after one more balance. It starts from the lean that the balance shows, so that none is asked for twice.
-func (l leans) next(e *control.Task, b *owner.Balance, now protocol.Instant) leans {
-	lean := l.now()
-	if least, most, steady := corridor(e, now.Minute()); steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
-		chance := leanChances * chanceWatts * math.Sqrt(float64(e.Round.Homes))
-		measured := float64(b.Measured)
-		if gap := min(max(measured, float64(least)-chance), float64(most)+chance) - measured; gap == 0 {
-			lean -= leanFading * lean
-		} else {
-			lean += leanGain * (l[0] + gap/float64(least) - lean)
-		}
+// gap returns as much of the gap as has lasted. Sections mend the rest by themselves.
+func (l *leaning) gap() float64 {
+	return max(0, slices.Min(l.gaps[:])) + min(0, slices.Max(l.gaps[:]))
+}
+
+// next returns it after one more balance. It starts from the lean that the balance shows, so that none is asked for twice.
+func (l leaning) next(e *control.Task, b *owner.Balance, now protocol.Instant) leaning {
+	least, most, steady := corridor(e, now.Minute())
+	var gap float64
+	if steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
+		chance, measured := leanChances*chanceWatts*math.Sqrt(float64(e.Round.Homes)), float64(b.Measured)
+		gap = min(max(measured, float64(least)-chance), float64(most)+chance) - measured
 	}
-	copy(l[:], l[1:])
-	l[leanDelay-1] = min(max(lean, leastLean), mostLean)
+	copy(l.gaps[:], l.gaps[1:])
+	l.gaps[lasting-1] = gap
+	lean := l.lean()
+	if l.gap() != 0 {
+		lean += leanGain * (l.leans[0] + l.gap()/float64(least) - lean)
+	} else if gap*lean <= 0 {
+		lean -= leanFading * lean
+	}
+	copy(l.leans[:], l.leans[1:])
+	l.leans[leanDelay-1] = min(max(lean, leastLean), mostLean)
 	return l
 }
 

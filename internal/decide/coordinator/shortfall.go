@@ -103,7 +103,7 @@ func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
 		return
 	}
 	id, present := e.Order.Event, e.Order.MakeUp
-	if leaning := k.watch.leans[id]; trimmable(balance, leaning.now()) {
+	if leaning := k.watch.leans[id]; leaning.trimmable(balance) {
 		return
 	}
 	makeUp := wanted(e, balance, present)
@@ -120,9 +120,10 @@ func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
 	}
 }
 
-// trimmable reports whether a shortfall is left to steering. It is if it is small, until that has been tried for some minutes.
-func trimmable(b *owner.Balance, lean float64) bool {
-	return b.Measured < b.Promised && 100*(b.Promised-b.Measured) < reportedPct*b.Promised && lean < triedLean
+// trimmable reports whether a shortfall is left to steering. A small one is until leaning has been tried, and any is at first.
+func (l *leaning) trimmable(b *owner.Balance) bool {
+	small := 100*(b.Promised-b.Measured) < reportedPct*b.Promised
+	return b.Steered && b.Measured < b.Promised && (l.gap() <= 0 || small && l.lean() < triedLean)
 }
 
 // adjustable reports whether the event's cut has had time to show in the balance, and has time left to be changed.

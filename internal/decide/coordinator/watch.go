@@ -20,7 +20,7 @@ type watch struct {
 	changes map[protocol.EventID]makeUpChange
 	// shortSince is when each cut that is measured far short of its promise began to be.
 	shortSince map[protocol.EventID]protocol.Instant
-	leans      map[protocol.EventID]leans
+	leans      map[protocol.EventID]leaning
 }
 
 // askBalances asks how each admitted event stands, if that is due, and acts once all its shards have answered.
@@ -33,16 +33,16 @@ func (k *Coordinator) askBalances() {
 	// A server from before level 7 does not say what its report has. Replies must not read the state.
 	unmeasured := !k.state.Level.Has(wire.Format7)
 	last := k.watch
-	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, leans: map[protocol.EventID]leans{}}
+	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, leans: map[protocol.EventID]leaning{}}
 	for _, e := range k.state.Committed(now.Minute()) {
 		k.watch.changes[e.Order.Event], k.watch.shortSince[e.Order.Event] = last.changes[e.Order.Event], last.shortSince[e.Order.Event]
-		leaning := last.leans[e.Order.Event]
-		k.watch.leans[e.Order.Event] = leaning
+		leaned := last.leans[e.Order.Event]
+		k.watch.leans[e.Order.Event] = leaned
 		// Until the shards have a change, they speak of another cut than the control group does.
 		delivered := k.state.EventDelivered(e.Order.Event)
 		sum, waiting := &owner.Balance{Unsure: !delivered}, len(e.Audience)
 		for _, to := range e.Audience {
-			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaning.now())}}, func(reply *owner.Reply) {
+			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaned.lean())}}, func(reply *owner.Reply) {
 				if reply.View != nil && reply.View.Balance != nil {
 					sum.Add(reply.View.Balance)
 				} else {
@@ -52,7 +52,7 @@ func (k *Coordinator) askBalances() {
 					if len(e.Order.Eased) > 0 {
 						sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
 					}
-					k.watch.leans[e.Order.Event] = leaning.next(e, sum, now)
+					k.watch.leans[e.Order.Event] = leaned.next(e, sum, now)
 					k.makeUp(e, sum)
 					sum.Unmeasured = sum.Unmeasured || unmeasured
 					if k.ease(e, sum) {

@@ -21,6 +21,8 @@ type Balance struct {
 	Reported                 commitment.Watts
 	CommonError, OwnVariance float64
 	Unmeasured               bool
+	// Steered means that some section trims its plans by its report.
+	Steered bool
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
 	// Committed is all that sections have promised, whether or not the control group has been told.
@@ -39,7 +41,7 @@ type Balance struct {
 // Add takes in the balance of other shards.
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
-	b.Reported, b.Unmeasured = b.Reported+other.Reported, b.Unmeasured || other.Unmeasured
+	b.Reported, b.Unmeasured, b.Steered = b.Reported+other.Reported, b.Unmeasured || other.Unmeasured, b.Steered || other.Steered
 	b.CommonError, b.OwnVariance = b.CommonError+other.CommonError, b.OwnVariance+other.OwnVariance
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
 	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
@@ -95,6 +97,7 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	balance.Promised = -e.Copied.At(now)
 	for _, s := range o.covered(&e.Order) {
 		order, homes := s.order(&e.Order)
+		balance.Steered = balance.Steered || s.steeredIn >= now-1
 		if c := e.Commitment(s.index); c != nil {
 			balance.Promised -= c.Drag.At(now)
 		}

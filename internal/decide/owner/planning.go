@@ -54,6 +54,8 @@ type sectionPlanning struct {
 	// surveyed is the forecast that survey has made in this minute, or nil.
 	surveyed   *forecast.Outlook
 	protection protectionNotes
+	// steeredIn is the minute in which the planner last asked for feedback.
+	steeredIn protocol.Minute
 	// expected has an entry for each of its commitments whose cut is not over.
 	expected []expectation
 }

@@ -29,6 +29,7 @@ func (o *Owner) takeLean(id protocol.EventID, share float32) {
 // feedback returns what the section's cuts gave in the last minute, by their reports.
 func (s *section) feedback() (f planner.Feedback) {
 	o, last := s.owner, s.owner.now.Minute()-1
+	s.steeredIn = last + 1
 	var promised, leaned float32
 	for _, e := range o.active {
 		if e.Stage != shard.Admitted || e.Shed != "" || !e.Cut().Has(last) || !o.state.Covers(&e.Order, s.index) {

@@ -23,7 +23,7 @@ const (
 	// longestRest is the most minutes for which steering goes by one look at the plans.
 	longestRest = 4
 	// learning is the share of each minute's surprise that is taken to last.
-	learning = 0.4
+	learning = 0.5
 	// fewestSteered is the number of homes under which an event's report is mostly chance.
 	fewestSteered = 250
 )

@@ -24,8 +24,6 @@ const (
 	wellUsed = 0.5
 	// A gap is left alone within slackShare of the target, or slackSwings of the section's chance swing.
 	slackShare, slackSwings = 0.015, 0.4
-	// settlingHours is how fast a heater that modulates goes for its setpoint.
-	settlingHours = 0.25
 )
 
 // trimmer closes the gap between what a section's plans should give in the next minutes, and a corridor.
@@ -103,61 +101,6 @@ func (m *minutes) add(other *minutes, times float32) {
 	}
 }
 
-// follow returns what a home gives under its plans, if the unit that is changed has another. It adds what they claim of the transformer, unless that is nil.
-func (t *trimmer) follow(s *site, home *trimmedHome, changed int, next *protocol.Plan, claimed *minutes) (given minutes) {
-	const hours = 1.0 / 60
-	var drawn minutes
-	for _, j := range home.units {
-		u, plan := &s.Units[j], s.members[j].plan
-		if j == changed {
-			plan = next
-		} else if plan == nil || u.Overriding {
-			plan = &noPlan
-		}
-		u.State = u.Initial
-		for i, held := 0, u.Capped && !u.Overriding; i < course; i++ {
-			m, k := t.now.Minute()+protocol.Minute(i), t.step[i]
-			if i == 0 || k != t.step[i-1] {
-				u.Begin(k)
-			}
-			var draw, claim float32
-			switch limit := plan.Caps.At(m); {
-			case u.Supply != nil:
-				most := u.OwnSupply(k)
-				if named := plan.Discharge.At(m); named != protocol.Free {
-					most = measure.KW(named)
-				}
-				draw = -u.Supplying(most, u.Supply.HomeLoad[k]+drawn[i], hours)
-				u.Give(-draw, k, hours)
-				claim = measure.KW(max(0, limit))
-			case limit == protocol.Free && !held:
-				// Its swings are the same with or without a trim, and the report shows them sooner than they could be foreseen.
-				draw, claim = u.NoEvent(k), max(u.NoEvent(k), s.members[j].drawing)
-			case limit == protocol.Free:
-				draw = min(u.UntilFull(u.Drain[k], settlingHours), u.Full)
-				claim = u.FreeDraw()
-			default:
-				if u.Lift = 0; m < plan.BoostUntil {
-					u.Lift = u.Following.Lift
-				}
-				most := measure.KW(limit)
-				if u.Felt && u.Divisible() && limit > 0 {
-					most = min(most, max(u.Least, u.UntilFull(u.Drain[k], settlingHours)))
-				}
-				draw, held = u.RunHeld(most, u.Drain[k], hours), true
-				claim = max(draw, u.Under(measure.KW(limit)))
-			}
-			drawn[i], given[i] = drawn[i]+draw, given[i]+u.NoEvent(k)-draw
-			if claimed != nil {
-				claimed[i] += claim
-			}
-		}
-		u.State = u.Initial
-	}
-	return given
-}
-
-var noPlan protocol.Plan
 
 // excess returns by how much a minute would lie above the corridor if it gave so much more. It is negative below it.
 func (t *trimmer) excess(i int, more float32) float32 {

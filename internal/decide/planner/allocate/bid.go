@@ -83,7 +83,7 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		// What its home's battery has to spare costs the section nothing. For one that waits it would only move the debt to the battery, and lose some on the way.
 		if home.cover > 0 && !u.Waits {
 			covered := min(b.expected, home.cover)
-			if home.cover -= covered; covered > 0.75*b.expected {
+			if home.cover, home.covered = home.cover-covered, home.covered+covered; covered > 0.75*b.expected {
 				b.claim = mustRun
 			}
 			b.expected -= covered

@@ -84,8 +84,9 @@ type progress struct {
 	doubt, refused float32
 }
 
-// home is what one home's devices draw together in a step, and what its batteries could cover on top of that. Mass is that of its felt units.
-type home struct{ draw, cover, mass float32 }
+// home is what one home's devices draw together in a step, and what its batteries could cover on top of that. Covered is what bids have taken of that,
+// and mass that of its felt units.
+type home struct{ draw, cover, covered, mass float32 }
 
 // usage is what a site's devices take of its room in one step, before any new turn.
 type usage struct {

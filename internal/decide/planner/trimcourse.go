@@ -1,0 +1,99 @@
+package planner
+
+import (
+	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/protocol"
+)
+
+// A round's steps give only the mean of a turn. But a device draws flat out until it has had enough, and turns begin together,
+// so a section's load rises and falls within each step. Steering therefore follows the same stores minute by minute.
+
+const (
+	minuteHours = 1.0 / 60
+	// settlingHours is how fast a heater that modulates goes for its setpoint.
+	settlingHours = 0.25
+	// lateStart is the share of a turn's first minute that goes unused.
+	lateStart = 0.5
+)
+
+var noPlan protocol.Plan
+
+// follow returns what a home gives under its plans, if the unit that is changed has another. It adds what they claim of the transformer, unless that is nil.
+func (t *trimmer) follow(s *site, home *trimmedHome, changed int, next *protocol.Plan, claimed *minutes) (given minutes) {
+	var drawn minutes
+	now := t.now.Minute()
+	for _, j := range home.units {
+		u, m, plan := &s.Units[j], &s.members[j], s.members[j].plan
+		if j == changed {
+			plan = next
+		} else if plan == nil || u.Overriding {
+			plan = &noPlan
+		}
+		m.start(u, plan.Caps.At(now-1) > 0 && plan.Caps.At(now) > 0)
+		for i, held := 0, u.Capped && !u.Overriding; i < course; i++ {
+			minute, k := now+protocol.Minute(i), t.step[i]
+			if i == 0 || k != t.step[i-1] {
+				u.Begin(k)
+			}
+			var draw, claim float32
+			switch limit := plan.Caps.At(minute); {
+			case u.Supply != nil:
+				draw, claim = -supplyIn(u, plan.Discharge.At(minute), k, drawn[i]), measure.KW(max(0, limit))
+			case limit != protocol.Free:
+				draw, held = drawIn(u, plan, minute, k), true
+				claim = max(draw, u.Under(measure.KW(limit)))
+			case held:
+				draw, claim = min(u.UntilFull(u.Drain[k], settlingHours), u.Full), u.FreeDraw()
+			default:
+				// Its swings are the same with or without a trim, and the report shows them sooner than they could be foreseen.
+				draw, claim = u.NoEvent(k), max(u.NoEvent(k), m.drawing)
+			}
+			drawn[i], given[i] = drawn[i]+draw, given[i]+u.NoEvent(k)-draw
+			if claimed != nil {
+				claimed[i] += claim
+			}
+		}
+		u.State = u.Initial
+	}
+	return given
+}
+
+// start puts a unit in the state that its latest report shows. One that draws nothing in a turn has had enough.
+func (m *member) start(u *allocate.Unit, inTurn bool) {
+	if u.State = u.Initial; m.shortOfFull >= 0 {
+		u.Lack = m.shortOfFull / u.Mass
+	}
+	if inTurn && m.drawing == 0 {
+		if u.Satisfied = u.Band > 0 && u.Lack < u.Band; u.Waits {
+			u.Lack = min(u.Lack, 0)
+		}
+	}
+}
+
+// drawIn advances a held unit through a minute of step k, and returns its draw.
+func drawIn(u *allocate.Unit, plan *protocol.Plan, minute protocol.Minute, k int) float32 {
+	if u.Lift = 0; minute < plan.BoostUntil {
+		u.Lift = u.Following.Lift
+	}
+	limit, used := measure.KW(plan.Caps.At(minute)), float32(1)
+	if limit > 0 && u.Felt && u.Divisible() {
+		limit = min(limit, max(u.Least, u.UntilFull(u.Drain[k], settlingHours)))
+	}
+	if limit > 0 && plan.Caps.At(minute-1) == 0 {
+		used -= lateStart
+		u.RunHeld(0, u.Drain[k], lateStart*minuteHours)
+	}
+	return used * u.RunHeld(limit, u.Drain[k], used*minuteHours)
+}
+
+// supplyIn advances a battery through a minute of step k, in which its home's other devices draw so much. It returns what it supplies.
+func supplyIn(u *allocate.Unit, limit protocol.Watts, k int, drawn float32) float32 {
+	most := u.OwnSupply(k)
+	if limit != protocol.Free {
+		most = measure.KW(limit)
+	}
+	supply := u.Supplying(most, u.Supply.HomeLoad[k]+drawn, minuteHours)
+	u.Give(supply, k, minuteHours)
+	return supply
+}
