@@ -34,11 +34,11 @@ func (c *Client) CallSeries(ctx context.Context, series schema.Series) (schema.S
 	return fetch[schema.SeriesResult](ctx, c, post(pathOf("series"), series).within(slowAttempt))
 }
 
-// Change extends, shortens, amends or cancels an event, or with DryRun says what that would do.
+// Change extends, shortens, amends, retargets or cancels an event, or with DryRun says what that would do.
 func (c *Client) Change(ctx context.Context, id protocol.EventID, change schema.ChangeRequest) (schema.ChangeResult, error) {
 	change.RequestID = c.requestID(change.RequestID)
 	request := post(pathOf("events", id, "changes"), change)
-	if change.Amend != nil {
+	if change.Amend != nil || change.Retarget != nil {
 		request = request.within(planningAttempt)
 	}
 	return fetch[schema.ChangeResult](ctx, c, request)

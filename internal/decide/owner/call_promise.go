@@ -204,7 +204,7 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 	if e.Commitment(s.index) == nil {
 		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, new(Request))
 	}
-	promise := &shard.Promise{Order: e.Order.Brief()}
+	promise := &shard.Promise{Order: e.Brief()}
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
 		return s.replan(errand, from, promise)
 	}

@@ -116,7 +116,7 @@ func (s *section) roomUp(e *shard.Event) commitment.Watts {
 
 // rests answers a RestQuery, once each section has answered the event's latest extension, and for a raise knows its reach.
 func (o *Owner) rests(r *Request) *job {
-	q, askedAt := r.Query.Rest, o.now
+	q, sought := r.Query.Rest, map[*section]bool{} // a section that never rests is asked only once
 	return &job{id: r.ID, step: func() (bool, *Reply) {
 		e, view := o.state.Event(q.Event), &View{Rests: []SectionRest{}}
 		if e == nil || e.Stage != shard.Admitted {
@@ -135,12 +135,13 @@ func (o *Owner) rests(r *Request) *job {
 			rest.Drag, _ = e.Commitment(s.index).Drag.Within(q.Rest).Peak()
 			if rest.Most = rest.Promised; q.Raises && rest.Drag == 0 && o.state.Covers(&e.Order, s.index) {
 				switch known := s.reachOf(e.Event); {
-				case known != nil && (known.at >= askedAt || s.standingReach(e) != nil):
+				case known != nil && (sought[s] && !s.reaching.open() || s.standingReach(e) != nil):
 					rest.Most, known.shownAt = max(rest.Most, commitment.Watts(known.most)), o.now
 				case s.reaching.open():
 					s.reaching.hasten(Call)
 					waiting = true
 				default:
+					sought[s] = true
 					s.findReach(Call, e)
 					return true, nil
 				}

@@ -173,9 +173,7 @@ func (p *Planner) trim(proposals []Proposal, problem Problem) []Proposal {
 		}
 		t.low[i], t.high[i], t.cutting[i] = low-st.surprise, high-st.surprise, high > 0 && i >= lead
 	}
-	before := t.given
 	t.close()
-	_ = before //TRACE t.trace(before, st, &st.feedback)
 	trims := t.proposals()
 	st.foresee(r.Origin(), t.given[lead:])
 	st.trimmed, st.restsUntil, st.unlearned = now, now+t.rest(len(trims) > 0), false

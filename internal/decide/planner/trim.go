@@ -101,7 +101,6 @@ func (m *minutes) add(other *minutes, times float32) {
 	}
 }
 
-
 // excess returns by how much a minute would lie above the corridor if it gave so much more. It is negative below it.
 func (t *trimmer) excess(i int, more float32) float32 {
 	if !t.cutting[i] {

@@ -26,7 +26,9 @@ func (b *Backend) Commit(ctx context.Context, command *control.Command) (schema.
 	if err := b.confirm(ctx, outcome.Version, DeliveryGrace); err != nil {
 		return schema.Event{}, err
 	}
-	b.awaitOrder(ctx, outcome.Event)
+	if _, retargets := command.Change.(*control.Retarget); !retargets { // whose answer waits for no plans
+		b.awaitOrder(ctx, outcome.Event)
+	}
 	event, _, err := b.event(ctx, outcome.Event)
 	return event, err
 }

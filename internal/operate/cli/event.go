@@ -16,6 +16,7 @@ func newEventCommand() *cobra.Command {
 		newCallCommand(),
 		newSeriesCommand(),
 		newAmendCommand(),
+		newRetargetCommand(),
 		newChangeCommand("extend EVENT LENGTH", "Make an event end later", 1),
 		newChangeCommand("shorten EVENT LENGTH", "Make an event end sooner", -1),
 		newChangeCommand("cancel EVENT", "End an event now, with restarts in turns", 0),
@@ -136,6 +137,8 @@ func (s *session) writeEvent(p page, event schema.Event) {
 		switch {
 		case change.Cancel:
 			what = "cancelled"
+		case change.Target != nil:
+			what = targetChange(change.Target)
 		case change.Pending:
 			what += ", which are still being planned"
 		case change.ByMin > 0:
@@ -158,7 +161,7 @@ func promised(kw float64, pending bool) string {
 	return power(kw)
 }
 
-// admitted gives what is admitted for the cut, as a range if it has a shape or an extension got less.
+// admitted gives what is admitted for the cut, as a range if it has a shape, its target has moved or an extension got less.
 func admitted(event schema.Event) string {
 	least, most := event.AdmittedKW, event.AdmittedKW
 	for _, step := range event.Steps {
@@ -166,7 +169,7 @@ func admitted(event schema.Event) string {
 	}
 	for _, promise := range event.Promises {
 		if !promise.Pending {
-			least = min(least, promise.AdmittedKW)
+			least, most = min(least, promise.AdmittedKW), max(most, promise.AdmittedKW)
 		}
 	}
 	switch {

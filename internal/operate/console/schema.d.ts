@@ -18,9 +18,9 @@ declare namespace API {
   interface Capacity { cells: CapacityCell[] | null; homes: number; pending: number; problem?: string; sampled_homes: number }
   interface CapacityCell { duration_min: number; firm_kw?: number; hour: number; outdoor_c: number }
   interface Car { due?: string; needs_kwh?: number; state: 'wants' | 'full' | 'asleep' }
-  interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; pending?: boolean; request_id: string }
-  interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; shown_kw?: number }
-  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; unchanged?: boolean }
+  interface Change { admitted_kw?: number; at: string; by: string; by_min?: number; cancel?: boolean; end: string; pending?: boolean; request_id: string; target?: Target }
+  interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; retarget?: Retarget; shown_kw?: number }
+  interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; target?: Target; unchanged?: boolean }
   interface ClockStart { origin: string }
   interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade }
   interface ComingAccount { account?: string; from: string }
@@ -129,6 +129,7 @@ declare namespace API {
   interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; common_error_kw: number; error_kw: number; held_kw?: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
   interface Release { force?: boolean; reason?: string; request_id: string }
   interface ReleaseResult { outstanding: Outstanding; protected_by?: number[] | null; released: boolean }
+  interface Retarget { ask_kw?: number; ask_kw_per_home?: number; min_kw?: number; min_kw_per_home?: number }
   interface RowChange { change: string; id: string; table: string }
   interface RowError { id?: string; line?: number; message: string; table: string }
   interface Ruling { answer: 'made' | 'cancelled' | 'two_meters' | 'one_meter'; by: string; dry_run?: boolean; event: number; held_kwh: number; homes?: string[] | null; paid_kwh: number; rows: number; sized_by?: 'estimate' | 'house_meters' | 'operator' }
@@ -157,6 +158,7 @@ declare namespace API {
   interface Story { absent?: string; earlier?: boolean; home: Home; lines: StoryLine[] | null }
   interface StoryLine { at: string; kind: string; override?: boolean; replaced?: boolean; text: string }
   interface SubstationRating { limit_kw?: number; name: string }
+  interface Target { admitted_kw: number; asked_kw: number; decision: 'admitted' | 'scaled_down' | 'refused'; from: string; reason?: string }
   interface Temperature { at: string; outdoor_c: number }
   interface Ticket { ticket: string }
   interface TimeStatus { by_word?: boolean; doubt?: string; known: boolean; trust: 'hosts' | 'synchronised'; unchosen?: boolean; unproven_s?: number }

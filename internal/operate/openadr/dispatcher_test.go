@@ -85,6 +85,15 @@ func (d *dispatcher) Commit(_ context.Context, command *control.Command) (schema
 
 func (d *dispatcher) apply(command *control.Command) (schema.Event, error) {
 	command.At, command.Unwitnessed = d.instant(), protocol.Millis(d.unwitnessed.Milliseconds())
+	if r, retargets := command.Change.(*control.Retarget); retargets {
+		move, err := d.state.ConsiderTarget(command)
+		if r.Answer, command.Checked = move.Answer(d.offer), d.state.Schedule().Mark; err == nil && r.OrFails && r.Answer.Decision == schema.Refused {
+			err = schema.Errorf(schema.Conflict, "%s", r.Answer.Reason)
+		}
+		if err != nil {
+			return schema.Event{}, err
+		}
+	}
 	var logged control.Command
 	if err := wire.Decode(wire.Append(nil, command), &logged); err != nil {
 		d.t.Fatal(err)

@@ -229,6 +229,11 @@ func (s *server) updateEvent(ctx context.Context, r request) (event, error) {
 			}
 			l.reportFeeders = reportFeeders(sent, l.first().Call.Scope, fleet, l.reportFeeders)
 		}
+		if change.Amend != nil && l.runs(asked, s.backend.Now()) {
+			if change, err = l.changeWhileRunning(asked, s.backend.Now()); err != nil {
+				return event{}, err
+			}
+		}
 		if change.Amend != nil {
 			return s.amend(ctx, r.by, st, l, sent, asked)
 		}
@@ -301,9 +306,16 @@ func (s *server) checkUpdatedPriority(ctx context.Context, st stored, l linked, 
 func (s *server) change(ctx context.Context, by string, st stored, l linked, change schema.ChangeRequest, write control.DocumentWrite) (err error) {
 	write.Key, write.Needs = l.key(), []string{l.key()}
 	live := l.live()
+	if change.Retarget != nil {
+		change.RequestID = changePrefix + rand.Text()
+		command := control.RetargetCommand(by, live.ID, change)
+		command.Change.(*control.Retarget).OrFails = true // so the document changes only if it is admitted
+		live.Event, err = s.commit(ctx, st, command, write)
+		return err
+	}
 	// This server's clock may be wrong, so whether a cancel comes too late is for the control group to say.
 	if change.ByMin != 0 || change.Cancel && l.isOpen(time.Time{}) {
-		change.RequestID = "openadr-" + rand.Text()
+		change.RequestID = changePrefix + rand.Text()
 		live.Event, err = s.commit(ctx, st, control.ReviseCommand(by, live.ID, change), write)
 		return err
 	}

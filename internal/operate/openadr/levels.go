@@ -2,6 +2,7 @@ package openadr
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -103,23 +104,37 @@ func (s signal) intervals() (intervals []interval) {
 	return intervals
 }
 
-// signalFrom returns what an event asks for: as levels if it was sent so and they can say it, and otherwise as a setpoint.
+// signalFrom returns what an event asks for, with any new targets: as levels if it was sent so and they can say it, and otherwise as a setpoint.
 func signalFrom(e schema.Event, payload string) signal {
 	shape := e.Call.Shape
 	if len(shape) == 0 {
 		shape = []schema.AskStep{{AskKWPerHome: e.Call.AskKWPerHome, AskKW: e.Call.AskKW}}
 	}
+	var froms []time.Time
+	for i, from := 0, e.Call.Start; i < len(shape); i++ {
+		froms, from = append(froms, from), from.Add(time.Duration(shape[i].ForMin)*time.Minute)
+	}
+	for _, target := range e.Targets() {
+		step, kept := schema.AskStep{AskKW: target.AskedKW}, len(froms)
+		if perHome := math.Round(1000*target.AskedKW) / float64(max(e.Homes, 1)); perHome == math.Round(perHome) {
+			step.AskKWPerHome = perHome / 1000
+		}
+		for kept > 0 && !froms[kept-1].Before(target.From) {
+			kept--
+		}
+		shape, froms = append(shape[:kept:kept], step), append(froms[:kept], target.From)
+	}
 	levelOf := func(step schema.AskStep) float64 { return step.AskKWPerHome / kwPerHomePerLevel }
 	if slices.ContainsFunc(shape, func(step schema.AskStep) bool { return !slices.Contains([]float64{1, 2, maxLevel}, levelOf(step)) }) {
 		payload = payloadRelative
 	}
-	s, from := signal{payload: payload, start: e.Call.Start, end: e.End}, e.Call.Start
-	for _, step := range shape {
+	s := signal{payload: payload, start: e.Call.Start, end: e.End}
+	for i, step := range shape {
 		value := levelOf(step)
 		if payload == payloadRelative {
 			value = cmp.Or(step.AskKW, step.AskKWPerHome*float64(e.Homes))
 		}
-		s.levels, from = append(s.levels, level{from, value}), from.Add(time.Duration(step.ForMin)*time.Minute)
+		s.levels = append(s.levels, level{froms[i], value})
 	}
 	return s
 }

@@ -69,7 +69,7 @@ func TestAnUpdateAmendsAnEventUntilItBegins(t *testing.T) {
 		t.Errorf("after the control room's change it shows %+v", shown)
 	}
 	d.now = halfPastFive.Add(time.Hour)
-	d.expect(409, "PUT /events/1", d.hourly(later, "3, 3"))
+	d.expect(409, "PUT /events/1", d.hourly(later, "3, 2"))
 	if d.expect(200, "DELETE /events/1", ""); d.count("/events") != 0 {
 		t.Error("it is still listed")
 	}

@@ -81,7 +81,7 @@ func (l linked) view() event {
 	// Release 83ba994 stored any.
 	view.PayloadDescriptors = slices.DeleteFunc(slices.Clone(view.PayloadDescriptors), func(d descriptor) bool { return !d.sound(eventDescriptor) })
 	asked, _ := signalOf(l.sent, time.Unix(0, 0)) // no event starts then
-	amended := slices.ContainsFunc(l.sinceAmended()[1:], func(e control.ScopedEvent) bool { return e.Replaces != 0 })
+	amended := slices.ContainsFunc(l.sinceAmended()[1:], func(e control.ScopedEvent) bool { return e.Replaces != 0 }) || l.retargetedElsewhere()
 	if start, end := l.live().Call.Start, l.live().End; asked.value > 0 && (amended || !asked.start.Equal(start) || !asked.end.Equal(end)) {
 		if !isZero(view.Duration) {
 			view.Duration = ""

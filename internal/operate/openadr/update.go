@@ -248,7 +248,7 @@ func (l linked) changeInPlace(was, asked signal, setsValues bool) (none schema.C
 		return none, asked, schema.Errorf(schema.Conflict, "the control room has moved this event to %s; send that start, or leave it out", live.start.Format(time.RFC3339))
 	case keepsEnd && live.end.After(live.start):
 		asked.end = live.end
-	case keepsValues && !setsValues && len(l.sinceAmended()) > 1:
+	case keepsValues && !setsValues && (len(l.sinceAmended()) > 1 || l.retargetedElsewhere()):
 		asked = live.within(live.start, live.end)
 		asked.end = end
 	}

@@ -76,7 +76,7 @@ func (m *manager) start() millis {
 	m.origin = m.now
 	m.office.at(2, 10, m.call)
 	for range pick(m.simulation, 8, 16) {
-		m.office.at(5, callsUntil-20, pick(m.simulation, m.call, m.call, m.call, m.extend, m.extend, m.cut, m.amend, m.optOut, m.move, m.correctAccount))
+		m.office.at(5, callsUntil-20, pick(m.simulation, m.call, m.call, m.call, m.extend, m.extend, m.cut, m.amend, m.retarget, m.optOut, m.move, m.correctAccount))
 	}
 	for range 24 {
 		m.office.at(payFrom, payUntil, m.closeEvents)
@@ -138,6 +138,12 @@ func (m *manager) cut() {
 
 func (m *manager) amend() {
 	m.change("amend", schema.ChangeRequest{Amend: &schema.Amendment{Start: m.soon(), DurationMin: pick(m.simulation, 0, 45)}})
+}
+
+func (m *manager) retarget() {
+	m.twice(func() {
+		m.change("retarget", schema.ChangeRequest{Retarget: &schema.Retarget{AskKWPerHome: pick(m.simulation, 0.1, 0.5, 3)}})
+	})
 }
 
 func (m *manager) change(kind string, change schema.ChangeRequest) {

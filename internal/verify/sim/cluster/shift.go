@@ -40,7 +40,7 @@ func (o *office) planShift(watch *inForce) {
 	s.promises.nameplates = s.rows.Devices
 	o.at(2, 10, s.callTonight)
 	actions := o.someOf(0.5, []func(){
-		s.callTonight, s.callTomorrow, s.extend, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
+		s.callTonight, s.callTomorrow, s.extend, s.retarget, s.shorten, s.cancel, s.cancel, s.shed, s.release, s.optOut, s.optIn,
 		s.flagMedical, s.reimport, s.unenrol, s.derate, s.rerate, s.move, s.rename, s.revoke, s.freeze,
 	})
 	if watch.actions != nil {

@@ -110,6 +110,23 @@ func (s *shift) extendEvent(e *event) {
 	})
 }
 
+// retarget moves the ask of a cut that is under way. Its kW take the place of the event's own, and must be there beside all others.
+func (s *shift) retarget() {
+	e := s.liveEvent()
+	if e == nil || e.shed {
+		return
+	}
+	asked, moving := s.now, &event{name: e.name}
+	s.promises.scopes[moving], e.lowered = s.promises.scopes[e], true
+	request := schema.ChangeRequest{RequestID: s.newID("retarget"), Retarget: &schema.Retarget{AskKWPerHome: pick(s.simulation, 0.1, 0.5, 3)}}
+	s.change(e, request, func(made schema.Change, _ *schema.Event) {
+		// Another change may be on its way, so nothing is expected of it afterwards.
+		if moving.lowered = true; made.Target.AdmittedKW > 0 {
+			s.promises.add(promise{moving, minuteOf(made.Target.From), minuteOf(made.End), made.Target.AdmittedKW}, asked)
+		}
+	})
+}
+
 func (s *shift) shorten() {
 	if e := s.liveEvent(); e != nil {
 		e.lowered = true

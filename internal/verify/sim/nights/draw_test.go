@@ -99,7 +99,7 @@ func TestARoughNightIsItsCalmOneWithMoreSteps(t *testing.T) {
 			t.Errorf("seed %d: the rough night lacks %q, or starts at another time", seed, gone)
 		}
 		for _, step := range parse(t, calm).Timeline {
-			if step.Do != scenario.CallEvent && step.Do != scenario.ExtendEvent {
+			if step.Do != scenario.CallEvent && step.Do != scenario.ExtendEvent && step.Do != scenario.RetargetEvent {
 				t.Errorf("seed %d: a calm night has %s", seed, step.Do)
 			}
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 // notKinds are the files that only set defaults, or time a short stretch of a large fleet, or a month of a small one, or have a test of their own.
-var notKinds = strings.Fields("blackouts defaults double-surge month rest separate-machines six-million speed speed-cold surge thin-morning")
+var notKinds = strings.Fields("blackouts defaults double-surge follow month rest separate-machines six-million speed speed-cold surge thin-morning")
 
 // judgedWhole are the scenarios that must be large and long enough for every guard.
 var judgedWhole = strings.Fields("all-electric deep-cold-next-day deep-cold-notice lost-site notice-and-export protect-three-nights two-peaks-one-feeder")

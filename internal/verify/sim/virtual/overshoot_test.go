@@ -7,8 +7,7 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// Expected to fail: see journal/bugs/cuts_overshoot_their_asks.md.
-func TestALightAskIsStillOvershot(t *testing.T) {
+func TestALightAskIsNotOvershot(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	const text = `
@@ -17,5 +16,5 @@ run: {start: d1 15:00, end: d1 17:01}
 timeline: [{at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_min: 60, ask_kw_per_home: 0.4}]
 `
 	s := must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, scenario.Options{}))
-	requireMeansAsRecorded(t, firstSeeds(s, 3), guard("overshoot").stillOver(1))
+	requireMeansAsRecorded(t, firstSeeds(s, 3), guard("overshoot"))
 }

@@ -22,6 +22,7 @@ async function prepareChange({ id, revision }, change) {
   const [extending, uncut] = [(change.by_min ?? 0) > 0, !event.promises?.length];
   const { write } = unitOf(event);
   const addedKW = result.booked_kw + result.moving_kw;
+  const target = event.changes?.map(other => other.target).filter(moved => moved && moved.decision !== 'refused').at(-1);
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
   return {
     held: extending,
@@ -31,7 +32,7 @@ async function prepareChange({ id, revision }, change) {
         'Cut ends': uncut ? 'no cut is left, so the event is cancelled' : `${moment(event.end)}, not ${clock(result.former_end)}`,
         'Given up': !extending && (result.given_up ?? []).map(promise => h('div', {}, promiseText(event, promise))),
         'Homes stay cut': Boolean(result.taken_over_by) && `emergency cut ${result.taken_over_by} begins sooner`,
-        'In the added minutes': extending && `${write(addedKW)} admitted, against ${write(event.steps?.at(-1)?.admitted_kw ?? event.admitted_kw)} at the call`,
+        'In the added minutes': extending && `${write(addedKW)} admitted, against ${write(target?.admitted_kw ?? event.steps?.at(-1)?.admitted_kw ?? event.admitted_kw)} ${target ? 'as its target' : 'at the call'}`,
         'Homes replanned': number(result.homes),
         'Last plan ends': Boolean(result.recovered_by) && `about ${moment(result.recovered_by)}. The last home waits for its thermostat’s cycle, so allow up to two hours more`,
         'Without silent homes': Boolean(result.reachable_recovered_by) && `about ${moment(result.reachable_recovered_by)}. Each is let go sooner if it is heard again`,
@@ -47,8 +48,10 @@ async function prepareChange({ id, revision }, change) {
 }
 
 /** A shortening takes off less than it asked for if less was left. @param {API.Event} event @param {API.Change} change one of its own */
-export function changeName({ call, changes, continued_as }, change) {
-  const { cancel, by_min = 0, end } = change;
+export function changeName(event, change) {
+  const [{ call, changes, continued_as }, { cancel, by_min = 0, end, target }] = [event, change];
+  if (target?.decision === 'refused') return `A target of ${unitOf(event).write(target.asked_kw)} was refused`;
+  if (target) return `Target moved to ${unitOf(event).write(target.admitted_kw)}`;
   if (cancel) return continued_as ? `Replaced by event ${continued_as}` : 'Cancelled';
   if (by_min > 0) return `Extended by ${length(by_min)}`;
   const previous = changes?.[changes.indexOf(change) - 1];

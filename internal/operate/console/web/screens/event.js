@@ -9,6 +9,7 @@ import { ago, control, empty, heading, link, panel, table, tile } from '../widge
 import { cancel, changeName, confirmEvent, move } from './changes.js';
 import { meterCheckPanel } from './metercheck.js';
 import { amend } from './peaks.js';
+import { retarget } from './retarget.js';
 import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
 import { settlementPanel } from './settlement.js';
 import { alarmPanel, cutTimes, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
@@ -34,6 +35,7 @@ export async function event(_, id) {
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))],
       open && [
         event.phase === 'scheduled' && !event.shed && control('button.amend', 'Amend…', () => amend(event)),
+        event.phase === 'cutting' && !event.shed && control('button.retarget', 'Move target…', () => retarget(event)),
         control('button.shorten', 'Shorten…', () => move(event, -1)),
         control('button.extend', 'Extend…', () => move(event, 1)),
         control('button.cancel.grave', 'Cancel event…', () => cancel(event))]),

@@ -1,0 +1,40 @@
+// The dialog that moves the target of a running cut.
+
+import * as api from '../api.js';
+import { confirmAction } from '../dialog.js';
+import { h } from '../dom.js';
+import { clock, words } from '../format.js';
+import { facts, field } from '../widgets.js';
+import { mostMW, notYet } from './peaks.js';
+import { unitOf } from './promises.js';
+import { eventName } from './shared.js';
+
+/** @param {API.Event} shown */
+export function retarget(shown) {
+  const { id } = shown;
+  const { write } = unitOf(shown);
+  const power = (/** @type {string} */ name, /** @type {string} */ placeholder) => h('input', { name, type: 'number', min: 0.001, max: mostMW, step: 'any', placeholder });
+  confirmAction({
+    title: `Move the target of ${eventName(shown)}`,
+    fields: h('div.pair', {}, field('New ask, MW', power('mw', '')), field('Refuse a raise below, MW', power('least_mw', 'no minimum'))),
+    prepare: async (typed, requestID) => {
+      if (!typed.mw) return notYet('Fill in the ask for the rest of the cut.', 'Move the target');
+      const change = { request_id: requestID, retarget: { ask_kw: 1000 * Number(typed.mw), min_kw: 1000 * Number(typed.least_mw) || undefined } };
+      const { event, target, former_revision } = await api.changeEvent({ id }, { ...change, dry_run: true });
+      if (!target) throw new Error('the answer has no target');
+      const refused = target.decision === 'refused';
+      return {
+        held: true,
+        consequences: [
+          facts({ Asked: write(target.asked_kw), 'New target': !refused && `${write(target.admitted_kw)} from ${clock(target.from)} to ${clock(event.end)}` }),
+          target.decision !== 'admitted' && h('p.problem.decision', {}, `This would be ${words(target.decision)}. ${target.reason}`),
+          h('p.muted', {}, 'It stays one event, with one report and settlement. Under a lower target, homes come back in booked turns.')],
+        verb: refused ? 'Move the target' : `Move the target to ${write(target.admitted_kw)}`,
+        act: !refused && (async () => {
+          const made = await api.changeEvent({ id, revision: former_revision }, { ...change, shown_kw: target.admitted_kw });
+          if (made.target?.decision === 'refused') throw new Error(`the target stays as it was. ${made.target.reason?.replace(/\.$/, '')}`);
+        }),
+      };
+    },
+  });
+}
