@@ -94,7 +94,7 @@ type Event struct {
 	Steps    []AnsweredStep `json:"steps,omitempty" doc:"How each step of a shape was answered. asked_kw and admitted_kw are then means by length."`
 	Promises []Promise      `json:"promises,omitempty" doc:"What is admitted for each part of the cut as it now stands, in order."`
 
-	ExpectedKW float64    `json:"expected_kw" doc:"What can be counted on now: the shortfall's figure if there is one, or else what was admitted for the present minute of the cut."`
+	ExpectedKW float64    `json:"expected_kw" doc:"What the present minute of the cut is likeliest to give: the shortfall's figure if there is one, or else what the cut is steered to, which is a little over its promise. Only promises can be counted on. After the cut it is the last promise."`
 	Shortfall  *Shortfall `json:"shortfall,omitempty" doc:"Present while less is expected than was admitted. An event that ended so keeps it."`
 
 	Changes []Change `json:"changes,omitempty"`

@@ -52,11 +52,15 @@ func (h *History) reassessedSince(held Copy, event protocol.EventID) bool {
 	})
 }
 
+// While the cut of fewestSteered homes or more lasts, it expects up to mostExpected times its promise.
+const fewestSteered, mostExpected = 250, 1.32
+
 // expectsLaterPart reports whether a copy of an event expects what was admitted for a minute that the clock may have reached since the run ended.
 func (h *History) expectsLaterPart(e schema.Event) bool {
 	over := e.Phase == schema.Recovering || e.Phase == schema.Ended
 	return e.Shortfall == nil && slices.ContainsFunc(e.Promises, func(p schema.Promise) bool {
-		return p.AdmittedKW == e.ExpectedKW && p.Until.After(h.Ended.Add(-h.clockTolerance())) && (!over || p.Until.Equal(e.End))
+		steered := !over && e.Homes >= fewestSteered && p.AdmittedKW < e.ExpectedKW && e.ExpectedKW <= mostExpected*p.AdmittedKW
+		return (steered || p.AdmittedKW == e.ExpectedKW) && p.Until.After(h.Ended.Add(-h.clockTolerance())) && (!over || p.Until.Equal(e.End))
 	})
 }
 

@@ -24,8 +24,6 @@ const (
 	longestRest = 4
 	// learning is the share of each minute's surprise that is taken to last.
 	learning = 0.5
-	// fewestSteered is the number of homes under which an event's report is mostly chance.
-	fewestSteered = 250
 )
 
 // Feedback is what is known of how a section's cut is going.
@@ -77,7 +75,7 @@ func (st *steering) steers(now protocol.Minute) bool { return st.heard >= now-1 
 func (p *Planner) trimDue(problem *Problem) bool {
 	st, now := &p.steering, problem.Now.Minute()
 	steered := func(o Order) bool {
-		return !o.Shed && o.cut().Has(now+constraint.Lead) && (o.Pool >= fewestSteered || o.Followed)
+		return !o.Shed && o.cut().Has(now+constraint.Lead) && (o.Pool >= commitment.FewestSteered || o.Followed)
 	}
 	if problem.Feedback == nil || problem.Protective || p.outlook == nil || st.aims.At(now+constraint.Lead) <= 0 || !slices.ContainsFunc(p.orders, steered) {
 		return false

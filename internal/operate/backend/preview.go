@@ -7,6 +7,7 @@ import (
 
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
@@ -92,6 +93,9 @@ func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers
 	}
 	offer.Steps = round.Steps(round.Admissible(&offers.Offer), offers.From)
 	offer.FirmKWPerHome, offer.ExpectedKW = offer.FirmKW/float64(round.Homes), mean.Firm.KW()*(1+offers.Margin.KW()/max(offers.Firm, 1).KW())
+	if least, _ := commitment.Corridor(mean.Firm, 0, round.Homes, round.Homes, false); round.Homes >= commitment.FewestSteered && !round.Call.AllAvailable && mean.Firm >= flat.Asked() {
+		offer.ExpectedKW = min(offer.ExpectedKW, least.KW()) // steering hands back the rest of the plans' margin
+	}
 	if offer.ExpectedKWPerHome = offer.ExpectedKW / float64(round.Homes); round.Homes >= schema.ConfidentHomes {
 		offer.ConfidencePct = 100 * schema.PromiseConfidence
 	}

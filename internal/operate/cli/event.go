@@ -181,7 +181,7 @@ func admitted(event schema.Event) string {
 	return power(event.AdmittedKW)
 }
 
-// expected gives what can be counted on, while any of the cut is left.
+// expected gives the likeliest reduction, while any of the cut is left.
 func expected(event schema.Event) string {
 	if event.Phase != schema.Scheduled && event.Phase != schema.Cutting {
 		return "-"

@@ -106,7 +106,11 @@ func (e *event) standingShortfall() *Shortfall {
 func (e *event) expectation(now protocol.Minute) (float64, *schema.Shortfall) {
 	promised, short := e.promised(), e.standingShortfall()
 	if short == nil {
-		return promised.At(max(e.order.Start, min(max(now, e.revision(1).offer.From), e.latest().end-1))).KW(), nil
+		m := max(e.order.Start, min(max(now, e.revision(1).offer.From), e.latest().end-1))
+		if now >= e.latest().end || e.order.Shed != "" {
+			return promised.At(m).KW(), nil
+		}
+		return commitment.Likeliest(promised.At(m), e.homes, e.order.Target != nil).KW(), nil
 	}
 	return short.Expected.KW(), &schema.Shortfall{
 		Since: short.Since.Time(), At: short.At.Start().Time(), AdmittedKW: promised.At(short.At).KW(), ExpectedKW: short.Expected.KW(),

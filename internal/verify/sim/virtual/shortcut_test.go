@@ -52,12 +52,12 @@ grid:
 	return kW
 }
 
-// This is expected to fail: see journal/bugs/shallow_first_step_overshot.md.
-func TestAShapesShallowFirstStepIsStillOvershot(t *testing.T) {
+// So few homes are steered to 0.85 kW for 0.7, for the chance in their report. Unsteered, they give 1.35.
+func TestAShapesShallowFirstStepIsNotOvershot(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	kW := shallowStep(t)
-	if t.Log(kW); kW < 1.25*0.7 {
-		t.Error("it now passes: close the bug, and take it out of the README")
+	if t.Log(kW); kW < 0.7 || kW > 0.95 {
+		t.Errorf("it gave %.2f kW a home", kW)
 	}
 }

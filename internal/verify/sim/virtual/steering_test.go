@@ -1,0 +1,52 @@
+package virtual
+
+import (
+	"testing"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+)
+
+func playOnce(t *testing.T, text string, scale float64) *judge.Result {
+	short.Skip(t)
+	t.Parallel()
+	s := must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, scenario.Options{Scale: scale}))
+	_, result := simulate(t, s, ledger)
+	requirePromises(t, result)
+	return result
+}
+
+// Unsteered, these homes give twice as much. Chance moves their quarter hours too far to judge those.
+func TestALightAskIsNotOvershot(t *testing.T) {
+	e := playOnce(t, `
+extends: two-peaks.yaml
+run: {start: d1 14:00, end: d1 17:31}
+timeline: [{at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_min: 90, ask_kw_per_home: 0.4}]
+`, 1).Events[0]
+	if t.Log(*e.Mean); *e.Mean < 0.4 || *e.Mean > 1.15*0.4+0.07 {
+		t.Errorf("it gave %.3f kW a home", *e.Mean)
+	}
+}
+
+func TestASteeredCutKeepsItsPromiseOnceLinksAreLost(t *testing.T) {
+	e := playOnce(t, `
+extends: all-electric.yaml
+run: {start: d1 16:00, end: d1 18:31}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 90, ask_kw_per_home: 0.6}
+- {at: d1 17:15, do: retarget_event, event: E1, ask_kw_per_home: 1}
+- {at: d1 17:35, do: cut_links, scope: all, pct_of_devices: 100, for_min: 120}
+`, 0.003).Events[0]
+	if t.Log(*e.DeliveredPct); *e.DeliveredPct < 90 || e.Steps[1].Admitted < 0.99 {
+		t.Errorf("it gave %.0f%% of %+v", *e.DeliveredPct, e.Steps)
+	}
+}
+
+// This is the first half of follow.yaml, with so few homes that chance alone misses about one period in ten.
+func TestACutFollowsItsTarget(t *testing.T) {
+	e := playOnce(t, "{extends: follow.yaml, run: {start: d1 16:00, end: d1 18:45}}", 0.005).Events[0]
+	if t.Log(*e.TrackedPct); *e.TrackedPct < 75 || *e.Overshoot > 0.07 {
+		t.Errorf("it tracked in %.0f%% of periods, and overshot by %.3f kW a home", *e.TrackedPct, *e.Overshoot)
+	}
+}
