@@ -1,9 +1,14 @@
 package forecast
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
+
+// Panels give enough to store in these hours of the clock, on a day that needs heat.
+const middayFrom, middayUntil = 9, 15
 
 // battery describes a battery, once its transformer's heaters and appliances have been. What it usually draws to charge is added to its transformer's other load.
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
@@ -18,7 +23,7 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	if d.habit == nil && !b.Filling {
 		return b
 	}
-	b.supply, b.sun = new(Blocks), d.transformer.zone.sun
+	b.supply, b.midday, b.sun = new(Blocks), new([BlockCount]bool), d.transformer.zone.sun
 	if b.Filling {
 		b.toReserve = new(Blocks)
 	}
@@ -33,9 +38,12 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	}
 	const hours = float32(BlockMinutes) / 60
 	charge := float32(d.resting)
+	var wishes Blocks
 	for block := range b.supply {
 		wish := d.wish(middleOf(o.Start, block), d.share()*load[block])
 		programme := protocol.Watts(max(wish, 0))
+		hour := d.wall(middleOf(o.Start, block)).hour()
+		wishes[block], b.midday[block] = protocol.Watts(wish), hour >= middayFrom && hour < middayUntil
 		if filling := d.filling(charge, hours); b.Filling && filling > 0 {
 			wish = max(wish, filling)
 		}
@@ -47,7 +55,31 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 		view.Other[block] += max(usual, 0)
 		o.Load[block] += usual
 	}
+	if !b.Filling {
+		b.accepts = chargingHours(&wishes, protocol.Watts(leastUse*d.plant.Rated))
+	}
 	return b
+}
+
+// chargingHours returns the most that a programme would charge an emptier battery at: its usual rate, from when it
+// begins to charge until it next supplies. It is nil for one that has not been seen to charge.
+func chargingHours(wishes *Blocks, little protocol.Watts) *Blocks {
+	rate := slices.Max(wishes[:])
+	if rate <= little {
+		return nil
+	}
+	accepts, now := new(Blocks), protocol.Watts(0)
+	for range 2 { // the day begins as it ends
+		for block, wish := range wishes {
+			if wish > little {
+				now = rate
+			} else if wish < -little {
+				now = 0
+			}
+			accepts[block] = now
+		}
+	}
+	return accepts
 }
 
 // Battery is the present state of one battery.
@@ -74,6 +106,8 @@ type Battery struct {
 	supply    *Blocks // negative while it charges, and nil if it rests
 	load      *Blocks // its HomeLoad, and nil unless it follows that
 	toReserve *Blocks // the part of its charging that is only to reach its reserve, and nil unless Filling
+	accepts   *Blocks // as chargingHours gives it
+	midday    *[BlockCount]bool
 	sun       sun
 }
 
@@ -99,6 +133,24 @@ func (b *Battery) NightCharge(m protocol.Minute) protocol.Watts {
 		charge -= b.toReserve[b.section.Block(m)]
 	}
 	return charge
+}
+
+// Charge returns all that it draws in minute m with no event, and whether that is in the middle of the day. Other load includes it.
+func (b *Battery) Charge(m protocol.Minute) (draw protocol.Watts, midday bool) {
+	if b.supply == nil {
+		return 0, false
+	}
+	block := b.section.Block(m)
+	return max(0, -b.supply[block]), b.midday[block]
+}
+
+// Accepts returns the most that it would charge at in minute m, if an event had left it short. A cap only limits
+// what its own programme wants. Known is false if it may charge at any time and at any power.
+func (b *Battery) Accepts(m protocol.Minute) (most protocol.Watts, known bool) {
+	if b.accepts == nil {
+		return 0, false
+	}
+	return b.accepts[b.section.Block(m)], true
 }
 
 // HomeLoad returns its home's expected load in minute m, less the heating devices. Several batteries share it by their ratings.

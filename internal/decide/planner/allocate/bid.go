@@ -47,7 +47,8 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	// A compressor that has just started cannot be stopped.
 	pledged := x.pledged(s, u, k) && (u.Settles <= 0 || u.Divisible())
 	mayLeave := rescue || !pledged && x.mayLeave(s, u, k, claim)
-	useful := wanted + max(0, u.Unsure)/step.Hours
+	accepted, _ := u.Accepts()
+	wanted, useful := min(wanted, accepted), min(wanted+max(0, u.Unsure)/step.Hours, accepted)
 	var owed float32
 	if u.Divisible() {
 		owed = max(x.owed(u, k), x.clearOfFloor(u, k)) // only that much of its draw comes before the ceiling
@@ -123,7 +124,8 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 		if claim, slope, wants = x.claimWaiting(s, u, k, wanted); claim == mustRun {
 			return claim, slope, wants
 		}
-	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k) || x.staysWarm(u, k)):
+	// One that is still cold from an earlier cut recovers first. Its slack for the next would put it behind homes that are only being warmed.
+	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k) && u.Debt(k) < warmEnough || x.staysWarm(u, k)):
 		claim, slope = u.claimAhead(step, drain)
 		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !u.InScope.Has(k) {
 			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -caughtUp)

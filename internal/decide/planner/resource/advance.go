@@ -20,8 +20,9 @@ func (s *Store) RunHeld(limit, drain, hours float32) float32 {
 	case turn && s.Satisfied:
 		draw = s.afterResting(drain, hours)
 	case turn:
-		draw = max(draw, min(s.UntilFull(drain, hours), s.Under(limit)))
-		s.Unsure -= max(0, limit-draw) * hours
+		accepted, _ := s.Accepts()
+		draw = max(draw, min(s.UntilFull(drain, hours), s.Under(limit), accepted))
+		s.Unsure -= max(0, min(limit, accepted)-draw) * hours
 	}
 	if turn != s.On {
 		if s.On, s.Settles = turn, s.MinRest; turn {
@@ -81,7 +82,8 @@ func (s *Store) RunFree(drain, hours float32) float32 {
 			surge = min(s.surge(hours), s.Unbounded+s.Surge-drain)
 		}
 	case s.Band == 0:
-		draw, surge = min(s.UntilFull(drain, hours), s.Unbounded), s.surge(hours)
+		_, accepted := s.Accepts()
+		draw, surge = min(s.UntilFull(drain, hours), s.Unbounded, accepted), s.surge(hours)
 		s.On = draw == s.Unbounded
 	case !s.Foreseen() && (!s.InStep || s.switches >= echoSwitches):
 		need, mass := s.felt(drain, hours)

@@ -47,9 +47,21 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 		baseline[k] -= supply.own[k]
 	}
 	if !model.Rests() {
-		supply.nightly = times.Series()
+		supply.nightly, supply.usual, supply.sunny = times.Series(), times.Series(), times.Series()
 		for k, m := range times.Middles {
-			supply.nightly[k] = measure.KW(model.NightCharge(m))
+			usual, midday := model.Charge(m)
+			supply.nightly[k], supply.usual[k] = measure.KW(model.NightCharge(m)), measure.KW(usual)
+			if midday {
+				supply.sunny[k] = supply.usual[k]
+			}
+		}
+	}
+
+	if _, known := model.Accepts(times.Middles[0]); known {
+		supply.accepts = times.Series()
+		for k, m := range times.Middles {
+			most, _ := model.Accepts(m)
+			supply.accepts[k] = measure.KW(most)
 		}
 	}
 

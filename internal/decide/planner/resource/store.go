@@ -113,6 +113,8 @@ const (
 
 // State is what a simulation changes.
 type State struct {
+	// step is the one that has begun.
+	step     int
 	Lack     float32
 	wallLack float32
 	sagged   float32
@@ -175,6 +177,7 @@ func (s *Store) NoEvent(k int) float32 {
 
 // Begin moves its target, as step k begins.
 func (s *Store) Begin(k int) {
+	s.step = k
 	if s.sagging != nil {
 		s.sagged = s.sagging[k]
 	}

@@ -1,5 +1,7 @@
 package resource
 
+import "math"
+
 // unsureShare is the extra refilling that is booked, as a share of the energy still to be supplied or put back.
 // A home may use more than forecast, and a battery that is freed before it is full charges at full power.
 const unsureShare = 0.2
@@ -15,8 +17,10 @@ type Supply struct {
 	efficiency float32
 	// HomeLoad is what its home draws apart from enrolled devices, and own what it supplies with no event, by step.
 	HomeLoad, own []float32
-	// nightly is what its own programme draws from the grid, by step. It is nil if it has none.
-	nightly []float32
+	// usual is what its own programme draws, by step. Nightly is the part that is surely from the grid, and sunny that at midday. They are nil if it has none.
+	usual, nightly, sunny []float32
+	// accepts is the most that its programme lets it charge at, by step. It is nil if it charges whenever it is short.
+	accepts []float32
 }
 
 // Within returns what it gives under a limit in step k, while it has the charge and its home's heater is off.
@@ -44,6 +48,26 @@ func (s *Store) OwnCharge(k int) float32 {
 		return 0
 	}
 	return s.Supply.nightly[k]
+}
+
+// Programmed reports whether it is a battery with a programme of its own.
+func (s *Store) Programmed() bool { return s.Supply != nil && s.Supply.usual != nil }
+
+// SunCharge returns what it would store of the sun in step k with no event.
+func (s *Store) SunCharge(k int) float32 {
+	if !s.Programmed() {
+		return 0
+	}
+	return s.Supply.sunny[k]
+}
+
+// Accepts returns the most that it would draw in the present step under a cap, and how much more than with no event under none.
+func (s *Store) Accepts() (held, free float32) {
+	if s.Supply == nil || s.Supply.accepts == nil {
+		return math.MaxFloat32, math.MaxFloat32
+	}
+	most := s.Supply.accepts[s.step]
+	return most, max(0, most-s.Supply.usual[s.step])
 }
 
 // Spendable returns the kWh that it can supply before it lacks so many levels, if it would have supplied own kWh anyway.

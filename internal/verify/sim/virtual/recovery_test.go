@@ -1,10 +1,13 @@
 package virtual
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/verify/judge"
 	"northmere.example/rebound/protocol"
 )
 
@@ -53,5 +56,21 @@ home_types:
 	requirePromises(t, result)
 	if e := result.Events[0]; e.Admitted < 0.5 || slices.Contains(result.GuardsFailed, "recovery") {
 		t.Errorf("admitted %.3f kW a home: %q", e.Admitted, result.Findings)
+	}
+}
+
+// Furnaces were kept on turns until the second cut, and inverters stayed cold while their neighbours were warmed for it.
+func TestHomesRecoverBetweenTwoCuts(t *testing.T) {
+	t.Parallel()
+	minutes := func(r *judge.Result) float64 { return *cmp.Or(r.Events[0].RecoveryMinutes, new(math.Inf(1))) }
+	if _, most := overSeeds(t, "two-cuts", 2, minutes); most > 360 {
+		t.Errorf("homes were cold for %.0f minutes after the first cut", most)
+	}
+}
+
+func TestBatteriesThatChargeFromTheSunAreFullAgainByEvening(t *testing.T) {
+	t.Parallel()
+	if _, most := overSeeds(t, "morning-sun", 2, func(r *judge.Result) float64 { return *r.EndBatteryDebtPct }); most > 5 {
+		t.Errorf("batteries ended %.0f%% below their twins", most)
 	}
 }
