@@ -26,6 +26,7 @@ type Call struct {
 	AllAvailable bool      `json:"all_available,omitempty" doc:"In place of an ask: all that can be promised, as in a preview with no ask. That figure becomes the event's ask_kw."`
 
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000" doc:"Each feeder's limit in recovery, against its no-event peak. Absent means 100."`
+	NoHoldout         bool    `json:"no_holdout,omitempty" doc:"Leaves no homes out to measure the event against. It can then give up to 2% more, and its report is modelled."`
 
 	ShownKW *float64 `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The firm kW of the preview that was confirmed. No more is admitted. The event is refused if it would give less by over 1%, or more by over a tenth and 5 kW."`
 }

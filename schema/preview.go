@@ -21,6 +21,7 @@ type PreviewRequest struct {
 	MinKWPerHome      float64 `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100"`
 	MinKW             float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
+	NoHoldout         bool    `json:"no_holdout,omitempty" doc:"As in a call."`
 }
 
 // Preview answers a PreviewRequest, with one offer for each duration.

@@ -22,11 +22,17 @@ type Reduction struct {
 	Start time.Time        `json:"start"`
 	End   time.Time        `json:"end" doc:"Of the cut. The points go on for 12 hours more."`
 
+	Method  Method   `json:"method,omitempty" enum:"modelled,blended,holdout" doc:"What the figures rest on: a model of each house, a blend of that with homes that were left out, or those homes' own total. That last is used once the cut is over, if its band is within 0.04 kW a home."`
+	Holdout *Holdout `json:"holdout,omitempty" doc:"Absent if the figures are modelled."`
+
+	BaselineKW float64 `json:"baseline_kw" doc:"What the devices would have drawn with no event, as a mean over the cut so far."`
 	MeanKW     float64 `json:"mean_kw" doc:"Over the cut so far."`
 	FirmKW     float64 `json:"firm_kw" doc:"In the cut's worst 15 minutes so far, and never above the mean."`
 	LatestKW   float64 `json:"latest_kw" doc:"In the last 5 minutes of the cut so far, or in a transformer's report the last point."`
 	CutKWh     float64 `json:"cut_kwh"`
 	ReboundKWh float64 `json:"rebound_kwh" doc:"Drawn above the baseline since the cut ended."`
+	PreheatKWh float64 `json:"preheat_kwh" doc:"Drawn above the baseline before the cut, to prepare for it."`
+	NetKWh     float64 `json:"net_kwh" doc:"Saved in all so far: cut_kwh less preheat_kwh and rebound_kwh."`
 	HeldKW     float64 `json:"held_kw,omitempty" doc:"What mean_kw leaves out until an operator rules that the cut was made, since a restore lost its plans."`
 	HeldKWh    float64 `json:"held_kwh,omitempty" doc:"The same for cut_kwh."`
 
@@ -54,7 +60,9 @@ type ReductionPoint struct {
 type ReductionPart struct {
 	Name       string  `json:"name"`
 	Homes      int     `json:"homes"`
+	BaselineKW float64 `json:"baseline_kw"`
 	MeanKW     float64 `json:"mean_kw"`
+	PreheatKWh float64 `json:"preheat_kwh"`
 	ReboundKWh float64 `json:"rebound_kwh"`
 	HeldKW     float64 `json:"held_kw,omitempty"`
 }

@@ -28,6 +28,7 @@ type Peak struct {
 	MinKWPerHome      float64   `json:"min_kw_per_home,omitempty" minimum:"0" maximum:"100"`
 	MinKW             float64   `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
 	ReboundCeilingPct float64   `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
+	NoHoldout         bool      `json:"no_holdout,omitempty" doc:"As in a call."`
 	ShownKW           *float64  `json:"shown_kw,omitempty" minimum:"0" maximum:"1e9" doc:"Its firm kW in the dry run that was confirmed, which binds as in a call. If any peak would not get its figure, the answer is 409 and none is called."`
 }
 
@@ -35,7 +36,7 @@ type Peak struct {
 func (p Peak) Call(requestID string) Call {
 	return Call{
 		RequestID: requestID, Name: p.Name, Scope: p.Scope, Start: p.Start, DurationMin: p.DurationMin, AskKWPerHome: p.AskKWPerHome, AskKW: p.AskKW,
-		Shape: p.Shape, MinKWPerHome: p.MinKWPerHome, MinKW: p.MinKW, ReboundCeilingPct: p.ReboundCeilingPct, ShownKW: p.ShownKW,
+		Shape: p.Shape, MinKWPerHome: p.MinKWPerHome, MinKW: p.MinKW, ReboundCeilingPct: p.ReboundCeilingPct, NoHoldout: p.NoHoldout, ShownKW: p.ShownKW,
 	}
 }
 
@@ -43,7 +44,7 @@ func (p Peak) Call(requestID string) Call {
 func (c Call) Peak() Peak {
 	return Peak{
 		Name: c.Name, Scope: c.Scope, Start: c.Start, DurationMin: c.DurationMin, AskKWPerHome: c.AskKWPerHome, AskKW: c.AskKW,
-		Shape: c.Shape, MinKWPerHome: c.MinKWPerHome, MinKW: c.MinKW, ReboundCeilingPct: c.ReboundCeilingPct,
+		Shape: c.Shape, MinKWPerHome: c.MinKWPerHome, MinKW: c.MinKW, ReboundCeilingPct: c.ReboundCeilingPct, NoHoldout: c.NoHoldout,
 	}
 }
 

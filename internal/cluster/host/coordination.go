@@ -121,6 +121,7 @@ func (g *controlGroup) propose(ctx context.Context, command control.Command) (co
 	if command.Unproven, command.Unwitnessed = g.host.Unproven(), g.host.Unwitnessed(); command.NeedsTrustedClock() && !command.TrustedAt {
 		return control.Outcome{}, errClockDoubted
 	}
+	command.Salt = g.host.with.Devices.Salt()
 	var result applied
 	done := make(chan struct{})
 	g.host.submit(ControlGroup, term, &command, func(value any, err error) {

@@ -20,7 +20,9 @@ type watch struct {
 	changes map[protocol.EventID]makeUpChange
 	// shortSince is when each cut that is measured far short of its promise began to be.
 	shortSince map[protocol.EventID]protocol.Instant
-	leans      map[protocol.EventID]leaning
+	// blends has what each holdout last added to its event's report, in watts for each home. Shards pass it on to the live feed.
+	blends map[protocol.EventID]float32
+	leans  map[protocol.EventID]leaning
 }
 
 // askBalances asks how each admitted event stands, if that is due, and acts once all its shards have answered.
@@ -34,6 +36,7 @@ func (k *Coordinator) askBalances() {
 	unmeasured := !k.state.Level.Has(wire.Format7)
 	last := k.watch
 	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, leans: map[protocol.EventID]leaning{}}
+	k.watch.blends = map[protocol.EventID]float32{}
 	for _, e := range k.state.Committed(now.Minute()) {
 		k.watch.changes[e.Order.Event], k.watch.shortSince[e.Order.Event] = last.changes[e.Order.Event], last.shortSince[e.Order.Event]
 		leaned := last.leans[e.Order.Event]
@@ -42,13 +45,14 @@ func (k *Coordinator) askBalances() {
 		delivered := k.state.EventDelivered(e.Order.Event)
 		sum, waiting := &owner.Balance{Unsure: !delivered}, len(e.Audience)
 		for _, to := range e.Audience {
-			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaned.lean())}}, func(reply *owner.Reply) {
+			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaned.lean()), Blend: last.blends[e.Order.Event]}}, func(reply *owner.Reply) {
 				if reply.View != nil && reply.View.Balance != nil {
 					sum.Add(reply.View.Balance)
 				} else {
 					sum.Unsure = true
 				}
 				if waiting--; waiting == 0 && k.watch.askedAt == now {
+					k.watch.blends[e.Order.Event] = float32(sum.Blend()) / float32(max(e.Round.Homes, 1))
 					if len(e.Order.Eased) > 0 {
 						sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
 					}

@@ -19,6 +19,7 @@ func (s *section) estimate(errand *Errand, r *Request, asked planner.Order, tota
 	if r.Estimate.Outdoor != nil {
 		problem.Section, problem.Asks = supposing{onErrand{s, errand}, *r.Estimate.Outdoor}, nil
 	}
+	asked, _ = s.drawing(r.Preview, nil).least(asked)
 	problem = problem.Snapshot(asked)
 	var offer planner.Offer
 	return func() { offer = planner.Propose(problem, asked) }, func() {

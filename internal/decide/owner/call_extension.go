@@ -28,7 +28,7 @@ func (s *section) extend(errand *Errand, order *shard.Order, confirmed bool) *ex
 	x := &extension{revised: *order, added: s.owner.state.Promisable(order, s.index, s.owner.now.Minute()), transformer: s.firstTransformer()}
 	x.planned, _ = s.order(order)
 	x.problem = s.problemFor(errand, x.planned)
-	x.enquiry = s.enquire(x.planned, x.problem.Asks, confirmed)
+	x.enquiry = s.enquire(x.planned, x.problem.Asks, false, confirmed)
 	x.problem.Sized = x.standing.sizing
 	return x
 }

@@ -111,7 +111,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 			beside = append(beside, e.Event)
 		}
 	}
-	q, work := s.quote(errand, asked, r)
+	q, work := s.quote(errand, order, asked, r)
 	return work, func() {
 		s.keep(q)
 		offer := q.offerTo(asked)
@@ -126,7 +126,7 @@ func (s *section) previewCall(errand *Errand, r *Request, total *Reply) (work, t
 			return
 		}
 		if promise := (shard.Promise{Order: *order, Firm: offer.Firm, Steps: offer.Steps}); offer.Firm > 0 {
-			total.Parts = []SupposedPart{{was.firstTransformer(), promise.Over(order.Cut()), o.unneeded(order, &offer)}}
+			total.Parts = []SupposedPart{{was.firstTransformer(), promise.Over(order.Cut()), o.unneeded(order, &offer), q.draw}}
 		}
 		total.Limits = o.appendLimits(total.Limits, was.limits(&offer))
 		total.Offer.Add(commitment.Offer{Margin: commitment.Watts(max(0, offer.Expected-offer.Firm)), PlannedHomes: q.planned + offer.Later.Homes, RecoveredBy: offer.Later.RecoveredBy})

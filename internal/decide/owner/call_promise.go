@@ -60,6 +60,9 @@ func (s *section) order(order *shard.Order) (planned planner.Order, homes int) {
 		part, _ := e.Promised(s.index).Within(commitment.Span{From: order.Target.From, Until: e.End}).Peak()
 		planned.Ask, planned.Shape, planned.Followed = narrow(part), nil, true
 	}
+	if e := o.state.Event(order.Event); e != nil && e.Stage == shard.Admitted && e.Commitment(s.index) != nil {
+		planned.Holdout = s.holdoutOf(e.LeftOut, e.Draw(s.index))
+	}
 	if old := o.state.Event(order.Replaces); old != nil && !old.Cut().Empty() && old.Commitment(s.index) != nil {
 		replaced, _ := s.order(&old.Order)
 		planned.Replaced = &replaced
@@ -225,7 +228,7 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 func (s *section) promise(errand *Errand, promise *shard.Promise, r *Request) (work, then func()) {
 	order := &promise.Order
 	asked, _ := s.order(order)
-	q, work := s.quote(errand, asked, r)
+	q, work := s.quote(errand, order, asked, r)
 	return work, func() {
 		from, offer := q.from, q.offerTo(asked)
 		// Whoever asked does so again. The second time, a section that never rests loses only the transformers that have changed.
@@ -238,6 +241,7 @@ func (s *section) promise(errand *Errand, promise *shard.Promise, r *Request) (w
 		for i := range offer.Proposals {
 			offer.Proposals[i].Booking.Grants = cloneGrants(offer.Proposals[i].Booking.Grants)
 		}
+		promise.Draw = q.draw
 		if s.pledge(promise, &offer); promise.Reserve {
 			promise.Limits, promise.Whole = s.limits(&offer), roomy(asked.Ask, offer.Firm)
 		}

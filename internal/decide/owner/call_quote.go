@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
 )
 
@@ -29,6 +30,9 @@ type quote struct {
 	asked    planner.Order
 	admitted []planner.Order
 	offer    planner.Offer
+	// seed is its order's, and draw the homes that its offer leaves out, or nil.
+	seed uint64
+	draw *shard.Draw
 	// planned counts the homes to which it gives a plan.
 	planned int
 	// outlook is a sounding's forecast, until outlookLife is over.
@@ -45,15 +49,15 @@ type foreseen struct {
 func (s foreseen) Outlook() *forecast.Outlook { return s.outlook }
 
 // quote returns an order's quote, and the work that must be done before its offer is read, which may be nil.
-func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote, func()) {
+func (s *section) quote(errand *Errand, order *shard.Order, asked planner.Order, r *Request) (*quote, func()) {
 	supposed := s.suppose(r.Supposed)
-	q := &quote{from: s.footing(), asked: asked, admitted: append(s.beside(asked), supposed.orders...)}
+	q := &quote{from: s.footing(), asked: asked, admitted: append(s.beside(asked), supposed.orders...), seed: order.Seed}
 	q.from.urgent = true
-	q.enquiry = s.enquire(asked, q.admitted, r.Quoted)
+	q.enquiry = s.enquire(asked, q.admitted, order.Seed != 0, r.Quoted)
 	var sounded *quote
 	for _, old := range slices.Backward(s.quotes) {
 		// A promise allows for a few homes that fall silent.
-		same := r.Quoted && 100*(q.away-old.away) <= q.homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.ground, q.ground)
+		same := r.Quoted && old.seed == q.seed && 100*(q.away-old.away) <= q.homes && reflect.DeepEqual(old.admitted, q.admitted) && reflect.DeepEqual(old.ground, q.ground)
 		if !same || s.owner.elapsed(old.from.at, quoteLife) {
 			continue
 		}
@@ -73,8 +77,9 @@ func (s *section) quote(errand *Errand, asked planner.Order, r *Request) (*quote
 	if problem = problem.Snapshot(asked); r.Sounding {
 		problem.Sounding, q.outlook = true, problem.Section.Outlook()
 	}
+	drawing := s.drawing(order, r.Supposed)
 	return q, func() {
-		if q.offer = planner.Propose(problem, asked); q.offer.Firm == 0 && len(problem.Asks) > 0 && errand.books == nil {
+		if q.offer, q.draw = drawing.propose(problem, asked); q.offer.Firm == 0 && len(problem.Asks) > 0 && errand.books == nil {
 			// An offer of nothing leaves the other events out of a preview's load. A shed of no transformer has just theirs.
 			idle := planner.Order{Start: asked.Start, End: asked.Start + 1, Shed: true, Only: []int{}}
 			q.offer.Load = planner.Propose(problem, idle).Load

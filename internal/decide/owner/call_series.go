@@ -24,6 +24,8 @@ type SupposedPart struct {
 	// Promised and Unneeded are as in a commitment.
 	Promised commitment.Profile `wire:"2"`
 	Unneeded []grid.Slot        `wire:"3"`
+	// Draw is its part of the holdout, or nil.
+	Draw *shard.Draw `wire:"3300,since7"`
 }
 
 // forestalled is a section whose homes have been booked for some such calls.
@@ -40,7 +42,9 @@ func (s *section) suppose(calls []Supposed) (with forestalled) {
 				order, _ := s.order(&calls[i].Order)
 				setPromise(&order, part.Promised, commitment.Span{})
 				most, _ := part.Promised.Peak()
-				order.Ask = narrow(most)
+				if order.Ask = narrow(most); part.Draw != nil {
+					order.Holdout = s.holdoutOf(part.Draw.Homes, part.Draw)
+				}
 				with.orders, with.unneeded = append(with.orders, order), append(with.unneeded, part.Unneeded)
 			}
 		}

@@ -16,7 +16,7 @@ type sounding struct {
 
 func (s *section) sound(errand *Errand, r *Request) (work, then func()) {
 	asked, _ := s.order(r.Reserve)
-	q, work := s.quote(errand, asked, r)
+	q, work := s.quote(errand, r.Reserve, asked, r)
 	return work, func() {
 		s.keep(q)
 		promise := shard.Promise{Order: *r.Reserve, Firm: q.offer.Firm, Steps: q.offer.Steps}

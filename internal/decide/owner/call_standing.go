@@ -26,6 +26,8 @@ type question struct {
 	order  planner.Order
 	beside []planner.Order
 	ground ground
+	// leavesOut says that it may have a holdout.
+	leavesOut bool
 	// away counts those of its homes that are out of touch.
 	away, homes int
 }
@@ -79,7 +81,7 @@ func (q *question) repeats(earlier *question) bool {
 	if moved := q.order.Start - order.Start; 0 < moved && moved <= passed+1 {
 		order.Start, order.End = order.Start+moved, order.End+moved
 	}
-	return reflect.DeepEqual(q.order, order) && reflect.DeepEqual(q.beside, earlier.beside) && reflect.DeepEqual(q.ground, earlier.ground)
+	return q.leavesOut == earlier.leavesOut && reflect.DeepEqual(q.order, order) && reflect.DeepEqual(q.beside, earlier.beside) && reflect.DeepEqual(q.ground, earlier.ground)
 }
 
 // reachesAsMany reports whether as many homes are in touch as at an earlier question, but for those that come and go all the time.
@@ -95,9 +97,9 @@ type enquiry struct {
 }
 
 // enquire begins an offer to an order, on top of some that are admitted.
-func (s *section) enquire(asked planner.Order, admitted []planner.Order, confirmed bool) enquiry {
+func (s *section) enquire(asked planner.Order, admitted []planner.Order, leavesOut, confirmed bool) enquiry {
 	e, life := enquiry{question: s.question(asked, admitted)}, offerStands
-	if confirmed {
+	if e.leavesOut = leavesOut; confirmed {
 		life += confirmingTime
 	}
 	for _, old := range s.standing {

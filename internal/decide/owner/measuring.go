@@ -68,6 +68,7 @@ type sectionMeasuring struct {
 
 // upkeep learns from the last minute, saves what has been learned, and has the shard forget what has ended.
 func (o *Owner) upkeep() {
+	o.freezeSamples()
 	// A minute that has waited for cuts to be dated is booked at once, while devices still hold the plans that they followed.
 	if minute, undated := o.now.Minute(), o.state.CutsUndated(); minute != o.minute || o.awaitsDates && !undated {
 		if o.minute, o.awaitsDates = minute, undated; o.clockServesToMeasure() && !undated {
@@ -115,6 +116,7 @@ func (o *Owner) learnMinute() {
 	o.followEvents()
 	for _, s := range o.sections {
 		s.measureProtection()
+		s.narrowSamples()
 		s.foreseeWithheld()
 	}
 	o.models.Tick(o.now, o.followed)

@@ -3,10 +3,10 @@ package owner
 import (
 	"slices"
 
+	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
-	"northmere.example/rebound/schema"
 )
 
 // BalanceMinutes is how many of the latest minutes a Balance measures.
@@ -23,6 +23,8 @@ type Balance struct {
 	Unmeasured               bool
 	// Steered means that some section trims its plans by its report.
 	Steered bool
+	// Holdout is what Blend goes by.
+	Holdout *holdout.Sums `json:",omitempty"`
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
 	RoomyHomes int
 	// Committed is all that sections have promised, whether or not the control group has been told.
@@ -43,11 +45,25 @@ func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Reported, b.Unmeasured, b.Steered = b.Reported+other.Reported, b.Unmeasured || other.Unmeasured, b.Steered || other.Steered
 	b.CommonError, b.OwnVariance = b.CommonError+other.CommonError, b.OwnVariance+other.OwnVariance
+	b.Holdout = b.Holdout.Plus(other.Holdout)
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
 	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
 	b.ExpectedDrag = b.ExpectedDrag.Plus(other.ExpectedDrag)
 	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
 	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
+}
+
+// Blend corrects the balance of all of an event's shards by its holdout. It returns what that adds to Measured.
+func (b *Balance) Blend() commitment.Watts {
+	estimate := b.Holdout.Estimate()
+	if b.Holdout = nil; estimate == nil || b.Unmeasured {
+		return 0
+	}
+	latest, whole := estimate.Quarters[len(estimate.Quarters)-1], estimate.Blended
+	by := commitment.Watts(1000 * latest.By * whole.Own)
+	b.Measured, b.Reported = b.Measured+by, b.Reported+commitment.Watts(1000*whole.By*whole.Own)
+	b.CommonError, b.OwnVariance = 1000*whole.Error, 0
+	return by
 }
 
 func (o *Owner) balance(id protocol.EventID) *Balance {
@@ -83,8 +99,8 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	if now < e.Start || !o.measures() {
 		return &Balance{Unmeasured: true}
 	}
-	report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{}, o.lastPlan)
-	if len(report.Points) < BalanceMinutes {
+	report, sums, _ := o.book.Compared(e.Event, o.lastPlan)
+	if balance.Holdout = sums; len(report.Points) < BalanceMinutes {
 		return balance
 	}
 	for _, point := range report.Points[len(report.Points)-BalanceMinutes:] {

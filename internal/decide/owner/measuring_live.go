@@ -24,6 +24,11 @@ func (o *Owner) live(at protocol.Instant) *views.Live {
 			}
 			if report, has := o.book.Reduction(e.Event, schema.ReductionQuery{Feeder: part.Feeder}, o.lastPlan); has {
 				cut := lastMinute(&report)
+				for _, l := range o.leans {
+					if l.event == e.Event && !o.elapsed(l.at, leanLasts) && at.Minute() < e.End {
+						cut.ReductionKW += float64(l.blend) * float64(cut.Homes) / 1000
+					}
+				}
 				cut.PromisedKW, cut.RoomKW = e.Promised(s.index).At(at.Minute()).KW(), s.roomUp(e).KW()
 				part.Cuts = append(part.Cuts, cut)
 			}

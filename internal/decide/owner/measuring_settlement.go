@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/grid"
@@ -12,6 +14,7 @@ import (
 	"northmere.example/rebound/internal/state/record"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 // measureEvents tells the book of every section's part in an event that has yet to be settled.
@@ -43,6 +46,7 @@ func (o *Owner) measured(e *shard.Event, section int32) settle.Event {
 	measured := settle.Event{ID: e.Event, Feeder: o.state.Sections[section].Feeder, Start: e.Start, End: e.End, Admitted: narrow(peak), Promised: promised, Shed: e.Shed != ""}
 	measured.Undated, measured.Void = e.Undated, e.Void()
 	measured.Holds, measured.AskPerHome = o.state.Level.Has(wire.Format7) && !e.Denied, e.Asked()
+	measured.Compares, measured.ActsFrom, measured.WantsMeters = e.Seed != 0, e.ActsFrom, e.Draw(section) != nil
 	if e.Shed != "" {
 		measured.Only = []string{e.Shed}
 	} else if !e.Lists(measured.Feeder) {
@@ -134,7 +138,8 @@ func (r roll) Role(slot grid.Slot, event protocol.EventID) settle.Role {
 		return settle.Role{}
 	}
 	line := r.state.Line(e, slot)
-	return settle.Role{Planned: line.Place != shard.NotOnRoll, Armed: line.Armed, Overrode: line.Overrode, Restored: line.Restored}
+	planned := line.Place == shard.Booked || line.Place == shard.Inherited
+	return settle.Role{Planned: planned, Armed: line.Armed, Overrode: line.Overrode, Restored: line.Restored, LeftOut: line.Place == shard.LeftOut}
 }
 
 func (r roll) Excused(slot grid.Slot, event protocol.EventID, m protocol.Minute) bool {
@@ -208,10 +213,25 @@ func (o *Owner) archived(id protocol.EventID) bool {
 }
 
 func (o *Owner) reductionView(q *ReductionQuery, view *View) {
-	if reduction, ok := o.book.Reduction(q.Event, q.ReductionQuery, o.lastPlan); ok {
-		view.Reduction = &reduction
+	view.Report, view.Archived = ReportOf(o.book, q, o.lastPlan), o.archived(q.Event)
+}
+
+// Report is a shard's part of a reduction report. Either field may be nil, and only a whole event's has sums.
+type Report struct {
+	Reduction *schema.Reduction `json:",omitempty"`
+	Sums      *holdout.Sums     `json:",omitempty"`
+}
+
+// ReportOf answers a query from a book.
+func ReportOf(book *settle.Book, q *ReductionQuery, held forecast.Held) Report {
+	if q.ReductionQuery == (schema.ReductionQuery{}) {
+		if reduction, sums, found := book.Compared(q.Event, held); found {
+			return Report{&reduction, sums}
+		}
+	} else if reduction, found := book.Reduction(q.Event, q.ReductionQuery, held); found {
+		return Report{Reduction: &reduction}
 	}
-	view.Archived = o.archived(q.Event)
+	return Report{}
 }
 
 // OpenArchive reads an event's final figures from a shard's record, on any

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/commitment"
@@ -177,6 +178,8 @@ type mix struct {
 	// amended is what the first amendment got. With recalls, a cancel and a call take its place, and end the play.
 	amended *commitment.Watts
 	recalls bool
+	// pool, unless zero, is the size of the whole fleet, whose calls mostly have holdouts.
+	pool int
 	// said has the shortfalls that stand.
 	said map[protocol.EventID]*control.Shortfall
 
@@ -282,6 +285,9 @@ func (x *mix) draft() shard.Order {
 func (x *mix) book(order shard.Order) commitment.Watts {
 	x.lastID++
 	order.Event, order.Revision, order.Generation = x.lastID, 1, x.generation
+	if x.pool != 0 && order.Shed == "" && x.lastID%4 != 0 && x.state.Level.Has(wire.Format7) {
+		order.Seed, order.Homes = uint64(x.lastID), x.pool
+	}
 	reply := x.ask(owner.Request{Reserve: &order})
 	verdict, firm := &shard.Verdict{Order: order, Stage: shard.Admitted}, coordinator.Sum(&reply).Firm
 	if verdict.Order.Peers = nil; firm == 0 && order.Shed == "" {

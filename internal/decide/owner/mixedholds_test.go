@@ -36,6 +36,9 @@ func TestAHomeThatLeavesItsPermitByTimeAloneIsNoticed(t *testing.T) {
 
 func watchHolds(t *testing.T, seed int) {
 	w := &holdWatch{mix: newMix(t, seed), orders: map[protocol.EventID]shard.Order{}, judged: map[string]int{}, overlooked: map[string]int{}}
+	if seed%2 == 0 {
+		w.pool = 20_000
+	}
 	w.play()
 	if w.checkReplicas(); t.Failed() {
 		t.Log("\n" + strings.Join(w.story, "\n"))
@@ -170,11 +173,13 @@ func (w *holdWatch) watch(minutes int) {
 			w.orders[e.Event] = e.Order
 		}
 	}
+	w.each(w.checkLeftOut)
 	w.each(w.checkSent)
 	for ; minutes > 0 && !w.Failed(); minutes-- {
 		w.run(1)
 		w.loads = append(w.loads, [mixStreets]float64{})
 		for i, h := range w.homes {
+			w.checkLeftOut(h)
 			if w.checkSent(h); (i+len(w.loads))%5 == 0 {
 				w.checkStored(h)
 			}
@@ -196,6 +201,17 @@ func (w *holdWatch) checkSent(h *home) {
 		}
 	}
 	w.judged[h.device] = len(sent)
+}
+
+// checkLeftOut requires that a home in an event's holdout is never sent a plan for it.
+func (w *holdWatch) checkLeftOut(h *home) {
+	for _, plan := range w.sent[h.device][w.judged[h.device]:] {
+		for _, id := range plan.Events {
+			if e := w.state.Event(id); e != nil && e.LeavesOut(h.id) && plan.CutEnd > e.Start && plan.Version.Generation() >= e.Generation {
+				w.Errorf("in minute %d, %s is sent a plan for event %d, which leaves it out: %+v", len(w.loads), h.id, id, *plan)
+			}
+		}
+	}
 }
 
 func (w *holdWatch) mayHold(h *home, earlier []*protocol.Plan, m protocol.Minute) bool {

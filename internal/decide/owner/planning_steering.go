@@ -16,13 +16,15 @@ const leanLasts = 3 * protocol.OneMinute
 type lean struct {
 	event protocol.EventID
 	share float32
+	// blend is as in a Query.
+	blend float32
 	at    protocol.Instant
 }
 
-func (o *Owner) takeLean(id protocol.EventID, share float32) {
+func (o *Owner) takeLean(id protocol.EventID, share, blend float32) {
 	o.leans = slices.DeleteFunc(o.leans, func(l lean) bool { return l.event == id || o.elapsed(l.at, leanLasts) })
-	if share != 0 {
-		o.leans = append(o.leans, lean{id, share, o.now})
+	if share != 0 || blend != 0 {
+		o.leans = append(o.leans, lean{id, share, blend, o.now})
 	}
 }
 

@@ -126,6 +126,8 @@ type Query struct {
 	Balance protocol.EventID `json:",omitempty"`
 	// Lean goes with that. It is the share by which the event's sections should give more than their own parts, or less.
 	Lean float32 `json:",omitempty"`
+	// Blend goes with it too. It is the watts by which the holdout lately corrected the event's report, for each home.
+	Blend float32 `json:",omitempty"`
 	// Rest is for a new target, and gives Rests.
 	Rest *RestQuery `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.
@@ -148,7 +150,7 @@ type View struct {
 	Transformers []schema.Transformer   `json:",omitempty"`
 	Ledger       *views.Ledger          `json:",omitempty"`
 	Home         *schema.Home           `json:",omitempty"`
-	Reduction    *schema.Reduction      `json:",omitempty"`
+	Report                              // answers Reduction
 	Settlement   []schema.Settlement    `json:",omitempty"`
 	Moved        []settle.Part          `json:",omitempty"` // goes with Settlement
 	Live         *views.Live            `json:",omitempty"`

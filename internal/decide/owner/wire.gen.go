@@ -615,6 +615,13 @@ func (m *SupposedPart) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if w.Has(7) {
+		if m.Draw != nil {
+			at := w.Begin(3300)
+			m.Draw.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -633,6 +640,11 @@ func (m *SupposedPart) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 3300:
+			wire.New(&m.Draw)
+			end := r.Enter()
+			m.Draw.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -644,4 +656,5 @@ func (m *SupposedPart) ClearWire() {
 	wire.Zero(&m.Transformer)
 	wire.Zero(&m.Promised)
 	wire.Zero(&m.Unneeded)
+	wire.Zero(&m.Draw)
 }

@@ -20,7 +20,7 @@ const namedFor protocol.Minute = 4 * 60
 
 func (o *Order) covers(position int) bool {
 	_, found := slices.BinarySearch(o.Only, position)
-	return o.Only == nil || found
+	return (o.Only == nil || found) && !slices.Contains(o.Holdout.Transformers, position)
 }
 
 // PromisedAt returns what is promised for a minute of the cut.

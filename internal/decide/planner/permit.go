@@ -64,6 +64,9 @@ func Rehearse(problem Problem) map[grid.Slot]*protocol.Plan {
 
 // under leaves out the orders that a device may not be cut for.
 func (s served) under(home *grid.Home, d *Device) served {
+	if s = s.drawnFor(home); s.spared && !d.RecoverOnly {
+		return s
+	}
 	s = s.oneAtATime(d)
 	if !d.RecoverOnly {
 		return s.allowed(d).within(home)

@@ -41,6 +41,9 @@ type account struct {
 	evidenced bool `wire:"3400,since7"`
 	// meters is in order of home.
 	meters []*houseMeter `wire:"3401,since7"`
+	// sample is nil unless the section has a part in the event's holdout.
+	sample   *sample  `wire:"3300,since7"`
+	compared compared `wire:"3301,since7"`
 	// apart is as SetApart last gave it.
 	apart map[string]bool `wire:"-"`
 }
@@ -73,6 +76,7 @@ type transformerTotals struct {
 	cut     float64  `wire:"3"`         // watt-minutes
 	rebound float64  `wire:"4"`
 	held    float64  `wire:"720,since7"` // of cut
+	preheat float64  `wire:"3300,since7"`
 }
 
 // totalsOf returns a transformer's totals, adding them if need be.
@@ -92,6 +96,7 @@ func (a *account) covers(transformer string) bool {
 // clone copies the totals, so that estimates can be added to them.
 func (a *account) clone() *account {
 	c := &account{Event: a.Event, load: a.load, doubt: a.doubt, meters: a.meters, minutes: slices.Clone(a.minutes), byName: make(map[string]*transformerTotals, len(a.byName))}
+	c.sample, c.compared = a.sample, a.compared.clone()
 	for _, t := range a.transformers {
 		own := *t
 		own.blocks = slices.Clone(t.blocks)
@@ -121,6 +126,8 @@ type poster struct {
 	variance    float32
 	scale       float32
 	own         bool // what it draws is its baseline
+	waits       bool // it is a tank or a car
+	aside       bool // it gives no reduction, but what it draws is booked
 	protection  protection
 	doubted     []doubted
 }
@@ -136,11 +143,14 @@ type target struct {
 	// Of the present device: an earlier stay booked it until from, gave is as in its row, and served says that its recovery counts.
 	from         protocol.Minute
 	gave, served bool
+	// place is its home's in the event's holdout, or zero.
+	place int
 }
 
 // begin turns to the next device.
 func (p *poster) begin(e *entry, sample *forecast.Sample) {
-	p.entry, p.variance = e, sample.Doubt.Own*sample.Doubt.Own
+	p.entry, p.variance, p.aside = e, sample.Doubt.Own*sample.Doubt.Own, false
+	p.waits = waits(sample.Kind)
 	if p.protection = e.protection; p.protection.minutes == 0 {
 		p.protection.add(sample)
 		p.protection.since = e.sheet.protectedSince
@@ -152,7 +162,15 @@ func (p *poster) begin(e *entry, sample *forecast.Sample) {
 		t := &p.targets[i]
 		r := e.findRow(t.event.ID)
 		t.from, t.gave = e.bookedUntil(t.event.ID), r != nil && r.gave
-		t.served = e.servedBy(r, sample.Battery)
+		t.served, t.place = e.servedBy(r, sample.Battery), 0
+		if t.account == nil {
+			continue
+		}
+		if h := t.account.sample.find(e.home); h != nil {
+			t.place = h.place
+			// Only a plan shows that a device should be set aside. Its like in the holdout go on counting, so it must.
+			p.aside = p.aside || sample.Scale == 0
+		}
 	}
 }
 
@@ -182,7 +200,9 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 	if p.entry.isOut(m) {
 		return
 	}
-	if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
+	if p.aside {
+		baseline = actual
+	} else if baseline, actual = p.scale*baseline, p.scale*actual; p.own {
 		baseline = actual
 	}
 	baseline -= (baseline - actual) * p.protection.share(p.targets, m)
@@ -195,20 +215,21 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 			p.entry.record(t.event, m, actual*part)
 		}
 	}
+	unwarmed, taken := baseline, float32(0)
 	if highest == noClaim {
 		baseline = actual
 	}
 	for _, t := range p.targets {
 		weight, tier := t.claim(m)
-		if t.account == nil || weight == 0 || m < t.from {
-			continue
-		}
 		var share float32
 		if tier == highest && tier != noClaim {
 			share = weight / weights[highest]
 		}
 		if m >= t.event.End && p.entry.warming.Has(m) {
 			share *= t.owing(m)
+		}
+		if taken += share; t.account == nil || weight == 0 || m < t.from {
+			continue
 		}
 		sum := totals{
 			baseline: float64(baseline * part), actual: float64(actual * part),
@@ -222,6 +243,10 @@ func (p *poster) post(m protocol.Minute, part, baseline, actual float32, c certa
 		}
 		t.add(m, sum, p.entry.row(t.event.ID), c)
 	}
+	if p.postPreheat(m, (actual-unwarmed)*part, taken) {
+		baseline = unwarmed
+	}
+	p.postCompared(m, baseline*part, actual*part)
 }
 
 func (t target) add(m protocol.Minute, sum totals, r *row, c certainty) {

@@ -55,6 +55,9 @@ type Event struct {
 	Holds bool `wire:"720,since7"`
 	// WantsMeters means that its total goes by house meters, so that it waits for those of all its homes.
 	WantsMeters bool `wire:"-"`
+	// Compares means that some section may have a holdout for it. ActsFrom, unless zero, is when its plans began to act.
+	Compares bool            `wire:"3300,since7"`
+	ActsFrom protocol.Minute `wire:"-"`
 	// AskPerHome is the operator's.
 	AskPerHome protocol.Watts `wire:"-"`
 }
@@ -140,7 +143,8 @@ type SentBack struct {
 }
 
 // Role says whether a device is on an event's roll, has acknowledged a plan for it, and has overridden one. Restored says that a restored backup had it there.
-type Role struct{ Planned, Armed, Overrode, Restored bool }
+// LeftOut says that its home is in the holdout instead.
+type Role struct{ Planned, Armed, Overrode, Restored, LeftOut bool }
 
 // New returns an empty book.
 func New(source Source, roll Roll) *Book { return &Book{source: source, roll: roll} }

@@ -117,6 +117,7 @@ func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf f
 			continue
 		}
 		part := schema.ReductionPart{Name: t.name, Homes: homes[t.name], MeanKW: (t.cut - t.held) / cutMinutes / 1000, HeldKW: t.held / cutMinutes / 1000, ReboundKWh: t.rebound / perKWh}
+		part.BaselineKW, part.PreheatKWh = t.baseline(a.End-a.Start, inMinutes(elapsed))/cutMinutes/1000, t.preheat/perKWh
 		whole, chosen = addParts(whole, part), append(chosen, t)
 		r.CutKWh, r.HeldKWh = r.CutKWh+(t.cut-t.held)/perKWh, r.HeldKWh+t.held/perKWh
 		if query.Feeder == "" {
@@ -135,8 +136,19 @@ func (a *account) report(asOf protocol.Instant, homes map[string]int, feederOf f
 		r.Parts = []schema.ReductionPart{{Name: a.Feeder}}
 	}
 	r.Homes, r.MeanKW, r.HeldKW, r.ReboundKWh = whole.Homes, whole.MeanKW, whole.HeldKW, whole.ReboundKWh
+	r.BaselineKW, r.PreheatKWh = whole.BaselineKW, whole.PreheatKWh
 	r.Points = points(series, a.Start, step, elapsed, a.doubt)
 	return r
+}
+
+// baseline returns the watt-minutes of a transformer's in a cut of some length, so many minutes after its start. A block that passes the end is shared evenly.
+func (t *transformerTotals) baseline(length protocol.Minute, elapsed float64) (sum float64) {
+	const block = float64(forecast.BlockMinutes)
+	for i := 0; i < len(t.blocks) && float64(i)*block < min(float64(length), elapsed); i++ {
+		from := float64(i) * block
+		sum += t.blocks[i].baseline * min((float64(length)-from)/min(elapsed-from, block), 1)
+	}
+	return sum
 }
 
 // spread returns the totals of some of a section's transformers by minute. They are kept by the quarter hour, so each is shared out evenly.
@@ -198,6 +210,7 @@ func Merge(reports ...schema.Reduction) schema.Reduction {
 		sum.CutKWh += r.CutKWh
 		sum.HeldKW, sum.HeldKWh = sum.HeldKW+r.HeldKW, sum.HeldKWh+r.HeldKWh
 		sum.ReboundKWh += r.ReboundKWh
+		sum.BaselineKW, sum.PreheatKWh = sum.BaselineKW+r.BaselineKW, sum.PreheatKWh+r.PreheatKWh
 		sum.Parts = append(sum.Parts, r.Parts...)
 		for i, p := range r.Points {
 			if i == len(sum.Points) {
@@ -227,7 +240,9 @@ func addPoints(a, b schema.ReductionPoint) schema.ReductionPoint {
 }
 
 func addParts(a, b schema.ReductionPart) schema.ReductionPart {
-	return schema.ReductionPart{Name: a.Name, Homes: a.Homes + b.Homes, MeanKW: a.MeanKW + b.MeanKW, HeldKW: a.HeldKW + b.HeldKW, ReboundKWh: a.ReboundKWh + b.ReboundKWh}
+	a.Homes, a.BaselineKW, a.MeanKW, a.HeldKW = a.Homes+b.Homes, a.BaselineKW+b.BaselineKW, a.MeanKW+b.MeanKW, a.HeldKW+b.HeldKW
+	a.PreheatKWh, a.ReboundKWh = a.PreheatKWh+b.PreheatKWh, a.ReboundKWh+b.ReboundKWh
+	return a
 }
 
 // mergeParts sorts parts by name, and adds up those of one name.

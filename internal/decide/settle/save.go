@@ -50,7 +50,7 @@ func (b *Book) Archive(id protocol.EventID, feeder string) []byte {
 		if s.account(id).measures(e) {
 			rows := slices.DeleteFunc(slices.Clone(e.rows), func(r row) bool { return r.event != id })
 			part.entries = append(part.entries, &entry{
-				device: e.device, home: e.home, transformer: e.transformer, first: e.first,
+				device: e.device, home: e.home, transformer: e.transformer, first: e.first, kind: e.kind,
 				since: e.since, from: e.from, left: e.left, roams: e.roams, passedOn: e.passedOn, guestIn: e.guestIn, rows: rows,
 				traces: slices.DeleteFunc(slices.Clone(e.traces), func(t trace) bool { return t.event != id }),
 			})

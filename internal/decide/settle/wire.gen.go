@@ -13,6 +13,7 @@ func WireMessages() []wire.Message {
 		new(account),
 		new(bystanders),
 		new(channel),
+		new(compared),
 		new(doubt),
 		new(entry),
 		new(figure),
@@ -20,8 +21,11 @@ func WireMessages() []wire.Message {
 		new(house),
 		new(houseMeter),
 		new(mark),
+		new(periods),
 		new(refed),
 		new(row),
+		new(sample),
+		new(sampled),
 		new(sheet),
 		new(totals),
 		new(trace),
@@ -76,6 +80,11 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Bool(1762, bool(m.Void))
 		}
 	}
+	if w.Has(7) {
+		if m.Compares {
+			w.Bool(3300, bool(m.Compares))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -108,6 +117,8 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Holds)
 		case 1762:
 			wire.ReadBool(r, &m.Void)
+		case 3300:
+			wire.ReadBool(r, &m.Compares)
 		default:
 			r.Skip()
 		}
@@ -127,6 +138,7 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Promised)
 	wire.Zero(&m.Holds)
 	wire.Zero(&m.Void)
+	wire.Zero(&m.Compares)
 }
 
 // WriteWire is for package wire.
@@ -252,6 +264,20 @@ func (m *account) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(7) {
+		if m.sample != nil {
+			at := w.Begin(3300)
+			m.sample.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3301)
+			m.compared.WriteWire(w)
+			w.Leave(3301, at)
+		}
+	}
+	if w.Has(7) {
 		if m.evidenced {
 			w.Bool(3400, bool(m.evidenced))
 		}
@@ -355,6 +381,15 @@ func (m *account) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.bystanders.ReadWire(r)
 			r.Leave(end)
+		case 3300:
+			wire.New(&m.sample)
+			end := r.Enter()
+			m.sample.ReadWire(r)
+			r.Leave(end)
+		case 3301:
+			end := r.Enter()
+			m.compared.ReadWire(r)
+			r.Leave(end)
 		case 3400:
 			wire.ReadBool(r, &m.evidenced)
 		case 3401:
@@ -386,6 +421,8 @@ func (m *account) ClearWire() {
 	m.doubt.ClearWire()
 	wire.Zero(&m.byCut)
 	m.bystanders.ClearWire()
+	wire.Zero(&m.sample)
+	m.compared.ClearWire()
 	wire.Zero(&m.evidenced)
 	wire.Zero(&m.meters)
 }
@@ -498,6 +535,63 @@ func (m *channel) ClearWire() {
 	wire.Zero(&m.net)
 	wire.Zero(&m.from)
 	wire.Zero(&m.read)
+}
+
+// WriteWire is for package wire.
+func (m *compared) WriteWire(w *wire.Writer) {
+	if m.before != 0 {
+		w.Float64(1, float64(m.before))
+	}
+	if m.after != 0 {
+		w.Float64(2, float64(m.after))
+	}
+	if len(m.drew) > 0 {
+		for i := range m.drew {
+			at := w.Begin(3)
+			m.drew[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.appliances) > 0 {
+		at := w.Begin(4)
+		for i := range m.appliances {
+			w.PutFloat64(float64(m.appliances[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *compared) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat64(r, &m.before)
+		case 2:
+			wire.ReadFloat64(r, &m.after)
+		case 3:
+			next := wire.Next(r, &m.drew)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			rows := wire.Extend(&m.appliances, r.Packed(wire.Fixed64))
+			for i := range rows {
+				wire.ReadFloat64(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *compared) ClearWire() {
+	wire.Zero(&m.before)
+	wire.Zero(&m.after)
+	wire.Zero(&m.drew)
+	wire.Zero(&m.appliances)
 }
 
 // WriteWire is for package wire.
@@ -990,6 +1084,37 @@ func (m *mark) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *periods) WriteWire(w *wire.Writer) {
+	if len((*m)) > 0 {
+		at := w.Begin(1)
+		for i := range *m {
+			w.PutFloat32(float32((*m)[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *periods) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			rows := wire.Extend(m, r.Packed(wire.Fixed32))
+			for i := range rows {
+				wire.ReadFloat32(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *periods) ClearWire() {
+	wire.Zero(m)
+}
+
+// WriteWire is for package wire.
 func (m *refed) WriteWire(w *wire.Writer) {
 	if m.transformer != "" {
 		w.String(1, string(m.transformer))
@@ -1309,6 +1434,163 @@ func (m *row) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *sample) WriteWire(w *wire.Writer) {
+	if m.seed != 0 {
+		w.Uint(1, uint64(m.seed))
+	}
+	if m.whole {
+		w.Bool(2, bool(m.whole))
+	}
+	if m.frozenAt != 0 {
+		w.Int(3, int64(m.frozenAt))
+	}
+	if m.from != 0 {
+		w.Int(4, int64(m.from))
+	}
+	if m.until != 0 {
+		w.Int(5, int64(m.until))
+	}
+	if len(m.strata) > 0 {
+		for i := range m.strata {
+			w.String(6, string(m.strata[i]))
+			w.Break()
+		}
+	}
+	if len(m.homes) > 0 {
+		for i := range m.homes {
+			at := w.Begin(7)
+			m.homes[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *sample) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.seed)
+		case 2:
+			wire.ReadBool(r, &m.whole)
+		case 3:
+			wire.ReadInt(r, &m.frozenAt)
+		case 4:
+			wire.ReadInt(r, &m.from)
+		case 5:
+			wire.ReadInt(r, &m.until)
+		case 6:
+			next := wire.Next(r, &m.strata)
+			wire.ReadString(r, next)
+		case 7:
+			next := wire.Next(r, &m.homes)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *sample) ClearWire() {
+	wire.Zero(&m.seed)
+	wire.Zero(&m.whole)
+	wire.Zero(&m.frozenAt)
+	wire.Zero(&m.from)
+	wire.Zero(&m.until)
+	wire.Zero(&m.strata)
+	wire.Zero(&m.homes)
+}
+
+// WriteWire is for package wire.
+func (m *sampled) WriteWire(w *wire.Writer) {
+	if m.home != "" {
+		w.String(1, string(m.home))
+	}
+	if m.stratum != 0 {
+		w.Int(2, int64(m.stratum))
+	}
+	if m.place != 0 {
+		w.Int(3, int64(m.place))
+	}
+	if m.used {
+		w.Bool(4, bool(m.used))
+	}
+	if m.dropped {
+		w.Bool(5, bool(m.dropped))
+	}
+	if m.mean != 0 {
+		w.Int(6, int64(m.mean))
+	}
+	if m.power != 0 {
+		w.Int(7, int64(m.power))
+	}
+	if m.cold != 0 {
+		w.Int(8, int64(m.cold))
+	}
+	if m.later != 0 {
+		w.Int(9, int64(m.later))
+	}
+	if len(m.cycle) > 0 {
+		at := w.Begin(10)
+		for i := range m.cycle {
+			w.PutInt(int64(m.cycle[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *sampled) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.home)
+		case 2:
+			wire.ReadInt(r, &m.stratum)
+		case 3:
+			wire.ReadInt(r, &m.place)
+		case 4:
+			wire.ReadBool(r, &m.used)
+		case 5:
+			wire.ReadBool(r, &m.dropped)
+		case 6:
+			wire.ReadWhole(r, &m.mean)
+		case 7:
+			wire.ReadWhole(r, &m.power)
+		case 8:
+			wire.ReadWhole(r, &m.cold)
+		case 9:
+			wire.ReadWhole(r, &m.later)
+		case 10:
+			rows := wire.Extend(&m.cycle, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadInt(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *sampled) ClearWire() {
+	wire.Zero(&m.home)
+	wire.Zero(&m.stratum)
+	wire.Zero(&m.place)
+	wire.Zero(&m.used)
+	wire.Zero(&m.dropped)
+	wire.Zero(&m.mean)
+	wire.Zero(&m.power)
+	wire.Zero(&m.cold)
+	wire.Zero(&m.later)
+	wire.Zero(&m.cycle)
+}
+
+// WriteWire is for package wire.
 func (m *sheet) WriteWire(w *wire.Writer) {
 	w.Stamp()
 	if m.feeder != "" {
@@ -1535,6 +1817,11 @@ func (m *transformerTotals) WriteWire(w *wire.Writer) {
 			w.Float64(720, float64(m.held))
 		}
 	}
+	if w.Has(7) {
+		if m.preheat != 0 {
+			w.Float64(3300, float64(m.preheat))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1588,6 +1875,8 @@ func (m *transformerTotals) ReadWire(r *wire.Reader) {
 			wire.ReadFloat64(r, &m.rebound)
 		case 720:
 			wire.ReadFloat64(r, &m.held)
+		case 3300:
+			wire.ReadFloat64(r, &m.preheat)
 		default:
 			r.Skip()
 		}
@@ -1601,4 +1890,5 @@ func (m *transformerTotals) ClearWire() {
 	wire.Zero(&m.cut)
 	wire.Zero(&m.rebound)
 	wire.Zero(&m.held)
+	wire.Zero(&m.preheat)
 }

@@ -46,7 +46,7 @@ type Backend struct {
 	vouchesUntil atomic.Int64 // on the host's timer: see CheckCaller
 	surveys      surveys
 	live         livefeed.Feed
-	finalReports finals[*schema.Reduction]
+	finalReports finals[owner.Report]
 	lastParts    lastParts
 	finalTotals  finals[*owner.Settled]
 	discovered   atomic.Pointer[discovered]

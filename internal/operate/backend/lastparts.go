@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -29,11 +30,12 @@ type partKey struct {
 type lastPart struct {
 	// report is nil if the shard had measured nothing.
 	report *schema.Reduction
+	sums   *holdout.Sums
 	heard  time.Time
 }
 
 // complete returns the parts of an event's report, and whether it has that of every shard. Only a report of the whole event has stand-ins.
-func (l *lastParts) complete(event schema.Event, query schema.ReductionQuery, shards []grid.Shard, replies []shardReply, now time.Time) (parts []schema.Reduction, whole bool) {
+func (l *lastParts) complete(event schema.Event, query schema.ReductionQuery, shards []grid.Shard, replies []shardReply, now time.Time) (parts []schema.Reduction, sums *holdout.Sums, whole bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	maps.DeleteFunc(l.kept, func(_ partKey, part lastPart) bool { return now.Sub(part.heard).Abs() > reportLag })
@@ -46,14 +48,14 @@ func (l *lastParts) complete(event schema.Event, query schema.ReductionQuery, sh
 		part, kept := l.kept[key]
 		if i := slices.IndexFunc(replies, func(r shardReply) bool { return r.shard == id }); i < 0 {
 			whole = whole && ofEvent && kept && part.standsIn(event.Call.Start, now)
-		} else if part = (lastPart{replies[i].View.Reduction, now}); ofEvent {
+		} else if part = (lastPart{replies[i].View.Reduction, replies[i].View.Sums, now}); ofEvent {
 			l.kept[key] = part
 		}
 		if part.report != nil {
-			parts = append(parts, *part.report)
+			parts, sums = append(parts, *part.report), sums.Plus(part.sums)
 		}
 	}
-	return parts, whole
+	return parts, sums, whole
 }
 
 // standsIn reports whether a part is recent enough. One from before the cut has no mean to add to those of the others.

@@ -23,9 +23,9 @@ func TestAReportIsOfAllItsShardsOrIsNotGiven(t *testing.T) {
 			if minute > 0 {
 				part.MeanKW = 90
 			}
-			replies = append(replies, shardReply{id, &owner.Reply{View: &owner.View{Reduction: part}}})
+			replies = append(replies, shardReply{id, &owner.Reply{View: &owner.View{Report: owner.Report{Reduction: part}}}})
 		}
-		parts, whole := last.complete(event, query, shards, replies, now)
+		parts, _, whole := last.complete(event, query, shards, replies, now)
 		return settle.Merge(parts...), whole
 	}
 	all := schema.ReductionQuery{}

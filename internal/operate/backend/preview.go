@@ -29,7 +29,7 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 	defer done()
 	preview := schema.Preview{AsOf: b.Now(), Start: schema.NextMinute(request.Start)}
 	call := schema.Call{
-		Scope: request.Scope, Start: request.Start, ReboundCeilingPct: request.ReboundCeilingPct,
+		Scope: request.Scope, Start: request.Start, ReboundCeilingPct: request.ReboundCeilingPct, NoHoldout: request.NoHoldout,
 		AskKW: request.AskKW, AskKWPerHome: request.AskKWPerHome, MinKW: request.MinKW, MinKWPerHome: request.MinKWPerHome,
 	}
 	call.Shape, call.AllAvailable = request.Shape, call.AskKW == 0 && call.AskKWPerHome == 0 && len(request.Shape) == 0

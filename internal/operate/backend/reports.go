@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/cluster/host"
+	"northmere.example/rebound/internal/decide/holdout"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/decide/settle"
 	"northmere.example/rebound/internal/model/grid"
@@ -18,6 +19,22 @@ import (
 
 // Reduction implements api.Events. Its totals are of every shard, or it fails.
 func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error) {
+	report, sums, err := b.modelled(ctx, id, query)
+	whole := report
+	if compares, _ := peek(b, func(s *control.State) (bool, error) { return s.MayHaveHoldout(id), nil }); err == nil && compares && query != (schema.ReductionQuery{}) {
+		whole, sums, err = b.modelled(ctx, id, schema.ReductionQuery{})
+	}
+	if err != nil {
+		return schema.Reduction{}, err
+	}
+	report = settle.Correct(report, &whole, sums.Estimate())
+	// The first and last minutes are in few windows of 15, so the worst of those can be above the mean.
+	report.FirmKW, report.LatestKW = min(report.FirmKW, report.MeanKW), latest(&report)
+	return report, nil
+}
+
+// modelled returns a report as the model alone has it. One of a whole event comes with the sums that correct it, which may be nil.
+func (b *Backend) modelled(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (_ schema.Reduction, sums *holdout.Sums, _ error) {
 	event, shards, err := b.event(ctx, id)
 	// Final figures keep the name that their feeder had then, so one that is not known now may yet be in the report.
 	unknown := b.CheckFeeder(query.Feeder)
@@ -27,39 +44,33 @@ func (b *Backend) Reduction(ctx context.Context, id protocol.EventID, query sche
 		})
 	}
 	if err != nil {
-		return schema.Reduction{}, err
+		return schema.Reduction{}, nil, err
 	}
 	ask := &owner.ReductionQuery{Event: id, ReductionQuery: query}
 	replies, missing, err := b.gather(ctx, shards, owner.Request{Query: &owner.Query{Reduction: ask}})
 	if err != nil {
-		return schema.Reduction{}, err
+		return schema.Reduction{}, nil, err
 	}
 	err = b.eachArchived(replies, func(r shardReply) (err error) {
-		r.View.Reduction, err = b.finalReports.of(ctx, b, finalKey{shard: r.shard, event: id, query: query}, func(book *settle.Book) *schema.Reduction {
-			if part, ok := book.Reduction(id, query, nil); ok {
-				return &part
-			}
-			return nil
-		})
+		r.View.Report, err = b.finalReports.of(ctx, b, finalKey{shard: r.shard, event: id, query: query}, func(book *settle.Book) owner.Report { return owner.ReportOf(book, ask, nil) })
 		return err
 	})
 	if err != nil {
-		return schema.Reduction{}, err
+		return schema.Reduction{}, nil, err
 	}
-	parts, whole := b.lastParts.complete(event, query, shards, replies, b.Now())
+	parts, sums, whole := b.lastParts.complete(event, query, shards, replies, b.Now())
 	if !whole {
-		return schema.Reduction{}, errMissing(missing)
+		return schema.Reduction{}, nil, errMissing(missing)
 	}
 	reduction := ruled(settle.Merge(parts...), b.rulings(id))
 	if reduction.Event == 0 && unknown != nil {
-		return schema.Reduction{}, unknown
+		return schema.Reduction{}, nil, unknown
 	}
 	if reduction.Event == 0 {
 		reduction = schema.Reduction{Event: id, AsOf: b.Now(), Start: event.Call.Start, End: event.End, Points: []schema.ReductionPoint{}}
 	}
-	// The first and last minutes are in few windows of 15, so the worst of those can be above the mean.
-	reduction.FirmKW, reduction.LatestKW, reduction.MissingShards = min(reduction.FirmKW, reduction.MeanKW), latest(&reduction), missing
-	return reduction, nil
+	reduction.MissingShards = missing
+	return reduction, sums, nil
 }
 
 // latest returns the mean reduction in the last few minutes of the cut so far. One minute alone jumps with the thermostats.

@@ -49,10 +49,13 @@ func newPreviewCommand() *cobra.Command {
 	flags.StringSliceVar(&lengths, "for", []string{"1h", "2h", "3h"}, "`lengths` to try")
 	flags.Float64Var(&request.AskKWPerHome, "kw-per-home", 0, "the ask (default all that can be had)")
 	flags.Float64Var(&request.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
+	flags.BoolVar(&request.NoHoldout, "no-holdout", false, holdoutHelp)
 	flags.StringVar(&shape, "shape", "", shapeHelp)
 	command.MarkFlagsMutuallyExclusive("shape", "for")
 	return command
 }
+
+const holdoutHelp = "leave no homes out to measure it against: up to 2% more, with a report that is only modelled"
 
 const ceilingHelp = "each feeder's limit in recovery, against its no-event peak (default 100)"
 
@@ -125,6 +128,7 @@ func newCallCommand() *cobra.Command {
 	flags.String("start", "+10m", "`time`: "+timeForms)
 	flags.BoolVar(&typed.AllAvailable, "all", false, "in place of an ask, all that is available")
 	flags.Float64Var(&typed.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
+	flags.BoolVar(&typed.NoHoldout, "no-holdout", false, holdoutHelp)
 	command.MarkFlagsOneRequired("kw-per-home", "mw", "all", "shape")
 	command.MarkFlagsOneRequired("for", "shape")
 	command.MarkFlagsMutuallyExclusive("kw-per-home", "mw", "all", "shape")
@@ -154,7 +158,7 @@ func (s *session) resolveCall(typed callFlags) (call schema.Call, err error) {
 // writeCallConsequences also binds the call to them.
 func (s *session) writeCallConsequences(w io.Writer, call *schema.Call) error {
 	preview, err := s.Preview(s.ctx, schema.PreviewRequest{
-		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.Length()}, Shape: call.Shape, ReboundCeilingPct: call.ReboundCeilingPct,
+		Scope: call.Scope, Start: call.Start, DurationsMin: []int{call.Length()}, Shape: call.Shape, ReboundCeilingPct: call.ReboundCeilingPct, NoHoldout: call.NoHoldout,
 		AskKW: call.AskKW, AskKWPerHome: call.AskKWPerHome, MinKW: call.MinKW, MinKWPerHome: call.MinKWPerHome,
 	})
 	if err != nil {

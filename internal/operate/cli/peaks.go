@@ -157,6 +157,7 @@ func newSeriesCommand() *cobra.Command {
 	flags.StringVar(&typed.exactly, "exact-starts", "", "with --request-id, the `times` that were printed, which take the place of every --start")
 	flags.IntVar(&typed.days, "days", 1, "call them on so many days running, at the same local times")
 	flags.Float64Var(&typed.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
+	flags.BoolVar(&typed.NoHoldout, "no-holdout", false, holdoutHelp)
 	flags.BoolVar(&typed.dryRun, "dry-run", false, "show what each would get and call nothing")
 	command.MarkFlagsOneRequired("kw-per-home", "mw", "shape")
 	command.MarkFlagsOneRequired("for", "shape")

@@ -29,7 +29,8 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 		return
 	}
 	p.row("Delivered", fmt.Sprintf("%s on average, %s in the worst 15 minutes, %s in the cut's latest minutes", power(r.MeanKW), power(r.FirmKW), power(r.LatestKW)))
-	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound", tenths(r.CutKWh), tenths(r.ReboundKWh)))
+	p.row("Energy", grouped.Sprintf("%.1f kWh cut, %.1f kWh of rebound, %.1f kWh of preheating; %.1f kWh saved in all", tenths(r.CutKWh), tenths(r.ReboundKWh), tenths(r.PreheatKWh), tenths(r.NetKWh)))
+	writeMethod(p, r)
 	if r.HeldKWh > 0 {
 		p.row("Held", grouped.Sprintf("%.1f kWh more, if the cut was made; a restore lost its plans, so see `rebound event settled`", tenths(r.HeldKWh)))
 	}
@@ -48,6 +49,21 @@ func (s *session) writeReduction(p page, r schema.Reduction) {
 	for _, part := range r.Parts {
 		p.row(part.Name, part.Homes, power(part.MeanKW), part.ReboundKWh)
 	}
+}
+
+func writeMethod(p page, r schema.Reduction) {
+	h := r.Holdout
+	if h == nil {
+		p.row("Method", "modelled, since too few homes were left out to measure it against, or none")
+		return
+	}
+	how := "a blend of the model and"
+	if r.Method == schema.ByHoldout {
+		how = "by"
+	}
+	p.row("Method", grouped.Sprintf("%s the holdout: %s left out at random from %d", how, schema.Count(h.Homes, "home"), h.SpeaksFor))
+	p.row("Whole event", grouped.Sprintf("its cut is known to ±%.1f kWh; the holdout alone gives %.1f ±%.1f kWh, and the model alone %.1f kWh",
+		tenths(h.CutErrorKWh), tenths(h.AloneKWh), tenths(h.AloneErrorKWh), tenths(h.ModelledKWh)))
 }
 
 func showSettled(s *session, id protocol.EventID, _ []string) error {

@@ -64,6 +64,7 @@ func newSimRunCommand() *cobra.Command {
 	set.Float64Var(&flags.scenario.Speed, "speed", 0, "in live mode, replace the scenario's clock_speedup_x")
 	set.StringVar(&flags.scenario.With, "with", "", "a second file, whose keys replace the scenario's")
 	set.StringVar(&flags.scenario.Until, "until", "", "stop early, at a time such as 'd1 18:00'")
+	set.BoolVar(&flags.scenario.NoHoldout, "no-holdout", false, "call every event with no holdout")
 	set.BoolVar(&flags.history, "history", false, "also write the raw record, which 'rebound sim check' judges")
 	flags.live.declare(set)
 	return command

@@ -14,7 +14,7 @@ declare namespace API {
   interface BackupPolicy { every_hours?: number; failure?: string; keep?: number; last?: ScheduledBackup; recipients?: string[] | null; version?: number }
   interface BackupSaved { age_s?: number }
   interface BookingFigures { devices: DeviceFigures[] | null; limit: number; other: number[] | null; other_from: number }
-  interface Call { all_available?: boolean; ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
+  interface Call { all_available?: boolean; ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; no_holdout?: boolean; rebound_ceiling_pct?: number; request_id: string; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
   interface Capacity { cells: CapacityCell[] | null; homes: number; pending: number; problem?: string; sampled_homes: number }
   interface CapacityCell { duration_min: number; firm_kw?: number; hour: number; outdoor_c: number }
   interface Car { due?: string; needs_kwh?: number; state: 'wants' | 'full' | 'asleep' }
@@ -62,6 +62,7 @@ declare namespace API {
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
   interface HeldFor { by?: string; emergency?: boolean; ended_by?: string; event?: number; from: string; limit_kw?: number; lost?: boolean; name?: string; protection?: number; reason: 'preheating' | 'cut' | 'recovery' | 'protection' | 'pickup' | 'leaving' | 'withdrawal'; until: string }
   interface HeldRows { by_home: boolean; doubt: 'lost_plans' | 'twin_meters'; drops: 'cancelled' | 'one_meter'; held_kwh: number; pays: 'made' | 'two_meters'; question: string; rows: number }
+  interface Holdout { alone_error_kwh: number; alone_kwh: number; cut_error_kwh: number; homes: number; metered_homes?: number; modelled_kwh: number; preheat_error_kwh: number; rebound_error_kwh: number; speaks_for: number }
   interface Home { account?: string; ahead?: EventAhead[] | null; coming_accounts?: ComingAccount[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; protected_by?: number[] | null; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
   interface HomeCounts { armed: number; at_floor: number; held: number; overriding: number; planned: number; silent: number }
@@ -107,14 +108,14 @@ declare namespace API {
   interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Payment { amount: string; corrected?: string; currency: string; from: string; overrides: number; paid_kwh: number; rows: number; settled_kwh: number; statement: string; until: string }
-  interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
+  interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
   interface Pickup { cut?: number; standby: number; takes_over?: number; turns: Fallback }
   interface PickupForecast { as_of: string; at: string; devices: number; list: TransformerPickup[] | null; load: PickupStep[] | null; missing_shards?: number; out: number; out_since?: string; over_limit: number; peak_at: string; peak_kw: number; taking_turns: number; transformers: number; uncontrolled_peak_kw: number }
   interface PickupRequest { at?: string; limit?: number; out_min?: number; scope: string[] | null }
   interface PickupStep { from: string; load_kw: number; uncontrolled_kw: number; usual_kw: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; pickup?: Pickup; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
-  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
+  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; new?: boolean; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
@@ -124,8 +125,8 @@ declare namespace API {
   interface Ratings { feeders?: FeederRating[] | null; substations?: SubstationRating[] | null }
   interface RatingsResult { at_stake?: CutAtStake[] | null; changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null; version?: number }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
-  interface Reduction { as_of: string; cut_kwh: number; end: string; event: number; firm_kw: number; held_kw?: number; held_kwh?: number; homes: number; latest_kw: number; mean_kw: number; missing_shards?: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; rebound_kwh: number; start: string }
-  interface ReductionPart { held_kw?: number; homes: number; mean_kw: number; name: string; rebound_kwh: number }
+  interface Reduction { as_of: string; baseline_kw: number; cut_kwh: number; end: string; event: number; firm_kw: number; held_kw?: number; held_kwh?: number; holdout?: Holdout; homes: number; latest_kw: number; mean_kw: number; method?: 'modelled' | 'blended' | 'holdout'; missing_shards?: number; net_kwh: number; parts?: ReductionPart[] | null; points: ReductionPoint[] | null; preheat_kwh: number; rebound_kwh: number; start: string }
+  interface ReductionPart { baseline_kw: number; held_kw?: number; homes: number; mean_kw: number; name: string; preheat_kwh: number; rebound_kwh: number }
   interface ReductionPoint { actual_kw: number; at: string; baseline_kw: number; common_error_kw: number; error_kw: number; held_kw?: number; minutes: number; other_events_kw?: number; reduction_kw: number; unconfirmed_kw: number }
   interface Release { force?: boolean; reason?: string; request_id: string }
   interface ReleaseResult { outstanding: Outstanding; protected_by?: number[] | null; released: boolean }

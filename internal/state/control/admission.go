@@ -152,6 +152,7 @@ func (s *State) OrderFor(call Call, now protocol.Instant, notice protocol.Minute
 	if s.Level.Has(wire.Format5) {
 		order.Homes = reach.Homes
 	}
+	order.Seed = s.holdoutSeed(call, reach.Homes)
 	round := Round{Call: call.Call, Homes: reach.Homes}
 	switch {
 	case call.AskKW > 0:

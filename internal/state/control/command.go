@@ -62,6 +62,9 @@ type Command struct {
 
 	// Checked, unless zero, is the Schedule's Mark by which a server found that an extension keeps to a programme's limits. It must still be that.
 	Checked uint64 `wire:"1060,since5"`
+
+	// Salt is set by the host, from the cluster's secret. Holdouts' seeds are made from it.
+	Salt uint64 `wire:"3300,since7"`
 }
 
 // Timer is a reading of the monotonic timer of one run of a server. Run is zero if there is none.
@@ -127,6 +130,7 @@ func (s *State) Index() uint64 { return max(s.index, uint64(s.generation)<<gener
 // Apply applies a committed command. After an error, which is a *schema.Error, it has at most remembered that.
 func (s *State) Apply(c *Command) (Outcome, error) {
 	s.history.unwritten, s.Level = nil, max(s.Level, c.Level)
+	s.takeSalt(c)
 	if outcome, answered, err := s.Answered(c); answered {
 		return outcome, err
 	}

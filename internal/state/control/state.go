@@ -70,6 +70,8 @@ type State struct {
 
 	events    []*event         `wire:"8"` // in rising order of id
 	lastEvent protocol.EventID `wire:"9"`
+	// salt is never shown.
+	salt uint64 `wire:"3300,since7"`
 	// retained is what the shards are to keep of the record.
 	retained shard.Retain `wire:"40"`
 	desired  desired      `wire:"10"`

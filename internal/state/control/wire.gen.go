@@ -1455,6 +1455,11 @@ func (m *Command) WriteWire(w *wire.Writer) {
 			w.Uint(1060, uint64(m.Checked))
 		}
 	}
+	if w.Has(7) {
+		if m.Salt != 0 {
+			w.Uint(3300, uint64(m.Salt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1514,6 +1519,8 @@ func (m *Command) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Unwitnessed)
 		case 1060:
 			wire.ReadUint(r, &m.Checked)
+		case 3300:
+			wire.ReadUint(r, &m.Salt)
 		default:
 			r.Skip()
 		}
@@ -1544,6 +1551,7 @@ func (m *Command) ClearWire() {
 	wire.Zero(&m.Unproven)
 	wire.Zero(&m.Unwitnessed)
 	wire.Zero(&m.Checked)
+	wire.Zero(&m.Salt)
 }
 
 // WriteWire is for package wire.
@@ -4970,6 +4978,11 @@ func (m *State) WriteWire(w *wire.Writer) {
 			w.Leave(1630, at)
 		}
 	}
+	if w.Has(7) {
+		if m.salt != 0 {
+			w.Uint(3300, uint64(m.salt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -5174,6 +5187,8 @@ func (m *State) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.presumed.ReadWire(r)
 			r.Leave(end)
+		case 3300:
+			wire.ReadUint(r, &m.salt)
 		default:
 			r.Skip()
 		}
@@ -5230,6 +5245,7 @@ func (m *State) ClearWire() {
 	wire.Zero(&m.budgets)
 	m.accountDates.ClearWire()
 	m.presumed.ClearWire()
+	wire.Zero(&m.salt)
 }
 
 // FinishWire is for package wire.

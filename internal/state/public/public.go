@@ -24,7 +24,7 @@ type Note protocol.Note
 
 // Call stands in for schema.Call.
 //
-//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180 AllAvailable=800,needs5 Shape=950,needs5
+//wire:fields RequestID=1 Name=2 Scope=3 Start=4 DurationMin=5 AskKWPerHome=6 MinKWPerHome=7 ReboundCeilingPct=8 AskKW=9 MinKW=10 ShownKW=180 AllAvailable=800,needs5 Shape=950,needs5 NoHoldout=3300,since7
 type Call schema.Call
 
 // AskStep stands in for schema.AskStep.

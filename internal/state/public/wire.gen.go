@@ -185,6 +185,11 @@ func (m *Call) WriteWire(w *wire.Writer) {
 			}
 		}
 	})
+	if w.Has(7) {
+		if m.NoHoldout {
+			w.Bool(3300, bool(m.NoHoldout))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -222,6 +227,8 @@ func (m *Call) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			(*AskStep)(next).ReadWire(r)
 			r.Leave(end)
+		case 3300:
+			wire.ReadBool(r, &m.NoHoldout)
 		default:
 			r.Skip()
 		}
@@ -243,6 +250,7 @@ func (m *Call) ClearWire() {
 	wire.Zero(&m.ShownKW)
 	wire.Zero(&m.AllAvailable)
 	wire.Zero(&m.Shape)
+	wire.Zero(&m.NoHoldout)
 }
 
 // WriteWire is for package wire.

@@ -64,6 +64,8 @@ type Order struct {
 	Shown []Shown `wire:"2700,since7"`
 	// Target is nil unless an operator has moved its ask.
 	Target *Target `wire:"3200,since7"`
+	// Seed is that of its holdout, or zero if it has none.
+	Seed uint64 `wire:"3300,since7"`
 }
 
 // Shown is what one section offered in the trial of an extension.
@@ -176,6 +178,11 @@ type Event struct {
 	WarmedFrom protocol.Minute `wire:"1590,since6"`
 	// FormerEnd, unless zero, is the latest End that a cancel or a shortening has taken back.
 	FormerEnd protocol.Minute `wire:"2100,since7"`
+	// Draws has its sections' parts of its holdout. LeftOut lists their homes, and those that have come from other shards' parts. It is sorted, and never changed in place.
+	Draws   []Draw   `wire:"3300,since7"`
+	LeftOut []string `wire:"3301,since7"`
+	// ActsFrom, unless zero, is the first minute in which a plan that has been issued can act for it.
+	ActsFrom protocol.Minute `wire:"3302,since7"`
 }
 
 // Void reports whether its cut has been denied, and no plan shows that it was made.

@@ -42,7 +42,7 @@ func (s *State) PermitIf(supposed *Event, slot grid.Slot, now protocol.Minute) p
 		if g, some := s.givenUp(e, slot, booked, now); some {
 			p.GivenUp = append(p.GivenUp, g)
 		}
-		if e.cuts() && (booked || now < e.End+protocol.Horizon && s.InScope(&e.Order, d.Transformer)) {
+		if e.cuts() && (booked || now < e.End+protocol.Horizon && s.InScope(&e.Order, d.Transformer) && !e.LeavesOut(d.Home)) {
 			cuts = append(cuts, e)
 		}
 	}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -34,6 +35,8 @@ type Promise struct {
 	// Unneeded and Drag are as in Commitment.
 	Unneeded []grid.Slot        `wire:"1200,since6"`
 	Drag     commitment.Profile `wire:"1201,since6"`
+	// Draw, unless nil, is its part of the holdout. Only a first promise's counts.
+	Draw *Draw `wire:"3300,since7"`
 }
 
 // Span returns the minutes that p is for.
@@ -74,7 +77,7 @@ func (p *Promise) check(a *applier, section int32) error {
 	if !p.answers(a.Event(p.Order.Event), section) || p.Order.Event < a.FirstEvent {
 		return ErrStale
 	}
-	return a.Allows(p, section, a.now)
+	return cmp.Or(p.Draw.check(), a.Allows(p, section, a.now))
 }
 
 // Allows returns why a section cannot add a promise to those that it has made, or nil. It trusts no forecast, and so is a wide bound.
@@ -125,6 +128,9 @@ func (p *Promise) enter(a *applier, section int32) {
 	c := a.event(&p.Order).commitmentOf(section)
 	if c.Revision == 0 {
 		c.Unneeded = p.Unneeded
+		if a.Level.Has(wire.Format7) { //oracle:alike older entries have no draw
+			a.Event(p.Order.Event).addDraw(section, p.Draw)
+		}
 	}
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
 	c.Promised = c.Promised.Within(c.Cut).Plus(p.Over(span).Over(c.Promised))

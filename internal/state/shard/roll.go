@@ -25,6 +25,8 @@ const (
 	// Inherited means that it was booked for an event that this one replaces, and has yet to hear of that.
 	// Unless it does so before the start, it makes the new cut with the old plan.
 	Inherited
+	// LeftOut means that its home is in the holdout. It is paid, and is neither held nor told.
+	LeftOut
 )
 
 // Line is a device's line on an event's roll.
@@ -39,6 +41,9 @@ type Line struct {
 // Line returns a device's line on an event's roll.
 func (s *State) Line(e *Event, slot grid.Slot) Line {
 	line := Line{Armed: e.Armed.Has(slot), Overrode: e.Overrode.Has(slot), Restored: e.Restored.Has(slot)}
+	if e.LeavesOut(s.Devices[slot].Home) {
+		line.Place = LeftOut
+	}
 	if e.Inherited.Has(slot) || !s.Level.Has(wire.Format7) && s.inferInherited(e, slot) {
 		line.Place = Inherited
 		for _, old := range s.replaced(e) {
@@ -51,7 +56,7 @@ func (s *State) Line(e *Event, slot grid.Slot) Line {
 	return line
 }
 
-// OnRoll reports whether a device has any place on the event's roll.
+// OnRoll reports whether a device may make the event's cut.
 func (e *Event) OnRoll(slot grid.Slot) bool { return e.Planned.Has(slot) || e.Inherited.Has(slot) }
 
 // Rolls is what one transformer's booking adds to the rolls.
@@ -92,6 +97,8 @@ func (b *Book) checkRolls(a *applier, part *Part) error {
 			return fmt.Errorf("transformer %d is not in the scope of event %d", part.Transformer, join.Event)
 		case !slices.IsSorted(join.Slots):
 			return fmt.Errorf("the devices that join the roll of event %d are out of order", join.Event)
+		case slices.ContainsFunc(join.Slots, func(slot grid.Slot) bool { return int(slot) < len(a.Devices) && e.LeavesOut(a.Devices[slot].Home) }):
+			return fmt.Errorf("a home in the holdout of event %d cannot join its roll", join.Event)
 		}
 	}
 	return nil

@@ -17,13 +17,18 @@ type Participation struct {
 	// Inherited says that it has that place, and Unbooked that it has no other.
 	Inherited bool `wire:"720,since7"`
 	Unbooked  bool `wire:"721,since7"`
+	// LeftOut says that its home is in the holdout.
+	LeftOut bool `wire:"3300,since7"`
 }
 
 // leaveEvents takes a device that is leaving the shard out of the events that it has had plans for.
 func (a *applier) leaveEvents(slot grid.Slot) (parts []Participation) {
 	for _, e := range a.Events {
-		if booked, inherited := e.Planned.remove(slot), e.Inherited.remove(slot); booked || inherited {
-			parts = append(parts, Participation{Order: e.Order, Armed: e.Armed.remove(slot), Overrode: e.Overrode.remove(slot), FormerEnd: e.FormerEnd, Inherited: inherited, Unbooked: !booked})
+		booked, inherited, leftOut := e.Planned.remove(slot), e.Inherited.remove(slot), e.Stage == Admitted && e.LeavesOut(a.Devices[slot].Home)
+		if booked || inherited || leftOut {
+			parts = append(parts, Participation{
+				Order: e.Order, Armed: e.Armed.remove(slot), Overrode: e.Overrode.remove(slot), FormerEnd: e.FormerEnd, Inherited: inherited, Unbooked: !booked, LeftOut: leftOut,
+			})
 		}
 	}
 	return parts
@@ -46,6 +51,9 @@ func (a *applier) joinEvents(slot grid.Slot, parts []Participation) {
 		if part.Inherited {
 			e.Inherited.add(slot)
 		}
+		if part.LeftOut {
+			e.leaveOut(a.Devices[slot].Home)
+		}
 		if part.Armed {
 			e.Armed.add(slot)
 		}
@@ -67,7 +75,7 @@ func (a *applier) joinEvents(slot grid.Slot, parts []Participation) {
 func (a *applier) goOnMeasuring(slot grid.Slot, from int32) {
 	section := a.Transformers[a.Devices[slot].Transformer].Section
 	for _, e := range a.Events {
-		if e.Stage != Admitted || !e.OnRoll(slot) || !e.measuring(a.now) && !e.Unsettled(from) {
+		if e.Stage != Admitted || !e.OnRoll(slot) && !e.LeavesOut(a.Devices[slot].Home) || !e.measuring(a.now) && !e.Unsettled(from) {
 			continue
 		}
 		// One in scope is left to answer the order for itself.

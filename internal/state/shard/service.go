@@ -25,6 +25,7 @@ func (a *applier) issue(slot grid.Slot, plan *protocol.Plan) {
 	a.mention(events, func(e *Event) {
 		e.PlansEnd = max(e.PlansEnd, plan.End())
 		a.noteWarming(a.Account(slot), plan, e)
+		a.noteActing(plan, e)
 	})
 	a.record(d, record.Entry{Kind: record.Issued, Events: events, Plan: plan})
 	a.result.Devices = append(a.result.Devices, slot)

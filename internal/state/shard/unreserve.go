@@ -29,6 +29,7 @@ func (u *Unreserve) apply(a *applier) error {
 	}
 	call := a.Event(a.ReservedFor(u.Section))
 	call.Commitments = slices.DeleteFunc(call.Commitments, func(c Commitment) bool { return c.Section == u.Section })
+	call.dropDraws()
 	for _, t := range a.Transformers {
 		if t.ReservedFor == call.Event && t.Section == u.Section {
 			t.ReservedFor = 0

@@ -29,6 +29,7 @@ func (v *Verdict) apply(a *applier) error {
 		// A refusal is remembered, so that a late reservation is void. A higher ask is reserved afresh.
 		a.endReservation(e, (*ledger.Account).Abort)
 		e.Order, e.Stage, e.Commitments = v.Order, v.Stage, nil
+		e.dropDraws()
 	case e.Stage != Admitted || v.Stage != Admitted:
 	case v.Order.Revision > e.Revision:
 		// No plan changes yet. The owner books new ones, as the ledgers allow.

@@ -25,6 +25,7 @@ func WireMessages() []wire.Message {
 		new(Device),
 		new(DevicePlan),
 		new(Diary),
+		new(Draw),
 		new(Emigrant),
 		new(Enrol),
 		new(Event),
@@ -1172,6 +1173,56 @@ func (m *Diary) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Draw) WriteWire(w *wire.Writer) {
+	if m.Section != 0 {
+		w.Int(1, int64(m.Section))
+	}
+	if m.Seed != 0 {
+		w.Uint(2, uint64(m.Seed))
+	}
+	if len(m.Homes) > 0 {
+		for i := range m.Homes {
+			w.String(3, string(m.Homes[i]))
+			w.Break()
+		}
+	}
+	if len(m.Transformers) > 0 {
+		for i := range m.Transformers {
+			w.String(4, string(m.Transformers[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Draw) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Section)
+		case 2:
+			wire.ReadUint(r, &m.Seed)
+		case 3:
+			next := wire.Next(r, &m.Homes)
+			wire.ReadString(r, next)
+		case 4:
+			next := wire.Next(r, &m.Transformers)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Draw) ClearWire() {
+	wire.Zero(&m.Section)
+	wire.Zero(&m.Seed)
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Transformers)
+}
+
+// WriteWire is for package wire.
 func (m *Emigrant) WriteWire(w *wire.Writer) {
 	if m.Transformer != "" {
 		w.String(1, string(m.Transformer))
@@ -1373,6 +1424,29 @@ func (m *Event) WriteWire(w *wire.Writer) {
 			w.Int(2100, int64(m.FormerEnd))
 		}
 	}
+	if w.Has(7) {
+		if len(m.Draws) > 0 {
+			for i := range m.Draws {
+				at := w.Begin(3300)
+				m.Draws[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
+	if w.Has(7) {
+		if len(m.LeftOut) > 0 {
+			for i := range m.LeftOut {
+				w.String(3301, string(m.LeftOut[i]))
+				w.Break()
+			}
+		}
+	}
+	if w.Has(7) {
+		if m.ActsFrom != 0 {
+			w.Int(3302, int64(m.ActsFrom))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1453,6 +1527,16 @@ func (m *Event) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.WarmedFrom)
 		case 2100:
 			wire.ReadInt(r, &m.FormerEnd)
+		case 3300:
+			next := wire.Next(r, &m.Draws)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3301:
+			next := wire.Next(r, &m.LeftOut)
+			wire.ReadString(r, next)
+		case 3302:
+			wire.ReadInt(r, &m.ActsFrom)
 		default:
 			r.Skip()
 		}
@@ -1481,6 +1565,9 @@ func (m *Event) ClearWire() {
 	wire.Zero(&m.Restored)
 	wire.Zero(&m.WarmedFrom)
 	wire.Zero(&m.FormerEnd)
+	wire.Zero(&m.Draws)
+	wire.Zero(&m.LeftOut)
+	wire.Zero(&m.ActsFrom)
 }
 
 // WriteWire is for package wire.
@@ -2895,6 +2982,11 @@ func (m *Order) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(7) {
+		if m.Seed != 0 {
+			w.Uint(3300, uint64(m.Seed))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -2974,6 +3066,8 @@ func (m *Order) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Target.ReadWire(r)
 			r.Leave(end)
+		case 3300:
+			wire.ReadUint(r, &m.Seed)
 		default:
 			r.Skip()
 		}
@@ -3010,6 +3104,7 @@ func (m *Order) ClearWire() {
 	wire.Zero(&m.Eased)
 	wire.Zero(&m.Shown)
 	wire.Zero(&m.Target)
+	wire.Zero(&m.Seed)
 }
 
 // WriteWire is for package wire.
@@ -3370,6 +3465,11 @@ func (m *Participation) WriteWire(w *wire.Writer) {
 			w.Int(2100, int64(m.FormerEnd))
 		}
 	}
+	if w.Has(7) {
+		if m.LeftOut {
+			w.Bool(3300, bool(m.LeftOut))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3390,6 +3490,8 @@ func (m *Participation) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.Unbooked)
 		case 2100:
 			wire.ReadInt(r, &m.FormerEnd)
+		case 3300:
+			wire.ReadBool(r, &m.LeftOut)
 		default:
 			r.Skip()
 		}
@@ -3404,6 +3506,7 @@ func (m *Participation) ClearWire() {
 	wire.Zero(&m.Inherited)
 	wire.Zero(&m.Unbooked)
 	wire.Zero(&m.FormerEnd)
+	wire.Zero(&m.LeftOut)
 }
 
 // WriteWire is for package wire.
@@ -3541,6 +3644,13 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if m.Draw != nil {
+			at := w.Begin(3300)
+			m.Draw.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3588,6 +3698,11 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3300:
+			wire.New(&m.Draw)
+			end := r.Enter()
+			m.Draw.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3608,6 +3723,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Steps)
 	wire.Zero(&m.Unneeded)
 	wire.Zero(&m.Drag)
+	wire.Zero(&m.Draw)
 }
 
 // WriteWire is for package wire.

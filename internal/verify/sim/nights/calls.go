@@ -43,6 +43,7 @@ type schedule struct {
 	called      minute
 	first, main cut
 	ceiling     string // more keys for the call and its amendment
+	noHoldout   string // one more, which an amendment keeps by itself
 	// lastBooking is when the last request is made that a freeze would refuse. lastEnd is when the last cut or outage ends.
 	lastBooking, lastEnd minute
 }
@@ -61,7 +62,7 @@ func (d *draft) drawCall(r dice) {
 
 // writeCall comes last, since features change the call. Its step goes before any other of its minute.
 func (d *draft) writeCall() {
-	d.steps = append([]step{{d.called, fmt.Sprintf("{at: %s, do: call_event, %s%s}", d.called, d.first.keys(), d.ceiling)}}, d.steps...)
+	d.steps = append([]step{{d.called, fmt.Sprintf("{at: %s, do: call_event, %s%s%s}", d.called, d.first.keys(), d.ceiling, d.noHoldout)}}, d.steps...)
 }
 
 // book adds a request that starts or lengthens a cut.
@@ -85,6 +86,7 @@ var bookings = []feature{
 	{name: "ceiling", pct: 8, add: func(d *draft, r dice) {
 		d.ceiling = fmt.Sprint(", rebound_ceiling_pct: ", pick(r, "pct", 105, 110))
 	}},
+	{name: "no_holdout", pct: 8, add: func(d *draft, _ dice) { d.noHoldout = ", no_holdout: true" }},
 	{name: "second_call", pct: 14, add: func(d *draft, r dice) {
 		second := cut{event: "E2", start: d.first.start + 11*hour, length: d.first.length, askKW: pick(r, "ask", 0.5, 0.8)}
 		d.book(d.called+2, second.end(), "call_event, %s", second.keys())

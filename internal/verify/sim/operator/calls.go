@@ -87,7 +87,7 @@ func (o *Operator) peak(index int, exchange *judge.Exchange) schema.Peak {
 	start := o.world.Instant(step.Start)
 	peak := schema.Peak{
 		Name: step.Event, Scope: o.scope(step.Scope, exchange), Start: start.Time(), DurationMin: step.DurationMin,
-		AskKWPerHome: step.AskKWPerHome, MinKWPerHome: step.MinKWPerHome, ReboundCeilingPct: step.CeilingPct,
+		AskKWPerHome: step.AskKWPerHome, MinKWPerHome: step.MinKWPerHome, ReboundCeilingPct: step.CeilingPct, NoHoldout: step.NoHoldout || o.world.Run.NoHoldout,
 	}
 	o.locked(func() {
 		o.event(step.Event).calls++

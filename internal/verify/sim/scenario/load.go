@@ -27,6 +27,8 @@ type Options struct {
 	Speed float64 // replaces run.clock_speedup_x
 	Until string  // a time at which to stop early
 	With  string  // the path of a file to lay over it
+	// NoHoldout sets run.no_holdout.
+	NoHoldout bool
 }
 
 // builtIn stands for the folder of the scenarios that are built in.
@@ -159,7 +161,7 @@ func (s *Scenario) apply(options Options) error {
 	if !(options.Speed >= 0 && options.Speed <= 100000) {
 		return &Error{Key: "--speed", Problem: "use a number above 0, up to 100000"}
 	}
-	s.Run.Speedup = cmp.Or(options.Speed, s.Run.Speedup)
+	s.Run.Speedup, s.Run.NoHoldout = cmp.Or(options.Speed, s.Run.Speedup), s.Run.NoHoldout || options.NoHoldout
 	if !(options.Scale >= 0 && options.Scale <= 1e6) {
 		return &Error{Key: "--scale", Problem: "use a number above 0, up to 1000000"}
 	}

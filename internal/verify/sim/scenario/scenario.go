@@ -46,6 +46,8 @@ type Run struct {
 	Speedup  float64 `key:"clock_speedup_x" range:"0.01,100000"`
 	Servers  int     `key:"servers" range:"1,99"` // the sum of Sites', if there are any
 	Sites    *Sites  `key:"sites"`
+	// NoHoldout is as in a step, for every call.
+	NoHoldout bool `key:"no_holdout"`
 }
 
 // Sites says how many servers each data centre has, and how far any two are apart. Gateways divide among them likewise.

@@ -68,7 +68,7 @@ var actions = map[Action]struct {
 	target             Target
 	required, optional string
 }{
-	CallEvent:   {OnEvents, "event start", "duration_min ask_kw_per_home shape with replaces operator scope min_kw_per_home rebound_ceiling_pct request_id via expect"},
+	CallEvent:   {OnEvents, "event start", "duration_min ask_kw_per_home shape with replaces operator scope min_kw_per_home rebound_ceiling_pct no_holdout request_id via expect"},
 	ExtendEvent: {OnEvents, "event by_min", "operator request_id via expect"},
 	CancelEvent: {OnEvents, "event", "operator request_id via expect"},
 	Protect:     {OnEvents, "", "operator scope for_min limit_kw limit_kw_per_home request_id via expect"},
@@ -128,6 +128,7 @@ type Step struct {
 	AskKWPerHome float64 `key:"ask_kw_per_home" range:"-1000000,1000000"`
 	MinKWPerHome float64 `key:"min_kw_per_home" range:"-1000000,1000000"`
 	CeilingPct   float64 `key:"rebound_ceiling_pct" range:"-1000000,1000000"`
+	NoHoldout    bool    `key:"no_holdout"`
 	RequestID    string  `key:"request_id"`
 	Via          string  `key:"via"`    // any, other, minority or majority
 	Expect       string  `key:"expect"` // ok or error

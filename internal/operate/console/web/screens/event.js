@@ -11,6 +11,7 @@ import { meterCheckPanel } from './metercheck.js';
 import { amend } from './peaks.js';
 import { retarget } from './retarget.js';
 import { admittedBetween, promises, promiseText, unitOf } from './promises.js';
+import { proofPanel } from './proof.js';
 import { settlementPanel } from './settlement.js';
 import { alarmPanel, cutTimes, eventBadges, eventName, incomplete, outstanding, scopeName, transformerTable } from './shared.js';
 
@@ -53,6 +54,7 @@ export async function event(_, id) {
     // What is wrong today would be taken for the doing of an event that is over.
     event.phase !== 'ended' && h('div.columns', {}, panel('Worst transformers now', link(`/transformers?event=${event.id}`, 'More'), transformerTable(worst)), alarmPanel(alarms)),
     h('div.columns', {}, feederPanel(event, reduction), historyPanel(status)),
+    isMeasured(event, reduction) && proofPanel(reduction),
     isMeasured(event, reduction) && await Promise.all([settlementPanel(event), !open && meterCheckPanel(event)]),
   ];
 }

@@ -31,6 +31,7 @@ function readForm(query) {
       start: new Date(typed ? parseLocal(typed) : (Math.ceil(now() / minuteMs) + noticeMin) * minuteMs).toISOString(),
       min_kw: 1000 * Number(query.get('least_mw')),
       rebound_ceiling_pct: Number(query.get('ceiling')),
+      no_holdout: query.has('no_holdout'),
     }),
   };
 }
@@ -119,6 +120,7 @@ function formOf(query, fleet) {
     field('Or a shape', [input('shape', {}), h('span.muted', {}, shapeHint)]),
     field('Refuse below, MW', input('least_mw', { type: 'number', min: 0, max: mostMW, step: 'any', placeholder: 'no minimum' })),
     field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })),
+    field('No holdout', [input('no_holdout', { type: 'checkbox', checked: query.has('no_holdout') }), h('span.muted', {}, 'Up to 2% more, with a report that is only modelled.')]),
     field('Single transformers', input('transformers', { placeholder: 'ids, with commas between' })),
     h('fieldset', {}, h('legend.label', {}, 'Scope: with none ticked or typed, the whole fleet'), h('div.choices', {},
       [...regions].map(([region, its]) => [

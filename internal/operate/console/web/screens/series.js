@@ -27,7 +27,8 @@ export function callSeries(scope, given) {
       askFields('', given),
       h('div.pair', {},
         field('Refuse a peak below, MW', input('least_mw', { type: 'number', min: 0, max: mostMW, step: 'any', placeholder: 'no minimum' })),
-        field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' })))],
+        field('Feeder ceiling in recovery, %', input('ceiling', { type: 'number', min: 1, max: 1000, placeholder: '100' }))),
+      field('No holdout', input('no_holdout', { type: 'checkbox', checked: Boolean(given.no_holdout) }))],
     prepare: async (typed, requestID) => {
       const peaks = peaksOf(scope, typed);
       if (peaks.length === 0) return notYet('Fill in the first day, a time, and a length and an ask or else a shape.', 'Call');
@@ -61,7 +62,7 @@ function peaksOf(scope, typed) {
   if (clash) throw new Error(`the peak at ${moment(clash)} would begin before the one before it ends`);
   return starts.map((start, i) => ({
     ...ask, scope, start: new Date(start).toISOString(), name: typed.name && `${typed.name} ${i + 1}`,
-    min_kw: 1000 * Number(typed.least_mw), rebound_ceiling_pct: Number(typed.ceiling),
+    min_kw: 1000 * Number(typed.least_mw), rebound_ceiling_pct: Number(typed.ceiling), no_holdout: Boolean(typed.no_holdout),
   }));
 }
 

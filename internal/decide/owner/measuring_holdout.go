@@ -1,0 +1,101 @@
+package owner
+
+import (
+	"slices"
+
+	"northmere.example/rebound/internal/decide/forecast"
+	"northmere.example/rebound/internal/decide/settle"
+	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+// freezeSamples tells the book what is known of each home, at the last moment before a plan can act on any.
+func (o *Owner) freezeSamples() {
+	now := o.now.Minute()
+	for _, e := range o.active {
+		if min(e.Start, e.ActsFrom) > now+1 || e.ActsFrom == 0 && e.Start > now+1 || e.End <= max(e.Start, now) {
+			continue
+		}
+		for i := range e.Draws {
+			if s := o.sections[e.Draws[i].Section]; o.book.AwaitsSample(e.Event, s.stored().Feeder) {
+				s.freezeSample(e, &e.Draws[i])
+			}
+		}
+	}
+}
+
+func (s *section) freezeSample(e *shard.Event, draw *shard.Draw) {
+	o, feeder := s.owner, s.stored().Feeder
+	f := settle.NewFreezing(draw.Seed, e.Cut(), len(draw.Transformers) > 0)
+	for _, t := range s.members {
+		for _, i := range o.transformers[t].homes {
+			if home := &o.state.Homes[i]; o.state.InScope(&e.Order, t) && o.stratum(home) != "" {
+				f.AddHome(home.ID, o.stratum(home), e.LeavesOut(home.ID))
+			}
+		}
+	}
+	// Once plans have acted, the state of a home tells which group it is in.
+	acted := e.ActsFrom != 0 && e.ActsFrom < o.started.Minute()
+	for _, n := range s.neighbours(&e.Order, nil) {
+		if other := o.state.Event(n.order.Event); n.draw != nil && o.hasActed(other) && commitment.Touch(o.disturbance(other), e.Cut()) {
+			if acted = true; o.book.InheritSample(e.Event, other.Event, feeder, f) {
+				s.totalledAt = 0
+				return
+			}
+		}
+	}
+	o.models.Foresee(feeder, o.now, func(device *forecast.Foresight) { f.AddDevice(o.state.Devices[device.Slot].Home, device, acted) })
+	o.book.SetSample(e.Event, feeder, f)
+	s.totalledAt = 0
+}
+
+// narrowSamples takes out of each comparison what other orders have since spoilt. That goes by what they may do and not by
+// what they have done, so the rest of the holdout is as random as it was.
+func (s *section) narrowSamples() {
+	o, now, feeder := s.owner, s.owner.now.Minute(), s.stored().Feeder
+	for _, e := range slices.Concat(o.recent, o.active) {
+		draw := e.Draw(s.index)
+		if draw == nil || now < e.Start || now > e.End+commitment.Rebound {
+			continue
+		}
+		sofar := commitment.Span{From: e.Start, Until: min(now+1, e.End)}
+		for _, t := range s.members {
+			if now <= e.End && (s.limitedWhole(sofar) || len(draw.Transformers) == 0 && o.protectsIn(t, sofar)) {
+				o.book.DropFromSample(e.Event, feeder, o.homeIDs(t), nil)
+			}
+		}
+		for _, n := range s.neighbours(&e.Order, nil) {
+			other := o.state.Event(n.order.Event)
+			if o.hasActed(other) && commitment.Touch(o.disturbance(other), e.Cut()) {
+				s.narrowBeside(e, other, n.draw != nil)
+			}
+		}
+	}
+}
+
+// narrowBeside takes out of an event's comparison the homes that another may use, which has left out some or none.
+func (s *section) narrowBeside(e, other *shard.Event, leavesOut bool) {
+	o, feeder := s.owner, s.stored().Feeder
+	during := max(other.ActsFrom, other.Start-commitment.Preheat) < e.End
+	for _, t := range s.members {
+		switch homes := o.homeIDs(t); {
+		case !o.state.InScope(&other.Order, t):
+		case !during:
+			if slices.ContainsFunc(homes, func(home string) bool { return e.LeavesOut(home) && !other.LeavesOut(home) }) && other.Shed == "" {
+				o.book.EndSample(e.Event, feeder)
+			}
+		case leavesOut:
+			o.book.DropFromSample(e.Event, feeder, homes, other.LeavesOut)
+		default:
+			o.book.DropFromSample(e.Event, feeder, homes, nil)
+		}
+	}
+}
+
+func (o *Owner) homeIDs(transformer int32) []string {
+	ids := make([]string, len(o.transformers[transformer].homes))
+	for i, home := range o.transformers[transformer].homes {
+		ids[i] = o.state.Homes[home].ID
+	}
+	return ids
+}
