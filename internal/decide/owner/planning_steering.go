@@ -28,7 +28,7 @@ func (o *Owner) takeLean(id protocol.EventID, share, blend float32) {
 	}
 }
 
-// feedback returns what the section's cuts gave in the last minute, by their reports.
+// feedback returns what the section's cuts gave in the last minute, by their reports as their holdouts correct those.
 func (s *section) feedback() (f planner.Feedback) {
 	o, last := s.owner, s.owner.now.Minute()-1
 	s.steeredIn = last + 1
@@ -39,14 +39,15 @@ func (s *section) feedback() (f planner.Feedback) {
 		}
 		own := float32(e.Promised(s.index).At(last))
 		promised += own
+		var blend float32
 		for _, l := range o.leans {
 			if l.event == e.Event && !o.elapsed(l.at, leanLasts) {
-				leaned += own * l.share
+				leaned, blend = leaned+own*l.share, l.blend
 			}
 		}
 		report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{Feeder: s.stored().Feeder}, o.lastPlan)
 		if i := int(last - e.Start); i < len(report.Points) && o.measures() {
-			f.Measured, f.Known = f.Measured+protocol.WattsOf(report.Points[i].ReductionKW), true
+			f.Measured, f.Known = f.Measured+protocol.WattsOf(report.Points[i].ReductionKW)+protocol.Watts(blend*float32(report.Homes)), true
 		}
 	}
 	f.Lean = leaned / max(promised, 1)

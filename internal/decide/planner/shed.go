@@ -142,7 +142,7 @@ func (p part) Read(position int, into *Transformer) {
 func (p part) of(whole Problem) Problem {
 	orders := slices.Clone(whole.Asks)
 	if !p.rest {
-		whole.Recovery = Recovery{}
+		whole.Recovery, whole.Feedback = Recovery{}, nil // a shed gives all that it can, whatever a cut around it needs
 	}
 	for i := range orders {
 		if o := &orders[i]; o.Shed && !slices.ContainsFunc(o.Only, p.has) {

@@ -174,7 +174,8 @@ func (t *trimmer) candidates(deeper bool) (all []candidate) {
 		street := &t.streets[i]
 		for j := 0; street.open && j < len(street.Units); j++ {
 			u, m := &street.Units[j], &street.members[j]
-			if m.plan == nil || m.stale || !u.Movable || u.Excluded || u.Protected || u.Unfit != resource.Fit || !u.InScope.Has(1) ||
+			// A heater behind a hub starts and stops only as its thermostat follows a new setpoint, which is too slow.
+			if m.plan == nil || m.stale || !u.Movable || u.Excluded || u.Protected || u.BySetpoint || u.Unfit != resource.Fit || !u.InScope.Has(1) ||
 				m.plan.Caps.At(origin) == protocol.Free || street.view.Ledger.Accounts[m.account].Pending() > 0 {
 				continue
 			}
@@ -277,7 +278,7 @@ func (t *trimmer) trimmed(u *allocate.Unit, old *protocol.Plan, deeper bool) (ne
 	}
 	as := func(m protocol.Minute) bool { return old.Caps.At(m) != 0 == (limit != 0) }
 	if u.MinRun > 0 && !as(from) {
-		for m := from - 2; !as(from-1) && m >= max(t.now.Minute(), from-other); m-- {
+		for m := from - 2; !as(from-1) && m >= from-other; m-- {
 			if as(m) {
 				return next, 0
 			}

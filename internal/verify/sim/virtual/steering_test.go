@@ -50,3 +50,16 @@ func TestACutFollowsItsTarget(t *testing.T) {
 		t.Errorf("it tracked in %.0f%% of periods, and overshot by %.3f kW a home", *e.TrackedPct, *e.Overshoot)
 	}
 }
+
+func TestSteeringGivesNothingBackOnAShedTransformer(t *testing.T) {
+	events := playOnce(t, `
+extends: all-electric.yaml
+run: {start: d1 16:00, end: d1 18:01}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 0.3}
+- {at: d1 17:10, do: shed_transformer, event: S1, scope: t3, duration_min: 40}
+`, 0.001).Events
+	if firm := *events[1].Firm; firm < 2.2 {
+		t.Errorf("the shed gave %.2f kW a home: it has 2.7, and gives 1.6 if its plans are trimmed for the cut around it", firm)
+	}
+}
