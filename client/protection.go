@@ -29,6 +29,17 @@ func (c *Client) Protection(ctx context.Context, id int) (schema.Protection, err
 	return fetch[schema.Protection](ctx, c, get(pathOf("protections", id), nil))
 }
 
+// ProtectionResult returns what an order saved, and which transformers still passed their limits.
+func (c *Client) ProtectionResult(ctx context.Context, id int, q schema.ProtectionResultQuery) (schema.ProtectionResult, error) {
+	return fetch[schema.ProtectionResult](ctx, c, get(pathOf("protections", id, "result"), parameters("from", q.From, "until", q.Until, "limit", q.Limit)).within(slowAttempt))
+}
+
+// ExportProtectionResult writes the list that ProtectionResult would return to w.
+func (c *Client) ExportProtectionResult(ctx context.Context, id int, q schema.ProtectionResultQuery, format Format, w io.Writer) error {
+	query := parameters("from", q.From, "until", q.Until, "limit", q.Limit, "format", format)
+	return c.copyTo(ctx, get(pathOf("protections", id, "result", "export"), query).within(slowAttempt), w)
+}
+
 // Overloads lists the transformers that will pass their limits in the next 24 hours, and what an order would do for them.
 func (c *Client) Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error) {
 	return fetch[schema.Overloads](ctx, c, post(pathOf("overloads"), request).within(planningAttempt))

@@ -27,6 +27,9 @@ type PickupForecast struct {
 	UncontrolledPeakKW float64      `json:"uncontrolled_peak_kw"`
 	Load               []PickupStep `json:"load"`
 
+	Ratings  []RatedPickup        `json:"ratings,omitempty" doc:"Each rated feeder and substation that lies wholly in scope, the nearest to its rating or furthest over first."`
+	ByFeeder map[string][]float64 `json:"load_kw_by_feeder,omitempty" doc:"Each feeder's part of load_kw, in each step."`
+
 	List          []TransformerPickup `json:"list" doc:"Transformers without power, the nearest to their limits or furthest over first."`
 	MissingShards int                 `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
 }
@@ -48,4 +51,12 @@ type TransformerPickup struct {
 	PeakKW             float64   `json:"peak_kw"`
 	PeakAt             time.Time `json:"peak_at"`
 	UncontrolledPeakKW float64   `json:"uncontrolled_peak_kw"`
+}
+
+// RatedPickup sets a feeder's or a substation's load against its rating.
+type RatedPickup struct {
+	Name    string    `json:"name"`
+	LimitKW float64   `json:"limit_kw"`
+	PeakKW  float64   `json:"peak_kw"`
+	PeakAt  time.Time `json:"peak_at"`
 }

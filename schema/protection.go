@@ -23,6 +23,7 @@ type Protect struct {
 	DurationMin int         `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it stands until it is ended."`
 	LimitKW     float64     `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this."`
 	Steps       []LimitStep `json:"steps,omitempty" maxItems:"700" doc:"Later changes to limit_kw, in order."`
+	Replaces    int         `json:"replaces,omitempty" minimum:"0" maximum:"2147483647" doc:"An order that is ended as this one is given, with no gap. If somebody else has ended or replaced it, this one is refused."`
 }
 
 // ProtectionState says whether an order is in force.
@@ -62,6 +63,7 @@ type OverloadRequest struct {
 	Start       time.Time `json:"start,omitzero" required:"false" doc:"When the order would start. Left out, at once."`
 	DurationMin int       `json:"duration_min,omitempty" minimum:"0" maximum:"527040" doc:"Left out, it would be a standing order."`
 	LimitKW     float64   `json:"limit_kw,omitempty" exclusiveMinimum:"0" maximum:"1000000" doc:"Also holds the whole load of the feeders in scope under this."`
+	Replaces    int       `json:"replaces,omitempty" minimum:"0" maximum:"2147483647" doc:"An order that this one would end."`
 	Limit       int       `json:"limit,omitempty" minimum:"0" maximum:"100000" doc:"How many transformers to list, the worst first. The default is 100."`
 	AtOnce      bool      `json:"at_once,omitempty" doc:"Answer without waiting, with figures up to about 15 minutes old. See pending. It has no effect with start, duration_min, limit_kw or a transformer in scope."`
 }
@@ -76,6 +78,7 @@ type Overloads struct {
 	MissingShards int              `json:"missing_shards,omitempty" doc:"Shards that did not answer. Their transformers are left out."`
 	Feeders       []FeederOverload `json:"feeders,omitempty" doc:"Present if limit_kw was given."`
 	Limits        []LimitOverload  `json:"limits,omitempty" doc:"Each rating and each order's limit that lies wholly in scope. The longest over come first."`
+	Stricter      []Protection     `json:"stricter,omitempty" doc:"Orders that hold the same feeders under limit_kw or less, in some of the same time. The lowest limit applies."`
 }
 
 // FeederShare is one feeder's part of an order's limit.

@@ -34,3 +34,10 @@ type Wear struct {
 	PeakAt          time.Time `json:"peak_at"`
 	NeededKW        float64   `json:"needed_kw" doc:"The least nameplate that would have carried every quarter-hour in that weather, ageing no faster than rated. If it is under nameplate_kw, a higher limit would do."`
 }
+
+// WearRow is a row of the export, with the period that its figures truly cover.
+type WearRow struct {
+	Wear
+	From  time.Time `json:"from"`
+	Until time.Time `json:"until"`
+}

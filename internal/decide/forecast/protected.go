@@ -15,6 +15,8 @@ import (
 type protected struct {
 	// over is the watts by which it stood above that before any cut. Protection gives way to comfort, and would have gone on doing so.
 	over mean `wire:"1"`
+	// spared is nil unless it is a transformer that was protected in the last day.
+	spared *spared `wire:"3700,since7"`
 	// limit is zero while it has none.
 	limit protocol.Watts `wire:"-"`
 	// share is protection's part of all that plans withheld in the last minute.

@@ -99,6 +99,9 @@ type PastBlock struct {
 	Outdoor protocol.CentiC
 	// Unread marks a load that is repeated, and NoWeather a temperature that is only a default.
 	Unread, NoWeather bool
+	// Protected says that an order covered it. OverIfFree is then the chance that it would have passed its limit with no plans.
+	Protected  bool
+	OverIfFree float32
 }
 
 // Day returns what a transformer has carried in the last 24 hours.
@@ -116,10 +119,10 @@ func (m *Models) Day(id string, now protocol.Instant) (day Day) {
 		day.Warmest = max(day.Warmest, outdoor)
 		_, hasWeather := t.zone.checks.At(t.zone.weather, start+BlockMinutes/2)
 		if load, known := t.meter.day.at(start); known {
-			day.Blocks = append(day.Blocks, PastBlock{start, load, outdoor, false, !hasWeather})
+			day.Blocks = append(day.Blocks, t.protected.spared.describe(PastBlock{Start: start, Load: load, Outdoor: outdoor, NoWeather: !hasWeather}))
 			read = len(day.Blocks)
 		} else if read > 0 {
-			day.Blocks = append(day.Blocks, PastBlock{start, day.Blocks[read-1].Load, outdoor, true, !hasWeather})
+			day.Blocks = append(day.Blocks, PastBlock{Start: start, Load: day.Blocks[read-1].Load, Outdoor: outdoor, Unread: true, NoWeather: !hasWeather})
 		}
 	}
 	day.Blocks = day.Blocks[:read]

@@ -196,6 +196,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		rest := t.otherNow(now)
 		other, load.usual, load.actual = other+rest, load.usual+rest, t.noEvent-load.withheld+rest
 		t.protected.follow(load, now.Minute(), cutting)
+		t.noteSpared(now, load)
 		whole.add(load)
 	}
 	s.protected.follow(whole, now.Minute(), cutting)

@@ -65,6 +65,7 @@ func WireMessages() []wire.Message {
 		new(shadow),
 		new(sharing),
 		new(soundState),
+		new(spared),
 		new(standIn),
 		new(stillness),
 		new(tally),
@@ -3394,6 +3395,13 @@ func (m *protected) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if m.spared != nil {
+			at := w.Begin(3700)
+			m.spared.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3409,6 +3417,11 @@ func (m *protected) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3700:
+			wire.New(&m.spared)
+			end := r.Enter()
+			m.spared.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -3419,6 +3432,7 @@ func (m *protected) ReadWire(r *wire.Reader) {
 func (m *protected) ClearWire() {
 	m.over.ClearWire()
 	wire.Zero(&m.foreseen)
+	wire.Zero(&m.spared)
 }
 
 // WriteWire is for package wire.
@@ -4429,6 +4443,93 @@ func (m *soundState) ClearWire() {
 	wire.Zero(&m.quick)
 	wire.Zero(&m.slow)
 	m.swing.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *spared) WriteWire(w *wire.Writer) {
+	if !wire.IsZero(&m.chances) {
+		at := w.Begin(1)
+		{
+			at := w.Begin(1)
+			for i := range m.chances {
+				w.PutInt(int64(m.chances[i].start))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			{
+				at := w.Begin(1)
+				for i := range m.chances {
+					w.PutFloat32(float32(m.chances[i].load.value))
+				}
+				w.End(at)
+			}
+			{
+				at := w.Begin(2)
+				for i := range m.chances {
+					w.PutFloat32(float32(m.chances[i].load.count))
+				}
+				w.End(at)
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if m.newest != 0 {
+		w.Int(2, int64(m.newest))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *spared) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Fill(r, m.chances[:], new(int), r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].start)
+					}
+				case 2:
+					end := r.Enter()
+					for r.More() {
+						switch r.Field() {
+						case 1:
+							rows := wire.Fill(r, m.chances[:], new(int), r.Packed(wire.Fixed32))
+							for i := range rows {
+								wire.ReadFloat32(r, &rows[i].load.value)
+							}
+						case 2:
+							rows := wire.Fill(r, m.chances[:], new(int), r.Packed(wire.Fixed32))
+							for i := range rows {
+								wire.ReadFloat32(r, &rows[i].load.count)
+							}
+						default:
+							r.Skip()
+						}
+					}
+					r.Leave(end)
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 2:
+			wire.ReadInt(r, &m.newest)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *spared) ClearWire() {
+	wire.Zero(&m.chances)
+	wire.Zero(&m.newest)
 }
 
 // WriteWire is for package wire.

@@ -51,6 +51,10 @@ func wear(nameplate protocol.Watts, limitAt func(protocol.Minute) protocol.Watts
 		if load > limitAt(block.Start) {
 			quarter.Over = forecast.BlockMinutes
 		}
+		if block.Protected {
+			quarter.Protected, quarter.ProtectedOver, quarter.ProtectedPeak = quarter.Read, quarter.Over, load
+			quarter.FreeOverSeconds = int64(math.Round(60 * float64(quarter.Read) * float64(block.OverIfFree)))
+		}
 		if first < len(parts) && parts[first].PeriodEnd() <= block.Start {
 			first = len(parts)
 		}

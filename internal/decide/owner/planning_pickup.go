@@ -36,6 +36,10 @@ func (q *PickupQuery) begin(s *section, errand *Errand, into *schema.PickupForec
 			parts = append(parts, q.describe(&r, feeder))
 		}
 		sum = q.Sum(parts)
+		sum.ByFeeder = map[string][]float64{}
+		for _, step := range sum.Load {
+			sum.ByFeeder[feeder] = append(sum.ByFeeder[feeder], step.LoadKW)
+		}
 	}, func() { *into = *sum }
 }
 
@@ -76,6 +80,9 @@ func (q *PickupQuery) Sum(parts []schema.PickupForecast) *schema.PickupForecast 
 		if p.Out > 0 && (sum.OutSince.IsZero() || p.OutSince.Before(sum.OutSince)) {
 			sum.OutSince = p.OutSince
 		}
+		for feeder, loads := range p.ByFeeder {
+			addLoads(sum, feeder, loads)
+		}
 		for k, more := range p.Load {
 			step := &sum.Load[k]
 			step.LoadKW, step.UncontrolledKW, step.UsualKW = step.LoadKW+more.LoadKW, step.UncontrolledKW+more.UncontrolledKW, step.UsualKW+more.UsualKW
@@ -87,6 +94,18 @@ func (q *PickupQuery) Sum(parts []schema.PickupForecast) *schema.PickupForecast 
 	sum.List = sum.List[:min(len(sum.List), q.Limit)]
 	findPeaks(sum)
 	return sum
+}
+
+func addLoads(sum *schema.PickupForecast, feeder string, loads []float64) {
+	if sum.ByFeeder == nil {
+		sum.ByFeeder = map[string][]float64{}
+	}
+	total := make([]float64, len(loads))
+	copy(total, sum.ByFeeder[feeder])
+	for k, kW := range loads {
+		total[k] = math.Round(10*(total[k]+kW)) / 10
+	}
+	sum.ByFeeder[feeder] = total
 }
 
 // findPeaks rounds a forecast's loads, and notes the highest.

@@ -3,6 +3,8 @@ package backend
 import (
 	"cmp"
 	"context"
+	"math"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -24,7 +26,9 @@ func (b *Backend) Pickup(ctx context.Context, request schema.PickupRequest) (non
 		return none, err
 	}
 	defer done()
+	var ratings schema.Ratings
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
+		ratings = s.Directory.Ratings()
 		query.Order.Scope, reach, err = s.Directory.Select(request.Scope)
 		return reach, err
 	})
@@ -44,7 +48,43 @@ func (b *Backend) Pickup(ctx context.Context, request schema.PickupRequest) (non
 	}
 	sum := query.Sum(parts)
 	sum.AsOf, sum.MissingShards = now.Time(), missing
+	if missing == 0 {
+		sum.Ratings = ratedPickups(sum, ratings, reach.Feeders)
+	}
 	return *sum, nil
+}
+
+// ratedPickups leaves out a rating unless the forecast has the whole load of all its feeders.
+func ratedPickups(f *schema.PickupForecast, ratings schema.Ratings, whole []string) (rated []schema.RatedPickup) {
+	add := func(name string, limitKW *float64, feeders ...string) {
+		if limitKW == nil || *limitKW == 0 || len(feeders) == 0 || slices.ContainsFunc(feeders, func(feeder string) bool {
+			return !slices.Contains(whole, feeder) || len(f.ByFeeder[feeder]) != len(f.Load)
+		}) {
+			return
+		}
+		one := schema.RatedPickup{Name: name, LimitKW: *limitKW}
+		for k, step := range f.Load {
+			var kW float64
+			for _, feeder := range feeders {
+				kW += f.ByFeeder[feeder][k]
+			}
+			if k == 0 || kW > one.PeakKW {
+				one.PeakKW, one.PeakAt = math.Round(10*kW)/10, step.From
+			}
+		}
+		rated = append(rated, one)
+	}
+	feedersOf := map[string][]string{}
+	for _, feeder := range ratings.Feeders {
+		if add(feeder.Name, feeder.LimitKW, feeder.Name); feeder.Substation != nil {
+			feedersOf[*feeder.Substation] = append(feedersOf[*feeder.Substation], feeder.Name)
+		}
+	}
+	for _, substation := range ratings.Substations {
+		add(substation.Name, substation.LimitKW, feedersOf[substation.Name]...)
+	}
+	slices.SortStableFunc(rated, func(a, b schema.RatedPickup) int { return cmp.Compare(b.PeakKW/b.LimitKW, a.PeakKW/a.LimitKW) })
+	return rated
 }
 
 func outageOf(request schema.PickupRequest, now time.Time) (o planner.Outage, err error) {

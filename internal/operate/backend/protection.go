@@ -53,7 +53,7 @@ func (b *Backend) Protections(ctx context.Context) ([]schema.Protection, error) 
 // Overloads implements api.Protections.
 func (b *Backend) Overloads(ctx context.Context, request schema.OverloadRequest) (schema.Overloads, error) {
 	const usualLimit = 100
-	change := control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW})
+	change := control.ProtectOf(schema.Protect{Scope: request.Scope, Start: request.Start, DurationMin: request.DurationMin, LimitKW: request.LimitKW, Replaces: request.Replaces})
 	kept := request.AtOnce && change.Start == 0 && change.Minutes == 0 && change.Limit == 0
 	return b.foresee(ctx, change, &owner.OverloadQuery{Limit: cmp.Or(request.Limit, usualLimit), Kept: kept})
 }
@@ -63,9 +63,10 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, query *o
 	now := b.Host.Clock.Now()
 	var budgets []budget.Budget
 	var proposed budget.Budget
+	var stricter []schema.Protection
 	reach, err := read(ctx, b, func(s *control.State) (reach control.Reach, err error) {
 		if query.Order, reach, err = s.ProtectionFor(change, now); err == nil && change.Limit != 0 {
-			proposed = s.BudgetOf(&query.Order)
+			proposed, stricter = s.BudgetOf(&query.Order), s.StricterThan(&query.Order, change.Replaces, now)
 		}
 		budgets = s.Budgets()
 		return reach, err
@@ -96,7 +97,7 @@ func (b *Backend) foresee(ctx context.Context, change *control.Protect, query *o
 		parts[i] = *replies[i].View.Overloads
 	}
 	sum := owner.SumOverloads(parts, query.Limit)
-	sum.AsOf, sum.MissingShards = cmp.Or(sum.AsOf, now.Time()), missing
+	sum.AsOf, sum.MissingShards, sum.Stricter = cmp.Or(sum.AsOf, now.Time()), missing, stricter
 	sum.Until = (minuteOf(sum.AsOf) + planner.Foresight).Start().Time()
 	addLimits(sum, append(slices.Clip(budgets), proposed), replies, now.Minute())
 	return *sum, nil

@@ -35,15 +35,18 @@ func (b *Backend) Wear(ctx context.Context, query schema.WearQuery) (schema.Wear
 	if err != nil {
 		return schema.WearReport{}, err
 	}
-	parts := make([][]schema.Wear, len(reach.Shards))
-	err = errors.Join(b.each(reach.Shards, func(i int, id grid.Shard) (err error) {
-		parts[i], err = b.wearOf(ctx, id, span, reach)
-		return err
-	})...)
+	worn, err := b.wearIn(ctx, span, reach.Shards, func(t *grid.Transformer) bool { return reach.Covers(t.Feeder) })
 	if err != nil {
 		return schema.WearReport{}, err
 	}
-	list := append([]schema.Wear{}, slices.Concat(parts...)...)
+	list := make([]schema.Wear, len(worn))
+	for i, w := range worn {
+		list[i] = schema.Wear{
+			Transformer: w.of.ID, Feeder: w.of.Feeder, NameplateKW: w.of.Nameplate.KW(), LimitKW: w.of.Limit.KW(),
+			ReadHours: float64(w.Read) / 60, OverHours: float64(w.Over) / 60, LossOfLifeHours: math.Round(float64(w.LifeSeconds)/36) / 100,
+			PeakKW: w.Peak.KW(), PeakAt: w.PeakAt.Start().Time(), NeededKW: w.neededKW(),
+		}
+	}
 	report := schema.WearReport{
 		From: span.From.Start().Time(), Until: min(span.Until.Start(), b.Host.Clock.Now()).Time(), Transformers: reach.Transformers, Unread: max(0, reach.Transformers-len(list)),
 	}
@@ -78,8 +81,26 @@ func (b *Backend) wearSpan(query schema.WearQuery) (span commitment.Span, err er
 	return span, err
 }
 
+// worn is a transformer's wear in a period.
+type worn struct {
+	record.Wear
+	of grid.Transformer
+}
+
+func (w *worn) neededKW() float64 { return math.Ceil(10*w.Needed.KW()) / 10 }
+
+// wearIn returns that of the wanted transformers whose meters were read.
+func (b *Backend) wearIn(ctx context.Context, span commitment.Span, shards []grid.Shard, wanted func(*grid.Transformer) bool) ([]worn, error) {
+	parts := make([][]worn, len(shards))
+	err := errors.Join(b.each(shards, func(i int, id grid.Shard) (err error) {
+		parts[i], err = b.wearOf(ctx, id, span, wanted)
+		return err
+	})...)
+	return slices.Concat(parts...), err
+}
+
 // wearOf joins what a shard's owner has yet to file with this server's copy of its record.
-func (b *Backend) wearOf(ctx context.Context, id grid.Shard, span commitment.Span, reach control.Reach) (list []schema.Wear, err error) {
+func (b *Backend) wearOf(ctx context.Context, id grid.Shard, span commitment.Span, wanted func(*grid.Transformer) bool) (list []worn, err error) {
 	view, err := b.query(ctx, id, owner.Query{Wear: &span})
 	if err == nil {
 		err = b.syncShards(ctx, []grid.Shard{id})
@@ -100,12 +121,8 @@ func (b *Backend) wearOf(ctx context.Context, id grid.Shard, span commitment.Spa
 	}
 	b.Host.PeekShard(id, func(s *shard.State) {
 		for i, w := range sums[:min(len(sums), len(s.Transformers))] {
-			if t := s.Transformers[i]; w.Read > 0 && reach.Covers(t.Feeder) {
-				list = append(list, schema.Wear{
-					Transformer: t.ID, Feeder: t.Feeder, NameplateKW: t.Nameplate.KW(), LimitKW: t.Limit.KW(),
-					ReadHours: float64(w.Read) / 60, OverHours: float64(w.Over) / 60, LossOfLifeHours: math.Round(float64(w.LifeSeconds)/36) / 100,
-					PeakKW: w.Peak.KW(), PeakAt: w.PeakAt.Start().Time(), NeededKW: math.Ceil(10*w.Needed.KW()) / 10,
-				})
+			if t := &s.Transformers[i].Transformer; w.Read > 0 && wanted(t) {
+				list = append(list, worn{w, *t})
 			}
 		}
 	})

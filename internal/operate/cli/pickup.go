@@ -50,6 +50,11 @@ func (s *session) writePickup(p page, f schema.PickupForecast) {
 	p.line("If it returns at %s, the load is %.0f kW at first, and peaks at %.0f kW from %s. With no turns it would reach %.0f kW.",
 		clock(f.At), f.Load[0].LoadKW, f.PeakKW, clock(f.PeakAt), f.UncontrolledPeakKW)
 	p.line("If no plan took over, %s would pass a limit.", schema.Count(f.OverLimit, "transformer"))
+	for _, r := range f.Ratings {
+		if r.PeakKW > r.LimitKW {
+			p.line("%s would reach %.0f kW from %s, and pass its rating of %g kW.", r.Name, r.PeakKW, clock(r.PeakAt), r.LimitKW)
+		}
+	}
 	p.gap()
 	whole := func(kW float64) string { return fmt.Sprintf("%.0f", kW) }
 	p.heading("FROM", "LOAD KW", "NO TURNS KW", "USUAL KW")

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,7 +66,7 @@ func newProtectCommand() *cobra.Command {
 	typed.addTo(command)
 	command.Flags().StringVar(&name, "name", "", "a name to know it by")
 	command.AddCommand(
-		newPickupCommand(),
+		newPickupCommand(), newProtectionResultCommand(), newChangeLimitCommand(),
 		newOverloadsCommand("preview", "Show what an order would do in the next 24 hours"),
 		timed(&cobra.Command{Use: "list", Short: "List orders, newest first"}, func(s *session, _ []string) error {
 			orders, err := s.Protections(s.ctx)
@@ -89,10 +90,59 @@ func (s *session) writeProtectConsequences(w io.Writer, request schema.OverloadR
 	return saying(nil, "%s\n%s", strings.Join(describeOverloads(overloads), "\n"), lasts)(w)
 }
 
-func endProtection(s *session, args []string) error {
-	id, err := strconv.Atoi(args[0])
+func orderNumber(text string) (int, error) {
+	id, err := strconv.Atoi(text)
 	if err != nil || id < 1 {
-		return fmt.Errorf("%q is not the number of an order; 'rebound protect list' lists them", args[0])
+		return 0, fmt.Errorf("%q is not the number of an order; 'rebound protect list' lists them", text)
+	}
+	return id, nil
+}
+
+func newChangeLimitCommand() *cobra.Command {
+	var limitKW float64
+	command := changing(&cobra.Command{Use: "change ORDER", Short: "Give an order another limit. A new order takes its place, with no gap"}, withClock(func(s *session, args []string) error {
+		id, err := orderNumber(args[0])
+		if err != nil {
+			return err
+		}
+		if !(limitKW >= 0 && limitKW <= schema.MaxFeederKW) {
+			return fmt.Errorf("--limit-kw must be from 0 to %d", schema.MaxFeederKW)
+		}
+		return s.changeLimit(id, limitKW)
+	}))
+	command.Flags().Float64Var(&limitKW, "limit-kw", 0, "the limit on its feeders' whole load for the rest of its time, or 0 for none")
+	_ = command.MarkFlagRequired("limit-kw") // it was just declared
+	return confirming(command)
+}
+
+func (s *session) changeLimit(id int, limitKW float64) error {
+	old, err := s.Protection(s.ctx, id)
+	if err != nil {
+		return err
+	}
+	order := schema.Protect{Name: old.Name, Scope: old.Scope, LimitKW: limitKW, Replaces: id}
+	// A start that has passed means now. The order's own is kept where it can be, so that a repeat of this request is the same request.
+	order.Start = old.Start
+	if s.now.Sub(old.Start) > 23*time.Hour {
+		order.Start = s.now.Truncate(12 * time.Hour)
+	}
+	if !old.End.IsZero() {
+		order.DurationMin = max(int(old.End.Sub(order.Start).Minutes()), 1)
+	}
+	if err := s.confirm(func(w io.Writer) error {
+		fmt.Fprintf(w, "Order %d holds %s%s. A new order will take its place.\n", id, scopeInWords(old.Scope), s.limitOf(old))
+		return s.writeProtectConsequences(w, schema.OverloadRequest{Scope: order.Scope, Start: order.Start, DurationMin: order.DurationMin, LimitKW: limitKW, Replaces: id})
+	}); err != nil {
+		return err
+	}
+	given, err := s.change().Protect(s.ctx, order)
+	return s.show(given, err, func(p page) { s.writeProtections(p, given) })
+}
+
+func endProtection(s *session, args []string) error {
+	id, err := orderNumber(args[0])
+	if err != nil {
+		return err
 	}
 	err = s.confirm(func(w io.Writer) error {
 		order, err := s.Protection(s.ctx, id)
@@ -179,6 +229,9 @@ func describeOverloads(o schema.Overloads) []string {
 	lines := describeTransformerOverloads(o)
 	if o.MissingShards > 0 {
 		lines = append(lines, incomplete(o.MissingShards))
+	}
+	for _, other := range o.Stricter {
+		lines = append(lines, fmt.Sprintf("Order %d already holds this load under %g kW, and the lowest limit applies. To raise it, run 'rebound protect change %[1]d'.", other.ID, other.PresentLimitKW))
 	}
 	describe := func(what string, p schema.LoadProspect) {
 		lines = append(lines, fmt.Sprintf("%s would reach %.0f kW, and pass its %.0f kW for %s. With the order it would reach %.0f kW, and pass it for %s.",

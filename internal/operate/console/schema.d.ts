@@ -104,13 +104,13 @@ declare namespace API {
   interface OptOut { from?: string; until?: string }
   interface Outstanding { reachable: number; shards: number; silent: number }
   interface Overload { chance: number; feeder: string; from?: string; held_homes: number; homes: number; limit_kw: number; mean_kw: number; over_min: number; peak_at: string; peak_kw: number; protected: boolean; protected_over_min: number; remedy: 'saved' | 'eased' | 'beyond' | 'unknown' | 'outside'; transformer: string; until?: string }
-  interface OverloadRequest { at_once?: boolean; duration_min?: number; limit?: number; limit_kw?: number; scope?: string[] | null; start?: string }
-  interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; taking_turns: number; transformers: number; until: string }
+  interface OverloadRequest { at_once?: boolean; duration_min?: number; limit?: number; limit_kw?: number; replaces?: number; scope?: string[] | null; start?: string }
+  interface Overloads { as_of: string; feeders?: FeederOverload[] | null; held_homes: number; homes: number; likely: number; limits?: LimitOverload[] | null; list: Overload[] | null; missing_shards?: number; over_min: number; pending?: number; protected_over_min: number; saved: number; stricter?: Protection[] | null; taking_turns: number; transformers: number; until: string }
   interface PastOverrides { home_hours: number; overrides: number; version?: number }
   interface Payment { amount: string; corrected?: string; currency: string; from: string; overrides: number; paid_kwh: number; rows: number; settled_kwh: number; statement: string; until: string }
   interface Peak { ask_kw?: number; ask_kw_per_home?: number; duration_min?: number; min_kw?: number; min_kw_per_home?: number; name?: string; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shown_kw?: number; start: string }
   interface Pickup { cut?: number; standby: number; takes_over?: number; turns: Fallback }
-  interface PickupForecast { as_of: string; at: string; devices: number; list: TransformerPickup[] | null; load: PickupStep[] | null; missing_shards?: number; out: number; out_since?: string; over_limit: number; peak_at: string; peak_kw: number; taking_turns: number; transformers: number; uncontrolled_peak_kw: number }
+  interface PickupForecast { as_of: string; at: string; devices: number; list: TransformerPickup[] | null; load: PickupStep[] | null; load_kw_by_feeder?: Record<string, number[] | null>; missing_shards?: number; out: number; out_since?: string; over_limit: number; peak_at: string; peak_kw: number; ratings?: RatedPickup[] | null; taking_turns: number; transformers: number; uncontrolled_peak_kw: number }
   interface PickupRequest { at?: string; limit?: number; out_min?: number; scope: string[] | null }
   interface PickupStep { from: string; load_kw: number; uncontrolled_kw: number; usual_kw: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; pickup?: Pickup; reserve?: number; restart: number; version: number }
@@ -119,9 +119,12 @@ declare namespace API {
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; new?: boolean; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
-  interface Protect { duration_min?: number; limit_kw?: number; name?: string; request_id: string; scope?: string[] | null; start?: string; steps?: LimitStep[] | null }
+  interface Protect { duration_min?: number; limit_kw?: number; name?: string; replaces?: number; request_id: string; scope?: string[] | null; start?: string; steps?: LimitStep[] | null }
+  interface ProtectedTransformer { feeder: string; free_over_min: number; limit_kw: number; nameplate_kw: number; needed_kw: number; outcome: 'saved' | 'eased' | 'brief' | 'underrated' | 'too_small'; over_min: number; peak_kw: number; protected_hours: number; transformer: string }
   interface Protection { end?: string; ended_by?: string; given_at: string; id: number; limit_kw?: number; name?: string; never_began?: boolean; next_step?: LimitStep; operator: string; present_limit_kw?: number; request_id: string; scope?: string[] | null; shares?: FeederShare[] | null; start: string; state: 'scheduled' | 'in_force' | 'ended'; steps?: LimitStep[] | null }
+  interface ProtectionResult { free_over_min: number; from: string; list: ProtectedTransformer[] | null; order: Protection; over: number; over_min: number; saved: number; too_small: number; transformers: number; unread: number; until: string }
   interface Quality { as_of: string; kinds: KindQuality[] | null; shards_missing?: number; sources: Source[] | null }
+  interface RatedPickup { limit_kw: number; name: string; peak_at: string; peak_kw: number }
   interface Ratings { feeders?: FeederRating[] | null; substations?: SubstationRating[] | null }
   interface RatingsResult { at_stake?: CutAtStake[] | null; changed: number; changes: RowChange[] | null; dry_run?: boolean; ignored_columns?: string[] | null; needs_confirming?: RowError[] | null; notes?: string[] | null; version?: number }
   interface RecordPage { before: number; entries: Entry[] | null; next?: string; total: number }
@@ -171,6 +174,7 @@ declare namespace API {
   interface Upgrade { absent?: string[] | null; behind?: string[] | null; latest: number; level: number }
   interface Wear { feeder: string; limit_kw: number; loss_of_life_hours: number; nameplate_kw: number; needed_kw: number; over_hours: number; peak_at: string; peak_kw: number; read_hours: number; transformer: string }
   interface WearReport { from: string; list: Wear[] | null; over: number; transformers: number; unread: number; until: string }
+  interface WearRow { feeder: string; from: string; limit_kw: number; loss_of_life_hours: number; nameplate_kw: number; needed_kw: number; over_hours: number; peak_at: string; peak_kw: number; read_hours: number; transformer: string; until: string }
   interface Weather { points: Temperature[] | null; zone: string }
   interface Week { duration_min: number; events: Event[] | null; homes: number; hours: WeekHour[] | null; pending: number; problem?: string; sampled_homes: number }
   interface WeekHour { as_of?: string; events?: number[] | null; firm_kw?: number; load_kw?: number; outdoor_c?: number; promised_kw: number; start: string }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"northmere.example/rebound/internal/base/wire"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/internal/model/protection"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -68,7 +69,7 @@ func ProtectCommand(by string, order schema.Protect) *Command {
 
 // ProtectOf returns an operator's order as a change.
 func ProtectOf(order schema.Protect) *Protect {
-	p := &Protect{Name: order.Name, Scope: order.Scope, Minutes: order.DurationMin}
+	p := &Protect{Name: order.Name, Scope: order.Scope, Minutes: order.DurationMin, Replaces: protection.ID(order.Replaces)}
 	if order.LimitKW != 0 {
 		p.Limit = limitOf(order.LimitKW)
 	}
@@ -300,6 +301,44 @@ func (s *State) Protection(id protection.ID, now protocol.Instant) (schema.Prote
 		return schema.Protection{}, err
 	}
 	return s.withShares(row.view(now.Minute()), now.Minute()), nil
+}
+
+// ProtectionOrder returns what an order asks, and of which shards.
+func (s *State) ProtectionOrder(id protection.ID) (protection.Order, Reach, error) {
+	row, err := s.findProtection(id)
+	if err != nil {
+		return protection.Order{}, Reach{}, err
+	}
+	return row.order, s.Directory.reachOf(&row.order.Scope), nil
+}
+
+// ProtectedWithin narrows a span to run from the first minute in which any order was in force to the last.
+func (s *State) ProtectedWithin(span commitment.Span) commitment.Span {
+	within := commitment.Span{From: span.Until, Until: span.From}
+	for i := range s.protections {
+		if from, until := max(s.protections[i].order.From, span.From), min(s.protections[i].order.Until, span.Until); from < until {
+			within.From, within.Until = min(within.From, from), max(within.Until, until)
+		}
+	}
+	return within
+}
+
+// StricterThan returns the orders that hold all of an order's feeders under its limit or less, as the two first overlap.
+func (s *State) StricterThan(order *protection.Order, except protection.ID, now protocol.Instant) (stricter []schema.Protection) {
+	for i := range s.protections {
+		row := &s.protections[i]
+		from := max(order.From, row.order.From)
+		if row.order.ID == except || from >= min(order.Until, row.order.Until) {
+			continue
+		}
+		limitKW := row.view(from).PresentLimitKW
+		if limitKW > 0 && limitKW <= order.Limit.KW() && !slices.ContainsFunc(s.Directory.transformers.rows, func(t transformerRow) bool {
+			return order.Scope.Covers(&t.Transformer) && !row.order.Scope.Covers(&t.Transformer)
+		}) {
+			stricter = append(stricter, row.view(now.Minute()))
+		}
+	}
+	return stricter
 }
 
 // ProtectionAsGiven returns an order as it was when it was given, which is the answer to every repeat of that request.

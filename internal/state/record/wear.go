@@ -33,6 +33,13 @@ type Wear struct {
 	Needed protocol.Watts `wire:"7"`
 	// Quarters has a bit for each quarter-hour of its period that was read. It means nothing in a sum of periods.
 	Quarters uint32 `wire:"8"`
+
+	// Protected is the minutes of Read in which an order covered it. ProtectedOver and ProtectedPeak are of those alone,
+	// and FreeOverSeconds is the time over that was to be expected in them, had its homes had no plans.
+	Protected       protocol.Minute `wire:"3700,since7"`
+	ProtectedOver   protocol.Minute `wire:"3701,since7"`
+	ProtectedPeak   protocol.Watts  `wire:"3702,since7"`
+	FreeOverSeconds int64           `wire:"3703,since7"`
 }
 
 // PeriodEnd returns the minute after the period that it is of.
@@ -44,6 +51,8 @@ func (w *Wear) Add(more Wear) {
 		w.Peak, w.PeakAt = more.Peak, more.PeakAt
 	}
 	w.Read, w.Over, w.LifeSeconds, w.Needed = w.Read+more.Read, w.Over+more.Over, w.LifeSeconds+more.LifeSeconds, max(w.Needed, more.Needed)
+	w.Protected, w.ProtectedOver, w.FreeOverSeconds = w.Protected+more.Protected, w.ProtectedOver+more.ProtectedOver, w.FreeOverSeconds+more.FreeOverSeconds
+	w.ProtectedPeak = max(w.ProtectedPeak, more.ProtectedPeak)
 }
 
 // period is what has been filed of one period, by transformer. No two parts of a transformer share a quarter-hour.
@@ -70,8 +79,10 @@ func (w *Wear) drop(quarters uint32) {
 	if w.Quarters &^= quarters; QuarterOf(w.PeakAt)&quarters != 0 {
 		w.Peak, w.Needed = 0, 0
 	}
-	w.Read, w.Over = w.Read*protocol.Minute(left)/protocol.Minute(all), w.Over*protocol.Minute(left)/protocol.Minute(all)
-	w.LifeSeconds = w.LifeSeconds * int64(left) / int64(all)
+	for _, minutes := range []*protocol.Minute{&w.Read, &w.Over, &w.Protected, &w.ProtectedOver} {
+		*minutes = *minutes * protocol.Minute(left) / protocol.Minute(all)
+	}
+	w.LifeSeconds, w.FreeOverSeconds = w.LifeSeconds*int64(left)/int64(all), w.FreeOverSeconds*int64(left)/int64(all)
 }
 
 // QuarterOf returns the bit in Wear.Quarters for a minute.

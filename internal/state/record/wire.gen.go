@@ -799,6 +799,42 @@ func (m *Page) WriteWire(w *wire.Writer) {
 				}
 				w.End(at)
 			}
+			{
+				if w.Has(7) {
+					at := w.Begin(3700)
+					for i := range m.Wear {
+						w.PutInt(int64(m.Wear[i].Protected))
+					}
+					w.End(at)
+				}
+			}
+			{
+				if w.Has(7) {
+					at := w.Begin(3701)
+					for i := range m.Wear {
+						w.PutInt(int64(m.Wear[i].ProtectedOver))
+					}
+					w.End(at)
+				}
+			}
+			{
+				if w.Has(7) {
+					at := w.Begin(3702)
+					for i := range m.Wear {
+						w.PutInt(int64(m.Wear[i].ProtectedPeak))
+					}
+					w.End(at)
+				}
+			}
+			{
+				if w.Has(7) {
+					at := w.Begin(3703)
+					for i := range m.Wear {
+						w.PutInt(int64(m.Wear[i].FreeOverSeconds))
+					}
+					w.End(at)
+				}
+			}
 			w.End(at)
 		}
 	})
@@ -1072,6 +1108,26 @@ func (m *Page) ReadWire(r *wire.Reader) {
 					for i := range rows {
 						wire.ReadUint(r, &rows[i].Quarters)
 					}
+				case 3700:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].Protected)
+					}
+				case 3701:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].ProtectedOver)
+					}
+				case 3702:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].ProtectedPeak)
+					}
+				case 3703:
+					rows := wire.Column(&m.Wear, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadInt(r, &rows[i].FreeOverSeconds)
+					}
 				default:
 					r.Skip()
 				}
@@ -1168,6 +1224,26 @@ func (m *Wear) WriteWire(w *wire.Writer) {
 	if m.Quarters != 0 {
 		w.Uint(8, uint64(m.Quarters))
 	}
+	if w.Has(7) {
+		if m.Protected != 0 {
+			w.Int(3700, int64(m.Protected))
+		}
+	}
+	if w.Has(7) {
+		if m.ProtectedOver != 0 {
+			w.Int(3701, int64(m.ProtectedOver))
+		}
+	}
+	if w.Has(7) {
+		if m.ProtectedPeak != 0 {
+			w.Int(3702, int64(m.ProtectedPeak))
+		}
+	}
+	if w.Has(7) {
+		if m.FreeOverSeconds != 0 {
+			w.Int(3703, int64(m.FreeOverSeconds))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1190,6 +1266,14 @@ func (m *Wear) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Needed)
 		case 8:
 			wire.ReadUint(r, &m.Quarters)
+		case 3700:
+			wire.ReadInt(r, &m.Protected)
+		case 3701:
+			wire.ReadInt(r, &m.ProtectedOver)
+		case 3702:
+			wire.ReadInt(r, &m.ProtectedPeak)
+		case 3703:
+			wire.ReadInt(r, &m.FreeOverSeconds)
 		default:
 			r.Skip()
 		}
@@ -1206,6 +1290,10 @@ func (m *Wear) ClearWire() {
 	wire.Zero(&m.PeakAt)
 	wire.Zero(&m.Needed)
 	wire.Zero(&m.Quarters)
+	wire.Zero(&m.Protected)
+	wire.Zero(&m.ProtectedOver)
+	wire.Zero(&m.ProtectedPeak)
+	wire.Zero(&m.FreeOverSeconds)
 }
 
 // WriteWire is for package wire.

@@ -157,6 +157,8 @@ export const tryRatings = ratings => call('POST', '/ratings?dry_run=true', ratin
 export const rate = (ratings, conditions) => change('POST', '/ratings?confirm=true', conditions, ratings);
 /** @type {() => Promise<API.Protection[]>} */
 export const protections = () => call('GET', '/protections');
+/** @type {(id: string, query: URLSearchParams) => Promise<API.ProtectionResult>} */
+export const protectionResult = (id, query) => call('GET', `${path`/protections/${id}/result`}?${query}`);
 /** @type {(order: API.Protect) => Promise<API.Protection>} */
 export const protect = order => call('POST', '/protections', order);
 /** @type {(id: number, conditions: Conditions) => Promise<API.Protection>} */

@@ -13,6 +13,7 @@ import { overview } from './screens/overview.js';
 import { plan } from './screens/plan.js';
 import { pickup } from './screens/pickup.js';
 import { protection, wear } from './screens/protection.js';
+import { protectionResult } from './screens/protectionresult.js';
 import { ratings } from './screens/ratings.js';
 import { quality } from './screens/quality.js';
 import { record } from './screens/record.js';
@@ -37,6 +38,7 @@ const routes = [
   [/^\/protection\/pickup$/, pickup],
   [/^\/protection\/wear$/, wear],
   [/^\/protection\/ratings$/, ratings],
+  [/^\/protection\/orders\/(.+)$/, protectionResult],
   [/^\/record$/, record],
   [/^\/week$/, week, 'live'],
   [/^\/capacity$/, capacity, 'live'],

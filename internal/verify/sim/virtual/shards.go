@@ -134,7 +134,8 @@ func (h *shardSeat) applied(state *shard.State, result *shard.Result) {
 	h.state = state
 	h.route(result.Devices)
 	h.route(result.Disconnect)
-	(&record.Writes{Level: state.Level, Settlements: result.Record.Settlements, Link: result.Record.Link, Spent: result.Record.Spent}).WriteTo(h.rows)
+	wear := slices.DeleteFunc(slices.Clone(result.Record.Pages), func(page record.Page) bool { return len(page.Wear) == 0 })
+	(&record.Writes{Level: state.Level, Pages: wear, Settlements: result.Record.Settlements, Link: result.Record.Link, Spent: result.Record.Spent}).WriteTo(h.rows)
 	if h.record != nil {
 		h.record(h.number, &result.Record)
 	}

@@ -7,12 +7,14 @@ import { count, kw, minuteMs, moment, number, parseLocal } from '../format.js';
 import { ago, answerTo, empty, field, following, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { firstOf, incomplete, namesIn } from './shared.js';
 
+/** Of the ratings that would not be passed, the nearest so many are shown. */
+const ratingsShown = 5;
+
 /** @param {URLSearchParams} query */
 export async function pickup(query) {
   const [scope, at, out] = ['scope', 'at', 'out'].map(name => query.get(name) ?? '');
   const names = namesIn(scope);
-  const draw = async () => describe(...await Promise.all([
-    api.pickup({ scope: names, at: at ? new Date(parseLocal(at)).toISOString() : undefined, out_min: Number(out) || undefined }), ratingsOf(names)]));
+  const draw = async () => describe(await api.pickup({ scope: names, at: at ? new Date(parseLocal(at)).toISOString() : undefined, out_min: Number(out) || undefined }));
   return [
     heading('When power returns', 'What feeders will draw if they are closed at a given time.'),
     search('form.panel.row', '/protection/pickup',
@@ -24,14 +26,8 @@ export async function pickup(query) {
   ];
 }
 
-/** The rated feeders and substations that a scope names. One is whole if the scope's load is its own. @param {string[]} names */
-async function ratingsOf(names) {
-  const { feeders, substations } = await api.ratings();
-  return [...feeders ?? [], ...substations ?? []].flatMap(({ name, limit_kw }) => (limit_kw && names.includes(name) ? { name, limit_kw, whole: names.length === 1 } : []));
-}
-
-/** @param {API.PickupForecast} forecast @param {Awaited<ReturnType<typeof ratingsOf>>} ratings */
-function describe(forecast, ratings) {
+/** @param {API.PickupForecast} forecast */
+function describe(forecast) {
   const standing = [incomplete(forecast.missing_shards), h('p.muted.age', {}, 'This was worked out ', ago(forecast.as_of), '.')];
   if (!forecast.out_since) return [...standing, empty(`Of ${count(forecast.transformers, 'transformer')}, none seems to be without power.`)];
   /** @param {(step: API.PickupStep) => number} kwOf */
@@ -44,9 +40,9 @@ function describe(forecast, ratings) {
   const all = series[0].steps;
   return [
     ...standing,
-    ...ratings.map(({ name, limit_kw, whole }) => (whole && forecast.peak_kw > limit_kw
-      ? h('p.problem', {}, `The peak would pass the rating of ${name}, which is ${kw(limit_kw)}.`)
-      : h('p.muted', {}, `The rating of ${name} is ${kw(limit_kw)}.`))),
+    ...(forecast.ratings ?? []).filter((rated, i) => i < ratingsShown || rated.peak_kw > rated.limit_kw).map(({ name, limit_kw, peak_kw, peak_at }) => (peak_kw > limit_kw
+      ? h('p.problem', {}, `The peak would pass the rating of ${name}, which is ${kw(limit_kw)}. It reaches ${kw(peak_kw)} from ${moment(peak_at)}.`)
+      : h('p.muted', {}, `The rating of ${name} is ${kw(limit_kw)}. It reaches ${kw(peak_kw)}.`))),
     h('div.tiles', {},
       tile('Peak', kw(forecast.peak_kw), `from ${moment(forecast.peak_at)}; ${kw(forecast.uncontrolled_peak_kw)} with no turns`),
       tile('Without power', number(forecast.out), `of ${count(forecast.transformers, 'transformer')}, since ${moment(forecast.out_since)}`),

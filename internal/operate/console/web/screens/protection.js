@@ -3,11 +3,12 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { clock, count, kw, length, minuteMs, moment, number, parseLocal, startOfDay, words } from '../format.js';
+import { clock, count, kw, length, minuteMs, moment, number, parseLocal, words } from '../format.js';
 import { now, refresh } from '../session.js';
 import { answerTo, badge, control, exportButtons, facts, field, following, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
+import { hasResult, lastToRun, resultInBrief } from './protectionresult.js';
 import { limitsPanel } from './ratings.js';
-import { firstOf, incomplete, namesIn, scopeName } from './shared.js';
+import { daysForm, firstOf, incomplete, namesIn, periodOf, scopeName } from './shared.js';
 
 const most = 100;
 const ordersLifeMs = 2000;
@@ -25,7 +26,7 @@ export async function protection(query) {
     heading('Protection', 'Homes take turns where and when a transformer would pass its limit, with no event.',
       link('/protection/ratings', 'Ratings'),
       link('/protection/pickup', 'When power returns'), link('/protection/wear', 'The season’s wear'), control('button.primary', 'Protect…', () => protect(/** @type {HTMLInputElement} */ (document.querySelector('main [name=scope]')).value))),
-    panel('Orders', '', await orders()),
+    panel('Orders', '', ...await Promise.all([orders(), later('Adding up the last order’s result…', lastResult())])),
     search('form.panel.row', '/protection', field('Regions, feeders or transformers', scopeInput(typed)), h('button', {}, 'Show')),
     await later('Working out the next 24 hours…', tonight(typed)),
   ];
@@ -40,6 +41,12 @@ function orders() {
     shown = states;
     return orderTable(list);
   }, () => ordersLifeMs);
+}
+
+async function lastResult() {
+  const order = lastToRun(await api.protections(), now());
+  // Tonight's list must not look broken for lack of last night's. The order's own page gives the reason.
+  return h('div', {}, order && await resultInBrief(order).catch(() => undefined));
 }
 
 /** @param {string} typed a scope */
@@ -72,22 +79,12 @@ function describeOverloads(overloads) {
 
 /** @param {URLSearchParams} query */
 export async function wear(query) {
-  const [from, until] = ['from', 'until'].map(name => query.get(name) ?? '');
-  return [
-    heading('Wear', 'What heat has cost each transformer, by its meter.'),
-    search('form.panel.row', '/protection/wear',
-      field('From', h('input', { name: 'from', type: 'date', value: from })),
-      field('Through', h('input', { name: 'until', type: 'date', value: until })),
-      h('button', {}, 'Show')),
-    await answerTo(() => wearBetween(from, until)),
-  ];
+  return [heading('Wear', 'What heat has cost each transformer, by its meter.'), daysForm('/protection/wear', query), await answerTo(() => wearIn(query))];
 }
 
-/** @param {string} from @param {string} until Either day may be empty. */
-async function wearBetween(from, until) {
-  const period = new URLSearchParams();
-  if (from) period.set('from', new Date(startOfDay(from)).toISOString());
-  if (until) period.set('until', new Date(startOfDay(until, 1)).toISOString());
+/** @param {URLSearchParams} query */
+async function wearIn(query) {
+  const period = periodOf(query);
   const report = await api.wear(new URLSearchParams([...period, ['limit', String(most)]]));
   const unread = report.unread > 0 ? ` No meter was read on ${number(report.unread)}.` : '';
   return [
@@ -126,7 +123,10 @@ const orderTable = orders => table(orders, {
   From: order => moment(order.start),
   Until: order => (order.never_began ? '–' : order.end ? moment(order.end) : 'no end'),
   'Given by': order => order.operator,
-  '': order => (order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}` : control('button.small', 'End…', () => end(order))),
+  '': order => h('span.actions', {},
+    hasResult(order, now()) && link(`/protection/orders/${order.id}`, 'Result'),
+    order.state === 'ended' ? order.ended_by && `ended by ${order.ended_by}`
+      : [Boolean(order.limit_kw) && control('button.small', 'Change limit…', () => changeLimit(order)), control('button.small', 'End…', () => end(order))]),
 }, 'No transformer is protected.');
 
 /** @param {API.Overload[]} list @param {string} ifNone */
@@ -169,17 +169,55 @@ function protect(scope) {
             Begins: passed ? `Now, since ${moment(start)} has passed` : start ? moment(start) : 'Now',
             Lasts: !order.duration_min ? 'Until it is ended' : passed ? `Until ${moment(until)}` : length(order.duration_min) + (start ? `, until ${moment(until)}` : ''),
             'In the next 24 hours': `${number(overloads.likely)} would likely pass a limit, and this would save ${number(overloads.saved)}`,
-            ...Object.fromEntries((overloads.limits ?? []).filter(l => l.kind === 'proposed').map(f => [`The whole load, under ${kw(f.limit_kw)}`,
-              `${kw(f.peak_kw)} and ${count(f.over_min, 'minute')} over; with this order, ${kw(f.protected_peak_kw)} and ${number(f.protected_over_min)}`])),
+            ...wholeLoad(overloads),
             'Taking turns': `${freeze.frozen ? 'None is given turns in the freeze. After it, ' : ''}${number(overloads.held_homes)} of ${count(overloads.homes, 'home')}`,
           }),
           incomplete(overloads.missing_shards),
+          stricter(overloads),
           freeze.frozen && h('p.problem', {}, 'New plans are frozen, so this order protects nothing until they are unfrozen.'),
           h('p.muted', {}, 'Overrides, comfort floors, opt-outs and medical exclusions come first. Events can still be called.'),
         ],
         changed: newlyFrozen ? 'New plans have been frozen meanwhile' : '', // the rest are forecasts, and promise nothing
         verb: 'Protect',
         act: () => api.protect({ ...order, name: values.name, request_id: requestID }),
+      };
+    },
+  });
+}
+
+/** @param {API.Overloads} overloads the preview of an order */
+const wholeLoad = ({ limits }) => Object.fromEntries((limits ?? []).filter(l => l.kind === 'proposed').map(f => [`The whole load, under ${kw(f.limit_kw)}`,
+  `${kw(f.peak_kw)} and ${count(f.over_min, 'minute')} over; with this order, ${kw(f.protected_peak_kw)} and ${number(f.protected_over_min)}`]));
+
+/** @param {API.Overloads} overloads the preview of an order */
+const stricter = overloads => overloads.stricter?.map(({ id, present_limit_kw }) => h('p.problem', {},
+  `Order ${id} already holds this load under ${kw(present_limit_kw ?? 0)}, and the lowest limit applies. To raise that, change the limit of order ${id}.`));
+
+/** @param {API.Protection} old */
+function changeLimit(old) {
+  confirmAction({
+    title: `Change the limit of order ${old.id}`,
+    fields: field('Limit in kW on the whole load', h('input', { name: 'limit', type: 'number', min: 1, max: 1000000, step: 'any', required: true, value: old.present_limit_kw })),
+    prepare: async (values, requestID) => {
+      const present = (await api.protections()).find(order => order.id === old.id);
+      if (present?.state !== 'scheduled' && present?.state !== 'in_force') throw new Error(`order ${old.id} has ${present?.ended_by ? `been ended or changed by ${present.ended_by}` : 'ended'}`);
+      // A start that has just passed means now.
+      const start = Math.max(Date.parse(old.start), Math.floor(now() / minuteMs - 1) * minuteMs);
+      const order = {
+        scope: old.scope, start: new Date(start).toISOString(), limit_kw: Number(values.limit), replaces: old.id,
+        duration_min: old.end ? Math.round((Date.parse(old.end) - start) / minuteMs) : 0,
+      };
+      const overloads = await api.overloads({ ...order, limit: 1 });
+      return {
+        consequences: [
+          facts({ Now: scopeName(old.scope) + limitOf(present), Until: old.end ? moment(old.end) : 'it is ended', ...wholeLoad(overloads) }),
+          incomplete(overloads.missing_shards),
+          stricter(overloads),
+          h('p.muted', {}, `A new order takes its place, with no gap${present.next_step ? ', and with none of its later steps' : ''}.`),
+        ],
+        changed: '', // its figures are forecasts, and promise nothing
+        verb: `Hold it under ${kw(order.limit_kw)}`,
+        act: () => api.protect({ ...order, name: old.name, request_id: requestID }),
       };
     },
   });

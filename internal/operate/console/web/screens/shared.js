@@ -2,9 +2,9 @@
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
-import { clock, count, kw, minuteMs, moment, number, percent, words } from '../format.js';
+import { clock, count, kw, minuteMs, moment, number, percent, startOfDay, words } from '../format.js';
 import { refresh } from '../session.js';
-import { ago, badge, busyWith, control, empty, gauge, link, panel, table, transformerLink } from '../widgets.js';
+import { ago, badge, busyWith, control, empty, field, gauge, link, panel, search, table, transformerLink } from '../widgets.js';
 
 /** @typedef {import('../dom.js').Content} Content */
 
@@ -147,3 +147,20 @@ export const namesIn = typed => [...typed.matchAll(/\s*"((?:[^"]|"")*)"\s*(?=,|$
 
 /** Writes a name as namesIn reads it. @param {string} name */
 export const typedName = name => (/[,"]/.test(name) ? `"${name.replaceAll('"', '""')}"` : name);
+
+/** A form for a first and a last day, either of which may be empty. @param {string} route @param {URLSearchParams} query */
+export const daysForm = (route, query) => search('form.panel.row', route, dayFields(query), h('button', {}, 'Show'));
+
+/** @param {URLSearchParams} query */
+export const dayFields = query => [
+  field('From', h('input', { name: 'from', type: 'date', value: query.get('from') ?? '' })),
+  field('Through', h('input', { name: 'until', type: 'date', value: query.get('until') ?? '' })),
+];
+
+/** Those days as the API takes them. @param {URLSearchParams} query */
+export function periodOf(query) {
+  const [from, until, period] = [query.get('from'), query.get('until'), new URLSearchParams()];
+  if (from) period.set('from', new Date(startOfDay(from)).toISOString());
+  if (until) period.set('until', new Date(startOfDay(until, 1)).toISOString());
+  return period;
+}
