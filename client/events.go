@@ -98,7 +98,8 @@ func (c *Client) Record(ctx context.Context, query schema.RecordQuery, yield fun
 
 // RecordPage returns entries in the order in which things happened. after is the Next of the page before, or empty.
 func (c *Client) RecordPage(ctx context.Context, query schema.RecordQuery, after string) (schema.RecordPage, error) {
-	narrow := parameters("event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind, "after", after)
+	narrow := parameters("event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind,
+		"from", query.From, "until", query.Until, "operator", query.Operator, "after", after)
 	return fetch[schema.RecordPage](ctx, c, get(pathOf("record", "page"), narrow).within(slowAttempt))
 }
 
@@ -109,7 +110,8 @@ func (c *Client) ExportRecord(ctx context.Context, query schema.RecordQuery, for
 
 func recordRequest(query schema.RecordQuery, format Format) request {
 	r := get(pathOf("record"), parameters(
-		"event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind, "format", format))
+		"event", query.Event, "home", query.Home, "transformer", query.Transformer, "kind", query.Kind,
+		"from", query.From, "until", query.Until, "operator", query.Operator, "format", format))
 	if query.Kind != "" {
 		return r.within(slowAttempt) // the server may read far before it has anything to send
 	}

@@ -36,6 +36,16 @@ func (c *Client) ExportSeasonReport(ctx context.Context, programme string, perio
 	return c.copyTo(ctx, inPeriod(programme, "events", period, format), w)
 }
 
+// SeasonUse sets homes' events and hours against a programme's limits, and lists those that have most.
+func (c *Client) SeasonUse(ctx context.Context, programme string) (schema.SeasonUse, error) {
+	return fetch[schema.SeasonUse](ctx, c, get(pathOf("programmes", programme, "use"), nil).within(slowAttempt))
+}
+
+// ExportSeasonUse writes every home's events and hours to w.
+func (c *Client) ExportSeasonUse(ctx context.Context, programme string, format Format, w io.Writer) error {
+	return c.copyTo(ctx, get(pathOf("programmes", programme, "homes"), parameters("format", format)).within(slowAttempt), w)
+}
+
 // DraftStatement yields what each account has earned in the final events of any period, as things stand.
 func (c *Client) DraftStatement(ctx context.Context, programme string, period schema.Period, yield func(schema.StatementLine) error) error {
 	return each(ctx, c, inPeriod(programme, "accounts", period, ""), yield)

@@ -12,9 +12,11 @@ const (
 // PreviewRequest asks how much an event could give. Nothing is reserved.
 type PreviewRequest struct {
 	Scope        Scope     `json:"scope,omitempty" maxItems:"4096"`
-	Start        time.Time `json:"start"`
+	Start        time.Time `json:"start" required:"false"`
 	DurationsMin []int     `json:"durations_min,omitempty" maxItems:"8" doc:"At least one, unless there is a shape."`
 	Shape        []AskStep `json:"shape,omitempty" maxItems:"48" doc:"In place of durations and an ask."`
+
+	Shed string `json:"shed,omitempty" maxLength:"128" doc:"A transformer. Previews an emergency cut of it from now, in place of the scope, the start and any ask."`
 
 	AskKWPerHome      float64 `json:"ask_kw_per_home,omitempty" minimum:"0" maximum:"100" doc:"Absent means all that can be had."`
 	AskKW             float64 `json:"ask_kw,omitempty" minimum:"0" maximum:"1e9" doc:"The ask in all, in place of ask_kw_per_home."`

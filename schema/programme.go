@@ -36,6 +36,29 @@ type HomeSeason struct {
 	BookedHours  float64   `json:"booked_hours"`
 }
 
+// SeasonUse sets every enrolled home's events and hours against its programme's limits for the season. Events that are booked count.
+type SeasonUse struct {
+	Programme Programme `json:"programme"`
+	AsOf      time.Time `json:"as_of"`
+	Homes     int       `json:"homes"`
+	MeanHours float64   `json:"mean_hours"`
+	Spent     int       `json:"spent" doc:"Homes with no event or under an hour left in the season."`
+	Near      int       `json:"near" doc:"Other homes that have used four fifths of either limit."`
+	List      []HomeUse `json:"list" doc:"The most hours come first."`
+}
+
+// HomeUse is one home's part of a SeasonUse.
+type HomeUse struct {
+	Home         string   `json:"home"`
+	Feeder       string   `json:"feeder"`
+	Events       int      `json:"events"`
+	Hours        float64  `json:"hours"`
+	BookedEvents int      `json:"booked_events" doc:"Those of them that have yet to start."`
+	BookedHours  float64  `json:"booked_hours"`
+	EventsLeft   *int     `json:"events_left,omitempty" doc:"Absent if the season has no such limit."`
+	HoursLeft    *float64 `json:"hours_left,omitempty"`
+}
+
 // Period selects the events that start from From, and before Until. Either defaults to the season's.
 type Period struct {
 	From  time.Time `json:"from,omitzero" query:"from"`

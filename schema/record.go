@@ -14,6 +14,11 @@ type RecordQuery struct {
 
 	Transformer string `query:"transformer" doc:"Only entries about this transformer. It cannot be given with a home."`
 
+	// These three are applied by the API.
+	From     time.Time `query:"from" doc:"Only what happened then or later."`
+	Until    time.Time `query:"until" doc:"Only what happened before then."`
+	Operator string    `query:"operator" maxLength:"256" doc:"Only this operator's actions. Case does not matter."`
+
 	// NeededFrom, if set, lets a server leave out the days before it.
 	NeededFrom time.Time
 

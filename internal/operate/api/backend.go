@@ -99,7 +99,7 @@ type Events interface {
 	// Rule answers the doubt for which some of an event's rows are held. The same answer again changes nothing.
 	Rule(ctx context.Context, by string, id protocol.EventID, request schema.RulingRequest, dryRun bool) (schema.Ruling, error)
 	Record(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
-	// RecordInOrder is Record for a query that names only an event. It yields in the order committed, which is slower.
+	// RecordInOrder is Record in the order committed, which is slower. Only the whole record has what imports changed ahead of the rest.
 	RecordInOrder(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error
 }
 

@@ -5,6 +5,8 @@ import (
 	"context"
 	"reflect"
 	"slices"
+	"strings"
+	"time"
 
 	"northmere.example/rebound/internal/operate/story"
 	"northmere.example/rebound/protocol"
@@ -96,10 +98,7 @@ func (s *service) routeEvents() {
 	answer(s, classed(scan, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened")), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
-			if in.Event != 0 && in.Home == "" && in.Transformer == "" {
-				return selectRecord(ctx, s.backend.RecordInOrder, in.RecordQuery, yield)
-			}
-			return selectRecord(ctx, s.backend.Record, in.RecordQuery, yield)
+			return selectRecord(ctx, s.backend.RecordInOrder, in.RecordQuery, yield)
 		})
 }
 
@@ -143,6 +142,15 @@ func selectRecord(ctx context.Context, read recordReader, in schema.RecordQuery,
 	if in.Transformer != "" && in.Home != "" {
 		return schema.Errorf(schema.Invalid, "give transformer or home, and not both")
 	}
+	if !in.Until.IsZero() && !in.From.Before(in.Until) {
+		return schema.Errorf(schema.Invalid, "the period must begin before it ends")
+	}
+	from, until, operator := in.From, in.Until, in.Operator
+	in.From, in.Until, in.Operator = time.Time{}, time.Time{}, ""
+	wanted := func(entry *schema.Entry) bool {
+		at := entry.HappenedAt()
+		return !at.Before(from) && (until.IsZero() || at.Before(until)) && (operator == "" || entry.Action != nil && strings.EqualFold(entry.Action.Operator, operator))
+	}
 	seen, whole := overrides{}, in.Kind == "" || in.Kind == schema.AllKinds
 	return read(ctx, in, func(entry schema.Entry) error {
 		kind := story.KindOf(entry)
@@ -150,6 +158,9 @@ func selectRecord(ctx context.Context, read recordReader, in schema.RecordQuery,
 			return ctx.Err()
 		}
 		if entry.Echo = kind == "override" && seen.echoes(&entry); entry.Echo && (!whole || entry.Note == nil) {
+			return ctx.Err()
+		}
+		if !wanted(&entry) {
 			return ctx.Err()
 		}
 		return cmp.Or(ctx.Err(), yield(entry))

@@ -19,6 +19,9 @@ type Programmes interface {
 	SetProgramme(ctx context.Context, by string, programme schema.Programme) error
 	RemoveProgramme(ctx context.Context, by, name string) error
 	SeasonReport(ctx context.Context, programme string, period schema.Period) (schema.SeasonReport, error)
+	// SeasonUse sums up HomeUses, and lists so many of them.
+	SeasonUse(ctx context.Context, programme string, limit int) (schema.SeasonUse, error)
+	HomeUses(ctx context.Context, programme string, yield func(schema.HomeUse) error) (schema.Programme, error)
 	// DraftLines gives what each account has earned in any period, as things stand.
 	DraftLines(ctx context.Context, programme string, period schema.Period, yield func(schema.StatementLine) error) error
 	// IssueStatement fixes those lines for good. A dry run gives only the totals.
@@ -42,6 +45,30 @@ type PeriodInput struct {
 type periodExport struct {
 	PeriodInput
 	Export
+}
+
+type useInput struct {
+	ProgrammePath
+	Limit int `query:"limit" minimum:"1" maximum:"1000" default:"20"`
+}
+
+type useExport struct {
+	ProgrammePath
+	Export
+}
+
+var useSheet = sheet[schema.HomeUse]{
+	header: []string{"home_id", "feeder", "events", "hours", "booked_events", "booked_hours", "events_left", "hours_left"},
+	cells: func(u schema.HomeUse) []string {
+		var eventsLeft, hoursLeft string
+		if u.EventsLeft != nil {
+			eventsLeft = strconv.Itoa(*u.EventsLeft)
+		}
+		if u.HoursLeft != nil {
+			hoursLeft = number(*u.HoursLeft)
+		}
+		return []string{fleetcsv.Text(u.Home), fleetcsv.Text(u.Feeder), strconv.Itoa(u.Events), number(u.Hours), strconv.Itoa(u.BookedEvents), number(u.BookedHours), eventsLeft, hoursLeft}
+	},
 }
 
 type programmeInput struct {
@@ -84,6 +111,15 @@ func (s *service) routeProgrammes() {
 			for i := 0; err == nil && i < len(report.Events); i++ {
 				err = yield(report.Events[i])
 			}
+			return err
+		})
+	answer(s, classed(scan, operation("GET /v1/programmes/{programme}/use", schema.RoleViewer, "season-use", "Set homes' events and hours against a season's limits")),
+		func(ctx context.Context, in *useInput) (schema.SeasonUse, error) {
+			return s.backend.SeasonUse(ctx, in.Programme, in.Limit)
+		})
+	export(s, operation("GET /v1/programmes/{programme}/homes", schema.RoleViewer, "season-homes", "Export every home's events and hours"), useSheet,
+		func(ctx context.Context, in *useExport, yield func(schema.HomeUse) error) error {
+			_, err := s.backend.HomeUses(ctx, in.Programme, yield)
 			return err
 		})
 	export(s, operation("GET /v1/programmes/{programme}/accounts", schema.RoleViewer, "draft-statement", "Export what each account has earned in any period"), statementSheet,

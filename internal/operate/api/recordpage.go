@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/base/localtime"
+	"northmere.example/rebound/internal/operate/story"
 	"northmere.example/rebound/schema"
 )
 
@@ -76,7 +77,7 @@ func (s *service) selectInWords(ctx context.Context, query schema.RecordQuery, y
 	return selectRecord(ctx, s.backend.Record, query, func(entry schema.Entry) error {
 		if entry.Action != nil {
 			entry.Action = new(*entry.Action)
-			entry.Action.Detail = localtime.Reword(entry.Action.Detail, zone)
+			entry.Action.Detail = cmp.Or(localtime.Reword(entry.Action.Detail, zone), story.Teller{Zone: zone}.Changes(entry))
 		}
 		return yield(entry)
 	})

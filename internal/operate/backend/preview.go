@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/decide/coordinator"
 	"northmere.example/rebound/internal/decide/owner"
@@ -33,13 +34,17 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 		AskKW: request.AskKW, AskKWPerHome: request.AskKWPerHome, MinKW: request.MinKW, MinKWPerHome: request.MinKWPerHome,
 	}
 	call.Shape, call.AllAvailable = request.Shape, call.AskKW == 0 && call.AskKWPerHome == 0 && len(request.Shape) == 0
+	if request.Shed != "" {
+		preview.Start = schema.NextMinute(preview.AsOf.Add(time.Millisecond))
+		call = schema.Call{Start: preview.Start, AllAvailable: true}
+	}
 	durations := request.DurationsMin
 	if len(durations) == 0 {
 		durations = []int{call.Length()}
 	}
 	for _, call.DurationMin = range durations {
 		trial, err := read(ctx, b, func(s *control.State) (t control.Trial, err error) {
-			t.Order, t.Reach, err = s.OrderFor(control.Call{Call: call}, protocol.InstantOf(preview.AsOf), s.MaxNotice())
+			t.Order, t.Reach, err = s.OrderFor(control.Call{Call: call, Shed: request.Shed}, protocol.InstantOf(preview.AsOf), s.MaxNotice())
 			t.Round = control.Round{Call: call, Homes: t.Reach.Homes, AskPerHome: t.Order.AskPerHome}
 			return t, err
 		})

@@ -114,14 +114,8 @@ func (b *Backend) describeSeason(ctx context.Context, view *schema.Home, holder 
 	})
 	b.Host.PeekControl(func(s *control.State) {
 		if p, running := s.ProgrammeAt(now); running {
-			events, minutes := use.Sum(p.Season(), 0)
-			booked, ahead := use.Sum(grid.Span{From: now + 1, Until: p.Season().Until}, 0)
-			if view.Unenrolled || view.Medical { // whatever plans it had for them
-				events, minutes, booked, ahead = events-booked, minutes-ahead, 0, 0
-			}
-			view.Season = &schema.HomeSeason{
-				Programme: s.DescribeProgramme(p), Events: int(events), Hours: float64(minutes) / 60, BookedEvents: int(booked), BookedHours: float64(ahead) / 60,
-			}
+			used := useOf(use, p.Season(), now, view.Unenrolled || view.Medical)
+			view.Season = &schema.HomeSeason{Programme: s.DescribeProgramme(p), Events: used.Events, Hours: used.Hours, BookedEvents: used.BookedEvents, BookedHours: used.BookedHours}
 		}
 	})
 	return nil

@@ -148,6 +148,9 @@ func (b *Backend) Record(ctx context.Context, query schema.RecordQuery, yield fu
 
 // RecordInOrder implements api.Events.
 func (b *Backend) RecordInOrder(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
+	if query.Home != "" {
+		return b.Record(ctx, query, yield)
+	}
 	shards, err := read(ctx, b, func(s *control.State) ([]grid.Shard, error) { return recordHolders(s, query) })
 	if err == nil {
 		err = b.syncShards(ctx, shards)
@@ -155,11 +158,21 @@ func (b *Backend) RecordInOrder(ctx context.Context, query schema.RecordQuery, y
 	if err != nil {
 		return err
 	}
+	others, takeImport := b.actions(query, nil), yield
+	if query.Transformer != "" { // a whole fleet's would not fit in memory
+		takeImport = func(entry schema.Entry) error {
+			others = append(others, entry)
+			return nil
+		}
+	}
+	if err := b.imported(shards, query, takeImport); err != nil {
+		return err
+	}
 	sources := make([]record.Source, len(shards))
 	for i, id := range shards {
 		sources[i] = record.Source{Selection: b.selection(id, query), Scan: b.Host.Record(id)}
 	}
-	return record.Merge(b.actions(query, nil), sources, yield)
+	return record.Merge(others, sources, yield)
 }
 
 // imported yields what imports have changed, if a query is for a transformer or for the whole record.

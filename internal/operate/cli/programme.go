@@ -31,6 +31,7 @@ func newProgrammeCommand() *cobra.Command {
 			return s.done(s.change().RemoveProgramme(s.ctx, args[0]), "Programme %s is removed.", args[0])
 		}))),
 		onProgramme(exporting(periodFlags(timed(&cobra.Command{Use: "report NAME", Short: "Set what each event promised beside what it delivered; with --out, as CSV"}, reportSeason)))),
+		onProgramme(exporting(remote(&cobra.Command{Use: "use NAME", Short: "Set homes' events and hours against the season's limits; with --out, every home's as CSV"}, showSeasonUse))),
 	)
 }
 
@@ -159,7 +160,7 @@ func reportSeason(s *session, args []string) error {
 			}
 		}
 		if apart := tenths(r.DeliveredKWh - r.SettledKWh); apart != 0 {
-			p.line("Of what was delivered, %.1f kWh is in no row: it is from homes that earn no credit, such as those that held no plan.", apart)
+			p.line("The rows add up to %.1f kWh. %s", r.SettledKWh, inNoRow(apart))
 		}
 		s.writeSkipped(p, r.Programme.Name, r.Skipped)
 		if r.Pending > 0 {
@@ -218,4 +219,32 @@ func (s *session) writeSeason(p page, home schema.Home) {
 		p.line("In programme %s it has served %s and %.1f hours, and is booked for %d more and %.1f hours. Its limits: %s.", used.Programme.Name,
 			schema.Count(used.Events-used.BookedEvents, "event"), used.Hours-used.BookedHours, used.BookedEvents, used.BookedHours, limitsOf(used.Programme))
 	}
+}
+
+func showSeasonUse(s *session, args []string) error {
+	if s.command.Flags().Changed("out") {
+		return s.export(func(format client.Format, w io.Writer) error { return s.ExportSeasonUse(s.ctx, args[0], format, w) })
+	}
+	use, err := s.SeasonUse(s.ctx, args[0])
+	return s.show(use, err, func(p page) {
+		p.line("%s average %.1f hours of cuts, with those that are booked.", schema.Count(use.Homes, "home"), use.MeanHours)
+		if use.Programme.MaxEvents > 0 || use.Programme.MaxHours > 0 {
+			p.line("%d have reached a limit of the season, and %d more have used four fifths of one.", use.Spent, use.Near)
+		}
+		p.gap()
+		p.heading("HOME", "FEEDER", "EVENTS", "HOURS", "OF THOSE BOOKED", "EVENTS LEFT", "HOURS LEFT")
+		for _, u := range use.List {
+			p.row(u.Home, u.Feeder, u.Events, u.Hours, u.BookedHours, orDash(u.EventsLeft), orDash(u.HoursLeft))
+		}
+		if len(use.List) < use.Homes {
+			p.line("These have most. --out lists every home.")
+		}
+	})
+}
+
+func orDash[T any](value *T) any {
+	if value == nil {
+		return "-"
+	}
+	return *value
 }

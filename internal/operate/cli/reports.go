@@ -70,7 +70,7 @@ func showSettled(s *session, id protocol.EventID, _ []string) error {
 	total, err := s.SettlementTotal(s.ctx, id)
 	return s.show(total, err, func(p page) {
 		p.row("Settled", grouped.Sprintf("%.1f kWh in %s, of which %d are provisional", tenths(total.SettledKWh), schema.Count(total.Homes, "row"), total.Provisional))
-		p.row("In no row", grouped.Sprintf("%.1f kWh, from homes in scope that earn no credit, such as those that held no plan", tenths(total.UnsettledKWh)))
+		p.row("In no row", grouped.Sprintf("%.1f kWh. %s", tenths(total.UnsettledKWh), inNoRow(total.UnsettledKWh)))
 		p.row("Reported", grouped.Sprintf("%.1f kWh cut", tenths(total.CutKWh)))
 		for _, held := range total.Held {
 			p.row("Held", grouped.Sprintf("%.1f kWh more, in %s. %s Run: rebound event rule %s %s (or %s)", tenths(held.KWh), schema.Count(held.Rows, "row"), held.Text, fmt.Sprint(id), held.Yes, held.No))
@@ -103,16 +103,33 @@ func exportSettlement(s *session, id protocol.EventID, _ []string) error {
 func newRecordCommand() *cobra.Command {
 	var query schema.RecordQuery
 	var event string
-	command := remote(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, a transformer or operators' actions, as CSV or JSON Lines"},
+	command := timed(&cobra.Command{Use: "record", Short: "Export the record of an event, a home, a transformer or operators' actions, as CSV or JSON Lines"},
 		func(s *session, _ []string) (err error) {
 			if query.Event, err = s.findEvent(event); err != nil {
 				return err
 			}
+			span, err := s.span()
+			if err != nil {
+				return err
+			}
+			query.From, query.Until = span.From, span.Until
 			return s.export(func(format client.Format, w io.Writer) error { return s.ExportRecord(s.ctx, query, format, w) })
 		})
 	command.Flags().StringVar(&event, "event", "", "an event's number or name")
 	command.Flags().StringVar(&query.Home, "home", "", "a home's id")
 	command.Flags().StringVar(&query.Transformer, "transformer", "", "a transformer's id")
+	command.Flags().String("from", "", "only what happened at this `time` or later, such as 2027-01-18")
+	command.Flags().String("until", "", "only what happened before this `time`")
+	command.Flags().StringVar(&query.Operator, "operator", "", "only this operator's actions")
 	command.Flags().StringVar(&query.Kind, "kind", "", "only entries of this kind, such as override, plan, ack or action")
 	return exporting(command)
+}
+
+// inNoRow says why a report's energy is so much above the sum of its rows.
+func inNoRow(kWh float64) string {
+	than := "less"
+	if kWh < 0 {
+		kWh, than = -kWh, "more"
+	}
+	return grouped.Sprintf("Homes in scope that earn no credit, such as those that held no plan, drew %.1f kWh %s than expected. The report counts that, and no row does.", kWh, than)
 }

@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -124,7 +126,13 @@ func newShedCommand() *cobra.Command {
 				s.shown = ledger.Transformer.Version
 				return err
 			}
-			if err := s.confirmOnEvents(saying(look, "%s", consequences)); err != nil {
+			if err := s.confirmOnEvents(func(w io.Writer) error {
+				if err := saying(look, "%s", consequences)(w); err != nil || status.Freeze.Frozen {
+					return err
+				}
+				s.writeShedOffer(w, args[0], shed.DurationMin)
+				return nil
+			}); err != nil {
 				return err
 			}
 			return s.showDecision(s.change().Shed(s.ctx, args[0], shed))
@@ -136,4 +144,14 @@ func newShedCommand() *cobra.Command {
 func exportHeating(s *session, args []string) error {
 	transformer := strings.Join(args, "")
 	return s.export(func(format client.Format, w io.Writer) error { return s.ExportHeating(s.ctx, transformer, format, w) })
+}
+
+// writeShedOffer gives up soon, and says nothing if it cannot tell. An emergency must not wait for a figure.
+func (s *session) writeShedOffer(w io.Writer, transformer string, minutes int) {
+	const patience = 2 * time.Second
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	if preview, err := s.Preview(ctx, schema.PreviewRequest{Shed: transformer, DurationsMin: []int{minutes}}); err == nil && preview.MissingShards == 0 {
+		fmt.Fprintf(w, "It would take off about %s, and promise %s.\n", power(preview.Offers[0].ExpectedKW), power(preview.Offers[0].FirmKW))
+	}
 }

@@ -104,6 +104,7 @@ func TestEveryDialogIsBoundToWhatItShowed(t *testing.T) {
 			b.await(".banner", "New plans are frozen")
 		})
 	})
+	known["protection.js"]++ // a change of limit: see TestAnOrdersLimitIsChangedAndItsNightIsLookedBackOn
 	known["protection.js"]++ // an order never changes under its number, so ending it has nothing to bind
 	known["home.js"]++       // a release shows no figure, and is safe whatever has changed
 	known["terms.js"]++      // a statement needs final events: see TestAWeekThatHasRunIsPaidForAndLookedInto

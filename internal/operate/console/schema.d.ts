@@ -69,6 +69,7 @@ declare namespace API {
   interface HomeInForce { enrolled: boolean; medical: boolean; transformer_id: string }
   interface HomeRow { account_number?: string; floor_below_c: number; home_id: string; in_force: HomeInForce; medical: boolean; opt_outs?: OptOut[] | null; status: 'active' | 'removed'; transformer_id: string }
   interface HomeSeason { booked_events: number; booked_hours: number; events: number; hours: number; programme: Programme }
+  interface HomeUse { booked_events: number; booked_hours: number; events: number; events_left?: number; feeder: string; home: string; hours: number; hours_left?: number }
   interface HouseReadings { exported?: boolean; home?: string; interval_s: number; kwh: number[] | null; meter?: string; start: string; transformer?: string }
   interface ImportResult { changes?: RowChange[] | null; devices: Diff; dry_run?: boolean; homes: Diff; ignored_columns?: string[] | null; needs_confirming?: NeedsConfirming; notes?: string[] | null; overruled?: number; overruled_rows?: RowChange[] | null; skipped_rows?: RowChange[] | null; transformers: Diff }
   interface Invitation { name: string; token: string }
@@ -115,7 +116,7 @@ declare namespace API {
   interface PickupStep { from: string; load_kw: number; uncontrolled_kw: number; usual_kw: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; pickup?: Pickup; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
-  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; start: string }
+  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shed?: string; start?: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; new?: boolean; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
@@ -142,6 +143,7 @@ declare namespace API {
   interface ScheduledBackup { bytes: number; path: string; server: string; taken: string }
   interface SeasonEvent { amount: string; asked_kw: number; cancelled?: boolean; continued_as?: number; decision: 'pending' | 'admitted' | 'scaled_down' | 'refused'; delivered_kw: number; delivered_kwh: number; end: string; event: number; final: boolean; firm_kw: number; homes: number; measured: boolean; name?: string; overrides: number; paid_kwh: number; promised_kw: number; promised_kwh: number; rebound_kwh: number; rows: number; settled_kwh: number; start: string; statement?: string }
   interface SeasonReport { amount: string; as_of: string; delivered_kwh: number; events: SeasonEvent[] | null; from: string; overrides: number; paid_kwh: number; pending: number; programme: Programme; promised_kwh: number; rows: number; settled_kwh: number; skipped?: Skipped[] | null; statements: Statement[] | null; until: string }
+  interface SeasonUse { as_of: string; homes: number; list: HomeUse[] | null; mean_hours: number; near: number; programme: Programme; spent: number }
   interface Series { dry_run?: boolean; peaks: Peak[] | null; request_id: string }
   interface SeriesResult { events?: Event[] | null; previews?: Preview[] | null }
   interface Settings { alarm_webhook?: string; retention_days?: number; time_zone: string; version?: number }

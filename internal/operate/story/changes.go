@@ -10,14 +10,27 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// describeChanges words what an action changed in a home, or in the device that it names.
-func (t Teller) describeChanges(entry schema.Entry) string {
+// fieldWords has the fields whose names in the files are not plain words, with what their values count.
+var fieldWords = map[string]struct{ name, unit string }{
+	"floor_below_c": {"the comfort floor", " °C below the setpoint"}, "account_number": {"the account", ""}, "account_from": {"the account's date", ""},
+	"rated_kw": {"the rating", " kW"}, "strips_kw": {"backup heat", " kW"}, "capacity_kwh": {"the capacity", " kWh"}, "reserve_kwh": {"the reserve", " kWh"},
+	"min_run_s": {"the shortest run", " s"}, "min_rest_s": {"the shortest rest", " s"}, "round_trip_pct": {"the round trip", "%"}, "may_export": {"leave to export", ""},
+	"limit_kw": {"the limit", " kW"}, "nameplate_kw": {"the nameplate", " kW"}, "other_homes": {"the count of other homes", ""}, "weather_zone": {"the weather zone", ""},
+}
+
+// Changes words what an action changed in a home, or in the device that it names.
+func (t Teller) Changes(entry schema.Entry) string {
 	parts := make([]string, len(entry.Action.Changes))
 	for i, change := range entry.Action.Changes {
 		field, overruled := strings.CutPrefix(change.Field, "imported_")
-		parts[i] = fmt.Sprintf("%s was %s and is now %s", field, change.Old, cmp.Or(change.New, "none"))
+		words := fieldWords[field]
+		name, value := cmp.Or(words.name, field), "none"
+		if change.New != "" {
+			value = change.New + words.unit
+		}
+		parts[i] = fmt.Sprintf("%s was %s and is now %s", name, change.Old, value)
 		if change.Old == "" {
-			parts[i] = field + " is " + change.New
+			parts[i] = name + " is " + value
 		}
 		if field == "opt_outs" {
 			before, after := strings.Fields(change.Old), strings.Fields(change.New)

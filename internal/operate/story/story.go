@@ -90,7 +90,7 @@ func (t Teller) Line(entry schema.Entry) schema.StoryLine {
 		action := *entry.Action
 		action.Detail = localtime.Reword(action.Detail, t.Zone)
 		if len(action.Changes) > 0 {
-			action.Detail = t.describeChanges(entry)
+			action.Detail = t.Changes(entry)
 		}
 		line.Text = describeAction(action)
 	case entry.Plan != nil:

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
@@ -214,6 +215,9 @@ func (s *State) checkTimely(c *Command) error {
 		version = schema.Version(e.currentOrder().Revision)
 	}
 	if c.Expected != 0 && c.Expected != version {
+		if s.Level.Has(wire.Format7) {
+			return schema.Errorf(schema.Conflict, "%s changed after it was read%s; nothing was changed, so read it again", k, s.lastChange(k))
+		}
 		return schema.Errorf(schema.Conflict, "the version of %s is %d, not %d%s; nothing was changed, so read it again", k, version, c.Expected, s.lastChange(k))
 	}
 	if changes {

@@ -15,7 +15,7 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-// Source is a selection from one shard's record, of all its transformers.
+// Source is a selection from one shard's record.
 type Source struct {
 	Selection
 	Scan Scanner
@@ -31,9 +31,31 @@ func Merge(others []schema.Entry, sources []Source, yield func(schema.Entry) err
 		}
 		return err
 	}
+	first, last := Day(math.MaxUint16), Day(0)
+	for i := range sources {
+		if s := &sources[i]; s.Last != 0 {
+			first, last = min(first, s.First), max(last, s.Last)
+		}
+	}
+	// A day at a time, since a season has as many runs as it has days and transformers.
+	for day := first; day <= last; day++ {
+		err := mergeDay(sources, day, func(source *Source, block *Block) error {
+			if err := yieldThrough(block.At); err != nil {
+				return err
+			}
+			return source.Expand(block, yield)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return yieldThrough(math.MaxInt64)
+}
+
+func mergeDay(sources []Source, day Day, visit func(*Source, *Block) error) error {
 	var next places
 	for i := range sources {
-		if err := next.addFirsts(sources, i); err != nil {
+		if err := next.addFirsts(sources, i, day); err != nil {
 			return err
 		}
 	}
@@ -45,12 +67,9 @@ func Merge(others []schema.Entry, sources []Source, yield func(schema.Entry) err
 			return err
 		}
 		if len(rows) == 0 {
-			return schema.Errorf(schema.NotFound, "the event passed out of retention while it was being read")
+			return schema.Errorf(schema.NotFound, "part of the record passed out of retention while it was being read")
 		}
-		if err := yieldThrough(p.at); err != nil {
-			return err
-		}
-		if err := source.Expand(&rows[0].Block, yield); err != nil {
+		if err := visit(source, &rows[0].Block); err != nil {
 			return err
 		}
 		if len(rows) > 1 {
@@ -58,7 +77,7 @@ func Merge(others []schema.Entry, sources []Source, yield func(schema.Entry) err
 			heap.Push(&next, p)
 		}
 	}
-	return yieldThrough(math.MaxInt64)
+	return nil
 }
 
 // place is the next row in a run, which is one transformer's rows of one day.
@@ -70,7 +89,7 @@ type place struct {
 
 // runEnd returns the first key after the run that a row is in.
 func runEnd(key []byte) []byte {
-	return appendHistoryPrefix(nil, Day(binary.BigEndian.Uint16(key[1:])), binary.BigEndian.Uint32(key[3:])+1)
+	return binary.BigEndian.AppendUint32(slices.Clone(key[:3]), binary.BigEndian.Uint32(key[3:])+1)
 }
 
 // places is a heap, with the earliest on top. Ties are broken alike on every replica.
@@ -90,15 +109,29 @@ func (h *places) Pop() any {
 	return last
 }
 
-// addFirsts adds the first row of each run in one source.
-func (h *places) addFirsts(sources []Source, index int) error {
+// addFirsts adds the first row of each of one source's runs on a day.
+func (h *places) addFirsts(sources []Source, index int, day Day) error {
 	s := &sources[index]
-	for from, end := appendDay(nil, historyTable, s.First), appendDay(nil, historyTable, s.Last+1); s.Last != 0; {
-		rows, err := firstRows(s.Scan, from, end, 1)
-		if err != nil || len(rows) == 0 {
+	if s.Last == 0 || day < s.First || day > s.Last {
+		return nil
+	}
+	addBetween := func(from, end []byte) error {
+		for bytes.Compare(from, end) < 0 {
+			rows, err := firstRows(s.Scan, from, end, 1)
+			if err != nil || len(rows) == 0 {
+				return err
+			}
+			*h, from = append(*h, &place{rows[0].At, index, rows[0].key}), runEnd(rows[0].key)
+		}
+		return nil
+	}
+	if s.Transformers == nil {
+		return addBetween(s.runStart(day, 0), s.runStart(day, math.MaxUint32))
+	}
+	for _, t := range s.Transformers {
+		if err := addBetween(s.runStart(day, t), s.runStart(day, t+1)); err != nil {
 			return err
 		}
-		*h, from = append(*h, &place{rows[0].At, index, rows[0].key}), runEnd(rows[0].key)
 	}
 	return nil
 }

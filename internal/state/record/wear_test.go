@@ -17,7 +17,7 @@ func BenchmarkASeasonsWear(b *testing.B) {
 		for first := int32(0); first < 1000; first += PageWidth {
 			page := Page{Run: WearRuns + uint32(first/PageWidth), Until: until}
 			for t := first; t < min(first+PageWidth, 1000); t++ {
-				page.Wear = append(page.Wear, Wear{t, WearPeriod, 15, 4000, 61_000, until - 60, 52_000, 1<<24 - 1})
+				page.Wear = append(page.Wear, Wear{Transformer: t, Read: WearPeriod, Over: 15, LifeSeconds: 4000, Peak: 61_000, PeakAt: until - 60, Needed: 52_000, Quarters: 1<<24 - 1})
 			}
 			rows = append(rows, [2][]byte{page.appendKey(nil), wire.Append(nil, &page)})
 		}

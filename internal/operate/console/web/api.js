@@ -195,6 +195,8 @@ export const setProgramme = (name, terms, conditions) => change('PUT', path`/pro
 export const removeProgramme = (name, conditions) => change('DELETE', path`/programmes/${name}`, conditions);
 /** @type {(name: string, period: string) => Promise<API.SeasonReport>} */
 export const seasonReport = (name, period) => call('GET', `${path`/programmes/${name}/report`}?${period}`);
+/** @type {(name: string) => Promise<API.SeasonUse>} */
+export const seasonUse = name => call('GET', path`/programmes/${name}/use`);
 /** @type {(issue: API.Issue) => Promise<API.Statement>} */
 export const foreseeStatement = issue => call('POST', '/statements?dry_run=true', issue);
 /** @type {(issue: API.Issue, requestID: string) => Promise<API.Statement>} */
@@ -224,8 +226,8 @@ export const removeOperator = (name, conditions) => change('DELETE', path`/opera
 /** @type {(account: string) => Promise<API.Account>} */
 export const account = account => call('GET', path`/accounts/${account}`);
 
-/** It has no time limit, since a large event's record takes long to sort. @type {(event: string, transformer: string, kind: string, after: string) => Promise<API.RecordPage>} */
-export const recordPage = (event, transformer, kind, after) => request('GET', path`/record/page?event=${event}&transformer=${transformer}&kind=${kind}&after=${after}`, readJSON);
+/** It has no time limit, since a large event's record takes long to sort. @type {(selection: URLSearchParams, after: string) => Promise<API.RecordPage>} */
+export const recordPage = (selection, after) => request('GET', `/record/page?${selection}${path`&after=${after}`}`, readJSON);
 
 /** Saves an export, once all of it has arrived. @param {string} target @param {string} name */
 export async function download(target, name) {

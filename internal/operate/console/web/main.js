@@ -75,12 +75,14 @@ async function readStatus() {
     new Intl.DateTimeFormat('en-US', { timeZone: status.time_zone || 'UTC' }); // it throws here, not in every screen
     if (status.health.servers_up !== session.status?.health.servers_up) serversAt = -Infinity;
     const former = session.status?.time_zone;
+    const mended = session.statusFailed || (session.status?.freeze.frozen && !status.freeze.frozen) || (session.status?.health.state === 'down' && status.health.state !== 'down');
     Object.assign(session, { status, statusAt: performance.now(), statusFailed: false });
     failures.status = '';
     if (former && status.time_zone && status.time_zone !== former) {
       session.notice = `The cluster’s time zone has changed from ${former} to ${status.time_zone}. Any time that you have typed is now read in the new one.`;
       drawScreen();
     }
+    if (mended) dispatchEvent(new Event('mended'));
     reviewDialogs();
     noteServers();
   } catch (error) {
@@ -159,6 +161,7 @@ function signIn(problem) {
   const input = /** @type {HTMLInputElement} */ (h('input', { type: 'password', name: 'token', required: true, autocomplete: 'one-time-code' }));
   const onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
+    if (!input.value.trim()) return update(trouble, 'That is only spaces. Paste the token from your profile.');
     api.token.set(input.value.trim());
     navigate();
   };
@@ -185,6 +188,8 @@ function ignoreRepeat(click) {
 addEventListener('click', ignoreRepeat, { capture: true });
 for (const type of ['input', 'keyup', 'focusout']) addEventListener(type, reportPartialEdit, { capture: true });
 addEventListener('hashchange', navigate);
+// A freeze or an outage has ended, so what it refused is asked again.
+addEventListener('mended', () => document.querySelector('main .failed') && drawScreen());
 addEventListener('refresh', () => readStatus().then(drawScreen));
 setInterval(drawFrame, 1000);
 navigate().then(() => setTimeout(watchStatus, refreshMs));

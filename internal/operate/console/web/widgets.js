@@ -146,7 +146,7 @@ let slowParts = 0;
  */
 export async function later(meanwhile, content) {
   const id = `slow-${++slowParts}`;
-  const settled = content.catch(error => h('p.problem', {}, explain(error), ' ', h('button.small', { type: 'button', onclick: refresh }, 'Try again')));
+  const settled = content.catch(error => h('p.problem.failed', {}, explain(error), ' ', h('button.small', { type: 'button', onclick: refresh }, 'Try again')));
   const soon = await Promise.race([settled, new Promise(resolve => setTimeout(resolve, patienceMs))]);
   // The timeout lets the screen be drawn first. If it has been left or drawn afresh, nothing has this id.
   if (!soon) settled.then(ready => setTimeout(() => byID(id) && update(byID(id), ready)));

@@ -12,10 +12,10 @@ const lengthsOfChange = [15, 30, 60, 90, 120];
 
 /**
  * Tries a change on the event as it is now, which may not be as the screen had it, and makes it only to that revision.
- * @param {API.Event} shown @param {API.ChangeRequest} change
+ * @param {API.Event} shown @param {API.ChangeRequest} change @param {{terms?: string}} last what its dialog showed last
  * @returns {Promise<import('../dialog.js').Proposal>}
  */
-async function prepareChange({ id, revision }, change) {
+async function prepareChange({ id, revision }, change, last) {
   const result = await api.changeEvent({ id }, { ...change, dry_run: true });
   const { event, former_revision = revision } = result;
   if (result.unchanged) return { consequences: h('p', {}, `There is nothing to cancel: ${event.cancelled ? 'it has been cancelled' : 'the cut is over'}.`), verb: 'Cancel the event', act: false };
@@ -24,6 +24,9 @@ async function prepareChange({ id, revision }, change) {
   const addedKW = result.booked_kw + result.moving_kw;
   const target = event.changes?.map(other => other.target).filter(moved => moved && moved.decision !== 'refused').at(-1);
   const meanwhile = event.changes?.slice(revision - 1, former_revision - 1) ?? [];
+  const verb = uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`;
+  // A cancel takes off all that is left, so a minute less of it is no news. A colleague's change is.
+  const [before, terms] = [last.terms, (last.terms = `${former_revision} ${verb}`)];
   return {
     held: extending,
     consequences: [
@@ -39,7 +42,8 @@ async function prepareChange({ id, revision }, change) {
         'If a home misses this': Boolean(result.if_missed_recovered_by) && `as late as ${moment(result.if_missed_recovered_by)}`,
       }),
       h('p.muted', {}, 'Homes that have been held restart in turns, not together. One that cannot be reached follows the plan that it holds, which may end many hours later.')],
-    verb: uncut || change.cancel ? 'Cancel the event' : `${extending ? 'Extend' : 'Shorten'} by ${length(Math.abs(Date.parse(event.end) - Date.parse(result.former_end ?? '')) / minuteMs)}`,
+    verb,
+    changed: terms === before ? '' : undefined,
     act: async () => {
       const { unchanged } = await api.changeEvent({ id: event.id, revision: former_revision }, { ...change, shown_kw: extending ? addedKW : undefined });
       if (unchanged) throw new Error('the cut ended meanwhile');
@@ -61,20 +65,21 @@ export function changeName(event, change) {
 
 /** @param {API.Event} event @param {1 | -1} sign */
 export function move(event, sign) {
-  const verb = sign > 0 ? 'Extend' : 'Shorten';
+  const [verb, last] = [sign > 0 ? 'Extend' : 'Shorten', {}];
   confirmAction({
     title: `${verb} ${eventName(event)}`,
     fields: field('By', select('minutes', lengthsOfChange.map(minutes => [minutes, length(minutes)]), 30)),
-    prepare: ({ minutes }, requestID) => prepareChange(event, { request_id: requestID, by_min: sign * Number(minutes) }),
+    prepare: ({ minutes }, requestID) => prepareChange(event, { request_id: requestID, by_min: sign * Number(minutes) }, last),
   });
 }
 
 /** @param {API.Event} event */
 export function cancel(event) {
+  const last = {};
   confirmAction({
     title: `Cancel ${eventName(event)}`,
     grave: true,
-    prepare: (_, requestID) => prepareChange(event, { request_id: requestID, cancel: true }),
+    prepare: (_, requestID) => prepareChange(event, { request_id: requestID, cancel: true }, last),
   });
 }
 

@@ -43,6 +43,7 @@ export async function event(_, id) {
     h(event.decision === 'refused' || event.unconfirmed ? 'p.problem' : 'p.muted', {}, event.reason),
     event.shortfall && h('p.problem.shortfall', {}, `${event.shortfall.reason} First seen ${moment(event.shortfall.since)}.`),
     status.late_recovery && h('p.problem', {}, status.late_recovery),
+    Boolean(event.continued_as) && h('p.successor', {}, 'It goes on as ', h('a', { href: `#/events/${event.continued_as}` }, `event ${event.continued_as}`), '.'),
     incomplete(status.missing_shards),
     outstanding(status.outstanding),
     h('div.tiles', {}, powerTiles(status, reduction)),

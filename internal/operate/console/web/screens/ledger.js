@@ -6,7 +6,7 @@ import { atOnce, confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
 import { clock, count, kw, length, minuteMs, moment, number, offsetAt, parseLocal, percent } from '../format.js';
 import { now } from '../session.js';
-import { ago, control, empty, explain, field, heading, homeLink, inZone, link, panel, search, select, table, tile } from '../widgets.js';
+import { ago, control, empty, explain, field, heading, homeLink, inZone, later, link, panel, search, select, table, tile } from '../widgets.js';
 import { eventName, transformerBadges } from './shared.js';
 
 const overridden = 3;
@@ -205,16 +205,27 @@ function useImportedLimit(id) {
 
 /** @param {API.Transformer} t */
 function shed(t) {
+  /** What the cut would give. The dialog does not wait long for that, or fail with it. @param {number} minutes */
+  const foresee = minutes => later('Working out what it will give…', api.preview({ shed: t.id, durations_min: [minutes] }).then(({ offers, missing_shards }) => {
+    const [offer] = offers ?? [];
+    if (missing_shards) throw new Error('what it will give is not known, since its shard did not answer');
+    return h('p.gives', {}, `It would take off about ${kw(offer.expected_kw)}, and promise ${kw(offer.firm_kw)}. `,
+      t.load_source !== 'forecast' && `The load is ${kw(t.load_kw)}, and the limit ${kw(t.limit_kw)}.`);
+  }));
+  let shown = '';
   confirmAction({
     title: `Emergency cut on ${t.id}`,
     fields: field('For', select('minutes', [15, 30, 60, 120].map(minutes => [minutes, length(minutes)]), 60)),
     grave: true,
-    prepare: async ({ minutes }, requestID) => {
+    prepare: async ({ minutes }, requestID, confirming) => {
       const [{ freeze: { frozen } }, events] = await Promise.all([api.status(), api.events()]);
       const running = events.filter(each => each.shed === t.id && each.decision !== 'refused' && Date.parse(each.end) > now() && !each.cancelled);
       const act = async () => { location.hash = `#/events/${(await api.shed(t.id, { request_id: requestID, duration_min: Number(minutes) })).id}`; };
+      const [before, state] = [shown, (shown = JSON.stringify([frozen, running.map(each => [each.id, each.end])]))];
       return {
+        changed: state === before ? '' : 'This has changed since it was shown', // an emergency cut takes all that there is, whatever was foreseen
         consequences: [
+          !frozen && !confirming && running.length === 0 && await foresee(Number(minutes)),
           running.map(each => h('p.problem', {}, `${t.id} already has an emergency cut until ${clock(each.end)}, as event ${each.id}.`)),
           h('p', {}, frozen ? 'New plans are frozen, so an emergency cut would be refused. Unfreeze first.' : `It holds back up to ${count(t.homes, 'home')}, and recovery is in turns. Nobody loses power.`)],
         lapsesAt: atOnce,

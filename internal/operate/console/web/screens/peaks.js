@@ -3,7 +3,7 @@
 import * as api from '../api.js';
 import { confirmAction } from '../dialog.js';
 import { h } from '../dom.js';
-import { asWritten, clock, length, moment, mw, parseLocal, words } from '../format.js';
+import { asWritten, clock, dateOf, length, moment, mw, parseLocal, words } from '../format.js';
 import { facts, field, inZone, link } from '../widgets.js';
 import { admittedRange } from './promises.js';
 import { eventName } from './shared.js';
@@ -58,13 +58,14 @@ export const notYet = (text, verb) => ({ consequences: h('p.muted', {}, text), v
 /** Changes the start or the ask of an event that has yet to begin. @param {API.Event} shown */
 export function amend(shown) {
   const { id } = shown;
+  const start = `${dateOf(Date.parse(shown.call.start))}T${clock(shown.call.start)}`;
   confirmAction({
     title: `Amend ${eventName(shown)}`,
     fields: [
-      field(inZone('Start'), h('input', { name: 'start', type: 'datetime-local' })), askFields('as it is'),
+      field(inZone('Start'), h('input', { name: 'start', type: 'datetime-local', value: start })), askFields('as it is'),
       field('Refuse the change below, MW', h('input', { name: 'least_mw', type: 'number', min: 0.001, max: mostMW, step: 'any', placeholder: shown.call.min_kw || shown.call.min_kw_per_home ? 'as it is' : 'no minimum' }))],
     prepare: async (typed, requestID) => {
-      const amendment = { ...askOf(typed), start: typed.start ? new Date(parseLocal(typed.start)).toISOString() : undefined, min_kw: 1000 * Number(typed.least_mw) || undefined };
+      const amendment = { ...askOf(typed), start: typed.start && typed.start !== start ? new Date(parseLocal(typed.start)).toISOString() : undefined, min_kw: 1000 * Number(typed.least_mw) || undefined };
       if (Object.values(amendment).every(value => value === undefined)) return notYet('Fill in what is to change.', 'Amend');
       const { event, preview, former_revision } = await api.changeEvent({ id }, { request_id: requestID, amend: amendment, dry_run: true });
       const [offer] = preview?.offers ?? [];

@@ -5,7 +5,7 @@ import { legend, timeChart } from '../chart.js';
 import { h } from '../dom.js';
 import { count, kw, minuteMs, moment, number, parseLocal } from '../format.js';
 import { ago, answerTo, empty, field, following, heading, inZone, panel, search, table, tile, transformerLink } from '../widgets.js';
-import { firstOf, incomplete, namesIn } from './shared.js';
+import { firstOf, incomplete, namesIn, spelt } from './shared.js';
 
 /** Of the ratings that would not be passed, the nearest so many are shown. */
 const ratingsShown = 5;
@@ -14,7 +14,7 @@ const ratingsShown = 5;
 export async function pickup(query) {
   const [scope, at, out] = ['scope', 'at', 'out'].map(name => query.get(name) ?? '');
   const names = namesIn(scope);
-  const draw = async () => describe(await api.pickup({ scope: names, at: at ? new Date(parseLocal(at)).toISOString() : undefined, out_min: Number(out) || undefined }));
+  const draw = async () => describe(await api.pickup({ scope: await spelt(names), at: at ? new Date(parseLocal(at)).toISOString() : undefined, out_min: Number(out) || undefined }));
   return [
     heading('When power returns', 'What feeders will draw if they are closed at a given time.'),
     search('form.panel.row', '/protection/pickup',

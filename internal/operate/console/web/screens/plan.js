@@ -9,7 +9,7 @@ import { now } from '../session.js';
 import { ago, control, empty, explain, facts, field, heading, inZone, outOfRange, panel, queryOf, table, tile, transformerLink, unfinished } from '../widgets.js';
 import { firmOf, mostMW, parseShape, remarks, shapeHint, stepLines } from './peaks.js';
 import { callSeries } from './series.js';
-import { firstOf, incomplete, namesIn, scopeName } from './shared.js';
+import { firstOf, incomplete, namesIn, scopeName, spelt } from './shared.js';
 
 const noticeMin = 10;
 /** For a little longer than this, the servers keep the plans of a preview for its call. */
@@ -41,6 +41,7 @@ function readForm(query) {
 /** @param {Form} form @param {number} minutes @param {number} askKW zero for all that is available @param {AbortSignal} [unwanted] */
 async function previewOf(form, minutes, askKW, unwanted) {
   const [terms, shape] = [form.terms(), form.shape()];
+  terms.scope = await spelt(terms.scope);
   const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW }) }, unwanted);
   const [offer] = preview.offers ?? [];
   return { ...preview, terms, offer, firmKW: firmOf(offer, askKW, terms.min_kw) };
@@ -53,6 +54,7 @@ const formNow = () => /** @type {HTMLFormElement} */ (byID('plan'));
 /** Ends at each preview and edit, so that none is worked out for, or shown beside, a form that it is not for. */
 let wanted = new AbortController();
 addEventListener('hashchange', () => wanted.abort());
+addEventListener('mended', () => document.querySelector('#outlook > .problem:not(:empty)') && showOutlook());
 
 /** The form is drawn at once and then left alone. Only the outlook beside it waits for the planner. @param {URLSearchParams} query */
 export async function plan(query) {

@@ -8,7 +8,7 @@ import { now, refresh } from '../session.js';
 import { answerTo, badge, control, exportButtons, facts, field, following, heading, inZone, later, link, panel, search, table, tile, transformerLink } from '../widgets.js';
 import { hasResult, lastToRun, resultInBrief } from './protectionresult.js';
 import { limitsPanel } from './ratings.js';
-import { daysForm, firstOf, incomplete, namesIn, periodOf, scopeName } from './shared.js';
+import { daysForm, firstOf, incomplete, namesIn, periodOf, scopeName, spelt } from './shared.js';
 
 const most = 100;
 const ordersLifeMs = 2000;
@@ -53,7 +53,7 @@ async function lastResult() {
 function tonight(typed) {
   let whole = false;
   return following(async () => {
-    const overloads = await api.overloads({ scope: namesIn(typed), limit: most, at_once: true });
+    const overloads = await api.overloads({ scope: await spelt(namesIn(typed)), limit: most, at_once: true });
     whole = !overloads.pending && !overloads.missing_shards;
     return describeOverloads(overloads);
   }, () => (whole ? 5 * minuteMs : 0));
@@ -156,7 +156,7 @@ function protect(scope) {
     ],
     prepare: async (values, requestID) => {
       const start = values.start ? new Date(parseLocal(values.start)).toISOString() : undefined;
-      const order = { scope: namesIn(values.scope), start, duration_min: Math.round(60 * Number(values.hours)), limit_kw: Number(values.limit) || undefined };
+      const order = { scope: await spelt(namesIn(values.scope)), start, duration_min: Math.round(60 * Number(values.hours)), limit_kw: Number(values.limit) || undefined };
       const [overloads, { freeze }] = await Promise.all([api.overloads({ ...order, limit: 1 }), api.status()]);
       const until = Date.parse(start ?? '') + order.duration_min * minuteMs;
       const newlyFrozen = freeze.frozen && !shownFrozen;

@@ -5,7 +5,8 @@ import { legend, pairedBars } from '../chart.js';
 import { h } from '../dom.js';
 import { alwaysMW, clock, count, day, kw, length, minuteMs, moment, number, percent, startOfDay, wholeDate } from '../format.js';
 import { hasRole, now } from '../session.js';
-import { answerTo, badge, control, empty, exportButtons, field, heading, link, panel, search, subject, table, tile } from '../widgets.js';
+import { answerTo, badge, control, empty, exportButtons, field, heading, homeLink, later, link, panel, search, subject, table, tile } from '../widgets.js';
+import { firstOf, inNoRow } from './shared.js';
 import { editProgramme, issueShown, issueStatement, kwh, lastDay, limitsOf, money, removeProgramme, unpaid } from './terms.js';
 
 const looks = [{ name: 'Promised', look: 'allowance' }, { name: 'Delivered', look: 'granted' }];
@@ -32,7 +33,7 @@ export async function season(query) {
       field('Programme', subject('programme', programmes.map(each => [each.name ?? '', each.name ?? '']), name)),
       field('First day', h('input', { name: 'first', type: 'date', value: first })), field('Last day', h('input', { name: 'last', type: 'date', value: last })),
       h('button.primary', {}, 'Show')),
-    await answerTo(() => seasonReport(chosen, first, last)),
+    ...await Promise.all([answerTo(() => seasonReport(chosen, first, last)), later('Counting each home’s hours…', homesUse(name))]),
   ];
 }
 
@@ -50,8 +51,7 @@ async function seasonReport(chosen, first, last) {
       tile('Delivered', energy(report.delivered_kwh), `${percent(report.delivered_kwh, report.promised_kwh)} of what was promised`),
       tile('Paid for', energy(report.paid_kwh), `${count(report.rows, 'row')}, ${count(report.overrides, 'override')} in cuts`),
       tile(`Earned, ${currency}`, money(report.amount, '').trim())),
-    h('p.muted.reconciled', {}, report.rows > 0 && `Of the ${energy(report.delivered_kwh)} delivered, ${energy(report.settled_kwh)} are settled to homes that held a plan. `
-      + `A home that drew more than it would have, as after an override, is not charged for it, so ${energy(report.paid_kwh)} are paid for.`),
+    report.rows > 0 && reconciliation(report),
     comparison(events),
     panel('Statements',
       [h('span', {}, `Draft of this period${report.statements?.length ? ', including what has been issued' : ''}`), ...exportButtons(`${api.path`/programmes/${name}/accounts`}?${period}&`, `draft-${name}`),
@@ -60,6 +60,32 @@ async function seasonReport(chosen, first, last) {
       statementTable(report.statements ?? [])),
     panel('Events', exportButtons(`${api.path`/programmes/${name}/events`}?${period}&`, `season-${name}`), eventTable(events, currency)),
   ];
+}
+
+/** @param {string} name of the programme */
+async function homesUse(name) {
+  const { programme, homes, mean_hours, spent, near, list } = await api.seasonUse(name);
+  const limited = Boolean(programme.max_events || programme.max_hours);
+  return panel('Homes’ hours in the whole season', [firstOf(list, homes), ...exportButtons(api.path`/programmes/${name}/homes?`, `hours-${name}`)],
+    h(spent ? 'p.problem.use' : 'p.muted.use', {}, `${count(homes, 'home')} average ${number(mean_hours, 1)} hours of cuts, with those that are booked. `,
+      limited ? `${number(spent)} have reached a limit of the season, and ${number(near)} more have used four fifths of one.` : 'The season has no limit on them.'),
+    h('div.scroll.short', {}, table(list, {
+      Home: each => homeLink(each.home),
+      Feeder: each => each.feeder,
+      '#Events': each => number(each.events),
+      '#Hours': each => number(each.hours, 1),
+      '#Of those, booked': each => number(each.booked_hours, 1),
+      '#Events left': each => each.events_left ?? '–',
+      '#Hours left': each => (each.hours_left === undefined ? '–' : number(each.hours_left, 1)),
+    })));
+}
+
+/** From what was delivered to what is paid for, step by step. @param {API.SeasonReport} report */
+function reconciliation({ delivered_kwh: delivered, settled_kwh: settled, paid_kwh: paid }) {
+  const apart = (/** @type {number} */ a, /** @type {number} */ b) => energy(a) !== energy(b);
+  return h('p.muted.reconciled', {}, `The reports add up to ${energy(delivered)}, and the homes’ rows to ${energy(settled)}. `,
+    apart(delivered, settled) && `${inNoRow(delivered - settled, energy)} `,
+    apart(paid, settled) && `A home that drew more than it would have, as after an override, is not charged for it, so ${energy(paid)} are paid for.`);
 }
 
 /** @param {API.SeasonEvent[]} events */

@@ -5,6 +5,7 @@ import { h } from '../dom.js';
 import { count, minuteMs, number } from '../format.js';
 import { ago, empty, explain, exportButtons, facts, panel, table } from '../widgets.js';
 import { heldRows } from './rulings.js';
+import { inNoRow } from './shared.js';
 
 /** Adding up every home of a large event is costly. So the screen does not wait for it, and asks again only after this many times as long as it took. */
 const restFactor = 30;
@@ -47,7 +48,7 @@ export async function settlementPanel({ id }) {
     !total ? empty('Adding up…') : h('div.columns.even.settlement', {},
       facts({
         Settled: `${kwh(total.settled_kwh)} in ${count(total.homes, 'row')}, ${total.provisional ? `${number(total.provisional)} of them provisional` : 'all final'}`,
-        'In no row': `${kwh(total.unsettled_kwh)}, from homes in scope that earn no credit, such as those that held no plan`,
+        'In no row': `${kwh(total.unsettled_kwh)}. ${inNoRow(total.unsettled_kwh, kwh)}`,
         'Delivered in all': kwh(total.cut_kwh),
       }),
       h('div.scroll.short', {}, table(total.feeders, { Feeder: part => part.feeder, '#Rows': part => number(part.homes), '#Settled': part => kwh(part.settled_kwh) }))));

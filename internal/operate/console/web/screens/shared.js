@@ -164,3 +164,19 @@ export function periodOf(query) {
   if (until) period.set('until', new Date(startOfDay(until, 1)).toISOString());
   return period;
 }
+
+/** Says why a report's energy differs from the sum of its rows. @param {number} kWh the report's, less the rows' @param {(kWh: number) => string} write */
+export const inNoRow = (kWh, write) =>
+  `Homes in scope that earn no credit, such as those that held no plan, drew ${write(Math.abs(kWh))} ${kWh < 0 ? 'more' : 'less'} than expected. The report counts that, and no row does.`;
+
+/** Names that are typed in another case become those that the fleet has, where only one fits. The servers refuse the rest. @param {string[]} names */
+export async function spelt(names) {
+  const mostSearches = 20;
+  if (names.length === 0) return names;
+  const wide = [...new Set((await api.fleet()).feeders?.flatMap(({ name, region, substation }) => [name, region ?? name, substation ?? name]))];
+  return Promise.all(names.map(async (typed, i) => {
+    if (wide.includes(typed) || i >= mostSearches) return typed;
+    const alike = [...wide, ...(await api.search(typed)).transformers ?? []].filter(name => name.toLowerCase() === typed.toLowerCase());
+    return alike.length === 1 ? alike[0] : typed;
+  }));
+}

@@ -38,6 +38,12 @@ async function eventsAtRisk(terms, old) {
     h('ul', {}, events.reverse().map(event => h('li', {}, `${eventName(event)}: ${admittedRange(event)} from ${moment(event.call.start)}`))));
 }
 
+const longestSeasonMs = 367 * 24 * 3_600_000;
+
+/** @param {API.Programme} programme as a colleague has left it */
+const changedMeanwhile = programme => h('p.problem.meanwhile', {}, `Its terms have been changed meanwhile, to ${programme.rate_per_kwh} ${programme.currency} a kWh from ${wholeDate(programme.from)} `
+  + `to ${lastDay(programme.until)}, with these limits: ${limitsOf(programme)}. Saving replaces those.`);
+
 /** @param {API.Programme} [old] */
 export function editProgramme(old) {
   const [first, last] = old ? [dateOf(Date.parse(old.from)), dateOf(Date.parse(old.until) - 1)] : [];
@@ -57,7 +63,11 @@ export function editProgramme(old) {
     prepare: async (values, requestID) => {
       const name = old?.name ?? values.name.trim();
       if (!name || !values.first || !values.last || !values.rate || !values.currency) return { consequences: h('p.muted', {}, 'It needs a name, its days, a rate and a currency.'), verb: 'Save', act: false };
-      if (!old && (await api.programmes()).some(each => each.name === name)) throw new Error('a programme already has that name');
+      if (values.last < values.first) throw new Error('the last day is before the first');
+      const programmes = await api.programmes();
+      const present = programmes.find(each => each.name === name);
+      if (!old && present) throw new Error('a programme already has that name');
+      if (old && !present) throw new Error('it has been removed meanwhile');
       /** @type {API.Programme} */
       const terms = {
         from: old && values.first === first ? old.from : new Date(startOfDay(values.first)).toISOString(),
@@ -65,11 +75,14 @@ export function editProgramme(old) {
         rate_per_kwh: values.rate.trim(), currency: values.currency.toUpperCase(), new: !old,
         max_events: Number(values.max_events), max_hours: Number(values.max_hours), max_events_per_day: Number(values.max_events_per_day), max_hours_per_day: Number(values.max_hours_per_day),
       };
+      const overlapped = programmes.find(each => each !== present && Date.parse(each.from) < Date.parse(terms.until) && Date.parse(terms.from) < Date.parse(each.until));
+      if (overlapped) throw new Error(`seasons cannot overlap, and ${overlapped.name} runs from ${wholeDate(overlapped.from)} to ${lastDay(overlapped.until)}`);
+      if (Date.parse(terms.until) - Date.parse(terms.from) > longestSeasonMs) throw new Error('a season lasts at most a year');
       return {
-        consequences: [h('p', {}, `Every event from ${wholeDate(terms.from)} to ${lastDay(terms.until)} that is in no issued statement pays ${terms.rate_per_kwh} ${terms.currency} a kWh. `,
-          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`), await eventsAtRisk(terms, old)],
+        consequences: [present && present.version !== old?.version && changedMeanwhile(present), h('p', {}, `Every event from ${wholeDate(terms.from)} to ${lastDay(terms.until)} that is in no issued statement pays ${terms.rate_per_kwh} ${terms.currency} a kWh. `,
+          `A home’s limits: ${limitsOf(terms)}. Homes keep the plans that they have.`), await eventsAtRisk(terms, present)],
         verb: 'Save',
-        act: () => api.setProgramme(name, terms, { requestID, version: old?.version }).then(() => { location.hash = api.path`/season?programme=${name}`; }),
+        act: () => api.setProgramme(name, terms, { requestID, version: present?.version }).then(() => { location.hash = api.path`/season?programme=${name}`; }),
       };
     },
   });
@@ -106,6 +119,7 @@ export function issueStatement(name, within, proposedEnd = Date.parse(within.unt
     title: `Issue a statement for ${name}`,
     fields: field('Last day that it pays for', h('input', { name: 'last', type: 'date', value: dateOf(proposedEnd - 1) })),
     prepare: async ({ last }, requestID) => {
+      if (!last) throw new Error('give the last day');
       const until = new Date(Math.min(startOfDay(last, 1), Date.parse(within.until))).toISOString();
       const foreseen = await api.foreseeStatement({ programme: name, from: within.from, until });
       return {

@@ -87,12 +87,18 @@ function grid(hours, unit, routeOf) {
   const cell = start => {
     const hour = starts.get(start);
     if (!hour) return h('td');
-    const title = `${moment(hour.start)}${hour.promised_kw ? `: ${mw(hour.promised_kw)} promised` : ''}`;
+    const title = `${moment(hour.start)}${hour.outdoor_c === undefined ? '' : `, ${number(hour.outdoor_c)} °C`}${hour.promised_kw ? `: ${mw(hour.promised_kw)} promised` : ''}`;
     return h(`td.heat${Math.round((4 * (hour.firm_kw ?? 0)) / (unit.most || 1))}.${hour.promised_kw ? 'booked' : ''}`, { title },
       link(routeOf(start), hour.firm_kw === undefined ? '·' : unit.write(hour.firm_kw)));
   };
+  /** @param {string} date */
+  const coldest = date => {
+    const degrees = hours.flatMap(hour => (dateOf(Date.parse(hour.start)) === date ? hour.outdoor_c ?? [] : []));
+    return h('td.muted', {}, degrees.length > 0 ? number(Math.min(...degrees)) : '·');
+  };
   return h('table.week', {},
-    h('thead', {}, h('tr', {}, h('th'), [...days].map(([date, name]) => h('th', {}, name.slice(0, 3), h('br'), Number(date.slice(-2)))))),
+    h('thead', {}, h('tr', {}, h('th'), [...days].map(([date, name]) => h('th', {}, name.slice(0, 3), h('br'), Number(date.slice(-2))))),
+      h('tr.coldest', {}, h('th', { title: 'The day’s lowest temperature' }, 'Low °C'), [...days.keys()].map(coldest))),
     h('tbody', {}, [...new Set(hours.map(hour => clock(hour.start)))].sort().map(time => h('tr', {}, h('th', {}, time), [...days.keys()].map(date => cell(`${date}T${time}`))))));
 }
 
