@@ -209,6 +209,9 @@ func (b *slowReads) Protections(context.Context) (none []schema.Protection, _ er
 func (b *slowReads) Protection(context.Context, int) (none schema.Protection, _ error) {
 	return none, b.work()
 }
+func (b *slowReads) ProtectionResult(context.Context, int, schema.ProtectionResultQuery) (none schema.ProtectionResult, _ error) {
+	return none, b.work()
+}
 func (b *slowReads) Wear(context.Context, schema.WearQuery) (none schema.WearReport, _ error) {
 	return none, b.work()
 }
@@ -259,6 +262,9 @@ func (b *slowReads) Quality(context.Context, schema.QualityQuery) (none schema.Q
 	return none, b.work()
 }
 func (b *slowReads) Record(context.Context, schema.RecordQuery, func(schema.Entry) error) error {
+	return b.work()
+}
+func (b *slowReads) RecordInOrder(context.Context, schema.RecordQuery, func(schema.Entry) error) error {
 	return b.work()
 }
 func (b *slowReads) Settings(context.Context) (none schema.Settings, _ error) { return none, b.work() }

@@ -8,6 +8,14 @@ import (
 
 func (b *slowReads) Programmes(context.Context) ([]schema.Programme, error) { return nil, b.work() }
 func (b *slowReads) Statements(context.Context) ([]schema.Statement, error) { return nil, b.work() }
+func (b *slowReads) SeasonUse(context.Context, string, int) (none schema.SeasonUse, _ error) {
+	return none, b.work()
+}
+
+func (b *slowReads) HomeUses(context.Context, string, func(schema.HomeUse) error) (none schema.Programme, _ error) {
+	return none, b.work()
+}
+
 func (b *slowReads) SeasonReport(context.Context, string, schema.Period) (none schema.SeasonReport, _ error) {
 	return none, b.work()
 }

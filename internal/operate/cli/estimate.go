@@ -110,6 +110,9 @@ func (e *estimateFlags) run(command *cobra.Command, _ []string) error {
 	if err != nil {
 		return exitError{2, err}
 	}
+	for _, note := range files.Notes {
+		fmt.Fprintln(command.ErrOrStderr(), printable(note))
+	}
 	if err := os.MkdirAll(e.out, 0o755); err != nil {
 		return exitError{2, fmt.Errorf("--out: %w", err)}
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/spf13/cobra"
 
@@ -128,6 +129,9 @@ func newRecordCommand() *cobra.Command {
 // inNoRow says why a report's energy is so much above the sum of its rows.
 func inNoRow(kWh float64) string {
 	than := "less"
+	if math.Abs(kWh) < 0.05 {
+		return "The rows add up to the report."
+	}
 	if kWh < 0 {
 		kWh, than = -kWh, "more"
 	}

@@ -106,6 +106,7 @@ func TestEveryDialogIsBoundToWhatItShowed(t *testing.T) {
 	})
 	known["protection.js"]++ // a change of limit: see TestAnOrdersLimitIsChangedAndItsNightIsLookedBackOn
 	known["protection.js"]++ // an order never changes under its number, so ending it has nothing to bind
+	known["retarget.js"]++   // it sends the event's revision and the figure shown, as an extension does
 	known["home.js"]++       // a release shows no figure, and is safe whatever has changed
 	known["terms.js"]++      // a statement needs final events: see TestAWeekThatHasRunIsPaidForAndLookedInto
 	known["rulings.js"]++    // a ruling needs held rows: see TestHeldRowsAreRuledOnForTheFigureThatWasShown

@@ -13,5 +13,5 @@ func TestATargetMovesAtTheConsole(t *testing.T) {
 	b.fill("dialog [name=least_mw]", "0.001")
 	b.fill("dialog [name=mw]", "0.004")
 	b.click("dialog button:enabled", "Move the target to 0.004 MW")
-	b.await("main", "Target moved to 0.004 MW")
+	b.find("td", "Target moved to", "/4.0 kW|0.004 MW/.test(found.textContent)") // the event's unit changes with its smallest promise
 }

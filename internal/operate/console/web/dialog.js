@@ -142,11 +142,11 @@ export function confirmAction({ title, fields, grave, prepare }) {
   function review() {
     const present = { zone: zone(), freeze: session.status?.freeze.version, at: performance.now() };
     const barred = go.hasAttribute('disabled') && asOf.hasChildNodes();
-    // A refusal may have been the freeze's doing, so it does not outlast that.
-    const refrozen = present.freeze !== seen.freeze;
-    if (form.inert || !(present.zone !== seen.zone || (refrozen && problem.hasChildNodes()) || (barred && (refrozen || present.at - seen.at > freshMs)))) return;
+    // A refusal that was the freeze's doing does not outlast it.
+    const thawed = present.freeze !== seen.freeze && !session.status?.freeze.frozen && /frozen/.test(problem.textContent ?? '');
+    if (form.inert || !(present.zone !== seen.zone || thawed || (barred && (present.freeze !== seen.freeze || present.at - seen.at > freshMs)))) return;
     seen = present;
-    consider(barred && !refrozen ? problem.textContent ?? '' : '');
+    consider(barred && !thawed ? problem.textContent ?? '' : '');
   }
 
   dialog.addEventListener('review', review);

@@ -23,6 +23,7 @@ function readForm(query) {
     name: query.get('name') ?? '',
     minutes: Number(query.get('minutes') ?? 120),
     shape: () => parseShape(query.get('shape') ?? ''),
+    namesTyped: Boolean(query.get('transformers')),
     askKW: 1000 * Number(query.get('mw')),
     asksForNothing: Boolean(query.get('mw')) && !(Number(query.get('mw')) > 0),
     /** What a preview and a call have in common. A blank start moves on with the clock. */
@@ -41,7 +42,7 @@ function readForm(query) {
 /** @param {Form} form @param {number} minutes @param {number} askKW zero for all that is available @param {AbortSignal} [unwanted] */
 async function previewOf(form, minutes, askKW, unwanted) {
   const [terms, shape] = [form.terms(), form.shape()];
-  terms.scope = await spelt(terms.scope);
+  if (form.namesTyped) terms.scope = await spelt(terms.scope);
   const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW }) }, unwanted);
   const [offer] = preview.offers ?? [];
   return { ...preview, terms, offer, firmKW: firmOf(offer, askKW, terms.min_kw) };

@@ -48,7 +48,7 @@ export async function settlementPanel({ id }) {
     !total ? empty('Adding up…') : h('div.columns.even.settlement', {},
       facts({
         Settled: `${kwh(total.settled_kwh)} in ${count(total.homes, 'row')}, ${total.provisional ? `${number(total.provisional)} of them provisional` : 'all final'}`,
-        'In no row': `${kwh(total.unsettled_kwh)}. ${inNoRow(total.unsettled_kwh, kwh)}`,
+        'In no row': Math.abs(total.unsettled_kwh) < 0.05 ? kwh(0) : `${kwh(total.unsettled_kwh)}. ${inNoRow(total.unsettled_kwh, kwh)}`,
         'Delivered in all': kwh(total.cut_kwh),
       }),
       h('div.scroll.short', {}, table(total.feeders, { Feeder: part => part.feeder, '#Rows': part => number(part.homes), '#Settled': part => kwh(part.settled_kwh) }))));
