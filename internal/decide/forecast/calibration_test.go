@@ -66,3 +66,15 @@ func TestMetersNotYetFoundToBeSharedLeaveTheirNeighboursScaleAlone(t *testing.T)
 		}
 	}
 }
+
+// The meters have shown that the nameplates of the heaters that switch are truer than their reports.
+func TestAnInverterAtPartPowerIsNotTakenToUnderstateItsWatts(t *testing.T) {
+	s := newStreet(1)
+	s.SetDevice(0, "T", grid.Device{ID: "D0", Home: "H0", Kind: grid.HeatPump, Rated: 3200})
+	s.flaw = func(_ int, r *protocol.Report) {
+		r.Power, r.Drawn, r.Indoor = 2200, protocol.WattHours(r.Sequence*2200/60), r.Setpoint
+	}
+	s.run(20)
+	s.section("F").calibration.errors[byNameplate] = 1
+	near(t, "its true watts for each that it reports", float64(s.devices[0].scale()), 1, 0.001)
+}

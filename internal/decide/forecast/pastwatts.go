@@ -43,8 +43,10 @@ func (t *transformer) nameplateDisputed() bool {
 }
 
 // nameplateGap returns the share by which an on-off heater's nameplate is above what it reports as it runs.
+// A heat pump that has neither switched nor fallen behind may be an inverter at part power, and reporting that truly.
 func (d *device) nameplateGap() float32 {
-	if u := &d.unit; d.plant.Heats() && u.running.count > 0 && !u.stripsOnly && !d.modulates() {
+	u := &d.unit
+	if onOff := d.nameplate.Kind != grid.HeatPump || u.switches || u.flatOut; onOff && d.plant.Heats() && u.running.count > 0 && !u.stripsOnly && !d.modulates() {
 		return min(max(d.nameplate.Rated/u.running.value-1, -0.5), 0.5)
 	}
 	return 0
