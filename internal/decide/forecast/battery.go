@@ -325,9 +325,20 @@ func (d *device) watchHousehold(now protocol.Instant, s *section) {
 			d.household = mean{value: min(load/s.perHome, 1), count: typicalFor}
 		}
 		d.household.add(min(load/s.perHome, mostHouseholds), memory)
-		s.bursts.add(max(load/s.perHome-d.household.value, 0), float32(s.batteries*memory))
+		s.seenHomes[1].seen, s.seenHomes[1].usual = s.seenHomes[1].seen+load/s.perHome, s.seenHomes[1].usual+d.household.value
+		s.bursts.add(max(load/s.perHome-d.household.value*s.seenHomes[0].together(), 0), float32(s.batteries*memory))
 		s.covered.add(load/s.perHome, float32(s.batteries*memory))
 	}
+}
+
+// seenHomes sums the loads that a section's batteries see in one sweep, and those that they usually see. Both are in typical homes.
+type seenHomes struct{ seen, usual float32 }
+
+// together returns how many times their usual load the homes all draw. That is no burst: it is the street's meter
+// being a poor guide to them, as when it is net of panels or of the neighbours' batteries.
+func (h seenHomes) together() float32 {
+	const fewHomes = 10 // it takes this many to halve the weight of one
+	return (h.seen + fewHomes) / (h.usual + fewHomes)
 }
 
 // chargingHalves divides a history's hour. A battery charges at a steady power until it stops, so an hour

@@ -24,6 +24,6 @@ func (d *device) cross(moved protocol.CentiC) {
 		return
 	}
 	// The zone's pace keeps the mean of the houses as it was, so a wind is not learned.
-	own := d.house.Warming / (1 + d.transformer.zone.paces[d.plant.Kind].faster)
+	own := d.house.Warming / (1 + d.transformer.zone.paces[d.class()].faster)
 	d.evidence.Add(c.rise/own, 0, 0, celsius(moved), timing+eachHour*c.hours)
 }

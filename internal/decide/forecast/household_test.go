@@ -1,6 +1,7 @@
 package forecast
 
 import (
+	"fmt"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -84,4 +85,22 @@ func TestAHomesLoadIsNotLearnedWhileItsPanelsHideIt(t *testing.T) {
 	if bursts := s.Outlook("F", s.now).Bursts; bursts > 0.05 {
 		t.Errorf("%.2f of its load is taken to come in bursts", bursts)
 	}
+}
+
+// The street's meter falls as the neighbours' batteries start, while the homes that ours see draw just as before.
+func TestAFallInTheStreetsLoadIsNoBurstInEveryHome(t *testing.T) {
+	const homes = 100
+	s := newStreet(homes)
+	s.setpoint = func(protocol.Minute) float64 { return 5 } // so that no heater runs
+	for i := range homes {
+		s.SetDevice(grid.Slot(homes+i), "T", grid.Device{ID: fmt.Sprint("B", i), Home: fmt.Sprint("H", i), Kind: grid.Battery, Rated: 5000, Capacity: 10_000})
+	}
+	for minute := range uint64(90) {
+		for i := range homes {
+			s.Observe(grid.Slot(homes+i), s.now.Add(protocol.OneMinute), &protocol.Report{Sequence: minute + 1, Stored: 8000, HomeLoad: 900})
+		}
+		s.other = homes * (900 - 6*float64(minute))
+		s.run(1)
+	}
+	near(t, "the share of a home's load in bursts", float64(s.Outlook("F", s.now).Bursts), 0, 0.05)
 }

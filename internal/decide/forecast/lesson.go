@@ -172,24 +172,30 @@ func (d *device) coolsAsKnown() bool {
 // models as they stood, or else each house would take the error for its own.
 func (s *section) learn(now protocol.Instant) {
 	middle := now.Minute() - lessonMinutes/2 - 1
+	var tested misfitSurvey
+	var heaters float32
 	for _, z := range s.zones {
 		var ordinary, disturbed surveys
 		var inEvent wallSurvey
 		var houses, hidden float32
 		var paces [grid.HeatingKinds]paceSurvey
 		a, walled := z.taughtAir(middle), slices.ContainsFunc(z.typical[:], func(h thermal.House) bool { return h.Exchange > 0 })
+		felt := z.air(middle)
 		s.eachHeater(z, func(d *device) {
+			if l, ok := d.pendingLesson(); ok {
+				tested.add(d, l, felt)
+			}
 			if houses++; (walled || d.mirror != nil) && (!d.undisturbed(now) || d.inStep(now)) {
 				hidden++
 			}
 			if l, ok := d.pendingLesson(); ok && d.normalError < wellKnown && (!walled || !d.inStep(now)) {
-				d.surveyInto(ordinary.of(d), l, a, z.typical[d.plant.Kind])
+				d.surveyInto(ordinary.of(d), l, a, z.typical[d.class()])
 				if d.paced() {
-					paces[d.plant.Kind].add(d, l, a)
+					paces[d.class()].add(d, l, a)
 				}
 			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
 				if inEvent.add(d, l, a); d.coolsAsKnown() {
-					d.surveyInto(disturbed.of(d), l, a, z.typical[d.plant.Kind])
+					d.surveyInto(disturbed.of(d), l, a, z.typical[d.class()])
 				}
 			}
 		})
@@ -223,7 +229,9 @@ func (s *section) learn(now protocol.Instant) {
 			}
 		})
 		s.fitHouses(z, now)
+		heaters += houses
 	}
+	s.misfit.take(tested, heaters)
 	if now.Minute()%30 < lessonMinutes {
 		s.prepared = false // time to refit the daily curves
 	}
@@ -246,8 +254,8 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 	s.followNewRatings(z)
 	s.eachHeater(z, func(d *device) {
 		var v thermal.Vote
-		evidence, sum := d.allEvidence(), &sums[d.plant.Kind]
-		d.house, d.normalError, d.capacityError, v = evidence.Solve(z.typical[d.plant.Kind])
+		evidence, sum := d.allEvidence(), &sums[d.class()]
+		d.house, d.normalError, d.capacityError, v = evidence.Solve(z.typical[d.class()])
 		d.foreseen = nil
 		sum.vote.Add(v)
 		votes.Add(v)
@@ -263,7 +271,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 			sum.coarse++
 		}
 		if d.paced() {
-			d.house.Warming *= 1 + z.paces[d.plant.Kind].faster
+			d.house.Warming *= 1 + z.paces[d.class()].faster
 		}
 		if !d.silent(now) && d.undisturbed(now) && !d.conduct.leftAlone() {
 			sum.heard++
@@ -271,6 +279,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 			sum.lift += celsius(d.indoor) - a.Balance
 		}
 	})
+	s.scaleLockedOut(z, &sums[lockedOut])
 	var houses, heavy float32
 	for kind := range sums {
 		sum, guess := &sums[kind], thermal.TypicalHouse(grid.Kind(kind))

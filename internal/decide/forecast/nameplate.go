@@ -41,8 +41,8 @@ func (s *section) followNewRatings(z *zone) {
 	var taught, corrected [grid.HeatingKinds]int
 	s.eachHeater(z, func(d *device) {
 		if !d.evidence.Empty() || d.upkeep.used {
-			if taught[d.plant.Kind]++; d.unit.corrected {
-				corrected[d.plant.Kind]++
+			if taught[d.class()]++; d.unit.corrected {
+				corrected[d.class()]++
 			}
 		}
 		d.unit.corrected = false

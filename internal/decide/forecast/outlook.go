@@ -45,6 +45,12 @@ type Outlook struct {
 	Spread [BlockCount]float32
 	// Unknown and Unseen are one standard deviation of the share by which all the houses together draw, and store, more or less than is supposed.
 	Unknown, Unseen float32
+	// Misfit is one standard deviation of the share by which the heaters may miss their models in each block, going by how they lately have.
+	Misfit [BlockCount]float32
+	// Tested is the part of an hour for which that has been measured.
+	Tested float32
+	// Misread is one standard deviation of the share by which they may misstate their watts, going by the meters.
+	Misread float32
 	// Unkept is how far protection has lately let the section's load stand above its limit.
 	Unkept protocol.Watts
 	// Sunny means that its homes plainly feel the sun by day.
@@ -145,6 +151,7 @@ func (m *Models) LaterOutlook(feeder string, now, later protocol.Instant) *Outlo
 		s.doubtHeating(o)
 		s.spreadHeating(o, now.Minute())
 		o.Unseen = s.unseen()
+		s.weighMisfit(o, now.Minute())
 	}
 	return o
 }

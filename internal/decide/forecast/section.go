@@ -26,6 +26,8 @@ type section struct {
 	callsShown bool         // some thermostat has just shown whether it keeps its call
 	// underPanels counts the batteries whose homes were lately seen to give power back: in the last sweep, and in this one.
 	underPanels [2]int
+	// seenHomes is likewise for both sweeps.
+	seenHomes [2]seenHomes
 	// roughness is the variance of the bursts in an hour's mean of one home's load, as a share of its square.
 	roughness float32
 	// prepared is false if the fits must be made again before they are used.
@@ -53,6 +55,7 @@ type sectionMemory struct {
 	checks    []HouseCheck `wire:"1240,since5"`
 	rosters   []roster     `wire:"1361,since6"`
 	protected protected    `wire:"1360,since6"`
+	misfit    misfit       `wire:"3100,since7"`
 }
 
 func (s *section) zone(name string) *zone {
@@ -180,7 +183,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		z.minuteAgo.Balance, z.gust, z.swept = z.minuteAgo.Balance+z.gust, 0, true
 	}
 	s.judgeRestarts()
-	s.underPanels = [2]int{s.underPanels[1], 0}
+	s.underPanels, s.seenHomes = [2]int{s.underPanels[1], 0}, [2]seenHomes{s.seenHomes[1]}
 	s.cuts = slices.DeleteFunc(append(s.cuts[:0], s.models.cuts...), func(cut Span) bool { return cut.Feeder != s.feeder })
 	cutting := slices.ContainsFunc(s.cuts, func(cut Span) bool { return cut.From <= now.Minute() && now.Minute() <= cut.Until })
 	var other, heating float32

@@ -143,7 +143,7 @@ func (d *device) provenShare() float32 {
 	if s.why != intake.DeviceSharedMeter || s.heads < 2 || s.lowest > ownStep*d.plant.Rated || d.upkeep.hours >= 2*hoursPerDay {
 		return 1
 	}
-	evidence, typical := d.allEvidence(), d.transformer.zone.typical[d.plant.Kind]
+	evidence, typical := d.allEvidence(), d.transformer.zone.typical[d.class()]
 	guessed, _, _, _ := evidence.Solve(typical)
 	typical.Loss *= min(max(s.highest/d.plant.Rated, 1)/float32(s.heads), 1)
 	if proven, _, _, _ := evidence.Solve(typical); proven.Loss < guessed.Loss {

@@ -51,6 +51,8 @@ type unit struct {
 	last       float32 `wire:"-"` // at the last sweep
 	ran        float32 `wire:"-"` // at the last one in which it ran
 	holdingFor uint8   `wire:"-"`
+	// fromRest says that its compressor has not run alone since it was last off.
+	fromRest bool `wire:"-"`
 	// corrected says that a very different rating has been given since its house was last fitted.
 	corrected bool `wire:"-"`
 }
@@ -68,6 +70,8 @@ func (d *device) watchUnit(now protocol.Instant) {
 	if u.last = power; !d.off(power) {
 		u.ran = power
 	}
+	main := u.running.or(n.Rated)
+	u.fromRest = d.off(power) || u.fromRest && power > (main+n.Strips)/2
 	if d.off(power) != d.off(last) && d.sweptAt != 0 && d.undisturbed(now) {
 		u.switches = true
 	}
@@ -75,9 +79,8 @@ func (d *device) watchUnit(now protocol.Instant) {
 		u.holdingFor = 0
 		return
 	}
-	main := u.running.or(n.Rated)
 	switch stripsShow := n.Strips > (1+4*sameLevel)*max(main, n.Rated); {
-	case stripsShow && power > (main+n.Strips)/2 && power < n.Strips+n.Rated/6:
+	case stripsShow && power > (main+n.Strips)/2 && power < d.mostForStrips():
 		if !u.stripsOnly && u.running.count > 0 {
 			u.locksOut, u.lockoutAt = true, d.transformer.zone.outdoorNow
 		}

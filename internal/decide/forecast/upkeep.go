@@ -31,7 +31,7 @@ func (d *device) chooseUpkeep() {
 	if u.used || !d.modulates() && d.house.Exchange < lightAir {
 		return
 	}
-	if u.hours < hoursPerDay && d.normalError < wellKnown {
+	if u.hours < hoursPerDay && d.normalError < wellKnown && d.class() != lockedOut {
 		// What it knows came before its totals were kept, or faster than they can show it.
 		const lift = 30 * hoursPerDay
 		u.add(hoursPerDay, d.house.Loss*lift, lift)

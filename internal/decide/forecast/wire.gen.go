@@ -44,6 +44,7 @@ func WireMessages() []wire.Message {
 		new(meter),
 		new(mirror),
 		new(mirrors),
+		new(misfit),
 		new(overrides),
 		new(pace),
 		new(page),
@@ -3139,6 +3140,44 @@ func (m *mirrors) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *misfit) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.missed.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.chance.WriteWire(w)
+		w.Leave(2, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *misfit) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.missed.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.chance.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *misfit) ClearWire() {
+	m.missed.ClearWire()
+	m.chance.ClearWire()
+}
+
+// WriteWire is for package wire.
 func (m *overrides) WriteWire(w *wire.Writer) {
 	if m.count != 0 {
 		w.Float64(1, float64(m.count))
@@ -4140,6 +4179,13 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3100)
+			m.misfit.WriteWire(w)
+			w.Leave(3100, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4273,6 +4319,10 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3100:
+			end := r.Enter()
+			m.misfit.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4293,6 +4343,7 @@ func (m *sectionMemory) ClearWire() {
 	wire.Zero(&m.checks)
 	m.protected.ClearWire()
 	wire.Zero(&m.rosters)
+	m.misfit.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -17,7 +17,7 @@ type trend struct {
 
 // usualHouse goes by a house's past and its neighbours, since its own model soon learns whatever its watts say.
 func (d *device) usualHouse() thermal.House {
-	usual := d.transformer.zone.typical[d.plant.Kind]
+	usual := d.transformer.zone.typical[d.class()]
 	if d.upkeep.hours > hoursPerDay && d.upkeep.lift > 0 && d.upkeep.heat > 0 {
 		usual.Loss = d.upkeep.heat / d.upkeep.lift
 	}

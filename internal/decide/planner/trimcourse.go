@@ -92,6 +92,8 @@ func supplyIn(u *allocate.Unit, limit protocol.Watts, k int, drawn float32) floa
 	most := u.OwnSupply(k)
 	if limit != protocol.Free {
 		most = measure.KW(limit)
+	} else if u.Covering(k) {
+		most = u.Supply.Most
 	}
 	supply := u.Supplying(most, u.Supply.HomeLoad[k]+drawn, minuteHours)
 	u.Give(supply, k, minuteHours)

@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/schema"
 )
 
 // usualBursts is the share of a home's load in bursts that the simulation allows for.
@@ -45,10 +46,13 @@ func (x *Section) WeighErrors(pool func(k int) int) {
 			if u.Supply == nil {
 				variance, usual = variance+u.Variance(u.Drain[k]), usual+u.UsualVariance(u.Drain[k])
 			}
+			if u.Felt {
+				m.Heating += u.Drain[k]
+			}
 			if m.Draw += u.Drain[k]; u.Supply != nil && !u.Excluded && !u.Overriding {
 				covered := u.Supply.Within(u.Supply.Most, k)
-				if m.Draw += covered - u.OwnSupply(k); !u.Supply.Exports {
-					m.missed += bursts * covered
+				if m.Draw += covered - u.OwnSupply(k); bursts > 0 && !u.Supply.Exports && !u.leftToItself(k) {
+					m.missed += bursts * min(covered, x.stockLeft(u, k)/measure.Hours(step.Cut.End-step.Cut.Start))
 				}
 			}
 		}
@@ -57,12 +61,22 @@ func (x *Section) WeighErrors(pool func(k int) int) {
 			m.Swing *= measure.Sqrt(usual / variance)
 		}
 		m.Hours, m.Unknown = measure.Hours(step.Until-x.Steps[min(k, step.Cut.First)].From), x.Outlook.Unknown
+		m.Misfit, m.Tested, m.Misread = x.Outlook.Misfit[x.Outlook.Block(step.Middle())], x.Outlook.Tested, x.Outlook.Misread
 		m.Rebound, m.Exposed = min(m.Hours, constraint.OverrideHours), measure.Hours(step.Cut.End-step.Cut.Start)
 		if x.First {
 			m.Exposed = m.Hours // or a cut that follows on would widen the margin of this one
 			m.Overrides, m.Weather, m.Unseen = x.Overrides, x.Spread(k), x.Outlook.Unseen
 		}
 	}
+}
+
+// stockLeft returns the kWh that a battery would have to give as step k begins, with no event.
+func (x *Section) stockLeft(u *Unit, k int) float32 {
+	stock := u.Initial.Stock
+	for j := range k {
+		stock += (u.OwnCharge(j) - u.OwnSupply(j)) * x.Steps[j].Hours
+	}
+	return max(0, stock+u.Boost*u.Mass)
 }
 
 // Needed returns the simulated reduction that keeps a promise in step k.
@@ -83,6 +97,7 @@ func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
 	if !x.First { // only a later round can take their turns away
 		m.Rationed = max(0, reduction-x.heldOff(k))
 	}
+	m.Deepest = m.Pool >= schema.ConfidentHomes && x.aim(k, math.MaxFloat32) > Alarming*reduction
 	expected = max(reduction, min(reduction*(1+min(x.awaited(), PassingSilence)), x.DepthOf(x.Steps[k].Cut).Later+x.Steps[k].Anyway, x.aim(k, math.MaxFloat32))) - m.missed
 	return expected, min(reduction-m.missed, expected-m.Margin(expected))
 }

@@ -8,7 +8,7 @@ package allocate
 func (x *Section) bidToSpare(s *Site, k int) {
 	for i := len(s.Units) - 1; i >= 0 && s.Units[i].Supply != nil && !s.Shed.Has(k); i-- {
 		u, home := &s.Units[i], &x.homes[s.Units[i].Home]
-		if home.covered > supplyGrain/2 && u.deciding && u.enlisted && u.InScope.Has(k) && !x.pledged(s, u, k) {
+		if home.covered > supplyGrain/2 && u.deciding && u.enlisted && u.InScope.Has(k) && !u.leftToItself(k) && !x.pledged(s, u, k) {
 			s.bids = append(s.bids, bid{claim: -mustRun, expected: (1 - u.Overridden) * home.covered, cap: home.covered, unit: int32(i), forgoes: true})
 			home.covered = 0
 		}

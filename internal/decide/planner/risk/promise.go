@@ -15,10 +15,14 @@ const (
 	modelError = 0.02
 	// stirHours is how long a chance swing lasts.
 	stirHours = 0.5
-	// mostChance is the share of a reduction that a swing is taken to be. A smaller ask is lost in the swings of the homes that it leaves alone.
+	// mostChance is the share of any but the deepest cut that a swing is taken to be. A smaller ask is lost in the swings of the homes that it leaves alone.
 	mostChance = 0.15
-	// mostMargin is the share that the whole margin may be. Errors that large are far from normal.
+	// mostMargin is the share that all but a misfit may take of any but the deepest cut. If that proves too little, the cut is deepened.
 	mostMargin = 0.4
+	// testedShare is the part of a doubt about new houses that an hour's test of their models settles. The rest is about their other hours.
+	testedShare = 0.5
+	// heldTimes is how many times its reduction the heaters of a light cut draw.
+	heldTimes = 2
 )
 
 // Errors is how one section's reduction in one step may differ from its simulation. Each error is one standard deviation.
@@ -38,6 +42,10 @@ type Errors struct {
 	Rationed float32
 	// Unknown and Unseen are the shares by which houses that have yet to show it may draw, and store, less than is supposed.
 	Unknown, Unseen float32
+	// Heating is the heaters' part of Draw. Misfit, Tested and Misread are as in forecast.Outlook.
+	Heating, Misfit, Tested, Misread float32
+	// Deepest means that the event states a confidence and the homes could give no more, so nothing would make up for a swing.
+	Deepest bool
 }
 
 // sigmas returns the standard deviations that so many independent errors all stay within, with some chance.
@@ -47,7 +55,8 @@ func sigmas(chance float64, errors float32) float32 {
 
 // Model returns the share by which the houses' models may be out together.
 func (e *Errors) Model() float32 {
-	return measure.Sqrt(modelError*modelError + e.Unknown*e.Unknown + e.Unseen*e.Unseen)
+	unknown := e.Unknown * (1 - testedShare*e.Tested)
+	return measure.Sqrt(modelError*modelError + unknown*unknown + e.Unseen*e.Unseen + e.Misread*e.Misread)
 }
 
 // Margin returns the kW by which a reduction may fall short, in the worst quarter hour of the cut.
@@ -59,18 +68,26 @@ func (e *Errors) Margin(given float32) float32 {
 	homes := float32(max(e.Homes, 1))
 	chance := e.Swing*e.Swing*(1-off) + lost*lost*e.Overrides.Rate/max(e.Hours, stirHours)/homes
 	chance *= homes / max(float32(e.Pool), homes, schema.ConfidentHomes)
-	chance = min(chance, mostChance*given*mostChance*given)
+	// A miss in the held heaters' load is as many kW however little they can give. Where a battery covers them, it cancels.
+	held := min(e.Heating, max(e.Draw, 0))
+	if !e.Deepest {
+		chance, held = min(chance, mostChance*given*mostChance*given), min(held, heldTimes*given)
+	}
 	overrides, weather, model := lost*e.Overrides.Error, min(given*off, max(0, given-e.Rationed))*e.Weather, given*e.Model()
 	// The worst of several swings is short on most nights, and strays less from that than one swing does.
 	usual, once := sigmas(0.5, e.Exposed/stirHours), sigmas(schema.PromiseConfidence, 1)
 	beyond := sigmas(schema.PromiseConfidence, e.Exposed/stirHours) - usual
 	margin := usual*measure.Sqrt(chance) + measure.Sqrt(beyond*beyond*chance+once*once*(overrides*overrides+weather*weather+model*model))
-	return min(margin, mostMargin*given)
+	if !e.Deepest {
+		margin = min(margin, mostMargin*given)
+	}
+	misfit := once * e.Misfit * held
+	return min(given, measure.Sqrt(margin*margin+misfit*misfit))
 }
 
 // Needed returns the reduction that leaves a promise once its margin is taken off.
 func (e *Errors) Needed(promise float32) float32 {
-	const rounds = 8 // each leaves at most mostMargin of the error
+	const rounds = 12 // each leaves as much of the error as the margin takes of one more kW
 	needed := promise
 	for range rounds {
 		needed = promise + e.Margin(needed)

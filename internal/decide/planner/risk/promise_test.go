@@ -40,3 +40,29 @@ func TestWhatIsNeededLeavesThePromise(t *testing.T) {
 		}
 	}
 }
+
+// Homes that can give only a twentieth of their load are out by more than that if the load is.
+func TestAMissInTheLoadIsNotCappedByAShallowCut(t *testing.T) {
+	const given = 150
+	e := Errors{Draw: 3000, Heating: 3000, Homes: 1000, Hours: 1, Exposed: 0.5, Deepest: true, Tested: 1}
+	if margin := e.Margin(given); margin > 0.05*given {
+		t.Errorf("a fleet that fits its models keeps %.0f kW of %d", margin, given)
+	}
+	e.Misfit = 0.02
+	if margin, want := e.Margin(given), 1.645*e.Misfit*e.Heating; margin < want || margin > 1.05*want {
+		t.Errorf("the margin is %.0f kW, and the load may be out by %.0f", margin, want)
+	}
+	e.Misfit, e.Swing = 0, 60
+	if margin := e.Margin(given); margin < 1.6*e.Swing {
+		t.Errorf("the margin is %.0f kW, and the load swings by %.0f", margin, e.Swing)
+	}
+}
+
+func TestTheMarginShrinksAsNewHousesPassTheirTests(t *testing.T) {
+	e := Errors{Draw: 1500, Heating: 1500, Homes: 1000, Hours: 3, Unknown: 0.15}
+	untested := e.Margin(600)
+	e.Tested = 1
+	if e.Margin(600) > 0.6*untested {
+		t.Errorf("the margin is %.0f kW, and was %.0f before any test", e.Margin(600), untested)
+	}
+}

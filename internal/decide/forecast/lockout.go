@@ -1,0 +1,54 @@
+package forecast
+
+import "northmere.example/rebound/internal/model/grid"
+
+// A heat pump that is locked out heats by its strips, and what was known of its house was in terms of its compressor.
+// A cold night does that to a whole feeder within an hour or two. So these homes are learned afresh, and together.
+
+// lockedOut is the class of those homes. Their strips are sized otherwise than baseboards, so they have a typical house of their own.
+// It is kept under the kind that no device has.
+const lockedOut grid.Kind = 0
+
+// class returns which typical house a heater's is compared with.
+func (d *device) class() grid.Kind {
+	if d.plant.Kind != d.nameplate.Kind {
+		return lockedOut
+	}
+	return d.plant.Kind
+}
+
+// scaleLockedOut makes the losses of a zone's locked-out homes add up to the heat that they have used since.
+// An hour says little of one house, whose fit then leans low, but hundreds of them give their sum closely.
+func (s *section) scaleLockedOut(z *zone, sum *kindSum) {
+	const fewestHours, furthest = 10, 2 // of all the homes together, which halve the correction; times
+	if sum.rated.count == 0 {
+		return
+	}
+	var used, modelled, hours float32
+	s.eachHeater(z, func(d *device) {
+		if u := &d.upkeep; d.class() == lockedOut {
+			used, modelled, hours = used+u.heat-u.rise/d.house.Warming, modelled+d.house.Loss*u.lift, hours+u.hours
+		}
+	})
+	if modelled <= 0 {
+		return
+	}
+	scale := 1 + (min(max(used/modelled, 1.0/furthest), furthest)-1)*hours/(hours+fewestHours)
+	sum.loss.value *= scale
+	s.eachHeater(z, func(d *device) {
+		if d.class() == lockedOut {
+			d.house.Loss *= scale
+		}
+	})
+}
+
+// mostForStrips returns the highest reading that is taken for strips alone. In a defrost they run beside a compressor that may be slow.
+// But a run that began with them is no defrost, and then a device is allowed to overstate their watts.
+func (d *device) mostForStrips() float32 {
+	const overstated = 0.2
+	n := d.nameplate
+	if d.unit.fromRest || d.unit.stripsOnly {
+		return n.Strips + max(n.Rated/6, min(overstated*n.Strips, n.Rated/2))
+	}
+	return n.Strips + n.Rated/6
+}

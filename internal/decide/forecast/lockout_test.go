@@ -1,0 +1,62 @@
+package forecast
+
+import (
+	"fmt"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/protocol"
+)
+
+// lockedOutStreet has heat pumps that heat by their strips alone, and as many homes with baseboards that are far larger than they need.
+func lockedOutStreet(overstates float64) *street {
+	const each = 60
+	s := newStreet(2 * each)
+	for i := range s.homes {
+		if i >= each {
+			s.homes[i].wattsPerC /= 3
+			continue
+		}
+		s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.HeatPump, Rated: 1600, Strips: heaterWatts})
+	}
+	s.reading = func(protocol.Watts) (protocol.Watts, bool) { return 0, false }
+	s.flaw = func(home int, r *protocol.Report) {
+		if home < each {
+			r.Power, r.Drawn = protocol.Watts(overstates*float64(r.Power)), protocol.WattHours(overstates*float64(r.Drawn))
+		}
+	}
+	return s
+}
+
+func TestLockedOutHomesAreForecastAtWhatTheyDraw(t *testing.T) {
+	for _, overstates := range []float64{1, 1.12} {
+		s := lockedOutStreet(overstates)
+		s.run(240)
+		var forecast, reported float64
+		var found int
+		for i, h := range s.view().Heaters[:len(s.homes)/2] {
+			if h.StripsOnly(s.now.Minute()) {
+				found++
+			}
+			forecast, reported = forecast+float64(h.Normal(s.now.Minute())), reported+overstates*s.normal(&s.homes[i])
+		}
+		if found < len(s.homes)/2*9/10 {
+			t.Errorf("with watts that are %v of the truth, only %d lockouts are found", overstates, found)
+		}
+		near(t, fmt.Sprintf("with watts that are %v of the truth, the forecast over the draw", overstates), forecast/reported, 1, 0.05)
+	}
+}
+
+func TestADefrostBesideASlowCompressorIsNoLockout(t *testing.T) {
+	s := newStreet(1)
+	s.SetDevice(0, "T", grid.Device{ID: "D0", Home: "H0", Kind: grid.HeatPump, Rated: 3200, Strips: 7500})
+	var drawn float64
+	for _, watts := range []protocol.Watts{0, 900, 900, 8400, 8400, 8400} {
+		drawn += float64(watts) / 60
+		s.flaw = func(_ int, r *protocol.Report) { r.Power, r.Drawn = watts, protocol.WattHours(drawn) }
+		s.run(1)
+	}
+	if s.view().Heaters[0].StripsOnly(s.now.Minute()) {
+		t.Error("it is taken to heat by its strips alone")
+	}
+}
