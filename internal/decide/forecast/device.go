@@ -103,6 +103,8 @@ type deviceMemory struct {
 	thermometer intake.Thermometer `wire:"25"`
 	nameplate   thermal.Plant      `wire:"21"`
 	plant       thermal.Plant      `wire:"8"` // as it now runs
+	// otherStage is nil until it has changed between its compressor and its strips.
+	otherStage *stage `wire:"3101,since7"`
 	// abilities are as it last declared. A new owner must know them before it hears from the device, and even if its hub has died.
 	abilities protocol.Abilities `wire:"1050,since5"`
 	// heldUnheard says that its hub may have set it back since then. That outlasts the plan.

@@ -246,7 +246,8 @@ func (p *past) teachHouse(i int, d *device, now protocol.Minute) (differs, corre
 	}
 	if corrected || !reported && allKept && (d.heard == 0 || changed || !appended || fresh.count() > repeated.count()/16) {
 		*given, fresh = tally{since: given.since}, l.power[i]
-		if d.evidence, d.upkeep = (thermal.Evidence{}), (upkeep{}); d.heard == 0 {
+		d.evidence, d.upkeep, d.otherStage = thermal.Evidence{}, upkeep{}, nil
+		if d.heard == 0 {
 			d.setpoint = usualSetpoint
 		}
 	}

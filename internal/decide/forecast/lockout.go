@@ -1,6 +1,9 @@
 package forecast
 
-import "northmere.example/rebound/internal/model/grid"
+import (
+	"northmere.example/rebound/internal/decide/forecast/thermal"
+	"northmere.example/rebound/internal/model/grid"
+)
 
 // A heat pump that is locked out heats by its strips, and what was known of its house was in terms of its compressor.
 // A cold night does that to a whole feeder within an hour or two. So these homes are learned afresh, and together.
@@ -15,6 +18,27 @@ func (d *device) class() grid.Kind {
 		return lockedOut
 	}
 	return d.plant.Kind
+}
+
+// stage is what has been learned of a house in terms of its compressor, or of its strips. It is never changed in place.
+type stage struct {
+	plant    thermal.Plant    `wire:"1"`
+	house    thermal.House    `wire:"2"`
+	evidence thermal.Evidence `wire:"3"`
+	upkeep   upkeep           `wire:"4"`
+}
+
+// changeStage puts aside what is known of the stage that has stopped, since the next thaw or cold night will bring it back.
+// It reports whether the stage of a kind has run before, and then takes up what was known of that.
+func (d *device) changeStage(kind grid.Kind) bool {
+	other := d.otherStage
+	d.otherStage = &stage{d.plant, d.house, d.evidence, d.upkeep}
+	if other == nil || other.plant.Kind != kind {
+		return false
+	}
+	d.plant, d.house, d.evidence, d.upkeep = other.plant, other.house, other.evidence, other.upkeep
+	d.lesson, d.foreseen = checkpoint{}, nil
+	return true
 }
 
 // scaleLockedOut makes the losses of a zone's locked-out homes add up to the heat that they have used since.

@@ -60,3 +60,45 @@ func TestADefrostBesideASlowCompressorIsNoLockout(t *testing.T) {
 		t.Error("it is taken to heat by its strips alone")
 	}
 }
+
+// The compressors give two and a half watts of heat for each that they draw.
+func TestAHouseIsStillKnownWhenItsLockoutEnds(t *testing.T) {
+	const homes, compressor = 30, 1600
+	s := newStreet(homes)
+	enrol := func() {
+		for i := range homes {
+			s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.HeatPump, Rated: compressor, Strips: heaterWatts})
+		}
+	}
+	enrol()
+	var heat, drawn [homes]float64
+	var share float64
+	s.reading = func(protocol.Watts) (protocol.Watts, bool) { return 0, false }
+	s.flaw = func(i int, r *protocol.Report) {
+		heat[i], drawn[i] = s.homes[i].drawn, drawn[i]+share*(s.homes[i].drawn-heat[i])
+		r.Power, r.Drawn = protocol.Watts(share*float64(r.Power)), protocol.WattHours(drawn[i])
+	}
+	share = float64(compressor) / heaterWatts
+	s.run(600)
+	share = 1
+	s.run(300)
+	saved := s.Save("F")
+	s.Models = New()
+	s.enrol(s.Models)
+	enrol()
+	if err := s.Restore(saved); err != nil {
+		t.Fatal(err)
+	}
+	share = float64(compressor) / heaterWatts
+	s.run(15)
+	var back int
+	for i, h := range s.view().Heaters {
+		if now := s.now.Minute(); h.Running(now) == compressor {
+			back++
+			near(t, "its normal draw over the truth", float64(h.Normal(now))/share/s.normal(&s.homes[i]), 1, 0.06)
+		}
+	}
+	if back < homes/4 {
+		t.Errorf("only %d compressors are seen to run again", back)
+	}
+}

@@ -51,7 +51,7 @@ func (d *device) infer(why intake.Reason, now protocol.Minute) {
 func (d *device) unlearn() {
 	d.unit = unit{}
 	d.rerate()
-	d.evidence, d.lesson, d.conduct = thermal.Evidence{}, checkpoint{}, conduct{cooling: d.conduct.cooling}
+	d.evidence, d.otherStage, d.lesson, d.conduct = thermal.Evidence{}, nil, checkpoint{}, conduct{cooling: d.conduct.cooling}
 }
 
 // goByTotal takes word that a heater's watts are late, and its total is not. That is better than any stand-in.

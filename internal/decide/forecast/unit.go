@@ -170,6 +170,10 @@ func (d *device) rerate() {
 	if p.Kind == was.Kind && p.Bend == was.Bend && max(p.Rated-was.Rated, was.Rated-p.Rated) < rerateAt*was.Rated {
 		return
 	}
+	if p.Kind != was.Kind && d.changeStage(p.Kind) {
+		d.rerate() // the stage may run a little otherwise than it did
+		return
+	}
 	ratio := was.Rated / p.Rated
 	if u := &d.upkeep; u.hours > 0 && was.Kind == grid.HeatPump {
 		usual := u.heat / u.hours * d.transformer.zone.now.PerCOP // share of full power

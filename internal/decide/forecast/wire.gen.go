@@ -67,6 +67,7 @@ func WireMessages() []wire.Message {
 		new(sharing),
 		new(soundState),
 		new(spared),
+		new(stage),
 		new(standIn),
 		new(stillness),
 		new(tally),
@@ -1340,6 +1341,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(7) {
+		if m.otherStage != nil {
+			at := w.Begin(3101)
+			m.otherStage.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
 		{
 			at := w.Enter(3400)
 			m.still.WriteWire(w)
@@ -1527,6 +1535,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.ifKept.ReadWire(r)
 			r.Leave(end)
+		case 3101:
+			wire.New(&m.otherStage)
+			end := r.Enter()
+			m.otherStage.ReadWire(r)
+			r.Leave(end)
 		case 3400:
 			end := r.Enter()
 			m.still.ReadWire(r)
@@ -1594,6 +1607,7 @@ func (m *deviceMemory) ClearWire() {
 	m.call.ClearWire()
 	wire.Zero(&m.interruptedUntil)
 	wire.Zero(&m.ifKept)
+	wire.Zero(&m.otherStage)
 	m.still.ClearWire()
 	m.bearing.ClearWire()
 }
@@ -4581,6 +4595,64 @@ func (m *spared) ReadWire(r *wire.Reader) {
 func (m *spared) ClearWire() {
 	wire.Zero(&m.chances)
 	wire.Zero(&m.newest)
+}
+
+// WriteWire is for package wire.
+func (m *stage) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.plant.WriteWire(w)
+		w.Leave(1, at)
+	}
+	{
+		at := w.Enter(2)
+		m.house.WriteWire(w)
+		w.Leave(2, at)
+	}
+	{
+		at := w.Enter(3)
+		m.evidence.WriteWire(w)
+		w.Leave(3, at)
+	}
+	{
+		at := w.Enter(4)
+		m.upkeep.WriteWire(w)
+		w.Leave(4, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *stage) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.plant.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			end := r.Enter()
+			m.house.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			end := r.Enter()
+			m.evidence.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			end := r.Enter()
+			m.upkeep.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *stage) ClearWire() {
+	m.plant.ClearWire()
+	m.house.ClearWire()
+	m.evidence.ClearWire()
+	m.upkeep.ClearWire()
 }
 
 // WriteWire is for package wire.
