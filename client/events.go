@@ -75,6 +75,11 @@ func (c *Client) ExportSettlement(ctx context.Context, id protocol.EventID, form
 	return c.copyTo(ctx, settlementRequest(id, format), w)
 }
 
+// ExportEvidence writes to w the intervals of each home in an event's scope.
+func (c *Client) ExportEvidence(ctx context.Context, id protocol.EventID, format Format, w io.Writer) error {
+	return c.copyTo(ctx, get(pathOf("events", id, "evidence"), parameters("format", format)), w)
+}
+
 // SettlementTotal adds up an event's settlement, by feeder.
 func (c *Client) SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error) {
 	return fetch[schema.SettlementTotal](ctx, c, get(pathOf("events", id, "settlement", "total"), nil))

@@ -134,6 +134,8 @@ type StatementLine struct {
 	PaidKWh    float64  `json:"paid_kwh"`
 	Amount     string   `json:"amount"`
 	Currency   string   `json:"currency"`
+	Holdouts   int      `json:"holdouts,omitempty" doc:"Those of its rows for which the home was left out of the event, to measure it."`
+	HoldoutKWh float64  `json:"holdout_kwh,omitempty" doc:"Their part of paid_kwh: what like homes earned."`
 }
 
 // Issue asks for a period's statement to be fixed for good.

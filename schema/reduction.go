@@ -79,10 +79,11 @@ type Settlement struct {
 	OtherEventsKWh float64 `json:"other_events_kwh" doc:"The part of baseline less actual that overlapping events count."`
 	UnearnedKWh    float64 `json:"unearned_kwh" doc:"The part that earns nothing, as of a device that ignored its plan or a home that was freed before the cut."`
 	PooledKWh      float64 `json:"pooled_kwh" doc:"What the home gives up to cover its neighbours' bad luck in their thermostats' cycles. It is negative where they cover its own."`
-	ReductionKWh   float64 `json:"reduction_kwh" doc:"The credit: baseline_kwh less actual_kwh, other_events_kwh, unearned_kwh and pooled_kwh. Only an override makes it negative."`
+	HoldoutKWh     float64 `json:"holdout_kwh,omitempty" doc:"What the holdout adds. It moves the credits to its own total, and is all of the credit of a home that was left out."`
+	ReductionKWh   float64 `json:"reduction_kwh" doc:"The credit: baseline_kwh less actual_kwh, other_events_kwh, unearned_kwh and pooled_kwh, plus holdout_kwh. Only an override makes it negative."`
 	ReboundKWh     float64 `json:"rebound_kwh"`
 
-	RestsOn RestsOn `json:"rests_on,omitempty" enum:"device,estimate,class_mean,house_meter,transformer_meter" doc:"What the figures rest on. A row that became final before rows said so has none."`
+	RestsOn RestsOn `json:"rests_on,omitempty" enum:"device,estimate,class_mean,house_meter,transformer_meter,stratum_mean" doc:"What the figures rest on. A row that became final before rows said so has none."`
 
 	Overrode    bool `json:"overrode"`
 	Unconfirmed bool `json:"unconfirmed" doc:"A device has not reported since the cut ended."`
@@ -106,6 +107,8 @@ const (
 	RestsOnClassMean RestsOn = "class_mean"
 	// RestsOnHouseMeter is the home's billing meter.
 	RestsOnHouseMeter RestsOn = "house_meter"
+	// RestsOnStratumMean is what like homes earned, for one that was in the holdout.
+	RestsOnStratumMean RestsOn = "stratum_mean"
 	// RestsOnTransformerMeter is a transformer's meter, which has shown that a device draws nothing of what it reports.
 	RestsOnTransformerMeter RestsOn = "transformer_meter"
 )
@@ -146,7 +149,10 @@ type SettlementTotal struct {
 	AsOf  time.Time        `json:"as_of"`
 	SettledSum
 	CutKWh       float64            `json:"cut_kwh" doc:"The reduction report's figure at the same moment."`
-	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less settled_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan, were excused or ignored theirs."`
+	UnsettledKWh float64            `json:"unsettled_kwh" doc:"cut_kwh less the part of settled_kwh that is not holdout_kwh. The report also counts homes in scope that earn no credit, such as those that held no plan, were excused or ignored theirs."`
+	Holdouts     int                `json:"holdouts,omitempty" doc:"The rows of homes that were left out. They are not listed while the holdout is secret."`
+	HoldoutKWh   float64            `json:"holdout_kwh,omitempty" doc:"Their part of settled_kwh, which is paid on top of the cut."`
+	ScaledBy     float64            `json:"scaled_by,omitempty" doc:"The factor that has moved the credits to the holdout's total, if there is one."`
 	Feeders      []FeederSettlement `json:"feeders"`
 	Held         []HeldRows         `json:"held,omitempty" doc:"The rows that wait for an operator's ruling."`
 	Rulings      []Ruling           `json:"rulings,omitempty"`

@@ -14,19 +14,23 @@ type Settled struct {
 	Transformers map[string]schema.SettledSum
 	Feeders      map[string]schema.SettledSum
 	Moved        []settle.Part
-	// Held has the rows that are held. They are in no sum, since rulings may change them.
+	// Credits is of all rows but the movers', before they were scaled.
+	settle.Credits
+	// Held has the rows that are held or were left out, unscaled. They are in no sum, since rulings may change the first, and the others may be secret.
 	Held      []schema.Settlement `json:",omitempty"`
 	Reduction *schema.Reduction
 }
 
-// SumSettlement adds up an event's rows in a book.
-func SumSettlement(book *settle.Book, id protocol.EventID, held forecast.Held) *Settled {
+// SumSettlement adds up an event's rows in a book, each scaled by a factor.
+func SumSettlement(book *settle.Book, id protocol.EventID, held forecast.Held, by float64) *Settled {
 	rows, moved := book.Settlements(id, held)
 	settled := &Settled{Transformers: map[string]schema.SettledSum{}, Feeders: map[string]schema.SettledSum{}, Moved: moved}
 	for _, row := range rows {
-		switch {
-		case row.HeldFor != "":
+		if settled.Add(&row); row.HeldFor != "" || row.RestsOn == schema.RestsOnStratumMean {
 			settled.Held = append(settled.Held, row)
+			continue
+		}
+		switch settle.Scale(&row, by); {
 		case row.Feeder != "":
 			settled.Feeders[row.Feeder] = settled.Feeders[row.Feeder].Plus(row.Sum())
 		default:

@@ -1,6 +1,8 @@
 package owner
 
 import (
+	"cmp"
+
 	"slices"
 
 	"northmere.example/rebound/internal/model/commitment"
@@ -36,7 +38,9 @@ func (o *Owner) view(q *Query) (*View, error) {
 		view.Settlement, view.Moved = o.book.Settlements(q.Settlement, o.lastPlan)
 		view.Archived = o.archived(q.Settlement)
 	case q.Settled != 0:
-		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.lastPlan), o.archived(q.Settled)
+		view.Settled, view.Archived = SumSettlement(o.book, q.Settled, o.lastPlan, cmp.Or(q.Scale, 1)), o.archived(q.Settled)
+	case q.Intervals != 0:
+		view.Intervals, view.Archived = o.book.Intervals(q.Intervals, o.lastPlan), o.archived(q.Intervals)
 	case q.HouseChecks != 0:
 		view.HouseChecks, view.Archived = o.houseChecks(q.HouseChecks), o.archived(q.HouseChecks)
 	case q.HouseMeters != nil:

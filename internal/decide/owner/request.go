@@ -116,6 +116,10 @@ type Query struct {
 	Heating *string
 	// Settled names an event, whose settlement is added up.
 	Settled protocol.EventID `json:",omitempty"`
+	// Scale, unless zero, is the factor for its credits.
+	Scale float64 `json:",omitempty"`
+	// Intervals names an event, for what each home in its scope drew.
+	Intervals protocol.EventID `json:",omitempty"`
 	// HouseMeters names transformers, for the marks of the billing meters that count on each.
 	HouseMeters []string `json:",omitempty"`
 	// HouseChecks names an event, to compare with billing meters.
@@ -155,6 +159,7 @@ type View struct {
 	Moved        []settle.Part          `json:",omitempty"` // goes with Settlement
 	Live         *views.Live            `json:",omitempty"`
 	Settled      *Settled               `json:",omitempty"`
+	Intervals    []settle.HomeIntervals `json:",omitempty"`
 	Heating      []schema.Heating       `json:",omitempty"`
 	Rests        []SectionRest          `json:",omitempty"`
 	Balance      *Balance               `json:",omitempty"`

@@ -29,6 +29,9 @@ type Terms struct {
 	// Doubt is what an operator must rule on, if anything. The part's figure is Less lower with one answer, and More higher with the other.
 	Doubt      schema.Doubt `json:",omitempty"`
 	Less, More float64      `json:",omitempty"`
+	// LeftOut says that the home is in the holdout, and earns Mean unless it was Excused from the event anyway.
+	LeftOut, Excused bool    `json:",omitempty"`
+	Mean             float64 `json:",omitempty"`
 }
 
 // claim is a device's figures in one stay, as measured.

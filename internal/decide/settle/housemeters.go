@@ -138,6 +138,6 @@ func (a *account) takeReadings(meter *grid.HouseReadings, readings iter.Seq[inta
 func (s *sheet) awaitsMeters(a *account) bool {
 	return slices.ContainsFunc(s.entries, func(e *entry) bool {
 		r := e.findRow(a.ID)
-		return r != nil && (a.WantsMeters || r.served && r.lacksFigures()) && e.housesRead > a.Start-2*protocol.Horizon && e.housesRead < a.End+beside
+		return r != nil && e.left == 0 && (a.WantsMeters || r.served && r.lacksFigures()) && e.housesRead > a.Start-2*protocol.Horizon && e.housesRead < a.End+beside
 	})
 }

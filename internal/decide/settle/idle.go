@@ -9,14 +9,18 @@ import (
 // That may show only in their turns after it, so they have been booked like the rest. Their rows are void already.
 func (s *sheet) discountIdle(d *draft, until protocol.Instant) {
 	a := d.account
-	const idleShare = 0.1 // of its baseline, which controls and fans may take
 	for _, e := range s.entries {
 		r := d.row(e, a.ID)
-		if r == nil || !r.unproven && !r.defied || r.actual < 0 || r.actual >= idleShare*r.baseline {
+		if r == nil || !r.idle() {
 			continue
 		}
 		a.amend(e.transformer, totals{baseline: float64(r.actual - r.baseline), elsewhere: -float64(r.elsewhere)}, until)
 	}
+}
+
+func (r *row) idle() bool {
+	const share = 0.1 // of its baseline, which controls and fans may take
+	return (r.unproven || r.defied) && r.actual >= 0 && r.actual < share*r.baseline
 }
 
 // amend spreads a change over the cut, as far as some moment.

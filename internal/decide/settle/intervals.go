@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strconv"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/protocol"
@@ -28,6 +29,11 @@ type trace struct {
 	carry float32 `wire:"-"`
 }
 
+// Window returns the quarter hours that a cut's intervals can have.
+func Window(start, end protocol.Minute) (from, until protocol.Minute) {
+	return quarterOf(start - Lead), quarterOf(end + Recovery)
+}
+
 func quarterOf(m protocol.Minute) protocol.Minute { return m - m%Quarter }
 
 func (e *entry) findTrace(event protocol.EventID) *trace {
@@ -41,7 +47,7 @@ func (e *entry) findTrace(event protocol.EventID) *trace {
 
 // record adds some watt-minutes of minute m to an event's trace.
 func (e *entry) record(event *Event, m protocol.Minute, wattMinutes float32) {
-	if m < quarterOf(event.Start-Lead) || m >= event.until() || event.End <= event.Start {
+	if from, until := Window(event.Start, event.End); m < from || m >= until || event.End <= event.Start {
 		return
 	}
 	t := e.findTrace(event.ID)
@@ -78,12 +84,19 @@ func (t *trace) until() protocol.Minute { return t.from + Quarter*protocol.Minut
 // HomeIntervals is what one home drew around an event, while it was in this shard.
 type HomeIntervals struct {
 	Home, Transformer, Feeder string
+	// Moved means that other shards may have a part of it too, and Final that this one will not change.
+	Moved, Final bool `json:",omitempty"`
 	// Served means that some device of it held a plan for the event.
 	Served  bool           `json:",omitempty"`
 	RestsOn schema.RestsOn `json:",omitempty"`
 	// CutWh is what its devices drew in the cut, which need not begin or end on a quarter hour.
 	CutWh float64
-	// Devices and Meter have the watt-hours of each quarter hour from From. Meter has Unread where the house meter gave none.
+	// BaselineWh and OtherEventsWh are as the model's report has them.
+	BaselineWh, OtherEventsWh float64
+	// LeftOut says that it was drawn for the holdout. Draw is nil unless that speaks for it.
+	LeftOut bool         `json:",omitempty"`
+	Draw    *schema.Draw `json:",omitempty"`
+	// Devices and Meter have the watt-hours of each quarter hour from From, or Unread where they are not known for all of it.
 	From    protocol.Minute
 	Devices []int32
 	Meter   []int32 `json:",omitempty"`
@@ -103,21 +116,34 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 			continue
 		}
 		d, feederOf := b.draft(s, a, held, true), b.feeders(a)
+		draws := s.draws(d, b.asOf(s))
 		for _, e := range s.entries {
 			t, r := cmp.Or(d.traces[e], e.findTrace(id)), d.row(e, id)
 			if t == nil || !a.includes(e) {
 				continue
 			}
-			home := HomeIntervals{Home: e.home, Transformer: e.transformer, Feeder: feederOf(e.transformer), From: t.from, Devices: make([]int32, len(t.drew))}
+			home := HomeIntervals{Home: e.home, Transformer: e.transformer, Feeder: feederOf(e.transformer), Draw: draws[e.home], From: t.from, Devices: make([]int32, len(t.drew))}
+			home.Moved, home.Final = e.since != 0 || e.left != 0, a.final && !a.uncommitted
 			for i, wh := range t.drew {
+				m := t.from + Quarter*protocol.Minute(i)
 				home.Devices[i] = int32(wh)
+				if e.since == 0 && m.Start() < e.from.Add(-forecast.SilentAfter) || !a.final && e.left == 0 && m+Quarter > e.at.Minute() {
+					home.Devices[i] = Unread
+				}
+			}
+			for m := t.until(); !a.final && e.left == 0 && m < quarterOf(min(s.through, a.until())); m += Quarter {
+				home.Devices = append(home.Devices, Unread)
 			}
 			if r != nil {
 				home.Served, home.RestsOn, home.CutWh = r.served && !r.late, r.restsOn(a), float64(r.actual)/60
+				home.LeftOut, home.BaselineWh, home.OtherEventsWh = r.leftOut, float64(r.baseline)/60, float64(r.elsewhere)/60
+				if r.idle() {
+					home.BaselineWh, home.OtherEventsWh = home.CutWh, 0
+				}
 			}
 			if meter := a.meterOf(e.home); meter != nil {
 				home.MeterMinutes = meter.longest
-				for m := t.from; m < t.until(); m += Quarter {
+				for m := t.from; m < a.until(); m += Quarter {
 					wh, read := meter.at(m)
 					if !read {
 						wh = Unread
@@ -131,12 +157,27 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 	return JoinIntervals(all)
 }
 
+// draws describes the homes that a section's holdout speaks for.
+func (s *sheet) draws(d *draft, asOf protocol.Instant) map[string]*schema.Draw {
+	if d.account.sample == nil {
+		return nil
+	}
+	draws, seed := map[string]*schema.Draw{}, strconv.FormatUint(d.account.sample.seed, 10)
+	for _, h := range s.sampledHomes(d, asOf) {
+		draws[h.Home] = &schema.Draw{
+			Seed: seed, Stratum: h.Stratum, Unit: h.Unit, Weight: h.Weight,
+			MeanKW: h.Mean, CycleKW: h.Cycle, PowerKW: h.Power, ColdC: h.Cold, LaterKW: h.Later, Metered: h.Metered, MeterBeforeKW: h.MeterBefore,
+		}
+	}
+	return draws
+}
+
 // JoinIntervals adds up the parts that are of one home, as when it has several devices or has moved. It reorders them.
 func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
 	slices.SortStableFunc(parts, func(a, b HomeIntervals) int { return cmp.Or(cmp.Compare(a.Home, b.Home), cmp.Compare(a.From, b.From)) })
 	for _, p := range parts {
 		if len(homes) == 0 || homes[len(homes)-1].Home != p.Home {
-			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, From: p.From})
+			homes = append(homes, HomeIntervals{Home: p.Home, Transformer: p.Transformer, Feeder: p.Feeder, From: p.From, Final: true})
 		}
 		homes[len(homes)-1].add(&p)
 	}
@@ -145,13 +186,20 @@ func JoinIntervals(parts []HomeIntervals) (homes []HomeIntervals) {
 
 func (h *HomeIntervals) add(later *HomeIntervals) {
 	h.Served, h.RestsOn, h.CutWh = h.Served || later.Served, h.RestsOn.With(later.RestsOn), h.CutWh+later.CutWh
+	h.BaselineWh, h.OtherEventsWh = h.BaselineWh+later.BaselineWh, h.OtherEventsWh+later.OtherEventsWh
+	h.LeftOut, h.Draw = h.LeftOut || later.LeftOut, cmp.Or(h.Draw, later.Draw)
+	h.Moved, h.Final = h.Moved || later.Moved, h.Final && later.Final
 	h.MeterMinutes = max(h.MeterMinutes, later.MeterMinutes)
 	first := int((later.From - h.From) / Quarter)
 	for i, wh := range later.Devices {
 		for first+i >= len(h.Devices) {
 			h.Devices = append(h.Devices, 0)
 		}
-		h.Devices[first+i] += wh
+		if sum := &h.Devices[first+i]; wh == Unread || *sum == Unread {
+			*sum = Unread
+		} else {
+			*sum += wh
+		}
 	}
 	for i, wh := range later.Meter {
 		for first+i >= len(h.Meter) {

@@ -66,6 +66,8 @@ type row struct {
 	// Its plan capped it in so many of the minutes of the cut that an owner watched.
 	capped  uint16 `wire:"3404,since7"`
 	watched uint16 `wire:"3405,since7"`
+	// leftOut says that its home is in the holdout.
+	leftOut bool `wire:"3406,since7"`
 }
 
 func (e *entry) findRow(event protocol.EventID) *row {
@@ -163,7 +165,7 @@ func (r *row) judge(event *Event, episodes []grid.Episode, role Role) {
 			r.freed = true
 		}
 	}
-	r.presumed = r.presumed && !role.Armed
+	r.presumed, r.leftOut = r.presumed && !role.Armed, r.leftOut || role.LeftOut && event.Start < event.End
 	r.served = r.served || role.Armed && event.Start < event.End
 	r.gave = r.gave || r.served && !r.excused && (r.awaited || inCut)
 	r.overrode = inCut || undated || r.freed && role.Overrode || !r.freed && r.overrode

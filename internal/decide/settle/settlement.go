@@ -47,6 +47,9 @@ func (b *Book) Settlements(id protocol.EventID, held forecast.Held) (homes []sch
 			parts = append(parts, c.Part)
 		}
 	}
+	if slices.ContainsFunc(claims, func(c claim) bool { return c.row.leftOut }) {
+		stratumMeans(claims, Join(parts), movers) // the parts share their terms with the claims
+	}
 	return Join(parts), moved
 }
 
@@ -99,7 +102,7 @@ func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []clai
 
 func (r *row) part(e *entry, a *account) Part {
 	terms := &Terms{Device: e.device, Void: r.void(), Freed: r.freed, Gave: r.gave, Chose: r.overrode || r.raised || r.basis == byEstimate && r.frozen.minutes > 0 || r.basis == byHouseMeter, Share: a.share}
-	terms.Presumed = r.presumed && a.Holds
+	terms.Presumed, terms.LeftOut, terms.Excused = r.presumed && a.Holds, r.leftOut, r.leftOut && (r.excused || r.freed)
 	terms.Doubt, terms.Less, terms.More = r.stake(a)
 	byCut := a.byCut || !a.final
 	terms.Idle = byCut && e.from >= a.End.Start() && r.brought == nil && !r.adopted
@@ -111,7 +114,7 @@ func (r *row) part(e *entry, a *account) Part {
 	}}
 }
 
-// Join returns one row for each home in which some device served, in order of home. It is the whole
+// Join returns one row for each home in which some device served, or that was left out, in order of home. It is the whole
 // home's, as the event's report counts it, under the transformer that it was last behind in the cut. Join reorders the parts.
 func Join(parts []Part) (homes []schema.Settlement) {
 	slices.SortStableFunc(parts, func(a, b Part) int { return comparePart(&a, &b) })
@@ -130,11 +133,15 @@ func Join(parts []Part) (homes []schema.Settlement) {
 		}
 		home.ReductionKWh += measured.credit()
 		home.UnearnedKWh = tidy(home.BaselineKWh - home.ActualKWh - home.OtherEventsKWh - home.PooledKWh - home.ReductionKWh)
+		mean, leftOut := leftOutCredit(own)
+		if leftOut = leftOut && !home.Served; leftOut {
+			home.ReductionKWh, home.HoldoutKWh, home.RestsOn = mean, mean, schema.RestsOnStratumMean
+		}
 		if hold(&home.Settlement, own); !home.Final {
 			home.Feeder = ""
 		}
 		listed := func(p Part) bool { return p.Served && (p.Terms == nil || !p.Terms.Presumed) }
-		if home.Served && (home.HeldFor != "" || slices.ContainsFunc(own, listed)) {
+		if leftOut || home.Served && (home.HeldFor != "" || slices.ContainsFunc(own, listed)) {
 			homes = append(homes, home.Settlement)
 		}
 	}

@@ -1301,6 +1301,11 @@ func (m *row) WriteWire(w *wire.Writer) {
 			w.Uint(3405, uint64(m.watched))
 		}
 	}
+	if w.Has(7) {
+		if m.leftOut {
+			w.Bool(3406, bool(m.leftOut))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1386,6 +1391,8 @@ func (m *row) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.capped)
 		case 3405:
 			wire.ReadUint(r, &m.watched)
+		case 3406:
+			wire.ReadBool(r, &m.leftOut)
 		default:
 			r.Skip()
 		}
@@ -1431,6 +1438,7 @@ func (m *row) ClearWire() {
 	wire.Zero(&m.scale)
 	wire.Zero(&m.capped)
 	wire.Zero(&m.watched)
+	wire.Zero(&m.leftOut)
 }
 
 // WriteWire is for package wire.

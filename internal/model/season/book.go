@@ -35,6 +35,8 @@ type Row struct {
 	Home     int32 `wire:"1"`
 	Wh       int32 `wire:"2"`
 	Overrode bool  `wire:"3"`
+	// LeftOut says that it was in the holdout, and is paid the mean of its stratum.
+	LeftOut bool `wire:"3400,since7"`
 }
 
 // Page holds the rows of the homes in one run of PageRows positions, in order.
@@ -71,6 +73,9 @@ type Sum struct {
 	Amount    Money `wire:"4"`
 	// PaidWh leaves out the rows that are negative.
 	PaidWh int64 `wire:"5"`
+	// Holdouts counts the rows that were left out, and HoldoutWh is their part of PaidWh.
+	Holdouts  int64 `wire:"3400,since7"`
+	HoldoutWh int64 `wire:"3401,since7"`
 }
 
 // Count adds a row, with what it earns.
@@ -79,11 +84,15 @@ func (s *Sum) Count(row Row, amount Money) {
 	if s.PaidWh += int64(max(0, row.Wh)); row.Overrode {
 		s.Overrides++
 	}
+	if row.LeftOut {
+		s.Holdouts, s.HoldoutWh = s.Holdouts+1, s.HoldoutWh+int64(row.Wh)
+	}
 }
 
 // Add adds another sum.
 func (s *Sum) Add(other Sum) {
-	*s = Sum{s.Rows + other.Rows, s.Overrides + other.Overrides, s.Wh + other.Wh, s.Amount + other.Amount, s.PaidWh + other.PaidWh}
+	*s = Sum{s.Rows + other.Rows, s.Overrides + other.Overrides, s.Wh + other.Wh, s.Amount + other.Amount, s.PaidWh + other.PaidWh,
+		s.Holdouts + other.Holdouts, s.HoldoutWh + other.HoldoutWh}
 }
 
 // KWh returns the energy.
@@ -91,6 +100,9 @@ func (s Sum) KWh() float64 { return float64(s.Wh) / 1000 }
 
 // PaidKWh returns the energy that earns the rate.
 func (s Sum) PaidKWh() float64 { return float64(s.PaidWh) / 1000 }
+
+// HoldoutKWh returns the part of that which homes are paid for having been left out.
+func (s Sum) HoldoutKWh() float64 { return float64(s.HoldoutWh) / 1000 }
 
 // Bind returns the pages of the book of some rows, which it sorts, and their sum with no amount.
 func Bind(rows []Row) (pages [][]byte, sum Sum) {

@@ -95,7 +95,7 @@ func TestAStatementAddsUpToItsBooks(t *testing.T) {
 		var rows []Row
 		for _, i := range random.Perm(len(payees))[:4000] {
 			if start != 2 || i/PageRows != 1 { // one book has an empty page
-				row := Row{int32(i), random.Int32N(9000) - 500, random.IntN(10) == 0}
+				row := Row{Home: int32(i), Wh: random.Int32N(9000) - 500, Overrode: random.IntN(10) == 0}
 				sum := owed[payees[i].At(start)]
 				sum.Count(row, rate.Pay(row.Wh))
 				rows, owed[payees[i].At(start)] = append(rows, row), sum

@@ -161,6 +161,15 @@ func (m *Page) WriteWire(w *wire.Writer) {
 			}
 			w.End(at)
 		}
+		{
+			if w.Has(7) {
+				at := w.Begin(3400)
+				for i := range m.Rows {
+					w.PutBool(bool(m.Rows[i].LeftOut))
+				}
+				w.End(at)
+			}
+		}
 		w.End(at)
 	}
 }
@@ -193,6 +202,11 @@ func (m *Page) ReadWire(r *wire.Reader) {
 					rows := wire.Column(&m.Rows, r.Packed(wire.Varint))
 					for i := range rows {
 						wire.ReadBool(r, &rows[i].Overrode)
+					}
+				case 3400:
+					rows := wire.Column(&m.Rows, r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].LeftOut)
 					}
 				default:
 					r.Skip()
@@ -257,6 +271,11 @@ func (m *Row) WriteWire(w *wire.Writer) {
 	if m.Overrode {
 		w.Bool(3, bool(m.Overrode))
 	}
+	if w.Has(7) {
+		if m.LeftOut {
+			w.Bool(3400, bool(m.LeftOut))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -269,6 +288,8 @@ func (m *Row) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Wh)
 		case 3:
 			wire.ReadBool(r, &m.Overrode)
+		case 3400:
+			wire.ReadBool(r, &m.LeftOut)
 		default:
 			r.Skip()
 		}
@@ -280,6 +301,7 @@ func (m *Row) ClearWire() {
 	wire.Zero(&m.Home)
 	wire.Zero(&m.Wh)
 	wire.Zero(&m.Overrode)
+	wire.Zero(&m.LeftOut)
 }
 
 // WriteWire is for package wire.
@@ -401,6 +423,16 @@ func (m *Sum) WriteWire(w *wire.Writer) {
 	if m.PaidWh != 0 {
 		w.Int(5, int64(m.PaidWh))
 	}
+	if w.Has(7) {
+		if m.Holdouts != 0 {
+			w.Int(3400, int64(m.Holdouts))
+		}
+	}
+	if w.Has(7) {
+		if m.HoldoutWh != 0 {
+			w.Int(3401, int64(m.HoldoutWh))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -417,6 +449,10 @@ func (m *Sum) ReadWire(r *wire.Reader) {
 			wire.ReadInt(r, &m.Amount)
 		case 5:
 			wire.ReadInt(r, &m.PaidWh)
+		case 3400:
+			wire.ReadInt(r, &m.Holdouts)
+		case 3401:
+			wire.ReadInt(r, &m.HoldoutWh)
 		default:
 			r.Skip()
 		}
@@ -430,6 +466,8 @@ func (m *Sum) ClearWire() {
 	wire.Zero(&m.Wh)
 	wire.Zero(&m.Amount)
 	wire.Zero(&m.PaidWh)
+	wire.Zero(&m.Holdouts)
+	wire.Zero(&m.HoldoutWh)
 }
 
 // WriteWire is for package wire.

@@ -95,6 +95,7 @@ type Events interface {
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
 	MeterCheck(ctx context.Context, id protocol.EventID) (schema.MeterCheck, error)
 	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
+	Evidence(ctx context.Context, id protocol.EventID, yield func(schema.Evidence) error) error
 	SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error)
 	// Rule answers the doubt for which some of an event's rows are held. The same answer again changes nothing.
 	Rule(ctx context.Context, by string, id protocol.EventID, request schema.RulingRequest, dryRun bool) (schema.Ruling, error)

@@ -87,6 +87,10 @@ func (s *service) routeEvents() {
 		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
 			return s.backend.Settlement(ctx, in.Event, yield)
 		})
+	export(s, operation("GET /v1/events/{event}/evidence", schema.RoleViewer, "evidence", "Export each home's intervals, for an evaluator"), evidenceSheet,
+		func(ctx context.Context, in *settlementInput, yield func(schema.Evidence) error) error {
+			return s.backend.Evidence(ctx, in.Event, yield)
+		})
 	answer(s, classed(scan, operation("GET /v1/events/{event}/settlement/total", schema.RoleViewer, "settlement-total", "Add up the settlement, by feeder")),
 		func(ctx context.Context, in *EventPath) (schema.SettlementTotal, error) {
 			return s.backend.SettlementTotal(ctx, in.Event)

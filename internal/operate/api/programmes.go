@@ -166,9 +166,12 @@ func (s *service) seasonReport(ctx context.Context, in *PeriodInput) (schema.Sea
 }
 
 var statementSheet = sheet[schema.StatementLine]{
-	header: []string{"account_number", "home_ids", "events", "overrides", "settled_kwh", "paid_kwh", "amount", "currency"},
+	header: []string{"account_number", "home_ids", "events", "overrides", "settled_kwh", "paid_kwh", "amount", "currency", "holdouts", "holdout_kwh"},
 	cells: func(l schema.StatementLine) []string {
-		return []string{fleetcsv.Text(l.Account), fleetcsv.Text(strings.Join(l.Homes, ";")), strconv.Itoa(l.Events), strconv.Itoa(l.Overrides), number(l.SettledKWh), number(l.PaidKWh), l.Amount, l.Currency}
+		return []string{
+			fleetcsv.Text(l.Account), fleetcsv.Text(strings.Join(l.Homes, ";")), strconv.Itoa(l.Events), strconv.Itoa(l.Overrides), number(l.SettledKWh), number(l.PaidKWh), l.Amount, l.Currency,
+			strconv.Itoa(l.Holdouts), number(l.HoldoutKWh),
+		}
 	},
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -15,21 +16,66 @@ import (
 type sheet[Row any] struct {
 	header []string
 	cells  func(Row) []string
+	// more, unless it is nil, gives further headers, which depend on the rows and are the same for all.
+	more func(Row) []string
 }
 
 var settlementSheet = sheet[schema.Settlement]{
 	header: []string{
 		"event", "home_id", "transformer_id", "baseline_kwh", "actual_kwh", "reduction_kwh", "rebound_kwh", "overrode", "unconfirmed", "final", "feeder",
-		"other_events_kwh", "unearned_kwh", "pooled_kwh", "held_for", "held_kwh", "ruling", "rests_on",
+		"other_events_kwh", "unearned_kwh", "pooled_kwh", "held_for", "held_kwh", "ruling", "rests_on", "holdout_kwh",
 	},
 	cells: func(s schema.Settlement) []string {
 		return []string{
 			fmt.Sprint(s.Event), fleetcsv.Text(s.Home), fleetcsv.Text(s.Transformer),
 			number(s.BaselineKWh), number(s.ActualKWh), number(s.ReductionKWh), number(s.ReboundKWh),
 			strconv.FormatBool(s.Overrode), strconv.FormatBool(s.Unconfirmed), strconv.FormatBool(s.Final), fleetcsv.Text(s.Feeder),
-			number(s.OtherEventsKWh), number(s.UnearnedKWh), number(s.PooledKWh), string(s.HeldFor), number(s.HeldKWh), string(s.Ruling), string(s.RestsOn),
+			number(s.OtherEventsKWh), number(s.UnearnedKWh), number(s.PooledKWh), string(s.HeldFor), number(s.HeldKWh), string(s.Ruling), string(s.RestsOn), number(s.HoldoutKWh),
 		}
 	},
+}
+
+var evidenceSheet = sheet[schema.Evidence]{
+	header: slices.Concat([]string{
+		"event", "start", "end", "final", "home_id", "transformer_id", "feeder", "group", "rests_on", "cut_kwh", "baseline_kwh", "other_events_kwh", "meter_minutes",
+	}, drawHeader),
+	more: func(e schema.Evidence) (headers []string) {
+		for _, source := range []string{"devices_kwh ", "meter_kwh "} {
+			for i := range e.DevicesKWh {
+				headers = append(headers, source+stamp(e.From.Add(time.Duration(i)*15*time.Minute)))
+			}
+		}
+		return headers
+	},
+	cells: func(e schema.Evidence) []string {
+		cells := []string{
+			fmt.Sprint(e.Event), stamp(e.Start), stamp(e.End), strconv.FormatBool(e.Final), fleetcsv.Text(e.Home), fleetcsv.Text(e.Transformer), fleetcsv.Text(e.Feeder),
+			string(e.Group), string(e.RestsOn), number(e.CutKWh), number(e.BaselineKWh), number(e.OtherEventsKWh), fmt.Sprint(e.MeterMinutes),
+		}
+		cells = append(cells, drawCells(e.Draw)...)
+		for _, kWh := range slices.Concat(e.DevicesKWh, e.MeterKWh) {
+			if cells = append(cells, ""); kWh != nil {
+				cells[len(cells)-1] = number(*kWh)
+			}
+		}
+		return cells
+	},
+}
+
+var drawHeader = []string{"seed", "stratum", "unit", "weight", "mean_kw", "cycle_kw", "power_kw", "cold_c", "later_kw", "metered", "meter_before_kw"}
+
+func drawCells(d *schema.Draw) []string {
+	if d == nil {
+		return make([]string, len(drawHeader))
+	}
+	metered := "0" // it is a covariate
+	if d.Metered {
+		metered = "1"
+	}
+	return []string{
+		d.Seed, d.Stratum, fleetcsv.Text(d.Unit), strconv.FormatFloat(d.Weight, 'f', -1, 64),
+		number(d.MeanKW), number(d.CycleKW), number(d.PowerKW), number(d.ColdC), number(d.LaterKW), metered, number(d.MeterBeforeKW),
+	}
 }
 
 var recordSheet = sheet[schema.Entry]{

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"reflect"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -47,11 +48,23 @@ func export[In interface{ wantsCSV() bool }, Row any](s *service, op huma.Operat
 			}), nil
 		}
 		return s.stream(typeCSV+"; charset=utf-8", func(w io.Writer) error {
-			records := csv.NewWriter(w)
-			if err := records.Write(sheet.header); err != nil {
-				return err
+			records, header := csv.NewWriter(w), sheet.header
+			err := produce(ctx, in, func(row Row) error {
+				if header != nil && sheet.more != nil {
+					header = slices.Concat(header, sheet.more(row))
+				}
+				if header != nil {
+					if err := records.Write(header); err != nil {
+						return err
+					}
+					header = nil
+				}
+				return records.Write(sheet.cells(row))
+			})
+			if err == nil && header != nil {
+				err = records.Write(header)
 			}
-			if err := produce(ctx, in, func(row Row) error { return records.Write(sheet.cells(row)) }); err != nil {
+			if err != nil {
 				return err
 			}
 			records.Flush()

@@ -48,7 +48,7 @@ func (b *Backend) CloseEvents(ctx context.Context) (err error) {
 	now := b.Host.Clock.Now()
 	entries, _ := peek(b, surely(func(s *control.State) []control.Entry { return s.Entries(always, now) }))
 	for _, e := range entries {
-		if !e.Final() && !e.Held && now.Minute() >= minuteOf(e.End)+commitment.Rebound && b.allSettled(e.ID) {
+		if !e.Final() && !e.Held && now.Minute() >= minuteOf(e.End)+commitment.Rebound && b.allSettled(e.ID) && !b.holdoutSecret(e.ID) {
 			err = errors.Join(err, b.closeEvent(ctx, e.ID))
 		}
 	}
@@ -78,11 +78,11 @@ func (b *Backend) closeEvent(ctx context.Context, id protocol.EventID) error {
 	var rows []season.Row
 	var held heldRows
 	await := control.Await{Event: id, Rulings: len(b.rulings(id))}
-	err = b.Settlement(ctx, id, func(settled schema.Settlement) error {
+	err = b.settlement(ctx, id, true, func(settled schema.Settlement) error {
 		if held.add(&settled); settled.HeldFor != "" {
 			return nil
 		}
-		row, known := season.Row{Wh: int32(math.Round(1000 * settled.ReductionKWh)), Overrode: settled.Overrode}, false
+		row, known := season.Row{Wh: int32(math.Round(1000 * settled.ReductionKWh)), Overrode: settled.Overrode, LeftOut: settled.RestsOn == schema.RestsOnStratumMean}, false
 		if b.Host.PeekControl(func(s *control.State) { _, row.Home, known = s.Directory.Payee(settled.Home) }); !settled.Final || !known {
 			return schema.Errorf(schema.Unavailable, "the row of home %s in event %d is not final yet", settled.Home, id)
 		}

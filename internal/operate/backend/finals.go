@@ -38,6 +38,7 @@ type finalKey struct {
 	event    protocol.EventID
 	sections int
 	query    schema.ReductionQuery
+	scale    float64
 }
 
 // of returns what sum makes of a shard's archive of an event. Nobody may write to it.

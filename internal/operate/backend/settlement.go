@@ -15,10 +15,20 @@ import (
 
 // Settlement implements api.Events. It holds one shard's homes in memory at a time, and those that have moved until the end.
 func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error {
+	return b.settlement(ctx, id, false, yield)
+}
+
+// settlement leaves out the holdout's rows while those are secret, unless it is to have all.
+func (b *Backend) settlement(ctx context.Context, id protocol.EventID, all bool, yield func(schema.Settlement) error) error {
 	_, shards, err := b.event(ctx, id)
 	if err != nil {
 		return err
 	}
+	scaling, err := b.scalingOf(ctx, id, shards)
+	if err != nil {
+		return err
+	}
+	scaling.secret = scaling.secret && !all
 	var moved []settle.Part
 	rulings := b.rulings(id)
 	for _, holder := range shards {
@@ -33,17 +43,20 @@ func (b *Backend) Settlement(ctx context.Context, id protocol.EventID, yield fun
 			}
 			view.Settlement, view.Moved = book.Settlements(id, nil)
 		}
-		if err := yieldAll(b.completed(view.Settlement, rulings), yield); err != nil {
+		if err := yieldAll(b.completed(view.Settlement, rulings, scaling), yield); err != nil {
 			return err
 		}
 		moved = append(moved, view.Moved...)
 	}
-	return yieldAll(b.completed(settle.Join(moved), rulings), yield)
+	return yieldAll(b.completed(settle.Join(moved), rulings, scaling), yield)
 }
 
-// completed gives rows what only the control group knows: their present feeders, and operators' rulings.
-func (b *Backend) completed(rows []schema.Settlement, rulings control.Rulings) []schema.Settlement {
+// completed gives rows what only the control group knows: their present feeders, operators' rulings, and the holdout's total.
+func (b *Backend) completed(rows []schema.Settlement, rulings control.Rulings, s scaling) []schema.Settlement {
+	rows = slices.DeleteFunc(rows, func(row schema.Settlement) bool { return s.secret && row.RestsOn == schema.RestsOnStratumMean })
 	for i := range rows {
+		settle.Scale(&rows[i], s.by)
+		rows[i].Final = rows[i].Final && !s.provisional
 		release(&rows[i], rulings)
 	}
 	b.Host.PeekControl(func(s *control.State) {
@@ -66,14 +79,11 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 	if err != nil {
 		return total, err
 	}
-	replies, err := b.gatherAll(ctx, shards, owner.Request{Query: &owner.Query{Settled: id}})
+	scaling, err := b.scalingOf(ctx, id, shards)
 	if err != nil {
 		return total, err
 	}
-	err = b.eachArchived(replies, func(r shardReply) (err error) {
-		r.View.Settled, err = b.finalTotals.of(ctx, b, finalKey{shard: r.shard, event: id}, func(book *settle.Book) *owner.Settled { return owner.SumSettlement(book, id, nil) })
-		return err
-	})
+	parts, err := b.settledParts(ctx, id, shards, scaling.by)
 	if err != nil {
 		return total, err
 	}
@@ -81,8 +91,7 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 	var moved []settle.Part
 	var single []schema.Settlement
 	rulings := b.rulings(id)
-	for _, r := range replies {
-		part := r.View.Settled
+	for _, part := range parts {
 		if moved, single = append(moved, part.Moved...), append(single, part.Held...); part.Reduction != nil {
 			total.CutKWh += ruled(*part.Reduction, rulings).CutKWh
 		}
@@ -96,7 +105,10 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 			}
 		})
 	}
-	for _, row := range b.completed(append(single, settle.Join(moved)...), rulings) {
+	for _, row := range b.completed(append(single, settle.Join(moved)...), rulings, scaling) {
+		if row.RestsOn == schema.RestsOnStratumMean {
+			total.Holdouts, total.HoldoutKWh = total.Holdouts+1, total.HoldoutKWh+row.Sum().SettledKWh
+		}
 		feeders[row.Feeder] = feeders[row.Feeder].Plus(row.Sum())
 		(*heldRows)(&total.Held).add(&row)
 	}
@@ -104,9 +116,16 @@ func (b *Backend) SettlementTotal(ctx context.Context, id protocol.EventID) (sch
 		total.Rulings = append(total.Rulings, rulings[i].Describe())
 	}
 	for _, name := range slices.Sorted(maps.Keys(feeders)) {
-		total.Feeders = append(total.Feeders, schema.FeederSettlement{Feeder: name, SettledSum: feeders[name]})
-		total.SettledSum = total.Plus(feeders[name])
+		sum := feeders[name]
+		if scaling.provisional {
+			sum.Provisional = sum.Homes
+		}
+		total.Feeders = append(total.Feeders, schema.FeederSettlement{Feeder: name, SettledSum: sum})
+		total.SettledSum = total.Plus(sum)
 	}
-	total.UnsettledKWh = total.CutKWh - total.SettledKWh
+	if report := scaling.report; report != nil && report.Holdout != nil {
+		total.CutKWh, total.ScaledBy = report.CutKWh, scaling.by
+	}
+	total.UnsettledKWh = total.CutKWh - (total.SettledKWh - total.HoldoutKWh)
 	return total, nil
 }

@@ -139,6 +139,7 @@ func yieldLines(lines []season.Line, rate season.Rate, yield func(schema.Stateme
 		err = yield(schema.StatementLine{
 			Account: line.Account, Homes: line.Homes, Events: int(line.Rows), Overrides: int(line.Overrides),
 			SettledKWh: line.KWh(), PaidKWh: line.PaidKWh(), Amount: rate.Write(line.Amount), Currency: rate.Currency,
+			Holdouts: int(line.Holdouts), HoldoutKWh: line.HoldoutKWh(),
 		})
 	}
 	return err

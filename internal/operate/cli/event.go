@@ -29,6 +29,7 @@ func newEventCommand() *cobra.Command {
 		onEvent(&cobra.Command{Use: "check EVENT", Short: "Compare the report with house meters"}, showMeterCheck),
 		onEvent(&cobra.Command{Use: "settled EVENT", Short: "Add up the settlement, by feeder"}, showSettled),
 		newRuleCommand(),
+		exporting(onEvent(&cobra.Command{Use: "evidence EVENT", Short: "Export each home's intervals and group, for an evaluator"}, exportEvidence)),
 		exporting(onEvent(&cobra.Command{Use: "settlement EVENT", Short: "Export what each home gave, as CSV or JSON Lines"}, exportSettlement)),
 	)
 }

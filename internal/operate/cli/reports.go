@@ -71,6 +71,12 @@ func showSettled(s *session, id protocol.EventID, _ []string) error {
 	total, err := s.SettlementTotal(s.ctx, id)
 	return s.show(total, err, func(p page) {
 		p.row("Settled", grouped.Sprintf("%.1f kWh in %s, of which %d are provisional", tenths(total.SettledKWh), schema.Count(total.Homes, "row"), total.Provisional))
+		if total.Holdouts > 0 {
+			p.row("Left out", grouped.Sprintf("%.1f kWh of that, for %s that showed the baseline and earn what like homes did", tenths(total.HoldoutKWh), schema.Count(total.Holdouts, "home")))
+		}
+		if total.ScaledBy != 0 {
+			p.row("Scaled by", fmt.Sprintf("%.3f, to the holdout's total", total.ScaledBy))
+		}
 		p.row("In no row", grouped.Sprintf("%.1f kWh. %s", tenths(total.UnsettledKWh), inNoRow(total.UnsettledKWh)))
 		p.row("Reported", grouped.Sprintf("%.1f kWh cut", tenths(total.CutKWh)))
 		for _, held := range total.Held {
@@ -99,6 +105,10 @@ func exportSettlement(s *session, id protocol.EventID, _ []string) error {
 		}
 	}
 	return s.export(func(format client.Format, w io.Writer) error { return s.ExportSettlement(s.ctx, id, format, w) })
+}
+
+func exportEvidence(s *session, id protocol.EventID, _ []string) error {
+	return s.export(func(format client.Format, w io.Writer) error { return s.ExportEvidence(s.ctx, id, format, w) })
 }
 
 func newRecordCommand() *cobra.Command {

@@ -58,7 +58,8 @@ async function findHome(typed, event) {
 /** @param {API.Event} event */
 function settlement({ id, phase, promises }) {
   if (phase === 'scheduled' || !promises?.length) return h('span.muted', {}, `Settlement of event ${id}: none, since ${promises?.length ? 'its cut has not begun' : 'it has no cut'}`);
-  return h('div.actions', {}, h('span.muted', {}, `Settlement of event ${id}`), exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`));
+  return h('div.actions', {}, h('span.muted', {}, `Settlement of event ${id}`), exportButtons(api.path`/events/${id}/settlement?`, `settlement-event-${id}`),
+    h('span.muted', {}, 'Its evidence, for an evaluator'), exportButtons(api.path`/events/${id}/evidence?`, `evidence-event-${id}`));
 }
 
 /**
