@@ -227,6 +227,9 @@ func (b *slowReads) Reduction(context.Context, protocol.EventID, schema.Reductio
 func (b *slowReads) Settlement(context.Context, protocol.EventID, func(schema.Settlement) error) error {
 	return b.work()
 }
+func (b *slowReads) Evidence(ctx context.Context, id protocol.EventID, _ func(schema.Evidence) error) error {
+	return b.Settlement(ctx, id, nil)
+}
 func (b *slowReads) SettlementTotal(context.Context, protocol.EventID) (none schema.SettlementTotal, _ error) {
 	return none, b.work()
 }
