@@ -99,3 +99,19 @@ func TestASectionGivesWattsUpOnlyOnceItsDevicesHaveTheirTurns(t *testing.T) {
 		t.Errorf("with its turns planned, it has booked %d W", booked())
 	}
 }
+
+// Homes take turns on both sides of such an hour, and so all through it. With no limit they all had one at once.
+func TestALimitThatIsLiftedForAnHourMakesNoNewPeak(t *testing.T) {
+	short.Skip(t)
+	const usual, limit = streetOther + 40*1360, 62_000
+	for _, lifted := range []protocol.Watts{protocol.Free, 3 * limit} {
+		r, order := limitedFeeder(t, limit)
+		order.From, order.Until = r.minute(10), r.minute(400)
+		order.Later = protection.Steps{{From: r.minute(160), Watts: lifted}, {From: r.minute(220), Watts: limit}}
+		r.protect(order)
+		r.metered(160, streetOther)
+		if night := r.metered(90, streetOther); night.peak > usual*115/100 {
+			t.Errorf("lifted to %d: the load reached %d W, where %d is usual", lifted, night.peak, usual)
+		}
+	}
+}

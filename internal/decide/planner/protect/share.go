@@ -111,10 +111,10 @@ func (s *Street) shared(k int) bool { return s.shares != nil && s.shares[k].give
 
 func (s *Street) tight(k int) bool { return s.shared(k) && s.shares[k].tight }
 
-// toMakeUp returns what homes may draw in step k beyond their needs. Once a feeder's limit is over, they make up for it with no new peak,
+// toMakeUp returns what homes may draw in step k beyond their needs. Wherever a feeder's limit is over or lifted, they make up for it with no new peak,
 // unless it was for an outage or a cut. A load that is always at its peak leaves no room for that, so it is passed by a little.
 func (s *Street) toMakeUp(p *policy, k int, t *tally) float32 {
-	if !s.Limited || p.window.Has(k) || s.excused() {
+	if !s.Limited || s.tight(k) || s.excused() {
 		return s.Limit
 	}
 	return max(p.meanPeak, s.Baseline[k]+makingUp*s.Flexible(k)) + s.MeanTurn() - s.Other[k] - t.drawn - (t.needed - t.granted)
