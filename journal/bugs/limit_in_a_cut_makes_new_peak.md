@@ -15,4 +15,7 @@
   | Firm kW a home, of 0.9 promised | 0.95, 0.92, 0.97, 0.89 | 0.91, 0.95, 0.97, 0.86 |
 
   The limit is still passed, since comfort comes first. Eight runs with the order before the call kept both the limit and the promise, as they had. Those at full depth gave up to 0.11 kW a home less above their promise.
-- **Test:** `TestALimitThatComesDuringACutMakesNoNewPeak` in internal/verify/sim/virtual allows 6%
+
+  That search had a fault of its own. It restored the round's guide, and with it wiped what the feeder could repay, while the simulation still took that as worked out. So every home was allowed no debt, and got turns through the cut's last hour.
+  On 1,000 homes the firm cut was 0.29 kW a home of 0.9 promised, and is now 0.94, with recovery in 271 minutes for 243.
+- **Test:** `TestALimitThatComesDuringACutMakesNoNewPeak` in internal/verify/sim/virtual allows 6%. `TestALimitThatComesDuringACutLeavesItsPromise` is for the second fault

@@ -56,12 +56,14 @@ func (r *round) easeLimit() {
 		for k := range kept {
 			r.Recovery[k] = kept[k] + measure.Clamp(r.unlimited[k]-r.sectionLimit(k), 0, by)
 		}
+		r.ForgetRoom()
 	}
 	try := func(by float32) allocate.Verdict {
 		raise(by)
 		r.Guide.Ease = 1 // only the promises
 		r.simulate(allocate.Sizing)
 		r.Guide = guide
+		r.ForgetRoom()
 		return r.Verdict
 	}
 	best := try(most)

@@ -130,6 +130,9 @@ func (x *Section) prepare(c *constraint.Cut) {
 	}
 }
 
+// ForgetRoom has the next simulation work that out again, since the ceiling or the guide has been changed.
+func (x *Section) ForgetRoom() { x.prepared = nil }
+
 // relieved reports whether a site can repay more than its turns do: it passes its limit with no event too, and its load
 // falls soon enough for homes to be let go under that peak.
 func (x *Section) relieved(s *Site, c *constraint.Cut) bool {

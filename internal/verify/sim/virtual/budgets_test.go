@@ -100,3 +100,22 @@ timeline:
 		t.Errorf("it was admitted %.2f kW a home, and %.2f five minutes after the limit", atOnce, later)
 	}
 }
+
+// The search for room under the limit once left the planner with none at all, so homes were given turns for the last hour.
+func TestALimitThatComesDuringACutLeavesItsPromise(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+run: {end: d1 20:30}
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: elm, home_mix: typical, transformers: [{count: 25, kva: 50, homes_each: 20}]}]
+links: {report_interval_s: 30}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 0.9}
+- {at: d1 18:00, do: protect, limit_kw_per_home: 2.3}
+`), ledger)
+	requirePromises(t, result)
+	if e := result.Events[0]; *e.Firm < 0.8*e.Admitted {
+		t.Errorf("%.2f kW a home were firm, of %.2f promised", *e.Firm, e.Admitted)
+	}
+}
