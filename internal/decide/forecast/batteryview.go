@@ -1,14 +1,16 @@
 package forecast
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
 
 // Panels give enough to store in these hours of the clock, on a day that needs heat.
-const middayFrom, middayUntil = 9, 15
+const middayFrom, middayUntil = 8, 15
 
 // battery describes a battery, once its transformer's heaters and appliances have been. What it usually draws to charge is added to its transformer's other load.
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
@@ -39,10 +41,11 @@ func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionS
 	const hours = float32(BlockMinutes) / 60
 	charge := float32(d.resting)
 	var wishes Blocks
+	_, ahead := o.Start.Start().Time().In(cmp.Or(d.transformer.section.models.timeZone, time.UTC)).Zone()
 	for block := range b.supply {
 		wish := d.wish(middleOf(o.Start, block), d.share()*load[block])
 		programme := protocol.Watts(max(wish, 0))
-		hour := d.wall(middleOf(o.Start, block)).hour()
+		hour := hourOf(middleOf(o.Start, block) + protocol.Minute(ahead/60))
 		wishes[block], b.midday[block] = protocol.Watts(wish), hour >= middayFrom && hour < middayUntil
 		if filling := d.filling(charge, hours); b.Filling && filling > 0 {
 			wish = max(wish, filling)
