@@ -34,6 +34,8 @@ These houses cycle in four hours, so a cut of two has much luck in it. Homes tha
 
 **One switch says little to a transformer's meter.** Under plans, heaters switch together. Sharing the blame evenly among them found 2 relays of 20, and allowing for what each neighbour is already known to do found 9 to 12. Odds of e^6 found 13 to 16, but gave nothing to 3 sound homes of 240, so it takes e^8. That still gave nothing to one late heater of 80.
 
+**A home on the wrong transformer looks just like gas.** I had not thought of that. On a drawn night with 2% of homes misplaced, 11 sound ones of 1,043 were paid nothing. So only relays are taken to burn gas, and only where they are more than wrong maps explain. The rest get their class's mean. On six drawn nights, 0.2 to 1.7% of rows did not rest on their devices.
+
 **Calibration lays unseen switches to everyone.** Sound neighbours were paid 72 to 83% beside late or gas heaters. Rows now get back the share of the heaters that turn out not to be measured, up to their own reported watts.
 
 **Rows wait for house meters only if they need them,** and only where those are being sent. Otherwise one import of history would delay every statement by 36 hours.

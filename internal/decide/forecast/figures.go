@@ -17,7 +17,7 @@ const (
 	Measured Figures = iota
 	// Unmeasured ones are late or averaged, or its transformer's meter does not bear them out.
 	Unmeasured
-	// Undrawn ones are prompt, and that meter has gone without them again and again, as when a relay calls on a gas furnace.
+	// Undrawn ones are a relay's, and prompt, and that meter has gone without them again and again, as when it calls on a gas furnace.
 	Undrawn
 )
 
@@ -197,7 +197,7 @@ func (d *device) figures() Figures {
 	switch b := &d.bearing; {
 	case d.ownFigures() != Measured:
 		return d.ownFigures()
-	case b.odds >= undrawnOdds && !b.slow:
+	case b.odds >= undrawnOdds && !b.slow && d.relay():
 		return Undrawn
 	case b.odds >= beliedOdds, (d.conduct.tardyAt != 0 || d.conduct.laggedAt != 0) && b.odds > soundOdds:
 		return Unmeasured

@@ -22,6 +22,8 @@ type witnessed struct {
 	noise              *rand.Rand
 	// ignoring homes draw as their twins do, and gas ones nothing. Both are of the odd homes.
 	ignoring, gas bool
+	// misplaced puts the first two of them behind another transformer than the fleet has.
+	misplaced bool
 	// For each home: its household's watts, its true total, its meter's watt-minutes, and the kWh that it has given.
 	household, total, metered, gave []float64
 	readings                        []grid.HouseReadings
@@ -76,7 +78,11 @@ func (w *witnessed) play(minutes protocol.Minute) {
 				w.household[i] = 0
 			}
 			watts := 60*(total-w.total[i]) + 400 + 5*float64(i) + w.household[i] + 60*w.noise.Float64()
-			w.total[i], w.metered[i], loads[i/20] = total, w.metered[i]+watts, loads[i/20]+watts
+			street := i / 20
+			if w.misplaced && isOdd(i) && i < 6 {
+				street = 2
+			}
+			w.total[i], w.metered[i], loads[street] = total, w.metered[i]+watts, loads[street]+watts
 			if w.minute(0)%15 == 0 {
 				w.readings[i].Load, w.metered[i] = append(w.readings[i].Load, protocol.Watts(w.metered[i]/15)), 0
 			}
@@ -209,5 +215,16 @@ func TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut(t *testing.T) {
 				t.Errorf("the odd rows should rest on %s, and the others on their devices", c.restsOn)
 			}
 		})
+	}
+}
+
+func TestAHomeOnTheWrongTransformerIsNotTakenToBurnGas(t *testing.T) {
+	short.Skip(t)
+	w := newWitnessed(t, 1)
+	w.streetMeters, w.misplaced = true, true
+	for _, row := range w.settled() {
+		if (row.Home == "h0" || row.Home == "h3") && (row.RestsOn != schema.RestsOnClassMean || row.ReductionKWh < 1) {
+			t.Errorf("%+v", row)
+		}
 	}
 }

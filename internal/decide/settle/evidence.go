@@ -125,6 +125,7 @@ func (s *sheet) weigh(d *draft, until protocol.Instant) {
 	if a.End <= a.Start || until <= a.Start.Start() {
 		return
 	}
+	w.allowForWrongMaps()
 	metered := w.meteredHomes()
 	for _, e := range s.entries {
 		if r := d.row(e, a.ID); r != nil && r.unmeasured() && r.held == 0 && !r.presumed {
@@ -137,6 +138,28 @@ func (s *sheet) weigh(d *draft, until protocol.Instant) {
 		if r, changed := d.rows[e]; changed && r.frozen.minutes > 0 && r.basis != byDevice && r.basis != byTransformerMeter {
 			w.bound(e, r)
 		}
+	}
+}
+
+// allowForWrongMaps takes a few relays whose draw no transformer has carried to be behind other transformers. Only more than that show gas.
+func (w *weighing) allowForWrongMaps() {
+	const mostMisplaced = 0.08
+	var heaters float32
+	var undrawn []*entry
+	for _, e := range w.sheet.entries {
+		if r := e.findRow(w.account.ID); r != nil && e.kind.Traits().Warms {
+			if heaters++; r.figures == forecast.Undrawn {
+				undrawn = append(undrawn, e)
+			}
+		}
+	}
+	if len(undrawn) >= fewestInClass && float32(len(undrawn)) > mostMisplaced*heaters {
+		return
+	}
+	for _, e := range undrawn {
+		r := *w.row(e, w.account.ID)
+		r.figures = forecast.Unmeasured
+		w.rows[e] = r
 	}
 }
 
