@@ -33,6 +33,8 @@ type Memory struct {
 	Outage Outage `json:"outage,omitzero"`
 	// AfterPickup is zero unless the turns of a pickup that has ended stand in for those of the fallback.
 	AfterPickup protocol.Fallback `json:"after_pickup,omitzero"`
+	// Writing is the plan whose hold a Timed thermostat is being sent, or nil.
+	Writing *protocol.Plan `json:"writing,omitempty"`
 	// Notes are those not known to be recorded. The newest has the number LastNote.
 	Notes    []protocol.Note `json:"notes"`
 	LastNote uint32          `json:"last_note"`

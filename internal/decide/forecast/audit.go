@@ -48,7 +48,7 @@ const exactStep = 0.05
 
 // needsAudit reports whether its baseline rests on its zone's weather, and its reports can show that.
 func (d *device) needsAudit() bool {
-	return d.plant.Kind != grid.Furnace && !d.unteachable() && (d.step() > exactStep || d.mirror == nil || d.hidesFromTracker())
+	return d.plant.Kind != grid.Furnace && d.timed == nil && !d.unteachable() && (d.step() > exactStep || d.mirror == nil || d.hidesFromTracker())
 }
 
 // hidesFromTracker reports whether it modulates in a house that may have no walls. It then shows too little before a cut, however exact its sensor.

@@ -64,6 +64,9 @@ func (l *switchLog) note(d *device, now protocol.Instant) {
 	if d.Mode != protocol.ModeNormal || d.comingBack(now.Minute()) {
 		l.since = now.Minute() + 1
 	}
+	if d.timed != nil { // its switches are only simulated
+		return
+	}
 	change, said := float32(d.lastPower()-d.sweptPower), float32(d.energy.Power-d.sweptClaim)
 	d.sweptClaim = d.energy.Power
 	l.steps.report(l.until, change)
@@ -286,6 +289,8 @@ func (d *device) scale() float32 {
 	var off float32
 	switch {
 	case !d.plant.Heats():
+	case d.timed != nil:
+		return d.timedScale()
 	case u.running.count == 0 && !u.stripsOnly:
 		return 1 + c.usual[d.nameplate.Kind]
 	case d.nameplate.Kind == grid.HeatPump && d.relay() && !u.stripsOnly:
@@ -303,7 +308,7 @@ func (d *device) scale() float32 {
 
 // paidScale is scale, for measuring a reduction.
 func (d *device) paidScale() float32 {
-	if d.nameplate.Kind == grid.HeatPump && d.relay() && !d.unit.stripsOnly {
+	if d.timed == nil && d.nameplate.Kind == grid.HeatPump && d.relay() && !d.unit.stripsOnly {
 		return max(d.scale()+d.transformer.section.calibration.unproven, 0.5)
 	}
 	return d.scale()

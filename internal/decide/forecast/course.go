@@ -55,6 +55,11 @@ func (c *Course) Draw(m protocol.Minute, normal float32) float32 {
 	d := c.device
 	switch {
 	case d == nil:
+	case d.timed != nil:
+		if was, known := d.timed.simulated.minute(m); known {
+			return was.alone
+		}
+		return normal
 	case d.appliance != nil:
 		if d.plant.Kind.Visits() || d.transformer.section.sweptAt.Sub(d.At) > SilentAfter || m < d.quietUntil {
 			return d.appliance.model().noEvent(d, m)

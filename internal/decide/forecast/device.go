@@ -163,6 +163,8 @@ type deviceMemory struct {
 	diary   *diary    `wire:"1460,since6"`
 	still   stillness `wire:"3400,since7"`
 	bearing bearing   `wire:"3401,since7"`
+	// timed is nil unless it takes timed holds.
+	timed *timed `wire:"3600,since7"`
 	// appliance is nil in a heater or a battery.
 	appliance *applianceMemory `wire:"930,since5"`
 }
@@ -175,6 +177,13 @@ func (m *Models) Observe(slot grid.Slot, now protocol.Instant, r *protocol.Repor
 	d := &m.devices[slot]
 	if r.Sequence <= d.sequence && !d.startedAgain(r, now) {
 		return
+	}
+	if r.Abilities.Has(protocol.Timed) && d.plant.Heats() && d.transformer != nil {
+		d.observeTimed(slot, now, r)
+		return
+	}
+	if d.timed != nil { // it has been given a thermostat that measures
+		d.timed, d.At, d.lesson = nil, 0, checkpoint{}
 	}
 	if d.said = r.At; !m.clockInDoubt {
 		d.clock.watch(r, now)

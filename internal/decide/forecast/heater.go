@@ -38,6 +38,8 @@ type Heater struct {
 	Satisfied bool
 	// Cooling means that what it draws cools the house.
 	Cooling bool
+	// Setback is nil unless it takes timed holds.
+	Setback *Setback
 
 	house    thermal.House
 	plant    thermal.Plant
@@ -170,7 +172,7 @@ func (d *device) heater(slot grid.Slot, z *zone, climate *climate, now protocol.
 		Indoor: d.cautiousIndoor(), Setpoint: d.setpoint, Wanted: max(d.setpoint, d.called), Deadband: protocol.CentiC(100 * z.deadband()),
 		NormalError: d.normalError, Sag: d.sag(z.now), Crest: d.highestCrest(), Satisfied: d.satisfied,
 		house: b.deep(), plant: d.plant.Times(scale), scale: scale, trails: d.trails(), climate: climate,
-		Walls: b.describeWalls(), prospect: d.prospect(climate, now),
+		Walls: b.describeWalls(), Setback: d.setback(climate), prospect: d.prospect(climate, now),
 		caps: caps{least: d.leastCap(), full: d.fullCap(false), strips: d.fullCap(true), stripsOnly: d.unit.stripsOnly, lockoutAt: -unlimited},
 	}
 	if high := d.aimsHigh(); high != 0 {

@@ -34,6 +34,9 @@ type checkpoint struct {
 }
 
 func (d *device) beginLesson() {
+	if d.timed != nil && len(d.timed.lessons) > 0 {
+		d.timed.lessons = d.timed.lessons[1:]
+	}
 	d.lesson = checkpoint{at: d.At, drawn: d.Drawn, indoor: d.indoor, alive: d.thermometer.Step != 0}
 }
 
@@ -49,6 +52,9 @@ func (d *device) pendingLesson() (lesson, bool) {
 }
 
 func (d *device) sinceCheckpoint() (lesson, bool) {
+	if d.timed != nil {
+		return d.nextLesson()
+	}
 	during, energy := d.At.Sub(d.lesson.at), d.Drawn-d.lesson.drawn
 	if during < 2*protocol.OneMinute || during > 3*protocol.Hour || !intake.PossibleEnergy(energy, protocol.Watts(d.most()), during) || d.unteachable() {
 		return lesson{}, false
@@ -136,6 +142,9 @@ func (d *device) study(l lesson, a thermal.Air) {
 	if d.modulates() {
 		noise = max(noise, modulatingNoise)
 	}
+	if d.timed != nil {
+		noise = max(noise, timedNoise)
+	}
 	if d.upkeep.used {
 		heat, lift = heat-d.house.Loss*lift, 0
 	}
@@ -193,7 +202,7 @@ func (s *section) learn(now protocol.Instant) {
 				if d.paced() {
 					paces[d.class()].add(d, l, a)
 				}
-			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 {
+			} else if l, ok := d.sinceCheckpoint(); ok && !d.undisturbed(now) && l.hours < 0.25 && d.timed == nil {
 				if inEvent.add(d, l, a); d.coolsAsKnown() {
 					d.surveyInto(disturbed.of(d), l, a, z.typical[d.class()])
 				}
@@ -295,6 +304,7 @@ func (s *section) fitHouses(z *zone, now protocol.Instant) {
 		}
 	}
 	z.heavy = 2*heavy > houses
+	s.modelVarying(z)
 }
 
 func (sum *kindSum) typical(guess, was thermal.House) thermal.House {

@@ -39,7 +39,7 @@ func (d *enrolledDraw) add(from *device, least, likely, most float32) {
 // noteSwitch adds a heater's change of power since the last sweep. One that is reported late would be laid to the wrong minute, and is left out.
 func (m *meter) noteSwitch(d *device, now protocol.Instant) {
 	const prompt = 40 * protocol.Second
-	if d.plant.Heats() && (!d.inferred() || d.standIn.why == intake.DeviceSharedMeter) && now.Sub(d.At) <= prompt && now.Sub(d.sweptAt) <= protocol.OneMinute+prompt {
+	if d.plant.Heats() && d.timed == nil && (!d.inferred() || d.standIn.why == intake.DeviceSharedMeter) && now.Sub(d.At) <= prompt && now.Sub(d.sweptAt) <= protocol.OneMinute+prompt {
 		change := float32(d.lastPower() - d.sweptPower)
 		m.switched, m.crossed = m.switched+change, m.crossed+max(change, -change)
 	}

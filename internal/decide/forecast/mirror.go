@@ -38,7 +38,7 @@ const latelyMinutes = 15
 // needsMirror reports whether the device should have a mirror. It keeps one until that shows it to be a plain house after all.
 func (d *device) needsMirror() bool {
 	const fewestLessons = 4
-	if d.conduct.leftAlone() || d.energy.Unmeasured() || d.inferred() {
+	if d.conduct.leftAlone() || d.energy.Unmeasured() || d.inferred() || d.timed != nil {
 		return false
 	}
 	m := d.mirror

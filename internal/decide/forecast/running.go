@@ -27,7 +27,7 @@ func (d *device) showsFullDraw() bool {
 
 // assumeRunning gives a heat pump that has not shown its full draw so large a share of its nameplate. What its house needs stays the same.
 func (d *device) assumeRunning(h *Heater, share float32) {
-	if d.plant.Kind != grid.HeatPump || d.modulates() {
+	if d.plant.Kind != grid.HeatPump || d.modulates() || d.timed != nil {
 		return
 	}
 	if d.showsFullDraw() {

@@ -110,6 +110,9 @@ type Partner struct {
 // drawsItsOwn reports whether a device's own draw is the best baseline for it. That of a heater with a slow cycle
 // is not, though it has no plan: the planner may have passed it over because it was off.
 func (d *device) drawsItsOwn(now protocol.Instant) bool {
+	if d.timed != nil {
+		return false
+	}
 	return d.use.own || d.mirrored() && d.mirror.same || (d.upkeep.used && !d.mirrored() || d.ungoverned() || d.conduct.lull.overdue) && d.undisturbed(now)
 }
 
@@ -133,6 +136,9 @@ func (d *device) partner() (p Partner) {
 func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 	if !d.plant.Heats() {
 		return d.shadowed, 0
+	}
+	if d.timed != nil {
+		return d.shadowed, d.shadowed - d.normal
 	}
 	if d.mirrored() {
 		return d.mirror.watts, d.mirror.watts - d.normal

@@ -54,6 +54,7 @@ type sectionMemory struct {
 	// checks is in order of event, and never changed in place.
 	checks    []HouseCheck `wire:"1240,since5"`
 	rosters   []roster     `wire:"1361,since6"`
+	runScale  runScale     `wire:"3600,since7"`
 	protected protected    `wire:"1360,since6"`
 	misfit    misfit       `wire:"3100,since7"`
 }
@@ -194,6 +195,7 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
+		t.keepMeterMinutes()
 		t.noteUnreported(now, held)
 		s.calibration.compare(t)
 		rest := t.otherNow(now)
@@ -227,6 +229,8 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 			d.disturbed = now
 		}
 		switch {
+		case d.timed != nil:
+			d.shadowed = d.sweepTimed(slot, now, elapsed, plan)
 		case d.plant.Heats():
 			d.shadowed = s.sweepHeater(d, now, elapsed, plan)
 		case d.appliance != nil:
@@ -240,7 +244,13 @@ func (s *section) sweepDevices(t *transformer, now protocol.Instant, elapsed flo
 		overstated := (1 - scale) * d.normal
 		t.overstated += overstated
 		var power float32
-		if noEvent += d.shadowed; d.silent(now) || d.energy.Unmeasured() {
+		if noEvent += d.shadowed; d.timed != nil { // its cycle is never known in time, so that is learned as the street's error
+			power = float32(d.Power)
+			draw.add(d, scale*power+overstated, scale*power+overstated, scale*power+overstated)
+			if !d.silent(now) {
+				s.watchOverride(d, plan)
+			}
+		} else if d.silent(now) || d.energy.Unmeasured() {
 			power = d.likelyPower(now, plan, d.shadowed)
 			if metered := scale*power + overstated; d.silent(now) {
 				draw.add(d, d.plant.Least(), metered, d.most())

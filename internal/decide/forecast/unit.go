@@ -135,6 +135,8 @@ func (d *device) learnedPlant() thermal.Plant {
 	switch {
 	case u.stripsOnly:
 		return thermal.Plant{Kind: grid.Resistance, Rated: p.Strips}
+	case d.timed != nil && d.abilities.Has(protocol.Varies) && p.Kind == grid.HeatPump:
+		p.Rated, p.Bend = topShare*p.Rated, thermal.UsualBend
 	case u.running.count < fewestMinutes:
 	case d.modulates() && u.flatOut:
 		p.Rated = u.most

@@ -56,6 +56,7 @@ func WireMessages() []wire.Message {
 		new(restingPoint),
 		new(roster),
 		new(routine),
+		new(runScale),
 		new(savedDevice),
 		new(savedSection),
 		new(savedTransformer),
@@ -65,6 +66,7 @@ func WireMessages() []wire.Message {
 		new(sectionMemory),
 		new(shadow),
 		new(sharing),
+		new(simulated),
 		new(soundState),
 		new(spared),
 		new(stage),
@@ -73,6 +75,7 @@ func WireMessages() []wire.Message {
 		new(tally),
 		new(tank),
 		new(taughtDay),
+		new(timed),
 		new(timekeeping),
 		new(transformerMemory),
 		new(twin),
@@ -1361,6 +1364,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.Leave(3401, at)
 		}
 	}
+	if w.Has(7) {
+		if m.timed != nil {
+			at := w.Begin(3600)
+			m.timed.WriteWire(w)
+			w.End(at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1548,6 +1558,11 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.bearing.ReadWire(r)
 			r.Leave(end)
+		case 3600:
+			wire.New(&m.timed)
+			end := r.Enter()
+			m.timed.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1610,6 +1625,7 @@ func (m *deviceMemory) ClearWire() {
 	wire.Zero(&m.otherStage)
 	m.still.ClearWire()
 	m.bearing.ClearWire()
+	wire.Zero(&m.timed)
 }
 
 // WriteWire is for package wire.
@@ -3659,6 +3675,36 @@ func (m *routine) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *runScale) WriteWire(w *wire.Writer) {
+	if m.together != 0 {
+		w.Float32(1, float32(m.together))
+	}
+	if m.squares != 0 {
+		w.Float32(2, float32(m.squares))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *runScale) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadFloat32(r, &m.together)
+		case 2:
+			wire.ReadFloat32(r, &m.squares)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *runScale) ClearWire() {
+	wire.Zero(&m.together)
+	wire.Zero(&m.squares)
+}
+
+// WriteWire is for package wire.
 func (m *savedDevice) WriteWire(w *wire.Writer) {
 	if m.Slot != 0 {
 		w.Uint(1, uint64(m.Slot))
@@ -4200,6 +4246,13 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 			w.Leave(3100, at)
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(3600)
+			m.runScale.WriteWire(w)
+			w.Leave(3600, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -4337,6 +4390,10 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.misfit.ReadWire(r)
 			r.Leave(end)
+		case 3600:
+			end := r.Enter()
+			m.runScale.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4358,6 +4415,7 @@ func (m *sectionMemory) ClearWire() {
 	m.protected.ClearWire()
 	wire.Zero(&m.rosters)
 	m.misfit.ClearWire()
+	m.runScale.ClearWire()
 }
 
 // WriteWire is for package wire.
@@ -4462,6 +4520,172 @@ func (m *sharing) ClearWire() {
 	wire.Zero(&m.mute)
 	m.second.ClearWire()
 	wire.Zero(&m.proven)
+}
+
+// WriteWire is for package wire.
+func (m *simulated) WriteWire(w *wire.Writer) {
+	if m.at != 0 {
+		w.Int(1, int64(m.at))
+	}
+	if !wire.IsZero(&m.held) {
+		at := w.Begin(2)
+		{
+			at := w.Begin(1)
+			for i := range m.held {
+				w.PutFloat32(float32(m.held[i].Air))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.held {
+				w.PutFloat32(float32(m.held[i].Walls))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.held {
+				w.PutBool(bool(m.held[i].On))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.held {
+				w.PutFloat32(float32(m.held[i].Integral))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if !wire.IsZero(&m.alone) {
+		at := w.Begin(3)
+		{
+			at := w.Begin(1)
+			for i := range m.alone {
+				w.PutFloat32(float32(m.alone[i].Air))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(2)
+			for i := range m.alone {
+				w.PutFloat32(float32(m.alone[i].Walls))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(3)
+			for i := range m.alone {
+				w.PutBool(bool(m.alone[i].On))
+			}
+			w.End(at)
+		}
+		{
+			at := w.Begin(4)
+			for i := range m.alone {
+				w.PutFloat32(float32(m.alone[i].Integral))
+			}
+			w.End(at)
+		}
+		w.End(at)
+	}
+	if m.heldAt != 0 {
+		w.Int(4, int64(m.heldAt))
+	}
+	if m.drawn != 0 {
+		w.Float64(5, float64(m.drawn))
+	}
+	if m.owed != 0 {
+		w.Float32(6, float32(m.owed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *simulated) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.at)
+		case 2:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Fill(r, m.held[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Air)
+					}
+				case 2:
+					rows := wire.Fill(r, m.held[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Walls)
+					}
+				case 3:
+					rows := wire.Fill(r, m.held[:], new(int), r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].On)
+					}
+				case 4:
+					rows := wire.Fill(r, m.held[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Integral)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 3:
+			end := r.Enter()
+			for r.More() {
+				switch r.Field() {
+				case 1:
+					rows := wire.Fill(r, m.alone[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Air)
+					}
+				case 2:
+					rows := wire.Fill(r, m.alone[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Walls)
+					}
+				case 3:
+					rows := wire.Fill(r, m.alone[:], new(int), r.Packed(wire.Varint))
+					for i := range rows {
+						wire.ReadBool(r, &rows[i].On)
+					}
+				case 4:
+					rows := wire.Fill(r, m.alone[:], new(int), r.Packed(wire.Fixed32))
+					for i := range rows {
+						wire.ReadFloat32(r, &rows[i].Integral)
+					}
+				default:
+					r.Skip()
+				}
+			}
+			r.Leave(end)
+		case 4:
+			wire.ReadInt(r, &m.heldAt)
+		case 5:
+			wire.ReadFloat64(r, &m.drawn)
+		case 6:
+			wire.ReadFloat32(r, &m.owed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *simulated) ClearWire() {
+	wire.Zero(&m.at)
+	wire.Zero(&m.held)
+	wire.Zero(&m.alone)
+	wire.Zero(&m.heldAt)
+	wire.Zero(&m.drawn)
+	wire.Zero(&m.owed)
 }
 
 // WriteWire is for package wire.
@@ -4989,6 +5213,84 @@ func (m *taughtDay) ClearWire() {
 	wire.Zero(&m.check)
 	wire.Zero(&m.draw)
 	wire.Zero(&m.lift)
+}
+
+// WriteWire is for package wire.
+func (m *timed) WriteWire(w *wire.Writer) {
+	if m.readAt != 0 {
+		w.Int(1, int64(m.readAt))
+	}
+	if m.main != 0 {
+		w.Int(2, int64(m.main))
+	}
+	if m.strips != 0 {
+		w.Int(3, int64(m.strips))
+	}
+	if m.room != 0 {
+		w.Float32(4, float32(m.room))
+	}
+	{
+		at := w.Enter(5)
+		m.simulated.WriteWire(w)
+		w.Leave(5, at)
+	}
+	if m.sinks != 0 {
+		w.Float32(6, float32(m.sinks))
+	}
+	{
+		at := w.Enter(8)
+		m.loss.WriteWire(w)
+		w.Leave(8, at)
+	}
+	{
+		at := w.Enter(9)
+		m.mostLoss.WriteWire(w)
+		w.Leave(9, at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *timed) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.readAt)
+		case 2:
+			wire.ReadInt(r, &m.main)
+		case 3:
+			wire.ReadInt(r, &m.strips)
+		case 4:
+			wire.ReadFloat32(r, &m.room)
+		case 5:
+			end := r.Enter()
+			m.simulated.ReadWire(r)
+			r.Leave(end)
+		case 6:
+			wire.ReadFloat32(r, &m.sinks)
+		case 8:
+			end := r.Enter()
+			m.loss.ReadWire(r)
+			r.Leave(end)
+		case 9:
+			end := r.Enter()
+			m.mostLoss.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *timed) ClearWire() {
+	wire.Zero(&m.readAt)
+	wire.Zero(&m.main)
+	wire.Zero(&m.strips)
+	wire.Zero(&m.room)
+	m.simulated.ClearWire()
+	wire.Zero(&m.sinks)
+	m.loss.ClearWire()
+	m.mostLoss.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -46,6 +46,7 @@ type zone struct {
 	now, minuteAgo thermal.Air
 	outdoorNow     float32
 	taughtNow      float32 // the balance temperature of taughtAir
+	ahead          ahead
 }
 
 // zoneMemory is the part of a zone that is saved for the next owner.

@@ -55,7 +55,11 @@ func (o *Owner) silent(slot grid.Slot) bool {
 func (o *Owner) unanswering(slot grid.Slot) bool {
 	c := &o.contacts[slot]
 	// One that was unavailable already gets no fresh time for each plan, or from each owner.
-	return c.offered != nil && (o.elapsed(c.issuedAt, answerTime) || o.state.Unavailable.Has(slot))
+	patience := answerTime
+	if c.abilities.Has(protocol.Timed) { // its answer waits for its maker's cloud
+		patience += protocol.Millis(protocol.WriteTime) * protocol.OneMinute
+	}
+	return c.offered != nil && (o.elapsed(c.issuedAt, patience) || o.state.Unavailable.Has(slot))
 }
 
 // unavailable reports whether no new plan can be counted on to reach a device.

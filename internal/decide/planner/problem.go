@@ -29,6 +29,8 @@ type Problem struct {
 	Feedback func() Feedback
 
 	work *Work
+	// holds is nil unless its timed holds have been seen to.
+	holds *holdings
 }
 
 // Ask is what one event wants of a section.
@@ -84,7 +86,7 @@ type Solution struct {
 // The crew is what is remembered of that section's earlier rounds, and nothing else may use it meanwhile.
 func Solve(p Problem, crew *Crew) (solution Solution) {
 	p.work = &solution.Work
-	solution.Proposals = crew.replan(p)
+	solution.Proposals = crew.replanWithHolds(p)
 	return solution
 }
 

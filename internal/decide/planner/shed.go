@@ -15,6 +15,8 @@ type Crew struct {
 	Planner
 	sheds     map[int]*Planner // by position
 	protector protector
+	// gifts has what timed holds were last found to give.
+	gifts []heldGift
 }
 
 // Touch is Planner.Touch.
@@ -38,6 +40,7 @@ func (c *Crew) Retry() {
 
 // Due takes note of a problem's orders, and returns all that Solve would read of its section. It simulates nothing.
 func (c *Crew) Due(problem Problem) (due Reading) {
+	problem = problem.less(c.gifts)
 	due = c.protector.due(problem)
 	c.each(problem, func(p *Planner, _ part, own Problem) {
 		reads := p.due(own)

@@ -32,6 +32,8 @@ type site struct {
 	dismissed allocate.Steps
 	// members has an entry for each of Units.
 	members []member
+	// timed has its thermostats that take timed holds, which are no units.
+	timed []timedMember
 	// unitOf has, for each account with a unit, its place among them.
 	unitOf []int
 	// unkept is the kW by which protection has lately let its load stand above its limit.
@@ -55,7 +57,8 @@ func (r *round) load(s *site, position int) bool {
 	s.Following = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	s.Ideal = allocate.Outcome{Load: r.Series(), CatchUp: r.Series()}
 	r.loadUnits(s, outlook)
-	s.Close(&r.Frame, outlook, r.overriding, r.First, r.section.Len(), func(m protocol.Minute) protocol.Watts { return r.problem.limitOn(position, m) })
+	s.Close(&r.Frame, s.reserveForCycles(outlook), r.overriding, r.First, r.section.Len(), func(m protocol.Minute) protocol.Watts { return r.problem.limitOn(position, m) })
+	r.makeRoomForTimed(s)
 	r.obeyProtection(s)
 	r.keepSlack(s)
 	r.shareExports(s)
@@ -74,7 +77,7 @@ func (r *round) load(s *site, position int) bool {
 
 // loadUnits describes each device as a store.
 func (r *round) loadUnits(s *site, outlook *forecast.Transformer) {
-	s.Units, s.members = s.Units[:0], s.members[:0]
+	s.Units, s.members, s.timed = s.Units[:0], s.members[:0], s.timed[:0]
 	var meanBurden float32
 	for i := range s.view.Homes {
 		meanBurden += float32(s.view.Homes[i].Burden) / float32(s.Homes)
@@ -91,6 +94,9 @@ func (r *round) loadUnits(s *site, outlook *forecast.Transformer) {
 				}
 				describe := r.describer(s, outlook, home, d, len(s.Units)-first)
 				if describe == nil {
+					continue
+				}
+				if describe = r.addTimed(s, outlook, home, d, describe); describe == nil {
 					continue
 				}
 				r.addUnit(s, index, d, measure.Clamp((float32(home.Burden)-meanBurden)/fullBurden, -1, 1), describe)
@@ -169,6 +175,7 @@ func (s *site) normal() []protocol.Watts {
 			normal[s.members[i].account] = s.members[i].normal
 		}
 	}
+	s.setTimedNormals(normal)
 	return normal
 }
 

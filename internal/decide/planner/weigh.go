@@ -367,6 +367,9 @@ type Expectation struct {
 // Expect returns how an admitted order is now expected to fare.
 // The problem has the other orders. Those that overlap share a loss by what each was promised. If frozen, no plan can be changed.
 func Expect(p Problem, order Ask, frozen bool) Expectation {
+	if p.holds == nil && hasTimed(p.Section) {
+		return expectWithHolds(p, order, frozen)
+	}
 	part := partFor(p.Section, p.Asks, &order, max(p.Now.Minute(), order.Start))
 	n := around(part.of(p), order)
 	// Should the guards be at risk, a cut falls back to its promise.

@@ -106,6 +106,7 @@ func (r *Reconciler) Withdraw(street Street) (grants []ledger.Grant) {
 	if !slices.ContainsFunc(reachable, r.served) {
 		r.letGo(silent) // a plan that is never answered takes room for good, so the silent go last
 	}
+	r.endHolds()
 	r.repeatPlans()
 	r.makeRoom(waiting)
 	r.lowerExports()
@@ -151,8 +152,16 @@ func (r *Reconciler) originFor(a *ledger.Account) protocol.Minute {
 	return r.origin() + shard.Notice*protocol.Minute(a.Declines())
 }
 
-// changeable returns the plan that an account's device is expected to follow, if a new one can be built on it.
+// changeable is replaceable, for a plan whose caps can be changed one by one.
 func (r *Reconciler) changeable(account int) *protocol.Plan {
+	if plan := r.replaceable(account); plan != nil && !plan.Hold.Any() {
+		return plan
+	}
+	return nil
+}
+
+// replaceable returns the plan that an account's device is expected to follow, if a new one can be built on it.
+func (r *Reconciler) replaceable(account int) *protocol.Plan {
 	a := &r.ledger.Accounts[account]
 	plan := a.Newest()
 	if a.Departed || plan == nil || r.State.HoldEnd(a, plan, r.Now) <= r.Now || r.State.Devices[a.Slot].UnsureUntil > r.Now {

@@ -40,6 +40,12 @@ func (g *gap) expectations(yield func(expectation) bool) {
 	var freeFor protocol.Minute // since its plan last held or boosted it
 	for m, baseline := range g.baselines {
 		e := expectation{minute: m, part: g.part(m), baseline: baseline}
+		if g.sample.Abilities.Has(protocol.Timed) { // its caps bind nothing
+			if e.draw, e.loose = max(baseline-g.sample.NoEvent.Withheld(m), 0), true; !yield(e) {
+				return
+			}
+			continue
+		}
 		if g.untended(m) {
 			if e.draw, e.supply, e.loose = max(baseline, 0), max(-baseline, 0), true; !yield(e) {
 				return

@@ -64,6 +64,7 @@ declare namespace API {
   interface Heating { from?: string; limit_kw: number; loss_of_life_min?: number; nameplate_kw: number; note?: string; peak_hot_spot_c?: number; proposed_limit_kw: number; transformer: string; until?: string }
   interface HeldFor { by?: string; emergency?: boolean; ended_by?: string; event?: number; from: string; limit_kw?: number; lost?: boolean; name?: string; protection?: number; reason: 'preheating' | 'cut' | 'recovery' | 'protection' | 'pickup' | 'leaving' | 'withdrawal'; until: string }
   interface HeldRows { by_home: boolean; doubt: 'lost_plans' | 'twin_meters'; drops: 'cancelled' | 'one_meter'; held_kwh: number; pays: 'made' | 'two_meters'; question: string; rows: number }
+  interface Hold { from: number; offset: number; until: number; warm_by?: number; warming?: number }
   interface Holdout { alone_error_kwh: number; alone_kwh: number; cut_error_kwh: number; homes: number; metered_homes?: number; modelled_kwh: number; preheat_error_kwh: number; rebound_error_kwh: number; speaks_for: number }
   interface Home { account?: string; ahead?: EventAhead[] | null; coming_accounts?: ComingAccount[] | null; corrections?: HomeCorrections; devices: DeviceState[] | null; feeder: string; floor_below_c: number; id: string; medical?: boolean; opt_out_from?: string; opt_out_until?: string; opt_outs?: OptOut[] | null; outstanding?: Outstanding; protected_by?: number[] | null; season?: HomeSeason; spared_from?: number[] | null; transformer: string; unenrolled?: boolean; version?: number }
   interface HomeCorrections { imported_transformer?: string; medical?: boolean }
@@ -116,7 +117,7 @@ declare namespace API {
   interface PickupForecast { as_of: string; at: string; devices: number; list: TransformerPickup[] | null; load: PickupStep[] | null; load_kw_by_feeder?: Record<string, number[] | null>; missing_shards?: number; out: number; out_since?: string; over_limit: number; peak_at: string; peak_kw: number; ratings?: RatedPickup[] | null; taking_turns: number; transformers: number; uncontrolled_peak_kw: number }
   interface PickupRequest { at?: string; limit?: number; out_min?: number; scope: string[] | null }
   interface PickupStep { from: string; load_kw: number; uncontrolled_kw: number; usual_kw: number }
-  interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; pickup?: Pickup; reserve?: number; restart: number; version: number }
+  interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; hold?: Hold; pickup?: Pickup; reserve?: number; restart: number; version: number }
   interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
   interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shed?: string; start?: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }

@@ -127,9 +127,9 @@ func (a *Account) AdoptBy(p *protocol.Plan, now protocol.Minute) protocol.Minute
 }
 
 func firstDifference(p, q *protocol.Plan, now protocol.Minute) protocol.Minute {
-	first := Never
+	first := holdDifference(p, q, now)
 	if m, differ := p.Caps.FirstDifference(q.Caps, now); differ {
-		first = m
+		first = min(first, m)
 	}
 	if m, differ := p.Discharge.FirstDifference(q.Discharge, now); differ {
 		first = min(first, m)
@@ -256,5 +256,5 @@ func (a *Account) Expire(m protocol.Minute) {
 
 // Expires reports whether Expire would forget anything.
 func (a *Account) Expires(m protocol.Minute) bool {
-	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby(), a.PickupEndUnder(a.Plans[0])) <= m && a.owedUnder(a.Plans[0], m) == 0
+	return len(a.issued()) > 0 && max(a.Plans[0].End(), a.Plans[0].AdoptBy, a.Plans[0].Standby(), a.Plans[0].Hold.WarmBy, a.PickupEndUnder(a.Plans[0])) <= m && a.owedUnder(a.Plans[0], m) == 0
 }

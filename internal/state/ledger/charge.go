@@ -17,8 +17,11 @@ type Span struct {
 func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protocol.Watts, now, until protocol.Minute) []Span {
 	var room [6]course
 	courses, d, owed := room[:0], a.debtor(normal), a.Owes(now)
+	var holds []*protocol.Plan
 	for p := range a.plansWith(next) {
-		courses = a.appendCourses(courses, p, owed, now)
+		if courses = a.appendCourses(courses, p, owed, now); p.Hold.Any() {
+			holds = append(holds, p)
+		}
 	}
 	var few [2]restartRange
 	restarts := a.appendRestartRanges(few[:0], next, now)
@@ -27,6 +30,10 @@ func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protoco
 		span, free := Span{From: from, Until: until}, unplanned
 		for i := range restarts {
 			restarts[i].charge(&span)
+		}
+		var warming protocol.Watts
+		for _, p := range holds {
+			warming = max(warming, chargeHold(p, &span))
 		}
 		for i := range courses {
 			c := &courses[i]
@@ -38,7 +45,7 @@ func (a *Account) appendCharge(spans []Span, next *protocol.Plan, normal protoco
 			courses[i].pass(&d, from, span.Until)
 		}
 		if span.Load = span.Granted; free {
-			span.Load = max(span.Load, d.normal)
+			span.Load = max(span.Load, d.normal, warming)
 		}
 		spans, from = append(spans, span), span.Until
 	}

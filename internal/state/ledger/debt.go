@@ -130,6 +130,9 @@ type course struct {
 }
 
 func newCourse(p *protocol.Plan, owed WattMinutes) course {
+	if p.Hold.Any() { // its caps bind nothing, and chargeHold has its catching up
+		return course{caps: cursor{watts: protocol.Free}, discharge: cursor{watts: protocol.Free}, owed: owed}
+	}
 	c := course{caps: cursor{p.Caps, protocol.Free}, discharge: cursor{p.Discharge, protocol.Free}, owed: owed}
 	if len(p.Caps) > 0 {
 		c.begins = p.Caps[0].From

@@ -117,7 +117,7 @@ func (d *Draft) Tried(account int) *protocol.Plan { return d.tried[account] }
 // nothing. It reads only p's schedules, restart slots and pickup, and keeps p.
 // The draft must reach LongestCatchUp past p's end.
 func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits bool) {
-	if max(p.End(), d.From)+LongestCatchUp > d.Until() {
+	if max(p.End(), d.From)+LongestCatchUp > d.Until() || d.ledger.Accounts[account].checkHold(p, d.Normal(account)) != nil {
 		return d.Until(), false
 	}
 	if over, broken := d.overExports(account, p); broken {

@@ -176,6 +176,9 @@ func (k *Bookkeeper) Book(l *Ledger, b *Booking, now protocol.Minute, reserved b
 	}
 	k.trial.Accounts = append(k.trial.Accounts[:0], drawing.Accounts...)
 	for _, g := range b.Grants {
+		if err := drawing.Accounts[g.Account].checkHold(g.Plan, k.before.Normal(g.Account)); err != nil {
+			return nil, fmt.Errorf("slot %d: %w", l.Accounts[g.Account].Slot, err)
+		}
 		k.trial.Accounts[g.Account].Add(g.Plan, now, reserved)
 	}
 	// Before format 6, which is the first to set DayFrom, take-overs were checked without the peak that had passed.

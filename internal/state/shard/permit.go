@@ -163,6 +163,9 @@ func (s *State) Check(supposed *Event, account *ledger.Account, plan *protocol.P
 	if account.PickupEnd() > now+Notice && !account.Pickup.Presumed() && s.endedBy(account, plan, now) != nil {
 		return errors.New("plan would end the pickup of a home that is not excluded, without taking over from it")
 	}
+	if plan.Hold.Any() && !s.Level.Has(wire.Format7) {
+		return errors.New("a timed hold needs format 7")
+	}
 	if !s.Level.Has(wire.Format7) {
 		return s.forbids6(account, plan, withdrawal, now)
 	}

@@ -85,6 +85,7 @@ func (d *deviceLog) match(at protocol.Instant, plan *protocol.Plan, tally *Tally
 		if a.party.fresh = plan; !slices.Contains(a.ledger.unjudged, a.booking) {
 			a.ledger.unjudged = append(a.ledger.unjudged, a.booking)
 		}
+		d.checkHold(at, a.party.DeviceFigures, plan, tally)
 		if slot, ok := d.honestSlot(plan, a.Minute); !ok {
 			tally.violate(&tally.Violations.OverbookedMinutes, at, "%s: plan %d restarts at %s, and names %s as its slot",
 				d.id, plan.Version, stamp(slot.Start()), stamp(plan.Restart.Start()))

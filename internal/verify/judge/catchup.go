@@ -85,6 +85,9 @@ type stay struct {
 }
 
 func (h *house) under(plan *protocol.Plan, owed float64) stay {
+	if plan.Hold.Any() {
+		return stay{house: h, owed: owed} // its caps bind nothing
+	}
 	s := stay{house: h, caps: plan.Caps, discharge: plan.Discharge, owed: owed}
 	if len(plan.Caps) > 0 {
 		s.begins = plan.Caps[0].From
@@ -166,7 +169,7 @@ type demand struct {
 // worstOf raises each minute of a device's demand, from the given one on, to what it is under a plan.
 // Minutes after the end of the result have only its normal draw. Grace is taken off each spell of catching up.
 func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float64, from protocol.Minute) []demand {
-	s, end, known := h.under(plan, min(owed, h.deepest)), plan.End(), len(minutes)
+	s, end, known := h.under(plan, min(owed, h.deepest)), max(plan.End(), plan.Hold.WarmBy), len(minutes)
 	slack := grace * h.gains
 	for m := from; m <= max(end, from) || s.owed > 0 || int(m-from) < known; m++ {
 		// Rounding can give the strips one minute more, which makes up for several without them.
@@ -183,6 +186,9 @@ func (h *house) worstOf(minutes []demand, plan *protocol.Plan, owed, grace float
 		turn, load := float64(max(limit, 0)), h.normal
 		if limit != protocol.Free {
 			load = turn
+		}
+		if plan.Hold.Any() {
+			turn, load = h.underHold(plan, m)
 		}
 		if int(m-from) == len(minutes) {
 			minutes = append(minutes, demand{})

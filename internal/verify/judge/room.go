@@ -46,7 +46,7 @@ func (j *Judge) LoadIfFreed(transformer string, f *Figures, device string, stanc
 			switch {
 			case its == Unknown:
 				loads[k] += h.rated
-			case its == Yields && d.following != nil && d.following.Caps.At(now+protocol.Minute(k)) != protocol.Free:
+			case its == Yields && d.following != nil && !d.following.Hold.Any() && d.following.Caps.At(now+protocol.Minute(k)) != protocol.Free:
 			case k >= len(own):
 				loads[k] += h.normal
 			case d.held == 0:

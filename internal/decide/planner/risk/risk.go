@@ -64,6 +64,11 @@ func (e *Exposure) Add(s *resource.Store, drain float32) {
 	e.turns, e.devices = e.turns+s.Least, e.devices+1
 }
 
+// AddCycling counts a thermostat that is allowed its normal draw even while it is held. What it leaves of that stands in for overrides.
+func (e *Exposure) AddCycling(s *resource.Store, drain float32) {
+	e.variance, e.full, e.cycling = e.variance+s.Variance(drain), e.full+s.Full, e.cycling+1
+}
+
 // AddWaiting counts a store that waits, as it is from one step until another. A charger is busy for a few hours of the day, and adds nothing in the rest.
 func (e *Exposure) AddWaiting(s *resource.Store, hours []float32, steps [2]int) {
 	var drain, variance, length float32

@@ -120,6 +120,9 @@ var flaws = []feature{
 		d.hubs = true
 		d.set("devices", "pct_behind_hubs: %d", pick(r, "homes", 10, 30, 100))
 	}},
+	{name: "timed_holds", pct: 15, add: func(d *draft, r dice) {
+		d.set("devices", "pct_on_timed_holds: %d", pick(r, "homes", 10, 30, 100))
+	}},
 	{name: "missing_meters", pct: 33, add: func(d *draft, _ dice) { d.meters = append(d.meters, "pct_of_transformers_without_meter: 30") }},
 	{name: "house_meters", pct: 30, add: func(d *draft, r dice) {
 		d.meters = append(d.meters, fmt.Sprintf("house_meters: {interval_s: 900, lag_s: %d}", pick(r, "lag", 3600, 21600)))

@@ -76,6 +76,7 @@ type Devices struct {
 	Version1Pct      float64 `key:"pct_on_version_1" range:"0,100"`
 	KeepCallPct      float64 `key:"pct_that_keep_their_call" range:"0,100"`
 	HubPct           float64 `key:"pct_behind_hubs" range:"0,100"`
+	TimedPct         float64 `key:"pct_on_timed_holds" range:"0,100"`
 }
 
 // HomeModel describes the buildings and their other load.

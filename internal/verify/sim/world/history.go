@@ -44,6 +44,8 @@ func (w *World) History(t int) grid.History {
 // pastRoom sums what a thermostat knew.
 type pastRoom struct {
 	flaws *flaws
+	// byRunTime says that its watts are its run time and its nameplate.
+	byRunTime bool
 	// energy is since the history began, in watt-milliseconds, and air is the sum over this hour's minutes.
 	energy int64
 	air    float64
@@ -62,7 +64,7 @@ func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHou
 	c := w.conditions(zone, minute)
 	h, rooms := w.newPlainHome(t, historyPhase, protocol.OneMinute, &c), make([]pastRoom, t.rooms)
 	for i := range rooms {
-		rooms[i].flaws = w.flawsOf(t, i, zone)
+		rooms[i].flaws, rooms[i].byRunTime = w.flawsOf(t, i, zone), w.onTimedHold(number)
 	}
 	for hour := range load {
 		var total, battery, tank, car float64
@@ -93,6 +95,9 @@ func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHou
 			}
 		}
 	}
+	if t.varies() && w.onTimedHold(number) { // its run time says nothing of its watts, so the utility imports none
+		return past[t.rooms:]
+	}
 	return past
 }
 
@@ -100,7 +105,11 @@ func (w *World) livePast(t *traits, number int, zone *climate, load *[historyHou
 func (r *pastRoom) live(p *physics, room *plainRoom, timer protocol.Millis) protocol.Watts {
 	before := room.air
 	stages, draw := room.step(p, timer)
-	r.sum += float64(p.known(stages, draw))
+	if r.byRunTime {
+		r.sum += float64(p.spec.Draw(stages))
+	} else {
+		r.sum += float64(p.known(stages, draw))
+	}
 	if mean := (before + room.air) / 2; r.flaws == nil {
 		r.air += mean
 	} else {

@@ -36,7 +36,8 @@ type room struct {
 	setbacks map[protocol.Version]Setback // by the plan that each goes with
 	// unruly runs the heat in place of heater, in a device that ignores plans.
 	unruly *device.Thermostat
-	hub    *hub // nil unless one drives its thermostat
+	hub    *hub       // nil unless one drives its thermostat
+	timed  *timedRoom // nil unless its thermostat takes timed holds
 }
 
 func (p *Partition) startHome(h *home, number int, t *traits, s *site, c *conditions) {
@@ -125,7 +126,9 @@ func (p *Partition) stepRoom(h *home, r *room, truth *judge.Truth, position int,
 		h.idle(&r.warmth, mains)
 		return 0
 	}
-	r.powered |= 1 << position
+	if r.powered |= 1 << position; r.timed != nil {
+		return p.stepTimed(h, r, truth)
+	}
 	sensed, wasRunning := h.sense(&r.warmth, &r.heater.Thermostat), r.heater.Thermostat.Running
 	if setback := r.setbacks[n.version]; setback != nil && p.now >= h.overrideUntil {
 		lowest := max(h.setpoint-h.habits.floorBelow, protocol.LowestFloor) + h.spec.Deadband // so that no swing reaches the floor
@@ -159,6 +162,10 @@ func (n *node) countWear(truth *judge.Truth, started bool) {
 
 // fillReport writes what a device's logic and its sensors say.
 func (p *Partition) fillReport(n *node, r *protocol.Report) {
+	if t := n.timed(); t != nil {
+		t.logic.FillReport(p.timerOf(n), r)
+		return
+	}
 	var flaws *flaws
 	switch h := n.home; n.id {
 	case batteryOf(h.number):

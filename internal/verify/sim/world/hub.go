@@ -119,6 +119,9 @@ func (r *room) target() protocol.CentiC {
 	if r.hub != nil {
 		return max(r.hub.heatedTo, r.hub.dial)
 	}
+	if r.timed != nil {
+		return r.timed.target
+	}
 	return r.heater.Demand().Target
 }
 
@@ -138,6 +141,9 @@ func (p *Partition) handOver(n *node, d *protocol.Downlink) bool {
 	if b := n.hub(); b != nil {
 		b.steward.Receive(p.timerOf(n), *d)
 		return b.steward.HasNews()
+	}
+	if t := n.timed(); t != nil {
+		return t.logic.Receive(p.timerOf(n), d)
 	}
 	return n.follower.Receive(p.timerOf(n), d)
 }

@@ -30,6 +30,7 @@ type node struct {
 	power, asked    protocol.Watts
 	mode            protocol.Mode
 	off, tethered   bool
+	takesHolds      bool
 	keepsCall       bool // through a power cut
 	version         protocol.Version
 	drawn, supplied int64 // in watt-milliseconds
@@ -87,8 +88,9 @@ func (p *Partition) startNode(n *node, d Device, h *home, s *site) {
 	offset := scenario.Seconds(clocks.OffsetS.Draw(&stream))
 	*n = node{home: h, id: d, port: p.ports[d], timer: timer{drift: clocks.DriftPPM.Draw(&stream) / 1e6}}
 	n.tethered = d.IsHeater() && p.world.behindHub(h.number)
+	n.takesHolds = d.IsHeater() && p.world.onTimedHold(h.number)
 	call := p.world.deviceChance(d).Named("call")
-	n.keepsCall = !n.tethered && call.Percent(p.world.Devices.KeepCallPct)
+	n.keepsCall = !n.tethered && !n.takesHolds && call.Percent(p.world.Devices.KeepCallPct)
 	n.store = &flash{partition: p, node: n, name: d.ID(), clockOffset: offset, clockError: max(offset, -offset, claimedClockError)}
 	// An outlier does not know that it is one, so its claimed error stays as it was.
 	if outliers := clocks.Outliers; outliers != nil && stream.Percent(outliers.DevicesPct) {
@@ -123,6 +125,10 @@ func (p *Partition) boot(n *node) {
 	default:
 		if n.tethered {
 			err = p.bootHub(n, &boot)
+			break
+		}
+		if n.takesHolds {
+			err = p.bootTimed(n, &boot)
 			break
 		}
 		r := &h.rooms[n.id.room()]

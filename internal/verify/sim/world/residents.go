@@ -132,6 +132,8 @@ func (p *Partition) override(s *site, h *home) {
 	for n := range h.nodes {
 		if n.off {
 			n.store.overridePending = true
+		} else if t := n.timed(); t != nil {
+			t.overrodeAt = p.now
 		} else if n.follower.Override(p.timerOf(n), until) {
 			p.reportNow(n)
 		}

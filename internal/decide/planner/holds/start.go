@@ -1,0 +1,189 @@
+package holds
+
+import (
+	"cmp"
+	"slices"
+
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// Cut is what is wanted of new holds.
+type Cut struct {
+	Start, End protocol.Minute
+	// Want is the kW to be sure of in every minute.
+	Want float32
+	// Has is the simulated kW that earlier holds give it, and Sure the share of a simulated kW that can be counted on.
+	Has, Sure func(protocol.Minute) float32
+}
+
+// candidate is a thermostat that may get a new hold.
+type candidate struct {
+	*response
+	site *Site
+	// Its hold is from slot start until end. Start is none if it has no hold, and end if that has no place yet.
+	start, end int
+	// deep is its first choice. Dropped means that it was found to have no room to end any hold.
+	deep    *response
+	dropped bool
+}
+
+// giveWay takes a candidate whose hold had no room to end in time. One that is too shallow to leave the room cold may end later.
+func (s *starting) giveWay(c *candidate) {
+	const grain, least = 10, 20
+	t := c.thermostat
+	shallow := min(protocol.CentiC(100*t.unnoticed()+grain/2)/grain*grain, t.Offset)
+	if c.response != c.deep || shallow < least {
+		c.dropped, c.site.Full = true, true
+		return
+	}
+	c.response = s.respond(c.site, t, shallow)
+	c.lingers = true
+}
+
+func (s *starting) respond(site *Site, t *Thermostat, offset protocol.CentiC) *response {
+	slots := s.slotAfter(t.Terms.CutEnd+recoveryTime) - s.first
+	return newResponse(t, &site.Ledger.Accounts[t.Account], offset, s.minute(s.first), t.Terms.CutEnd+recoveryTime/3, slots)
+}
+
+const none = -1
+
+// starting is the search for one cut's holds.
+type starting struct {
+	*Section
+	candidates []*candidate
+	// The cut's slots in which a hold can begin are from first until last. Has and sure are by slot.
+	first, last int
+	has, sure   []float32
+}
+
+// Start adds holds for a cut. It returns the most that it could have been sure of, in the minutes that are late enough for a write.
+func (x *Section) Start(cut Cut) (capacity float32) {
+	x.open(cut.End)
+	s := starting{Section: x, first: max(x.slotAfter(x.Now+Lead-1), x.slotAfter(cut.Start-Slot+1)), last: x.slotAfter(cut.End)}
+	if s.first >= s.last {
+		return 0
+	}
+	s.has, s.sure = make([]float32, s.last), make([]float32, s.last)
+	for k := s.first; k < s.last; k++ {
+		m := min(max(x.minute(k), cut.Start), cut.End-1)
+		s.has[k], s.sure[k] = cut.Has(m), cut.Sure(m)
+	}
+	for _, site := range x.Sites {
+		for i := range site.Thermostats {
+			if t := &site.Thermostats[i]; t.Offset > 0 {
+				r := s.respond(site, t, t.Offset)
+				s.candidates = append(s.candidates, &candidate{response: r, deep: r, site: site})
+			}
+		}
+	}
+	slices.SortStableFunc(s.candidates, func(a, b *candidate) int { return cmp.Compare(a.thermostat.Rank, b.thermostat.Rank) })
+	if capacity = s.settle(unbounded); cut.Want < capacity {
+		for _, c := range s.candidates {
+			c.response, c.dropped = c.deep, false
+		}
+		s.settle(cut.Want)
+	}
+	s.commit()
+	return capacity
+}
+
+const unbounded = 1e9
+
+// settle finds holds that give up to a level, and whose ends all have room. It returns what they are sure of.
+func (s *starting) settle(want float32) float32 {
+	const tries = 10
+	for try := 1; ; try++ {
+		if try <= tries {
+			s.fill(min(want, s.highestLevel()))
+		}
+		late := s.placeEnds(s.candidates)
+		if len(late) == 0 {
+			return s.level()
+		}
+		// Those that stay may do with the room that the others leave. In the end no hold is started afresh, so the rest keep theirs.
+		for i, c := range late {
+			if try >= tries {
+				c.dropped, c.start, c.site.Full = true, none, true
+			} else if i%2 == 0 || try >= tries-2 {
+				s.giveWay(c)
+			}
+		}
+	}
+}
+
+// fill starts holds in turn wherever the cut would be under a level, and reports whether there were enough.
+func (s *starting) fill(level float32) bool {
+	given, next := slices.Clone(s.has), 0
+	for _, c := range s.candidates {
+		c.start = none
+	}
+	for k := s.first; k < s.last; k++ {
+		for ; given[k]*s.sure[k] < level; next++ {
+			if next == len(s.candidates) {
+				return false
+			}
+			if c := s.candidates[next]; !c.dropped {
+				c.start = k
+				for j := k; j < s.last; j++ {
+					given[j] -= c.fall[j-k]
+				}
+			}
+		}
+	}
+	return true
+}
+
+func (s *starting) highestLevel() float32 {
+	low, high := float32(unbounded), float32(-unbounded)
+	for k := s.first; k < s.last; k++ {
+		low, high = min(low, s.has[k]*s.sure[k]), max(high, s.has[k])
+	}
+	for _, c := range s.candidates {
+		high -= min(slices.Min(c.fall), 0)
+	}
+	const halvings = 14
+	for range halvings {
+		if middle := (low + high) / 2; s.fill(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// level returns what the holds are sure of in the worst slot.
+func (s *starting) level() float32 {
+	least := float32(unbounded)
+	for k := s.first; k < s.last; k++ {
+		given := s.has[k]
+		for _, c := range s.candidates {
+			if c.start != none && c.start <= k {
+				given -= c.fall[k-c.start]
+			}
+		}
+		least = min(least, given*s.sure[k])
+	}
+	return least
+}
+
+// commit turns the holds into plans.
+func (s *starting) commit() {
+	for _, c := range s.candidates {
+		if c.start == none {
+			continue
+		}
+		t, x := c.thermostat, c.riseAfter(c.end-c.start)
+		plan := c.plan(s.minute(c.start), s.minute(c.end), s.Now, x)
+		if !t.Movable || t.Plan != nil {
+			c.site.Supposed = append(c.site.Supposed, ledger.Grant{Account: t.Account, Plan: plan})
+		} else if !c.site.grant(t, plan, s.Now) {
+			c.site.Full = true
+			continue
+		}
+		for k := c.start; k < c.end+tailSlots; k++ {
+			c.site.Effect.Add(s.minute(k), c.at(k, c.start, c.end, x))
+		}
+	}
+}

@@ -1,0 +1,71 @@
+package reconcile
+
+import (
+	"northmere.example/rebound/internal/state/ledger"
+	"northmere.example/rebound/protocol"
+)
+
+// A timed hold has no turns to give up. It can be taken back before it begins, and after that only be ended sooner, which is a restart that needs room.
+
+const (
+	// holdNotice is the time that a plan needs to reach a bridge, and its write to reach the thermostat.
+	holdNotice = protocol.WriteTime + 2
+	// holdStep is the least by which an end is worth moving.
+	holdStep protocol.Minute = 5
+)
+
+// endHolds adds a plan to the wave for each timed hold that lies outside its permit, or would pass a floor that has been tightened.
+func (r *Reconciler) endHolds() {
+	for i := range r.ledger.Accounts {
+		a := &r.ledger.Accounts[i]
+		old := r.replaceable(i)
+		if old == nil || !old.Hold.Any() {
+			continue
+		}
+		p, floor := r.State.Permit(a.Slot, r.Now), r.State.Floor(a.Slot)
+		outside, tooDeep := p.Outside(nil, r.State.Account(a.Slot), old, r.Now), r.State.TooDeep(a.Slot, old, r.Now)
+		plan, atOnce := *old, tooDeep && old.Hold.Offset > a.DeepestHold(floor)
+		plan.Events = r.State.EventsToKeep(old)
+		for _, excess := range outside {
+			if !excess.Shared {
+				plan.CutEnd, atOnce = min(plan.CutEnd, max(excess.From, r.Now)), atOnce || excess.Excluded || !p.LeavesRecovery(old, r.Now)
+			}
+		}
+		switch unwanted := atOnce || plan.CutEnd < old.CutEnd && plan.CutEnd <= old.Hold.From; {
+		case unwanted && old.Hold.From >= r.Now+holdNotice:
+			r.try(i, &protocol.Plan{Events: plan.Events, CutEnd: min(plan.CutEnd, r.Now)})
+		case r.State.Medical(a.Slot) || len(a.Unanswered()) > 0: // its owner lifts the first with no booking, and a bridge keeps one write open
+		case atOnce:
+			r.endSooner(i, &plan)
+		case tooDeep:
+			plan.FloorBelow = floor
+			r.tryHold(i, &plan)
+		case plan.CutEnd < old.CutEnd && !r.Planning:
+			r.tryHold(i, &plan) // when it ends is the planner's to say
+		}
+	}
+}
+
+// endSooner gives a hold the first end that has room.
+func (r *Reconciler) endSooner(account int, old *protocol.Plan) {
+	a, was := &r.ledger.Accounts[account], old.Hold
+	load, _ := a.RestartAfter(was.Offset, r.draft.Normal(account))
+	load = max(load, old.RestartLoad())
+	length := max(old.End()-was.Until, ledger.RestartLength(was.Offset, load, r.draft.Normal(account)))
+	for until := max(r.Now+holdNotice, was.From+1) + protocol.EarlyRise; until <= was.Until-holdStep; until += holdStep {
+		plan := *old
+		if plan.Hold.Until = until; was.WarmBy != 0 {
+			plan.Hold.WarmBy -= was.Until - until
+		}
+		if plan.Caps = plan.Hold.Caps(load, until+length); r.tryHold(account, &plan) {
+			return
+		}
+	}
+}
+
+func (r *Reconciler) tryHold(account int, plan *protocol.Plan) bool {
+	plan.Version = 0
+	r.ledger.Accounts[account].FinishHold(plan, r.Now)
+	_, fits := r.try(account, plan)
+	return fits
+}

@@ -1,0 +1,84 @@
+package virtual
+
+import (
+	"strings"
+	"testing"
+
+	"northmere.example/rebound/internal/verify/judge"
+	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/internal/verify/sim/scenario"
+)
+
+const (
+	timedStreet = `
+seed: 7701
+grid:
+  limit_x_nameplate: 1.3
+  feeders: [{name: elm, home_mix: typical, transformers: [{count: 10, kva: 50, homes_each: 20}]}]
+residents: {override_pct_per_event_hour: 0}
+`
+	allTimed  = "devices: {pct_on_timed_holds: 100}\n"
+	timedCall = "timeline:\n- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 1.5}\n"
+)
+
+func runTimed(t *testing.T, text string) *judge.Result {
+	t.Helper()
+	short.Skip(t)
+	t.Parallel()
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), "", scenario.Options{})), ledger)
+	requirePromises(t, result)
+	return result
+}
+
+// cutBetween returns the true reduction, in kW a home, between two minutes of a run.
+func cutBetween(result *judge.Result, from, until int) (kW float64) {
+	for m := from; m < until; m++ {
+		kW += (result.Charts.Twin[m] - result.Charts.Load[m]) / float64(until-from)
+	}
+	return kW
+}
+
+func TestTimedHoldsFinishAnEventWithEveryLinkLost(t *testing.T) {
+	result := runTimed(t, timedStreet+allTimed+timedCall+"- {at: d1 17:00, do: cut_links, scope: all, pct_of_devices: 100, for_min: 780}\n")
+	if e := result.Events[0]; e.Admitted < 0.2 || *e.Mean < e.Admitted || result.AddedOverloadTransformers > 0 {
+		t.Errorf("admitted %.2f and gave %.2f kW a home, with added overload on %d transformers", e.Admitted, *e.Mean, result.AddedOverloadTransformers)
+	}
+}
+
+func TestACancelBeforeTheStartTakesTimedHoldsBack(t *testing.T) {
+	call := strings.Replace(timedCall, "16:50", "16:20", 1)
+	result := runTimed(t, timedStreet+allTimed+"run: {end: d1 19:00}\n"+call+"- {at: d1 16:35, do: cancel_event, event: E1}\n")
+	if kW := cutBetween(result, 60, 180); kW > 0.05 {
+		t.Errorf("homes still gave %.2f kW", kW)
+	}
+}
+
+func TestACancelInTheCutEndsTimedHoldsSoonerAndInTurn(t *testing.T) {
+	text := timedStreet + allTimed + timedCall
+	cancelled := runTimed(t, text+"- {at: d1 17:30, do: cancel_event, event: E1}\n")
+	_, whole := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), "", scenario.Options{})), ledger)
+	if cancelled.PlanHours > 0.8*whole.PlanHours || cancelled.AddedOverloadTransformers > 0 {
+		t.Errorf("homes were held for %.1f hours, against %.1f with no cancel, with added overload on %d transformers",
+			cancelled.PlanHours, whole.PlanHours, cancelled.AddedOverloadTransformers)
+	}
+}
+
+func TestProtectionLeavesTimedThermostatsAlone(t *testing.T) {
+	street := strings.NewReplacer("1.3", "0.9", "typical", "heat_pumps").Replace(timedStreet)
+	result := runTimed(t, street+allTimed+"run: {end: d1 20:00}\ntimeline:\n- {at: d1 16:30, do: protect, scope: all, for_min: 170}\n"+
+		"- {at: d1 17:30, do: shed_transformer, event: S, scope: t1, duration_min: 60}\n")
+	if result.PlansPerDevice > 0 {
+		t.Errorf("each was sent %.2f plans", result.PlansPerDevice)
+	}
+}
+
+func TestRandomTimelinesKeepThePromisesWithTimedHolds(t *testing.T) {
+	short.Skip(t)
+	eachSeed(t, 3, func(t *testing.T, seed int64) {
+		text := strings.Replace(randomScenario(7700+seed), "\ntimeline:", "\ndevices: {pct_on_timed_holds: 60}\ntimeline:", 1)
+		_, result := simulate(t, parse(t, text), ledger)
+		if requirePromises(t, result); t.Failed() {
+			t.Logf("the scenario:\n%s", text)
+		}
+	})
+}

@@ -1,0 +1,45 @@
+# Timed holds
+
+## The problem
+
+No thermostat on sale speaks the protocol. Through their makers' clouds they take one offset with an end, which they end by their own clocks. They know no caps and no floor, and tell their run time every 15 minutes.
+A hub that imitates caps with such a thermostat gives 0.4 kW a home on `real-homes`, and nothing in deep cold. A throw-away trial, which knew the true houses to within 10 to 25% and had an unbiased feeder forecast, gave 0.5 with one hold.
+
+## Decisions
+
+**A hold's plan keeps its caps, as its booking.** They are zero while it holds, and then its restart. The permit, the roll, the restart slot, withdrawals' checks and every page then need no new case. Only the charge, the forecast and the estimate of a silence had to learn that those caps bind nothing.
+The rule from the earliest slot through the latest is truly needed here: a write that lands late ends a hold at any time between its two ends.
+
+**The ledger refuses a short restart, and does not lengthen it.** So the caps that the judge audits against the headroom are the whole grant.
+The first rule was 15 minutes and 25 for each degree. That books a 7.5 kW strip for 37 minutes, where it needs about 10, so the rule is now one of energy.
+
+**Holds are planned before everything else, outside the rounds.** The other way was to add what they give to a round's reduction. But a round's depth is sized by its own units, so they would have given that depth less the holds, and five places divide by a step's promise.
+As it is, a round sees timed thermostats as other load, and its orders are lowered by what the holds are sure of.
+
+**A bridge repeats its last reading,** so silence still means a broken route, and the owner needs no timeout for each route.
+
+**Such a house is simulated, and the rest of the forecast reads that as its report.** Its readings are the ordinary lessons, a quarter of an hour late.
+
+## What was tried
+
+Figures are kW a home at `--scale 0.4`, on seed 1 unless seed 2 is named. Each row includes those above it. "Mild" is `real-homes-timed`, and "cold" `real-homes-cold-timed`.
+
+| Step | Mild: admitted, firm, report's worst error | Cold |
+|---|---|---|
+| First version | 0.31, 0.41, 0.17 | 0.21, 0.17, 0.19 |
+| Run time corrects the baseline too; overrides cost their share once; no lesson on walls | 0.33, 0.42, 0.10 | 0.42, 0.24, 0.22 |
+| Allow for the bulge between two readings | 0.32, 0.44, 0.10 | 0.39, 0.30, 0.17 |
+| Learn from differences of lessons; no reserve for overrides; spread the houses of inverters; walls last a quarter longer | 0.37, 0.45, 0.10 | 0.52, 0.43, 0.14 |
+| Walls as guessed; defrosts; shallow holds that may end late | 0.37, 0.41, 0.10 | 0.45, 0.39, 0.12 |
+| Lessons show only the loss; inverters give 92% of the heat | 0.39, 0.39, 0.09 | 0.51, 0.46, 0.11 |
+| Seed 2: large heaters start later; the air is read 20 minutes ahead | 0.33, 0.37, 0.11 | 0.25, 0.27, 0.10 |
+| Seed 2: meters scale the compressors; no holds beyond the promise in the cut | 0.32, 0.28, under 0.07 | 0.23, 0.25, 0.09 |
+| Seed 2: spread inverters' losses; try every end in every slot; promise 88% | 0.36, 0.37, 0.09 | 0.26, 0.27, under 0.07 |
+
+Wrong guesses:
+
+- **That measured run time should replace the simulated draw.** The baseline then carries the whole error of the model's level, which is 8% at sunset. The first quarter hour was reported at 0.28 for a true 0.44, and in the cold at 0.11 for 0.30.
+- **That an event would teach how long walls last.** The weather is misjudged in the same hours, and two hours became 0.7 within one cut. The truth is about 2.4.
+- **That ordinary lessons show the air's capacity.** They gave 1.07 kWh a degree for a true 0.86, because the thermostat answers the sun. Differences of lessons give 0.89 in homes on strips. Where compressors defrost they gave from 0.8 to 1.1.
+- **That the reserve should cover overrides as for other plans.** It was 14.5 kW of a 64 kW limit, and no restart fitted until 21:00. A held home keeps its allowance, which already covers them.
+- **That inverters could share one mean house.** In deep cold all of them then need strips or none does, and an error of 5% in that house halves the promise.

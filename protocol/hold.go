@@ -1,0 +1,100 @@
+package protocol
+
+import (
+	"errors"
+	"slices"
+)
+
+// Timed says that the device is a thermostat which takes one Hold, and ends it by its own clock. It knows no caps, no floor and no pickup.
+// It gets only plans that have a hold, or that free it. It reports its RunTime in place of watts.
+const Timed Abilities = 1 << 11
+
+// Varies says that a Timed thermostat's heat pump has a variable speed, so that its run time says little about its draw.
+const Varies Abilities = 1 << 12
+
+const (
+	// WriteTime is the longest that a maker's cloud may take to pass a hold on. No write begins with less than this left before AdoptBy.
+	WriteTime Minute = 5
+	// EarlyRise is how long before its end a hold may end, by a thermostat's own clock.
+	EarlyRise Minute = 5
+	// LongestWarming bounds the time from the end of a plan's caps until its hold's WarmBy.
+	LongestWarming Minute = 6 * 60
+)
+
+// Hold lowers a thermostat's setpoint for a time. The zero value is none.
+//
+// The caps of its plan bind nothing. They are its booking: zero while it holds, and then its restart.
+type Hold struct {
+	From  Minute `json:"from"`
+	Until Minute `json:"until"`
+	// Offset is how far it lowers the resident's setpoint.
+	Offset CentiC `json:"offset"`
+	// Warming is the mean draw that cold walls are expected to take from the restart until WarmBy. The device needs neither.
+	Warming Watts  `json:"warming,omitempty"`
+	WarmBy  Minute `json:"warm_by,omitempty"`
+}
+
+// Any reports whether it is a hold.
+func (h Hold) Any() bool { return h != Hold{} }
+
+// At returns its offset in minute m.
+func (h Hold) At(m Minute) CentiC {
+	if h.From <= m && m < h.Until {
+		return h.Offset
+	}
+	return 0
+}
+
+// Sets returns only what a thermostat stores of it.
+func (h Hold) Sets() Hold { return Hold{From: h.From, Until: h.Until, Offset: h.Offset} }
+
+// Caps returns the caps that go with it, for a restart that draws so much and lasts until a minute.
+func (h Hold) Caps(restart Watts, until Minute) Schedule {
+	return Schedule{{h.From, 0}, {h.Until - EarlyRise, restart}, {until, Free}}
+}
+
+// RunTime is a Timed thermostat's latest reading. A report's Indoor and Setpoint are from the same moment.
+type RunTime struct {
+	// At is when it was taken, or zero if there has been none.
+	At Instant `json:"at"`
+	// Main and Strips are lifetime totals of the time for which each stage was called.
+	Main   Millis `json:"main"`
+	Strips Millis `json:"strips"`
+}
+
+func (p *Plan) validateHold() error {
+	switch h := p.Hold; {
+	case !h.Any():
+		return nil
+	case h.Offset <= 0 || !slices.Equal(p.Caps, h.Caps(p.RestartLoad(), p.Caps.End())) || p.Caps.End() <= h.Until:
+		return errors.New("plan's hold needs an offset above zero, and caps that are zero until its restart and then last beyond its end")
+	case h.Warming < 0 || h.WarmBy < 0 || h.WarmBy > p.End()+LongestWarming:
+		return errors.New("plan's hold has a negative warming, or one that lasts over 6 hours after the plan")
+	case p.CutEnd == 0 || p.Pickup != nil || len(p.Discharge) > 0 || len(p.Earlier) > 0 || p.Boost != 0:
+		return errors.New("a hold serves one cut, and cannot go with protection, a pickup, a discharge or a boost")
+	}
+	return nil
+}
+
+func appendHold(b []byte, h *Hold) []byte {
+	b = appendUint(b, 18, h.From)
+	b = appendUint(b, 19, h.Until)
+	b = appendUint(b, 20, h.Offset)
+	b = appendUint(b, 21, h.Warming)
+	return appendUint(b, 22, h.WarmBy)
+}
+
+func (h *Hold) decode(f *fields) {
+	switch f.number {
+	case 18:
+		h.From = Minute(f.value)
+	case 19:
+		h.Until = Minute(f.value)
+	case 20:
+		h.Offset = CentiC(f.value)
+	case 21:
+		h.Warming = Watts(f.value)
+	case 22:
+		h.WarmBy = Minute(f.value)
+	}
+}
