@@ -22,7 +22,7 @@ func (s *State) takeSalt(c *Command) {
 // gets the seed that its call will, and the peaks of a series all get the same. Without the salt, none can be foreseen.
 func (s *State) holdoutSeed(call Call, homes int) uint64 {
 	const fewestHomes = 10 * schema.FewestLeftOut // a tenth at most is left out
-	if !s.Level.Has(wire.Format7) || !holdouts || call.NoHoldout || call.Shed != "" || homes <= fewestHomes {
+	if !s.Level.Has(wire.Format7) || call.NoHoldout || call.Shed != "" || homes <= fewestHomes {
 		return 0
 	}
 	var text []byte
@@ -55,6 +55,3 @@ func (s *State) HoldoutSecret(id protocol.EventID, now protocol.Instant) bool {
 			commitment.Touch(commitment.Span{From: e.order.Start, Until: end}, commitment.Span{From: own.order.Start, Until: own.lastEnd()})
 	})
 }
-
-// holdouts is off until the homes that are left out are paid. It makes large reports more accurate: see journal/the-holdout.md.
-const holdouts = false

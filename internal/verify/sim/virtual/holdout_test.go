@@ -1,0 +1,111 @@
+package virtual
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/operate/backend"
+	"northmere.example/rebound/internal/state/control"
+	"northmere.example/rebound/internal/state/shard"
+	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
+)
+
+// holdoutNight has just enough homes for a holdout where the ask leaves room.
+const holdoutNight = `
+run: {start: d1 16:20, end: d1 18:30, servers: 3}
+weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -10}]}}
+home_mixes_pct: {street: {heat_pump: 100}}
+grid:
+  limit_x_nameplate: 1.5
+  feeders:
+  - {name: oak, home_mix: street, transformers: [{count: 75, kva: 37, homes_each: 8}]}
+  - {name: elm, home_mix: street, transformers: [{count: 75, kva: 37, homes_each: 8}]}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 0.5}
+%s`
+
+// drawOf returns the homes that an event leaves out, the transformers that it leaves out whole, and those homes that it has booked all the same.
+func drawOf(b *backend.Backend, id protocol.EventID) (homes, transformers, booked []string) {
+	var shards []grid.Shard
+	b.Host.PeekControl(func(s *control.State) { shards = s.Directory.Shards() })
+	for _, in := range shards {
+		b.Host.PeekShard(in, func(s *shard.State) {
+			e := s.Event(id)
+			for i := 0; e != nil && i < len(e.Draws); i++ {
+				homes, transformers = append(homes, e.Draws[i].Homes...), append(transformers, e.Draws[i].Transformers...)
+			}
+			for i := 0; e != nil && i < len(s.Homes); i++ {
+				if e.LeavesOut(s.Homes[i].ID) && slices.ContainsFunc(s.Homes[i].Devices, e.Planned.Has) {
+					booked = append(booked, s.Homes[i].ID)
+				}
+			}
+		})
+	}
+	slices.Sort(homes)
+	return homes, transformers, booked
+}
+
+func TestAReportGoesByTheHoldoutBesideOtherOrders(t *testing.T) {
+	short.Skip(t)
+	for name, c := range map[string]struct {
+		steps   string
+		streets int
+	}{
+		"a failover and a moving target": {steps: `
+- {at: d1 17:15, do: kill_servers, which: {count: 1, pick: busiest, scope: elm}, restart_after_s: 60}
+- {at: d1 17:30, do: retarget_event, event: E1, ask_kw_per_home: 0.7}`},
+		"an overlapping event": {steps: "- {at: d1 17:10, do: call_event, event: E2, start: d1 17:20, duration_min: 60, ask_kw_per_home: 0.2}"},
+		"protection":           {steps: "- {at: d1 16:30, do: protect, scope: all}", streets: 14},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var drawn []string
+			var final schema.Reduction
+			result := watch(t, fmt.Sprintf(holdoutNight, c.steps), func(minutes protocol.Minute, b *backend.Backend) {
+				if minutes < 45 {
+					return
+				}
+				homes, transformers, booked := drawOf(b, 1)
+				if drawn == nil {
+					drawn = homes
+				}
+				if later, _, _ := drawOf(b, 2); !slices.Equal(homes, drawn) || len(homes) < 110 || len(transformers) < c.streets || booked != nil || later != nil && !slices.Equal(later, homes) {
+					t.Errorf("after %d minutes %d homes and %d transformers are left out, and %d of the next event; %v are booked", minutes, len(homes), len(transformers), len(later), booked)
+				}
+				if report, err := b.Reduction(t.Context(), 1, schema.ReductionQuery{}); err == nil {
+					final = report
+					checkFeedersAddUp(t, b, report)
+				}
+			})
+			requirePromises(t, result)
+			e := result.Events[0]
+			if final.Holdout == nil || final.Holdout.Homes != len(drawn) || e.Admitted < 0.499 || *e.ReportError > 0.15 {
+				t.Errorf("the holdout is %+v, %.3f kW a home are admitted, and the report is up to %.3f out", final.Holdout, e.Admitted, *e.ReportError)
+			}
+		})
+	}
+}
+
+func checkFeedersAddUp(t *testing.T, b *backend.Backend, whole schema.Reduction) {
+	var parts, points float64
+	for _, part := range whole.Parts {
+		parts += part.MeanKW
+		own, err := b.Reduction(t.Context(), whole.Event, schema.ReductionQuery{Feeder: part.Name})
+		if err == nil && whole.AsOf.After(whole.End) && (own.Method != whole.Method || math.Abs(own.MeanKW-part.MeanKW) > 1) {
+			t.Errorf("%s has %.1f kW in its own %s report, and %.1f kW in the event's %s one", part.Name, own.MeanKW, own.Method, part.MeanKW, whole.Method)
+		}
+	}
+	for _, p := range whole.Points {
+		if p.At.Before(whole.End) {
+			points += p.ReductionKW / 60
+		}
+	}
+	if whole.Method == schema.Modelled || math.Abs(parts-whole.MeanKW) > 0.01 || whole.AsOf.After(whole.End) && math.Abs(points-whole.CutKWh) > 0.01 {
+		t.Errorf("at %v the %s report has %.2f kW and %.2f kWh, its feeders %.2f kW, and its points %.2f kWh", whole.AsOf, whole.Method, whole.MeanKW, whole.CutKWh, parts, points)
+	}
+}
