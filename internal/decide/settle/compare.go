@@ -80,10 +80,10 @@ func (p *poster) lastAndNext(m protocol.Minute) (last, next *target) {
 	return last, next
 }
 
-// postPreheat gives the next cut what a device draws above its baseline while it is warmed for that, but for the share that other events have taken.
-// It reports whether it is being warmed.
+// postPreheat gives the next cut what a device draws above its baseline once its plan has begun, but for the share that other events
+// have taken. That has both its warming, and what it saves by coasting or waiting before the start. It reports whether there is such a cut.
 func (p *poster) postPreheat(m protocol.Minute, wattMinutes, taken float32) bool {
-	if !p.entry.warming.Has(m) {
+	if !p.entry.warming.Has(m) && (p.entry.plannedFrom == 0 || m < p.entry.plannedFrom) {
 		return false
 	}
 	_, next := p.lastAndNext(m)
@@ -91,6 +91,16 @@ func (p *poster) postPreheat(m protocol.Minute, wattMinutes, taken float32) bool
 		next.transformer.preheat += float64(wattMinutes * max(1-taken, 0))
 	}
 	return next != nil
+}
+
+// notePlanned keeps when the first of the events' plans began that it has held without a break.
+func (e *entry) notePlanned(plan *protocol.Plan, now protocol.Minute) {
+	switch {
+	case plan == nil || len(plan.Events) == 0 || plan.End() <= now:
+		e.plannedFrom = 0
+	case e.plannedFrom == 0 || e.plannedFrom > now:
+		e.plannedFrom = max(plan.Start(), now-1)
+	}
 }
 
 // postCompared books a device's draw if it is in a holdout, and the baseline that the model has gone by.

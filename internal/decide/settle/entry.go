@@ -66,6 +66,7 @@ type entry struct {
 	episodes               []grid.Episode   `wire:"-"`
 	untold, unsure         bool             `wire:"-"`
 	warming                commitment.Span  `wire:"-"`
+	plannedFrom            protocol.Minute  `wire:"-"`
 	lostUntil              protocol.Minute  `wire:"-"`
 	sentBack               SentBack         `wire:"-"`
 	protection             protection       `wire:"-"`

@@ -101,6 +101,7 @@ func (e *entry) watch(sample *forecast.Sample, facts *Facts, roll Roll, held for
 		e.darkUntil = s.through
 	}
 	e.noteWarming(held(e.slot), s.through)
+	e.notePlanned(held(e.slot), s.through)
 	for _, a := range s.accounts {
 		if a.final || s.through <= a.Start || a.End <= a.Start || !a.measures(e) {
 			continue
