@@ -18,7 +18,9 @@ import (
 type drawing struct {
 	seed uint64
 	size holdout.Size
-	urn  *holdout.Urn
+	// units are put in the urn by the first draw, which is off the shard's lock.
+	units []holdout.Unit
+	urn   *holdout.Urn
 	// positions has those of the section's transformers, if whole ones are drawn.
 	positions map[string]int
 }
@@ -54,7 +56,7 @@ func (s *section) drawing(order *shard.Order, supposed []Supposed) *drawing {
 		street := s.candidates(t, times)
 		for _, n := range neighbours {
 			switch {
-			case !o.state.InScope(n.order, t):
+			case !o.state.InScope(n.order, t), n.draw == nil && n.order.Start-commitment.Preheat >= order.End:
 			case n.draw == nil:
 				street = nil
 			default:
@@ -73,7 +75,7 @@ func (s *section) drawing(order *shard.Order, supposed []Supposed) *drawing {
 	if len(units) == 0 {
 		return nil
 	}
-	d.size, d.urn = holdout.SizeFor(order.Homes, beside, float64(homes)/float64(len(units))), holdout.NewUrn(d.seed, units)
+	d.size, d.units = holdout.SizeFor(order.Homes, beside, float64(homes)/float64(len(units))), units
 	return d
 }
 
@@ -188,6 +190,9 @@ func asOne(id string, homes []holdout.Unit, protected bool) holdout.Unit {
 
 // draw returns an order with a share of the homes left out, and that draw, which is nil if it has nobody.
 func (d *drawing) draw(asked planner.Order, share float64) (planner.Order, *shard.Draw) {
+	if d.urn == nil {
+		d.urn = holdout.NewUrn(d.seed, d.units)
+	}
 	units, homes := d.urn.Draw(share)
 	if len(homes) == 0 {
 		return asked, nil

@@ -35,7 +35,7 @@ func (s *section) freezeSample(e *shard.Event, draw *shard.Draw) {
 		}
 	}
 	// Once plans have acted, the state of a home tells which group it is in.
-	acted := e.ActsFrom != 0 && e.ActsFrom < o.started.Minute()
+	acted := e.ActsFrom != 0 && e.ActsFrom.Start() < o.started
 	for _, n := range s.neighbours(&e.Order, nil) {
 		if other := o.state.Event(n.order.Event); n.draw != nil && o.hasActed(other) && commitment.Touch(o.disturbance(other), e.Cut()) {
 			if acted = true; o.book.InheritSample(e.Event, other.Event, feeder, f) {
