@@ -47,12 +47,14 @@ func SizeFor(homes, beside int, atATime float64) Size {
 
 // Share returns the share to leave out of homes that are asked for so much, and have a capacity with Base left out.
 func (s Size) Share(ask, capacity float64) float64 {
-	room := 1 - ask/((1-keptRoom)*max(capacity, 1))
-	if share := min(s.Base+room, s.most); share >= s.useful {
+	if share := min(s.Base+Room(ask, capacity), s.most); share >= s.useful {
 		return max(share, s.Base)
 	}
 	return s.Base
 }
+
+// Room returns the share of its homes that a section with some capacity can do without, and still give an ask. It may be negative.
+func Room(ask, capacity float64) float64 { return 1 - ask/((1-keptRoom)*max(capacity, 1)) }
 
 // Stratum names a home's equipment, as "battery+heat_pump_with_strips".
 func Stratum(devices []*grid.Device) string {

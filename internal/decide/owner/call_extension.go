@@ -27,6 +27,7 @@ type extension struct {
 func (s *section) extend(errand *Errand, order *shard.Order, confirmed bool) *extension {
 	x := &extension{revised: *order, added: s.owner.state.Promisable(order, s.index, s.owner.now.Minute()), transformer: s.firstTransformer()}
 	x.planned, _ = s.order(order)
+	x.planned = s.atFullDepth(x.planned)
 	x.problem = s.problemFor(errand, x.planned)
 	x.enquiry = s.enquire(x.planned, x.problem.Asks, false, confirmed)
 	x.problem.Sized = x.standing.sizing

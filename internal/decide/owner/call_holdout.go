@@ -240,6 +240,9 @@ func (d *drawing) propose(problem planner.Problem, asked planner.Order) (planner
 		tried.Sounding = false
 		if roomy := planner.Propose(tried, wider); givesAll(&roomy, &asked) {
 			roomy.Capacity, roomy.Expected, roomy.Sizing = max(capacity, roomy.Firm), max(roomy.Expected, roomy.Firm), problem.Sized
+			if wide.Core = new(shard.Core); draw != nil {
+				wide.Core.Homes, wide.Core.Transformers = draw.Homes, draw.Transformers
+			}
 			return roomy, wide
 		}
 	}
@@ -255,6 +258,36 @@ func givesAll(offer *planner.Offer, asked *planner.Order) bool {
 		last := asked.Shape[min(asked.Shape.Index(step.From)+1, len(asked.Shape)-1)].From - 1
 		return step.Watts != protocol.Free && !roomy(step.Watts, narrow(offer.Steps.At(last)))
 	})
+}
+
+// atFullDepth returns an admitted order with only the core of its holdout, for working out the most that it could be given.
+func (s *section) atFullDepth(planned planner.Order) planner.Order {
+	if e := s.owner.state.Event(planned.Event); e != nil && e.Draw(s.index) != nil {
+		planned.Holdout = s.holdoutOf(e.Narrowed(s.index))
+	}
+	return planned
+}
+
+// needsSpares reports whether so much, of a capacity at full depth, leaves no room for the rest of an event's holdout.
+func (s *section) needsSpares(e *shard.Event, wanted, capacity protocol.Watts) bool {
+	draw := e.Draw(s.index)
+	if draw == nil || draw.Core == nil {
+		return false
+	}
+	_, homes := s.order(&e.Order)
+	return holdout.Room(float64(wanted), float64(capacity))*float64(homes) < float64(len(draw.Homes)-len(draw.Core.Homes))
+}
+
+// outgrowsHoldout reports whether an event's latest target needs the homes that its call had room to leave out.
+func (s *section) outgrowsHoldout(e *shard.Event) bool {
+	if e.Target == nil {
+		return false
+	}
+	part, _ := e.Promised(s.index).Within(e.Target.Span).Peak()
+	if r := s.reachOf(e.Event); r != nil {
+		return part > e.Promised(s.index).At(e.Target.From-1) && s.needsSpares(e, narrow(part), r.most)
+	}
+	return part > e.Promised(s.index).At(e.Target.From-1) // a new owner cannot tell
 }
 
 // holdoutOf puts an event's holdout, and the section's draw for it, in the planner's terms.

@@ -207,7 +207,7 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 	if e.Commitment(s.index) == nil {
 		return s.promise(errand, &shard.Promise{Order: e.Order, Away: s.manyAway()}, new(Request))
 	}
-	promise := &shard.Promise{Order: e.Brief()}
+	promise := &shard.Promise{Order: e.Brief(), Narrows: s.outgrowsHoldout(e)}
 	if from.urgent = true; o.state.Unanswered(&e.Order, s.index).Empty() {
 		return s.replan(errand, from, promise)
 	}
@@ -216,6 +216,7 @@ func (s *section) catchUp(errand *Errand, from *footing, e *shard.Event) (work, 
 	var proposals []planner.Proposal
 	work = func() { proposals = planner.Solve(x.propose(orders), crew).Proposals }
 	return work, func() {
+		promise.Narrows = promise.Narrows || x.offer.Firm > 0 && s.needsSpares(e, x.offer.Firm, x.offer.Capacity)
 		if !s.pledge(promise, &x.offer) {
 			proposals, s.urgent = nil, true
 			crew.Retry()

@@ -77,6 +77,7 @@ func (s *section) findReach(rank Rank, e *shard.Event) *Errand {
 		found := reach{question: s.restQuestion(e), event: e.Event}
 		if rest := (commitment.Span{From: max(e.Start, o.now.Minute()+shard.Notice), Until: e.End}); !rest.Empty() && len(s.members) > 0 {
 			planned, _ := s.order(&e.Order)
+			planned = s.atFullDepth(planned)
 			setPromise(&planned, e.Promised(s.index), rest)
 			problem := s.problemFor(errand, planned)
 			work = func() { found.most = planner.Reach(problem, planned) }

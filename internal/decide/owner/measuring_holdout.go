@@ -58,6 +58,11 @@ func (s *section) narrowSamples() {
 		if draw == nil || now < e.Start || now > e.End+commitment.Rebound {
 			continue
 		}
+		if draw.Narrowed && now <= e.End {
+			for _, t := range s.members {
+				o.book.DropFromSample(e.Event, feeder, o.homeIDs(t), e.LeavesOut)
+			}
+		}
 		sofar := commitment.Span{From: e.Start, Until: min(now+1, e.End)}
 		for _, t := range s.members {
 			if now <= e.End && (s.limitedWhole(sofar) || len(draw.Transformers) == 0 && o.protectsIn(t, sofar)) {

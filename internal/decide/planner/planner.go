@@ -196,7 +196,7 @@ func (p *Planner) noteOrders(now protocol.Instant, orders []Order, recovers bool
 			hasten(listening)
 		case i < 0:
 			hasten(settling)
-		case p.orders[i].Start != o.Start || p.orders[i].End != o.End || p.orders[i].Ask != o.Ask:
+		case p.orders[i].Start != o.Start || p.orders[i].End != o.End || p.orders[i].Ask != o.Ask || len(p.orders[i].Holdout.Homes) > len(o.Holdout.Homes):
 			hasten(0)
 		}
 	}

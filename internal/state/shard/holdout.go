@@ -20,10 +20,19 @@ type Draw struct {
 	// Homes is sorted. So is Transformers, which lists those whose homes they are, if whole ones were drawn.
 	Homes        []string `wire:"3"`
 	Transformers []string `wire:"4"`
+	// Core, unless it is nil, is what is left once the event has a use for the homes that its ask had room for. That has happened if Narrowed.
+	Core     *Core `wire:"5"`
+	Narrowed bool  `wire:"6"`
+}
+
+// Core is the part of a draw that is left out whatever is asked.
+type Core struct {
+	Homes        []string `wire:"1"`
+	Transformers []string `wire:"2"`
 }
 
 func (d *Draw) check() error {
-	if d != nil && (!slices.IsSorted(d.Homes) || !slices.IsSorted(d.Transformers)) {
+	if d != nil && (!slices.IsSorted(d.Homes) || d.Core != nil && !slices.IsSorted(d.Core.Homes)) {
 		return errors.New("the holdout is out of order")
 	}
 	return nil
@@ -58,6 +67,27 @@ func (e *Event) leaveOut(homes ...string) {
 	all := slices.Concat(e.LeftOut, homes)
 	slices.Sort(all)
 	e.LeftOut = slices.Compact(all)
+}
+
+// Narrowed returns the event's holdout, and a section's draw, as they would be with only the core of that. The draw is nil if there is none.
+func (e *Event) Narrowed(section int32) ([]string, *Draw) {
+	d := e.Draw(section)
+	if d == nil || d.Core == nil {
+		return e.LeftOut, d
+	}
+	return slices.DeleteFunc(slices.Clone(e.LeftOut), func(home string) bool {
+		_, drawn := slices.BinarySearch(d.Homes, home)
+		_, kept := slices.BinarySearch(d.Core.Homes, home)
+		return drawn && !kept
+	}), &Draw{Section: section, Seed: d.Seed, Homes: d.Core.Homes, Transformers: d.Core.Transformers, Narrowed: true}
+}
+
+func (e *Event) narrow(section int32) {
+	homes, draw := e.Narrowed(section)
+	if draw != nil {
+		e.Draws, e.LeftOut = slices.Clone(e.Draws), append([]string(nil), homes...)
+		*e.Draw(section) = *draw
+	}
 }
 
 // dropDraws forgets those of the sections whose offers have been taken back.

@@ -39,6 +39,20 @@ func TestAnOfferThatIsTakenBackTakesItsDrawAlong(t *testing.T) {
 	}
 }
 
+func TestAPromiseThatNeedsTheRoomTakesAllButTheCoreBack(t *testing.T) {
+	r, order := newReplica(t), hourFrom(1, now+10)
+	draw := &shard.Draw{Seed: 7, Homes: []string{"a", "b"}, Core: &shard.Core{Homes: []string{"a"}}}
+	r.must(&shard.Book{Promise: &shard.Promise{Order: order, Reserve: true, Draw: draw}, Basis: r.Sections[0].Basis})
+	r.must(&shard.Verdict{Order: order, Stage: shard.Admitted})
+	order.Revision, order.End = 2, order.End+30
+	r.must(&shard.Verdict{Order: order, Stage: shard.Admitted})
+	book := r.bookingFor("b", turn, 1)
+	book.Promise = &shard.Promise{Order: order, Narrows: true}
+	if r.must(book); r.line(1, "a").Place != shard.LeftOut || r.line(1, "b").Place != shard.Booked || !r.Event(1).Draw(0).Narrowed {
+		t.Errorf("the event is %+v", r.Event(1))
+	}
+}
+
 func TestAHomeStaysInTheHoldoutWhenItMovesToAnotherShard(t *testing.T) {
 	from, order := leavingOut(t)
 	from.must(&shard.Verdict{Order: order, Stage: shard.Admitted})

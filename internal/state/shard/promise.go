@@ -37,6 +37,8 @@ type Promise struct {
 	Drag     commitment.Profile `wire:"1201,since6"`
 	// Draw, unless nil, is its part of the holdout. Only a first promise's counts.
 	Draw *Draw `wire:"3300,since7"`
+	// Narrows says that it rests on all but the core of that.
+	Narrows bool `wire:"3301,since7"`
 }
 
 // Span returns the minutes that p is for.
@@ -131,6 +133,9 @@ func (p *Promise) enter(a *applier, section int32) {
 		if a.Level.Has(wire.Format7) { //oracle:alike older entries have no draw
 			a.Event(p.Order.Event).addDraw(section, p.Draw)
 		}
+	}
+	if p.Narrows && a.Level.Has(wire.Format7) { //oracle:alike older entries have no draw
+		a.Event(p.Order.Event).narrow(section)
 	}
 	c.Revision, c.Cut, c.Limits, c.Capped = p.Order.Revision, p.Order.Cut(), p.Limits, c.Capped || p.Capped
 	c.Promised = c.Promised.Within(c.Cut).Plus(p.Over(span).Over(c.Promised))

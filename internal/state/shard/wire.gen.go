@@ -18,6 +18,7 @@ func WireMessages() []wire.Message {
 		new(Book),
 		new(Command),
 		new(Commitment),
+		new(Core),
 		new(Date),
 		new(DateDoubt),
 		new(Dated),
@@ -874,6 +875,44 @@ func (m *Commitment) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *Core) WriteWire(w *wire.Writer) {
+	if len(m.Homes) > 0 {
+		for i := range m.Homes {
+			w.String(1, string(m.Homes[i]))
+			w.Break()
+		}
+	}
+	if len(m.Transformers) > 0 {
+		for i := range m.Transformers {
+			w.String(2, string(m.Transformers[i]))
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Core) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.Homes)
+			wire.ReadString(r, next)
+		case 2:
+			next := wire.Next(r, &m.Transformers)
+			wire.ReadString(r, next)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Core) ClearWire() {
+	wire.Zero(&m.Homes)
+	wire.Zero(&m.Transformers)
+}
+
+// WriteWire is for package wire.
 func (m *Date) WriteWire(w *wire.Writer) {
 	if len(m.Dates) > 0 {
 		for i := range m.Dates {
@@ -1192,6 +1231,14 @@ func (m *Draw) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if m.Core != nil {
+		at := w.Begin(5)
+		m.Core.WriteWire(w)
+		w.End(at)
+	}
+	if m.Narrowed {
+		w.Bool(6, bool(m.Narrowed))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1208,6 +1255,13 @@ func (m *Draw) ReadWire(r *wire.Reader) {
 		case 4:
 			next := wire.Next(r, &m.Transformers)
 			wire.ReadString(r, next)
+		case 5:
+			wire.New(&m.Core)
+			end := r.Enter()
+			m.Core.ReadWire(r)
+			r.Leave(end)
+		case 6:
+			wire.ReadBool(r, &m.Narrowed)
 		default:
 			r.Skip()
 		}
@@ -1220,6 +1274,8 @@ func (m *Draw) ClearWire() {
 	wire.Zero(&m.Seed)
 	wire.Zero(&m.Homes)
 	wire.Zero(&m.Transformers)
+	wire.Zero(&m.Core)
+	wire.Zero(&m.Narrowed)
 }
 
 // WriteWire is for package wire.
@@ -3651,6 +3707,11 @@ func (m *Promise) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(7) {
+		if m.Narrows {
+			w.Bool(3301, bool(m.Narrows))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -3703,6 +3764,8 @@ func (m *Promise) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.Draw.ReadWire(r)
 			r.Leave(end)
+		case 3301:
+			wire.ReadBool(r, &m.Narrows)
 		default:
 			r.Skip()
 		}
@@ -3724,6 +3787,7 @@ func (m *Promise) ClearWire() {
 	wire.Zero(&m.Unneeded)
 	wire.Zero(&m.Drag)
 	wire.Zero(&m.Draw)
+	wire.Zero(&m.Narrows)
 }
 
 // WriteWire is for package wire.

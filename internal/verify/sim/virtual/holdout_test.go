@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -88,6 +89,22 @@ func TestAReportGoesByTheHoldoutBesideOtherOrders(t *testing.T) {
 				t.Errorf("the holdout is %+v, %.3f kW a home are admitted, and the report is up to %.3f out", final.Holdout, e.Admitted, *e.ReportError)
 			}
 		})
+	}
+}
+
+func TestATargetAtFullDepthGetsTheRoomOfAWideHoldoutBack(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	night, sizes := fmt.Sprintf(holdoutNight, "- {at: d1 17:15, do: retarget_event, event: E1, ask_kw_per_home: 2.5}"), map[protocol.Minute]int{}
+	with := watch(t, night, func(minutes protocol.Minute, b *backend.Backend) {
+		homes, _, _ := drawOf(b, 1)
+		sizes[minutes] = len(homes)
+	})
+	without := watch(t, strings.Replace(night, "run: {", "run: {no_holdout: true, ", 1), func(protocol.Minute, *backend.Backend) {})
+	requirePromises(t, with)
+	got, most := with.Events[0].Steps[1], without.Events[0].Steps[1]
+	if sizes[50] != 120 || sizes[60] != 0 || got.Admitted < 0.98*most.Admitted || *got.Firm < 0.95*got.Admitted {
+		t.Errorf("%d homes are left out, and then %d; %.3f kW a home are admitted and %.3f given, against %.3f with no holdout", sizes[50], sizes[60], got.Admitted, *got.Firm, most.Admitted)
 	}
 }
 
