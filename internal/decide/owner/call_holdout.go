@@ -290,6 +290,25 @@ func (s *section) outgrowsHoldout(e *shard.Event) bool {
 	return part > e.Promised(s.index).At(e.Target.From-1) // a new owner cannot tell
 }
 
+// narrowHoldouts takes back the homes that a call had room to leave out, once its section must give more or has less to give.
+func (s *section) narrowHoldouts() {
+	o := s.owner
+	for _, e := range o.active {
+		draw, r := e.Draw(s.index), s.reachOf(e.Event)
+		if draw == nil || draw.Core == nil || r == nil || e.End <= o.now.Minute()+shard.Notice {
+			continue
+		}
+		_, homes := s.order(&e.Order)
+		wanted, _ := e.Promised(s.index).Within(commitment.Span{From: o.now.Minute(), Until: e.End}).Peak()
+		if s.roomy(e, homes) {
+			wanted += commitment.Watts(askOf(0, e.MakeUp, homes))
+		}
+		if kept := homes - len(draw.Homes) + len(draw.Core.Homes); wanted*commitment.Watts(homes) > commitment.Watts(r.most)*commitment.Watts(kept) {
+			o.propose(&shard.Narrow{Event: e.Event, Section: s.index}, nil)
+		}
+	}
+}
+
 // holdoutOf puts an event's holdout, and the section's draw for it, in the planner's terms.
 func (s *section) holdoutOf(homes []string, draw *shard.Draw) planner.Holdout {
 	h := planner.Holdout{Homes: homes}

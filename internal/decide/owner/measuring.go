@@ -116,6 +116,7 @@ func (o *Owner) learnMinute() {
 	o.followEvents()
 	for _, s := range o.sections {
 		s.measureProtection()
+		s.narrowHoldouts()
 		s.narrowSamples()
 		s.foreseeWithheld()
 	}

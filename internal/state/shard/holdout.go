@@ -90,6 +90,21 @@ func (e *Event) narrow(section int32) {
 	}
 }
 
+// Narrow keeps only the core of a section's draw, since its event cannot do without the rest. Only an owner makes one.
+//
+//wire:kind 3300 needs7
+type Narrow struct {
+	Event   protocol.EventID `wire:"1"`
+	Section int32            `wire:"2"`
+}
+
+func (n *Narrow) apply(a *applier) error {
+	if e := a.Event(n.Event); e != nil {
+		e.narrow(n.Section)
+	}
+	return nil
+}
+
 // dropDraws forgets those of the sections whose offers have been taken back.
 func (e *Event) dropDraws() {
 	draws := e.Draws

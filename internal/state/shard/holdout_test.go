@@ -53,6 +53,16 @@ func TestAPromiseThatNeedsTheRoomTakesAllButTheCoreBack(t *testing.T) {
 	}
 }
 
+func TestNarrowingADrawTwiceLeavesItsCore(t *testing.T) {
+	r, order := newReplica(t), hourFrom(1, now+10)
+	r.must(&shard.Book{Promise: &shard.Promise{Order: order, Reserve: true, Draw: &shard.Draw{Homes: []string{"a", "b"}, Core: &shard.Core{Homes: []string{"b"}}}}, Basis: r.Sections[0].Basis})
+	for range 2 {
+		if r.must(&shard.Narrow{Event: 1}); !slices.Equal(r.Event(1).LeftOut, []string{"b"}) {
+			t.Errorf("it leaves out %v", r.Event(1).LeftOut)
+		}
+	}
+}
+
 func TestAHomeStaysInTheHoldoutWhenItMovesToAnotherShard(t *testing.T) {
 	from, order := leavingOut(t)
 	from.must(&shard.Verdict{Order: order, Stage: shard.Admitted})

@@ -52,6 +52,7 @@ func WireMessages() []wire.Message {
 		new(Limit),
 		new(MeterMinute),
 		new(Misdated),
+		new(Narrow),
 		new(NoteMarks),
 		new(NoteSum),
 		new(Order),
@@ -219,6 +220,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *Narrow:
+		w.Needs(7, "Narrow", func() {
+			at := w.Begin(3300)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case *Assign:
 		w.Needs(7, "Assign", func() {
 			at := w.Begin(3500)
@@ -337,6 +344,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 1380:
 			m := new(FileWear)
+			*v = m
+			r.Member(m)
+		case 3300:
+			m := new(Narrow)
 			*v = m
 			r.Member(m)
 		case 3500:
@@ -2754,6 +2765,36 @@ func (m *Misdated) ReadWire(r *wire.Reader) {
 func (m *Misdated) ClearWire() {
 	m.Made.ClearWire()
 	m.Date.ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *Narrow) WriteWire(w *wire.Writer) {
+	if m.Event != 0 {
+		w.Uint(1, uint64(m.Event))
+	}
+	if m.Section != 0 {
+		w.Int(2, int64(m.Section))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Narrow) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Event)
+		case 2:
+			wire.ReadInt(r, &m.Section)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Narrow) ClearWire() {
+	wire.Zero(&m.Event)
+	wire.Zero(&m.Section)
 }
 
 // WriteWire is for package wire.

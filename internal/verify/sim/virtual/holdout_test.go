@@ -108,6 +108,19 @@ func TestATargetAtFullDepthGetsTheRoomOfAWideHoldoutBack(t *testing.T) {
 	}
 }
 
+func TestAFeederThatLosesItsHomesGetsTheRoomOfAWideHoldoutBack(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	sizes := map[protocol.Minute]int{}
+	requirePromises(t, watch(t, fmt.Sprintf(holdoutNight, "- {at: d1 17:10, do: override_wave, scope: elm, pct_of_homes: 70, within_min: 5}"), func(minutes protocol.Minute, b *backend.Backend) {
+		homes, _, _ := drawOf(b, 1)
+		sizes[minutes] = len(homes)
+	}))
+	if sizes[45] != 120 || sizes[80] > 60 {
+		t.Errorf("the holdout has these homes, by the minute: %v", sizes)
+	}
+}
+
 func checkFeedersAddUp(t *testing.T, b *backend.Backend, whole schema.Reduction) {
 	var parts, points float64
 	for _, part := range whole.Parts {
