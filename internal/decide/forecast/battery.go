@@ -343,6 +343,7 @@ func (h seenHomes) together() float32 {
 
 // chargingHalves divides a history's hour. A battery charges at a steady power until it stops, so an hour
 // that has less than the one on one side of it, and more than that on the other, had its part next to the first.
+// Sunshine rises and falls over hours instead. Taken for starts and stops, it would show a peak in every other half hour.
 func chargingHalves(power []float32, hour int) (first, second float32) {
 	own := power[hour]
 	if own <= 0 || hour == 0 || hour == len(power)-1 {
@@ -350,7 +351,20 @@ func chargingHalves(power []float32, hour int) (first, second float32) {
 	}
 	before, after := max(power[hour-1], 0)-own, own-max(power[hour+1], 0)
 	tilt := max(min(before, after), 0) + min(max(before, after), 0)
+	if followsTheSun(power, hour) {
+		tilt /= 4 // each half lies a quarter of an hour from the middle
+	}
 	return own + tilt, own - tilt
+}
+
+// followsTheSun reports whether an hour's charging is part of a slope: it neither begins nor ends there, or it goes on rising beyond the fuller side.
+func followsTheSun(power []float32, hour int) bool {
+	side := 1
+	if power[hour-1] > power[hour+1] {
+		side = -1
+	}
+	more, less, beyond := power[hour+side], power[hour-side], power[min(max(hour+2*side, 0), len(power)-1)]
+	return less > sameLevel*more || (1-sameLevel)*beyond > more
 }
 
 // learnUse takes a battery's habit from its history, if it supplied its home in ordinary hours.
