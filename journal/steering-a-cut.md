@@ -57,6 +57,8 @@ In a cut of 3,000 homes, trims and their snapshots take about 9% of a simulation
 
 We feared that trims would flood devices with plans. With an early version, three nights had 104, 70 and 23 for each device by the end of their second cuts. Unsteered, they had 113, 55 and 26 by the end of recovery. Night 1015 then lost most of its trims to the bid that batteries lacked.
 
-## A bug that we made
+## Bugs that we made
 
 A shed transformer has a planner of its own, which was also given the feedback of the cut around it. It handed that cut's surplus back on the one transformer that it could move, and the shed gave 1.55 of its 2.73. `TestSteeringGivesNothingBackOnAShedTransformer` covers it.
+
+Making the lean wait for five minutes also went too far. When 40% of one feeder's homes overrode, the cut stayed at 0.55 to 0.61 of its 0.7 for 18 minutes, where the old make-up had kept the promise. A shortfall of a tenth is now answered after one minute, one and a half times over. On three seeds the worst five minutes are 0.57 to 0.65, and `delivered` passes.

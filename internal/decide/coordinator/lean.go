@@ -20,10 +20,12 @@ const (
 	lasting = 10
 	// leanGain is the part of the way to the lean that a balance calls for, which is gone each time.
 	leanGain = 0.15
+	// A gap of urgentGap is answered at once, and urgentGain times over, since the sections that caused it cannot follow.
+	urgentGap, urgentGain = 0.1, 1.5
 	// leanChances is how many chance swings outside its corridor a cut may be. Sections mend those by themselves.
 	leanChances = 2
 	// leanFading is the part of a lean that is given up each time, while the cut is within its corridor.
-	leanFading = 0.05
+	leanFading = 0.02
 	// A lean can double an ask, as a make-up can, or take a third off it.
 	leastLean, mostLean = -0.33, 1
 )
@@ -31,31 +33,38 @@ const (
 // leaning is what is remembered of an event's balances, with the newest last.
 type leaning struct {
 	leans [leanDelay]float64
-	// gaps has the watts by which each was short of its corridor, or negative ones if it was past it.
+	// gaps has the share of its promise by which each was short of its corridor, or a negative one if it was past it.
 	gaps [lasting]float64
 }
 
 func (l *leaning) lean() float64 { return l.leans[leanDelay-1] }
 
-// gap returns as much of the gap as has lasted. Sections mend the rest by themselves.
-func (l *leaning) gap() float64 {
-	return max(0, slices.Min(l.gaps[:])) + min(0, slices.Max(l.gaps[:]))
+// gap returns as much of the gap as has lasted, since sections mend the rest by themselves. One that breaks the promise cannot wait so long.
+func (l *leaning) gap() (share float64, urgent bool) {
+	if latest := slices.Min(l.gaps[lasting-2:]); latest > urgentGap {
+		return latest, true
+	}
+	return max(0, slices.Min(l.gaps[:])) + min(0, slices.Max(l.gaps[:])), false
 }
 
 // next returns it after one more balance. It starts from the lean that the balance shows, so that none is asked for twice.
 func (l leaning) next(e *control.Task, b *owner.Balance, now protocol.Instant) leaning {
-	least, most, steady := corridor(e, now.Minute())
-	var gap float64
-	if steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
+	var latest float64
+	if least, most, steady := corridor(e, now.Minute()); steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
 		chance, measured := leanChances*chanceWatts*math.Sqrt(float64(e.Round.Homes)), float64(b.Measured)
-		gap = min(max(measured, float64(least)-chance), float64(most)+chance) - measured
+		latest = (min(max(measured, float64(least)-chance), float64(most)+chance) - measured) / float64(least)
 	}
 	copy(l.gaps[:], l.gaps[1:])
-	l.gaps[lasting-1] = gap
-	lean := l.lean()
-	if l.gap() != 0 {
-		lean += leanGain * (l.leans[0] + l.gap()/float64(least) - lean)
-	} else if gap*lean <= 0 {
+	l.gaps[lasting-1] = latest
+	lean, shown := l.lean(), l.leans[0]
+	switch gap, urgent := l.gap(); {
+	case urgent:
+		lean = max(lean, shown+urgentGain*gap)
+	case gap != 0:
+		lean += leanGain * (shown + gap - lean)
+	case latest*lean < 0: // it has gone too far
+		lean += leanGain * (min(max(shown+latest, min(lean, 0)), max(lean, 0)) - lean)
+	case latest == 0:
 		lean -= leanFading * lean
 	}
 	copy(l.leans[:], l.leans[1:])

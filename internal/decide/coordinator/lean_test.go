@@ -3,6 +3,7 @@ package coordinator
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/decide/owner"
@@ -36,12 +37,19 @@ func TestSectionsLeanToMakeUpForOneThatCannotBeSteered(t *testing.T) {
 	}
 }
 
+func TestABrokenPromiseIsLeanedAgainstAtOnce(t *testing.T) {
+	mW := follow(func(_ int, lean float64) float64 { return 8 * (1 + lean) })
+	if mW[leanDelay+2] < 9.5 || slices.Max(mW) > 11 {
+		t.Errorf("the event gives %.1f", mW)
+	}
+}
+
 func TestAGapOfAFewMinutesMovesNoLean(t *testing.T) {
 	follow(func(step int, lean float64) float64 {
 		if lean != 0 {
 			t.Fatalf("a lean of %g after %d half minutes", lean, step)
 		}
-		return []float64{13, 10, 7}[step/8%3]
+		return []float64{13, 10, 9}[step/8%3]
 	})
 }
 

@@ -120,10 +120,10 @@ func (k *Coordinator) makeUp(e *control.Task, balance *owner.Balance) {
 	}
 }
 
-// trimmable reports whether a shortfall is left to steering. A small one is until leaning has been tried, and any is at first.
+// trimmable reports whether a shortfall is left to steering. It is until leaning has been tried, unless it is urgent.
 func (l *leaning) trimmable(b *owner.Balance) bool {
-	small := 100*(b.Promised-b.Measured) < reportedPct*b.Promised
-	return b.Steered && b.Measured < b.Promised && (l.gap() <= 0 || small && l.lean() < triedLean)
+	gap, urgent := l.gap()
+	return b.Steered && b.Measured < b.Promised && !urgent && (gap <= 0 || l.lean() < triedLean)
 }
 
 // adjustable reports whether the event's cut has had time to show in the balance, and has time left to be changed.
