@@ -15,6 +15,11 @@ groups:
     for: 2m
     labels: {severity: warning, runbook: a-server-is-down}
     annotations: {summary: "{{ $value }} servers are down or have not caught up."}
+  - alert: ReboundWorkerDown
+    expr: max by (job, cluster, worker) (rebound_worker_up and on(instance) rebound_ready == 1) == 0
+    for: 2m
+    labels: {severity: warning, runbook: a-worker-is-down}
+    annotations: {summary: "Worker {{ $labels.worker }} can be given no shards."}
   - alert: ReboundGatewayDown
     expr: max by (job, cluster, gateway) (rebound_gateway_up and on(instance) rebound_ready == 1) == 0
     for: 2m

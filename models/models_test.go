@@ -77,6 +77,13 @@ var searches = []struct {
 	{model: "lease", defines: "KEEPS_LEASE", violates: "history"},
 	{model: "lease", defines: "COUNTS_ON", violates: "highest"},
 
+	{model: "workertime"},
+	{model: "workertime", defines: "OWN_CLOCK", violates: "told"},
+	{model: "workertime", defines: "NO_STAGE", violates: "told"},
+	{model: "workertime", defines: "NO_EVIDENCE", violates: "told"},
+	{model: "workertime", defines: "FOR_EVER", violates: "sinceChange"},
+	{model: "workertime", defines: "FROM_ARRIVAL", violates: "sinceChange"},
+
 	{model: "pause"},
 	{model: "pause", defines: "NO_STAMP", violates: "confirmed"},
 	{model: "pause", defines: "NO_DROP", violates: "confirmed"},

@@ -29,6 +29,8 @@ type Cluster struct {
 	Gateways   []string `json:"gateways,omitempty" doc:"Those invited and not removed, running or not."`
 	Shards     []Shard  `json:"shards"`
 
+	Workers []Worker `json:"workers,omitempty" doc:"Those invited and not removed, running or not."`
+
 	Sites []Site `json:"sites,omitempty" doc:"The data centres that the nodes name."`
 
 	Time TimeStatus `json:"time"`
@@ -98,10 +100,25 @@ type Member struct {
 	ClockUnsynchronised bool `json:"clock_unsynchronised,omitempty" doc:"No time service keeps its clock within 2 s."`
 }
 
+// Worker is a node that owns shards, and stores nothing.
+type Worker struct {
+	Name    string `json:"name"`
+	Address string `json:"address,omitempty" doc:"For servers. Absent until it has been heard."`
+	Site    string `json:"site,omitempty"`
+	Version string `json:"version,omitempty"`
+
+	Up        bool   `json:"up"`
+	Draining  bool   `json:"draining,omitempty"`
+	Hindrance string `json:"hindrance,omitempty" doc:"Why it is given no shards, though it is up."`
+
+	Shards       int `json:"shards"`
+	Transformers int `json:"transformers"`
+}
+
 // Shard is a set of transformers with one owner.
 type Shard struct {
 	ID           int      `json:"id"`
-	Owner        string   `json:"owner,omitempty"`
+	Owner        string   `json:"owner,omitempty" doc:"A server or a worker."`
 	Epoch        uint64   `json:"epoch"`
 	Transformers int      `json:"transformers"`
 	Homes        int      `json:"homes"`
@@ -113,6 +130,7 @@ type NewMember struct {
 	Name    string `json:"name" minLength:"1" maxLength:"64"`
 	Address string `json:"address,omitempty" doc:"host or host:port at which it will be reached."`
 	Gateway bool   `json:"gateway,omitempty" doc:"It holds device connections only."`
+	Worker  bool   `json:"worker,omitempty" doc:"It owns shards, and has no vote and no data of its own."`
 }
 
 // Invitation is the secret with which a new node joins.
@@ -125,7 +143,7 @@ type Invitation struct {
 type ShardMove struct {
 	Shards []int  `json:"shards,omitempty" doc:"If absent, those that hold the scope."`
 	Scope  Scope  `json:"scope,omitempty"`
-	To     string `json:"to,omitempty" doc:"If absent, each goes to some other server."`
+	To     string `json:"to,omitempty" doc:"A server or a worker. If absent, each goes to some other."`
 }
 
 // SafeToStop says whether the cluster can do without a server, or a whole site, now.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/x509"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,6 +36,7 @@ type certificates struct {
 	authorities identity.Authorities
 	rotated     bool
 	stamps      map[string]string // what each gateway last said of its keys
+	workers     map[string]bool   // those among them that are workers, which renew as gateways do
 	gateways    map[string]offer  // those whose last word was that theirs is due
 }
 
@@ -53,7 +53,7 @@ func newCertificates(n *node, secrets setup.Secrets) (*certificates, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &certificates{node: n, authorities: authorities, stamps: map[string]string{}, gateways: map[string]offer{}}
+	c := &certificates{node: n, authorities: authorities, stamps: map[string]string{}, workers: map[string]bool{}, gateways: map[string]offer{}}
 	c.renewIfDue()
 	return c, nil
 }
@@ -116,7 +116,7 @@ func (c *certificates) extend(presented *x509.Certificate, held identity.Term) [
 	mayMove := c.isBehind(held) && c.inTouch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stamps[name] = held.Keys
+	c.stamps[name], c.workers[name] = held.Keys, identity.WorkerOf(presented) != ""
 	behind := c.behind(held)
 	if !held.Due(now) && !behind || behind && !mayMove || !c.host.Load().Ready() || c.outdated() {
 		delete(c.gateways, name)
@@ -152,11 +152,14 @@ func (c *certificates) inTouch() bool {
 	return c.host.Load().Sync(ctx, host.ControlGroup) == nil
 }
 
-// heard lists the gateways that have spoken to this server.
-func (c *certificates) heard() []string {
+// heard returns the gateways and workers that have spoken to this server, as they would have been invited.
+func (c *certificates) heard() (nodes []*control.InviteNode) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.Collect(maps.Keys(c.stamps))
+	for name := range c.stamps {
+		nodes = append(nodes, &control.InviteNode{Name: name, Gateway: !c.workers[name], Worker: c.workers[name]})
+	}
+	return nodes
 }
 
 // outdated reports whether the server's files have yet to follow a step of a rotation. It would take back a gateway that has.

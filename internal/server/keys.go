@@ -23,8 +23,8 @@ const keysCheck = time.Second
 func (n *node) followKeys(ctx context.Context, b *backend.Backend) {
 	var followed [][]byte
 	for clock.Sleep(ctx, keysCheck) {
-		if err := b.ListGateways(ctx, n.certificates.heard()); err != nil && ctx.Err() == nil {
-			n.log.Warn("could not list a gateway; will try again", "error", err)
+		if err := b.ListNodes(ctx, n.certificates.heard()); err != nil && ctx.Err() == nil {
+			n.log.Warn("could not list a gateway or a worker; will try again", "error", err)
 		}
 		var rotated, rotating bool
 		var step schema.Version

@@ -10,8 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/edge/gateway"
 	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
 	"northmere.example/rebound/schema"
@@ -21,9 +23,9 @@ import (
 const scrapePatience = 3 * time.Second
 
 // metrics serves the node's metrics. Each is read from its source at the time of the scrape.
-func (n *node) metrics(devices *gateway.Gateway, more ...prometheus.Collector) http.Handler {
+func (n *node) metrics(more ...prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{n, devices})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), nodeCollector{n})
 	registry.MustRegister(more...)
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: 4})
 }
@@ -56,20 +58,25 @@ func oneIf(condition bool) float64 {
 	return 0
 }
 
-type nodeCollector struct {
-	*node
-	devices *gateway.Gateway
-}
+type nodeCollector struct{ *node }
 
 func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(out chan<- prometheus.Metric) {
-	s, stats := samples(out), c.devices.Stats()
+	s := samples(out)
 	s.add(prometheus.GaugeValue, "build_info", "The node's release and role.", 1, prometheus.Labels{"version": build.This().Version, "role": string(c.config.Role)})
 	s.gauge("certificate_expiry_timestamp_seconds", "When the node's certificate runs out.", float64(c.credentials.Expires().Unix()))
 	if own := c.own.current(); own != nil {
 		s.gauge("api_certificate_expiry_timestamp_seconds", "When the utility's own certificate runs out.", float64(own.Leaf.NotAfter.Unix()))
 	}
+}
+
+type gatewayCollector struct{ *gateway.Gateway }
+
+func (gatewayCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c gatewayCollector) Collect(out chan<- prometheus.Metric) {
+	s, stats := samples(out), c.Stats()
 	s.gauge("gateway_connections", "Devices connected.", float64(stats.Connections))
 	s.gauge("gateway_max_connections", "The most devices that it can hold.", float64(stats.MaxConnections))
 	s.gauge("gateway_servers", "Servers within the gateway's reach.", float64(stats.Servers))
@@ -99,18 +106,13 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 	})
 	s.drops("server", c.Server.Hub.Drops())
 
-	owned, stats := c.Host.Owned()
-	s.gauge("shards_owned", "Shards that this server owns.", float64(len(owned)))
-	s.counter("reports_total", "Reports taken by this server's owners.", stats.Reports)
-	s.counter("plans_sent_total", "Plans sent, repeats included.", stats.PlansSent)
-	s.counter("log_bytes_total", "Bytes of the shards' logs that this server has applied.", c.Host.Logged())
-	s.counter("bookings_refused_total", "Bookings that a ledger refused on apply.", stats.BookingsRefused)
-
+	// A worker cannot ask its owners for views, so the leaders of its shards answer for those.
+	owned := append(s.owners(c.Host), c.Host.OnWorkers()...)
 	ctx, cancel := context.WithTimeout(context.Background(), scrapePatience)
 	defer cancel()
 	fleet, err := c.StatusOf(ctx, owned)
 	if err == nil {
-		s.gauge("devices", "Enrolled devices in the shards that this server owns.", float64(fleet.Devices))
+		s.gauge("devices", "Enrolled devices in the shards that this server owns, or has leased to workers.", float64(fleet.Devices))
 		s.gauge("devices_reporting", "Those of them that are not silent.", float64(fleet.Reporting))
 		s.gauge("load_watts", "The load on those shards' transformers.", fleet.LoadKW*1000)
 		s.gauge("at_risk_watts", "Grants in those shards that exceed fallen headroom.", fleet.AtRiskKW*1000)
@@ -118,4 +120,15 @@ func (c serverCollector) Collect(out chan<- prometheus.Metric) {
 			s.add(prometheus.GaugeValue, "outstanding_homes", "Homes in those shards that a confirmed change has yet to reach.", float64(homes), prometheus.Labels{"state": state})
 		}
 	}
+}
+
+// owners adds the counters of a node's owners, and returns their shards.
+func (s samples) owners(h *host.Host) []grid.Shard {
+	owned, stats := h.Owned()
+	s.gauge("shards_owned", "Shards that this node owns.", float64(len(owned)))
+	s.counter("reports_total", "Reports taken by this node's owners.", stats.Reports)
+	s.counter("plans_sent_total", "Plans sent, repeats included.", stats.PlansSent)
+	s.counter("log_bytes_total", "Bytes of the shards' logs that this node has applied.", h.Logged())
+	s.counter("bookings_refused_total", "Bookings that a ledger refused on apply.", stats.BookingsRefused)
+	return owned
 }

@@ -19,7 +19,7 @@ import (
 	"northmere.example/rebound/internal/edge/relay"
 )
 
-// node is what servers and gateways have in common.
+// node is what servers, workers and gateways have in common.
 type node struct {
 	dir         string
 	config      setup.Config
@@ -27,7 +27,7 @@ type node struct {
 	log         *slog.Logger
 	dialRelay   dialFunc
 	own         ownCertificate
-	// certificates is nil on a gateway.
+	// certificates is nil except on a server.
 	certificates *certificates
 	// revocations is a server's list of other nodes. revoked is closed once this node learns that it is on one.
 	revocations  identity.Revocations
@@ -69,19 +69,38 @@ func (n *node) relays() []string { return relaysIn(n.config) }
 
 // invitedRelays returns the relay addresses in the directory as it is now. A running gateway may have been invited again, after a restore.
 func (n *node) invitedRelays() []string {
+	return append(relaysIn(n.presentConfig()), n.remembered(relaysFile)...)
+}
+
+// invitedPeers is invitedRelays for the addresses at which a worker calls servers.
+func (n *node) invitedPeers() []string {
+	addresses := n.remembered(peersFile)
+	for _, contact := range n.presentConfig().Servers {
+		addresses = append(addresses, contact.Peer)
+	}
+	return addresses
+}
+
+func (n *node) presentConfig() setup.Config {
 	config, err := setup.LoadConfig(n.dir)
 	if err != nil {
-		config = n.config
+		return n.config
 	}
-	remembered, _ := os.ReadFile(filepath.Join(n.dir, relaysFile)) // there is none at first
-	return append(relaysIn(config), strings.Fields(string(remembered))...)
+	return config
+}
+
+func (n *node) remembered(file string) []string {
+	addresses, _ := os.ReadFile(filepath.Join(n.dir, file)) // there is none at first
+	return strings.Fields(string(addresses))
 }
 
 // relaysFile has the servers that a gateway last knew, since all those in its invitation may have been replaced.
 const relaysFile = "servers.txt"
 
-func (n *node) rememberRelays(addresses []string) {
-	if err := durable.WriteFile(filepath.Join(n.dir, relaysFile), []byte(strings.Join(addresses, "\n")+"\n")); err != nil {
+func (n *node) rememberRelays(addresses []string) { n.remember(relaysFile, addresses) }
+
+func (n *node) remember(file string, addresses []string) {
+	if err := durable.WriteFile(filepath.Join(n.dir, file), []byte(strings.Join(addresses, "\n")+"\n")); err != nil {
 		n.log.Warn("could not save the servers' addresses", "error", err)
 	}
 }
@@ -97,7 +116,7 @@ func relaysIn(config setup.Config) (addresses []string) {
 
 // startGateway starts the node's gateway. On a server it reaches local through memory. It leaves so many files to the rest of the node.
 func (n *node) startGateway(local *relay.Hub, kept int) (*gateway.Gateway, error) {
-	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), Local: local, Revoked: n.closeRevoked, Dial: n.dialRelay, Post: relay.Post{Site: n.config.Site}}
+	upstream := relay.Upstream{Servers: n.relays(), TLS: n.credentials.DialTLS(), WorkersTLS: n.credentials.DialWorkersTLS(), Local: local, Revoked: n.closeRevoked, Dial: n.dialRelay, Post: relay.Post{Site: n.config.Site}}
 	if local == nil {
 		upstream.Servers, upstream.Learned = n.invitedRelays(), n.rememberRelays
 		upstream.Renewed, upstream.Reread = n.credentials, n.invitedRelays
@@ -125,18 +144,7 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 	}
 	defer devices.Close()
 	debug.SetGCPercent(gateway.GCPercent)
-	routes := http.NewServeMux()
-	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
-	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !devices.Served() {
-			http.Error(w, "no server that is ready is within reach", http.StatusServiceUnavailable)
-		}
-	})
-	routes.Handle("GET /metrics", n.metrics(devices))
-	if n.config.Cluster.Clock.Simulated() {
-		routes.Handle(profilesPath, profiles())
-	}
-	stopHTTP, err := n.serveHTTP(routes)
+	stopHTTP, err := n.serveHealth(devices.Served, n.metrics(gatewayCollector{devices}))
 	if err != nil {
 		return err
 	}
@@ -148,4 +156,20 @@ func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// serveHealth is serveHTTP for a node that has no API.
+func (n *node) serveHealth(served func() bool, metrics http.Handler) (stop func(), err error) {
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !served() {
+			http.Error(w, "no server that is ready is within reach", http.StatusServiceUnavailable)
+		}
+	})
+	routes.Handle("GET /metrics", metrics)
+	if n.config.Cluster.Clock.Simulated() {
+		routes.Handle(profilesPath, profiles())
+	}
+	return n.serveHTTP(routes)
 }

@@ -95,6 +95,7 @@ func TestMetricsAndProfilesNeedARole(t *testing.T) {
 	get(server.CommitsPath+"?since=noon", u.Profile.Token, http.StatusBadRequest)
 	get(server.CommitsPath+"?since=1", u.Profile.Token, http.StatusOK)
 	must(u.admin.AddMember(u.ctx, schema.NewMember{Name: "g1", Address: "127.0.0.1", Gateway: true}))(t)
+	must(u.admin.AddMember(u.ctx, schema.NewMember{Name: "w1", Address: "127.0.0.1", Worker: true}))(t)
 	metrics := strings.ReplaceAll(get("/metrics", viewer, http.StatusOK), `{gateway="g1"}`, "")
 	for _, name := range regexp.MustCompile(`rebound_\w+`).FindAllString(string(must(os.ReadFile("../../deploy/alerts.yml"))(t)), -1) {
 		// Drops have no series until there is one, nor has the utility's own certificate.

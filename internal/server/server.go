@@ -1,11 +1,12 @@
 // Package server assembles a running node from its directory: a server, which
-// holds the ledgers and includes a gateway, or a gateway on its own.
+// holds the ledgers and includes a gateway and a worker, or either of those on its own.
 //
 // Package setup makes such directories, host runs the state machines, backend
 // answers operators, and local runs a whole cluster on one machine.
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,18 +19,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/quiet"
 	"northmere.example/rebound/internal/cluster/backup"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/fault"
+	"northmere.example/rebound/internal/cluster/replica/peer"
 	"northmere.example/rebound/internal/cluster/setup"
 	"northmere.example/rebound/internal/operate/api"
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/state/control"
-	"northmere.example/rebound/protocol"
 	"northmere.example/rebound/schema"
 )
 
@@ -68,7 +68,9 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	if err := (backup.Shelf{Dir: setup.BackupsDir(dir), Server: n.config.Name}).Sweep(ctx); err != nil {
 		n.log.Warn("could not remove unfinished backups", "error", err)
 	}
-	if b.Server, err = n.openHost(b.Secrets, b.Faults); err != nil {
+	workers := peer.New(peer.Config{ClientTLS: n.credentials.DialWorkersTLS(), Dial: n.dialRelay, Log: n.log, Probed: func(error) {}})
+	defer workers.Close()
+	if b.Server, err = n.openHost(b.Secrets, b.Faults, workers); err != nil {
 		return err
 	}
 	b.Host = b.Server.Host
@@ -82,7 +84,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	}
 	defer relays.Close()
 	b.Server.Hub.Dial = n.dialRelay
-	go b.Server.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway))))
+	go b.Server.Hub.Serve(tls.NewListener(n.revocations.Guard(relays, n.credentials.ListenTLS(identity.Server, identity.Gateway, identity.Worker))))
 	devices, err := n.startGateway(b.Server.Hub, storeFiles())
 	if err != nil {
 		return err
@@ -92,7 +94,7 @@ func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend
 	routes := http.NewServeMux()
 	routes.Handle("/", api.New(b, n.log))
 	limitHeap() // after the API has taken its budgets from the limits that were given
-	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(devices, serverCollector{b}, alarmCollector{b}, eventCollector{b}, liveCollector{b})))
+	routes.Handle("GET /metrics", requireRole(b, schema.RoleMetrics, n.metrics(gatewayCollector{devices}, serverCollector{b}, alarmCollector{b}, eventCollector{b}, liveCollector{b})))
 	routes.Handle(profilesPath, requireRole(b, schema.RoleAdmin, requireMajority(b, profiles())))
 	routes.Handle("GET "+CommitsPath, requireRole(b, schema.RoleAdmin, requireMajority(b, commits(b.Server))))
 	stopHTTP, err := n.serveHTTP(routes)
@@ -144,23 +146,24 @@ func (n *node) serve(ctx context.Context, b *backend.Backend) error {
 	return nil
 }
 
-func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults) (*host.Server, error) {
+func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults, workers *peer.Transport) (*host.Server, error) {
 	peers, err := n.listen(n.config.Peer, "other servers")
 	if err != nil {
 		return nil, err
 	}
-	peers, peerTLS := n.revocations.Guard(peers, n.credentials.ListenTLS(identity.Server))
+	peers, peerTLS := n.revocations.Guard(peers, n.credentials.ListenTLS(identity.Server, identity.Worker))
 	config := host.Config{
 		Replica: replica.Config{
 			Dir: setup.StoreDir(n.dir), Name: n.config.Name, Address: n.config.Peer, Listener: peers, Log: n.log,
 			ServerTLS: peerTLS, ClientTLS: n.credentials.DialTLS(), Origin: secrets.FirstAdmin, MemberOf: secrets.MemberOf,
-			Refused: n.noteRefusal,
+			Refused: n.noteRefusal, WorkerOf: identity.WorkerOf,
 		},
 		Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Devices: identity.Secret(secrets.Devices), Relays: n.relays(),
 		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Latest: secrets.BackupLatest, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
-		Describe: func() host.Description {
-			return host.Description{Site: n.config.Site, Relay: n.config.Relay, API: n.config.API, Version: build.This().Version, Keys: n.credentials.Term().Keys, CertificateExpires: protocol.InstantOf(n.credentials.Expires())}
+		Describe:    n.describe,
+		CallWorker: func(ctx context.Context, address string, request []byte) ([]byte, error) {
+			return workers.Call(ctx, address, peer.WorkerCall, bytes.NewReader(request))
 		},
 		RenewCertificate: n.certificates.renew,
 	}

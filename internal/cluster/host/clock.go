@@ -177,8 +177,8 @@ func (h *Host) checkTime(ctx context.Context) (compared []replica.ServerID) {
 	}
 	peers = slices.DeleteFunc(peers, func(p timekeeper.Peer) bool { return p.Reading == nil })
 	voters, _ := CountVoters(h.Node.Status(), "")
-	jumps, before := k.Jumps(), k.Now()
-	h.PeekControl(func(s *control.State) { k.Check(peers, voters, h.timeLog(s)) })
+	jumps, before, evidence := k.Jumps(), k.Now(), h.workersEvidence()
+	h.PeekControl(func(s *control.State) { k.Check(slices.Concat(peers, evidence), voters, h.timeLog(s)) })
 	h.control.timers.noteSpread(spreadOf(peers, k.MachineTime().Add(-h.Elapsed())))
 	if k.Jumps() != jumps {
 		h.log.Warn("this server's time has moved", "from", before.Time(), "to", k.Now().Time(), "unproven", k.Unproven().Duration())

@@ -42,6 +42,10 @@ type controlGroup struct {
 	overruled  atomic.Uint32
 	forcedTerm atomic.Uint64
 	timeZone   atomic.Pointer[time.Location]
+	// briefing, draining and anyWorkers are its part in workers' affairs.
+	briefing   atomic.Pointer[Briefing]
+	draining   atomic.Pointer[[]string]
+	anyWorkers atomic.Bool
 	times      indexTimes
 	timers     peerTimers
 	// inherited is the index at which this server last began to lead.
@@ -66,7 +70,9 @@ func (a applied) Costly() bool { return a.costly }
 func newControlGroup(h *Host) *controlGroup {
 	state := control.New(h.with.Shards)
 	state.Level = firstLevel
-	return &controlGroup{host: h, state: state, applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run, boot: h.with.Boot, began: h.with.Began}}
+	g := &controlGroup{host: h, state: state, applied: make(chan struct{}), wake: make(chan struct{}, 1), timers: peerTimers{run: h.with.Run, boot: h.with.Boot, began: h.with.Began}}
+	g.noteForWorkers(nil)
+	return g
 }
 
 // limitsKey is the row that holds an event's limits.
@@ -126,6 +132,7 @@ func (g *controlGroup) clearTheWay(id protocol.EventID) {
 	for i, covered := range shards {
 		groups[i] = replica.GroupID(covered)
 	}
+	g.host.calmFrom.Store(int64(g.host.Elapsed() + g.host.with.Pace.Real(armingTime)))
 	g.host.Node.Postpone(groups, g.host.with.Pace.Real(armingTime), shard.ChangesEnrolment)
 }
 
@@ -138,6 +145,7 @@ func (g *controlGroup) changed(command *control.Command) {
 	}
 	g.host.noteLevel(ControlGroup, g.state.Level)
 	g.timers.noteUndated(ControlGroup, g.state.UndatedTimers(), g.host.Elapsed)
+	g.noteForWorkers(command)
 	g.overruled.Store(g.state.Overruled())
 	g.undated.Store(g.state.SuspensionsUndated())
 	g.forcedTerm.Store(g.state.ForcedTerm())

@@ -36,15 +36,14 @@ func (g *controlGroup) forcing(term uint64) *control.Command {
 	return &control.Command{At: h.commandTime(), Change: forced}
 }
 
-// unsettled reports whether the shard must commit something before it may have an owner. The caller holds mu.
-func (g *Shard) unsettled() bool {
-	return g.failed || g.needsRaising() || g.awaitsOverrule() || g.owner == nil && (g.mayDateDoubt() || g.state.Forgotten() != nil)
+// unsettled reports whether the shard must commit something before it may have an owner, or a new one. The caller holds mu.
+func (g *Shard) unsettled(newOwner bool) bool {
+	return g.failed || g.needsRaising() || g.host.wentBackSince(g.state.Overruled, g.term) || newOwner && (g.mayDateDoubt() || g.state.Forgotten() != nil)
 }
 
-// awaitsOverrule reports whether the cluster has gone back in its history since the shard last did. The caller holds mu.
-func (g *Shard) awaitsOverrule() bool {
-	c := g.host.control
-	return core.ForcedSince(c.forcedTerm.Load(), g.term) || g.state.Overruled != c.overruled.Load()
+// wentBackSince reports whether the cluster has gone back in its history since a shard that is led in a term was last overruled.
+func (h *Host) wentBackSince(overruled uint32, term uint64) bool {
+	return core.ForcedSince(h.control.forcedTerm.Load(), term) || overruled != h.control.overruled.Load()
 }
 
 // mayDateDoubt reports whether a DateDoubt is due. An owner stays on meanwhile, with what devices have told it, but grants nothing.

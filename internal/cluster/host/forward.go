@@ -45,11 +45,15 @@ type call struct {
 	Token []byte      `wire:"420"`
 	Loan  *owner.Loan `wire:"1020,since5"`
 	// Passed goes with a Request that the shard's leader has passed on to the holder of its lease.
-	Passed bool `wire:"3500,since7"`
-	// The rest are for a shard's leader. Release gives back the lease of an epoch, and Take asks it to hold the lease itself.
+	Passed *passing `wire:"3500,since7"`
+	// These are for a shard's leader. Release gives back the lease of an epoch. Give names a worker for it, or is empty for that leader.
 	Proposals *proposals `wire:"3501,since7"`
 	Release   uint64     `wire:"3502,since7"`
-	Take      bool       `wire:"3503,since7"`
+	Give      *string    `wire:"3503,since7"`
+	Follow    *following `wire:"3504,since7"`
+	// CheckIn is a worker's address, and asks for a Briefing. Visit asks a worker for a Report.
+	CheckIn string `wire:"3505,since7"`
+	Visit   bool   `wire:"3506,since7"`
 }
 
 // answer is the reply to a call.
@@ -65,6 +69,11 @@ type answer struct {
 	Timer       control.Timer       `wire:"360"` // goes with Time
 	Undated     []agedTimer         `wire:"630"` // goes with Time
 	Token       *tokenVerdict       `wire:"420"`
+	// These pass between servers and workers.
+	Briefing *Briefing     `wire:"3500,since7"`
+	Report   *workerReport `wire:"3501,since7"`
+	Copy     *shardCopy    `wire:"3502,since7"`
+	Entries  []fedEntry    `wire:"3503,since7"`
 }
 
 // Submit commits a control command, on whichever server leads, and repeats it through a change of leader.
@@ -177,12 +186,15 @@ func (h *Host) call(ctx context.Context, to replica.ServerID, c *call) (a answer
 		around := *c
 		c, around.For, to = &around, to, via
 	}
-	encoded, err := h.Node.Call(ctx, to, wire.Append(nil, c))
-	if err != nil {
-		return a, err
+	return readAnswer(h.Node.Call(ctx, to, wire.Append(nil, c)))
+}
+
+func readAnswer(encoded []byte, failure error) (a answer, _ error) {
+	if failure != nil {
+		return a, failure
 	}
 	if err := wire.Decode(encoded, &a); err != nil {
-		return a, schema.Errorf(schema.Internal, "server %d gave an answer that this one cannot read: %v", to, err)
+		return a, schema.Errorf(schema.Internal, "another node gave an answer that this one cannot read: %v", err)
 	}
 	if a.Err.Code != "" {
 		return a, &a.Err
@@ -228,6 +240,8 @@ func (h *Host) Handle(ctx context.Context, request []byte) ([]byte, error) {
 
 func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 	switch g := h.Shard(c.Shard); {
+	case c.Visit:
+		a = h.report()
 	case c.Renew:
 		err = h.with.RenewCertificate()
 	case c.Time:
@@ -251,8 +265,8 @@ func (h *Host) serve(ctx context.Context, c *call) (a answer, err error) {
 		err = g.accept(ctx, c.Proposals)
 	case c.Release != 0:
 		g.noteRelease(c.Release)
-	case c.Take:
-		err = g.take(ctx)
+	case c.Give != nil:
+		err = g.give(ctx, *c.Give)
 	}
 	return a, err
 }

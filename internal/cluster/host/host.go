@@ -5,6 +5,8 @@
 // A Host is given its clock, log, network, devices and scheduling, so the simulators run the same
 // code as a Server, which gives it real ones.
 //
+// A Worker runs only owners, on copies of the shards that it is leased.
+//
 // Every server holds every group, so whatever is replicated is read locally,
 // after a barrier. Only changes and an owner's soft state need the leader.
 package host
@@ -91,6 +93,11 @@ type Surroundings struct {
 	// HandOver goes with it, and is described on replica.Node.
 	Incarnation uint64
 	HandOver    func(replica.GroupID, replica.ServerID)
+	// CallWorker reaches Handle on a worker that has checked in. Its error is syscall.ECONNREFUSED if nothing listens there.
+	CallWorker func(ctx context.Context, address string, request []byte) ([]byte, error)
+	// Worker is the name of a host that is one, and Willing whether it wants shards.
+	Worker  string
+	Willing func() bool
 	// FoundLevel is the format level of a new cluster, if that is not the latest.
 	FoundLevel wire.Level
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
@@ -145,6 +152,12 @@ type Host struct {
 
 	// leasing asks for a look at the leases.
 	leasing chan struct{}
+	workers sightedWorkers
+	// startedAt and readyAt are readings of the timer. Until calmFrom, no lease moves only to even the load.
+	startedAt, readyAt time.Duration
+	calmFrom           atomic.Int64
+	// life is the context of Run.
+	life context.Context
 
 	// opened is closed once Node is set, and synced once the control state has first caught up.
 	opened, synced chan struct{}
@@ -153,7 +166,7 @@ type Host struct {
 // New returns a host with empty state machines. Give Machines and Handle to a replica, and that to Attach.
 func New(with Surroundings) *Host {
 	h := &Host{Scheduler: with.Scheduler, Clock: with.Clock, with: with, log: with.Log, opened: make(chan struct{}), synced: make(chan struct{})}
-	h.leasing = make(chan struct{}, 1)
+	h.leasing, h.workers.byName = make(chan struct{}, 1), map[string]*sighted{}
 	h.takeovers.places, h.viewers.places = with.Takeovers, with.Viewers
 	h.levels = make([]atomic.Uint32, 1+with.Shards)
 	h.control, h.previews, h.processors.count = newControlGroup(h), newSlots(previewsAtOnce), with.Processors
@@ -186,6 +199,7 @@ func (h *Host) Attach(node Replica) {
 
 // Run does the host's own work until ctx ends.
 func (h *Host) Run(ctx context.Context) {
+	h.life, h.startedAt = ctx, h.Elapsed()
 	work := []func(context.Context){h.synchronize, h.control.run}
 	if h.with.ShardClock == nil {
 		work = append(work, h.watchPauses)
@@ -216,6 +230,7 @@ func (h *Host) synchronize(ctx context.Context) {
 	if h.with.Keeper != nil {
 		h.checkTime(ctx)
 	}
+	h.readyAt = h.Elapsed()
 	close(h.synced)
 }
 

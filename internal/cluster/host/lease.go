@@ -6,6 +6,7 @@ import (
 
 	"northmere.example/rebound/internal/base/wire"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/timekeeper"
 	"northmere.example/rebound/internal/state/shard"
 )
 
@@ -13,7 +14,7 @@ import (
 
 // leaseLasts is how long a holder keeps its owner with no sign of a leader. The log refuses a former holder's
 // commands whatever it believes, so this only ends its claim on devices.
-const leaseLasts = 5 * time.Second
+const leaseLasts = timekeeper.VerdictLasts
 
 // tenure is a shard's lease and leadership, for readers that must not wait for the shard's lock.
 type tenure struct {
@@ -25,13 +26,16 @@ type tenure struct {
 	// term is zero unless this node leads, and spent means that its own use of the lease is over.
 	term  uint64
 	spent bool
+	// owned means that an owner runs here. overruled is the state's.
+	owned     bool
+	overruled uint32
 	// since is when this node learned of the lease, and ledSince when it began to lead.
 	since, ledSince time.Duration
 }
 
 // holder returns this run of this node, as a lease names it.
 func (h *Host) holder() shard.Holder {
-	return shard.Holder{Server: h.Node.ID(), Run: h.with.Incarnation}
+	return shard.Holder{Server: h.Node.ID(), Worker: h.with.Worker, Run: h.with.Incarnation}
 }
 
 // Lease returns who holds a shard as far as this node knows. The epoch is zero while its leader owns it without a lease.
@@ -46,13 +50,13 @@ func (g *Shard) noteTenure() {
 	now := tenure{
 		holder: lease.Holder, epoch: lease.Epoch, leasable: g.state.Level.Has(wire.Format7), devices: len(g.state.Devices),
 		term: g.term, spent: g.spent == lease.Epoch, since: was.since, ledSince: was.ledSince,
+		owned: g.owner != nil, overruled: g.state.Overruled,
 	}
 	if now == *was {
 		return
 	}
 	if now.epoch != was.epoch {
 		now.since = g.host.Elapsed()
-		g.confirmed.Store(int64(now.since))
 		signal(g.wake)
 	}
 	if now.term != was.term {
@@ -93,6 +97,7 @@ func (g *Shard) dismiss() {
 		g.spent = g.epoch
 	}
 	g.retire()
+	g.noteTenure()
 }
 
 // tendLease looks after a lease that names this server, while it does not lead the shard.

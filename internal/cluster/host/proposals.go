@@ -171,7 +171,7 @@ func (g *Shard) accept(ctx context.Context, sent *proposals) error {
 // name a holder whose copy has entries that were lost, so that waits for the Overrule that ends its lease. The caller holds mu.
 func (g *Shard) vouch(holder shard.Holder, epoch uint64) error {
 	switch lease := &g.state.Lease; {
-	case g.term == 0 || g.awaitsOverrule():
+	case g.term == 0 || g.host.wentBackSince(g.state.Overruled, g.term):
 		return errNotOwner
 	case lease.Holder != holder || lease.Epoch != epoch:
 		return errLeaseEnded

@@ -83,7 +83,17 @@ func (h *Host) Limits(id protocol.EventID) (limits control.Limits, err error) {
 	return limits, err
 }
 
-// Owned returns the shards that this server owns, and the counters of all its owners since it started.
+// OnWorkers returns the shards that this server leads and has leased to workers.
+func (h *Host) OnWorkers() (shards []grid.Shard) {
+	for _, g := range h.shards {
+		if t := g.tenure.Load(); t.term != 0 && t.holder.Worker != "" {
+			shards = append(shards, g.id)
+		}
+	}
+	return shards
+}
+
+// Owned returns the shards that this node owns, and the counters of all its owners since it started.
 func (h *Host) Owned() (shards []grid.Shard, total owner.Stats) {
 	for _, g := range h.shards {
 		g.mu.Lock()

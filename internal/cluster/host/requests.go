@@ -28,7 +28,7 @@ func (r *openRequest) answer(reply owner.Reply) {
 
 // request has this server's owner answer.
 func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Reply, error) {
-	if request.Query != nil || request.Preview != nil {
+	if onlyReads(&request) {
 		// A read commits nothing, so only this shows that no other server has taken over.
 		if err := g.host.Node.Barrier(ctx, replica.GroupID(g.id)); err != nil {
 			return nil, err
@@ -67,6 +67,8 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 	}
 	return &open.reply, nil
 }
+
+func onlyReads(request *owner.Request) bool { return request.Query != nil || request.Preview != nil }
 
 func (g *Shard) queueFor(request *owner.Request) chan input {
 	switch q := request.Query; {

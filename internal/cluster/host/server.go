@@ -2,11 +2,10 @@ package host
 
 import (
 	"context"
-	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"northmere.example/rebound/internal/base/clock"
-	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/migrate"
 	"northmere.example/rebound/internal/cluster/replica"
@@ -35,6 +34,8 @@ type Config struct {
 	// Describe returns what this server tells its peers, and RenewCertificate replaces its certificate.
 	Describe         func() Description
 	RenewCertificate func() error
+	// CallWorker is described on Surroundings.
+	CallWorker func(ctx context.Context, address string, request []byte) ([]byte, error)
 }
 
 // Server is a Host on a real machine: with goroutines, a disk, a network and gateways.
@@ -53,23 +54,17 @@ type Server struct {
 // Open starts a server. It does not wait for any other.
 func Open(config Config) (*Server, error) {
 	s := &Server{config: config, Clock: newClock(config.Clock)}
-	boot, up := clock.Uptime()
-	if boot != 0 { // a simulation skips time by moving its start, which no uptime counts
-		boot += uint64(config.Clock.Start)
-	}
-	s.Host = New(Surroundings{
-		Shards: config.Shards, Scheduler: sched.Machine{}, Clock: s.Clock, Pace: config.Clock, Devices: config.Devices,
-		Log: config.Replica.Log, Found: config.Found, Describe: s.describeMachine, RenewCertificate: config.RenewCertificate,
-		Keeper: s.Clock.Keeper, SetWilling: func(willing bool) { s.Node.SetWilling(willing) }, Run: rand.Uint64(), Boot: boot, Began: up - sched.Machine{}.Elapsed(),
-		ControlApplied: s.controlApplied, ShardApplied: s.shardApplied, Processors: s.countPlanners, SideBySide: sideBySide(sched.Cores), SurvivePanics: true,
-		Incarnation: rand.Uint64() | 1, HandOver: func(group replica.GroupID, to replica.ServerID) { s.Node.HandOver(group, to) },
-		Takeovers: max(sched.Cores/4, 2), Viewers: max(sched.Cores/2, 1),
-	})
+	with := onMachine(s.Clock, config.Shards, config.Replica.Log)
+	with.Devices, with.Found, with.Describe, with.RenewCertificate = config.Devices, config.Found, s.describeMachine, config.RenewCertificate
+	with.ControlApplied, with.ShardApplied, with.Processors, with.CallWorker = s.controlApplied, s.shardApplied, s.countPlanners, config.CallWorker
+	with.SetWilling = func(willing bool) { s.Node.SetWilling(willing) }
+	with.HandOver = func(group replica.GroupID, to replica.ServerID) { s.Node.HandOver(group, to) }
+	s.Host = New(with)
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.Hub.SetReady(false)
 	s.with.Link = s.Hub
 	setup := config.Replica
-	setup.Handle, setup.AuditEvery = s.Handle, config.Clock.Real(protocol.OneMinute)
+	setup.Handle, setup.HandleWorker, setup.AuditEvery = s.Handle, s.HandleWorker, config.Clock.Real(protocol.OneMinute)
 	if preloaded := config.Clock.Simulated() && config.Restore.At.IsZero(); !preloaded {
 		setup.Rebase = config.Restore.Rebase(config.Clock)
 	}
@@ -83,7 +78,7 @@ func Open(config Config) (*Server, error) {
 	s.Attach(s.Node)
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
-	for _, work := range []func(context.Context){s.Run, s.watchPeers, s.tellReadiness, s.markDisk} {
+	for _, work := range []func(context.Context){s.Run, s.watchPeers, s.nameWorkers, s.tellReadiness, s.markDisk} {
 		s.running.Go(func() { work(ctx) })
 	}
 	return s, nil
@@ -103,7 +98,21 @@ func (s *Server) Resign(ctx context.Context) error {
 	if err := s.Node.Resign(ctx); err != nil {
 		return err
 	}
-	return s.AwaitRelief(ctx, s.Node.ID())
+	return s.AwaitRelief(ctx, s.Node.ID(), "")
+}
+
+// nameWorkers keeps gateways told of the workers' relays.
+func (s *Server) nameWorkers(ctx context.Context) {
+	for s.pause(ctx, s.UntilBeat(leaseCheck), nil) {
+		var relays []string
+		for _, w := range s.workers.all() {
+			if address := w.said.Description.Relay; address != "" {
+				relays = append(relays, address)
+			}
+		}
+		slices.Sort(relays)
+		s.Hub.SetWorkers(relays)
+	}
 }
 
 // tellReadiness lets gateways know whether this server is any use to them.
@@ -148,7 +157,7 @@ func (s *Server) describeMachine() Description {
 
 func (s *Server) controlApplied(state *control.State, command *control.Command) {
 	s.Clock.origin.Store(int64(state.ClockOrigin()))
-	if command == nil || is[*control.RevokeNode](command.Change) || is[*control.InviteNode](command.Change) || is[*control.Forced](command.Change) {
+	if command == nil || control.ChangesNodes(command.Change) {
 		s.config.Revocations.Set(state.Revocations())
 	}
 }

@@ -46,6 +46,7 @@ type Shard struct {
 	confirmed atomic.Int64
 	released  atomic.Uint64
 	tending   atomic.Bool
+	tail      tail
 	// settling means that an entry is on its way which must precede any owner.
 	settling bool
 	// failed lasts from an owner's panic until all that it proposed is applied. failedAt is the timer's reading at the last one.
@@ -103,18 +104,25 @@ func (g *Shard) Apply(e replica.Entry, rows replica.Rows) any {
 		g.host.log.Error("refused a malformed command", "shard", g.id, "index", e.Index, "error", err)
 		return err
 	}
-	g.ApplyCommand(command, e.Term, e.Index).Record.WriteTo(rows)
+	g.applyEntry(command, fedEntry{Term: e.Term, Index: e.Index, Data: e.Data}).Record.WriteTo(rows)
 	return nil
 }
 
 // ApplyCommand applies a committed command. Its caller stores the result's record.
 func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.Result {
+	return g.applyEntry(command, fedEntry{Term: term, Index: index})
+}
+
+func (g *Shard) applyEntry(command *shard.Command, e fedEntry) *shard.Result {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stateMu.Lock()
 	g.spoilIfAsked()
-	result := g.state.Apply(command, term, index)
+	result := g.state.Apply(command, e.Term, e.Index)
 	g.stateMu.Unlock()
+	if g.keepForWorker(e, result); g.host.isWorker() && outcomeOf(result) != e.Outcome {
+		g.spent = g.state.Lease.Epoch // before its owner can act on it
+	}
 	g.host.noteLevel(replica.GroupID(g.id), g.state.Level)
 	if command.Undated != nil || is[*shard.Date](command.Change) {
 		g.noteUndated()
@@ -148,26 +156,32 @@ func (g *Shard) Restore(pieces replica.Pieces) error {
 	if err := replica.Join(pieces, state); err != nil {
 		return fmt.Errorf("reading shard %d: %w", g.id, err)
 	}
+	g.replace(state)
+	return nil
+}
+
+// replace gives the shard another state, which no owner that it has can follow.
+func (g *Shard) replace(state *shard.State) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.owner != nil {
-		g.dismiss() // it has missed entries
+		g.dismiss()
 	}
+	g.tail.dropFirst(len(g.tail.entries))
 	g.stateMu.Lock()
 	defer g.stateMu.Unlock()
 	g.state = state
 	g.noteTenure()
 	g.host.noteLevel(replica.GroupID(g.id), state.Level)
 	g.noteUndated()
-	return nil
 }
 
 // Weight implements replica.StateMachine. Below level 7 a server of the last release may be running,
-// which counts groups and would hand back what others had weighed.
+// which counts groups and would hand back what others had weighed. A shard that is on a worker is little work to lead.
 func (g *Shard) Weight() int {
 	g.stateMu.RLock()
 	defer g.stateMu.RUnlock()
-	if !g.state.Level.Has(wire.Format7) {
+	if !g.state.Level.Has(wire.Format7) || g.state.Lease.Holder.Worker != "" {
 		return 0
 	}
 	return len(g.state.Devices)

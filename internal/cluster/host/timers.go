@@ -16,8 +16,8 @@ import (
 // command carries its leader's timer, and every server keeps track of how the others' timers stand against its own.
 
 const (
-	// keptOffsets is how many comparisons are kept with each of the last keptRuns runs of other servers.
-	keptOffsets, keptRuns = 128, 32
+	// keptOffsets is how many comparisons are kept with each of the last keptRuns runs of other servers and workers.
+	keptOffsets, keptRuns = 128, 512
 	// driftsOneIn bounds how fast two timers part.
 	driftsOneIn = 1000
 	// widestSpread is more than the times of two servers differ by, while both are sure of theirs.

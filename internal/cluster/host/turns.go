@@ -76,9 +76,13 @@ func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 	defer g.mu.Unlock()
 	defer g.survive()
 	if g.checkLease(); g.owner != nil && g.jumps != g.host.clockJumps() && !g.owner.Proposing() {
-		g.retire() // what it holds is dated by the time before the leap
+		// What it holds is dated by the time before the leap. A worker has not kept the models that the next would start from.
+		if g.host.isWorker() {
+			g.dismiss()
+		}
+		g.retire()
 	}
-	if g.term != 0 && g.unsettled() {
+	if g.term != 0 && g.unsettled(g.owner == nil && g.entitlement() != 0) {
 		if g.owner != nil {
 			g.dismiss()
 		}
@@ -86,10 +90,10 @@ func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 	} else if g.owner == nil && g.entitlement() != 0 {
 		g.takeOver()
 	}
+	if g.term != 0 && g.mayDateDoubt() {
+		g.settle()
+	}
 	if g.owner != nil {
-		if g.term != 0 && g.mayDateDoubt() {
-			g.settle()
-		}
 		trusted, unproven := g.clock.Trusted() && !g.state.DoubtUndated, g.host.Unproven()
 		if g.jumps != g.host.clockJumps() {
 			return true, false
@@ -121,6 +125,7 @@ func (g *Shard) takeOver() {
 	if from, ready := g.inherit(); ready {
 		g.epoch = g.entitlement()
 		g.owner = owner.New(g.state, g.epoch, g.now(), from)
+		g.noteTenure()
 		g.runErrands()
 		g.owner.SetTimers(ownersTimers{g.host})
 		g.host.with.Link.Own(g.id, g.epoch)

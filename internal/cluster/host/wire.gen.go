@@ -10,15 +10,115 @@ import (
 // WireMessages returns a blank of each of this package's messages, for tests.
 func WireMessages() []wire.Message {
 	return []wire.Message{
+		new(Briefing),
 		new(Description),
 		new(agedIndex),
 		new(agedTimer),
 		new(answer),
 		new(call),
+		new(fedEntry),
+		new(following),
+		new(lead),
+		new(passing),
 		new(proposals),
+		new(revocation),
+		new(row),
 		new(sending),
+		new(shardCopy),
 		new(tokenVerdict),
+		new(workerReport),
 	}
+}
+
+// WriteWire is for package wire.
+func (m *Briefing) WriteWire(w *wire.Writer) {
+	if m.Server != 0 {
+		w.Uint(1, uint64(m.Server))
+	}
+	if m.InTouch {
+		w.Bool(2, bool(m.InTouch))
+	}
+	if len(m.Servers) > 0 {
+		for i := range m.Servers {
+			w.String(3, string(m.Servers[i]))
+			w.Break()
+		}
+	}
+	if len(m.Leads) > 0 {
+		for i := range m.Leads {
+			at := w.Begin(4)
+			m.Leads[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if m.Verdict != nil {
+		at := w.Begin(5)
+		m.Verdict.WriteWire(w)
+		w.End(at)
+	}
+	if m.ClockOrigin != 0 {
+		w.Int(6, int64(m.ClockOrigin))
+	}
+	if m.TimeZone != "" {
+		w.String(7, string(m.TimeZone))
+	}
+	if len(m.Revocations) > 0 {
+		for i := range m.Revocations {
+			at := w.Begin(8)
+			m.Revocations[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Briefing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Server)
+		case 2:
+			wire.ReadBool(r, &m.InTouch)
+		case 3:
+			next := wire.Next(r, &m.Servers)
+			wire.ReadString(r, next)
+		case 4:
+			next := wire.Next(r, &m.Leads)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 5:
+			wire.New(&m.Verdict)
+			end := r.Enter()
+			m.Verdict.ReadWire(r)
+			r.Leave(end)
+		case 6:
+			wire.ReadInt(r, &m.ClockOrigin)
+		case 7:
+			wire.ReadString(r, &m.TimeZone)
+		case 8:
+			next := wire.Next(r, &m.Revocations)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Briefing) ClearWire() {
+	wire.Zero(&m.Server)
+	wire.Zero(&m.InTouch)
+	wire.Zero(&m.Servers)
+	wire.Zero(&m.Leads)
+	wire.Zero(&m.Verdict)
+	wire.Zero(&m.ClockOrigin)
+	wire.Zero(&m.TimeZone)
+	wire.Zero(&m.Revocations)
 }
 
 // WriteWire is for package wire.
@@ -324,6 +424,37 @@ func (m *answer) WriteWire(w *wire.Writer) {
 			w.Break()
 		}
 	}
+	if w.Has(7) {
+		if m.Briefing != nil {
+			at := w.Begin(3500)
+			m.Briefing.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		if m.Report != nil {
+			at := w.Begin(3501)
+			m.Report.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		if m.Copy != nil {
+			at := w.Begin(3502)
+			m.Copy.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		if len(m.Entries) > 0 {
+			for i := range m.Entries {
+				at := w.Begin(3503)
+				m.Entries[i].WriteWire(w)
+				w.End(at)
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -374,6 +505,26 @@ func (m *answer) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 3500:
+			wire.New(&m.Briefing)
+			end := r.Enter()
+			m.Briefing.ReadWire(r)
+			r.Leave(end)
+		case 3501:
+			wire.New(&m.Report)
+			end := r.Enter()
+			m.Report.ReadWire(r)
+			r.Leave(end)
+		case 3502:
+			wire.New(&m.Copy)
+			end := r.Enter()
+			m.Copy.ReadWire(r)
+			r.Leave(end)
+		case 3503:
+			next := wire.Next(r, &m.Entries)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -392,6 +543,10 @@ func (m *answer) ClearWire() {
 	m.Timer.ClearWire()
 	wire.Zero(&m.Token)
 	wire.Zero(&m.Undated)
+	wire.Zero(&m.Briefing)
+	wire.Zero(&m.Report)
+	wire.Zero(&m.Copy)
+	wire.Zero(&m.Entries)
 }
 
 // WriteWire is for package wire.
@@ -440,8 +595,10 @@ func (m *call) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(7) {
-		if m.Passed {
-			w.Bool(3500, bool(m.Passed))
+		if m.Passed != nil {
+			at := w.Begin(3500)
+			m.Passed.WriteWire(w)
+			w.End(at)
 		}
 	}
 	if w.Has(7) {
@@ -457,8 +614,25 @@ func (m *call) WriteWire(w *wire.Writer) {
 		}
 	}
 	if w.Has(7) {
-		if m.Take {
-			w.Bool(3503, bool(m.Take))
+		if m.Give != nil {
+			w.String(3503, string((*m.Give)))
+		}
+	}
+	if w.Has(7) {
+		if m.Follow != nil {
+			at := w.Begin(3504)
+			m.Follow.WriteWire(w)
+			w.End(at)
+		}
+	}
+	if w.Has(7) {
+		if m.CheckIn != "" {
+			w.String(3505, string(m.CheckIn))
+		}
+	}
+	if w.Has(7) {
+		if m.Visit {
+			w.Bool(3506, bool(m.Visit))
 		}
 	}
 }
@@ -502,7 +676,10 @@ func (m *call) ReadWire(r *wire.Reader) {
 			m.Loan.ReadWire(r)
 			r.Leave(end)
 		case 3500:
-			wire.ReadBool(r, &m.Passed)
+			wire.New(&m.Passed)
+			end := r.Enter()
+			m.Passed.ReadWire(r)
+			r.Leave(end)
 		case 3501:
 			wire.New(&m.Proposals)
 			end := r.Enter()
@@ -511,7 +688,17 @@ func (m *call) ReadWire(r *wire.Reader) {
 		case 3502:
 			wire.ReadUint(r, &m.Release)
 		case 3503:
-			wire.ReadBool(r, &m.Take)
+			wire.New(&m.Give)
+			wire.ReadString(r, m.Give)
+		case 3504:
+			wire.New(&m.Follow)
+			end := r.Enter()
+			m.Follow.ReadWire(r)
+			r.Leave(end)
+		case 3505:
+			wire.ReadString(r, &m.CheckIn)
+		case 3506:
+			wire.ReadBool(r, &m.Visit)
 		default:
 			r.Skip()
 		}
@@ -534,7 +721,176 @@ func (m *call) ClearWire() {
 	wire.Zero(&m.Passed)
 	wire.Zero(&m.Proposals)
 	wire.Zero(&m.Release)
-	wire.Zero(&m.Take)
+	wire.Zero(&m.Give)
+	wire.Zero(&m.Follow)
+	wire.Zero(&m.CheckIn)
+	wire.Zero(&m.Visit)
+}
+
+// WriteWire is for package wire.
+func (m *fedEntry) WriteWire(w *wire.Writer) {
+	if m.Term != 0 {
+		w.Uint(1, uint64(m.Term))
+	}
+	if m.Index != 0 {
+		w.Uint(2, uint64(m.Index))
+	}
+	if len(m.Data) > 0 {
+		w.Bytes(3, m.Data)
+	}
+	if m.Outcome != 0 {
+		w.Uint(4, uint64(m.Outcome))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *fedEntry) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Term)
+		case 2:
+			wire.ReadUint(r, &m.Index)
+		case 3:
+			wire.ReadBytes(r, &m.Data)
+		case 4:
+			wire.ReadUint(r, &m.Outcome)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *fedEntry) ClearWire() {
+	wire.Zero(&m.Term)
+	wire.Zero(&m.Index)
+	wire.Zero(&m.Data)
+	wire.Zero(&m.Outcome)
+}
+
+// WriteWire is for package wire.
+func (m *following) WriteWire(w *wire.Writer) {
+	{
+		at := w.Enter(1)
+		m.Holder.WriteWire(w)
+		w.Leave(1, at)
+	}
+	if m.Epoch != 0 {
+		w.Uint(2, uint64(m.Epoch))
+	}
+	if m.Applied != 0 {
+		w.Uint(3, uint64(m.Applied))
+	}
+	if m.Whole {
+		w.Bool(4, bool(m.Whole))
+	}
+	if m.Regardless {
+		w.Bool(5, bool(m.Regardless))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *following) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			end := r.Enter()
+			m.Holder.ReadWire(r)
+			r.Leave(end)
+		case 2:
+			wire.ReadUint(r, &m.Epoch)
+		case 3:
+			wire.ReadUint(r, &m.Applied)
+		case 4:
+			wire.ReadBool(r, &m.Whole)
+		case 5:
+			wire.ReadBool(r, &m.Regardless)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *following) ClearWire() {
+	m.Holder.ClearWire()
+	wire.Zero(&m.Epoch)
+	wire.Zero(&m.Applied)
+	wire.Zero(&m.Whole)
+	wire.Zero(&m.Regardless)
+}
+
+// WriteWire is for package wire.
+func (m *lead) WriteWire(w *wire.Writer) {
+	if m.Shard != 0 {
+		w.Uint(1, uint64(m.Shard))
+	}
+	if m.Term != 0 {
+		w.Uint(2, uint64(m.Term))
+	}
+	if m.Epoch != 0 {
+		w.Uint(3, uint64(m.Epoch))
+	}
+	if m.Run != 0 {
+		w.Uint(4, uint64(m.Run))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *lead) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Shard)
+		case 2:
+			wire.ReadUint(r, &m.Term)
+		case 3:
+			wire.ReadUint(r, &m.Epoch)
+		case 4:
+			wire.ReadUint(r, &m.Run)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *lead) ClearWire() {
+	wire.Zero(&m.Shard)
+	wire.Zero(&m.Term)
+	wire.Zero(&m.Epoch)
+	wire.Zero(&m.Run)
+}
+
+// WriteWire is for package wire.
+func (m *passing) WriteWire(w *wire.Writer) {
+	if m.Epoch != 0 {
+		w.Uint(1, uint64(m.Epoch))
+	}
+	if m.Applied != 0 {
+		w.Uint(2, uint64(m.Applied))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *passing) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadUint(r, &m.Epoch)
+		case 2:
+			wire.ReadUint(r, &m.Applied)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *passing) ClearWire() {
+	wire.Zero(&m.Epoch)
+	wire.Zero(&m.Applied)
 }
 
 // WriteWire is for package wire.
@@ -582,6 +938,72 @@ func (m *proposals) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *revocation) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+	if m.Oldest != 0 {
+		w.Uint(2, uint64(m.Oldest))
+	}
+	if m.Newest != 0 {
+		w.Uint(3, uint64(m.Newest))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *revocation) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		case 2:
+			wire.ReadUint(r, &m.Oldest)
+		case 3:
+			wire.ReadUint(r, &m.Newest)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *revocation) ClearWire() {
+	wire.Zero(&m.Name)
+	wire.Zero(&m.Oldest)
+	wire.Zero(&m.Newest)
+}
+
+// WriteWire is for package wire.
+func (m *row) WriteWire(w *wire.Writer) {
+	if len(m.Key) > 0 {
+		w.Bytes(1, m.Key)
+	}
+	if len(m.Value) > 0 {
+		w.Bytes(2, m.Value)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *row) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadBytes(r, &m.Key)
+		case 2:
+			wire.ReadBytes(r, &m.Value)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *row) ClearWire() {
+	wire.Zero(&m.Key)
+	wire.Zero(&m.Value)
+}
+
+// WriteWire is for package wire.
 func (m *sending) WriteWire(w *wire.Writer) {
 	if m.RequestID != "" {
 		w.String(1, string(m.RequestID))
@@ -609,6 +1031,63 @@ func (m *sending) ReadWire(r *wire.Reader) {
 func (m *sending) ClearWire() {
 	wire.Zero(&m.RequestID)
 	wire.Zero(&m.Age)
+}
+
+// WriteWire is for package wire.
+func (m *shardCopy) WriteWire(w *wire.Writer) {
+	if len(m.State) > 0 {
+		for i := range m.State {
+			w.Bytes(1, m.State[i])
+			w.Break()
+		}
+	}
+	if len(m.Rows) > 0 {
+		for i := range m.Rows {
+			at := w.Begin(2)
+			m.Rows[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+	if len(m.Loans) > 0 {
+		for i := range m.Loans {
+			at := w.Begin(3)
+			m.Loans[i].WriteWire(w)
+			w.End(at)
+			w.Break()
+		}
+	}
+}
+
+// ReadWire is for package wire.
+func (m *shardCopy) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			next := wire.Next(r, &m.State)
+			wire.ReadBytes(r, next)
+		case 2:
+			next := wire.Next(r, &m.Rows)
+			end := r.Enter()
+			next.ReadWire(r)
+			r.Leave(end)
+		case 3:
+			next := wire.Next(r, &m.Loans)
+			wire.New(next)
+			end := r.Enter()
+			(*next).ReadWire(r)
+			r.Leave(end)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *shardCopy) ClearWire() {
+	wire.Zero(&m.State)
+	wire.Zero(&m.Rows)
+	wire.Zero(&m.Loans)
 }
 
 // WriteWire is for package wire.
@@ -643,4 +1122,63 @@ func (m *tokenVerdict) ReadWire(r *wire.Reader) {
 func (m *tokenVerdict) ClearWire() {
 	wire.Zero(&m.Index)
 	(*public2.Error)(&m.Refusal).ClearWire()
+}
+
+// WriteWire is for package wire.
+func (m *workerReport) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+	if m.Run != 0 {
+		w.Uint(2, uint64(m.Run))
+	}
+	{
+		at := w.Enter(3)
+		m.Description.WriteWire(w)
+		w.Leave(3, at)
+	}
+	if m.Willing {
+		w.Bool(4, bool(m.Willing))
+	}
+	if len(m.Owning) > 0 {
+		at := w.Begin(5)
+		for i := range m.Owning {
+			w.PutUint(uint64(m.Owning[i]))
+		}
+		w.End(at)
+	}
+}
+
+// ReadWire is for package wire.
+func (m *workerReport) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		case 2:
+			wire.ReadUint(r, &m.Run)
+		case 3:
+			end := r.Enter()
+			m.Description.ReadWire(r)
+			r.Leave(end)
+		case 4:
+			wire.ReadBool(r, &m.Willing)
+		case 5:
+			rows := wire.Extend(&m.Owning, r.Packed(wire.Varint))
+			for i := range rows {
+				wire.ReadUint(r, &rows[i])
+			}
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *workerReport) ClearWire() {
+	wire.Zero(&m.Name)
+	wire.Zero(&m.Run)
+	m.Description.ClearWire()
+	wire.Zero(&m.Willing)
+	wire.Zero(&m.Owning)
 }

@@ -25,9 +25,11 @@ import (
 type NodeRole string
 
 // The roles of nodes. A gateway faces the open network, so it may relay devices and nothing else.
+// A worker may own the shards that it is given, and has no vote and none of the cluster's keys.
 const (
 	Server  NodeRole = "server"
 	Gateway NodeRole = "gateway"
+	Worker  NodeRole = "worker"
 )
 
 // Certificates carry names under a domain that can never resolve, so that a
@@ -36,6 +38,8 @@ const (
 	reservedDomain = "rebound.invalid"
 	// ServerName is in the certificate of every server, and of no gateway.
 	ServerName = "server." + reservedDomain
+	// WorkerName is in the certificate of every worker, and of no other node.
+	WorkerName = "worker." + reservedDomain
 	// GatewayName is in the certificate of every node, since a server includes a gateway.
 	GatewayName = "gateway." + reservedDomain
 )
@@ -164,8 +168,10 @@ func templateOf(node Node) (*x509.Certificate, error) {
 		template.DNSNames = []string{ServerName, GatewayName}
 	case Gateway:
 		template.DNSNames = []string{GatewayName}
+	case Worker:
+		template.DNSNames = []string{WorkerName, GatewayName}
 	default:
-		return nil, fmt.Errorf("unknown node role %q; use %s or %s", node.Role, Server, Gateway)
+		return nil, fmt.Errorf("unknown node role %q; use %s, %s or %s", node.Role, Server, Gateway, Worker)
 	}
 	for _, host := range node.Hosts {
 		switch ip := net.ParseIP(host); {

@@ -134,15 +134,28 @@ func (c *Credentials) ListenTLS(roles ...NodeRole) *tls.Config {
 }
 
 // DialTLS is for calling any of this cluster's servers as this node.
-func (c *Credentials) DialTLS() *tls.Config {
+func (c *Credentials) DialTLS() *tls.Config { return c.dialTLS(ServerName) }
+
+// DialWorkersTLS is DialTLS for its workers.
+func (c *Credentials) DialWorkersTLS() *tls.Config { return c.dialTLS(WorkerName) }
+
+// WorkerOf returns the name in a worker's certificate, or nothing for another node's.
+func WorkerOf(certificate *x509.Certificate) string {
+	if node := nodeOf(certificate); node.Role == Worker {
+		return node.Name
+	}
+	return ""
+}
+
+func (c *Credentials) dialTLS(name string) *tls.Config {
 	return &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, //nolint:gosec // VerifyConnection does all that it would, but for the dates
 		VerifyConnection: func(state tls.ConnectionState) error {
 			c.current() // the node may have been given other authorities
-			return c.verify(state.PeerCertificates[0], ServerName)
+			return c.verify(state.PeerCertificates[0], name)
 		},
-		ServerName:           ServerName,
+		ServerName:           name,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return c.current(), nil },
 	}
 }

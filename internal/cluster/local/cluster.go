@@ -27,6 +27,7 @@ type Options struct {
 	Dir      string
 	Servers  int
 	Gateways int // on their own, besides the one in each server
+	Workers  int // likewise
 	Shards   int
 	TimeZone string
 	// Clock, with a Speed, founds the cluster for simulation: it accepts injected faults,
@@ -46,6 +47,8 @@ type Options struct {
 	Binary string
 	// Prefix goes before it on the command line, and must exec it: {"taskset", "-c", "0-19"}, for example.
 	Prefix []string
+	// WorkerPrefixes take its place for the first workers.
+	WorkerPrefixes [][]string
 	// Env is added to each process's environment.
 	Env []string
 }
@@ -111,6 +114,11 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	for i := 1; fresh && i <= c.options.Workers; i++ {
+		if _, err := c.Add(ctx, fmt.Sprintf("worker%d", i), identity.Worker); err != nil {
+			return err
+		}
+	}
 	return c.WaitReady(ctx)
 }
 
@@ -166,7 +174,7 @@ func (c *Cluster) siteName(node int) string {
 // ProfilePath returns the file that holds Profile.
 func (c *Cluster) ProfilePath() string { return filepath.Join(c.options.Dir, setup.ProfileFile) }
 
-// Add invites a new server or gateway, as an administrator would, and starts it. It does not wait for it to be ready.
+// Add invites a new node, as an administrator would, and starts it. It does not wait for it to be ready.
 func (c *Cluster) Add(ctx context.Context, name string, role identity.NodeRole) (*Process, error) {
 	addresses, err := c.ports.take()
 	if err != nil {
@@ -176,7 +184,7 @@ func (c *Cluster) Add(ctx context.Context, name string, role identity.NodeRole) 
 	if err != nil {
 		return nil, err
 	}
-	invitation, err := admin.AddMember(ctx, schema.NewMember{Name: name, Address: addresses.Peer, Gateway: role == identity.Gateway})
+	invitation, err := admin.AddMember(ctx, schema.NewMember{Name: name, Address: addresses.Peer, Gateway: role == identity.Gateway, Worker: role == identity.Worker})
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +193,11 @@ func (c *Cluster) Add(ctx context.Context, name string, role identity.NodeRole) 
 		return nil, err
 	}
 	dir := filepath.Join(c.options.Dir, name)
-	node.Config.Site = c.siteName(len(c.Nodes()))
+	// Workers are dealt by themselves, so that each site has its share of them.
+	node.Config.Site = c.siteName(len(c.Nodes()) - len(c.Workers()))
+	if role == identity.Worker {
+		node.Config.Site = c.siteName(len(c.Workers()))
+	}
 	if err := node.Join(dir); err != nil {
 		return nil, err
 	}
@@ -197,14 +209,17 @@ func (c *Cluster) launch(dir string) (*Process, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Process{Config: config, Dir: dir, Binary: c.options.Binary, cluster: c}
+	p := &Process{Config: config, Dir: dir, Binary: c.options.Binary, cluster: c, prefix: c.options.Prefix}
+	if at := len(c.Workers()); config.Role == identity.Worker && at < len(c.options.WorkerPrefixes) {
+		p.prefix = c.options.WorkerPrefixes[at]
+	}
 	c.mu.Lock()
 	c.nodes = append(c.nodes, p)
 	c.mu.Unlock()
 	return p, p.Start()
 }
 
-// Nodes lists every server and gateway that was ever started, running or not.
+// Nodes lists every node that was ever started, running or not.
 func (c *Cluster) Nodes() []*Process {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -212,8 +227,13 @@ func (c *Cluster) Nodes() []*Process {
 }
 
 // Servers lists the servers among Nodes.
-func (c *Cluster) Servers() []*Process {
-	return slices.DeleteFunc(c.Nodes(), func(p *Process) bool { return p.Role != identity.Server })
+func (c *Cluster) Servers() []*Process { return c.inRole(identity.Server) }
+
+// Workers lists the workers among Nodes.
+func (c *Cluster) Workers() []*Process { return c.inRole(identity.Worker) }
+
+func (c *Cluster) inRole(role identity.NodeRole) []*Process {
+	return slices.DeleteFunc(c.Nodes(), func(p *Process) bool { return p.Role != role })
 }
 
 // Client returns an administrator's client that tries the given servers.

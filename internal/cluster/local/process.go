@@ -28,6 +28,7 @@ type Process struct {
 	Binary string
 
 	cluster *Cluster
+	prefix  []string
 	mu      sync.Mutex
 	current *run // nil after Kill or Stop
 }
@@ -61,7 +62,7 @@ func (p *Process) Start() error {
 		return err
 	}
 	defer log.Close()
-	line := append(slices.Clone(p.cluster.options.Prefix), p.Binary, string(p.Role), "--dir", p.Dir, "--stop-with-stdin")
+	line := append(slices.Clone(p.prefix), p.Binary, string(p.Role), "--dir", p.Dir, "--stop-with-stdin")
 	command := exec.Command(line[0], line[1:]...)
 	command.Env = append(os.Environ(), p.cluster.options.Env...)
 	if p.Role == identity.Gateway {

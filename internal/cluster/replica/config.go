@@ -10,6 +10,7 @@ package replica
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -90,7 +91,7 @@ type Config struct {
 	// Address is where the other servers reach Listener, which the node takes over.
 	Address  string
 	Listener net.Listener
-	// ServerTLS must admit only servers of this cluster.
+	// ServerTLS must admit only servers of this cluster, and with WorkerOf its workers.
 	ServerTLS, ClientTLS *tls.Config
 	// Founders matter only while Dir is empty. If none of them has a cluster
 	// yet, they found one, and must all be given the same list. Otherwise this
@@ -104,6 +105,9 @@ type Config struct {
 	Log  *slog.Logger
 	FS   vfs.FS
 	Dial peer.Dialer
+	// WorkerOf and HandleWorker are described on peer.Config.
+	WorkerOf     func(*x509.Certificate) string
+	HandleWorker func(ctx context.Context, name string, request []byte) ([]byte, error)
 	// Refused is told why a probe of another server failed.
 	Refused func(error)
 	// CheckpointBytes is the least log to apply between two checkpoints of a group. The default is 4 MiB,

@@ -78,6 +78,7 @@ func Open(config Config) (_ *Node, err error) {
 		Disconnected: func(from core.Sender) { _ = n.post(func(c *core.Core) { c.Disconnected(from) }) },
 		Probed:       n.probed,
 		Handlers:     n.handlers(),
+		WorkerOf:     config.WorkerOf, HandleWorker: config.HandleWorker,
 	})
 	n.spawn(n.transport.Serve)
 	n.spawn(n.watchDisk)

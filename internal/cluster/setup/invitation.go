@@ -33,7 +33,7 @@ func ParseInvitation(text string) (Node, error) {
 }
 
 // Join makes dir the directory of an invited node. The only node that it will
-// replace is the same gateway, which is how a gateway gets a new key.
+// replace is the same gateway or worker, which is how those get a new key.
 func (n Node) Join(dir string) error {
 	old, err := LoadConfig(dir)
 	switch {
@@ -41,7 +41,7 @@ func (n Node) Join(dir string) error {
 		return n.Save(dir)
 	case err != nil:
 		return err
-	case old.Name == n.Config.Name && old.Role == identity.Gateway && n.Config.Role == identity.Gateway:
+	case old.Name == n.Config.Name && old.Role == n.Config.Role && old.Role != identity.Server:
 		return n.rejoin(dir, old)
 	}
 	return fmt.Errorf("%s already belongs to the %s %s; name another directory", dir, old.Role, old.Name)

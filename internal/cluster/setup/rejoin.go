@@ -11,7 +11,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 )
 
-// rejoin gives the gateway in dir a new key. What its administrator chose stays: its site, where it listens, and whose its files are.
+// rejoin gives the gateway or worker in dir a new key. What its administrator chose stays: its site, where it listens, and whose its files are.
 func (n Node) rejoin(dir string, old Config) error {
 	n.Config.Site = cmp.Or(n.Config.Site, old.Site)
 	if n.Config.ListenHost == "" {
@@ -36,5 +36,5 @@ func (n Node) rejoin(dir string, old Config) error {
 func sameHost(a, b string) bool {
 	first, _, _ := net.SplitHostPort(a)
 	second, _, _ := net.SplitHostPort(b)
-	return first == second
+	return first != "" && first == second
 }

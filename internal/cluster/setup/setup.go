@@ -58,7 +58,7 @@ type Config struct {
 	Checksum checksum  `json:"checksum,omitempty"`
 }
 
-// Addresses says at which host:port a node is reached. A gateway has only MQTT, and API for its health and metrics.
+// Addresses says at which host:port a node is reached. A gateway has only MQTT, and API for its health and metrics. A worker has all but MQTT.
 type Addresses struct {
 	Peer  string `json:"peer,omitempty"`  // by servers
 	Relay string `json:"relay,omitempty"` // by gateways
@@ -84,7 +84,7 @@ type Cluster struct {
 	Sites *SimulatedSites `json:"simulated_sites,omitempty"`
 }
 
-// Secrets is what every server holds, and no gateway.
+// Secrets is what every server holds, and no gateway or worker.
 type Secrets struct {
 	Authority []byte `json:"authority"`
 	Devices   []byte `json:"devices"`

@@ -91,6 +91,8 @@ type finding struct {
 	// wall is this server's wall clock.
 	wall  epoch
 	jumps uint64
+	// until, on a worker, is the timer's reading at which the finding runs out.
+	until time.Duration
 }
 
 // Keeper is the cluster's time on one server. It is safe for concurrent use.
@@ -166,7 +168,7 @@ func (k *Keeper) Unproven() protocol.Millis {
 // since the last Check may mean that the timer stood still, so it is a doubt until the next.
 func (k *Keeper) Doubt() Doubt {
 	f := k.found.Load()
-	if f.doubt == NoDoubt && k.jumpedSince(f) {
+	if f.doubt == NoDoubt && (k.jumpedSince(f) || f.until != 0 && k.machine.Timer() > f.until) {
 		return Unchecked
 	}
 	return f.doubt
@@ -249,6 +251,8 @@ func (k *Keeper) Reading() *Reading {
 type Peer struct {
 	*Reading
 	Asked, Answered time.Duration
+	// Worker means that only what its devices and meters say counts, and not its own clock or time.
+	Worker bool
 }
 
 // Log is what the replicated state knows of the time.
@@ -278,8 +282,7 @@ func (k *Keeper) Check(peers []Peer, servers int, log Log) {
 	defer k.mu.Unlock()
 	last := k.found.Load()
 	if k.jumpedSince(last) { // the timer by which they were dated may have stood still
-		k.devices.forget()
-		k.meters.forget()
+		k.Forget()
 	}
 	c := k.newCheck(last, peers, servers, log)
 	next := c.find()

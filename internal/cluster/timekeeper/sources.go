@@ -65,6 +65,9 @@ func (k *Keeper) newCheck(last *finding, peers []Peer, servers int, log Log) *ch
 	for _, p := range peers {
 		margin := (p.Answered - p.Asked) / 2
 		read := p.Asked + margin
+		if c.heard, c.metered = rebased(c.heard, p.Devices, read), rebased(c.metered, p.Meters, read); p.Worker {
+			continue
+		}
 		theirs := wall{estimate{epoch(p.Wall) - read, margin}, time.Duration(p.Bound)}
 		if c.walls, c.word = append(c.walls, theirs), max(c.word, p.Word); p.Kept != 0 {
 			kept := estimate{epoch(p.Kept) - read, margin + time.Duration(p.Margin)}
@@ -72,7 +75,6 @@ func (k *Keeper) newCheck(last *finding, peers []Peer, servers int, log Log) *ch
 			c.theirs = append(c.theirs, theirs)
 			c.anySure = c.anySure || time.Duration(p.Margin) <= c.real(protocol.ClockTolerance)
 		}
-		c.heard, c.metered = rebased(c.heard, p.Devices, read), rebased(c.metered, p.Meters, read)
 	}
 	c.heard, c.metered = latest(c.heard), latest(c.metered)
 	if c.floor, c.logged = c.showing(log.Passed); c.logged && last.doubt != Unchecked {

@@ -11,6 +11,7 @@ func WireMessages() []wire.Message {
 	return []wire.Message{
 		new(Reading),
 		new(Statement),
+		new(Verdict),
 	}
 }
 
@@ -158,4 +159,64 @@ func (m *Statement) ClearWire() {
 	wire.Zero(&m.Who)
 	wire.Zero(&m.At)
 	wire.Zero(&m.Age)
+}
+
+// WriteWire is for package wire.
+func (m *Verdict) WriteWire(w *wire.Writer) {
+	if m.Time != 0 {
+		w.Int(1, int64(m.Time))
+	}
+	if m.Unproven != 0 {
+		w.Int(2, int64(m.Unproven))
+	}
+	if m.Stage != 0 {
+		w.Uint(3, uint64(m.Stage))
+	}
+	if m.Doubt != 0 {
+		w.Uint(4, uint64(m.Doubt))
+	}
+	if m.DoubtedFor != 0 {
+		w.Int(5, int64(m.DoubtedFor))
+	}
+	if m.Wary {
+		w.Bool(6, bool(m.Wary))
+	}
+	if m.Opposed {
+		w.Bool(7, bool(m.Opposed))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *Verdict) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadInt(r, &m.Time)
+		case 2:
+			wire.ReadInt(r, &m.Unproven)
+		case 3:
+			wire.ReadUint(r, &m.Stage)
+		case 4:
+			wire.ReadUint(r, &m.Doubt)
+		case 5:
+			wire.ReadInt(r, &m.DoubtedFor)
+		case 6:
+			wire.ReadBool(r, &m.Wary)
+		case 7:
+			wire.ReadBool(r, &m.Opposed)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *Verdict) ClearWire() {
+	wire.Zero(&m.Time)
+	wire.Zero(&m.Unproven)
+	wire.Zero(&m.Stage)
+	wire.Zero(&m.Doubt)
+	wire.Zero(&m.DoubtedFor)
+	wire.Zero(&m.Wary)
+	wire.Zero(&m.Opposed)
 }

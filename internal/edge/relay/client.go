@@ -30,6 +30,8 @@ type Upstream struct {
 	Learned func(servers []string)
 	// TLS is the node's DialTLS.
 	TLS *tls.Config
+	// WorkersTLS is its DialWorkersTLS. Without it, no worker is called.
+	WorkersTLS *tls.Config
 	// Dial, if set, takes the place of the network's own.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Local is the hub in this process, if any. It is reached through memory.
@@ -71,7 +73,8 @@ type Client struct {
 	// roster is the servers as a ready one last named them.
 	roster      []string
 	dialling    map[string]bool
-	servers     []*serverStream // those that have sent a status
+	workers     map[string]bool // the addresses that a server has last named as a worker's
+	servers     []*serverStream // those that have sent a status, with the workers
 	shards      map[grid.Shard]*shardQueue
 	speed       float64
 	secret      uint64 // as a server last named it
@@ -89,7 +92,7 @@ func Dial(upstream Upstream, devices Devices, drops *Drops) *Client {
 	if upstream.Local != nil {
 		upstream.Servers = append(slices.Clip(upstream.Servers), upstream.Local.address)
 	}
-	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, silent: map[string]bool{}, detourDue: map[string]time.Time{}, shards: map[grid.Shard]*shardQueue{}}
+	c := &Client{upstream: upstream, devices: devices, drops: drops, dialling: map[string]bool{}, workers: map[string]bool{}, silent: map[string]bool{}, detourDue: map[string]time.Time{}, shards: map[grid.Shard]*shardQueue{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -107,7 +110,16 @@ func (c *Client) Close() {
 func (c *Client) Servers() int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return len(c.servers)
+	return c.serversReached()
+}
+
+func (c *Client) serversReached() (n int) {
+	for _, s := range c.servers {
+		if !s.worker {
+			n++
+		}
+	}
+	return n
 }
 
 // Served reports whether any server within reach can serve devices.
@@ -131,6 +143,21 @@ func (c *Client) discover(addresses []string) {
 			c.running.Go(func() { c.keepStream(address) })
 		}
 	}
+}
+
+func (c *Client) discoverWorkers(s *status) {
+	for _, address := range s.Servers {
+		delete(c.workers, address)
+	}
+	if c.upstream.WorkersTLS == nil {
+		return
+	}
+	for _, address := range s.Workers {
+		if !slices.Contains(s.Servers, address) {
+			c.workers[address] = true
+		}
+	}
+	c.discover(s.Workers)
 }
 
 func (c *Client) keepStream(address string) {
@@ -170,26 +197,33 @@ func (c *Client) reread() {
 func (c *Client) stillWanted(address string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	listed := func(s *serverStream) bool { return slices.Contains(s.status.Servers, address) }
-	if len(c.servers) == 0 || slices.Contains(c.upstream.Servers, address) || slices.ContainsFunc(c.servers, listed) {
+	listed := func(s *serverStream) bool { return s.status.lists(address) }
+	if c.serversReached() == 0 || slices.Contains(c.upstream.Servers, address) || slices.ContainsFunc(c.servers, listed) {
 		return true
 	}
 	delete(c.dialling, address)
+	delete(c.workers, address)
 	delete(c.detourDue, address)
 	delete(c.silent, address)
 	return false
 }
 
 func (c *Client) runStream(address string) (reached bool, err error) {
-	conn, detoured, err := c.connect(address)
+	c.mu.Lock()
+	worker, config := c.workers[address], c.upstream.TLS
+	c.mu.Unlock()
+	if worker {
+		config = c.upstream.WorkersTLS
+	}
+	conn, detoured, err := c.connect(address, config)
 	if err != nil {
 		return false, err
 	}
-	server := &serverStream{stream: newStream(conn), client: c, address: address, detoured: detoured, waiting: map[uint64]chan verdict{}}
+	server := &serverStream{stream: newStream(conn), client: c, address: address, detoured: detoured, worker: worker, waiting: map[uint64]chan verdict{}}
 	ctx, end := context.WithCancel(c.ctx)
 	if detoured {
 		slog.Warn("gateway has no link to a server, and goes through another", "address", address)
-		c.running.Go(func() { c.awaitLink(ctx, address, end) })
+		c.running.Go(func() { c.awaitLink(ctx, address, config, end) })
 	}
 	err = server.run(ctx, server.collect, server.receive)
 	end()
@@ -215,6 +249,9 @@ func (c *Client) setStatus(server *serverStream, s *status) (news bool) {
 	if !slices.Contains(c.servers, server) {
 		c.servers = append(c.servers, server)
 	}
+	if server.worker { // it speaks only for its own shards
+		s = &status{Claims: s.Claims, Unready: true}
+	}
 	// Each server's change counts, since one that lagged may have vouched for an old password meanwhile.
 	if was := server.status.Secret; s.Secret != 0 && (s.Secret != c.secret || was != 0 && was != s.Secret) && c.upstream.Rotated != nil {
 		c.secret = s.Secret
@@ -228,6 +265,7 @@ func (c *Client) setStatus(server *serverStream, s *status) (news bool) {
 		c.roster = s.Servers
 	}
 	c.discover(s.Servers)
+	c.discoverWorkers(s)
 	delete(c.silent, server.address)
 	c.reckonCutOff()
 	c.chooseOwners()
@@ -239,7 +277,7 @@ func (c *Client) chooseOwners() {
 	best := map[grid.Shard]owner{}
 	for _, server := range c.servers {
 		for _, claim := range server.status.Claims {
-			if rival, ok := best[claim.Shard]; !ok || claim.Term > rival.claim.Term {
+			if rival, ok := best[claim.Shard]; !ok || claim.Epoch > rival.claim.Epoch {
 				best[c.queue(claim.Shard).shard] = owner{server, claim}
 			}
 		}

@@ -30,7 +30,7 @@ const (
 var errNoDetour = errors.New("there is no other server to go through")
 
 // connect reaches a server directly if it can, and otherwise through another.
-func (c *Client) connect(address string) (conn net.Conn, detoured bool, err error) {
+func (c *Client) connect(address string, config *tls.Config) (conn net.Conn, detoured bool, err error) {
 	if local := c.upstream.Local; local != nil && address == local.address {
 		near, far := net.Pipe()
 		local.Accept(far)
@@ -42,17 +42,17 @@ func (c *Client) connect(address string) (conn net.Conn, detoured bool, err erro
 	done := make(chan struct{})
 	late := time.AfterFunc(detourAfter, func() {
 		defer close(done)
-		if around, _ = c.dialAround(ctx, address); around != nil { // the direct attempt's error says more
+		if around, _ = c.dialAround(ctx, address, config); around != nil { // the direct attempt's error says more
 			cancel()
 		}
 	})
-	if conn, err = c.dialTLS(ctx, address, c.upstream.TLS); err == nil {
+	if conn, err = c.dialTLS(ctx, address, config); err == nil {
 		cancel()
 	}
 	if !late.Stop() {
 		<-done
 	} else if err != nil {
-		around, _ = c.dialAround(ctx, address)
+		around, _ = c.dialAround(ctx, address, config)
 	}
 	switch {
 	case around == nil:
@@ -81,7 +81,7 @@ func shakeHands(ctx context.Context, over net.Conn, config *tls.Config) (net.Con
 	return conn, nil
 }
 
-func (c *Client) dialAround(ctx context.Context, address string) (net.Conn, error) {
+func (c *Client) dialAround(ctx context.Context, address string, far *tls.Config) (net.Conn, error) {
 	third := c.chooseThird(address)
 	if third == "" {
 		return nil, errNoDetour
@@ -95,7 +95,7 @@ func (c *Client) dialAround(ctx context.Context, address string) (net.Conn, erro
 	if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(address))), address...)); err != nil {
 		return nil, errors.Join(err, conn.Close())
 	}
-	return shakeHands(ctx, conn, c.upstream.TLS)
+	return shakeHands(ctx, conn, far)
 }
 
 // chooseThird returns a server to which there is a link, and that has the other on its list, unless one was tried lately.
@@ -103,7 +103,7 @@ func (c *Client) chooseThird(address string) string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	thirds := slices.DeleteFunc(slices.Clone(c.servers), func(s *serverStream) bool {
-		return s.detoured || c.upstream.Local != nil && s.address == c.upstream.Local.address || !slices.Contains(s.status.Servers, address)
+		return s.detoured || c.upstream.Local != nil && s.address == c.upstream.Local.address || !s.status.lists(address)
 	})
 	if len(thirds) == 0 || time.Now().Before(c.detourDue[address]) {
 		return ""
@@ -113,10 +113,10 @@ func (c *Client) chooseThird(address string) string {
 }
 
 // awaitLink ends a detoured stream once its server can be reached directly.
-func (c *Client) awaitLink(ctx context.Context, address string, end func()) {
+func (c *Client) awaitLink(ctx context.Context, address string, config *tls.Config, end func()) {
 	for clock.Sleep(ctx, linkCheck) {
 		attempt, cancel := context.WithTimeout(ctx, silenceLimit)
-		conn, err := c.dialTLS(attempt, address, c.upstream.TLS)
+		conn, err := c.dialTLS(attempt, address, config)
 		if cancel(); err == nil {
 			conn.Close()
 			c.mu.Lock()
@@ -158,7 +158,7 @@ func (h *Hub) passOn(caller net.Conn) {
 	address := make([]byte, length)
 	_, err := io.ReadFull(patient{caller}, address)
 	h.mu.RLock()
-	listed := slices.Contains(h.servers, string(address))
+	listed := slices.Contains(h.servers, string(address)) || slices.Contains(h.workers, string(address))
 	h.mu.RUnlock()
 	if err != nil || !listed {
 		return

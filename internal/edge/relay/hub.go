@@ -31,6 +31,7 @@ type Hub struct {
 
 	mu       sync.RWMutex
 	servers  []string
+	workers  []string
 	speed    float64
 	unready  bool
 	secret   uint64
@@ -149,6 +150,16 @@ func (h *Hub) SetCluster(servers []string, speed float64) {
 	}
 }
 
+// SetWorkers tells gateways the relay addresses of the workers.
+func (h *Hub) SetWorkers(workers []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !slices.Equal(workers, h.workers) {
+		h.workers = slices.Clone(workers)
+		h.broadcastStatus()
+	}
+}
+
 // SetReady tells gateways whether the server can serve their devices.
 func (h *Hub) SetReady(ready bool) {
 	h.mu.Lock()
@@ -172,11 +183,11 @@ func (h *Hub) SetSecret(name uint64, rotating bool) {
 
 // Own claims a shard, once its owner is ready for reports. Gateways then
 // announce the shard's devices, which arrive as calls to Subscribed.
-func (h *Hub) Own(shard grid.Shard, term uint64) {
+func (h *Hub) Own(shard grid.Shard, epoch uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.tenures++
-	h.owned[shard] = &directory{claim: claim{shard, term, h.tenures}}
+	h.owned[shard] = &directory{claim: claim{shard, epoch, h.tenures}}
 	h.broadcastStatus()
 }
 
@@ -191,7 +202,7 @@ func (h *Hub) Disown(shard grid.Shard) {
 }
 
 func (h *Hub) status() *status {
-	s := &status{Servers: h.servers, Speed: h.speed, Unready: h.unready, Secret: h.secret, Rotating: h.rotating}
+	s := &status{Servers: h.servers, Workers: h.workers, Speed: h.speed, Unready: h.unready, Secret: h.secret, Rotating: h.rotating}
 	for _, directory := range h.owned {
 		s.Claims = append(s.Claims, directory.claim)
 	}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/model/grid"
@@ -76,13 +77,19 @@ type status struct {
 	Secret uint64 `wire:"1780,since6"`
 	// Rotating means that the server notes logins with new passwords, and loses the latest if it stops.
 	Rotating bool `wire:"1781,since6"`
+	// Workers are the relay addresses of those that the server knows.
+	Workers []string `wire:"3500,since7"`
+}
+
+func (s *status) lists(address string) bool {
+	return slices.Contains(s.Servers, address) || slices.Contains(s.Workers, address)
 }
 
 // claim says that the sender owns a shard.
 type claim struct {
 	Shard grid.Shard `wire:"1"`
-	Term  uint64     `wire:"2"`
-	// Tenure differs each time a hub takes a shard, even within a term, since it then knows no devices.
+	Epoch uint64     `wire:"2"`
+	// Tenure differs each time a hub takes a shard, even within an epoch, since it then knows no devices.
 	Tenure uint64 `wire:"3"`
 }
 

@@ -1,8 +1,8 @@
 // Package relay carries devices' messages between gateways and the servers
 // that own their shards.
 //
-// Each gateway runs a [Client], which keeps one stream to every server's [Hub].
-// A hub says which shards its server owns, and in which term; the client sends
+// Each gateway runs a [Client], which keeps one stream to the [Hub] of every server and worker.
+// A hub says which shards its node owns, and in which epoch; the client sends
 // each shard's reports to the highest claim it can reach, and tells that hub
 // which of the shard's devices it holds. Whenever the claim changes it tells
 // the new owner again. So nothing here is durable, an owner addresses a device

@@ -22,6 +22,8 @@ type serverStream struct {
 	client   *Client
 	address  string
 	detoured bool
+	// worker means that the other end is one, and so checks no password and renews no certificate.
+	worker bool
 
 	status                status
 	hasUrgent, hasRoutine bool
@@ -72,19 +74,19 @@ func (c *Client) ask(device, password string, answer chan verdict) error {
 	return nil
 }
 
-// authenticator picks a server for a login. One that owns a shard is in touch
+// authenticator picks a server for a login. One that owns a shard, or is ready and has workers, is in touch
 // with a majority, and of those the least behind with its answers is not paused.
 func (c *Client) authenticator() *serverStream {
 	var best *serverStream
 	cost := func(s *serverStream) int {
-		if len(s.status.Claims) == 0 {
+		if len(s.status.Claims) == 0 && (s.status.Unready || len(s.status.Workers) == 0) {
 			return maxWaitingLogins + len(s.waiting)
 		}
 		return len(s.waiting)
 	}
 	first := rand.IntN(len(c.servers) + 1)
 	for i := range c.servers {
-		if s := c.servers[(first+i)%len(c.servers)]; best == nil || cost(s) < cost(best) {
+		if s := c.servers[(first+i)%len(c.servers)]; !s.worker && (best == nil || cost(s) < cost(best)) {
 			best = s
 		}
 	}
@@ -119,6 +121,9 @@ func (s *serverStream) receive(frame []byte) error {
 	var message downward
 	if err := wire.Decode(frame, &message); err != nil {
 		return err
+	}
+	if s.worker {
+		message.Certificate = nil
 	}
 	if learned := s.client.upstream.Learned; message.Status != nil && s.client.setStatus(s, message.Status) && learned != nil {
 		learned(message.Status.Servers)

@@ -97,8 +97,8 @@ func (m *claim) WriteWire(w *wire.Writer) {
 	if m.Shard != 0 {
 		w.Uint(1, uint64(m.Shard))
 	}
-	if m.Term != 0 {
-		w.Uint(2, uint64(m.Term))
+	if m.Epoch != 0 {
+		w.Uint(2, uint64(m.Epoch))
 	}
 	if m.Tenure != 0 {
 		w.Uint(3, uint64(m.Tenure))
@@ -112,7 +112,7 @@ func (m *claim) ReadWire(r *wire.Reader) {
 		case 1:
 			wire.ReadUint(r, &m.Shard)
 		case 2:
-			wire.ReadUint(r, &m.Term)
+			wire.ReadUint(r, &m.Epoch)
 		case 3:
 			wire.ReadUint(r, &m.Tenure)
 		default:
@@ -124,7 +124,7 @@ func (m *claim) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *claim) ClearWire() {
 	wire.Zero(&m.Shard)
-	wire.Zero(&m.Term)
+	wire.Zero(&m.Epoch)
 	wire.Zero(&m.Tenure)
 }
 
@@ -307,6 +307,14 @@ func (m *status) WriteWire(w *wire.Writer) {
 			w.Bool(1781, bool(m.Rotating))
 		}
 	}
+	if w.Has(7) {
+		if len(m.Workers) > 0 {
+			for i := range m.Workers {
+				w.String(3500, string(m.Workers[i]))
+				w.Break()
+			}
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -329,6 +337,9 @@ func (m *status) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.Secret)
 		case 1781:
 			wire.ReadBool(r, &m.Rotating)
+		case 3500:
+			next := wire.Next(r, &m.Workers)
+			wire.ReadString(r, next)
 		default:
 			r.Skip()
 		}
@@ -343,6 +354,7 @@ func (m *status) ClearWire() {
 	wire.Zero(&m.Unready)
 	wire.Zero(&m.Secret)
 	wire.Zero(&m.Rotating)
+	wire.Zero(&m.Workers)
 }
 
 // WriteWire is for package wire.

@@ -38,7 +38,7 @@ func (s *service) routeCluster() {
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.DrainMember(ctx, caller(ctx), in.Name, false)
 		})
-	act(s, operation("DELETE /v1/cluster/members/{name}", schema.RoleAdmin, "remove-member", "Remove a server or a gateway, and revoke its certificate"),
+	act(s, operation("DELETE /v1/cluster/members/{name}", schema.RoleAdmin, "remove-member", "Remove a server, a worker or a gateway, and revoke its certificate"),
 		func(ctx context.Context, in *namePath) error {
 			return s.backend.RemoveMember(ctx, caller(ctx), in.Name)
 		})

@@ -40,7 +40,7 @@ func (b *Backend) alarms(ctx context.Context) (alarms []schema.Alarm, news contr
 	if err != nil {
 		return nil, news, err
 	}
-	alarms = append(b.serverAlarms(), b.gatewayAlarms()...)
+	alarms = slices.Concat(b.serverAlarms(), b.gatewayAlarms(), b.workerAlarms())
 	b.Host.PeekControl(func(s *control.State) { alarms = slices.Concat(alarms, s.WebhookAlarms(), s.HeldAlarms()) })
 	b.Host.PeekControl(func(s *control.State) { alarms = append(alarms, s.ShortfallAlarms(b.Host.Clock.Now().Minute())...) })
 	alarms = append(alarms, b.deliveryAlarms(ctx, reach.Shards)...)

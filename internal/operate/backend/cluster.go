@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/operate/api"
@@ -47,6 +48,12 @@ func answerOfAdministration(ctx context.Context, what string, err error) error {
 
 // DrainMember implements api.Cluster.
 func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) error {
+	if err := b.Host.Sync(ctx, host.ControlGroup); err != nil {
+		return err
+	}
+	if b.isWorker(name) {
+		return b.drainWorker(ctx, by, name, drain)
+	}
 	what := "drain server " + name
 	if !drain {
 		what = "resume server " + name
@@ -59,7 +66,7 @@ func (b *Backend) DrainMember(ctx context.Context, by, name string, drain bool) 
 		if err != nil {
 			return err
 		}
-		return b.Host.AwaitRelief(ctx, m.ID)
+		return b.Host.AwaitRelief(ctx, m.ID, "")
 	}, control.DrainSubject(name))
 }
 
@@ -88,6 +95,12 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 	}
 	return b.administer(ctx, by, fmt.Sprintf("move shards %v to %s", reach.Shards, cmp.Or(move.To, "other servers")), func() error {
 		return cmp.Or(b.each(reach.Shards, func(_ int, id grid.Shard) error {
+			if holder, _ := b.Host.Shard(id).Lease(); move.To == "" && holder.Worker != "" {
+				return b.Host.MoveLease(ctx, id, b.nextWorker(holder.Worker))
+			}
+			if b.isWorker(move.To) {
+				return b.Host.MoveLease(ctx, id, move.To)
+			}
 			to, err := destination(status, id, move.To)
 			if err != nil {
 				return err
@@ -95,7 +108,7 @@ func (b *Backend) MoveShards(ctx context.Context, by string, move schema.ShardMo
 			if err := b.Server.Node.Transfer(ctx, replica.GroupID(id), to); err != nil {
 				return err
 			}
-			return b.Host.MoveLease(ctx, id)
+			return b.Host.MoveLease(ctx, id, "")
 		})...)
 	}, subjects...)
 }

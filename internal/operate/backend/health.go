@@ -178,6 +178,7 @@ func (b *Backend) Cluster(context.Context) (schema.Cluster, error) {
 		}
 		cluster.Members = append(cluster.Members, row)
 	}
+	cluster.Workers = b.workerRows(cluster.Shards)
 	return cluster, nil
 }
 

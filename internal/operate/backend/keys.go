@@ -47,7 +47,7 @@ func (b *Backend) Keys(ctx context.Context) (schema.Keys, error) {
 	var gateways []string
 	keys, err := read(ctx, b, surely(func(s *control.State) schema.Keys {
 		ring, _ = s.Rings()
-		gateways = s.Gateways()
+		gateways = append(s.Gateways(), s.Workers()...) // which take their keys alike
 		view := s.DevicesMoved()
 		if holder, _ := s.Authenticate(b.authority(ctx), b.Host.Clock.Now()); !holder.Role.Allows(schema.RoleViewer) {
 			view.SomeBehind = nil // every role must learn whom to trust, but no more
@@ -116,15 +116,15 @@ func (b *Backend) RecordSightings(ctx context.Context) error {
 	return b.Host.TellSightings(func(seen *control.SawPasswords) error { return b.change(ctx, "", seen) })
 }
 
-// ListGateways has the cluster list any of some working gateways that it does not know, as after a restore. Alarms and rotations go by the list.
-func (b *Backend) ListGateways(ctx context.Context, names []string) error {
+// ListNodes has the cluster list any of some running gateways and workers that it does not know, as after a restore. Alarms and rotations go by the list.
+func (b *Backend) ListNodes(ctx context.Context, nodes []*control.InviteNode) error {
 	unknown := func(name string) (is bool) {
 		b.Host.PeekControl(func(s *control.State) { is = !s.KnowsNode(name) })
 		return is
 	}
-	for _, name := range names {
-		if b.Host.Ready() && unknown(name) && b.Host.Sync(ctx, host.ControlGroup) == nil && unknown(name) {
-			if err := b.change(ctx, "", &control.InviteNode{Name: name, Gateway: true}); err != nil {
+	for _, node := range nodes {
+		if b.Host.Ready() && unknown(node.Name) && b.Host.Sync(ctx, host.ControlGroup) == nil && unknown(node.Name) {
+			if err := b.change(ctx, "", node); err != nil {
 				return err
 			}
 		}

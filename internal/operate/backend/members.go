@@ -44,7 +44,7 @@ func (b *Backend) AddMember(ctx context.Context, by string, newcomer schema.NewM
 }
 
 func (b *Backend) invite(ctx context.Context, by string, config setup.Config) (token string, err error) {
-	if err := b.change(ctx, by, &control.InviteNode{Name: config.Name, Gateway: config.Role == identity.Gateway}); err != nil {
+	if err := b.change(ctx, by, &control.InviteNode{Name: config.Name, Gateway: config.Role == identity.Gateway, Worker: config.Role == identity.Worker}); err != nil {
 		return "", err
 	}
 	if config.Invitation, err = b.newestInvitation(ctx, config.Name); err != nil {
@@ -66,6 +66,9 @@ func (b *Backend) configFor(ctx context.Context, newcomer schema.NewMember) (set
 	if newcomer.Address == "" {
 		return config, schema.Errorf(schema.Invalid, "give the address, host or host:port, at which the new node will be reached")
 	}
+	if newcomer.Gateway && newcomer.Worker {
+		return config, schema.Errorf(schema.Invalid, "a node is a gateway or a worker, and not both; invite one of each")
+	}
 	var err error
 	if config.Addresses, err = setup.AddressesFrom(newcomer.Address); err != nil {
 		return config, schema.Errorf(schema.Invalid, "%v", err)
@@ -73,7 +76,7 @@ func (b *Backend) configFor(ctx context.Context, newcomer schema.NewMember) (set
 	b.Host.DescribeAll(ctx)
 	for _, m := range b.Host.Node.Status().Members {
 		switch replaced := m.Name == config.Name; {
-		case replaced && (m.Heard || newcomer.Gateway):
+		case replaced && (m.Heard || newcomer.Gateway || newcomer.Worker):
 			return config, schema.Errorf(schema.Conflict, "%s is a server already; choose another name, or to replace that server, stop it first", m.Name)
 		case !replaced && m.Address == config.Peer:
 			return config, schema.Errorf(schema.Conflict, "%s already has the address %s; remove it first, or choose another", m.Name, m.Address)
@@ -83,6 +86,9 @@ func (b *Backend) configFor(ctx context.Context, newcomer schema.NewMember) (set
 	}
 	if newcomer.Gateway {
 		config.Role, config.Peer, config.Relay = identity.Gateway, "", ""
+	}
+	if newcomer.Worker {
+		config.Role, config.MQTT = identity.Worker, ""
 	}
 	return config, nil
 }
@@ -101,7 +107,7 @@ func (b *Backend) RemoveMember(ctx context.Context, by, name string) error {
 	_, notServer := member(status, name)
 	switch {
 	case notServer != nil && !known:
-		return schema.Errorf(schema.NotFound, "no server or gateway is named %q", name)
+		return schema.Errorf(schema.NotFound, "no server, worker or gateway is named %q", name)
 	case name == b.Config.Name && len(status.Members) > 1:
 		return schema.Errorf(schema.Unavailable, "a server cannot see its own removal through; ask another")
 	}

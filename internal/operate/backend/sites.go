@@ -121,6 +121,9 @@ func (l layout) weighStop(verdict *schema.SafeToStop, stopped []string) {
 // SafeToStop implements api.Cluster.
 func (b *Backend) SafeToStop(ctx context.Context, name string) (schema.SafeToStop, error) {
 	l, err := b.rollCall(ctx)
+	if err == nil && b.isWorker(name) {
+		return schema.SafeToStop{Server: name, Safe: true, Reason: "it is a worker, which stores nothing, and others take its shards"}, nil
+	}
 	if err == nil {
 		_, err = member(l.status, name)
 	}

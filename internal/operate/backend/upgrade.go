@@ -36,6 +36,9 @@ func (b *Backend) upgrade(members []replica.MemberStatus) schema.Upgrade {
 	for _, g := range b.GatewayLinks() {
 		note(g.Name, g.Up, g.Format)
 	}
+	for _, w := range b.Host.Workers() {
+		note(w.Name, w.Up, int(w.Description.Format))
+	}
 	return u
 }
 

@@ -14,16 +14,16 @@ import (
 
 func newClusterCommand() *cobra.Command {
 	return family("cluster", "Inspect, grow, shrink and back up the cluster",
-		timed(&cobra.Command{Use: "show", Short: "List the servers"}, showCluster),
+		timed(&cobra.Command{Use: "show", Short: "List the servers, workers and gateways"}, showCluster),
 		remote(&cobra.Command{Use: "shards", Short: "List the shards and their owners"}, showShards),
 		newSafeToStopCommand(),
-		onMember("drain", "Move all ownership off a server, and keep it off", func(s *session, name string) error {
-			return s.done(s.DrainMember(s.ctx, name, true), "%s is draining. It still votes.", name)
+		onMember("drain", "Move all ownership off a server or a worker, and keep it off", func(s *session, name string) error {
+			return s.done(s.DrainMember(s.ctx, name, true), "%s is drained. A server still votes.", name)
 		}),
-		onMember("resume", "Let a drained server own shards again", func(s *session, name string) error {
+		onMember("resume", "Let a drained server or worker own shards again", func(s *session, name string) error {
 			return s.done(s.DrainMember(s.ctx, name, false), "%s may own shards again.", name)
 		}),
-		confirming(onMember("remove", "Remove a server or a gateway, and revoke its certificate", removeMember)),
+		confirming(onMember("remove", "Remove a server, a worker or a gateway, and revoke its certificate", removeMember)),
 		newAddMemberCommand(), newMoveShardsCommand(), newForceGateCommand(), newFinishUpgradeCommand(),
 		newSetTimeCommand(), newTrustClocksCommand(), newKeysCommand(), newRotateCommand(),
 		newTakeBackupCommand(),
@@ -41,6 +41,9 @@ func onMember(verb, short string, run func(s *session, name string) error) *cobr
 		var names []string
 		for _, member := range cluster.Members {
 			names = append(names, member.Name)
+		}
+		for _, worker := range cluster.Workers {
+			names = append(names, worker.Name)
 		}
 		return names, err
 	})
@@ -67,6 +70,7 @@ func showCluster(s *session, _ []string) error {
 			})
 			p.row(m.Name, m.Address, m.Shards, m.Transformers, cmp.Or(m.Version, "-"), s.format(m.CertificateExpires, "2 Jan 2006"), cmp.Or(state, "up"))
 		}
+		writeWorkers(p, cluster.Workers)
 		if len(cluster.Sites) > 0 {
 			p.gap()
 			p.heading("SITE", "SERVERS", "GATEWAYS UP", "IF IT WERE LOST NOW")
@@ -87,6 +91,17 @@ func showCluster(s *session, _ []string) error {
 			p.row(g.Name, cmp.Or(state, "up"), cmp.Or(g.Version, "-"))
 		}
 	})
+}
+
+func writeWorkers(p page, workers []schema.Worker) {
+	if len(workers) > 0 {
+		p.gap()
+		p.heading("WORKER", "ADDRESS", "SHARDS", "TRANSFORMERS", "VERSION", "STATE")
+	}
+	for _, w := range workers {
+		state := marks(map[string]bool{"down": !w.Up, "draining": w.Draining, "idle, since " + w.Hindrance: w.Hindrance != "" && !w.Draining})
+		p.row(w.Name, cmp.Or(w.Address, "-"), w.Shards, w.Transformers, cmp.Or(w.Version, "-"), cmp.Or(state, "up"))
+	}
 }
 
 func showShards(s *session, _ []string) error {
@@ -142,6 +157,7 @@ func newAddMemberCommand() *cobra.Command {
 	command.Flags().StringVarP(&out, "out", "o", "", "write it to this `file`, which only you can read, instead of printing it")
 	command.Flags().StringVar(&member.Address, "address", "", "`host[:port]` at which it will be reached")
 	command.Flags().BoolVar(&member.Gateway, "gateway", false, "it holds device connections only")
+	command.Flags().BoolVar(&member.Worker, "worker", false, "it owns shards, and has no vote and no data of its own")
 	return required(command, "address")
 }
 
@@ -152,7 +168,7 @@ func newMoveShardsCommand() *cobra.Command {
 	})
 	scopeFlag(command, &move.Scope)
 	command.Flags().IntSliceVar(&move.Shards, "shards", nil, "shard `numbers` (default those that hold the scope)")
-	command.Flags().StringVar(&move.To, "to", "", "the new `owner` (default any other server)")
+	command.Flags().StringVar(&move.To, "to", "", "the new `owner` (default any other)")
 	return command
 }
 

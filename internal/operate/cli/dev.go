@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -32,7 +33,7 @@ func newDevCommand() *cobra.Command {
 			out := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 			fmt.Fprintln(out, "NODE\tPID\tCONSOLE AND API\tMQTT\tLOG")
 			for _, p := range cluster.Nodes() {
-				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\n", p.Name, p.PID(), p.URL(), p.MQTT, p.LogPath())
+				fmt.Fprintf(out, "%s\t%d\t%s\t%s\t%s\n", p.Name, p.PID(), p.URL(), cmp.Or(p.MQTT, "-"), p.LogPath())
 			}
 			fmt.Fprintf(out, "\nDevices and browsers should trust %s. In another terminal:\n  export REBOUND_PROFILE=%s\n  rebound status\n",
 				filepath.Join(options.Dir, identity.AuthorityFile), cluster.ProfilePath())
@@ -47,6 +48,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&options.Dir, "dir", defaultClusterDir, "the `directory` for data, logs and the admin's profile")
 	flags.IntVar(&options.Servers, "servers", 3, "the number of servers")
 	flags.IntVar(&options.Gateways, "gateways", 0, "the number of gateways on their own")
+	flags.IntVar(&options.Workers, "workers", 0, "the number of workers on their own")
 	flags.IntVar(&options.Shards, "shards", setup.DefaultShards, "the number of shards")
 	flags.IntVar(&options.FirstPort, "port", setup.DefaultPort, "the first node's first port, with ten to a node; 0 picks free ones")
 	flags.StringVar(&options.TimeZone, "time-zone", "UTC", "the IANA `zone` in which operators see times")

@@ -16,11 +16,15 @@ import (
 const statusRemoved = 3
 
 func newServerCommand() *cobra.Command {
-	return nodeCommand("server", "Run a server, which includes a gateway", defaultClusterDir+"/"+defaultServerName, server.Run)
+	return nodeCommand("server", "Run a server, which includes a gateway and a worker", defaultClusterDir+"/"+defaultServerName, server.Run)
 }
 
 func newGatewayCommand() *cobra.Command {
 	return nodeCommand("gateway", "Run a gateway, which holds device connections and no state", "", server.RunGateway)
+}
+
+func newWorkerCommand() *cobra.Command {
+	return nodeCommand("worker", "Run a worker, which plans for the shards that it is given and stores nothing", "", server.RunWorker)
 }
 
 func nodeCommand(use, short, defaultDir string, run func(context.Context, string, *slog.Logger) error) *cobra.Command {

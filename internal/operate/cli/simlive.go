@@ -25,6 +25,7 @@ type liveFlags struct {
 	part, profile, startAt string
 	gateways               []string
 	serverCPUs             string
+	workerCPUs             []string
 	shards                 int
 }
 
@@ -38,6 +39,7 @@ func (f *liveFlags) declare(set *pflag.FlagSet) {
 
 func (f *liveFlags) declareCluster(set *pflag.FlagSet) {
 	set.StringVar(&f.serverCPUs, "server-cpus", "", "hold a live run's servers and gateways to these CPUs, such as 0-19 (needs taskset)")
+	set.StringArrayVar(&f.workerCPUs, "worker-cpus", nil, "hold a worker to these CPUs in place of those; repeat it for each, in order")
 	set.IntVar(&f.shards, "shards", 0, "the number of shards to found a live run's cluster with")
 }
 
@@ -46,6 +48,9 @@ func (f *liveFlags) cluster() local.Options {
 	options := local.Options{Shards: f.shards}
 	if f.serverCPUs != "" {
 		options.Prefix = []string{"taskset", "-c", f.serverCPUs}
+	}
+	for _, cpus := range f.workerCPUs {
+		options.WorkerPrefixes = append(options.WorkerPrefixes, []string{"taskset", "-c", cpus})
 	}
 	return options
 }

@@ -22,7 +22,7 @@ declare namespace API {
   interface ChangeRequest { amend?: Amendment; by_min?: number; cancel?: boolean; confirm?: boolean; dry_run?: boolean; request_id: string; retarget?: Retarget; shown_kw?: number }
   interface ChangeResult { booked_kw: number; dry_run?: boolean; event: Event; former_end?: string; former_revision?: number; given_up?: Promise[] | null; homes: number; if_missed_recovered_by?: string; moving_kw: number; outstanding: Outstanding; preview?: Preview; reachable_recovered_by?: string; recovered_by?: string; taken_over_by?: number; target?: Target; unchanged?: boolean }
   interface ClockStart { origin: string }
-  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade }
+  interface Cluster { gateway_links?: GatewayLinks[] | null; gateways?: string[] | null; generation: number; health: Health; last_backup?: string; members: Member[] | null; shards: Shard[] | null; sites?: Site[] | null; time: TimeStatus; upgrade: Upgrade; workers?: Worker[] | null }
   interface ComingAccount { account?: string; from: string }
   interface Confirmation { outstanding: Outstanding }
   interface Course { free_from: string; held: boolean; next_hold?: string; next_turn?: string; overridden_until?: string; turn_until?: string }
@@ -99,7 +99,7 @@ declare namespace API {
   interface MeterReading { end: string; interval_s: number; load_kw: number; transformer: string }
   interface Move { transformer: string }
   interface NeedsConfirming { reasons: string[] | null; rows?: RowError[] | null }
-  interface NewMember { address?: string; gateway?: boolean; name: string }
+  interface NewMember { address?: string; gateway?: boolean; name: string; worker?: boolean }
   interface Note { at: number; kind: number; number: number; plan: number; until?: number }
   interface NoticeWebhook { failure?: string; secret?: string; url?: string; version?: number }
   interface Offer { beside?: Event[] | null; confidence_pct?: number; decision: 'admitted' | 'scaled_down' | 'refused'; duration_min: number; expected_kw: number; expected_kw_per_home: number; firm_kw: number; firm_kw_per_home: number; limited?: Record<string, number>; limited_because?: Record<string, string>; limits?: Limit[] | null; load?: LoadPoint[] | null; min_kw?: number; planned_homes: number; reason?: string; recovered_by?: string; steps?: AnsweredStep[] | null }
@@ -183,5 +183,6 @@ declare namespace API {
   interface Weather { points: Temperature[] | null; zone: string }
   interface Week { duration_min: number; events: Event[] | null; homes: number; hours: WeekHour[] | null; pending: number; problem?: string; sampled_homes: number }
   interface WeekHour { as_of?: string; events?: number[] | null; firm_kw?: number; load_kw?: number; outdoor_c?: number; promised_kw: number; start: string }
+  interface Worker { address?: string; draining?: boolean; hindrance?: string; name: string; shards: number; site?: string; transformers: number; up: boolean; version?: string }
   interface ZoneOffset { from: string; name: string; offset_s: number; until: string }
 }

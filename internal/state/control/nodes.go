@@ -19,6 +19,9 @@ type node struct {
 	oldestValid uint64 `wire:"4"`
 	// leaving lasts from the wish to remove a server until its certificates are revoked.
 	leaving bool `wire:"160"`
+	// draining is only ever set for a worker. A server's is in the roster.
+	worker   bool `wire:"3500,since7"`
+	draining bool `wire:"3501,since7"`
 }
 
 // InviteNode gives a name its next invitation. Earlier ones stay good, since this one may never be used.
@@ -27,11 +30,18 @@ type node struct {
 type InviteNode struct {
 	Name    string `wire:"1"`
 	Gateway bool   `wire:"2"`
+	Worker  bool   `wire:"3500,needs7"`
 }
 
 func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
 	if s.nodes.get(i.Name) == nil && len(s.nodes.rows) >= maxNodes {
 		return Outcome{}, schema.Errorf(schema.TooLarge, "%d names have been given to nodes, which is the limit; use one of them again", maxNodes)
+	}
+	if n := s.nodes.get(i.Name); n != nil && n.invited() && n.worker != i.Worker {
+		if n.worker {
+			return Outcome{}, schema.Errorf(schema.Conflict, "%s is a worker; to renew it add --worker, or to give it another role remove it first", i.Name)
+		}
+		return Outcome{}, schema.Errorf(schema.Conflict, "%s is not a worker; to make it one remove it first", i.Name)
 	}
 	if n := s.nodes.get(i.Name); n != nil && n.invited() && n.gateway != i.Gateway {
 		if n.gateway {
@@ -42,9 +52,9 @@ func (i *InviteNode) apply(s *State, _ *Command) (Outcome, error) {
 	s.lastInvitation++
 	n := s.node(i.Name)
 	if n.leaving || !n.invited() {
-		n.oldestValid, n.leaving = s.lastInvitation, false
+		n.oldestValid, n.leaving, n.draining = s.lastInvitation, false, false
 	}
-	n.gateway, n.newest = i.Gateway, s.lastInvitation
+	n.gateway, n.worker, n.newest = i.Gateway, i.Worker, s.lastInvitation
 	return Outcome{}, nil
 }
 
@@ -136,9 +146,13 @@ func (s *State) Revocations() map[string]Invitations {
 }
 
 // Gateways lists those that have been invited and not removed.
-func (s *State) Gateways() (names []string) {
+func (s *State) Gateways() []string {
+	return s.nodesThat(func(n *node) bool { return n.gateway && n.invited() })
+}
+
+func (s *State) nodesThat(are func(*node) bool) (names []string) {
 	for _, n := range s.nodes.rows {
-		if n.gateway && n.invited() {
+		if are(&n) {
 			names = append(names, n.name)
 		}
 	}
@@ -152,7 +166,7 @@ func (s *State) Refound(founders []string) {
 	for _, name := range founders {
 		if n := s.nodes.get(name); n != nil {
 			n.oldestValid = s.FounderNumber(name)
-			n.gateway, n.leaving, n.newest = false, false, max(n.newest, n.oldestValid)
+			n.gateway, n.worker, n.leaving, n.newest = false, false, false, max(n.newest, n.oldestValid)
 		}
 	}
 }

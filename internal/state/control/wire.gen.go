@@ -30,6 +30,7 @@ func WireMessages() []wire.Message {
 		new(Derate),
 		new(Directory),
 		new(DocumentWrite),
+		new(DrainWorker),
 		new(Ease),
 		new(EndProtection),
 		new(FilePages),
@@ -528,6 +529,12 @@ func WriteWireChange(w *wire.Writer, v Change) {
 			v.WriteWire(w)
 			w.End(at)
 		})
+	case *DrainWorker:
+		w.Needs(7, "DrainWorker", func() {
+			at := w.Begin(3500)
+			v.WriteWire(w)
+			w.End(at)
+		})
 	case nil:
 	default:
 		panic("a Change has no kind")
@@ -832,6 +839,10 @@ func ReadWireChange(r *wire.Reader, v *Change) {
 			r.Member(m)
 		case 3200:
 			m := new(Retarget)
+			*v = m
+			r.Member(m)
+		case 3500:
+			m := new(DrainWorker)
 			*v = m
 			r.Member(m)
 		default:
@@ -1993,6 +2004,36 @@ func (m *DocumentWrite) ClearWire() {
 }
 
 // WriteWire is for package wire.
+func (m *DrainWorker) WriteWire(w *wire.Writer) {
+	if m.Name != "" {
+		w.String(1, string(m.Name))
+	}
+	if m.Draining {
+		w.Bool(2, bool(m.Draining))
+	}
+}
+
+// ReadWire is for package wire.
+func (m *DrainWorker) ReadWire(r *wire.Reader) {
+	for r.More() {
+		switch r.Field() {
+		case 1:
+			wire.ReadString(r, &m.Name)
+		case 2:
+			wire.ReadBool(r, &m.Draining)
+		default:
+			r.Skip()
+		}
+	}
+}
+
+// ClearWire is for package wire.
+func (m *DrainWorker) ClearWire() {
+	wire.Zero(&m.Name)
+	wire.Zero(&m.Draining)
+}
+
+// WriteWire is for package wire.
 func (m *Ease) WriteWire(w *wire.Writer) {
 	if m.Event != 0 {
 		w.Uint(1, uint64(m.Event))
@@ -2458,6 +2499,11 @@ func (m *InviteNode) WriteWire(w *wire.Writer) {
 	if m.Gateway {
 		w.Bool(2, bool(m.Gateway))
 	}
+	w.Needs(7, "InviteNode.Worker", func() {
+		if m.Worker {
+			w.Bool(3500, bool(m.Worker))
+		}
+	})
 }
 
 // ReadWire is for package wire.
@@ -2468,6 +2514,8 @@ func (m *InviteNode) ReadWire(r *wire.Reader) {
 			wire.ReadString(r, &m.Name)
 		case 2:
 			wire.ReadBool(r, &m.Gateway)
+		case 3500:
+			wire.ReadBool(r, &m.Worker)
 		default:
 			r.Skip()
 		}
@@ -2478,6 +2526,7 @@ func (m *InviteNode) ReadWire(r *wire.Reader) {
 func (m *InviteNode) ClearWire() {
 	wire.Zero(&m.Name)
 	wire.Zero(&m.Gateway)
+	wire.Zero(&m.Worker)
 }
 
 // WriteWire is for package wire.
@@ -7869,6 +7918,16 @@ func (m *node) WriteWire(w *wire.Writer) {
 	if m.leaving {
 		w.Bool(160, bool(m.leaving))
 	}
+	if w.Has(7) {
+		if m.worker {
+			w.Bool(3500, bool(m.worker))
+		}
+	}
+	if w.Has(7) {
+		if m.draining {
+			w.Bool(3501, bool(m.draining))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -7885,6 +7944,10 @@ func (m *node) ReadWire(r *wire.Reader) {
 			wire.ReadUint(r, &m.oldestValid)
 		case 160:
 			wire.ReadBool(r, &m.leaving)
+		case 3500:
+			wire.ReadBool(r, &m.worker)
+		case 3501:
+			wire.ReadBool(r, &m.draining)
 		default:
 			r.Skip()
 		}
@@ -7898,6 +7961,8 @@ func (m *node) ClearWire() {
 	wire.Zero(&m.newest)
 	wire.Zero(&m.oldestValid)
 	wire.Zero(&m.leaving)
+	wire.Zero(&m.worker)
+	wire.Zero(&m.draining)
 }
 
 // WriteWire is for package wire.

@@ -38,10 +38,15 @@ func (w *Writes) writeModels(batch Writer) {
 	}
 }
 
+// Scan visits the rows of a section's chain.
+func (c Chain) Scan(scan Scanner, section uint32, visit func(key, value []byte) error) error {
+	return scan(linkKey(section, c.Number, 1), linkKey(section, c.Number, c.Links+1), visit)
+}
+
 // Read returns the models at the end of a section's chain.
 func (c Chain) Read(scan Scanner, section uint32) (models []byte, err error) {
 	var found uint32
-	err = scan(linkKey(section, c.Number, 1), linkKey(section, c.Number, c.Links+1), func(_, value []byte) (err error) {
+	err = c.Scan(scan, section, func(_, value []byte) (err error) {
 		var link patch.Patch
 		if found, err = found+1, wire.Decode(value, &link); err == nil {
 			models, err = link.Apply(models)

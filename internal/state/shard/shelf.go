@@ -144,3 +144,13 @@ func (s *Section) ShelvedTotals(now protocol.Instant) (totals [][]byte) {
 	}
 	return totals
 }
+
+// Chains lists, once each, those whose rows an owner may read.
+func (s *Section) Chains() (chains []record.Chain) {
+	for _, save := range append(s.Shelf(), s.lastSave(0)) {
+		if save.Kept.Links > 0 && !slices.Contains(chains, save.Kept) {
+			chains = append(chains, save.Kept)
+		}
+	}
+	return chains
+}

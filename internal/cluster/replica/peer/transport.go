@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -56,14 +57,20 @@ type Config struct {
 	Dial                 Dialer
 	Log                  *slog.Logger
 
-	// Receive takes each envelope. While it blocks, that sender's lane waits.
+	// Receive takes each envelope, and is nil on a worker. While it blocks, that sender's lane waits.
 	Receive func(*core.Envelope)
 	// Disconnected is told when a sender's first lane breaks.
 	Disconnected func(core.Sender)
 	// Probed is called with the end of each probe, which is when Congested can change.
 	Probed   func(error)
 	Handlers map[string]Handler
+	// WorkerOf, if set, names a caller that is a worker. ServerTLS may then admit those too, and they reach nothing but HandleWorker.
+	WorkerOf     func(*x509.Certificate) string
+	HandleWorker func(ctx context.Context, name string, request []byte) ([]byte, error)
 }
+
+// WorkerCall names the handler of calls between a server and a worker, either way.
+const WorkerCall = "worker"
 
 // Transport is one server's connections to the others.
 type Transport struct {
@@ -106,7 +113,9 @@ func New(config Config) *Transport {
 	t.calls.HTTP2 = new(*multiplexing)
 	t.calls.HTTP2.SendPingTimeout = pingAfter
 	mux := http.NewServeMux()
-	mux.HandleFunc("POST /lane/{lane}", t.serveLane)
+	if config.Receive != nil {
+		mux.HandleFunc("POST /lane/{lane}", t.serveLane)
+	}
 	mux.HandleFunc("POST "+callPath+"clock", t.serveProbe)
 	for name, handler := range config.Handlers {
 		mux.HandleFunc("POST "+callPath+name, t.serveCall(handler))
@@ -118,6 +127,10 @@ func New(config Config) *Transport {
 				panic(http.ErrAbortHandler)
 			}
 			defer t.running.Done()
+			if name := t.workerOf(r); name != "" {
+				t.serveWorker(w, r, name)
+				return
+			}
 			mux.ServeHTTP(w, r)
 		}),
 		BaseContext:       func(net.Listener) context.Context { return t.ctx },
@@ -126,6 +139,30 @@ func New(config Config) *Transport {
 		ErrorLog:          slog.NewLogLogger(config.Log.Handler(), slog.LevelDebug),
 	}
 	return t
+}
+
+func (t *Transport) workerOf(r *http.Request) string {
+	if t.config.WorkerOf == nil {
+		return ""
+	}
+	return t.config.WorkerOf(r.TLS.PeerCertificates[0])
+}
+
+func (t *Transport) serveWorker(w http.ResponseWriter, r *http.Request, name string) {
+	switch r.URL.Path {
+	case callPath + "clock":
+		t.serveProbe(w, r)
+	case callPath + WorkerCall:
+		t.serveCall(func(ctx context.Context, body io.Reader) ([]byte, error) {
+			request, err := ReadAll(body)
+			if err != nil {
+				return nil, err
+			}
+			return t.config.HandleWorker(ctx, name, request)
+		})(w, r)
+	default:
+		http.Error(w, "a worker may not ask that", http.StatusForbidden)
+	}
 }
 
 // speaking sets the protocols, whatever else the configuration is used for. None means HTTP/1.1.

@@ -130,10 +130,12 @@ func parseMetrics(r io.Reader) (map[string]*dto.MetricFamily, error) {
 
 func (c *census) add(role identity.NodeRole, metrics map[string]*dto.MetricFamily) {
 	u := &c.gateways
-	if role == identity.Server {
+	if role != identity.Gateway {
 		u = &c.servers
 	}
-	u.nodes++
+	if role != identity.Worker { // its costs count as the servers', whose work it does
+		u.nodes++
+	}
 	for name, total := range map[string]*float64{
 		"process_cpu_seconds_total": &u.cpuSeconds, "process_resident_memory_bytes": &u.residentBytes,
 		"rebound_gateway_connections": &u.connections, "rebound_gateway_reports_total": &u.received, "rebound_reports_total": &u.owned,

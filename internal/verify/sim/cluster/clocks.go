@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"northmere.example/rebound/internal/base/clock"
@@ -59,7 +60,7 @@ func RunClocks(seed uint64, options *Options) (Result, error) {
 
 func newClocks(s *simulation, file []byte) *clocks {
 	c := &clocks{fleet: newFleet(s, file), ahead: map[*machine]millis{}, unmetered: s.chance(0.4)}
-	c.harm, c.serversKeepTime = newHarm(c), true
+	c.harm, c.serversKeepTime, c.crew.surround = newHarm(c), true, c.surround
 	c.homes = c.world.NewPartition(c.world.TransformersIn(nil), world.Host{Network: field{&c.gateway, c}, Log: c.harm.see, Grain: protocol.Second})
 	s.assemble(c, pick(s, 1, 3, 3, 3, 5))
 	s.faults = faults{simulation: s}
@@ -67,17 +68,21 @@ func newClocks(s *simulation, file []byte) *clocks {
 }
 
 func (c *clocks) stateMachines(p *process) []core.StateMachine {
-	p.server = newServer(c.fleet, p, func(s *server, with *host.Surroundings) {
-		with.Keeper = timekeeper.New(timekeeper.Machine{
-			Wall: func() time.Time { return c.wall(p.machine) }, Timer: s.tasks.Timer, Calendar: c.calendar,
-			Synchronised: func() (time.Duration, bool) { return c.synchronised(p.machine) },
-		})
-		with.Clock, with.SetWilling = with.Keeper, func(willing bool) { p.later(0, func() { p.core.SetWilling(willing) }) }
-		c.runs++
-		with.Run = c.runs
-		c.harm.watch(s, with)
-	})
+	p.server = newServer(c.fleet, p, c.surround)
 	return p.server.host.Machines()
+}
+
+// surround gives a server or a worker its machine's clocks.
+func (c *clocks) surround(s *server, with *host.Surroundings) {
+	p := s.process
+	with.Keeper = timekeeper.New(timekeeper.Machine{
+		Wall: func() time.Time { return c.wall(p.machine) }, Timer: s.tasks.Timer, Calendar: c.calendar,
+		Synchronised: func() (time.Duration, bool) { return c.synchronised(p.machine) },
+	})
+	with.Clock, with.SetWilling = with.Keeper, func(willing bool) { p.later(0, func() { p.core.SetWilling(willing) }) }
+	c.runs++
+	with.Run = c.runs
+	c.harm.watch(s, with)
 }
 
 // machinesStart is the true time at which a run begins.
@@ -128,7 +133,7 @@ func (c *clocks) someError() millis {
 // jump gives some servers, or all, one bad time source or one each.
 func (c *clocks) jump() {
 	share, apart, by := pick(c.simulation, 0.3, 0.7, 1), c.chance(0.2), c.someError()
-	for _, m := range c.machines {
+	for _, m := range slices.Concat(c.machines, c.crew.hired) {
 		if apart {
 			by = c.someError()
 		}

@@ -54,6 +54,8 @@ type Options struct {
 	Trace io.Writer
 	// Play has faults and requests to make in place of the seed's. Keep is given those that are made.
 	Play, Keep *Script
+	// Workers gives a fleet some, with faults of their own.
+	Workers bool
 }
 
 // Result describes a run that passed.
@@ -90,9 +92,11 @@ type simulation struct {
 	checkpointBytes int
 	machines        []*machine
 	halted          []*process
-	network         network
-	faults          faults
-	monitor         monitor
+	// workers has every run of one.
+	workers []*process
+	network network
+	faults  faults
+	monitor monitor
 	// hints are the addresses that a moved server is looked for at.
 	hints []string
 	// wallClock, if set, is the time that an operator goes by.
@@ -102,8 +106,9 @@ type simulation struct {
 	// lossy means that the gate is forced over old disks, so that there is more than one history.
 	lossy bool
 	// faulty, if not nil, is a machine whose states get spoiled. auditEvery is zero for the default.
-	faulty     *machine
-	auditEvery time.Duration
+	faulty      *machine
+	auditEvery  time.Duration
+	withWorkers bool
 }
 
 // Run simulates one seed.
@@ -189,7 +194,7 @@ func run(seed uint64, options *Options, begin func(*simulation)) (Result, error)
 func newSimulation(seed uint64, options *Options) *simulation {
 	options = cmp.Or(options, new(Options))
 	random := &dice{Rand: rand.New(rand.NewPCG(seed, 0)), played: options.Play, kept: options.Keep}
-	return &simulation{random: random, trace: options.Trace, counts: map[string]int{}}
+	return &simulation{random: random, trace: options.Trace, counts: map[string]int{}, withWorkers: options.Workers}
 }
 
 // guard turns a failed check, or a panic in the code under test, into an error.
@@ -219,7 +224,7 @@ func is[T any](value any) bool {
 
 // stopTasks frees the coroutines of every process that there has been.
 func (s *simulation) stopTasks() {
-	for _, p := range append(s.halted, s.processes()...) {
+	for _, p := range slices.Concat(s.halted, s.processes(), s.workers) {
 		if p.server != nil {
 			p.server.tasks.Stop()
 		}

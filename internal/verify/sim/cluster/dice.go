@@ -20,7 +20,7 @@ type dice struct {
 }
 
 // noise matches the questions that are asked for each message, write or tick. A script leaves them to the stream.
-var noise = regexp.MustCompile(`^(network|process|machine|gateway|logs)\.|^(newServer|office\.send|fleet\.conclude) |mean \d\d$|mean 100$`)
+var noise = regexp.MustCompile(`^(network|process|machine|gateway|logs)\.|^(newHosted|office\.send|fleet\.conclude) |mean \d\d$|mean 100$`)
 
 // ask returns the scripted answer to a question, or else the drawn one. The function that asks is two calls up.
 func (d *dice) ask(question string, drawn func() string) (answer string, scripted bool) {

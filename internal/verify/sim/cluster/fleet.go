@@ -42,6 +42,7 @@ type fleet struct {
 	judge   *judge.Judge
 	gateway gateway
 	office  office
+	crew    crew
 	tenures [shardCount + 1]tenures
 	// watch is nil unless the office tries every action. outages is nil in a storm of faults.
 	watch   *inForce
@@ -65,7 +66,7 @@ func newFleet(s *simulation, file []byte) *fleet {
 	must(err)
 	parsed.Seed = s.random.Int64N(1 << 30)
 	f := &fleet{simulation: s, world: world.New(parsed), agenda: scenario.NewAgenda(parsed), judge: judge.NewJudge(nil)}
-	f.office = office{fleet: f}
+	f.office, f.crew = office{fleet: f}, crew{fleet: f}
 	f.homes = f.world.NewPartition(f.world.TransformersIn(nil), world.Host{Network: &f.gateway, Log: f.log, Grain: protocol.Second})
 	f.gateway = gateway{fleet: f, sessions: make([]relay.Grant, f.homes.Ports())}
 	return f
@@ -155,10 +156,10 @@ func (f *fleet) audit() {
 }
 
 func (f *fleet) finished() bool {
-	if !f.steady {
+	if !f.steady && f.crew.atRest() {
 		f.steady, f.steadyFrom = true, f.now
 	}
-	return f.clock() == f.world.End && f.office.finished()
+	return f.steady && f.clock() == f.world.End && f.office.finished()
 }
 
 // conclude reads the record back from one server's disk, and has the judge set it against the devices' own logs.

@@ -28,7 +28,9 @@ func (t *tenures) claimed(by *server, number grid.Shard, epoch uint64) {
 	if t.owners == nil {
 		t.owners = map[uint64]*server{}
 	}
-	t.owners[epoch] = by
+	if t.owners[epoch] = by; by.isWorker() {
+		by.counts["owner on a worker"]++
+	}
 }
 
 // applied fails the run if an epoch goes back, or an owner's command is let in out of turn.
@@ -49,7 +51,23 @@ func (t *tenures) applied(s *simulation, number grid.Shard, state *shard.State, 
 	case c.Epoch != t.epoch || c.Number <= t.number:
 		fail("shard %d took command %d of epoch %d, after command %d of epoch %d", number, c.Number, c.Epoch, t.number, t.epoch)
 	default:
-		t.number = c.Number
+		if t.number = c.Number; state.Lease.Holder.Worker != "" {
+			countWorkers(s, c.Change)
+		}
+	}
+}
+
+// countWorkers shows that workers do an owner's whole job.
+func countWorkers(s *simulation, change shard.Change) {
+	switch c := change.(type) {
+	case *shard.Book:
+		s.counts["booking by a worker"]++
+	case *shard.Stray:
+		for _, finding := range c.Findings {
+			if finding.Cause == shard.LeavesPickup || finding.Cause == shard.FollowsPickup {
+				s.counts["pickup's finding by a worker"]++
+			}
+		}
 	}
 }
 

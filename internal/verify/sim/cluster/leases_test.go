@@ -5,16 +5,20 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/base/wire"
-	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/short"
 )
 
 // tellOfFleet plays a script on the small fleet in its evening, with no other fault. The run must then end as any other does.
 func tellOfFleet(t *testing.T, seed uint64, level wire.Level, script func(*fleet)) {
 	t.Helper()
+	tellOfCrew(t, seed, level, 0, script)
+}
+
+func tellOfCrew(t *testing.T, seed uint64, level wire.Level, workers int, script func(*fleet)) {
+	t.Helper()
 	if _, err := run(seed, nil, func(s *simulation) {
 		f := newFleet(s, fleetScenario)
-		f.foundLevel = level
+		f.foundLevel, f.crew.spared, s.withWorkers = level, workers, workers > 0
 		s.assemble(f, 3)
 		s.faults = faults{simulation: s}
 		s.network.latency, s.network.loss, s.network.repeats, s.network.stragglers = 1, 0, 0, 0
@@ -24,15 +28,6 @@ func tellOfFleet(t *testing.T, seed uint64, level wire.Level, script func(*fleet
 	}); err != nil {
 		t.Fatal(err)
 	}
-}
-
-// ownerOf returns the running process that claims a shard, if there is just one.
-func (f *fleet) ownerOf(number grid.Shard) *server {
-	claims := slices.DeleteFunc(slices.Clone(f.gateway.claims[number]), func(s *server) bool { return !s.alive() || s.paused() })
-	if len(claims) != 1 {
-		return nil
-	}
-	return claims[0]
 }
 
 func TestAnElectionMovesNoOwnerWhileMostServersAreSlow(t *testing.T) {
@@ -89,4 +84,82 @@ func TestALeaseAddsOneCommitToAFailover(t *testing.T) {
 			t.Errorf("after a %s a shard waits %d ms for an owner, against %d with no lease", name, mean[wire.Format7], mean[wire.Format6])
 		}
 	}
+}
+
+// onWorkers plays a script once both shards are on workers that no fault strikes.
+func onWorkers(t *testing.T, script func(*fleet)) {
+	t.Helper()
+	tellOfCrew(t, 1, wire.Format7, 3, func(f *fleet) {
+		if !f.ownerOf(1).isWorker() || !f.ownerOf(2).isWorker() || f.ownerOf(1) == f.ownerOf(2) {
+			t.Fatalf("the owners are %s and %s", f.ownerOf(1).name, f.ownerOf(2).name)
+		}
+		script(f)
+	})
+}
+
+func TestNoServersFailureMovesAWorkersShard(t *testing.T) {
+	short.Skip(t)
+	onWorkers(t, func(f *fleet) {
+		leases, owners := f.counts["lease"], f.counts["owner on a worker"]
+		for _, m := range f.machines {
+			m.halt(true)
+			f.pass(2 * second)
+			m.boot()
+			f.demand("recovery", f.recovered)
+		}
+		if f.pass(2 * second); f.counts["lease"] != leases || f.counts["owner on a worker"] != owners {
+			t.Errorf("%d leases moved", f.counts["lease"]-leases)
+		}
+	})
+}
+
+func TestAWorkerThatFailsIsSoonReplaced(t *testing.T) {
+	short.Skip(t)
+	for _, c := range []struct {
+		name   string
+		strike func(*fleet, *server)
+		within millis
+	}{
+		{"killed", func(_ *fleet, w *server) { w.process.process = nil }, second / 2},
+		{"paused", func(_ *fleet, w *server) { w.pause(8 * second) }, 3 * second},
+	} {
+		onWorkers(t, func(f *fleet) {
+			w, struck := f.ownerOf(1), f.now
+			c.strike(f, w)
+			f.runUntil(func() bool { return f.ownerOf(1) != nil })
+			if t.Log(c.name, f.now-struck); f.now-struck > c.within {
+				t.Errorf("one that was %s was replaced after %d ms", c.name, f.now-struck)
+			}
+			f.crew.boot(w.machine)
+		})
+	}
+}
+
+func TestNoLeaseMovesWhileMostWorkersAreSlow(t *testing.T) {
+	short.Skip(t)
+	onWorkers(t, func(f *fleet) {
+		leases := f.counts["lease"]
+		for range 3 {
+			for _, m := range f.crew.hired {
+				m.process.pause(3500)
+			}
+			f.pass(4 * second)
+		}
+		if f.counts["lease"] != leases {
+			t.Errorf("%d leases moved", f.counts["lease"]-leases)
+		}
+	})
+}
+
+func TestAWorkerThatIsCutOffGivesUpItsDevices(t *testing.T) {
+	short.Skip(t)
+	onWorkers(t, func(f *fleet) {
+		w := f.ownerOf(1)
+		for _, m := range f.machines {
+			f.network.cut[route{w.machine, m}] = true
+		}
+		if f.pass(6 * second); f.ownerOf(1) == nil || f.ownerOf(1) == w {
+			t.Error("it still claims its shard")
+		}
+	})
 }

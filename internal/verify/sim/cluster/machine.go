@@ -159,12 +159,16 @@ type process struct {
 	writing     *core.Write
 	server      *server // nil unless the workload is the fleet
 
+	// spoiled means that a worker's memory has been changed.
+	spoiled bool
 	// writesWaitUntil is the end of a time for which its disk hangs.
 	writesWaitUntil millis
 	// While it is paused, inputs wait in backlog.
 	pausedUntil millis
 	backlog     []func()
 }
+
+func (p *process) isWorker() bool { return p.id == 0 }
 
 func (p *process) alive() bool { return p.process == p }
 
@@ -193,7 +197,11 @@ func (p *process) pause(d millis) {
 	p.after(d, func() {
 		backlog := p.backlog
 		p.backlog = nil
-		p.input(func() { p.core.Starved(d.Duration()) })
+		p.input(func() {
+			if !p.isWorker() {
+				p.core.Starved(d.Duration())
+			}
+		})
 		for _, f := range backlog {
 			p.input(f)
 		}
@@ -217,6 +225,9 @@ func (p *process) publish(changed bool) {
 func (p *process) dispatch() {
 	if p.server != nil {
 		p.server.work()
+	}
+	if p.isWorker() {
+		return
 	}
 	effects := p.core.Effects()
 	if effects.Changed && p.server != nil {

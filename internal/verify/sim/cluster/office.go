@@ -105,6 +105,7 @@ func (o *office) finished() bool { return o.open == 0 }
 
 // load gives the dispatcher its fleet, the weather and a week of history.
 func (o *office) load() {
+	o.crew.hire()
 	all := o.world.TransformersIn(nil)
 	o.insist("the fleet", func(ctx context.Context, b *backend.Backend) error {
 		_, err := b.ImportFleet(ctx, operatorName, o.world.Fleet(all).Rows(), schema.ImportOptions{Confirm: true})

@@ -38,9 +38,17 @@ type server struct {
 	changed chan struct{}
 }
 
-// newServer starts a server, after any amendments to what it runs in.
-func newServer(f *fleet, p *process, amendments ...func(*server, *host.Surroundings)) *server {
+// newHosted returns a process's tasks, and what a host in it runs in.
+func newHosted(f *fleet, p *process) (*server, host.Surroundings) {
 	s, log := &server{process: p, fleet: f, changed: make(chan struct{})}, slog.New(slog.DiscardHandler)
+	if f.trace != nil {
+		log = slog.New(slog.NewTextHandler(f.trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Int64("at", int64(f.now))
+			}
+			return a
+		}})).With("node", p.name)
+	}
 	s.tasks.Timer = func() time.Duration { return s.now.Duration() }
 	s.tasks.Cost = func(size sched.Size) time.Duration {
 		if size == sched.Bulk {
@@ -48,17 +56,23 @@ func newServer(f *fleet, p *process, amendments ...func(*server, *host.Surroundi
 		}
 		return s.between(1, 3).Duration()
 	}
-	with := host.Surroundings{
+	return s, host.Surroundings{
 		Shards: shardCount, Scheduler: &s.tasks, Clock: s, Pace: clock.Clock{Speed: speedUp}, Link: link{s}, Log: log,
 		Found: &control.Found{TimeZone: f.world.Run.TimeZone}, FoundLevel: f.foundLevel, ShardApplied: link{s}.applied,
 		Incarnation: p.incarnation | 1, HandOver: func(group core.GroupID, to core.ServerID) { _ = p.core.Transfer(group, to) },
+		CallWorker: s.callWorker, Describe: func() host.Description { return host.Description{} },
 	}
+}
+
+// newServer starts a server, after any amendments to what it runs in.
+func newServer(f *fleet, p *process, amendments ...func(*server, *host.Surroundings)) *server {
+	s, with := newHosted(f, p)
 	for _, amend := range amendments {
 		amend(s, &with)
 	}
 	s.host = host.New(with)
 	s.host.Attach(s)
-	s.backend = &backend.Backend{Host: s.host, Log: log, Secrets: setup.Secrets{Devices: make([]byte, len(identity.Secret{}))}}
+	s.backend = &backend.Backend{Host: s.host, Log: with.Log, Secrets: setup.Secrets{Devices: make([]byte, len(identity.Secret{}))}}
 	s.tasks.Go(func() { s.host.Run(context.Background()) })
 	return s
 }
@@ -141,16 +155,21 @@ func (s *server) Call(ctx context.Context, to core.ServerID, request []byte) ([]
 	if at < 0 {
 		return nil, replica.ErrUnreachable
 	}
+	callee := s.processes()[at].server
+	return s.call(ctx, callee, func(ctx context.Context) ([]byte, error) { return callee.host.Handle(ctx, request) })
+}
+
+func (s *server) call(ctx context.Context, callee *server, handle func(context.Context) ([]byte, error)) ([]byte, error) {
 	var answer []byte
 	var failure error
 	var intact bool
-	callee, done := s.processes()[at].server, make(chan struct{})
+	done := make(chan struct{})
 	handling, hangUp := context.WithCancel(context.Background())
 	defer s.after(brokenAfter, hangUp)
 	intact = s.network.carry(s.machine, callee.machine, callLane, func() {
 		callee.input(func() {
 			callee.tasks.Go(func() {
-				answer, failure = callee.host.Handle(handling, request)
+				answer, failure = handle(handling)
 				intact = s.network.carry(callee.machine, s.machine, callLane, func() { s.input(func() { close(done) }) })
 			})
 		})

@@ -87,11 +87,16 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 		}
 		fmt.Fprintf(options.Progress, "Loaded %d homes on %d transformers, with history, in %.1f s\n", w.Homes, len(w.Transformers), time.Since(began).Seconds())
 	}
+	if err := awaitPlacement(ctx, cluster); err != nil {
+		return nil, nil, err
+	}
 	lead := &part{world: w, past: *before, servers: newServers(cluster), amend: options.Amend, Part: Part{
 		Count: parts, Profile: cluster.Profile, Out: options.Out, History: options.History, Progress: options.Progress,
 	}}
 	for _, p := range cluster.Nodes() {
-		lead.Gateways = append(lead.Gateways, p.MQTT)
+		if p.MQTT != "" {
+			lead.Gateways = append(lead.Gateways, p.MQTT)
+		}
 	}
 	if options.Watch != nil {
 		lead.watch = func(ctx context.Context) { options.Watch(ctx, Stage{cluster, lead.clock, imported}) }
@@ -109,7 +114,7 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cluster, error) {
 	spec := options.Cluster
 	spec.Dir = filepath.Join(options.Out, "cluster")
-	spec.Servers = w.Run.Servers
+	spec.Servers, spec.Workers = w.Run.Servers, w.Run.Workers
 	if sites := w.Run.Sites; sites != nil {
 		spec.Sites, spec.RoundTripMs = sites.Servers, sites.RoundTripMS
 	}
@@ -127,7 +132,7 @@ func startCluster(ctx context.Context, w *world.World, options Local) (*local.Cl
 		cluster.Close()
 		return nil, marking
 	}
-	fmt.Fprintf(options.Progress, "Started %d server and %d gateway processes; their logs are in %s\n", spec.Servers, spec.Gateways, spec.Dir)
+	fmt.Fprintf(options.Progress, "Started %d server, %d worker and %d gateway processes; their logs are in %s\n", spec.Servers, spec.Workers, spec.Gateways, spec.Dir)
 	return cluster, nil
 }
 

@@ -9,10 +9,10 @@ import (
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
-// withGateways adds to a site's servers its gateways.
+// withGateways adds to a site's servers its gateways and workers.
 func (s *servers) withGateways(site []*local.Process) []*local.Process {
 	return append(site, slices.DeleteFunc(s.cluster.Nodes(), func(p *local.Process) bool {
-		return p.Role != identity.Gateway || len(site) == 0 || p.Site != site[0].Site
+		return p.Role == identity.Server || len(site) == 0 || p.Site != site[0].Site
 	})...)
 }
 

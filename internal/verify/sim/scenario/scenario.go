@@ -46,6 +46,7 @@ type Run struct {
 	Speedup  float64 `key:"clock_speedup_x" range:"0.01,100000"`
 	Servers  int     `key:"servers" range:"1,99"` // the sum of Sites', if there are any
 	Sites    *Sites  `key:"sites"`
+	Workers  int     `key:"workers" range:"0,99"` // beside the servers, in a live run
 	// NoHoldout is as in a step, for every call.
 	NoHoldout bool `key:"no_holdout"`
 }

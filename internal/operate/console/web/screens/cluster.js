@@ -1,4 +1,4 @@
-// The servers, and who owns each shard.
+// The servers and workers, and who owns each shard.
 
 import * as api from '../api.js';
 import { h } from '../dom.js';
@@ -6,7 +6,7 @@ import { number } from '../format.js';
 import { badge, heading, panel, table } from '../widgets.js';
 
 export async function cluster() {
-  const { health, members, shards, generation, time, sites, gateway_links: gateways } = await api.cluster();
+  const { health, members, shards, generation, time, sites, workers, gateway_links: gateways } = await api.cluster();
   return [
     heading('Cluster', `As ${health.server} sees it · generation ${generation}`),
     panel('Servers', `${health.servers_up} of ${health.servers} up${time.doubt ? ` · the time is not known, since ${time.doubt}` : ''}`, table(members, {
@@ -25,6 +25,16 @@ export async function cluster() {
       '#Transformers': member => number(member.transformers),
       Version: member => member.version ?? '–',
       'Certificate ends': member => member.certificate_expires?.slice(0, 10) ?? '–',
+    })),
+    workers && panel('Workers', `${workers.filter(worker => worker.up).length} of ${workers.length} up`, table(workers, {
+      Worker: worker => worker.name,
+      State: worker => [
+        worker.up ? badge('up', 'good') : badge('down', 'critical'),
+        worker.draining ? badge('draining', 'warning') : worker.hindrance && badge(`idle, since ${worker.hindrance}`, 'warning')],
+      Address: worker => worker.address ?? '–',
+      '#Shards': worker => worker.shards,
+      '#Transformers': worker => number(worker.transformers),
+      Version: worker => worker.version ?? '–',
     })),
     sites && panel('Sites', '', table(sites, {
       Site: site => site.name,

@@ -1,0 +1,24 @@
+package host
+
+import (
+	"errors"
+	"testing"
+
+	"northmere.example/rebound/internal/model/grid"
+	"northmere.example/rebound/internal/state/shard"
+)
+
+func TestOutcomesDifferIfOtherPartsAreRefused(t *testing.T) {
+	seen := map[uint64]int{}
+	for i, result := range []*shard.Result{
+		{}, {Err: errors.New("refused")},
+		{Refused: []shard.Refusal{{Transformer: 0}}}, {Refused: []shard.Refusal{{Transformer: 1}}},
+		{Refused: []shard.Refusal{{Transformer: 0}, {Transformer: 3}}}, {Refused: []shard.Refusal{{Transformer: 1}, {Transformer: 2}}},
+		{Devices: []grid.Slot{0}}, {Devices: []grid.Slot{1}},
+	} {
+		if other, same := seen[outcomeOf(result)]; same {
+			t.Errorf("results %d and %d have one outcome", other, i)
+		}
+		seen[outcomeOf(result)] = i
+	}
+}
