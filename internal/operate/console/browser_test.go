@@ -13,6 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/operate/api/apitest"
 	"northmere.example/rebound/schema"
 )
@@ -95,6 +96,9 @@ func TestAnOperatorsEveningInTheBrowser(t *testing.T) {
 	b.await("body:not(:has(dialog)) .heading .actions:not(:has(button + button + button))", "Change limit")
 	b.click("nav a", "Cluster")
 	b.await("main", "server3")
+	_, err = town.Add(t.Context(), "spare", identity.Worker)
+	must(t, err)
+	b.await("main", "1 of 1 up")
 
 	b.do(chromedp.Navigate(linkFor(t, town, town.Profile.Servers[1], "vic", schema.RoleViewer)))
 	b.await("button:disabled", "Freeze new plans")
