@@ -22,7 +22,7 @@ func TestEachAlertFiresForOneClusterBesideAHealthyOne(t *testing.T) {
 	}
 	type metrics = map[string]string
 	healthy := metrics{
-		"ready": "1", "servers": "3", "servers_up": "3", `gateway_up gateway="g"`: "1", `gateway_links_down gateway="g"`: "0", "webhook_failing": "0",
+		"ready": "1", "servers": "3", "servers_up": "3", `gateway_up gateway="g"`: "1", `gateway_links_down gateway="g"`: "0", "webhook_failing": "0", `worker_up worker="w"`: "1",
 		"groups_without_leader": "0", "clock_agrees": "1", "disk_free_bytes": "9", "disk_warning_bytes": "5", "backup_age_seconds": "60",
 		"certificate_expiry_timestamp_seconds": "99999999", "api_certificate_expiry_timestamp_seconds": "99999999", "devices": "1000", "devices_reporting": "1000",
 	}
@@ -30,6 +30,7 @@ func TestEachAlertFiresForOneClusterBesideAHealthyOne(t *testing.T) {
 		"NoMajority":               {{"ready": "0"}, {"ready": "1 1 stale"}},
 		"ServerDown":               {{"servers_up": "2"}},
 		"GatewayDown":              {{`gateway_up gateway="g"`: "0"}},
+		"WorkerDown":               {{`worker_up worker="w"`: "0"}},
 		"GatewayLinkDown":          {{`gateway_links_down gateway="g"`: "1"}},
 		"WebhookFailing":           {{"webhook_failing": "1"}},
 		"ShardWithoutOwner":        {{"groups_without_leader": "1"}},
