@@ -191,6 +191,7 @@ type AccountEvent struct {
 	End        time.Time        `json:"end"`
 	SettledKWh float64          `json:"settled_kwh"`
 	Overrode   bool             `json:"overrode"`
+	LeftOut    bool             `json:"left_out,omitempty" doc:"It was in the holdout, and earned what like homes did."`
 	Amount     string           `json:"amount"`
 	Currency   string           `json:"currency"`
 	Statement  string           `json:"statement,omitempty" doc:"The issued statement that pays for the event."`

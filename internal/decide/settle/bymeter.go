@@ -68,7 +68,7 @@ func (w *weighing) meteredHomes() (homes []meteredHome) {
 			// Its own meter is the better witness, and what spoke against it were those figures.
 			if r := *w.row(e, a.ID); belied && e.kind.Traits().Warms || r.figures == forecast.Undrawn {
 				r.figures, r.defied, r.distrusted, r.unproven = forecast.Unmeasured, false, false, false
-				w.rows[e] = r
+				w.rows[e] = &r
 			}
 		}
 	}

@@ -10,20 +10,20 @@ import (
 type draft struct {
 	account *account
 	// These have what differs from the book's.
-	rows   map[*entry]row
+	rows   map[*entry]*row
 	traces map[*entry]*trace
 }
 
 // row returns a device's row, or nil. It must not be changed.
 func (d *draft) row(e *entry, id protocol.EventID) *row {
 	if r, differs := d.rows[e]; differs {
-		return new(r)
+		return r
 	}
 	return e.findRow(id)
 }
 
 func newDraft(a *account) *draft {
-	return &draft{account: a, rows: map[*entry]row{}, traces: map[*entry]*trace{}}
+	return &draft{account: a, rows: map[*entry]*row{}, traces: map[*entry]*trace{}}
 }
 
 // draft brings all rows up to the present only if they are wanted. The totals are the same either way.
@@ -48,7 +48,7 @@ func (b *Book) draft(s *sheet, a *account, held forecast.Held, wantsRows bool) *
 		}
 		spare.estimate(sample, until, held, &p, overrideRate)
 		if r := spare.row(a.ID); wantsRows || r.lacksFigures() || r.void() || len(a.meters) > 0 && until >= a.End.Start() {
-			d.rows[e] = *r
+			d.rows[e] = new(*r)
 		}
 	})
 	s.weigh(d, until)

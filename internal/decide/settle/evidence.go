@@ -90,11 +90,11 @@ func (r *row) void() bool { return r.defied || r.distrusted || r.unproven }
 type class struct {
 	kind grid.Kind
 	// shared says that another event had a part in their figures.
-	gave, chose, shared bool
+	gave, chose, shared, leftOut bool
 }
 
 func classOf(e *entry, r *row) class {
-	return class{e.kind, r.gave && !r.freed, r.overrode || r.raised, r.elsewhere != 0}
+	return class{e.kind, r.gave && !r.freed, r.overrode || r.raised, r.elsewhere != 0, r.leftOut}
 }
 
 // fewestInClass is how many measured devices it takes to stand for another.
@@ -138,7 +138,7 @@ func (s *sheet) weigh(d *draft, until protocol.Instant) {
 	w.correctByMeters(metered)
 	for _, e := range s.entries {
 		if r, changed := d.rows[e]; changed && r.frozen.minutes > 0 && r.basis != byDevice && r.basis != byTransformerMeter {
-			w.bound(e, r)
+			w.bound(e, *r)
 		}
 	}
 }
@@ -161,7 +161,7 @@ func (w *weighing) allowForWrongMaps() {
 	for _, e := range undrawn {
 		r := *w.row(e, w.account.ID)
 		r.figures = forecast.Unmeasured
-		w.rows[e] = r
+		w.rows[e] = &r
 	}
 }
 
@@ -321,7 +321,7 @@ func (w *weighing) shift(r *row, t *trace, more float32) {
 // put takes a device's new row and trace, and carries the change into the totals.
 func (w *weighing) put(e *entry, r row, t *trace) {
 	a, was, wasTrace := w.account, *w.row(e, r.event), cmp.Or(w.traces[e], e.findTrace(r.event))
-	w.rows[e], w.traces[e] = r, t
+	w.rows[e], w.traces[e] = &r, t
 	change := totals{baseline: float64(r.baseline - was.baseline), actual: float64(r.actual - was.actual), elsewhere: float64(r.elsewhere - was.elsewhere)}
 	for m := quarterOf(a.Start + Quarter - 1); m+Quarter <= min(a.End, w.until.Minute()); m += Quarter {
 		before, _ := wasTrace.at(m)
@@ -337,7 +337,7 @@ func (w *weighing) put(e *entry, r row, t *trace) {
 // keep writes a draft's rows and traces into the book.
 func (s *sheet) keep(d *draft) {
 	for e, r := range d.rows {
-		*e.row(r.event) = r
+		*e.row(r.event) = *r
 	}
 	for e, t := range d.traces {
 		if kept := e.findTrace(t.event); kept != nil {

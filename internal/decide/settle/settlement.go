@@ -78,15 +78,13 @@ func (b *Book) claims(id protocol.EventID, held forecast.Held) (all []claim) {
 }
 
 func (b *Book) claimsIn(s *sheet, a *account, held forecast.Held) (claims []claim) {
-	estimated := b.draft(s, a, held, true).rows
+	d := b.draft(s, a, held, true)
 	for _, e := range s.entries {
-		r, found := estimated[e]
-		if booked := e.findRow(a.ID); !found && booked != nil {
-			r, found = *booked, true
-		}
-		if !found || !a.measures(e) {
+		found := d.row(e, a.ID)
+		if found == nil || !a.measures(e) {
 			continue
 		}
+		r := *found
 		if !a.final && b.now.Minute() > a.Start {
 			r.judge(&a.Event, b.roll.Facts(e.slot).Episodes, b.roll.Role(e.slot, a.ID))
 		}

@@ -101,7 +101,7 @@ func (a *accountRows) all() []schema.AccountEvent {
 func (a *accountRows) describe(sum season.Sum, home string, others int) schema.AccountEvent {
 	e := a.entry
 	return schema.AccountEvent{
-		Event: e.ID, Home: home, OtherHomes: others, Start: e.Start.Start().Time(), End: e.End, SettledKWh: sum.KWh(), Overrode: sum.Overrides > 0,
+		Event: e.ID, Home: home, OtherHomes: others, Start: e.Start.Start().Time(), End: e.End, SettledKWh: sum.KWh(), Overrode: sum.Overrides > 0, LeftOut: sum.Holdouts > 0,
 		Amount: e.Rate.Write(sum.Amount), Currency: e.Rate.Currency, Statement: e.Statement,
 	}
 }

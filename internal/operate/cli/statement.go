@@ -129,7 +129,7 @@ func newAccountCommand() *cobra.Command {
 			}
 			p.heading("EVENT", "HOME", "START", "SETTLED KWH", "AMOUNT", "STATEMENT", "NOTES")
 			for _, e := range account.Events {
-				p.row(fmt.Sprint(e.Event), cmp.Or(e.Home, schema.Count(e.OtherHomes, "other home")), s.local(e.Start), fmt.Sprintf("%.3f", e.SettledKWh), e.Amount+" "+e.Currency, cmp.Or(e.Statement, "not yet"), marks(map[string]bool{"overrode": e.Overrode}))
+				p.row(fmt.Sprint(e.Event), cmp.Or(e.Home, schema.Count(e.OtherHomes, "other home")), s.local(e.Start), fmt.Sprintf("%.3f", e.SettledKWh), e.Amount+" "+e.Currency, cmp.Or(e.Statement, "not yet"), marks(map[string]bool{"overrode": e.Overrode, "left out, and paid as like homes were": e.LeftOut}))
 			}
 		})
 	})

@@ -2,7 +2,7 @@
 declare namespace API {
   interface Accepted { dry_run?: boolean; ignored_columns?: string[] | null; notes?: string[] | null; readings: number; skipped?: number; unused?: Unused[] | null }
   interface Account { account: string; coming_homes?: string[] | null; events: AccountEvent[] | null; former_homes?: string[] | null; homes: string[] | null; payments: Payment[] | null }
-  interface AccountEvent { amount: string; currency: string; end: string; event: number; home: string; other_homes?: number; overrode: boolean; settled_kwh: number; start: string; statement?: string }
+  interface AccountEvent { amount: string; currency: string; end: string; event: number; home: string; left_out?: boolean; other_homes?: number; overrode: boolean; settled_kwh: number; start: string; statement?: string }
   interface Action { changes?: FieldChange[] | null; detail?: string; operator: string; request_id?: string; verb: string }
   interface Alarm { acknowledged_at?: string; acknowledged_by?: string; code: string; feeder?: string; id: string; kw?: number; message: string; severity: 'warning' | 'critical'; since?: string; transformer?: string }
   interface AlarmGroup { alarms: number; feeder?: string; kinds: AlarmKind[] | null; worst: Alarm[] | null }

@@ -32,6 +32,9 @@ var mishaps = []feature{
 	{name: "stuck_meters", pct: 8, add: func(d *draft, r dice) {
 		d.do(d.during(r), "freeze_meter_readings, pct_of_transformers: 20, for_min: %d", pick(r, "length", 60, 240))
 	}},
+	{name: "frozen_figures", pct: 8, add: func(d *draft, r dice) {
+		d.do(d.during(r), "freeze_device_figures, pct_of_devices: 10, for_min: %d", pick(r, "length", 30, 120))
+	}},
 	{name: "override_wave", pct: 8, add: func(d *draft, r dice) {
 		d.do(r.moment(d.main.start, d.main.end()), "override_wave, scope: %s, pct_of_homes: %d, within_min: 20", d.anyScope(r), pick(r, "homes", 5, 10))
 	}},

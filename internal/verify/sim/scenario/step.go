@@ -31,6 +31,7 @@ const (
 
 	CutLinks            Action = "cut_links"
 	LoseDeviceAcks      Action = "lose_device_acks"
+	FreezeFigures       Action = "freeze_device_figures"
 	RedeliverOldPlans   Action = "redeliver_old_plans"
 	RebootDevices       Action = "reboot_devices"
 	GridOutage          Action = "grid_outage"
@@ -87,6 +88,7 @@ var actions = map[Action]struct {
 
 	CutLinks:            {OnWorld, "for_min", "scope pct_of_devices devices connections return_within_s pct_in_first_5_s buffered_reports_per_device pct_connecting_twice"},
 	LoseDeviceAcks:      {OnWorld, "pct_of_devices for_min", "scope"},
+	FreezeFigures:       {OnWorld, "pct_of_devices for_min", "scope"},
 	RedeliverOldPlans:   {OnWorld, "pct_of_devices", "scope"},
 	RebootDevices:       {OnWorld, "pct_of_devices", "scope down_s clock"},
 	GridOutage:          {OnWorld, "for_min", "scope links_return_after_s"},

@@ -62,7 +62,7 @@ func (w *World) makeChoices() {
 			c.chance = w.chance.Named("seeded step").For(*step.Seed)
 		}
 		switch step.Do {
-		case scenario.CutLinks, scenario.LoseDeviceAcks, scenario.RedeliverOldPlans, scenario.RebootDevices:
+		case scenario.CutLinks, scenario.LoseDeviceAcks, scenario.FreezeFigures, scenario.RedeliverOldPlans, scenario.RebootDevices:
 			if devices := w.devicesIn(step.Scope); step.Devices > 0 {
 				c.take(devices, step.Devices)
 			} else {

@@ -167,6 +167,7 @@ func (p *Partition) fillReport(n *node, r *protocol.Report) {
 		return
 	}
 	var flaws *flaws
+	var heater bool
 	switch h := n.home; n.id {
 	case batteryOf(h.number):
 		n.follower.FillReport(p.timerOf(n), r)
@@ -178,12 +179,31 @@ func (p *Partition) fillReport(n *node, r *protocol.Report) {
 	default:
 		p.fillHeaterReport(n, r)
 		room := &h.rooms[n.id.room()]
-		flaws = room.flaws
+		flaws, heater = room.flaws, true
 		r.Indoor, r.Setpoint = flaws.temperature(room.indoor), h.setpoint
 	}
 	// The totals already hold the whole of the present tick.
 	ahead := int64(n.power) * int64(p.nextTick.Sub(p.now))
 	r.Power, r.Drawn, r.Supplied = flaws.power(n.power), flaws.energy(n.drawn-max(ahead, 0)), flaws.energy(n.supplied-max(-ahead, 0))
+	if f := n.frozen; f != nil && p.now < f.until && heater {
+		f.repeat(r)
+	}
+}
+
+// frozenFigures is what a bridge goes on reporting of a heater that it has lost touch with.
+type frozenFigures struct {
+	until  protocol.Instant
+	taken  bool
+	power  protocol.Watts
+	drawn  protocol.WattHours
+	indoor protocol.CentiC
+}
+
+func (f *frozenFigures) repeat(r *protocol.Report) {
+	if !f.taken {
+		f.taken, f.power, f.drawn, f.indoor = true, r.Power, r.Drawn, r.Indoor
+	}
+	r.Power, r.Drawn, r.Indoor = f.power, f.drawn, f.indoor
 }
 
 func (h *home) addDebts(truth *judge.Truth) {

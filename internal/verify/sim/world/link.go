@@ -35,6 +35,8 @@ type linkState struct {
 	// Until acksLostUntil, a report that tells of a plan newer than acksLostAbove is lost.
 	acksLostUntil protocol.Instant
 	acksLostAbove protocol.Version
+	// frozen is nil unless a step has frozen its figures.
+	frozen *frozenFigures
 
 	troubled protocol.Instant // when it was last down, or last lost a plan
 	offered  *protocol.Plan   // the newest put on the link

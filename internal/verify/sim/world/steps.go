@@ -113,6 +113,8 @@ func (p *Partition) applyToDevice(n *node, step *scenario.Step, c *choice) {
 			n.acksLostAbove = n.newestDecided()
 		}
 		n.acksLostUntil, n.special = max(n.acksLostUntil, p.after(step.ForMin, &stream)), true
+	case scenario.FreezeFigures:
+		n.frozen = &frozenFigures{until: p.after(step.ForMin, &stream)}
 	case scenario.RedeliverOldPlans:
 		for _, plan := range n.oldPlans[:2] {
 			if plan != nil {

@@ -67,7 +67,7 @@ export async function account(_, id) {
       '#Settled': each => `${number(each.settled_kwh, 3)} kWh`,
       '#Amount': each => money(each.amount, each.currency),
       Statement: each => each.statement ?? 'not yet',
-      Notes: each => each.overrode && badge('overrode', 'warning'),
+      Notes: each => each.overrode ? badge('overrode', 'warning') : each.left_out && 'Left out, and paid as like homes were',
     }, 'It has no row in any final event of a programme.')),
   ];
 }
