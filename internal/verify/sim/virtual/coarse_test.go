@@ -25,9 +25,11 @@ func TestAWindThatDropsBehindCoarseSensorsStillLeavesTheCutShort(t *testing.T) {
 	requireMeansAsRecorded(t, firstSeeds(s, 4), shortPct.stillOver(5))
 }
 
-// Expected to fail: see journal/bugs/coarse_inverters_miss_their_promise.md. It shows in this fleet, whatever its luck.
-func TestCoarseInvertersStillFallShort(t *testing.T) {
+// This fleet once fell 13% short, whatever its luck.
+func TestCoarseInvertersKeepTheirPromise(t *testing.T) {
 	t.Parallel()
+	little := shortPct
+	little.limit = 5
 	s := must[*scenario.Scenario](t)(scenario.Load("testdata/coarse-thermostats-evening.yaml", scenario.Options{Scale: 3, Until: "d1 18:40"}))
-	requireMeansAsRecorded(t, onSeeds(s, 9802), shortPct.stillOver(5))
+	requireMeansAsRecorded(t, onSeeds(s, 9802), little)
 }

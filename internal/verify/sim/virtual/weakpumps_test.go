@@ -2,9 +2,10 @@ package virtual
 
 import "testing"
 
-// Expected to fail: see journal/bugs/frosting_heat_pumps_misreported.md.
-func TestTheReportOfFrostingHeatPumpsIsStillOff(t *testing.T) {
+func TestWeakHeatPumpsThatFrostAreReportedRightly(t *testing.T) {
 	t.Parallel()
+	closely := reportErrorKW
+	closely.limit = 0.04
 	requireMeansAsRecorded(t, firstSeeds(parse(t, `
 run: {end: d1 20:15}
 grid: {limit_x_nameplate: 1.3, feeders: [{name: yew, home_mix: weak, transformers: [{count: 60, kva: 50, homes_each: 20}]}]}
@@ -18,5 +19,5 @@ home_types:
     defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5}
 timeline:
 - {at: d1 16:50, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 17:00, duration_min: 180, ask_kw_per_home: 1.5}
-`), 3), reportErrorKW.stillOver(0.04))
+`), 3), closely)
 }
