@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	// The section's load may stray this far from the ideal, as a share of its no-event load,
 	// before plans are replaced. It grows with the hours ahead, because forecasts will change before then.
 	tolerance = 0.006
+	// nearHours is how far ahead a load is too near for a later round to mend.
+	nearHours = 0.75
 )
 
 func (r *round) gainsMaterially(s *site) bool {
@@ -70,7 +73,7 @@ func (r *round) choose(rested, pressing func(*site) bool) []bool {
 			load[k] += r.sites[i].Ideal.Load[k] - r.sites[i].Following.Load[k]
 		}
 	}
-	var others []int
+	var others, resting []int
 	lagging := r.lagging()
 	for i := range r.sites {
 		switch s := &r.sites[i]; {
@@ -78,9 +81,19 @@ func (r *round) choose(rested, pressing func(*site) bool) []bool {
 			take(i)
 		case rested(s):
 			others = append(others, i)
+		default:
+			resting = append(resting, i)
 		}
 	}
 	low, high := r.band(ideal)
+	r.takeHelpful(others, load, low, high, take)
+	low, high = r.nearCeiling(high)
+	r.takeHelpful(resting, load, low, high, take)
+	return chosen
+}
+
+// takeHelpful takes those of some sites whose ideals bring a load nearer to a band. Taking one must update the load.
+func (r *round) takeHelpful(others []int, load, low, high []float32, take func(int)) {
 	gains := make([]float32, len(r.sites))
 	// The most helpful go first. What helps changes as they are taken, so they are ranked a few times.
 	for batch := len(others)/8 + 1; len(others) > 0 && straying(load, low, high, nil) > 0; others = others[min(batch, len(others)):] {
@@ -95,7 +108,19 @@ func (r *round) choose(rested, pressing func(*site) bool) []bool {
 			}
 		}
 	}
-	return chosen
+}
+
+// nearCeiling returns the band for which a site's rest is cut short. New plans count on their neighbours' new ones, so those
+// that are taken for their own sake would pass the ceiling if the rest could not follow.
+func (r *round) nearCeiling(usual []float32) (low, high []float32) {
+	low, high = r.Series(), r.Series()
+	for k := range r.Steps {
+		low[k], high[k] = -noLimit, noLimit
+		if step := &r.Steps[k]; !step.Cutting && step.Elapsed < nearHours && r.Feeder.Homes >= constraint.FewHomes {
+			high[k] = usual[k] + tolerance*r.Feeder.Baseline[k]
+		}
+	}
+	return low, high
 }
 
 // band returns the range in which the section's load is as good as the ideal.
@@ -107,6 +132,9 @@ func (r *round) band(ideal []float32) (low, high []float32) {
 		// Where the ceiling does not bind, drawing less costs nothing but what harm counts.
 		if low[k] = -scale; ideal[k] > r.Ceiling[k]-tolerance*scale {
 			low[k] = r.Ceiling[k] - tolerance*scale
+		}
+		if k < r.Undrawn.Until && r.Undrawn.Share > 0 && ideal[k] > r.Ceiling[k] {
+			low[k] = ideal[k] - tolerance*scale
 		}
 	}
 	return low, high

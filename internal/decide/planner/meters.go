@@ -14,6 +14,9 @@ import (
 // The feeder's ceiling bounds what meters read, and homes seldom draw just what their turns allow: a unit defrosts, is
 // satisfied early, or draws less than it reports. So each whole round compares the meters with what the last one expected.
 
+// mostUndrawn bounds the share of heaters' turns that is put down to that.
+const mostUndrawn = 0.25
+
 // foresee notes what a site is expected to draw until the next rounds, outside cuts.
 func (r *round) foresee(n *notes, s *site, expected *allocate.Outcome) {
 	n.foreseen = n.foreseen[:0]
@@ -24,7 +27,8 @@ func (r *round) foresee(n *notes, s *site, expected *allocate.Outcome) {
 	n.foreseen = n.foreseen.Then(r.Boundary(k, s.Phase), protocol.Free)
 }
 
-// followMeters moves a round's ceiling by as much as the section has lately drawn less than was expected.
+// followMeters lowers a round's ceiling by as much as the section has lately drawn more than was expected. If it has drawn less,
+// heaters' turns count for less. A higher ceiling would go to tanks and batteries too, which draw all that they are expected to.
 func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	var gap float32
 	var metered int
@@ -40,14 +44,21 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	}
 	const weight = float32(roundInterval) / float32(protocol.Hour) // it goes by the last hour or so
 	if 2*metered > r.Feeder.Homes {
-		news, step := gap*float32(r.Feeder.Homes)/float32(metered)-p.undrawn, weight*min(1, float32(sinceLast)/float32(roundInterval))
+		gap *= float32(r.Feeder.Homes) / float32(metered)
+		// Load beyond what chance explains cannot wait for that.
+		chance := risk.Quantile * max(measure.Sqrt(p.scatter), r.Feeder.Swing())
+		p.undrawn += min(0, gap-p.undrawn+chance) / 2
+		news, step := gap-p.undrawn, weight*min(1, float32(sinceLast)/float32(roundInterval))
 		p.undrawn, p.scatter = p.undrawn+step*news, p.scatter+step*(news*news-p.scatter)
+	} else if r.Steps[1].Cutting {
+		p.undrawn = min(p.undrawn, 0) // turns that went unused before a cut will be used after it
 	}
 	// It says little of the hours beyond the next cut, and is no reason for a deeper one. No room is taken that may be
 	// only a lull in other load, or that plans use already by straying a little before they are replaced.
+	doubt := tolerance*r.Recovery[1] + risk.Quantile*measure.Sqrt(p.scatter*weight/2)
+	r.Undrawn.Share = measure.Clamp((p.undrawn-doubt)/max(r.HeldHeat(), 1), 0, mostUndrawn)
 	for k := 1; k < len(r.Steps) && !r.Steps[k].Cutting; k++ {
-		doubt := tolerance*r.Recovery[k] + risk.Quantile*measure.Sqrt(p.scatter*weight/2)
-		r.Recovery[k] += p.undrawn - measure.Clamp(p.undrawn, 0, doubt)
+		r.Recovery[k], r.Undrawn.Until = r.Recovery[k]+min(p.undrawn, 0), k+1
 	}
 }
 

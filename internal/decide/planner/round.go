@@ -150,6 +150,7 @@ func (r *round) addAll() {
 	r.unlimited, r.Recovery, r.Ceiling = r.Feeder.Ceiling(&r.Frame, r.ceilingPct), r.Series(), r.Series()
 	for k := range r.Steps {
 		r.Recovery[k] = min(r.unlimited[k], r.sectionLimit(k))
+		r.Feeder.Lift[k] = min(r.Feeder.Lift[k], r.sectionLimit(k)-r.Recovery[k])
 	}
 	copy(r.Ceiling, r.Recovery)
 	r.freePreheated()

@@ -49,9 +49,11 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	mayLeave := rescue || !pledged && x.mayLeave(s, u, k, claim)
 	accepted, _ := u.Accepts()
 	wanted, useful := min(wanted, accepted), min(wanted+max(0, u.Unsure)/step.Hours, accepted)
-	var owed float32
+	// Only so much of a modulating unit's draw is for its floor's sake, or is due.
+	var vital, owed float32
 	if u.Divisible() {
-		owed = max(x.owed(u, k), x.clearOfFloor(u, k)) // only that much of its draw comes before the ceiling
+		vital = x.clearOfFloor(u, k)
+		owed = max(x.owed(u, k), vital)
 	}
 	for from, to := float32(0), u.Least; from < u.Turn-supplyGrain/100 && from < useful; from, to = to, to+u.Grain {
 		// It is filled in where it lies. Copying one that has just been written field by field stalls the processor.
@@ -67,7 +69,7 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		if prepaid > from {
 			b.booked = max(0, to-prepaid)
 		}
-		if claim < mustRun && from >= owed {
+		if claim < due && from >= owed {
 			if b.claim -= slope * from; from < booked {
 				b.claim += habit
 			}
@@ -75,7 +77,7 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 				b.claim -= b.unused()
 			}
 		} else {
-			b.claim = mustRun + u.precedence(k)
+			b.claim, b.due = mustRun+u.precedence(k), claim < mustRun && from >= vital
 		}
 		if pledged && from > booked-supplyGrain/100 {
 			x.Deferred, s.bids = x.Deferred || b.grade() > x.lastBar(k, u.Orders), s.bids[:len(s.bids)-1]
@@ -85,9 +87,12 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 		if home.cover > 0 && !u.Waits {
 			covered := min(b.expected, home.cover)
 			if home.cover, home.covered = home.cover-covered, home.covered+covered; covered > 0.75*b.expected {
-				b.claim = mustRun
+				b.win()
 			}
 			b.expected -= covered
+		}
+		if u.Felt && k < x.Undrawn.Until {
+			b.expected *= 1 - x.Undrawn.Share
 		}
 		b.expected *= 1 - u.Overridden
 	}
@@ -106,16 +111,18 @@ func (u *Unit) precedence(k int) float32 {
 func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope float32, wants bool) {
 	step, drain := &x.Steps[k], u.Drain[k]
 	switch {
-	case u.Settles > 0 && !u.On || u.Satisfied:
+	case u.Settles > 0 && !u.On || u.Satisfied && !u.CallsSoon(drain, step.Hours):
 		return 0, 0, false
 	case !u.On && !u.Excluded && step.Hours < u.MinRun && !s.Shed.Has(k) && s.Shed.Has(k+1):
 		return 0, 0, false // its shortest run would last into the shed
 	case x.inCut(s, u, k) && u.Supply != nil && !u.Excluded:
 		return 0, 0, false
-	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.callsUncut(k, step.Hours) || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
+	case u.Settles > 0 && !u.Divisible() || u.Excluded || u.idle > 0 && !u.Divisible() && u.Debt(k) > u.Deepest/2:
 		return mustRun, 0, true
-	case (!u.LightAir || !u.Divisible() || s.Shed.Has(k)) && x.outranksCeiling(u, k) || x.overspent(u, k) && (!u.Divisible() || step.Cutting):
+	case (!u.LightAir || !u.Divisible() || s.Shed.Has(k)) && x.outranksCeiling(u, k) || step.Cutting && x.overspent(u, k):
 		return mustRun, 0, true
+	case u.callsUncut(k, step.Hours) || !u.Divisible() && x.overspent(u, k):
+		return due, 0, true
 	case !u.On && !u.Divisible() && u.Outlasts(step.Hours) && x.orderBegins(u, k+1):
 		return 0, 0, false // its shortest run would last into the cut, and count for a whole step of it
 	case !u.canUseTurn(wanted, step.Hours) || s.Shed.Has(k) && u.Coasted(drain, step.Hours/2) < u.Deepest:

@@ -11,9 +11,8 @@ func (x *Section) releaseBystanders(s *Site, k int) {
 	}
 	end := step.Elapsed + step.Hours
 	for i := range s.Units {
-		if u := &s.Units[i]; u.Felt && u.held && u.deciding && x.passedBy(u, k) && u.readyToLeave(0) && !x.fallsInStep(s, s.circleOf(i), u, k, end) {
-			x.noteRhythm(u, k, end)
-			u.release()
+		if u := &s.Units[i]; u.Felt && u.held && u.deciding && x.passedBy(u, k) && u.readyToLeave(0) && !x.fallsInStep(s, s.circleOf(i), u, k, end) && x.letsOut(s, u, k) {
+			x.end(u, k, end)
 		}
 	}
 }

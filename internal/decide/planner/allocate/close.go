@@ -52,7 +52,7 @@ func (x *Section) award(s *Site, u *Unit, k int) float32 {
 	}
 	if u.leaves {
 		u.deciding = false
-		u.release()
+		x.end(u, k, x.Steps[k].Elapsed)
 		u.touched = true
 		return x.leaveFree(s, u, k, new(usage))
 	}

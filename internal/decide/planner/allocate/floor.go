@@ -50,7 +50,7 @@ func (x *Section) outranksCeiling(u *Unit, k int) bool {
 }
 
 // overspent reports whether a step with no heat would take a home past what comfort allows: in a cut, what can be
-// made up afterwards, and once recovery is due, what it may keep. It then comes before the promise and the ceiling.
+// made up afterwards, and once recovery is due, what it may keep. It then comes before the promise, or is due.
 func (x *Section) overspent(u *Unit, k int) bool {
 	step := &x.Steps[k]
 	if !u.Felt || step.Cut == nil {

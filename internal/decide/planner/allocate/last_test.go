@@ -16,7 +16,7 @@ func TestRoomThatIsKeptForErrorsGoesOnlyToColdHomes(t *testing.T) {
 		}
 		a.enter(bids)
 		a.reserve(3, recovered)
-		a.clear(10)
+		a.clear(10, 2)
 		won := 0
 		for i := range bids {
 			if a.wins(&bids[i]) {

@@ -72,7 +72,7 @@ func (x *Section) judgeCut(k int, over float32) {
 		v.bursting += (max(0, over) - v.bursting) * min(1, step.Hours)
 		v.Burst = max(v.Burst, v.bursting)
 	}
-	if step := &x.Steps[k]; !step.Ahead() && x.Guide.Homes >= constraint.SmallFeeder {
+	if step := &x.Steps[k]; !step.Ahead() && x.Guide.Homes >= constraint.FewHomes {
 		// Once a cut has begun, the little that is left to spare would cost all its firm power.
 		if step.Cut != nil && step.Cut.Start < x.Steps[0].From {
 			over /= 2

@@ -51,7 +51,8 @@ func (x *Section) clearScopes(k int, firm float32) {
 		if e.claim = -mustRun; !wins {
 			continue
 		}
-		if e.claim, room = mustRun, room-e.expected; e.bystander {
+		e.win()
+		if room -= e.expected; e.bystander {
 			aside -= e.expected
 		}
 		if e.counts != 0 {

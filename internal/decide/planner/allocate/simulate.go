@@ -80,6 +80,8 @@ type progress struct {
 	refill float32
 	// lent is the part of room that is for cold homes only.
 	lent float32
+	// exitRoom is what the ledger has left for the strips of homes that leave as the step ends, or unknown.
+	exitRoom float32
 	// doubt is the room that bids which can wait must leave, and refused the strongest claim that found none.
 	doubt, refused float32
 }

@@ -35,7 +35,7 @@ func (x *Section) obey(s *Site, u *Unit, k int) bool {
 	step := &x.Steps[k]
 	// A plan that ends in time already is not brought forward again by each round.
 	if u.held && u.FreeBy != 0 && step.Until+constraint.Phases > u.FreeBy && (!u.RecoverOnly || !u.Following.Holds(k)) {
-		u.release()
+		x.end(u, k, step.Elapsed)
 	}
 	if !u.RecoverOnly {
 		return true

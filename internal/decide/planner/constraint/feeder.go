@@ -28,7 +28,7 @@ type Feeder struct {
 	Homes int
 	// Baseline is its load with no event, by step.
 	Baseline []float32
-	// Lift is the part of its ceiling, by step, that lets a recovery end before the next peak. It is no reason for a deeper cut.
+	// Lift is how far the load to come lies above its ceiling, by step. Only homes that are due may use that, and it is no reason for a deeper cut.
 	Lift []float32
 
 	// LargestTurn is the step in which its load can be steered.
@@ -53,7 +53,7 @@ func (d *Feeder) Swing() float32 { return measure.Sqrt(max(0, d.variance-d.outsi
 func (d *Feeder) LeaveOut(t *Transformer) { d.outside += t.Swing() * t.Swing() }
 
 // Doubted returns the part of its ceiling in step k that a cut must not count on. The no-event peak is only a forecast.
-func (d *Feeder) Doubted(k int) float32 { return d.Lift[k] + ceilingPlay/4*d.Baseline[k] }
+func (d *Feeder) Doubted(k int) float32 { return ceilingPlay / 4 * d.Baseline[k] }
 
 // Ceiling returns the most that the section should draw in each step outside a cut, given the percentage of its no-event peak that is allowed in a minute.
 //
@@ -83,13 +83,14 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			if step.Cut != nil && step.From < f.Cuts[0].Start {
 				margin = max(margin, ceilingPlay*peak)
 			}
-			ceiling[k] -= max(0, margin)
+			// Timers switch many loads at once, and may do so a quarter of an hour sooner or later than is forecast.
+			sudden := f.peak(step.From-FineStep, step.Until+FineStep-1) - f.peak(step.From, step.Until-1)
+			ceiling[k] -= max(0, margin) + max(0, sudden-ceilingPlay*peak)
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.proven(f, k))
 			d.Lift[k] = max(0, d.coming(f, k)-ceiling[k])
-			ceiling[k] += d.Lift[k]
 		}
 	}
 	return ceiling

@@ -7,7 +7,16 @@ import (
 // afterResting returns the mean draw of a run that starts at the bottom of its swing.
 func (s *Store) afterResting(drain, hours float32) float32 {
 	need, mass := s.felt(drain, hours)
-	return s.Full * measure.Clamp(1-(s.Band-s.Lift-s.Lack)*mass/(max(need, 0)*hours+1e-6), 0, 1)
+	draw := s.Full * measure.Clamp(1-(s.Band-s.Lift-s.Lack)*mass/(max(need, 0)*hours+1e-6), 0, 1)
+	if s.LightAir {
+		return min(draw, s.UntilFull(drain, hours))
+	}
+	return draw
+}
+
+// CallsSoon reports whether a satisfied thermostat in light air would call again in the first half of a step.
+func (s *Store) CallsSoon(drain, hours float32) bool {
+	return s.LightAir && !s.BySetpoint && s.afterResting(drain, hours/2) > 0
 }
 
 // RunHeld advances it under a cap, and returns its mean draw.

@@ -8,6 +8,7 @@ package resource
 import (
 	"math"
 
+	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/protocol"
 )
 
@@ -327,5 +328,11 @@ func (s *Store) Keeping(lack, drain, hours float32) float32 {
 // UntilFull returns the mean draw of a run that stops at the top of its swing, or of its boost, whatever its power.
 func (s *Store) UntilFull(drain, hours float32) float32 {
 	need, mass := s.felt(drain, hours)
-	return max(0, need+(s.Lack+s.Band+s.Lift+s.overshoot)*mass/hours)
+	top := s.Band + s.Lift + s.overshoot
+	// Light air soon reaches the top, and swings about the middle for the rest of the step.
+	if s.LightAir && s.Band > 0 && s.Full > need {
+		resting := hours - max(0, s.Lack+top)*mass/(s.Full-need)
+		top -= measure.Clamp(resting*need/mass, 0, s.Band+s.overshoot)
+	}
+	return max(0, need+(s.Lack+top)*mass/hours)
 }

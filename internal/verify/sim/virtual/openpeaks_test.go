@@ -26,14 +26,6 @@ func feederPeakPct(r *judge.Result) float64 { return *r.WorstFeederReboundPct }
 
 func reportError(r *judge.Result) float64 { return *r.Events[0].ReportError }
 
-// See journal/bugs/recovery_deadline_makes_new_peak.md.
-func TestLightHousesOnALevelLoadStillReboundPastTheirPeak(t *testing.T) {
-	t.Parallel()
-	if mean, most := overSeeds(t, "level-load", 4, feederPeakPct); mean <= 103 || most > 165 {
-		t.Error("a mean of about 145% of the no-event peak is known, and 158% at most")
-	}
-}
-
 // Without turns, about one seed in four passes 115%. Chance alone takes this feeder to 105%.
 func TestACancelBetweenTwoCutsMakesNoNewPeak(t *testing.T) {
 	t.Parallel()
