@@ -22,7 +22,7 @@ type Reduction struct {
 	Start time.Time        `json:"start"`
 	End   time.Time        `json:"end" doc:"Of the cut. The points go on for 12 hours more."`
 
-	Method  Method   `json:"method,omitempty" enum:"modelled,blended,holdout" doc:"What the figures rest on: a model of each house, a blend of that with homes that were left out, or those homes' own total. That last is used once the cut is over, if its band is within 0.04 kW a home."`
+	Method  Method   `json:"method,omitempty" enum:"modelled,blended,holdout" doc:"What the figures rest on: a model of each house, a blend of that with homes that were left out, or those homes' own total. That last is used once the cut is over, if its band is within 0.07 kW a home."`
 	Holdout *Holdout `json:"holdout,omitempty" doc:"Absent if the figures are modelled."`
 
 	BaselineKW float64 `json:"baseline_kw" doc:"What the devices would have drawn with no event, as a mean over the cut so far."`

@@ -12,12 +12,12 @@ const (
 	BandWidth = 2
 	// ridge is how many homes' worth of doubt pulls each slope towards zero. It keeps covariates that are alike from cancelling.
 	ridge = 2
-	// floorKW is one standard deviation, for each home, of the errors that are not the draw's, such as the filling of gaps.
-	floorKW = 0.005
+	// floorKW is one standard deviation, for each home, of the errors that are not the draw's, such as the filling of gaps. floorKWh is the same outside the cut.
+	floorKW, floorKWh = 0.005, 0.015
 	// preciseKW is the standard deviation, for each home, up to which a holdout gives the total by itself. A coarser one is further out than the blend.
-	preciseKW = 0.02
-	// wrongWatts is one standard deviation of the share by which devices' watts are out together.
-	wrongWatts = 0.03
+	preciseKW = 0.035
+	// wrongWatts is one standard deviation of the share by which devices' watts are out together. Only house meters can show that.
+	wrongWatts = 0.02
 )
 
 // Correction is what the holdout adds to the model's baseline for a period, and one standard deviation of the corrected figure.
@@ -60,25 +60,32 @@ func (s *Sums) Estimate() *Estimate {
 		byDevices := whole
 		whole = s.fit(drewByMeter, mean, cycle, power, cold, metered, meterBefore)
 		unseen := shrunk(s.correction(whole.less(byDevices)), wrongWatts*all.Reduction)
-		e.Total.By, e.Total.Error = e.Total.By+unseen.By, math.Hypot(e.Total.Error, unseen.Error)
+		e.Total.By, e.Total.Error = e.Total.By+unseen.By, inSquares(e.Total.Error, unseen.Error)
 	}
 	e.Alone = s.correction(whole)
 	if e.Precise = e.Alone.Error <= preciseKW*float64(s.Homes); e.Precise {
 		e.Total = e.Alone
 	}
-	floor := floorKW * float64(s.Homes)
+	floor, unmetered := floorKW*float64(s.Homes), wrongWatts*(1-float64(e.Metered)/float64(s.Homes))
 	for q := range e.Quarters {
-		e.Quarters[q].Error = math.Hypot(math.Hypot(e.Quarters[q].Error, floor), s.unspoken(q))
+		e.Quarters[q].Error = inSquares(e.Quarters[q].Error, floor, s.unspoken(q), unmetered*s.Quarters[q].Reduction)
 	}
+	e.Blended.Error, e.Total.Error = inSquares(e.Blended.Error, unmetered*all.Reduction), inSquares(e.Total.Error, unmetered*all.Reduction)
 	for _, c := range []*Correction{&e.Alone, &e.Blended, &e.Total} {
-		c.Own, c.Error = all.own(), math.Hypot(math.Hypot(c.Error, floor), unspoken)
+		c.Own, c.Error = all.own(), inSquares(c.Error, floor, unspoken)
 	}
 	// The model is taken to be out by the same share of its baseline outside the cut as in it.
 	share := model / max(math.Abs(s.All[drew]), model)
 	e.Before = shrunk(s.correction(s.fit(drewBefore, mean, cycle, power, cold)), share*s.All[drewBefore])
 	e.After = shrunk(s.correction(s.fit(drewAfter, mean, later, power, cold)), share*s.All[drewAfter])
+	for _, c := range []*Correction{&e.Before, &e.After} {
+		c.Error = inSquares(c.Error, floorKWh*float64(s.Homes))
+	}
 	return e
 }
+
+// inSquares adds up errors that are independent.
+func inSquares(errors ...float64) float64 { return math.Sqrt(dot(errors, errors)) }
 
 // means returns the model's report of the cut so far, and its errors for the homes that the holdout speaks for and for the rest.
 func (s *Sums) means() (all Quarter, spoken, unspoken float64) {

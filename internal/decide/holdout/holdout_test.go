@@ -163,7 +163,7 @@ func TestTheBlendIsNearerThanEitherTheModelOrTheHoldout(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	var model, alone, blended float64
 	for range 150 {
-		parts, truth := night{homes: 1200, every: 10, modelOff: 0.04 * r.NormFloat64(), noise: 1.3}.play(r)
+		parts, truth := night{homes: 1200, every: 10, modelOff: 0.05 * r.NormFloat64(), noise: 1.8}.play(r)
 		e, gap := parts[0].Plus(parts[1]).Estimate(), meanOf(truth[:])
 		model, alone, blended = model+gap*gap, alone+(e.Alone.By-gap)*(e.Alone.By-gap), blended+(e.Total.By-gap)*(e.Total.By-gap)
 		if e.Precise {
