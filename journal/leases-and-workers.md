@@ -37,6 +37,7 @@ Only the first row was measured. The rest were decided by reasoning, before buil
 - **A holder gave up its lease as soon as it saw no majority.** A server that wakes from a pause sees just that, until the others' beacons name it again. So the lease moved in exactly the case that it was built for. It now waits out the 5 seconds.
 - **Check-ins went one after another.** On a network that loses one message in ten and holds some for seconds, one late call was taken for 2 s of silence. The first seed showed 12 moves in two minutes. Up to eight may now be open.
 - **The check of a worker's copy counted the refused parts.** In one seed of 800, a spoiled copy refused one transformer of a booking and the servers the other. The counts matched, and the worker sent three plans that no ledger had. It now compares which parts were refused, and whose accounts changed.
+- **A copy carried the rows of each chain of saved models.** After a leap in the time, a shelved save is the beginning of a later chain, so some rows came twice, and the worker started without its models. No seed failed: a takeover that took 2 s stood out in another seed's trace. The simulation now fails any worker that lacks its models.
 
 ## Measured
 

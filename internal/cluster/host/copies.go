@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -61,7 +62,7 @@ func outcomeOf(result *shard.Result) (sum uint64) {
 	return sum
 }
 
-// shardCopy is all that an owner starts from. Rows has those of the saved models.
+// shardCopy is all that an owner starts from. Rows has those of the saved models, in order.
 type shardCopy struct {
 	State [][]byte      `wire:"1"`
 	Rows  []row         `wire:"2"`
@@ -134,9 +135,9 @@ func (g *Shard) tailAfter(f *following) (entries []fedEntry, grown <-chan struct
 		return nil, nil, errLeaseEnded
 	}
 	// Nothing is dropped for having been asked past, since a late repeat of an earlier question would then end the lease.
-	bytes := 0
+	size := 0
 	for _, e := range t.entries[len(t.entries)-int(applied-f.Applied):] {
-		if entries, bytes = append(entries, e), bytes+len(e.Data); bytes > batchBytes {
+		if entries, size = append(entries, e), size+len(e.Data); size > batchBytes {
 			break
 		}
 	}
@@ -165,6 +166,9 @@ func (g *Shard) copyFor(f *following) (*shardCopy, error) {
 			}
 		}
 	}
+	// A save that was shelved may be the beginning of a later one's chain.
+	slices.SortFunc(c.Rows, func(a, b row) int { return bytes.Compare(a.Key, b.Key) })
+	c.Rows = slices.CompactFunc(c.Rows, func(a, b row) bool { return bytes.Equal(a.Key, b.Key) })
 	for _, section := range slices.Sorted(maps.Keys(loans)) {
 		c.Loans = append(c.Loans, loans[section])
 	}

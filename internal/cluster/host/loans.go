@@ -15,6 +15,9 @@ const (
 	rowsPatience = 2 * time.Second
 )
 
+// ModelsLostMessage is logged at a takeover that has given up on some saved models.
+const ModelsLostMessage = "could not read a shard's saved models, so its owner starts from cautious ones"
+
 // loans holds the latest that this server has of each of a shard's sections.
 type loans struct {
 	mu     sync.Mutex
@@ -72,6 +75,8 @@ func (g *Shard) inherit() (owner.Inheritance, bool) {
 		})
 		return from, false
 	}
-	g.readUntil = 0
+	if g.readUntil = 0; from.Err != nil {
+		g.host.log.Error(ModelsLostMessage, "shard", g.id, "error", from.Err)
+	}
 	return from, true
 }

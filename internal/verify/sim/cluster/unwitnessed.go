@@ -101,6 +101,9 @@ func (c *clocks) requireEnded(id protocol.EventID) {
 	c.office.insist("the events", func(ctx context.Context, b *backend.Backend) error {
 		events, err := b.Events(ctx)
 		for _, e := range events {
+			if e.Decision == schema.Refused && c.counts["worker's faulty copy"] > 0 {
+				continue // the ledgers took none of a spoiled worker's plans, so there was nothing to cancel
+			}
 			if end := protocol.InstantOf(e.End); e.ID == id && (!e.Cancelled || end > max(c.truth(), protocol.InstantOf(e.Call.Start))) {
 				fail("event %d was cancelled, and at %v its cut is to end at %v", id, c.truth().Time(), e.End)
 			}

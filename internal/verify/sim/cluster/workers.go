@@ -200,7 +200,7 @@ func (c *crew) spoil() {
 	}
 }
 
-// soundness fails the run if a worker that nothing has spoiled finds its copy to differ.
+// soundness fails the run if a worker that nothing has spoiled finds its copy to differ, or any lacks its models.
 type soundness struct {
 	slog.Handler
 	worker *process
@@ -213,6 +213,9 @@ func (s soundness) Handle(ctx context.Context, r slog.Record) error {
 		if s.worker.counts["worker's faulty copy"]++; !s.worker.spoiled {
 			fail("the copy on %s differed from the servers' state", s.worker.name)
 		}
+	}
+	if r.Message == host.ModelsLostMessage {
+		fail("%s was not given the saved models of its shard", s.worker.name)
 	}
 	return s.Handler.Handle(ctx, r)
 }
