@@ -119,6 +119,9 @@ func (b *Book) Intervals(id protocol.EventID, held forecast.Held) []HomeInterval
 		draws := s.draws(d, b.asOf(s))
 		for _, e := range s.entries {
 			t, r := cmp.Or(d.traces[e], e.findTrace(id)), d.row(e, id)
+			if t == nil && r != nil && !r.late { // it has yet to be heard
+				t = &trace{from: quarterOf(a.Start)}
+			}
 			if t == nil || !a.includes(e) {
 				continue
 			}

@@ -183,7 +183,7 @@ func checkEvaluation(t *testing.T, evidence []schema.Evidence, report schema.Red
 	api.New(exporter{evidence: evidence}, slog.New(slog.DiscardHandler)).ServeHTTP(answer, request)
 	export, meters := filepath.Join(t.TempDir(), "evidence.csv"), filepath.Join(t.TempDir(), "meters.csv")
 	must[int](t)(0, os.WriteFile(export, answer.Body.Bytes(), 0o600))
-	must[int](t)(0, os.WriteFile(meters, likeDays(evidence[:20], report), 0o600))
+	must[int](t)(0, os.WriteFile(meters, likeDays(evidence[:2], report), 0o600))
 	said, err := exec.CommandContext(t.Context(), "python3", "../../../../examples/evaluate/evaluate.py", export, "--meters", meters).CombinedOutput()
 	t.Logf("%d bytes a home:\n%s", answer.Body.Len()/len(evidence), said)
 	figures := func(prefix, format string, into ...any) {
@@ -203,14 +203,14 @@ func checkEvaluation(t *testing.T, evidence []schema.Evidence, report schema.Red
 	if h := report.Holdout; math.Abs(model-h.ModelledKWh) > 0.5 || math.Abs(total-h.AloneKWh) > 0.5 || math.Abs(band/h.AloneErrorKWh-1) > within {
 		t.Errorf("the report has %.1f kWh, and %+v", report.CutKWh, h)
 	}
-	if want := 1.5 * float64(len(evidence)); math.Abs(standard-want) > 0.1 {
+	if want := report.End.Sub(report.Start).Hours() * float64(len(evidence)); math.Abs(standard-want) > 0.1 {
 		t.Errorf("the standard baseline should give %.1f kWh", want)
 	}
 }
 
 // likeDays returns three weeks of meters that draw 2 kW on days like the event's, and 5 on others. On its own they draw a tenth more, and 1 kW less in the cut.
 func likeDays(homes []schema.Evidence, report schema.Reduction) []byte {
-	const step = 10 * time.Minute
+	const step = time.Minute
 	weekend := func(at time.Time) bool { return at.Weekday() == time.Saturday || at.Weekday() == time.Sunday }
 	text := []byte("home_id,interval_end,interval_min,kwh\n")
 	for from := report.Start.AddDate(0, 0, -21); from.Before(report.End); from = from.Add(step) {
@@ -224,8 +224,44 @@ func likeDays(homes []schema.Evidence, report schema.Reduction) []byte {
 			kW = 5
 		}
 		for _, home := range homes {
-			text = fmt.Appendf(text, "%s,%s,10,%f\n", home.Home, from.Add(step).Format(time.RFC3339), kW*step.Hours())
+			text = fmt.Appendf(text, "%s,%s,1,%.9f\n", home.Home, from.Add(step).Format(time.RFC3339), kW*step.Hours())
 		}
 	}
 	return text
+}
+
+func TestTheEvidenceGivesTheSameTotalBesideOtherOrders(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	const (
+		town = `
+run: {start: d1 15:00, end: d1 20:00}
+grid: {limit_x_nameplate: 1.3, feeders: [{name: oak, home_mix: typical, split_into_feeders: 2, transformers: [{count: 150, kva: 25, homes_each: 10}]}]}
+timeline:
+`
+		call = "- {at: d1 16:05, do: call_event, event: E1, start: d1 17:00, duration_min: 60, ask_kw_per_home: 0.3}\n"
+	)
+	for name, steps := range map[string]string{
+		"protection": "- {at: d1 15:05, do: protect, scope: all}\n" + call,
+		"an overlap": call + "- {at: d1 16:30, do: call_event, event: E2, start: d1 17:30, duration_min: 60, ask_kw_per_home: 0.2}\n",
+		"frozen":     call + "- {at: d1 16:55, do: freeze_device_figures, pct_of_devices: 20, for_min: 75}\n",
+		"a cancel":   call + "- {at: d1 17:38, do: cancel_event, event: E1}\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var evidence []schema.Evidence
+			var report schema.Reduction
+			var total schema.SettlementTotal
+			watch(t, town+steps, func(minutes protocol.Minute, b *backend.Backend) {
+				if minutes == 290 {
+					report, total = must[schema.Reduction](t)(b.Reduction(t.Context(), 1, schema.ReductionQuery{})), must[schema.SettlementTotal](t)(b.SettlementTotal(t.Context(), 1))
+					evidence = collect(t, func(yield func(schema.Evidence) error) error { return b.Evidence(t.Context(), 1, yield) })
+				}
+			})
+			if report.Holdout == nil || len(evidence) != report.Homes || total.Holdouts < report.Holdout.Homes || math.Abs(total.UnsettledKWh) > 0.5 {
+				t.Fatalf("the holdout is %+v, and the settlement %+v", report.Holdout, total)
+			}
+			checkEvaluation(t, evidence, report)
+		})
+	}
 }
