@@ -27,9 +27,19 @@ func (s *Sums) blend(fits []fit) (quarters []Correction, whole Correction) {
 	for q, f := range fits {
 		gaps[q] = s.gap(f)
 	}
-	noise := newMatrix(len(fits), func(q, p int) float64 { return s.covariance(fits[q], fits[p]) })
+	noise := newMatrix(len(fits), func(q, p int) float64 { return s.wariness() * s.covariance(fits[q], fits[p]) })
 	all := weigh(func(times float64) belief { return s.believe(gaps, noise, times) })
 	return all[:len(fits)], all[len(fits)]
+}
+
+// wariness returns by how much to multiply the holdout's variance. A dozen transformers say little of their own scatter,
+// and have had the slopes fitted to them.
+func (s *Sums) wariness() float64 {
+	const slopes = 5
+	if s.ByUnit == nil {
+		return 1
+	}
+	return float64(s.Units+slopes) / float64(s.Units-slopes)
 }
 
 // shrunk blends one figure of the holdout's with a model that has a standard deviation.

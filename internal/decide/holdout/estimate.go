@@ -63,7 +63,7 @@ func (s *Sums) Estimate() *Estimate {
 		e.Total.By, e.Total.Error = e.Total.By+unseen.By, inSquares(e.Total.Error, unseen.Error)
 	}
 	e.Alone = s.correction(whole)
-	if e.Precise = e.Alone.Error <= preciseKW*float64(s.Homes); e.Precise {
+	if e.Precise = s.Units >= schema.FewestLeftOut && e.Alone.Error <= preciseKW*float64(s.Homes); e.Precise {
 		e.Total = e.Alone
 	}
 	floor, unmetered := floorKW*float64(s.Homes), wrongWatts*(1-float64(e.Metered)/float64(s.Homes))

@@ -147,6 +147,9 @@ func TestAHoldoutIsRightWhateverTheModelSaysAndItsBandHolds(t *testing.T) {
 		for range nights {
 			parts, truth := n.play(r)
 			e := parts[0].Plus(parts[1]).Estimate()
+			if n.together > 0 && e.Precise {
+				t.Fatal("a few dozen transformers give the total by themselves")
+			}
 			miss := e.Alone.By - meanOf(truth[:])
 			if bias += miss / float64(n.homes) / nights; math.Abs(miss) <= BandWidth*e.Alone.Error {
 				inside += 1.0 / nights
