@@ -40,6 +40,14 @@ These houses cycle in four hours, so a cut of two has much luck in it. Homes tha
 
 **Rows wait for house meters only if they need them,** and only where those are being sent. Otherwise one import of history would delay every statement by 36 hours.
 
+## With a holdout
+
+**One factor for the whole event.** A factor for each feeder would make each add up to its own figure, but that figure has the luck of the feeder's free homes, and a feeder with few rows could not bear it. The factor is worked out before rulings, so that a ruling changes no other row. On 1,320 homes whose watts were 15% out, it was 0.94 and 0.96.
+
+**A holdout earns the mean of its stratum's other homes, held or not.** The mean of the held ones alone would pay more for being left out than for being left free. Holdouts and the rest then had the same mean, to 0.01 kWh.
+
+**Intervals follow the clock, and the cut's energy is kept beside them.** Intervals from the cut's start would add up to it, but could not be set against billing meters. An export with a row for each interval would repeat the covariates 85 times, so it has a row for each home.
+
 ## What was deleted
 
 The inference that cleared a stopped heater by when its room first warmed, and the lessons that a room on a shared meter took under plans. The counts of unmade switches stay, since plans need the feeder's true watts.

@@ -66,7 +66,7 @@ func TestAHeaterThatComesBackFromGasIsNotCleared(t *testing.T) {
 		sensor           protocol.CentiC
 		held, handedOver bool // held says that the cut holds the furnace too
 		back             int
-	}{{1, true, false, 10}, {1, false, false, 10}, {50, false, false, 10}, {50, true, true, 45}} {
+	}{{1, true, false, 10}, {1, false, false, 10}, {50, false, false, 10}, {50, true, true, 45}, {50, true, false, 2}} {
 		s := newStreet(20)
 		s.sensor = c.sensor
 		s.learn(s.history())
@@ -106,7 +106,8 @@ func TestAHeaterThatComesBackFromGasIsNotCleared(t *testing.T) {
 				}
 			}
 		}
-		if void == [20]bool{} || cleared != [20]bool{} {
+		// The last case is expected to fail: see journal/bugs/heater_back_from_gas_is_paid.md.
+		if passesForLate := c.back == 2; void == [20]bool{} || cleared != [20]bool{} != passesForLate {
 			t.Errorf("%+v: void rows are %v, and cleared ones %v", c, void, cleared)
 		}
 	}

@@ -206,7 +206,11 @@ func TestADeviceIsNotPaidByFiguresThatAreFrozenLateOrNotBorneOut(t *testing.T) {
 			// By their own figures, those that gave nothing would be paid about 50 kWh. They keep their luck, since no credit is negative.
 			most := 12.0
 			if c.restsOn == schema.RestsOnTransformerMeter {
-				most = 25 // a heater switches too seldom for a day to find them all
+				// Expected to fail, as an open bug: see journal/bugs/relays_on_gas_are_reported_as_cut.md.
+				if paid[1] <= most {
+					t.Error("a day finds them all,", mended)
+				}
+				most = 25
 			}
 			if math.Abs(paid[0]-gave[0]) > 0.1*gave[0] || math.Abs(paid[1]-gave[1]) > most {
 				t.Error("the pay is wrong")
