@@ -192,9 +192,10 @@ func TestASampleStandsForEveryFeederOnceAndKeepsToItsSize(t *testing.T) {
 }
 
 func TestMoneyIsThePricesTimesTheFigures(t *testing.T) {
-	e := &Estimate{Terms: usualTerms(), Fleet: Area{Enrolled: 100, Low: 80, High: 130, Ours: Figures{Firm: 100, Mean: 120}, Plain: Figures{Firm: 50, Mean: 100, Added: 4}}}
+	e := &Estimate{Terms: usualTerms(), Fleet: Area{Enrolled: 100, Low: 80, High: 130, NoEvent: Figures{Peak: 900},
+		Ours: Figures{Firm: 100, Mean: 120, Peak: 890}, Plain: Figures{Firm: 50, Mean: 100, Peak: 920, Added: 4}}}
 	m := Prices{Events: 10, Capacity: 100, Energy: 0.5, PerKWh: 0.25, PerHome: 30, Transformer: 500}.value(e)
-	if m.Net.Ours != 10_000+1800-900-3000 || m.Net.Plain != 5000+1500-750-3000-2000 || m.Low != m.Net.Ours-2000 || m.High != m.Net.Ours+3000 {
+	if m.Net.Ours != 10_000+1800-900-3000 || m.Net.Plain != 5000-2000+1500-750-3000-2000 || m.Low != m.Net.Ours-2000 || m.High != m.Net.Ours+3000 {
 		t.Errorf("got %+v", m)
 	}
 	if m := (Prices{Events: 10}).value(e); m != nil {

@@ -5,7 +5,7 @@ type Prices struct {
 	Currency string
 	// Events is how many cuts a year has.
 	Events int
-	// Capacity is a firm kW's worth for a year, and Energy that of a kWh moved out of a cut.
+	// Capacity is a firm kW's worth for a year, which a kW of new peak costs too, and Energy that of a kWh moved out of a cut.
 	Capacity, Energy float64
 	// PerHome is an enrolled home's cost for a year, and PerKWh what residents are paid for their cuts.
 	PerHome, PerKWh float64
@@ -38,6 +38,7 @@ func (p Prices) value(e *Estimate) *Money {
 	kWh := func(f Figures) float64 { return max(f.Mean, 0) * e.Length.Hours() * float64(p.Events) }
 	perKWh := english.Sprintf("a kWh, in %d events", p.Events)
 	add("Capacity", p.Capacity, 1, "a firm kW", func(f Figures) float64 { return f.Firm })
+	add("A new peak after the cut", p.Capacity, -1, "a kW above the peak with no event", func(f Figures) float64 { return max(f.Peak-e.Fleet.NoEvent.Peak, 0) })
 	add("Energy moved out of peaks", p.Energy, 1, perKWh, kWh)
 	add("Residents' pay", p.PerKWh, -1, perKWh, kWh)
 	add("Enrolment", p.PerHome, -1, "an enrolled home", func(Figures) float64 { return float64(e.Fleet.Enrolled) })
