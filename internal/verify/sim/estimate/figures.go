@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// methodError is about how far an estimate is from what a simulated fleet then gives. docs/estimate.md has the trials.
-const methodError = 0.1
+// Most simulated fleets give from leastGivenX to mostGivenX of their estimate. docs/estimate.md has the trials.
+const leastGivenX, mostGivenX = 0.9, 1.25
 
 // Estimate is the answer. Power is in kW.
 type Estimate struct {
@@ -145,7 +145,7 @@ func (f *fleet) casesOf(s share, trials []*trial) (days, builds []Case) {
 func (a *Area) fill(s share, days, builds []Case, transformers []Transformer) {
 	a.Low = math.Inf(1)
 	for _, c := range slices.Concat(days, builds) {
-		a.Low, a.High = min(a.Low, (1-methodError)*c.Ours.Firm), max(a.High, (1+methodError)*c.Ours.Firm)
+		a.Low, a.High = min(a.Low, leastGivenX*c.Ours.Firm), max(a.High, mostGivenX*c.Ours.Firm)
 	}
 	a.NoEvent, a.Plain, a.Ours = days[0].NoEvent, days[0].Plain, days[0].Ours
 	mean := func(figure func(*Case) float64) (mean float64) {
