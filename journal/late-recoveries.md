@@ -36,3 +36,6 @@ Two faults of a feeder's limit were found on the way: [one in a cut](bugs/limit_
 - **An outage of 45 minutes in a recovery** takes heat that no room is left to repay.
 - **`added_overload` on transformers of five homes is mostly chance.** On two such nights 3 and 2 of 80 had it, and each twin, judged against the other four, had 2.4 and 3.4.
 - **At midday, room behind solar panels is counted twice:** the sun is held back in case of snow, and the batteries' charging from it is in other load. Homes that are still held then cool. Nothing that a battery reports before sunrise tells solar charging from a timer, so headroom was left as it is.
+- **[A deep cut of one hour on a level load](bugs/brief_cut_frees_batteries_into_peak.md)** runs out of time before its batteries are full.
+
+On 24 fresh calm nights of 500 homes, before the ceiling came to outrank the six hours, 1 failed `recovery`, 2 `debt` and 3 `added_overload`: four nights in all.
