@@ -59,7 +59,10 @@ A reading over 107% of the strips' rating passed for compressor and strips toget
 | 1030 | 0.13, -0.04, -30% | 0.73, 0.92, 128% |
 | 1031 | 0.50, 0.97, 212%, with the report 0.49 out | 0.50, 0.68, 142%, and 0.16 out |
 
-In the first hour or two their sum can still be a sixth low. They are found as they switch on, at the bottom of their swing, and how much heat the rise then stores is not yet known.
+That was not enough in slow houses with coarse sensors. On night 7412 they were forecast a third low, and their fitted loss had halved in an hour.
+They are found as they switch on, and one long run cannot tell a house that loses much from one that stores much. Scaling to the totals then fed on itself.
+But a history does give the product of loss and warming, whatever the compressor's efficiency. So such a house is now taken from its compressor's evidence, and one efficiency is found for them all.
+Night 7412 was then promised 2.13, for 1.69. A house with walls still goes by its own totals.
 A fleet's first lockout is not foreseen: on night 1045 such homes went from 2.4 to 3.6 in the cut, with 2.5 forecast.
 
 ## Overstated watts

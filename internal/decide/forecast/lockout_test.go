@@ -2,6 +2,7 @@ package forecast
 
 import (
 	"fmt"
+	"math"
 	"testing"
 
 	"northmere.example/rebound/internal/model/grid"
@@ -101,4 +102,32 @@ func TestAHouseIsStillKnownWhenItsLockoutEnds(t *testing.T) {
 	if back < homes/4 {
 		t.Errorf("only %d compressors are seen to run again", back)
 	}
+}
+
+// In a slow house the strips are still in their first run after an hour, and a coarse sensor shows little of it.
+func TestHomesThatHaveJustLockedOutAreKnownByTheirHistories(t *testing.T) {
+	const homes, compressor = 300, 1600
+	s := newStreet(homes)
+	for i := range homes {
+		s.homes[i].wattHoursPerC *= 1.5
+		s.SetDevice(grid.Slot(i), "T", grid.Device{ID: fmt.Sprint("D", i), Home: fmt.Sprint("H", i), Kind: grid.HeatPump, Rated: compressor, Strips: heaterWatts})
+	}
+	history := s.history()
+	for _, row := range history.Devices {
+		for hour, heat := range row.Power {
+			row.Power[hour] = heat * compressor / heaterWatts
+		}
+	}
+	s.learn(history)
+	s.sensor, s.reading = 50, func(protocol.Watts) (protocol.Watts, bool) { return 0, false }
+	s.run(90)
+	var forecast, truth, missed float64
+	for i, h := range s.view().Heaters {
+		if now := s.now.Minute(); h.StripsOnly(now) {
+			normal := s.normal(&s.homes[i])
+			forecast, truth, missed = forecast+float64(h.Normal(now)), truth+normal, missed+math.Abs(float64(h.Normal(now))-normal)
+		}
+	}
+	near(t, "the forecast over the draw", forecast/truth, 1, 0.08)
+	near(t, "the mean home's miss", missed/truth, 0, 0.08)
 }
