@@ -30,5 +30,7 @@ func TestAnEventSaysWhatOthersTakeOfItsReduction(t *testing.T) {
 	})
 	b.visit("/events/2")
 	b.await(".sharing", "for the others")
+	b.await("#proof", "These figures are modelled")
 	says(t, town, "event reduction 2", "OTHER EVENTS")
+	says(t, town, "event reduction 2", "modelled, since")
 }

@@ -139,3 +139,29 @@ func checkFeedersAddUp(t *testing.T, b *backend.Backend, whole schema.Reduction)
 		t.Errorf("at %v the %s report has %.2f kW and %.2f kWh, its feeders %.2f kW, and its points %.2f kWh", whole.AsOf, whole.Method, whole.MeanKW, whole.CutKWh, parts, points)
 	}
 }
+
+func TestTheNetEnergyOfASmallEventHasItsPreheatingAndItsRebound(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	var report schema.Reduction
+	options := ledger
+	options.Reported = func(r schema.Reduction) { report = r }
+	_, result := simulate(t, parse(t, `
+run: {start: d1 14:00, end: d1 20:00}
+weather: {outdoor_c_by_zone: {default: [{at: d1 00:00, c: -10}]}}
+home_mixes_pct: {street: {heat_pump: 100}}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: street, transformers: [{count: 20, kva: 75, homes_each: 20}]}]}
+timeline:
+- {at: d1 14:40, do: call_event, event: E1, start: d1 17:00, duration_min: 120, ask_kw_per_home: 2.5}
+`), options)
+	var preheat, net float64
+	for i, load := range result.Charts.Load {
+		saved := (result.Charts.Twin[i] - load) / 60
+		if net += saved; i < 180 {
+			preheat -= saved
+		}
+	}
+	if report.Method != schema.Modelled || preheat < 0.2 || math.Abs(report.PreheatKWh/400-preheat) > 0.12 || math.Abs(report.NetKWh/400-net) > 0.2 {
+		t.Errorf("the %s report has %.2f kWh a home of preheating and saves %.2f, for a true %.2f and %.2f", report.Method, report.PreheatKWh/400, report.NetKWh/400, preheat, net)
+	}
+}
