@@ -64,8 +64,6 @@ type transformer struct {
 	unrecorded    [hoursPerDay]unrecorded
 	// waitingDay is the share of their ratings that its appliances with no history draw.
 	waitingDay [hoursPerDay]float32
-	// minutes is nil unless some thermostat of its tells only its run time.
-	minutes *meterMinutes
 }
 
 // transformerMemory is the part of a transformer that is saved for the next owner.

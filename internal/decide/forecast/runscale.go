@@ -5,75 +5,86 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Run time says nothing of what a compressor draws. But when one stops or starts, its transformer's meter moves by that much.
-// Its neighbours' switches are chance, and cancel over a section.
+// Run time says nothing of what a compressor draws. But in an hour in which one happened to run longer, its transformer's meter read
+// more by just that much. So its history shows it.
 
 const (
 	// usualCompressor is the share of its nameplate that a single-speed compressor draws in heating weather, by OCHRE's curves.
 	usualCompressor = 0.8
-	// usualWeight is the squared kW of switches that weigh as much as that guess: it is good to a tenth, and a street's load moves by 4 kW.
-	usualWeight = 4 * 4 / (0.1 * 0.1)
-	// mostWeight bounds them, since a compressor's draw follows the weather.
-	mostWeight = 50 * usualWeight
+	// usualWeight is the squared kW of chance that weigh as much as that guess: it is good to a tenth, and the rest of a street's chance is 2 kW.
+	usualWeight = 2 * 2 / (0.1 * 0.1)
 )
 
-// runScale regresses what meters moved by on what the switches of timed heat pumps should have moved them by, in kW.
-type runScale struct {
-	together float32 `wire:"1"`
-	squares  float32 `wire:"2"`
+// fitRunScale finds how many times their usual draw the section's timed heat pumps of one speed have.
+func (s *section) fitRunScale() {
+	var changes []runChange
+	for _, t := range s.transformers {
+		changes = t.appendRunChanges(changes)
+	}
+	// What all ran longer in one hour is the weather's doing, which moves heaters with no history too. Only the rest is chance.
+	all := map[protocol.Minute]runChange{}
+	for _, c := range changes {
+		all[c.at] = runChange{ran: all[c.at].ran + c.ran, rated: all[c.at].rated + c.rated}
+	}
+	together, squares := float32(usualWeight), float32(usualWeight)
+	for _, c := range changes {
+		chance := c.ran - c.rated*all[c.at].ran/all[c.at].rated
+		together, squares = together+chance*c.metered, squares+chance*c.ran
+	}
+	s.runExcess = min(max(together/max(squares, usualWeight), 0.6), 1.5) - 1
 }
 
-// gain returns how many times its usual draw such a heat pump has.
-func (r runScale) gain() float32 {
-	return min(max((r.together+usualWeight)/(r.squares+usualWeight), 0.6), 1.5)
+// runChange sets an hour against the one before, and against the same two a day earlier. The homes' habits then cancel.
+type runChange struct {
+	at                  protocol.Minute
+	ran, metered, rated float32
 }
 
-// meterMinutes is a transformer's load in its last minutes, as far as its meter shows that by five minutes or less.
-type meterMinutes [64]struct {
-	minute protocol.Minute
-	kW     float32
-}
-
-// keepMeterMinutes takes the meter's latest reading, if any thermostat will want it.
-func (t *transformer) keepMeterMinutes() {
-	m := &t.meter
-	if from, until := (reading{end: m.trustedAt, interval: m.interval}).span(); t.minutes != nil && m.trustedAt != 0 && until-from <= lessonMinutes {
-		for minute := from; minute < until; minute++ {
-			kept := &t.minutes[int(minute)%len(t.minutes)]
-			kept.minute, kept.kW = minute, float32(m.trusted)/1000
+func (t *transformer) appendRunChanges(changes []runChange) []runChange {
+	var own []*device
+	var rated float32
+	for _, slot := range t.slots {
+		if d := &t.section.models.devices[slot]; d.scaledByMeters() && t.importedOf(d.id) != nil {
+			own, rated = append(own, d), rated+d.plant.Rated
 		}
 	}
-}
-
-// mean returns the load between two moments, and whether most of that time is known.
-func (l *meterMinutes) mean(from, until protocol.Instant) (float32, bool) {
-	var kWh, known float32
-	for m := from.Minute(); m.Start() < until; m++ {
-		if kept := l[int(m)%len(l)]; kept.minute == m {
-			part := hours(min((m + 1).Start(), until).Sub(max(m.Start(), from)))
-			kWh, known = kWh+kept.kW*part, known+part
+	if rated == 0 {
+		return changes
+	}
+	hours := t.runHours(own)
+	for i := hoursPerDay + 1; i < len(hours); i++ {
+		if a, b, c, d := hours[i], hours[i-1], hours[i-hoursPerDay], hours[i-hoursPerDay-1]; a.known && b.known && c.known && d.known {
+			changes = append(changes, runChange{t.kept.start(i), a.ran - b.ran - c.ran + d.ran, a.metered - b.metered - c.metered + d.metered, rated})
 		}
 	}
-	return kWh / known, known > 0.75*hours(until.Sub(from))
+	return changes
 }
 
-// weighSwitch sets the change between two lessons, of which the first ended at a moment, against the transformer's meter.
-func (d *device) weighSwitch(was, is lesson, at protocol.Instant) {
-	t := d.transformer
-	if t.minutes == nil {
-		t.minutes = new(meterMinutes)
+// runHour has the kW that some heat pumps' run time usually means, and what the meter read beyond all other devices.
+type runHour struct {
+	ran, metered float32
+	known        bool
+}
+
+func (t *transformer) runHours(own []*device) []runHour {
+	hours := make([]runHour, len(t.kept.hours))
+	for i := range hours {
+		other, known := t.kept.hours[i].other()
+		hours[i] = runHour{metered: other / 1000, known: known && t.kept.hours[i].imported}
 	}
-	length := func(l lesson) protocol.Millis { return protocol.Millis(l.hours * float32(protocol.Hour)) }
-	if d.plant.Kind != grid.HeatPump || was.hours == 0 || max(was.watts, is.watts) > d.plant.Rated {
-		return
+	for _, d := range own {
+		past := t.importedOf(d.id)
+		for i := range hours {
+			watts, known := past.at(t.kept.start(i))
+			h := &hours[i]
+			h.ran, h.metered, h.known = h.ran+d.usualTimedScale()*watts/1000, h.metered+watts/1000, h.known && known
+		}
 	}
-	before, knew := t.minutes.mean(at.Add(-length(was)), at)
-	after, knows := t.minutes.mean(at, at.Add(length(is)))
-	if r := &t.section.runScale; knew && knows {
-		moved := d.usualTimedScale() * (is.watts - was.watts) / 1000
-		keep := 1 - moved*moved/mostWeight
-		r.together, r.squares = keep*r.together+moved*(after-before), keep*r.squares+moved*moved
-	}
+	return hours
+}
+
+func (d *device) scaledByMeters() bool {
+	return d.timed != nil && d.plant.Kind == grid.HeatPump && !d.abilities.Has(protocol.Varies)
 }
 
 func (d *device) usualTimedScale() float32 {
@@ -82,8 +93,8 @@ func (d *device) usualTimedScale() float32 {
 
 // timedScale is scale for a timed thermostat, whose watts are its run time and its nameplate.
 func (d *device) timedScale() float32 {
-	if d.plant.Kind != grid.HeatPump || d.varies() {
+	if !d.scaledByMeters() {
 		return 1
 	}
-	return d.transformer.section.runScale.gain() * d.usualTimedScale()
+	return (1 + d.transformer.section.runExcess) * d.usualTimedScale()
 }

@@ -96,9 +96,7 @@ func (d *device) takeReadings(now protocol.Instant, plan *protocol.Plan) {
 			}
 			if !d.varies() {
 				t.simulated.correct(t.readAt, r.At, l.watts)
-				if l.indoor += d.bulge(l); d.undisturbed(now) && len(d.transformer.section.cuts) == 0 {
-					d.weighSwitch(t.before, l, t.readAt)
-				}
+				l.indoor += d.bulge(l)
 			}
 			if during <= longestStep && !d.thermometer.Blind() {
 				d.learnFromReading(l, duty+stripsDuty, d.undisturbed(now) && d.twin == nil)
@@ -253,7 +251,7 @@ func (s *section) modelVarying(z *zone) {
 		}
 		b, watts := d.build(), d.plant.Rated
 		if d.pumps() && d.relay() {
-			watts *= usualCompressor * s.runScale.gain()
+			watts *= usualCompressor * (1 + s.runExcess)
 		}
 		like.warming.add(b.Warming/watts, unlimited)
 		like.exchange.add(b.Exchange)

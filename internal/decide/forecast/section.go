@@ -30,6 +30,8 @@ type section struct {
 	seenHomes [2]seenHomes
 	// roughness is the variance of the bursts in an hour's mean of one home's load, as a share of its square.
 	roughness float32
+	// runExcess is the share by which timed heat pumps of one speed draw more than is usual.
+	runExcess float32
 	// prepared is false if the fits must be made again before they are used.
 	prepared bool
 	// sited is false if the transformers' homes and devices must be counted again.
@@ -54,7 +56,6 @@ type sectionMemory struct {
 	// checks is in order of event, and never changed in place.
 	checks    []HouseCheck `wire:"1240,since5"`
 	rosters   []roster     `wire:"1361,since6"`
-	runScale  runScale     `wire:"3600,since7"`
 	protected protected    `wire:"1360,since6"`
 	misfit    misfit       `wire:"3100,since7"`
 }
@@ -113,6 +114,7 @@ func (s *section) prepare(now protocol.Instant) {
 	}
 	s.gains = intake.SoundGains(gains)
 	s.compareHistories()
+	s.fitRunScale()
 	for _, z := range s.zones {
 		z.checkWeather(now.Minute())
 		z.sun = sunOf(&z.gains)
@@ -195,7 +197,6 @@ func (s *section) sweep(now protocol.Instant, held Held) {
 		heating += t.noEvent
 		t.keepDraw(now.Minute())
 		t.readMeter(now)
-		t.keepMeterMinutes()
 		t.noteUnreported(now, held)
 		s.calibration.compare(t)
 		rest := t.otherNow(now)

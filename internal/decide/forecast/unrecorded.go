@@ -24,6 +24,8 @@ type dutyCurve struct {
 	rated, doubt float32
 	// switching is the share of them that is not known to modulate or to cycle quickly.
 	switching float32
+	// byHour, unless it is nil, has a curve for each hour's own free heat. It is of the units that vary, which never have a history.
+	byHour *[hoursPerDay]dutyCurve
 }
 
 const coldestDuty, dutyStep = -35, 5 // degrees
@@ -68,12 +70,40 @@ func (t *transformer) estimateUnrecorded() {
 		curve.duty[i] /= max(rated.value*rated.count, 1)
 	}
 	curve.rated, curve.doubt, curve.switching = rated.value, doubt.value, curve.switching/max(rated.count, 1)
+	curve.byHour = t.varyingDuties()
 	t.duties, t.waitingDay = curve, t.unrecordedAppliances()
 	for hour := range hoursPerDay {
 		if estimated[hour] {
 			t.relearn(hour)
 		}
 	}
+}
+
+// varyingDuties returns a curve for each hour of the day, if the transformer has units that vary and no history. Their forecast follows
+// the day's free heat, so what is taken off their past must too, or the night would be forecast that much too high and the evening too low.
+func (t *transformer) varyingDuties() *[hoursPerDay]dutyCurve {
+	var varying []*device
+	var rated float32
+	for _, slot := range t.slots {
+		if d := &t.section.models.devices[slot]; d.varies() && t.importedOf(d.id) == nil {
+			varying, rated = append(varying, d), rated+d.nameplate.Rated
+		}
+	}
+	if len(varying) == 0 {
+		return nil
+	}
+	curves, today := new([hoursPerDay]dutyCurve), t.section.sweptAt.Minute()/60*60
+	for m := today + 30; m < today+60*hoursPerDay; m += 60 {
+		curve := &curves[t.hourOf(m)]
+		for i := range curve.duty {
+			outdoor := coldestDuty + dutyStep*float32(i) - t.zone.colder
+			air := thermal.NewAir(outdoor, t.zone.gain(m, outdoor))
+			for _, d := range varying {
+				curve.duty[i] += d.plant.Normal(d.house, d.meanSetpoint(), air) / rated
+			}
+		}
+	}
+	return curves
 }
 
 // unrecordedAppliances returns the usual day of the appliances that no history has, or else of all, as a share of their ratings.
@@ -110,8 +140,12 @@ func (d *device) meanSetpoint() float32 {
 
 // otherIn returns the other load of a kept hour, which is the given one of its day, and what was taken off for the heaters that it lacks.
 func (t *transformer) otherIn(h *keptHour, hour int) (other, modelled float32, known bool) {
+	duties := &t.duties
+	if duties.byHour != nil {
+		duties = &duties.byHour[hour]
+	}
 	if other, known = h.other(); h.lacking > 0 {
-		modelled = min(watts(h.lacking)*t.duties.at(float32(h.outdoor)/10), max(other, 0))
+		modelled = min(watts(h.lacking)*duties.at(float32(h.outdoor)/10), max(other, 0))
 	}
 	other -= modelled
 	return other - min(watts(h.appliances)*t.waitingDay[hour], max(other, 0)), modelled, known

@@ -56,7 +56,6 @@ func WireMessages() []wire.Message {
 		new(restingPoint),
 		new(roster),
 		new(routine),
-		new(runScale),
 		new(savedDevice),
 		new(savedSection),
 		new(savedTransformer),
@@ -3675,36 +3674,6 @@ func (m *routine) ClearWire() {
 }
 
 // WriteWire is for package wire.
-func (m *runScale) WriteWire(w *wire.Writer) {
-	if m.together != 0 {
-		w.Float32(1, float32(m.together))
-	}
-	if m.squares != 0 {
-		w.Float32(2, float32(m.squares))
-	}
-}
-
-// ReadWire is for package wire.
-func (m *runScale) ReadWire(r *wire.Reader) {
-	for r.More() {
-		switch r.Field() {
-		case 1:
-			wire.ReadFloat32(r, &m.together)
-		case 2:
-			wire.ReadFloat32(r, &m.squares)
-		default:
-			r.Skip()
-		}
-	}
-}
-
-// ClearWire is for package wire.
-func (m *runScale) ClearWire() {
-	wire.Zero(&m.together)
-	wire.Zero(&m.squares)
-}
-
-// WriteWire is for package wire.
 func (m *savedDevice) WriteWire(w *wire.Writer) {
 	if m.Slot != 0 {
 		w.Uint(1, uint64(m.Slot))
@@ -4246,13 +4215,6 @@ func (m *sectionMemory) WriteWire(w *wire.Writer) {
 			w.Leave(3100, at)
 		}
 	}
-	if w.Has(7) {
-		{
-			at := w.Enter(3600)
-			m.runScale.WriteWire(w)
-			w.Leave(3600, at)
-		}
-	}
 }
 
 // ReadWire is for package wire.
@@ -4390,10 +4352,6 @@ func (m *sectionMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.misfit.ReadWire(r)
 			r.Leave(end)
-		case 3600:
-			end := r.Enter()
-			m.runScale.ReadWire(r)
-			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -4415,7 +4373,6 @@ func (m *sectionMemory) ClearWire() {
 	m.protected.ClearWire()
 	wire.Zero(&m.rosters)
 	m.misfit.ClearWire()
-	m.runScale.ClearWire()
 }
 
 // WriteWire is for package wire.
