@@ -11,7 +11,7 @@ import (
 
 const (
 	// recoveryTime is how long after its cut a room must be warm again, less a margin for its model's error.
-	recoveryTime = commitment.Recovery - 50
+	recoveryTime = commitment.Recovery - 80
 	// lingerTime is how long after its cut a hold may end that does not leave its room cold.
 	lingerTime protocol.Minute = 8 * 60
 	// pace is the kW for each thermostat that restarts may add in one slot. More would go on to cycle in step.
