@@ -62,3 +62,5 @@ We feared that trims would flood devices with plans. With an early version, thre
 A shed transformer has a planner of its own, which was also given the feedback of the cut around it. It handed that cut's surplus back on the one transformer that it could move, and the shed gave 1.55 of its 2.73. `TestSteeringGivesNothingBackOnAShedTransformer` covers it.
 
 Making the lean wait for five minutes also went too far. When 40% of one feeder's homes overrode, the cut stayed at 0.55 to 0.61 of its 0.7 for 18 minutes, where the old make-up had kept the promise. A shortfall of a tenth is now answered after one minute, one and a half times over. On three seeds the worst five minutes are 0.57 to 0.65, and `delivered` passes.
+
+That in turn took every dip of the baseboard fleet for an emergency. The lean jumped to 30% five times in one cut, and five seeds of five failed `overshoot`. So it now also needs the partitions to say that their trims are stuck 8% short.

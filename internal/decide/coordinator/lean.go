@@ -22,10 +22,12 @@ const (
 	leanGain = 0.15
 	// A gap of urgentGap is answered at once, and urgentGain times over, since the sections that caused it cannot follow.
 	urgentGap, urgentGain = 0.1, 1.5
+	// stuckShare is the part of the promise that sections must be stuck short of, for that.
+	stuckShare = 0.08
 	// leanChances is how many chance swings outside its corridor a cut may be. Sections mend those by themselves.
 	leanChances = 2
 	// leanFading is the part of a lean that is given up each time, while the cut is within its corridor.
-	leanFading = 0.02
+	leanFading = 0.05
 	// A lean can double an ask, as a make-up can, or take a third off it.
 	leastLean, mostLean = -0.33, 1
 )
@@ -35,13 +37,15 @@ type leaning struct {
 	leans [leanDelay]float64
 	// gaps has the share of its promise by which each was short of its corridor, or a negative one if it was past it.
 	gaps [lasting]float64
+	// stuck means that sections have said that trims cannot mend the latest.
+	stuck bool
 }
 
 func (l *leaning) lean() float64 { return l.leans[leanDelay-1] }
 
-// gap returns as much of the gap as has lasted, since sections mend the rest by themselves. One that breaks the promise cannot wait so long.
+// gap returns as much of the gap as has lasted, since sections mend the rest by themselves. One that breaks the promise cannot wait so long, if they cannot.
 func (l *leaning) gap() (share float64, urgent bool) {
-	if latest := slices.Min(l.gaps[lasting-2:]); latest > urgentGap {
+	if latest := slices.Min(l.gaps[lasting-2:]); latest > urgentGap && l.stuck {
 		return latest, true
 	}
 	return max(0, slices.Min(l.gaps[:])) + min(0, slices.Max(l.gaps[:])), false
@@ -55,7 +59,7 @@ func (l leaning) next(e *control.Task, b *owner.Balance, now protocol.Instant) l
 		latest = (min(max(measured, float64(least)-chance), float64(most)+chance) - measured) / float64(least)
 	}
 	copy(l.gaps[:], l.gaps[1:])
-	l.gaps[lasting-1] = latest
+	l.gaps[lasting-1], l.stuck = latest, float64(b.Stuck) > stuckShare*float64(b.Promised)
 	lean, shown := l.lean(), l.leans[0]
 	switch gap, urgent := l.gap(); {
 	case urgent:

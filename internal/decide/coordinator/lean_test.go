@@ -21,7 +21,7 @@ func follow(gives func(step int, lean float64) float64) (mW []float64) {
 	var l leaning
 	for step := range 120 {
 		mW = append(mW, gives(step, l.leans[0]))
-		l = l.next(task, &owner.Balance{Promised: 10e6, Measured: commitment.Watts(1e6 * mW[step])}, (start + 10).Start().Add(protocol.Millis(step)*watchEvery))
+		l = l.next(task, &owner.Balance{Promised: 10e6, Stuck: 2e6, Measured: commitment.Watts(1e6 * mW[step])}, (start + 10).Start().Add(protocol.Millis(step)*watchEvery))
 	}
 	return mW
 }

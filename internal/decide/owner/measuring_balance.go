@@ -21,8 +21,9 @@ type Balance struct {
 	Reported                 commitment.Watts
 	CommonError, OwnVariance float64
 	Unmeasured               bool
-	// Steered means that some section trims its plans by its report.
+	// Steered means that some section trims its plans by its report. Stuck is what those expect to stay short all the same.
 	Steered bool
+	Stuck   commitment.Watts
 	// Holdout is what Blend goes by.
 	Holdout *holdout.Sums `json:",omitempty"`
 	// RoomyHomes is as in an offer. Only those are asked to make up for others.
@@ -44,7 +45,7 @@ type Balance struct {
 func (b *Balance) Add(other *Balance) {
 	b.Promised, b.Measured, b.RoomyHomes = b.Promised+other.Promised, b.Measured+other.Measured, b.RoomyHomes+other.RoomyHomes
 	b.Reported, b.Unmeasured, b.Steered = b.Reported+other.Reported, b.Unmeasured || other.Unmeasured, b.Steered || other.Steered
-	b.CommonError, b.OwnVariance = b.CommonError+other.CommonError, b.OwnVariance+other.OwnVariance
+	b.CommonError, b.OwnVariance, b.Stuck = b.CommonError+other.CommonError, b.OwnVariance+other.OwnVariance, b.Stuck+other.Stuck
 	b.Holdout = b.Holdout.Plus(other.Holdout)
 	b.Expected, b.Unsure = b.Expected.Plus(other.Expected), b.Unsure || other.Unsure
 	b.Committed, b.Copied, b.Drag = b.Committed.Plus(other.Committed), b.Copied.Plus(other.Copied), b.Drag.Plus(other.Drag)
@@ -113,7 +114,11 @@ func (o *Owner) measure(e *shard.Event) *Balance {
 	balance.Promised = -e.Copied.At(now)
 	for _, s := range o.covered(&e.Order) {
 		order, homes := s.order(&e.Order)
-		balance.Steered = balance.Steered || s.steeredIn >= now-1
+		if s.steeredIn >= now-1 {
+			balance.Steered, balance.Stuck = true, balance.Stuck+commitment.Watts(s.stuck)
+		} else {
+			balance.Stuck += commitment.Watts(order.PromisedAt(now)) // for all that is known
+		}
 		if c := e.Commitment(s.index); c != nil {
 			balance.Promised -= c.Drag.At(now)
 		}

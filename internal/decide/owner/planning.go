@@ -56,6 +56,8 @@ type sectionPlanning struct {
 	protection protectionNotes
 	// steeredIn is the minute in which the planner last asked for feedback.
 	steeredIn protocol.Minute
+	// stuck is as the planner gave it after its last turn.
+	stuck protocol.Watts
 	// expected has an entry for each of its commitments whose cut is not over.
 	expected []expectation
 }
@@ -163,7 +165,7 @@ func (s *section) beginTurn(errand *Errand) (work, then func()) {
 	return work, func() {
 		s.passOnTouches()
 		s.hearProtector()
-		s.plannedAt = s.owner.now
+		s.plannedAt, s.stuck = s.owner.now, s.planner.Stuck()
 		book()
 	}
 }

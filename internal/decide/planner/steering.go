@@ -54,7 +54,12 @@ type steering struct {
 	// trimmed is the minute of the last trim. No other is needed before restsUntil, while what the plans should give stays within slack of wanted.
 	trimmed, restsUntil protocol.Minute
 	wanted, slack, high float32
+	// stuck is the kW that the last trim left short.
+	stuck float32
 }
+
+// Stuck returns by how much the cut was last expected to stay short, once its plans had been trimmed.
+func (p *Planner) Stuck() protocol.Watts { return measure.Watts(p.steering.stuck) }
 
 // noteAims keeps what a whole round aims at.
 func (st *steering) noteAims(r *round) {
@@ -176,6 +181,6 @@ func (p *Planner) trim(proposals []Proposal, problem Problem) []Proposal {
 	st.foresee(r.Origin(), t.given[lead:])
 	st.trimmed, st.restsUntil, st.unlearned = now, now+t.rest(len(trims) > 0), false
 	st.slack, st.high = t.slack(), t.high[lead]+st.surprise
-	st.wanted = st.shift()
+	st.wanted, st.stuck = st.shift(), max(0, -t.excess(lead, 0)-t.slack())
 	return append(proposals, trims...)
 }

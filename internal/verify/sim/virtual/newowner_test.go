@@ -35,11 +35,19 @@ timeline:
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			_, plain := simulate(t, parse(t, c.scenario), ledger)
-			_, restarted := simulate(t, parse(t, c.scenario+fmt.Sprintf("- {at: d1 %s, do: kill_servers, which: all, restart_after_s: %d}\n", c.at, c.seconds)), ledger)
-			want, got := plain.Events[0], restarted.Events[0]
-			if math.Abs(*got.Mean-*want.Mean) > 0.07 || math.Abs(*got.Reported-*want.Reported) > 0.07 {
-				t.Errorf("%.2f kW a home is reported for %.2f, and with no restart %.2f for %.2f", *got.Reported, *got.Mean, *want.Reported, *want.Mean)
+			// One run of so few homes strays by half of what is allowed, so these are means.
+			means := func(text string) (given, reported float64) {
+				runs := firstSeeds(parse(t, text), 3)
+				for _, s := range runs {
+					_, result := simulate(t, s, ledger)
+					given, reported = given+*result.Events[0].Mean/float64(len(runs)), reported+*result.Events[0].Reported/float64(len(runs))
+				}
+				return given, reported
+			}
+			given, reported := means(c.scenario)
+			givenAfter, reportedAfter := means(c.scenario + fmt.Sprintf("- {at: d1 %s, do: kill_servers, which: all, restart_after_s: %d}\n", c.at, c.seconds))
+			if t.Log(givenAfter-given, reportedAfter-reported); math.Abs(givenAfter-given) > 0.07 || math.Abs(reportedAfter-reported) > 0.07 {
+				t.Errorf("%.2f kW a home is reported for %.2f, and with no restart %.2f for %.2f", reportedAfter, givenAfter, reported, given)
 			}
 		})
 	}
