@@ -48,7 +48,7 @@ func (b *Backend) FeedLive(ctx context.Context) {
 
 // sampleLive brings each shard's last part up to date, and adds them up. It fails if no shard answers.
 func (b *Backend) sampleLive(ctx context.Context, at protocol.Instant, last map[grid.Shard]*views.Live) (*schema.LiveSample, error) {
-	ctx, cancel := context.WithTimeout(ctx, livePatience)
+	ctx, cancel := b.Host.WithTimeout(ctx, livePatience)
 	defer cancel()
 	var shards []grid.Shard
 	var events []livefeed.Event
