@@ -5,7 +5,11 @@ package allocate
 // and changes nothing in a cut that needs all there is.
 
 // bidToSpare enters those bids, for as much as each home's heaters have counted on.
+// Beside protection no surplus is sure: only the least that it would have withheld anyway is known, and it would have used the batteries too.
 func (x *Section) bidToSpare(s *Site, k int) {
+	if x.Steps[k].Anyway > 0 {
+		return
+	}
 	for i := len(s.Units) - 1; i >= 0 && s.Units[i].Supply != nil && !s.Shed.Has(k); i-- {
 		u, home := &s.Units[i], &x.homes[s.Units[i].Home]
 		if home.covered > supplyGrain/2 && u.deciding && u.enlisted && u.InScope.Has(k) && !u.leftToItself(k) && !x.pledged(s, u, k) {
