@@ -96,6 +96,21 @@ The cap is gone for the deepest cut of an event that states a confidence. A ligh
 
 Night 1000's morning cut gave 48%, and 55% with all of the above. It ran 15 to 30% over its promise for three hours, and had no heat left when the sun took a tenth off the load. [Steering](../docs/steering.md) keeps that surplus, and it gives 93%.
 
+## Over many nights
+
+`kept` is the mean of the lesser of promised and firm. No holdouts were drawn. The fresh runs were stopped before their ranges were done, so they lean to the nights that are quick to play.
+
+| Nights | With | Fail `delivered` | Fail `reported` | Kept |
+|---|---|---|---|---|
+| 29 calm ones from 1000, which were traced | The mends, but no misfit and no steering | 8 → 1 | 17 → 15 | 0.726 → 0.780 |
+| 21 fresh calm ones from 7400 | All but the last two mends for lockouts, and steering | 0 | 9 | 1.037 |
+| 15 of those, beside 5446114d, which played only their first cuts | The same | 1 → 0 | 2 → 6 | 1.043 → 1.050 |
+| 29 fresh rough ones from 7500 | The same | 0 | 12 | 0.839 |
+
+So the gain in kW is on fleets with solar homes or lockouts, and there is next to none elsewhere. Why more of those 15 fail `reported` was not traced. Steering gives less over the ask, and the guard's tolerance is a share of what is given.
+
+Steering by the model's report has a cost too. Night 1031's report swings by 0.15, the cut is trimmed to it, and it gives 78 to 87% where it gave 137%.
+
 ## Not done
 
 A held battery's charging from its panels is still taken from its habit, so night 1037's report is 0.7 low on a bright morning. Today's sun can be read from the home's load, but not whether the battery would have stored all of it or only the surplus, and a wrong guess would be paid for.
