@@ -18,7 +18,7 @@ Figures are the worst 15 minutes' error as a multiple of what is allowed, so abo
 (Seeds 200-207; 200-203 for the last row.)
 
 A heater is on or off for hours at a time, so 120 held-out homes stray from their mean by about 0.14 kW each, twice the allowance. Holding out passes only near 10,000 homes,
-and gives up a tenth of the cut. Its merit is that it needs no model and could audit one in a large event. The model was chosen.
+and gives up a tenth of the cut. Its merit is that it needs no model and could audit one in a large event. The model was chosen, and large events have since been given [a holdout with covariates](the-holdout.md).
 
 ## What the model needed
 
