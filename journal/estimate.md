@@ -72,6 +72,17 @@ The aim was 15%, and five of the twelve miss it, all on the low side. The page's
 ## What is not solved
 
 The cause of the low estimates was not found. On seed 7107, the fitted homes gave far less than the dispatcher reported. The gap closed when their backup strips were taken away, and was small when they were not fitted to history.
-Two thirds of that fleet's thermostats report their nameplate, not their power. The fit may take that for a leakier house, whose strips then run. This was not tested.
+Two causes were tried:
+
+- Two thirds of that fleet's thermostats report their nameplate, which may pass for a leakier house. With true readings the error went from −40% to −31%, so that is part of it at most.
+- Four of the five misses have sun, which is not played and may pass for a tighter house. Fitting only to the hours of darkness helped one fleet and harmed two, and was not kept.
+
+| Seed | True, on a later build | Error, fitted to all hours | Fitted to the dark |
+|---|---|---|---|
+| 7100 | 0.71 | +2% | −15% |
+| 7102 | 0.52 | −50% | −81% |
+| 7107 | 1.05 | −40% | −28% |
+
+Two of those truths had moved by a fifth or more since the trials above, while their estimates had not. The forecasts had changed in between, in how they treat lockouts and misfits. Seed 7102 is at −20 °C, where a third of its heat pumps lock out, and the estimate plays no lockout.
 
 A sampled estimate was not compared with a whole one at full size.
