@@ -57,7 +57,7 @@ The five miss the aim of 0.02. Two had an hour's cut at full depth, and so 300 h
 | What is admitted at full depth: eight fleets of 5,200 homes; two of 15,000 | 0 to 2.2% less than with no holdout, and 2.0% at the median; 2.2 and 4.5% less |
 | Three peaks in 25 hours, 1,400 homes | No quarter hour over 0.033 out. The net energy was 0.07 kWh a home for a true 0.04, of 4.1 cut |
 | Under protection, 15 of 150 transformers, six seeds, against a run with protection alone | Model 0.022, holdout alone 0.06, blend 0.019 |
-| Rebound in the first 20 minutes; preheating | 0.017 kWh a home; about 0.05, and inside its band on only half of the nights |
+| Rebound in the first 20 minutes; preheating | 0.017 kWh a home; at most 0.07 on 14 nights. Its band held on under half of them until it had a floor of 0.03, and then on all |
 
 ## What went wrong
 
