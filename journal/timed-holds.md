@@ -43,3 +43,28 @@ Wrong guesses:
 - **That ordinary lessons show the air's capacity.** They gave 1.07 kWh a degree for a true 0.86, because the thermostat answers the sun. Differences of lessons give 0.89 in homes on strips. Where compressors defrost they gave from 0.8 to 1.1.
 - **That the reserve should cover overrides as for other plans.** It was 14.5 kW of a 64 kW limit, and no restart fitted until 21:00. A held home keeps its allowance, which already covers them.
 - **That inverters could share one mean house.** In deep cold all of them then need strips or none does, and an error of 5% in that house halves the promise.
+- **That live meters would show what a compressor draws.** Two feeders with the same equipment gave 0.84 and 1.05 of the usual draw. A history has days of hours for it.
+- **That differences from the day before would remove the weather from that history.** They gave 1.12, because heaters with no history move with the same clouds. The cut was then reported 14% high, and transformers were over their limits twice as long as their twins. With each hour's mean over the section taken out, it gives 1.00.
+- **That a compressor's lower draw in deep cold explained the high forecast of the night.** Allowing for it changed nothing, since the neighbours whose houses are borrowed run on strips then.
+
+## Where it stands
+
+| Step, on seed 1 | Mild: admitted, firm, report's worst error | Cold |
+|---|---|---|
+| The history scales the compressors, and each hour's free heat is taken off the past of inverters | 0.54, 0.48, 0.14 | 0.26, 0.31, under 0.07 |
+| Only chance counts in that history | 0.44, 0.43, 0.07 | 0.19, 0.20, under 0.07 |
+| Rooms are planned to be warm 80 minutes early, not 50 | 0.42, 0.42, 0.08 | 0.19, 0.22, under 0.07 |
+
+The last step took the mild recovery from 389 minutes to 368, where the guard allows 360. Other work on the planner came in between the first two rows. [The manual](../docs/timed-holds.md#what-they-give) has fresh seeds.
+
+The aim was 0.45 admitted and 0.50 firm, and it is not met. This is what the planner finds for each thermostat of the larger feeder, in kW, when a limit is lifted:
+
+| | Both limits | No transformer's limit | No ceiling on the feeder | Neither |
+|---|---|---|---|---|
+| Mild | 0.46 | 0.66 | 0.53 | 0.67 |
+| Cold | 0.22 | 0.25 | 0.49 | 0.59 |
+
+So transformers bind in mild weather, and the ceiling in the cold. There the night is forecast about 0.3 kW a home too high, which would be most of the room for recovery. The likely cause is that the borrowed houses put inverters on their strips too soon.
+With a borrowed loss of 0.103 kW a degree in place of 0.113, an earlier version was admitted 0.51. The strips' own run time could show when they really start, and is not yet used for that.
+
+A mixed fleet is also slow to plan. One drawn night, with overlapping events and many changes of target, was stopped after 12 minutes, and takes about 5 with no timed thermostats. A quarter of the time went on the holds, and most of the rest on sizing the other devices' cuts.
