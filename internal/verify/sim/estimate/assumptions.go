@@ -46,6 +46,7 @@ func (f *fleet) assumeTheRest(groups []*group) {
 		f.model.Residents.OverridePctPerHour.Mean(), f.model.Residents.WhenColdX.Mean())
 	cars := f.model.HomeModel.ManagedCars
 	f.assume(Homes, "Batteries wait at 60 to 95%% of their charge, unless their history shows daily use. There is no sun.")
+	f.assume(Homes, "Heat pumps run in any cold. Where many lock out and fall back on their strips, the estimate can be out by half.")
 	f.assume(Homes, "Cars plug in from %s to %s on %.0f%% of nights, and need %.0f kWh by %s. All but that deadline come from the chargers' history, if there is enough.",
 		clock(cars.PlugsInBetween[0].OfDay.Duration()), clock(cars.PlugsInBetween[1].OfDay.Duration()), cars.NightsPct.Mean(), cars.KWh.Mean(), clock(cars.FullBy.OfDay.Duration()))
 	f.assume(Grid, "A transformer's limit is its limit_kw, or else its kVA times its power factor. Most can carry more in the cold, so give winter ratings if you have them.")
