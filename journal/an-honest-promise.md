@@ -71,6 +71,8 @@ Devices on these nights overstate by 3.5% on average, but inverters were seen 10
 Where heaters that switch had shown their nameplates to be truer than their reports, an inverter at part power was scaled up towards its nameplate, until an hour had shown that it modulates.
 Now only a heat pump that has switched or fallen behind is corrected so. With the mend for bursts, night 1024 went from 76% to 94%.
 
+It has a cost. A fleet of weak heat pumps was cut deeper on the seeds where it had been scaled up by mistake, and still recovered: over six seeds it was promised 0.49 and gave 0.51, and is now promised 0.45 and gives 0.46. So the planner leaves something unused there.
+
 A relay whose reports are also a few percent out is not known to be a relay, and stays about 10% high. Night 1001, with 85% of them, gives 102%.
 
 ## The margin

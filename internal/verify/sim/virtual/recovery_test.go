@@ -42,7 +42,7 @@ grid:
 
 func TestHeatPumpsThatFallShortOfTheirNameplatesRecoverInTime(t *testing.T) {
 	t.Parallel()
-	_, result := simulate(t, parse(t, `
+	weak := parse(t, `
 grid:
   limit_x_nameplate: 1.3
   feeders: [{name: yew, home_mix: weak, transformers: [{count: 15, kva: 50, homes_each: 20}]}]
@@ -52,11 +52,14 @@ home_types:
     heat_pump_kw: 3.0
     speeds: [{heat_kw: {-25: 3.3, -15: 4.7, -8: 5.9, 8: 10.4}, draw_kw: {-25: 2.0, -15: 2.3, -8: 2.4, 8: 3.0}}]
     defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5}
-`+eveningCall), ledger)
-	requirePromises(t, result)
-	if e := result.Events[0]; e.Admitted < 0.5 || slices.Contains(result.GuardsFailed, "recovery") {
-		t.Errorf("admitted %.3f kW a home: %q", e.Admitted, result.Findings)
-	}
+`+eveningCall)
+	eachSeed(t, 3, func(t *testing.T, seed int64) {
+		_, result := simulate(t, onSeeds(weak, seed)[0], ledger)
+		requirePromises(t, result)
+		if e := result.Events[0]; e.Admitted < 0.4 || *e.Firm < 0.9*e.Admitted || slices.Contains(result.GuardsFailed, "recovery") {
+			t.Errorf("admitted %.3f kW a home, and gave %.3f: %q", e.Admitted, *e.Firm, result.Findings)
+		}
+	})
 }
 
 // Furnaces were kept on turns until the second cut, and inverters stayed cold while their neighbours were warmed for it.
