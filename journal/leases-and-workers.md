@@ -56,15 +56,17 @@ The first three are means of five seeds, and the others one run. A lease costs a
 
 **Twice the workers.** `speed-cold` at a scale of 0.08 has 48,000 homes in 19 shards. One server had six processors, and each worker one of its own, by `--worker-cpus`. The call asked for all that there was, with no preview. The runs took turns. Other work kept the 32 processors at a load of 55 to 150, and could use the pinned ones too, so trust the CPU times more.
 
-| Workers | Call to answer, s | The busiest worker's CPU in it, s | All workers' CPU, s | The server's CPU, s | Admitted, MW |
-|---|---|---|---|---|---|
-| 1 | 4.18, 4.62, 5.42 | 3.82, 4.46, 4.85 | The same | 0.52, 0.61, 0.64 | 35.9, 36.0, 36.0 |
-| 2 | 2.49, 3.28, 3.28 | 2.44, 2.70, 2.46 | 4.59, 4.90, 4.65 | 0.66, 0.66, 0.48 | 35.8, 35.9, 35.9 |
-| 4 | 1.54, 2.67, 5.48 | 1.17, 1.59, 1.64 | 4.02, 4.87, 5.35 | 0.51, 0.60, 0.69 | 35.8, 35.9, 35.9 |
+| Workers | Call to answer, s | The busiest worker's CPU in it, s | All workers' CPU, s | The server's CPU, s |
+|---|---|---|---|---|
+| 1 | 4.18, 4.62, 5.42, 5.77, 5.28 | 3.82, 4.46, 4.85, 5.72, 5.25 | The same | 0.5 to 0.8 |
+| 2 | 2.49, 3.28, 3.28, 2.67, 2.30 | 2.44, 2.70, 2.46, 2.51, 2.19 | 4.2 to 4.9 | 0.5 to 0.7 |
+| 4 | 1.54, 2.67, 5.48, 1.64 | 1.17, 1.59, 1.64, 1.41 | 4.0 to 5.4 | 0.5 to 0.7 |
 
-By medians, the busiest worker's CPU time falls 1.8 times from one worker to two, and 1.55 times from two to four. The answer comes 1.4 and 1.2 times sooner, and in the best runs 1.7 and 1.6. The total work hardly grows. What binds is the spread: 19 unequal shards leave the busiest of four workers with 29 to 33% of the work.
+By medians, two workers answer 2.0 times as fast as one, and the busiest one's CPU time falls as much. From two to four those are 1.2 and 1.6, against an aim of 1.7. The total work does not grow. What binds is the spread, since 19 unequal shards leave the busiest of four workers with 29 to 33% of the work, and in the slow runs the other load. The runs from the fourth on had a later planner.
 
-One run with no workers admitted 35.2 MW. That looked like a difference until six small runs, on either build and with or without a move, admitted from 4,279 to 4,338 kW with no workers. Two with workers admitted 4,336 and 4,335.
+The first three of each admitted from 35.8 to 36.0 MW. One run with no workers admitted 35.2 MW. That looked like a difference until six small runs, on either build and with or without a move, admitted from 4,279 to 4,338 kW with no workers. Two with workers admitted 4,336 and 4,335.
+
+**A site lost.** `lost-site` ran once with six workers, at a scale of 0.005 and twice real speed, and broke no promise. When the busiest site was cut off, its workers' shards had new owners after 2.1 s.
 
 ## Limits
 
