@@ -19,7 +19,7 @@ I logged each whole round's ceiling, baseline and expected load beside the true 
 ## The choice
 
 1. **A home that is due has a grade of its own.** On its transformer it ranks as before. On the feeder it may use 3.5% beyond the ceiling, which is about the margin that the ceiling keeps under the true peak. Sizing allows 1.5% less, and counts feeders of 50 homes or more.
-2. **The rise towards a coming peak is only for homes that are due.**
+2. **The rise towards a peak that is over 11 hours after the cut is only for homes that are due.**
 3. **Room that meters show goes to heaters' turns,** and is forgotten in a cut. An excess beyond chance lowers the ceiling by half of itself at once.
 4. **A sudden change in the forecast load keeps its room** for a quarter of an hour on either side, on large feeders.
 5. **Plans end in one place,** which asks the transformer and the feeder.
@@ -53,6 +53,7 @@ The level load is admitted 0.59 kW a home, where it was 0.97.
   So each turn was overstated by a tenth, the walls were thought warm when they were not, and a satisfied thermostat lost the next turn, which made the swing of 30 minutes. Homes that fell due had hidden this by running anyway. It is probably also why an earlier trial of a hard ceiling halved the promise of night 1036, which here keeps its 1.39.
 - **That feedback was too generous.** Bounding it at 3% left the peak of 5030 as it was, and raised its debt. The error belonged to one kind of load, and the room went to another.
 - **That keeping the rise from warm homes would do.** Nearly every home claims more than that threshold at some point in its swing.
+- **That only due homes need the rise at all.** A morning's recovery then ended on top of the evening's peak, at 113%, and a morning call was scaled down from 1.0 to 0.7 kW. The table's rows are from before that was put back for peaks within 11 hours.
 - **That every feeder should keep room around sudden changes.** On 80 homes, the thermostats' own cycles look like such changes. Over 16 deratings the coldest home fell 1.70 °C on average, against 1.56 before and 1.59 without the rule.
 - **That the exits' pace would mend 5008.** It stays at 103 to 105%. What those inverters draw as they leave is not traced; I guess that their strips run in defrosts once no cap forbids it.
 

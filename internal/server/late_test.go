@@ -195,9 +195,10 @@ func TestAHomesChangesOutlastARestart(t *testing.T) {
 	for _, line := range must(u.admin.Story(u.ctx, schema.RecordQuery{Home: lateHome}))(t).Lines {
 		told = append(told, line.Text)
 	}
-	want := "admin imported data: enrolled is yes; transformer is f0-t0; floor_below_c is 2.5. " +
-		"admin imported data: for the heat pump, heater is f0-t0-h0-hp; kind is heat_pump; rated_kw is 3. " +
-		"admin imported data: floor_below_c was 2.5 and is now 1. admin moved the home to another transformer: transformer was f0-t0 and is now f1-t0."
+	want := "admin imported data: enrolled is yes; transformer is f0-t0; the comfort floor is 2.5 °C below the setpoint. " +
+		"admin imported data: for the heat pump, heater is f0-t0-h0-hp; kind is heat_pump; the rating is 3 kW. " +
+		"admin imported data: the comfort floor was 2.5 and is now 1 °C below the setpoint. " +
+		"admin moved the home to another transformer: transformer was f0-t0 and is now f1-t0."
 	if got := strings.Join(told, " "); got != want {
 		t.Errorf("the story is %q", got)
 	}

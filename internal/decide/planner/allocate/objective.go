@@ -78,7 +78,8 @@ func (x *Section) judgeCut(k int, over float32) {
 			over /= 2
 		}
 		v := &x.Verdict
-		v.lately += (max(0, over)/max(x.Ceiling[k], 1) - v.lately) * min(1, step.Hours)
+		// A swing that stays under the load to come is no new peak.
+		v.lately += (max(0, over-x.Feeder.Lift[k])/max(x.Ceiling[k], 1) - v.lately) * min(1, step.Hours)
 		v.Over = max(v.Over, v.lately-x.overAnyway)
 	}
 	if aimed := x.Feeder.Baseline[k] - x.Ceiling[k]; x.Steps[k].Promised > 0 && aimed > 0 && !x.offering {

@@ -21,6 +21,8 @@ const (
 	// The no-event peak is looked for from peakBefore the first cut until peakAfter
 	// the present one, or until the step in question if that is later.
 	peakBefore, peakAfter protocol.Minute = 60, 8 * 60
+	// The ceiling may rise towards a peak that comes within sameDay of the cut, as the evening's does after a morning cut.
+	sameDay protocol.Minute = 11 * 60
 )
 
 // Feeder describes a whole section.
@@ -90,7 +92,10 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.proven(f, k))
-			d.Lift[k] = max(0, d.coming(f, k)-ceiling[k])
+			if coming := d.coming(f, k); coming > ceiling[k] {
+				ceiling[k] = max(ceiling[k], min(coming, f.peak(from, step.Cut.End+sameDay)))
+				d.Lift[k] = coming - ceiling[k]
+			}
 		}
 	}
 	return ceiling
