@@ -153,7 +153,7 @@ func TestAScheduledBackupIsEncryptedAndBringsBackAStatement(t *testing.T) {
 	contents := must(backup.Verify(path, key))(t)
 	u.check(contents.Restore(restored, path, []setup.Founder{{Name: "spare", Addresses: addresses}}, key))
 	u = start(t, local.Options{Dir: restored})
-	if again := exported(u); again != lines || strings.Count(lines, ",0,JPY\n") != 60 {
+	if again := exported(u); again != lines || strings.Count(lines, ",0,JPY,0,0.000\n") != 60 {
 		t.Errorf("the statement was\n%s\nand is now\n%s", lines, again)
 	}
 	_, err := u.admin.IssueStatement(u.ctx, issue, false)
