@@ -5,14 +5,13 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 ## Open
 
 - [An amendment can get less than a cancel and a call](amendment_gets_less_than_cancel_and_call.md)
+- [A deep cut of one hour on a level load ends in a peak](brief_cut_frees_batteries_into_peak.md)
 - [A call just after a flicker passes a transformer's limit](call_after_a_flicker_passes_the_limit.md)
 - [A cancel in preheating frees homes more slowly than there is room for](cancel_before_start_holds_homes_longer.md)
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
-- [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
 - [A cut that runs while the time is set hours back is measured wrongly](cut_on_time_set_back_is_mismeasured.md)
-- [A cut can give far more than was asked](cuts_overshoot_their_asks.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
 - [A derating in the cut can leave an event over a tenth short](derating_leaves_event_short.md)
@@ -25,10 +24,8 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The first offer just after another event depends on when it is asked for](first_offer_after_an_event_is_chance.md)
 - [First plans on tight transformers held homes to their floors](first_plans_hold_homes_at_floor.md)
 - [A flicker just before a cut lowers what it delivers](flicker_before_cut_lowers_delivery.md)
-- [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
 - [A flicker before a cut lifts preheating's ceiling](flicker_lifts_preheating_ceiling.md)
 - [A flicker refuses an emergency cut](flicker_refuses_emergency_cut.md)
-- [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Two runs' errors, a preview that lacked a shard and a time-out were never traced](full_size_failures_not_traced.md)
 - [A transformer with several unmeasured heaters can pass its limit in recovery](garbage_devices.md)
 - [With half of its plans lost, an event gives less than it did](half_delivered_gives_less.md)
@@ -40,7 +37,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Real equipment behind hubs gives under half a kW a home](hubs_give_under_half_a_kw.md)
 - [Inverter heat pumps can be slightly cool, and still held, nine hours after a cut](inverters_stay_cool_and_held.md)
 - [In a small event, the last plan can end a thermostat's cycle from the time that a dialog gave](last_plan_end_wanders.md)
-- [Late figures with a coarse sensor are underpaid](late_figures_with_coarse_sensor_underpaid.md)
 - [Homes that are enrolled after a call keep generous first plans for too long](late_homes_first_plans_trimmed_late.md)
 - [Hours after many overrides in a freeze, homes overload their transformer](late_overload_after_overrides_in_a_freeze.md)
 - [Some scenarios still recover late, or above a limit](late_recoveries.md)
@@ -51,11 +47,9 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
-- [A shared meter that only one unit reports was paid over twice](mute_unit_on_shared_meter_paid_twice.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
-- [After a backup from before level 7 is restored, a cancelled cut can be paid](old_backup_pays_cancelled_cut.md)
 - [After a short outage in a recovery, homes warm late](outage_in_recovery_keeps_homes_cold.md)
 - [A part of a run whose machine's clock is fast is judged to adopt a plan late](part_on_fast_clock_judged_late.md)
 - [A series' first peak can get less when it is moved, or cancelled and called again](peak_called_again_can_get_less.md)
@@ -64,14 +58,11 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A polled battery keeps a dead hub's limit](polled_battery_keeps_dead_hubs_limit.md)
 - [A cancel held preheated homes for hours, with room to spare](preheated_homes_held_with_room_to_spare.md)
 - [Preheated homes that read in whole degrees are underreported](preheated_whole_degree_homes_underreported.md)
-- [A cut on tight protected transformers is overstated and overpaid](protected_cut_is_overpaid.md)
 - [Protection plans no new turns in a freeze](protection_pauses_in_a_freeze.md)
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
-- [Light houses on a level load rebound far above their peak](recovery_deadline_makes_new_peak.md)
-- [Relays that burn gas were excused as late figures](relays_on_gas_are_reported_as_cut.md)
+- [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
-- [A shape's shallow first step gives far more than it asks](shallow_first_step_overshot.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
 - [A small event's report can miss the guard in one quarter hour](small_events_miss_in_one_quarter_hour.md)
@@ -221,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Three devices with no clock let plans be booked on clocks that are ahead](clockless_devices_vouch_for_wrong_time.md)
 - [A heater with no clock heated freely once its pickup ended](clockless_heater_runs_free_after_pickup.md)
 - [A hub with no clock forbids its battery to supply the home](clockless_hub_stops_backup.md)
+- [Inverters with whole-degree thermostats gave half of their promise](coarse_inverters_miss_their_promise.md)
 - [A room with a coarse sensor is preheated too far](coarse_sensor_boosted_too_far.md)
 - [Coarse sensors made houses seem slow, and hid half of a wind](coarse_sensors_hide_wind.md)
 - [Coarse sensors missed a change of wind in a cut](coarse_sensors_miss_change_of_wind.md)
@@ -287,6 +279,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A server that was cut off held a call for a minute](cut_off_server_holds_call.md)
 - [A server that was cut off gave a removed admin new credentials](cut_off_server_obeys_removed_admin.md)
 - [A cut-off server undid a gateway's rotation](cut_off_server_undoes_gateways_rotation.md)
+- [A cut could give far more than was asked](cuts_overshoot_their_asks.md)
 - [After a correction by daily files, the houses could no longer be corrected](daily_corrections_never_reach_houses.md)
 - [A meter's history that came in daily files was never judged](daily_meter_files_never_judged.md)
 - [Account numbers that had lost their zeros were taken as new accounts](damaged_account_numbers_pass.md)
@@ -409,6 +402,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A stuck sensor or a nameplate far too high gave a home the wrong baseline](flawed_device_gets_wrong_baseline.md)
 - [A flicker after an outage frees cold homes](flicker_after_outage_frees_cold_homes.md)
 - [A flicker and then an order's end lose a cut](flicker_and_orders_end_lose_cut.md)
+- [A flicker hours before a cut skews its pay](flicker_hours_before_cut_skews_pay.md)
 - [A flicker in a recovery makes a new peak](flicker_in_recovery_makes_new_peak.md)
 - [A flicker makes true watts count as overstated](flicker_scales_down_sound_watts.md)
 - [A plan withheld heat under 12 °C once its resident turned down](floor_under_12_after_turning_down.md)
@@ -432,6 +426,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, homes that lost turns got none back, and fell to their floors](freeze_takes_turns_for_good.md)
 - [A renewal undid a step in rotating the authority](fresh_certificates_undo_rotation_step.md)
 - [A frost setting of 40 °F was read as 40 °C](frost_setting_40f_is_cut.md)
+- [On some nights, a feeder of weak heat pumps starts a cut with a wrong baseline](frosting_heat_pumps_misreported.md)
 - [Inverters that frost were underpaid](frosting_inverters_underpaid.md)
 - [A cut of ten minutes held homes all night after a cancel in a freeze](frozen_cancel_holds_all_night.md)
 - [In a freeze, a cancel changed nothing beside a small event](frozen_cancel_ignored_beside_small_event.md)
@@ -443,6 +438,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [In a freeze, a derating never reached batteries that export](frozen_derating_leaves_exports.md)
 - [In a freeze, a derating to just above the normal draw took homes to their floors](frozen_derating_to_normal_draw_chills.md)
 - [In a freeze, a dry run left out transformers that its event held](frozen_dry_run_misses_transformer.md)
+- [Figures that stood still through a cut were paid](frozen_figures_are_paid.md)
 - [A frozen gateway blocks links to the others](frozen_gateway_blocks_links_to_others.md)
 - [In a freeze, a passing rise in other load took the night's turns for good](frozen_surge_takes_turns_for_good.md)
 - [In a freeze, turns that a derating took were not given back before a later cut](frozen_turns_not_returned_between_cuts.md)
@@ -536,6 +532,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A late batch undid corrections once a meter had had 32 requests](late_batch_undoes_many_corrections.md)
 - [A late change undid the extension of an emergency cut](late_change_follows_emergency_cut.md)
 - [Late figures lowered the pay of a whole feeder](late_figures_scale_down_their_neighbours.md)
+- [Late figures with a coarse sensor were underpaid](late_figures_with_coarse_sensor_underpaid.md)
 - [The remainder of a late, faulty history set aside its correction](late_history_sets_corrected_aside.md)
 - [A late history undid a later meter feed](late_history_undoes_feed.md)
 - [What was left of a late history replaced all that a later one had taught](late_history_wipes_house_models.md)
@@ -564,6 +561,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The gate opened without a server that was being removed, and a confirmed change was lost](leaving_server_opens_gate.md)
 - [The ledger booked more than fits after an outage](ledger_overbooks_after_outage.md)
 - [A limit that is lifted by its switch alone comes back](lifted_battery_limit_comes_back.md)
+- [A feeder's limit that was lifted for an hour made a new peak](lifted_limit_makes_new_peak.md)
 - [The report was 0.9 kW a home too low in rooms with light air and heavy walls](light_rooms_underreported.md)
 - [A limit that equalled the nameplate was forgotten](limit_equal_to_nameplate_is_forgotten.md)
 - [A battery with a limit on its discharge is planned as if it had none](limited_batteries_are_promised_in_full.md)
@@ -627,6 +625,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home that moved twice was answered as unknown](moving_home_answered_unknown.md)
 - [A home that was moving at the backup was not doubted](moving_home_not_doubted_after_restore.md)
 - [Indoor units that shared a meter were counted twice](multi_split_counted_twice.md)
+- [A shared meter that only one unit reports was paid over twice](mute_unit_on_shared_meter_paid_twice.md)
 - [An event on named transformers is reported short inside a wider one](named_event_inside_wider_one_reported_short.md)
 - [Heaters that drew a little more than their nameplate got turns that they could not use](nameplate_slightly_low_gives_no_heat.md)
 - [A narrow link to a gateway delivered no plans](narrow_relay_link_delivers_no_plans.md)
@@ -662,6 +661,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [The row of a home that overrode while offline could miss what it drew by 1.4 kWh](offline_overriders_draw_misplaced.md)
 - [An old address kept devices in a site that was cut off](old_address_keeps_devices_in_cut_off_site.md)
 - [After a backup of format 4 was restored, protecting plans could not be withdrawn](old_backup_leaves_protected_homes_held.md)
+- [After a backup from before level 7 was restored, a cancelled cut could be paid](old_backup_pays_cancelled_cut.md)
 - [Restoring an earlier release's backup unmarked released homes](old_backup_unmarks_release.md)
 - [A device that had ignored an earlier plan earned nothing for a cut that it kept](old_defiance_voids_later_pay.md)
 - [History older than 28 days was counted as used](old_history_counted_as_used.md)
@@ -819,6 +819,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A device that answered within five minutes was said to take no plan](prompt_device_said_to_take_no_plan.md)
 - [A yes went through after another operator had changed the thing](prompt_ignores_change_meanwhile.md)
 - [Under protection, a cancel in preheating raised a feeder's peak](protected_cancel_raises_feeder_peak.md)
+- [A cut on tight protected transformers was overstated and overpaid](protected_cut_is_overpaid.md)
 - [A promise on protected transformers counted what protection withholds anyway](protected_echo_overstates_promise.md)
 - [Protected houses learned nothing, and an event on top passed its ceiling](protected_houses_learn_nothing.md)
 - [Protection added overload in deep cold](protection_fails_two_scenarios.md)
@@ -855,6 +856,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Many record pages at once killed a server](record_pages_kill.md)
 - [Rows of the record changed after they had been read](record_rows_rewritten.md)
 - [A device that sent back a lost plan was charged no catching up](recovered_plan_owes_nothing.md)
+- [Light houses on a level load rebounded far above their peak](recovery_deadline_makes_new_peak.md)
 - [A recovery passed a protected limit](recovery_passes_protected_limit.md)
 - [Correcting an account's date pays an account that never held the home](redating_pays_overruled_account.md)
 - [A proxy's sign-in page was taken for success](redirect_reported_as_done.md)
@@ -1043,6 +1045,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A backup that an admin took by hand was unencrypted by default](sessions_and_backups_unsafe_by_default.md)
 - [`set` did not fill NULL cells](set_option_skips_null_cells.md)
 - [The time could be moved under protection with no force](set_time_under_protection_needs_no_force.md)
+- [A shape's shallow first step gave far more than it asked](shallow_first_step_overshot.md)
 - [A shape passes its minimum on its last step alone](shape_passes_minimum_on_its_last_step.md)
 - [A change of owner ended an alarm, and raised it again unacknowledged](shard_move_undoes_acknowledgement.md)
 - [Shared meters lower sound neighbours' pay](shared_meters_scale_down_neighbours.md)
