@@ -132,7 +132,7 @@ func (x *Section) claim(s *Site, u *Unit, k int, wanted float32) (claim, slope f
 			return claim, slope, wants
 		}
 	// One that is still cold from an earlier cut recovers first. Its slack for the next would put it behind homes that are only being warmed.
-	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k) && u.Debt(k) < warmEnough || x.staysWarm(u, k)):
+	case u.enlisted && u.Felt && (u.InScope.Has(k) || x.preheats(s, k) && !x.stillCold(u, k) || x.staysWarm(u, k)):
 		claim, slope = u.claimAhead(step, drain)
 		if wants = u.Divisible() || wanted > (u.Full+drain)/2 || claim > -levelsAnHour*step.Hours; !u.InScope.Has(k) {
 			claim, wants = max(claim, u.Lack+u.Dip(drain, step.Hours)), wants && (u.On || u.Divisible() || u.Lack+u.Lift > -caughtUp)

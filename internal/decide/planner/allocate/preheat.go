@@ -16,6 +16,11 @@ func (x *Section) preheats(s *Site, k int) bool {
 	return x.Guide.preheat && c != nil && 0 < c.Warming && max(c.Warming, s.warmFrom) <= k && k < c.First
 }
 
+// stillCold reports whether a unit has yet to recover, in step k, from a cut before the one that is to come.
+func (x *Section) stillCold(u *Unit, k int) bool {
+	return x.Steps[k].Cut != &x.Cuts[0] && u.Debt(k) >= warmEnough
+}
+
 // unwarmedIfDeeper returns the share that a search has found, or that of a deeper cut with no preheating, which the guide then rules out.
 // Warmed homes come through a short cut with heat to spare, whatever its depth. They then call together, and take the room of those that are still held.
 func (x *Section) unwarmedIfDeeper(share, bound float32) float32 {
