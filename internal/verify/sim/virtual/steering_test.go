@@ -63,3 +63,15 @@ timeline:
 		t.Errorf("the shed gave %.2f kW a home: it has 2.7, and gives 1.6 if its plans are trimmed for the cut around it", firm)
 	}
 }
+
+// This is expected to fail: see journal/bugs/light_ask_of_baseboards_strays.md.
+func TestALightAskOfBaseboardsStillStrays(t *testing.T) {
+	result := playOnce(t, `
+extends: cold-week.yaml
+run: {start: d1 15:00, end: d1 19:01}
+timeline: [{at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_min: 180, ask_kw_per_home: 0.4}]
+`, 1)
+	if e := result.Events[0]; *e.DeliveredPct >= 90 && *e.Overshoot <= 0.07 {
+		t.Error("it now passes: try five seeds at four times the size, and close the bug if they pass")
+	}
+}
