@@ -107,7 +107,7 @@ func (s *server) callWorker(ctx context.Context, address string, request []byte)
 	return nil, syscall.ECONNREFUSED
 }
 
-// victim returns a running worker, most often one that owns a shard, or nil. Its shards may then go without an owner for a while.
+// victim returns a running worker, most often one that owns a shard, or nil.
 func (c *crew) victim(fault string) *process {
 	var running []*process
 	for _, m := range c.hired {
@@ -125,13 +125,21 @@ func (c *crew) victim(fault string) *process {
 	p := pick(c.simulation, running...)
 	if p != nil {
 		c.note("worker "+fault, p.name)
+	}
+	return p
+}
+
+// casualty is a victim whose shards may go without an owner until their leases end. One that hands them over has no such excuse.
+func (c *crew) casualty(fault string) *process {
+	p := c.victim(fault)
+	if p != nil {
 		c.disturbed = max(c.disturbed, c.now+workerExpiry)
 	}
 	return p
 }
 
 func (c *crew) kill() {
-	if p := c.victim("killed"); p != nil {
+	if p := c.casualty("killed"); p != nil {
 		p.process, c.dark[p.machine] = nil, c.chance(0.5)
 		c.after(c.between(0, pick[millis](c.simulation, 20, 500, 15000)), func() { c.boot(p.machine) })
 	}
@@ -139,14 +147,14 @@ func (c *crew) kill() {
 
 // pause most often outlasts the lease.
 func (c *crew) pause() {
-	if p := c.victim("paused"); p != nil {
+	if p := c.casualty("paused"); p != nil {
 		p.pause(c.between(100, 12*second))
 	}
 }
 
 // cutOff cuts some or all of a worker's links to servers, one way or both. Devices still reach it.
 func (c *crew) cutOff() {
-	p := c.victim("cut off")
+	p := c.casualty("cut off")
 	if p == nil {
 		return
 	}
@@ -192,7 +200,7 @@ func (c *crew) move() {
 
 // spoil doubles the limits in a worker's copies, so that it plans what the servers refuse.
 func (c *crew) spoil() {
-	if p := c.victim("spoiled"); p != nil {
+	if p := c.casualty("spoiled"); p != nil {
 		p.spoiled = true
 		for number := range grid.Shard(shardCount) {
 			p.server.host.Spoil(number + 1)

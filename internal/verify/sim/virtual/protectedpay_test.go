@@ -20,8 +20,8 @@ func TestACutUnderProtectionIsPaidWhatItGaveBeyondThat(t *testing.T) {
 		// within is in kWh, for 400 homes.
 		within float64
 	}{
-		"tight":           {1.05, "", 25},
-		"after a flicker": {1.1, fmt.Sprintf(outage, 1), 30},
+		"tight":           {1.05, "", 20},
+		"after a flicker": {1.1, fmt.Sprintf(outage, 1), 20},
 		"after an outage": {1.4, fmt.Sprintf(outage, 60), 50},
 	} {
 		t.Run(name, func(t *testing.T) {

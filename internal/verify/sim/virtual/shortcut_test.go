@@ -57,7 +57,7 @@ func TestAShapesShallowFirstStepIsNotOvershot(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	kW := shallowStep(t)
-	if t.Log(kW); kW < 0.7 || kW > 0.95 {
+	if t.Log(kW); kW < 0.7 || kW > 1.15*0.7+0.07 {
 		t.Errorf("it gave %.2f kW a home", kW)
 	}
 }
