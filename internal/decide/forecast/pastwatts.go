@@ -43,13 +43,18 @@ func (t *transformer) nameplateDisputed() bool {
 }
 
 // nameplateGap returns the share by which an on-off heater's nameplate is above what it reports as it runs.
-// A heat pump that has neither switched nor fallen behind may be an inverter at part power, and reporting that truly.
+// A heat pump that reports far less, and has neither switched nor fallen behind, may be an inverter at part power and reporting that truly.
 func (d *device) nameplateGap() float32 {
+	const mostUnderstated = 0.1
 	u := &d.unit
-	if onOff := d.nameplate.Kind != grid.HeatPump || u.switches || u.flatOut; onOff && d.plant.Heats() && u.running.count > 0 && !u.stripsOnly && !d.modulates() {
-		return min(max(d.nameplate.Rated/u.running.value-1, -0.5), 0.5)
+	if !d.plant.Heats() || u.running.count == 0 || u.stripsOnly || d.modulates() {
+		return 0
 	}
-	return 0
+	gap := min(max(d.nameplate.Rated/u.running.value-1, -0.5), 0.5)
+	if gap > mostUnderstated && d.nameplate.Kind == grid.HeatPump && !u.switches && !u.flatOut {
+		return 0
+	}
+	return gap
 }
 
 // add takes how each hour stands out from those beside it, which leaves out the weather and the time of day.
