@@ -69,7 +69,7 @@ A fleet's first lockout is not foreseen: on night 1045 such homes went from 2.4 
 
 Devices on these nights overstate by 3.5% on average, but inverters were seen 10% high. The dispatcher had added the rest.
 Where heaters that switch had shown their nameplates to be truer than their reports, an inverter at part power was scaled up towards its nameplate, until an hour had shown that it modulates.
-Now only a heat pump that has switched or fallen behind is corrected so. With the mend for bursts, night 1024 went from 76% to 94%.
+Now a heat pump that reports over a tenth too little is corrected so only once it has switched or fallen behind. Waiting for that whatever the gap put `untidy` 0.03 to 0.05 too high. With the mend for bursts, night 1024 went from 76% to 94%.
 
 It has a cost. A fleet of weak heat pumps was cut deeper on the seeds where it had been scaled up by mistake, and still recovered: over six seeds it was promised 0.49 and gave 0.51, and is now promised 0.45 and gives 0.46. So the planner leaves something unused there.
 
