@@ -7,13 +7,14 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
+// trackingPeriod is how long a cut has to reach a new target, and the length of each period that is then judged.
+const trackingPeriod protocol.Minute = 5
+
 // Limits of the guard on a target that moves.
 const (
-	// trackingPeriod is how long a cut has to reach a new target, and the length of each period that is then judged.
-	trackingPeriod      protocol.Minute = 5
-	trackingTolerance                   = 0.10
-	trackingToleranceKW                 = 0.07
-	minTrackedPct                       = 90
+	trackingTolerance   = 0.10
+	trackingToleranceKW = 0.07
+	minTrackedPct       = 90
 )
 
 // target is an ask for the rest of a cut. Homes move to it from the minute moved, and its step begins once they have had the time.
