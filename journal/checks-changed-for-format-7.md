@@ -62,7 +62,7 @@ One had no test: `kW` in a report's descriptor. It has now.
 
 Every removed or changed line of a test, the judge, the world and the simulated cluster was read. No bugs were planted. Figures are from single runs.
 
-No old scenario changed, and no old guard's limit. The world's new parts are off unless a scenario asks for them. `recorded.json` only lost three lines, and a test with no record is held to its limit.
+No old scenario changed, and no old guard's limit. The world's new parts are off unless a scenario asks for them. Up to 3225af66, `recorded.json` lost four lines and changed one, and a test with no record is held to its limit. Later records were not read, nor were the oracle's cases.
 
 ### The judge
 
@@ -82,6 +82,7 @@ No old scenario changed, and no old guard's limit. The world's new parts are off
 | `TestHeatPumpsThatFallShortOfTheirNameplatesRecoverInTime` | Its floor went from 0.5 to 0.4 kW. By its author's figures, four of six seeds missed the old floor before, so that was luck. But the mean promise also fell, from 0.49 to 0.45, and the new floor hides that. Three seeds and a check of delivery are gains |
 | `TestAFlickerCostsTheBaselineOfWholeDegreesLittle` | The bug was to close at 10%. It closed at 10.4%, with a bound of 12. As a guard against getting worse, that is far stricter than the old 35% |
 | `TestALightAskIsNotOvershot` | It bounds one seed's mean over the cut, where its forerunner used the guard's quarter hours. On the old scenario, one of the three seeds still fails `overshoot`, with 0.163 kW a home for 0.07 |
+| `TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards/evening` | It passed `reported` at 0.96 of the limit, and is now expected to fail it at 1.44. That is [a regression, filed as an open bug](bugs/steered_cut_of_coarse_inverters_misreported.md) |
 | Pay under protection, after an outage | The bug was to close at a tenth. It is allowed 50 kWh over some 75 given, and is 24 over |
 | A late heater's pay | It may be 110% of a sound one's, where 100% was the most. It is 102%. The least rose from 60% to 90% |
 | The acceptance run's copies | While a steered cut lasts, a copy may expect anything up to 1.32 times its promise, where it had to match. Promises are still compared exactly |
@@ -93,6 +94,7 @@ No old scenario changed, and no old guard's limit. The world's new parts are off
 |---|---|---|
 | Faults on workers | Each one put off the bounds on orders and on answers by 5 s, even a drain, a move or an orderly stop | Only a kill, a pause, a cut link or a spoiled copy does. `TestWorkers` passes, and its orders on 40 seeds |
 | A shape's shallow first step | It allowed 0.95 kW, and the bug was to close at 0.875 | 0.875. It gives 0.864 |
+| A night cut's recovery | A peak of 100%, where the bug was to close at 99 | 99. It is 98.3 |
 | Light houses on a level load | A mean of 104%, for 103 | 103. It is 100.4 |
 | Pay under protection, when tight or after a flicker | 25 and 30 kWh, where a tenth is about 20 | 20. They are 6 and 10 over |
 

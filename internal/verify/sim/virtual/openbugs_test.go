@@ -31,7 +31,7 @@ func TestANightCutWithTanksAndCarsStillAddsTimeOverTheLimit(t *testing.T) {
 func TestANightCutsRecoveryStaysUnderThePeakSoFar(t *testing.T) {
 	t.Parallel()
 	peak := peakPct
-	peak.limit = 100
+	peak.limit = 99
 	requireMeansAsRecorded(t, firstSeeds(parse(t, nightCut), 5), peak)
 }
 
