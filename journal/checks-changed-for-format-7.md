@@ -62,7 +62,7 @@ One had no test: `kW` in a report's descriptor. It has now.
 
 Every removed or changed line of a test, the judge, the world and the simulated cluster was read. No bugs were planted. Figures are from single runs.
 
-No old scenario changed, and no old guard's limit. The world's new parts are off unless a scenario asks for them. Up to 3225af66, `recorded.json` lost four lines and changed one, and a test with no record is held to its limit. Later records were not read, nor were the oracle's cases.
+No old scenario changed, and no old guard's limit. The world's new parts are off unless a scenario asks for them. A test that lost its record is held to its limit. Of the new `recorded.json`, only figures that passed a limit were looked for. The oracle's cases were not read.
 
 ### The judge
 
@@ -83,6 +83,7 @@ No old scenario changed, and no old guard's limit. The world's new parts are off
 | `TestAFlickerCostsTheBaselineOfWholeDegreesLittle` | The bug was to close at 10%. It closed at 10.4%, with a bound of 12. As a guard against getting worse, that is far stricter than the old 35% |
 | `TestALightAskIsNotOvershot` | It bounds one seed's mean over the cut, where its forerunner used the guard's quarter hours. On the old scenario, one of the three seeds still fails `overshoot`, with 0.163 kW a home for 0.07 |
 | `TestALargeFeederOfInvertersWithCoarseSensorsPassesItsGuards/evening` | It passed `reported` at 0.96 of the limit, and is now expected to fail it at 1.44. That is [a regression, filed as an open bug](bugs/steered_cut_of_coarse_inverters_misreported.md) |
+| The records of named scenarios | Five guards that passed are now recorded as failing, so `TestGuardsHoldInEveryKindOfScenario` accepts that. As shares of their limits: `two-peaks`, `delivered`, from 0.47 to 1.38; `two-peaks-one-feeder`, `feeder_rebound`, 0.29 to 2.28; `untidy`, `delivered`, 0 to 1.29, and `reported`, 0.73 to 2.00; `low-watts`, `recovery`, 0.89 to 1.02. The two new timed scenarios each fail a guard too |
 | Pay under protection, after an outage | The bug was to close at a tenth. It is allowed 50 kWh over some 75 given, and is 24 over |
 | A late heater's pay | It may be 110% of a sound one's, where 100% was the most. It is 102%. The least rose from 60% to 90% |
 | The acceptance run's copies | While a steered cut lasts, a copy may expect anything up to 1.32 times its promise, where it had to match. Promises are still compared exactly |
