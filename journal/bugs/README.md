@@ -63,6 +63,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
+- [Days with two peaks, and two grids with poor data, fail guards that they used to pass](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
@@ -126,6 +127,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [After a derating in a freeze, batteries refill past the limit](batteries_refill_past_frozen_derating.md)
 - [Batteries were withdrawn from under silent heaters' turns](batteries_withdrawn_under_silent_turns.md)
 - [A battery got back a limit that its owner had lifted](battery_gets_back_a_lifted_limit.md)
+- [A battery's plan named a restart slot two minutes after it was freed](battery_names_a_late_slot.md)
 - [A battery's own programme spent the plan's reserve](battery_programme_spends_plan_reserve.md)
 - [A battery was promised its feeder's mean load before its own home's had been read](battery_promised_on_no_reading.md)
 - [A battery was promised on a false figure for its home's load](battery_promised_on_one_reading.md)

@@ -27,3 +27,24 @@ func TestAPlanThatEndsBeforeALaterCutBringsItsSlotForward(t *testing.T) {
 		t.Errorf("it is granted %+v", grants)
 	}
 }
+
+func TestABatteryWhoseCapsEndBeforeItsDischargeRestartsAsTheyEnd(t *testing.T) {
+	const now = protocol.Minute(30_000_000)
+	held := func(until protocol.Minute) *protocol.Plan {
+		return &protocol.Plan{
+			Events: []protocol.EventID{1}, CutEnd: now + 60, Caps: protocol.Schedule{}.Then(now+3, 0).Then(until, protocol.Free),
+			Discharge: protocol.Schedule{}.Then(now+3, 500).Then(now+90, protocol.Free),
+		}
+	}
+	old := held(now + 90)
+	old.Version, old.AdoptBy, old.Restart = 1, now, now+90
+	l := &ledger.Ledger{Accounts: make([]ledger.Account, 1)}
+	a := &l.Accounts[0]
+	a.Nameplate.Kind, a.Nameplate.Rated, a.Plans, a.Issued, a.Held = grid.Battery, 5000, []*protocol.Plan{old}, 1, 1
+	none := slices.Repeat([]protocol.Watts{0}, 96)
+	l.Headroom = ledger.Headroom{From: now, Limit: 100_000, Other: none, Reserve: none}
+	grants, _ := NextWave(new(ledger.Draft), l, new(ledger.Booking), []Wish{{Plan: held(now + 80)}}, now)
+	if len(grants) != 1 || grants[0].Plan.Caps.End() != now+80 || grants[0].Plan.Restart != now+80 {
+		t.Fatalf("it is granted %+v", grants)
+	}
+}

@@ -185,6 +185,11 @@ func (f *fitter) moveSlot(a *attempt, restart *protocol.Minute, cutEnd, wanted p
 	a.whole = a.whole && cutEnd <= *restart && *restart <= wanted
 }
 
+// slotWithNoTurn returns the restart slot of a plan that has no turn. A battery is free once its caps end, even if its discharge goes on.
+func slotWithNoTurn(plan, old *protocol.Plan) protocol.Minute {
+	return min(old.Restart, plan.End(), ledger.FirstTurn(plan, plan.CutEnd))
+}
+
 // fitTurns tries as many of a plan's turns as fit.
 func (f *fitter) fitTurns(a *attempt) {
 	plan := a.next
@@ -201,10 +206,10 @@ func (f *fitter) fitTurns(a *attempt) {
 	if plan.End() <= f.now {
 		plan.Restart = min(plan.Restart, f.now)
 	} else if a.old != nil && plan.Caps.Peak() == 0 {
-		plan.Restart = min(a.old.Restart, plan.End())
+		plan.Restart = slotWithNoTurn(plan, a.old)
 		if _, fits := f.Try(a.Account, plan); !fits && plan.Restart < a.old.Restart {
 			plan.Caps, a.whole = ledger.KeepingSlot(a.old, plan.Caps, f.now), false
-			plan.Restart = min(a.old.Restart, plan.End())
+			plan.Restart = slotWithNoTurn(plan, a.old)
 		}
 		f.Undo(a.Account)
 	}
