@@ -11,6 +11,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
+- [A home whose battery covers it is underpaid if its charger is silent in the cut](covering_battery_beside_silent_car_underpaid.md)
 - [A cut that runs while the time is set hours back is measured wrongly](cut_on_time_set_back_is_mismeasured.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
