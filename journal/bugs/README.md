@@ -64,7 +64,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [Real homes in deep cold admit less than they did, and pass limits more](real_homes_cold_admits_less.md)
 - [Relays that burn gas were reported and paid as a cut](relays_on_gas_are_reported_as_cut.md)
 - [A restore in preheating leaves a suspended cut in plans](restore_in_preheating_keeps_cut.md)
-- [Days with two peaks, and two grids with poor data, fail guards that they used to pass](second_peak_misses_its_guards.md)
+- [Days with two peaks, and three other scenarios, fail guards that they used to pass](second_peak_misses_its_guards.md)
 - [A session that begins on a time that was set back ends when it is put right](session_begun_on_wrong_time_ends_early.md)
 - [A meter that reads a few percent low can raise headroom by more than the reserve](slightly_low_meter_raises_headroom.md)
 - [A small ask can give nothing, where houses swing together](small_ask_beside_kept_out_homes_reported_short.md)
