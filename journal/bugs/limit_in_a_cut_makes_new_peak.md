@@ -1,6 +1,6 @@
 # A feeder's limit that came during a cut made a higher peak than no limit
 
-- **Status:** the new peak is fixed. The limit is still passed by about 4%
+- **Status:** open: the new peak is fixed, but the limit is still passed by about 4%
 - **Found by:** giving an order with a limit an hour into a cut
 - **How it showed:** The load kept the limit for six hours, and then jumped to 122% of it, and 111% of the no-event peak. With no limit, every guard passed.
 - **Cause:** The limit became the recovery's ceiling, though it left no room to repay the cut. Homes stayed cold until their recovery fell due, and then all had to run.

@@ -104,7 +104,7 @@ func TestTwoDevicesThatAreWrongAlikeStillStopRightTrustedHosts(t *testing.T) {
 		r := newTrustedRoom(t, 3, true)
 		r.meters = meters
 		if r.powerCut(30*time.Minute, 2, -10*time.Minute); r.keepers[0].Doubt() != timekeeper.Vetoed {
-			t.Errorf("with meters %v the fault is mended: take it out of the README's known issues", meters)
+			t.Errorf("with meters %v the fault is mended: take it out of docs/known-issues.md", meters)
 		}
 	}
 }

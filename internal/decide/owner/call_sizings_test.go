@@ -58,6 +58,6 @@ func TestTheFirstOfferJustAfterAnotherEventIsStillChance(t *testing.T) {
 		kW = append(kW, r.ask(owner.Request{Preview: &next}).Offer.Firm.KW())
 	}
 	if t.Logf("%.0f kW", kW); slices.Max(kW) < 1.25*slices.Min(kW) {
-		t.Error("it now passes: close the bug, and take it out of the README")
+		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
 	}
 }

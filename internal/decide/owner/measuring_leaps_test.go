@@ -119,6 +119,6 @@ func TestACutThatRunsWhileTheTimeIsSetBackIsStillMeasuredWrongly(t *testing.T) {
 	r.restartWrongBy(0)
 	cutOff(r.homes, false)
 	if r.run(80); r.paidFor(1) > 6 {
-		t.Error("the fault is mended: take it out of the README's known issues")
+		t.Error("the fault is mended: take it out of docs/known-issues.md")
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // These tests are expected to fail: each shows a fault that is still open. Once one is mended, assert the opposite.
 
-const mended = "so the fault is mended: take it out of the README's known issues"
+const mended = "so the fault is mended: take it out of docs/known-issues.md"
 
 func TestCancelInPreheatingStillHoldsHomesOnRoomyTransformers(t *testing.T) {
 	short.Skip(t)

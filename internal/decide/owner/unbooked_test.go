@@ -143,7 +143,7 @@ func TestSuspendedEventStillCutsHomesBesideManySilentOnes(t *testing.T) {
 	r, order := newSuspendedStreet(t, 10, 200)
 	r.run(int(order.Start - r.minute(0)))
 	if !slices.ContainsFunc(r.homes[10:], func(h *home) bool { return h.heldOff(order.Start, order.End) > 60 }) {
-		t.Error("no home in touch is held for an hour, so the fault is mended: take it out of the README's known issues")
+		t.Error("no home in touch is held for an hour, so the fault is mended: take it out of docs/known-issues.md")
 	} else if !r.alarmed("not_in_force", "t0") {
 		t.Error("homes are held, and no alarm says so")
 	}

@@ -191,7 +191,7 @@ func TestCorruptDataRaisesNoHeadroomAndIsNamed(t *testing.T) {
 				rises = append(rises, compareTwins(clean, corrupt, faults)...)
 			}
 			if known && len(rises) == 0 {
-				t.Error("it now passes: take it out of slightlyLow, and of the README's known issues if it is the last")
+				t.Error("it now passes: take it out of slightlyLow, and of docs/known-issues.md if it is the last")
 			}
 			for _, r := range rises {
 				if !known || r.watts > worstSlightlyLow {

@@ -46,6 +46,6 @@ func TestAPartOnAFastClockIsStillJudgedToAdoptLate(t *testing.T) {
 		judge.Add(e)
 	}
 	if tally, _ := judge.Finish(); tally.Violations != (Violations{StalePlanActions: 1}) {
-		t.Errorf("got %+v; if the fault is mended, take it out of the README's known issues", tally.Violations)
+		t.Errorf("got %+v; if the fault is mended, take it out of docs/known-issues.md", tally.Violations)
 	}
 }

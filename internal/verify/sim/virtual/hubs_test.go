@@ -86,7 +86,7 @@ func TestRealHomesBehindHubsStillGiveUnderHalfAKW(t *testing.T) {
 	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(text), scenarioFolder, options)), ledger)
 	got := result.Events[0].Admitted
 	if t.Log(got); got >= 0.5 {
-		t.Error("it now passes: close the bug, and take it out of the README")
+		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
 	}
 }
 

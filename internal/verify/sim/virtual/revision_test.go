@@ -103,7 +103,7 @@ func TestTheLastThermostatIsKnownToLeaveACycleFromTheTimeShown(t *testing.T) {
 		worst = max(worst, lastPlanSlip(t, seed, 9))
 	}
 	if t.Log(worst); worst <= 15*time.Minute {
-		t.Error("it now passes: close the bug, and take it out of the README")
+		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
 	} else if worst > 2*time.Hour {
 		t.Errorf("the last plan ends %v from the time shown, which is worse than is known", worst)
 	}
