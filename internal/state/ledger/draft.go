@@ -31,8 +31,17 @@ type Draft struct {
 	headroom Headroom
 	normal   []protocol.Watts
 	tried    []*protocol.Plan // by account
+	entries  []entry          // by account
+	// The rest is scratch.
 	old, new []Span
 	changes  []change
+}
+
+// entry is what a draft knows of one account, so that trying a plan costs one walk through its charge, and taking it back none.
+type entry struct {
+	// opened is its charge with no plan tried, and added what the tried one adds to that.
+	opened []Span
+	added  []change
 }
 
 // Open works out the sums of l from now until the given minute, under a
@@ -43,10 +52,12 @@ func (d *Draft) Open(l *Ledger, h Headroom, normal []protocol.Watts, now, until 
 	// Steps are entered as differences and summed once, so the cost is in steps, not in devices times minutes.
 	n := int(max(0, until-now))
 	d.sums = zeroed(d.sums, n+1)
+	d.entries = slices.Grow(d.entries[:0], len(l.Accounts))[:len(l.Accounts)]
 	for i := range l.Accounts {
-		d.old = l.Accounts[i].appendCharge(d.old[:0], nil, d.Normal(i), now, until)
+		e := &d.entries[i]
+		e.opened, e.added = l.Accounts[i].appendCharge(e.opened[:0], nil, d.Normal(i), now, until), e.added[:0]
 		var last charge
-		for _, span := range d.old {
+		for _, span := range e.opened {
 			step := &d.sums[span.From-now]
 			*step, last = step.plus(span.charge().minus(last)), span.charge()
 		}
@@ -126,26 +137,28 @@ func (d *Draft) Try(account int, p *protocol.Plan) (full protocol.Minute, fits b
 	if m, found := d.firstUndercut(account, p, d.tried); found {
 		return m, false
 	}
-	previous := d.tried[account]
-	d.Undo(account)
-	d.compare(account, p)
-	if over, broken := d.firstBreach(); broken {
-		d.restore(account, previous)
+	a, e := &d.ledger.Accounts[account], &d.entries[account]
+	d.new = a.appendCharge(d.new[:0], p, d.Normal(account), d.From, d.Until())
+	d.changes = appendChanges(d.changes[:0], e.opened, d.new)
+	d.add(e.added, -1)
+	over, broken := d.firstBreach(d.changes)
+	if !broken {
+		d.add(d.changes, 1)
+		if over, broken = d.overTakes(a, p, d.Normal(account)); broken {
+			d.add(d.changes, -1)
+		}
+	}
+	if broken {
+		d.add(e.added, 1)
 		return over.Minute, false
 	}
-	d.add(1)
-	d.tried[account] = p
-	if over, broken := d.overTakes(&d.ledger.Accounts[account], p, d.Normal(account)); broken {
-		d.Undo(account)
-		d.restore(account, previous)
-		return over.Minute, false
-	}
+	d.tried[account], e.added, d.changes = p, d.changes, e.added
 	return 0, true
 }
 
-// firstBreach returns the first bound that the changes last compared would break, if any.
-func (d *Draft) firstBreach() (e OverbookedError, broken bool) {
-	for _, c := range d.changes {
+// firstBreach returns the first bound that some changes would break, if any.
+func (d *Draft) firstBreach(changes []change) (e OverbookedError, broken bool) {
+	for _, c := range changes {
 		for m := d.firstTight(c); m < c.until; m++ {
 			if e, broken = d.breach(m, c.charge); broken {
 				return e, true
@@ -157,30 +170,16 @@ func (d *Draft) firstBreach() (e OverbookedError, broken bool) {
 
 // Undo takes back the plan tried for an account, if any.
 func (d *Draft) Undo(account int) {
-	if p := d.tried[account]; p != nil {
-		d.compare(account, p)
-		d.add(-1)
-		d.tried[account] = nil
-	}
-}
-
-func (d *Draft) restore(account int, p *protocol.Plan) {
-	if p != nil {
-		d.compare(account, p)
-		d.add(1)
-		d.tried[account] = p
-	}
+	e := &d.entries[account]
+	d.add(e.added, -1)
+	d.tried[account], e.added = nil, e.added[:0]
 }
 
 // compare lists the minutes in which p would raise an account's charge.
-func (d *Draft) compare(account int, p *protocol.Plan) {
-	d.compareIn(&d.ledger.Accounts[account], p, d.Normal(account))
-}
-
-func (d *Draft) compareIn(a *Account, p *protocol.Plan, normal protocol.Watts) {
+func (d *Draft) compare(a *Account, p *protocol.Plan, normal protocol.Watts) []change {
 	d.old = a.appendCharge(d.old[:0], nil, normal, d.From, d.Until())
 	d.new = a.appendCharge(d.new[:0], p, normal, d.From, d.Until())
-	d.changes = appendChanges(d.changes[:0], d.old, d.new)
+	return appendChanges(nil, d.old, d.new)
 }
 
 // firstTight returns the first minute of a change in which it may break a bound, or else its end.
@@ -198,8 +197,8 @@ func (d *Draft) firstTight(c change) protocol.Minute {
 	return c.until
 }
 
-func (d *Draft) add(sign protocol.Watts) {
-	for _, c := range d.changes {
+func (d *Draft) add(changes []change, sign protocol.Watts) {
+	for _, c := range changes {
 		from, until := c.from-d.From, c.until-d.From
 		room, granted, spare, sums := d.Room[from:until], d.Granted[from:until], d.Spare[from:until], d.sums[from:until]
 		added := charge{sign * c.granted, sign * c.load, sign * c.total, sign * c.driven}

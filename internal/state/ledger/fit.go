@@ -88,8 +88,10 @@ func Map(s protocol.Schedule, from, until protocol.Minute, change func(protocol.
 // Rewrite is Map for a change that depends on the minute. It visits each one, so the range must lie within a plan's reach.
 func Rewrite(s protocol.Schedule, from, until protocol.Minute, change func(protocol.Minute, protocol.Watts) protocol.Watts) protocol.Schedule {
 	result := append(make(protocol.Schedule, 0, len(s)+2), s[:s.Index(from-1)+1]...)
+	at := cursor{s, protocol.Free}
 	for m := from; m < until; m++ {
-		result = result.Then(m, change(m, s.At(m)))
+		at.advance(m)
+		result = result.Then(m, change(m, at.watts))
 	}
 	result = result.Then(until, s.At(until))
 	return append(result, s[s.Index(until)+1:]...)

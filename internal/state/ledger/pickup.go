@@ -259,10 +259,10 @@ func (d *Draft) overTakes(a *Account, p *protocol.Plan, normal protocol.Watts) (
 	default:
 		follower, p = a.following(d.From), a.Following(p, d.From)
 	}
-	d.compareIn(&follower, p, normal)
-	d.add(-1)
-	defer d.add(1)
-	return d.firstBreach()
+	changes := d.compare(&follower, p, normal)
+	d.add(changes, -1)
+	defer d.add(changes, 1)
+	return d.firstBreach(changes)
 }
 
 func (l *Ledger) pickingUp(now protocol.Minute) bool {

@@ -11,6 +11,8 @@ type entry struct {
 	// counts has the orders whose reductions it would lower. If its unit serves none of them, it is a bystander's.
 	counts    Orders
 	bystander bool
+	// turn is when it is decided: first those that must run, then the bystanders', and then the rest, each from the strongest down.
+	turn int32
 }
 
 // scoped reports whether step k has such an auction.
@@ -82,7 +84,7 @@ func (x *Section) openScopes(k int) (entries []entry, aside float32) {
 	for i := range x.Scopes {
 		x.Scopes[i].left, x.Scopes[i].bar = 0, -1
 	}
-	aside = max(0, x.Recovery[k]-x.Feeder.Baseline[k])
+	entries, aside = x.auction.entries[:0], max(0, x.Recovery[k]-x.Feeder.Baseline[k])
 	for i := range x.Sites {
 		s := &x.Sites[i]
 		covering := s.Orders & x.InForce[k]
@@ -98,17 +100,32 @@ func (x *Section) openScopes(k int) (entries []entry, aside float32) {
 		}
 		for j := range s.bids {
 			serves := s.Units[s.bids[j].unit].Orders & covering
-			entries = append(entries, entry{&s.bids[j], cmp.Or(serves, covering), serves == 0})
+			turn := claimGrades - s.bids[j].grade()
+			if serves != 0 && turn > 0 {
+				turn += claimGrades
+			}
+			entries = append(entries, entry{&s.bids[j], cmp.Or(serves, covering), serves == 0, int32(turn)})
 		}
 	}
-	place := func(e entry) int {
-		if grade := e.grade(); !e.bystander && grade < claimGrades {
-			return grade - claimGrades
-		}
-		return e.grade()
+	x.auction.entries = entries
+	return x.auction.inTurn(), aside
+}
+
+// inTurn returns the entries in the order in which they are decided. Equal ones keep theirs.
+func (a *auction) inTurn() []entry {
+	var before [2*claimGrades + 2]int32
+	for _, e := range a.entries {
+		before[e.turn+1]++
 	}
-	slices.SortStableFunc(entries, func(a, b entry) int { return place(b) - place(a) })
-	return entries, aside
+	for turn := 1; turn < len(before); turn++ {
+		before[turn] += before[turn-1]
+	}
+	a.sorted = slices.Grow(a.sorted[:0], len(a.entries))[:len(a.entries)]
+	for _, e := range a.entries {
+		a.sorted[before[e.turn]] = e
+		before[e.turn]++
+	}
+	return a.sorted
 }
 
 // takeAims sets aside each scope's aim, in it and in those that contain it. What it cannot give is asked of no other.

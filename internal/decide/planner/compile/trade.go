@@ -38,7 +38,10 @@ func (f *fitter) tradeTurns(a *attempt) bool {
 				traded.Caps, short = ledger.Map(traded.Caps, from, until, func(protocol.Watts) protocol.Watts { return was }), short-turn
 			}
 		}
-		from = max(until, from+1)
+		if until == from {
+			until = a.nextChange(from)
+		}
+		from = until
 	}
 	countUntil(a.wished.End())
 	if optional && 2*short > 3*usual {
@@ -56,12 +59,36 @@ func (a *attempt) turnGivenUp(from, length protocol.Minute, inCutToo bool) (unti
 	allowed := func(m protocol.Minute) bool {
 		return inCutToo && m < plan.CutEnd || m >= max(plan.Restart, plan.CutEnd)
 	}
-	for until = from; was > 0 && a.old.Caps.At(until) == was && plan.Caps.At(until) == 0 && allowed(until); until++ {
-		if until+1 == from+2*length {
+	for until = from; was > 0 && a.old.Caps.At(until) == was && plan.Caps.At(until) == 0 && allowed(until); {
+		if until = a.nextChange(until); until >= from+2*length {
 			return from + length
 		}
 	}
 	return until
+}
+
+// nextChange returns the first minute after m of which turnGivenUp may say otherwise.
+func (a *attempt) nextChange(m protocol.Minute) protocol.Minute {
+	_, old := runAt(a.old.Caps, m)
+	_, until := runAt(a.next.Caps, m)
+	for _, mark := range [...]protocol.Minute{old, a.next.CutEnd, a.next.Restart} {
+		if mark > m {
+			until = min(until, mark)
+		}
+	}
+	return until
+}
+
+// runAt returns a schedule's value in minute m, and the minute of its next step.
+func runAt(s protocol.Schedule, m protocol.Minute) (_ protocol.Watts, until protocol.Minute) {
+	watts := protocol.Free
+	for _, step := range s {
+		if step.From > m {
+			return watts, step.From
+		}
+		watts = step.Watts
+	}
+	return watts, ledger.Never
 }
 
 // keepLastTurns lets a trimmed plan that is still well short go on with the old one's turns, where it would have ended.
@@ -82,10 +109,14 @@ func (f *fitter) keepLastTurns(a *attempt) {
 
 // lacks returns how much of the wished turns the next plan lacks in some minutes.
 func (a *attempt) lacks(from, until protocol.Minute) (short ledger.WattMinutes) {
-	for m := from; m < until; m++ {
-		if wished, got := a.wished.At(m), a.next.Caps.At(m); wished > 0 && got != protocol.Free {
-			short += ledger.WattMinutes(wished - got)
+	for from < until {
+		wished, wishedUntil := runAt(a.wished, from)
+		got, gotUntil := runAt(a.next.Caps, from)
+		next := min(until, wishedUntil, gotUntil)
+		if wished > 0 && got != protocol.Free {
+			short += ledger.WattMinutes(wished-got) * ledger.WattMinutes(next-from)
 		}
+		from = next
 	}
 	return short
 }

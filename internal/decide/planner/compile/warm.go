@@ -2,6 +2,7 @@ package compile
 
 import (
 	"slices"
+	"sort"
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/state/ledger"
@@ -25,11 +26,11 @@ type Point struct {
 }
 
 func (c Course) at(m protocol.Minute) ledger.WattMinutes {
-	i, found := slices.BinarySearchFunc(c, m, func(p Point, m protocol.Minute) int { return int(p.At - m) })
+	i := sort.Search(len(c), func(i int) bool { return c[i].At >= m })
 	switch {
 	case i == len(c):
 		return 0
-	case found || i == 0:
+	case c[i].At == m || i == 0:
 		return c[i].Energy
 	}
 	from, to := c[i-1], c[i]
@@ -110,11 +111,14 @@ func (f *fitter) withOldTurn(plan, old *protocol.Plan, before protocol.Minute) p
 		return heats && plan.Caps.At(m) == 0 && (m < plan.CutEnd || m >= plan.Restart)
 	}
 	for m := min(before, old.Caps.End()) - 1; m >= f.origin; m-- {
-		if lacks(m) {
-			step := old.Caps.Index(m)
+		if own, was := plan.Caps.Index(m), old.Caps.Index(m); own >= 0 && plan.Caps[own].Watts != 0 {
+			m = plan.Caps[own].From // no minute of that step is lacking
+		} else if was >= 0 && old.Caps[was].Watts == 0 {
+			m = old.Caps[was].From
+		} else if lacks(m) {
 			from, until := m+1-constraint.FineStep, m+1
 			if old.Caps.At(m) > 0 {
-				from, until = old.Caps[step].From, old.Caps[step+1].From
+				from, until = old.Caps[was].From, old.Caps[was+1].From
 			}
 			return ledger.Rewrite(plan.Caps, max(f.origin, from), until, func(m protocol.Minute, limit protocol.Watts) protocol.Watts {
 				if lacks(m) {
@@ -129,7 +133,7 @@ func (f *fitter) withOldTurn(plan, old *protocol.Plan, before protocol.Minute) p
 
 // debts returns what a device would owe under some caps.
 func (f *fitter) debts(account int, caps protocol.Schedule) Course {
-	debts := Course{{f.now, f.accounts[account].Owes(f.now)}}
+	debts := append(make(Course, 0, len(caps)+4), Point{f.now, f.accounts[account].Owes(f.now)})
 	for m, owed := range f.accounts[account].Debts(caps, f.Normal(account), f.now) {
 		debts = append(debts, Point{m, owed})
 	}
@@ -138,8 +142,9 @@ func (f *fitter) debts(account int, caps protocol.Schedule) Course {
 
 // firstOwing returns the end of the first hold after which a device would owe more than it may, if there is one.
 func (f *fitter) firstOwing(account int, caps protocol.Schedule, most allowance) (protocol.Minute, bool) {
+	rest := caps
 	for m, owed := range f.accounts[account].Debts(caps, f.Normal(account), f.now) {
-		if caps.At(m-1) == 0 && owed > most(m) {
+		if rest = rest[max(0, rest.Index(m-1)):]; rest.At(m-1) == 0 && owed > most(m) {
 			return m, true
 		}
 	}
