@@ -48,6 +48,8 @@ type Sample struct {
 	SupplyLimit protocol.Watts
 	// Heater is the one in a battery's home. Its Rated is zero if there is none.
 	Heater Partner
+	// Covers means that a battery's own programme supplies all that its home draws, whenever it supplies any.
+	Covers bool
 	// AwaitsCar means that a battery's baseline depends on what a silent charger has yet to say.
 	AwaitsCar bool
 	// Scale turns its watts and its baseline into true ones. It is zero if its draw is unknown, or is not for heating.
@@ -277,7 +279,7 @@ func (m *Models) describe(slot grid.Slot, sample *Sample) {
 	sample.Exchange, sample.WallRate = d.exchanges()
 	sample.House, sample.SwingError = d.houseState(sample.Swing), d.capacityError
 	sample.AwaitsCar = sample.Battery && d.awaitsCar(m.swept.Start())
-	sample.SupplyLimit = d.use.allowed
+	sample.SupplyLimit, sample.Covers = d.use.allowed, sample.Battery && d.covers()
 	if sample.HomeLoad, sample.Heater = 0, (Partner{}); sample.Battery {
 		sample.HomeLoad, sample.Heater = protocol.Watts(d.share()*d.household.or(1)*t.section.perHome), d.partner()
 	}

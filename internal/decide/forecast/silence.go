@@ -13,7 +13,7 @@ func (d *device) likelyPower(now protocol.Instant, plan *protocol.Plan, shadowed
 	if plan != nil && d.Mode != protocol.ModeOverride && d.Mode != protocol.ModeFloor {
 		limit, discharge := plan.Caps.At(now.Minute()-1), plan.Discharge.At(now.Minute()-1)
 		switch {
-		case discharge > 0:
+		case discharge > 0, discharge == protocol.Free && limit != protocol.Free && shadowed < 0: // a cap does not stop a battery's own supply
 			return min(last, 0)
 		case limit != protocol.Free && d.appliance != nil:
 			return min(float32(limit), d.plant.Rated, shadowed+60*d.behind())

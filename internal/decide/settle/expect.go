@@ -81,7 +81,7 @@ func (g *gap) expectations(yield func(expectation) bool) {
 			e.draw = min(max(baseline, 0), g.sample.Running)
 		}
 		if plan != nil && !freed {
-			e.asked = float32(g.sample.Allowed(plan.Discharge.At(m)))
+			e.asked = float32(g.sample.Allowed(g.discharge(plan, m, baseline)))
 		}
 		if g.cycles != nil {
 			e.draw = g.cycles[m-g.first()]
@@ -157,7 +157,7 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 	s, plan := g.sample, g.own.at(m)
 	limit, discharge := protocol.Free, protocol.Watts(0)
 	if plan != nil {
-		limit, discharge = plan.Caps.At(m), plan.Discharge.At(m)
+		limit, discharge = plan.Caps.At(m), g.discharge(plan, m, baseline)
 	}
 	switch {
 	case g.powerCut(m):
@@ -175,6 +175,9 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 	case s.Battery:
 		// A home that exports needs no supply.
 		needed := max(float32(s.HomeLoad)*s.NoEvent.LoadShare(m)+g.heaterDraw(m), 0)
+		if plan.Discharge.At(m) == protocol.Free && baseline < 0 {
+			limit = 0 // it has no wish to charge
+		}
 		return float32(min(max(limit, 0), s.Rated)), min(float32(s.Allowed(max(discharge, 0))), needed)
 	case limit >= s.Rated && g.house.Known && !calling && m >= plan.BoostUntil:
 		return 0, 0
@@ -184,6 +187,17 @@ func (g *gap) expected(m protocol.Minute, baseline float32, freed, calling bool)
 		return baseline, 0
 	}
 	return float32(limit), 0 // a part cap is given only to a unit that can use it
+}
+
+// discharge returns the most that a battery supplies in minute m of a plan. A cap limits only its charging, so where the plan names no discharge its own goes on.
+func (g *gap) discharge(plan *protocol.Plan, m protocol.Minute, baseline float32) protocol.Watts {
+	switch named := plan.Discharge.At(m); {
+	case named != protocol.Free || plan.Caps.At(m) == protocol.Free || baseline >= 0:
+		return named
+	case g.sample.Covers:
+		return g.sample.Rated
+	}
+	return protocol.Watts(-baseline)
 }
 
 // freed reports whether its resident had overridden the device in minute m. The newest report is the only witness until a note is committed.

@@ -172,6 +172,21 @@ func TestABatteryCoversTheTurnsThatItsHeaterHadInAGap(t *testing.T) {
 	near(t, "and after it", r.Points[45].ReductionKW, 1)
 }
 
+// Its plan names no discharge, since it covers its home anyway. It would have given 5 kW, and gives 2 kW while the car is held.
+func TestASilentBatteryThatIsLeftToCoverItsHomeCountsOnlyWhatItSpared(t *testing.T) {
+	h := newHomes()
+	h.samples = h.samples[:1]
+	b := &h.samples[0]
+	b.Battery, b.Covers, b.Rated, b.Most, b.Normal, b.Swing, b.HomeLoad, b.At = true, true, 5000, 5000, -5000, 0, 1000, start.Start()
+	h.plan.Caps = protocol.Schedule{}.Then(start, 0).Then(end, protocol.Free)
+	h.book.Tick(start.Start(), h.held)
+	h.book.Tick((end - 1).Start(), h.held)
+	near(t, "its draw while it is silent", h.report(1).Points[30].ActualKW, -1)
+	b.At, b.Supplied = end.Start(), 2000
+	h.book.Tick(end.Start(), h.held)
+	near(t, "its reduction", h.report(1).MeanKW, -3)
+}
+
 func TestTotalsThatWereHeldUpAreNotCountedTwice(t *testing.T) {
 	h := newHomes()
 	h.runUntil(restart + 10)
