@@ -32,6 +32,8 @@ type Home struct {
 	Season     *HomeSeason        `json:"season,omitempty" doc:"Absent outside any programme's season."`
 	SparedFrom []protocol.EventID `json:"spared_from,omitempty" doc:"The events of the last two days, and those to come, that its programme's limits keep it out of."`
 
+	InHoldoutOf []protocol.EventID `json:"in_holdout_of,omitempty" doc:"The events that left it out at random, once that is no longer secret."`
+
 	OptOuts     []OptOut        `json:"opt_outs,omitempty" doc:"All of them, in order of time."`
 	Corrections HomeCorrections `json:"corrections,omitzero"`
 	Version     Version         `json:"version,omitempty"`

@@ -94,6 +94,8 @@ type Events interface {
 	EventLimits(ctx context.Context, id protocol.EventID) ([]schema.Limit, error)
 	Reduction(ctx context.Context, id protocol.EventID, query schema.ReductionQuery) (schema.Reduction, error)
 	MeterCheck(ctx context.Context, id protocol.EventID) (schema.MeterCheck, error)
+	// HoldingOut lists the events that may have a holdout, and whose cuts have yet to end.
+	HoldingOut(ctx context.Context) ([]protocol.EventID, error)
 	Settlement(ctx context.Context, id protocol.EventID, yield func(schema.Settlement) error) error
 	Evidence(ctx context.Context, id protocol.EventID, yield func(schema.Evidence) error) error
 	SettlementTotal(ctx context.Context, id protocol.EventID) (schema.SettlementTotal, error)

@@ -83,10 +83,7 @@ func (s *service) routeEvents() {
 			}
 			return s.backend.Reduction(ctx, in.Event, in.ReductionQuery)
 		})
-	export(s, operation("GET /v1/events/{event}/settlement", schema.RoleViewer, "settlement", "Export what each home gave"), settlementSheet,
-		func(ctx context.Context, in *settlementInput, yield func(schema.Settlement) error) error {
-			return s.backend.Settlement(ctx, in.Event, yield)
-		})
+	export(s, operation("GET /v1/events/{event}/settlement", schema.RoleViewer, "settlement", "Export what each home gave"), settlementSheet, s.settlement)
 	export(s, operation("GET /v1/events/{event}/evidence", schema.RoleViewer, "evidence", "Export each home's intervals, for an evaluator"), evidenceSheet,
 		func(ctx context.Context, in *settlementInput, yield func(schema.Evidence) error) error {
 			return s.backend.Evidence(ctx, in.Event, yield)
@@ -102,7 +99,7 @@ func (s *service) routeEvents() {
 	answer(s, classed(scan, operation("GET /v1/record/page", schema.RoleViewer, "record-page", "Read the record in the order in which things happened")), s.recordPage)
 	export(s, operation("GET /v1/record", schema.RoleViewer, "record", "Export the record of an event, a home, a transformer or operators' actions"), recordSheet,
 		func(ctx context.Context, in *recordInput, yield func(schema.Entry) error) error {
-			return selectRecord(ctx, s.backend.RecordInOrder, in.RecordQuery, yield)
+			return s.readRecord(ctx, s.backend.RecordInOrder, in.RecordQuery, yield)
 		})
 }
 

@@ -68,13 +68,13 @@ func (s *service) recordPage(ctx context.Context, in *recordPageInput) (page sch
 
 func milliOf(entry *schema.Entry) int64 { return entry.HappenedAt().UnixMilli() }
 
-// selectInWords is selectRecord for people. The times in actions' details are local.
+// selectInWords is readRecord for people. The times in actions' details are local.
 func (s *service) selectInWords(ctx context.Context, query schema.RecordQuery, yield func(schema.Entry) error) error {
 	zone, err := s.zone(ctx)
 	if err != nil {
 		return err
 	}
-	return selectRecord(ctx, s.backend.Record, query, func(entry schema.Entry) error {
+	return s.readRecord(ctx, s.backend.Record, query, func(entry schema.Entry) error {
 		if entry.Action != nil {
 			entry.Action = new(*entry.Action)
 			entry.Action.Detail = cmp.Or(localtime.Reword(entry.Action.Detail, zone), story.Teller{Zone: zone}.Changes(entry))

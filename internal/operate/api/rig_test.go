@@ -28,6 +28,7 @@ type backend struct {
 	importFleet func(grid.Rows, bool) (schema.ImportResult, error)
 	settlement  func(yield func(schema.Settlement) error) error
 	record      []schema.Entry
+	holdingOut  []protocol.EventID
 	arrivals    []api.Arrival
 }
 
@@ -64,6 +65,8 @@ func (b *backend) Now() time.Time { return evening.Start }
 func (b *backend) Settings(context.Context) (schema.Settings, error) {
 	return schema.Settings{TimeZone: "UTC"}, nil
 }
+
+func (b *backend) HoldingOut(context.Context) ([]protocol.EventID, error) { return b.holdingOut, nil }
 
 func (b *backend) Settlement(_ context.Context, _ protocol.EventID, yield func(schema.Settlement) error) error {
 	return b.settlement(yield)

@@ -111,6 +111,7 @@ func (b *Backend) Home(ctx context.Context, home string) (found schema.Home, err
 			found = *view.Home
 			found.Outstanding.Shards = len(b.behind([]grid.Shard{holder}))
 			b.Host.PeekControl(func(s *control.State) { s.DescribeHome(&found, b.Host.Clock.Now()) })
+			b.describeHoldouts(&found, holder)
 			err = b.describeSeason(ctx, &found, holder)
 		}
 		return err

@@ -22,11 +22,6 @@ type scaling struct {
 	secret bool
 }
 
-func (b *Backend) holdoutSecret(id protocol.EventID) (secret bool) {
-	b.Host.PeekControl(func(s *control.State) { secret = s.HoldoutSecret(id, b.Host.Clock.Now()) })
-	return secret
-}
-
 // scalingOf goes by the rows as they are before any ruling, so that none changes a row that it does not cover.
 func (b *Backend) scalingOf(ctx context.Context, id protocol.EventID, shards []grid.Shard) (scaling, error) {
 	s, may := scaling{by: 1, secret: b.holdoutSecret(id)}, false

@@ -82,6 +82,8 @@ func (t Teller) Absence(entries []schema.Entry, event schema.Event, home schema.
 	switch {
 	case tookPart(entries, event):
 		return ""
+	case slices.Contains(home.InHoldoutOf, event.ID):
+		return "It was in this event's holdout: it was left out at random, to show what the others would have drawn. Unless it was excluded anyway, it is credited with what like homes gave."
 	case event.Decision == schema.Refused:
 		return "It was not in this event, which was refused."
 	case event.Phase == schema.Recovering || event.Phase == schema.Ended:

@@ -40,6 +40,7 @@ func TestAnAbsenceSaysWhatKeepsTheHomeOut(t *testing.T) {
 			h.OptOuts = []schema.OptOut{{From: e.End.Add(30 * time.Minute)}}
 		},
 		"unenrolled":        func(h *schema.Home, _ *schema.Event) { h.Unenrolled = true },
+		"event's holdout":   func(h *schema.Home, e *schema.Event) { h.InHoldoutOf = append(h.InHoldoutOf, e.ID) },
 		"no device":         func(h *schema.Home, _ *schema.Event) { h.Devices = nil },
 		"outside the scope": func(h *schema.Home, _ *schema.Event) { h.Feeder = "G" },
 		"transformer U":     func(_ *schema.Home, e *schema.Event) { e.Shed = "U" },

@@ -47,11 +47,27 @@ func (s *State) HoldoutSecret(id protocol.EventID, now protocol.Instant) bool {
 		return false
 	}
 	return slices.ContainsFunc(s.events, func(e *event) bool {
-		end := max(e.latest().end, e.suspendedEnd())
-		if e.order.Seed == 0 || e.decision == schema.Refused || end <= max(e.order.Start, now.Minute()) {
+		end, holds := e.holdsOutUntil(now)
+		if !holds {
 			return false
 		}
 		return e == own || e.series != 0 && e.series == own.series || e.order.Seed == own.order.Seed ||
 			commitment.Touch(commitment.Span{From: e.order.Start, Until: end}, commitment.Span{From: own.order.Start, Until: own.lastEnd()})
 	})
+}
+
+// HoldingOut returns the events that may have a holdout, and whose cuts have yet to end.
+func (s *State) HoldingOut(now protocol.Instant) (ids []protocol.EventID) {
+	for _, e := range s.events {
+		if _, holds := e.holdsOutUntil(now); holds {
+			ids = append(ids, e.order.Event)
+		}
+	}
+	return ids
+}
+
+// holdsOutUntil returns the end of its cut, and reports whether it may be leaving homes out until then.
+func (e *event) holdsOutUntil(now protocol.Instant) (end protocol.Minute, holds bool) {
+	end = max(e.latest().end, e.suspendedEnd())
+	return end, e.order.Seed != 0 && e.decision != schema.Refused && end > max(e.order.Start, now.Minute())
 }

@@ -82,6 +82,10 @@ func checkHoldoutIsSecret(t *testing.T, b *backend.Backend) {
 			t.Errorf("in the cut, %+v names a home that is left out", row)
 		}
 	}
+	drawn, _, _ := drawOf(b, 1)
+	if home, ids := must[schema.Home](t)(b.Home(t.Context(), drawn[0])), must[[]protocol.EventID](t)(b.HoldingOut(t.Context())); len(home.InHoldoutOf) > 0 || len(ids) != 1 {
+		t.Errorf("in the cut, a home is said to be in the holdouts of %v, and the lists of %v are withheld", home.InHoldoutOf, ids)
+	}
 	if err := b.Evidence(t.Context(), 1, func(schema.Evidence) error { return nil }); schema.CodeOf(err) != schema.Conflict {
 		t.Errorf("in the cut, the evidence is answered with %v", err)
 	}
@@ -100,6 +104,8 @@ func checkScaledRows(t *testing.T, b *backend.Backend, final bool) schema.Reduct
 		switch seen[r.Home] = true; {
 		case r.RestsOn != schema.RestsOnStratumMean:
 			held = held.Plus(r.Sum())
+		case len(must[schema.Home](t)(b.Home(t.Context(), r.Home)).InHoldoutOf) != 1:
+			t.Errorf("%s is paid as one of the holdout, and its page does not say so", r.Home)
 		case len(must[schema.Home](t)(b.Home(t.Context(), r.Home)).OptOuts) > 0:
 			excused = excused.Plus(r.Sum())
 		default:
