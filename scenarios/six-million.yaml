@@ -1,9 +1,9 @@
 # 2,000,000 homes with 6,000,000 devices, under protection and in real time: a call on the coldest night,
-# the loss of a data centre, the surge of its devices, and its servers' return with empty disks.
+# the loss of a data centre, the surge of its devices, half an hour of the cut without it, and its servers' return with empty disks.
 extends: deep-cold.yaml
 name: six-million
 seed: 46
-run: {start: d1 16:38, end: d1 16:58, clock_speedup_x: 1, sites: {servers: [2, 2, 1], round_trip_ms: 40}}
+run: {start: d1 16:38, end: d1 17:27, clock_speedup_x: 1, workers: 8, sites: {servers: [2, 2, 1], round_trip_ms: 40}}
 grid:
   limit_x_nameplate: 1.5
   feeders:
@@ -31,5 +31,5 @@ home_model:
   managed_ev: {pct_of_homes: 20, kw: 7.2, pct_of_nights: 70, plugs_in_between: [d1 15:00, d1 21:00], kwh: {uniform: [6, 30]}, full_by: d2 06:00}
 timeline:
 - {at: d1 16:39, do: protect, operator: day-shift, scope: all}
-- {at: d1 16:43, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 16:55, duration_min: 180, ask_kw_per_home: 2.5}
-- {at: d1 16:46, do: kill_servers, which: {pick: site}, restart_after_s: 240, disks: empty}
+- {at: d1 16:43, do: call_event, event: E1, operator: day-shift, scope: all, start: d1 16:53, duration_min: 180, ask_kw_per_home: 2.5}
+- {at: d1 16:46, do: kill_servers, which: {pick: site}, restart_after_s: 2280, disks: empty}

@@ -22,7 +22,7 @@ func TestRenewalsUndoNoStepOfARotation(t *testing.T) {
 	check(err)
 	_, err = setup.Found(dir, setup.Cluster{Shards: 1, TimeZone: "UTC"}, []setup.Founder{{Name: "a", Addresses: addresses}})
 	check(err)
-	n, err := loadNode(dir+"/a", identity.Server, slog.New(slog.DiscardHandler))
+	n, err := loadNode(t.Context(), dir+"/a", identity.Server, slog.New(slog.DiscardHandler))
 	check(err)
 	secrets, err := setup.LoadSecrets(n.dir)
 	check(err)

@@ -13,8 +13,10 @@ import (
 
 	"northmere.example/rebound/internal/base/build"
 	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/setup"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/edge/gateway"
 	"northmere.example/rebound/internal/edge/relay"
 )
@@ -33,6 +35,7 @@ type node struct {
 	revocations  identity.Revocations
 	revoked      chan struct{}
 	closeRevoked func()
+	trace        *trace.Recorder
 }
 
 // noteRefusal takes the error with which a server turned this one away.
@@ -42,7 +45,8 @@ func (n *node) noteRefusal(err error) {
 	}
 }
 
-func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, error) {
+// loadNode reads a node's directory. Close its trace afterwards.
+func loadNode(ctx context.Context, dir string, role identity.NodeRole, log *slog.Logger) (*node, error) {
 	config, err := setup.LoadConfig(dir)
 	if err != nil {
 		return nil, err
@@ -62,6 +66,9 @@ func loadNode(dir string, role identity.NodeRole, log *slog.Logger) (*node, erro
 	revoked := make(chan struct{})
 	n := &node{dir: dir, config: config, credentials: credentials, log: log, revoked: revoked, closeRevoked: sync.OnceFunc(func() { close(revoked) })}
 	n.dialRelay, n.own.dir, n.own.log = n.relayDial(), dir, log
+	if n.trace, err = trace.Open(ctx, config.Name, string(role), sched.Cores); err != nil {
+		return nil, fmt.Errorf("starting the trace: %w", err)
+	}
 	return n, nil
 }
 
@@ -134,10 +141,11 @@ func storeFiles() int { return min(openFileLimit()/4, 1200) }
 // RunGateway runs the gateway in dir until ctx ends. A gateway cannot check an
 // operator's token, so over HTTP it serves only its health and its own counters.
 func RunGateway(ctx context.Context, dir string, log *slog.Logger) error {
-	n, err := loadNode(dir, identity.Gateway, log)
+	n, err := loadNode(ctx, dir, identity.Gateway, log)
 	if err != nil {
 		return err
 	}
+	defer n.trace.Close()
 	devices, err := n.startGateway(nil, 0)
 	if err != nil {
 		return err

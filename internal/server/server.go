@@ -48,10 +48,11 @@ func Run(ctx context.Context, dir string, log *slog.Logger) error {
 }
 
 func run(ctx context.Context, dir string, log *slog.Logger, opened func(*backend.Backend)) (err error) {
-	n, err := loadNode(dir, identity.Server, log)
+	n, err := loadNode(ctx, dir, identity.Server, log)
 	if err != nil {
 		return err
 	}
+	defer n.trace.Close()
 	b := &backend.Backend{Dir: dir, Config: n.config, Log: n.log}
 	if b.Secrets, err = setup.LoadSecrets(dir); err != nil {
 		return err
@@ -161,7 +162,7 @@ func (n *node) openHost(secrets setup.Secrets, faults *backend.Faults, workers *
 		Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Devices: identity.Secret(secrets.Devices), Relays: n.relays(),
 		Restore:     host.Restore{At: secrets.RestoredAt, Taken: secrets.BackupTaken, Latest: secrets.BackupLatest, Salvaged: secrets.Salvaged, AdminHash: secrets.FirstAdmin},
 		Revocations: &n.revocations,
-		Describe:    n.describe,
+		Describe:    n.describe, Trace: n.trace,
 		CallWorker: func(ctx context.Context, address string, request []byte) ([]byte, error) {
 			return workers.Call(ctx, address, peer.WorkerCall, bytes.NewReader(request))
 		},

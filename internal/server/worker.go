@@ -26,10 +26,11 @@ const peersFile = "peers.txt"
 // RunWorker runs the worker in dir until ctx ends. It then waits for its shards to be given to others.
 // Like a gateway it cannot check an operator's token, so over HTTP it serves only its health and its own counters.
 func RunWorker(ctx context.Context, dir string, log *slog.Logger) error {
-	n, err := loadNode(dir, identity.Worker, log)
+	n, err := loadNode(ctx, dir, identity.Worker, log)
 	if err != nil {
 		return err
 	}
+	defer n.trace.Close()
 	peers, err := n.listen(n.config.Peer, "servers")
 	if err != nil {
 		return err
@@ -99,7 +100,7 @@ func (n *node) work(ctx context.Context, w *host.WorkerProcess) error {
 func (n *node) workerConfig(transport *peer.Transport) host.WorkerConfig {
 	var known []string
 	return host.WorkerConfig{
-		Name: n.config.Name, Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Log: n.log, Describe: n.describe,
+		Name: n.config.Name, Shards: n.config.Cluster.Shards, Clock: n.config.Cluster.Clock, Log: n.log, Describe: n.describe, Trace: n.trace,
 		Uplink: host.Uplink{
 			Address: n.config.Peer, Servers: n.invitedPeers,
 			Call: func(ctx context.Context, address string, request []byte) ([]byte, error) {

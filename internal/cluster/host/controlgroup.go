@@ -108,6 +108,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 		rows.DeleteRange(limitsKey(0), limitsKey(kept))
 	}
 	g.changed(command)
+	h.traceControl(command)
 	return applied{outcome, err, g.endsLargeImport(command.Change), g.state.Index()}
 }
 

@@ -153,6 +153,8 @@ func (g *Shard) copyFor(f *following) (*shardCopy, error) {
 	if err := g.vouch(f.Holder, f.Epoch); err != nil {
 		return nil, err
 	}
+	hold := g.host.with.Trace.Hold(int(g.id))
+	defer hold.For("copy")
 	c, scan, loans := new(shardCopy), g.host.Record(g.id), g.Loans()
 	for i, section := range g.state.Sections {
 		for _, chain := range section.Chains() {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -87,24 +88,39 @@ func (g *Shard) runErrands() {
 		return
 	}
 	of.SetAside(func(e *owner.Errand) {
-		c := h.processors.claim(g.id, e.Rank, e.Homes())
+		c, span := h.processors.claim(g.id, e.Rank, e.Homes()), h.with.Trace.Begin("", int(g.id))
 		h.Go(func() {
-			end := g.work(ctx, e, c)
+			end := g.work(ctx, e, c, span)
 			h.processors.release(c)
-			g.handIn(ctx, end)
+			g.handIn(ctx, func(now protocol.Instant) {
+				end(now)
+				span.Step(trace.Turn)
+				span.End()
+			})
 		})
 	})
 }
 
 // work does an errand once it has a processor, and returns how to end it.
-func (g *Shard) work(ctx context.Context, e *owner.Errand, c *claim) (end func(protocol.Instant)) {
+func (g *Shard) work(ctx context.Context, e *owner.Errand, c *claim, span *trace.Span) (end func(protocol.Instant)) {
 	h := g.host
-	if h.await(ctx, c.granted) != nil || h.await(ctx, g.handIn(ctx, e.Begin)) != nil || ctx.Err() != nil {
+	granted := func() bool {
+		defer span.Step(trace.Processor)
+		return h.await(ctx, c.granted) == nil
+	}
+	begin := func(now protocol.Instant) {
+		describeErrand(span, e)
+		e.Begin(now)
+		span.Step(trace.Turn)
+	}
+	if !granted() || h.await(ctx, g.handIn(ctx, begin)) != nil || ctx.Err() != nil {
 		return e.End
 	}
-	pause := func(int) bool {
+	defer span.Step(trace.Work)
+	pause := func(devices int) bool {
+		span.Simulating(devices)
 		h.Worked(ctx, sched.Step)
-		return ctx.Err() == nil && (!h.processors.giveWay(c) || h.await(ctx, c.granted) == nil)
+		return ctx.Err() == nil && (!h.processors.giveWay(c) || granted())
 	}
 	if fail := g.try(func() { e.Work(pause) }); fail != nil {
 		return func(protocol.Instant) { fail() }

@@ -25,6 +25,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/timekeeper"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/decide/owner"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -124,6 +125,8 @@ type Surroundings struct {
 	Takeovers int
 	// Viewers is the same for work on views and upkeep. If those had every processor, each step of a change would wait for one.
 	Viewers int
+	// Trace records where the time goes.
+	Trace *trace.Recorder
 }
 
 // Host is one server's running state machines. It is safe for concurrent use.

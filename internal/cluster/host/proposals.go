@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/state/shard"
 )
 
@@ -24,6 +25,7 @@ type outgoing struct {
 	term   uint64
 	// committed means that another server has said so.
 	committed bool
+	span      *trace.Span
 }
 
 // proposals is an owner's encoded commands, in order, for the leader to log.
@@ -80,7 +82,12 @@ func (g *Shard) drop(p *outgoing) {
 // concluded forgets the proposals that an applied command has settled. The caller holds mu.
 func (g *Shard) concluded(command *shard.Command) {
 	if command.Epoch == g.epoch {
-		g.outbox = slices.DeleteFunc(g.outbox, func(p *outgoing) bool { return p.command.Number <= command.Number })
+		g.outbox = slices.DeleteFunc(g.outbox, func(p *outgoing) bool {
+			if p.command.Number == command.Number {
+				p.span.End()
+			}
+			return p.command.Number <= command.Number
+		})
 	}
 }
 

@@ -38,6 +38,7 @@ func (g *Shard) request(ctx context.Context, request owner.Request) (*owner.Repl
 		g.hearMeters(request.Readings)
 	}
 	open := &openRequest{done: make(chan struct{})}
+	defer g.traceRequest(&request).End()
 	queue := g.queueFor(&request)
 	err := g.send(queue, func(o *owner.Owner, now protocol.Instant) {
 		if o == nil || ctx.Err() != nil {

@@ -9,6 +9,7 @@ import (
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/migrate"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/edge/relay"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/state/control"
@@ -36,6 +37,7 @@ type Config struct {
 	RenewCertificate func() error
 	// CallWorker is described on Surroundings.
 	CallWorker func(ctx context.Context, address string, request []byte) ([]byte, error)
+	Trace      *trace.Recorder
 }
 
 // Server is a Host on a real machine: with goroutines, a disk, a network and gateways.
@@ -59,6 +61,7 @@ func Open(config Config) (*Server, error) {
 	with.ControlApplied, with.ShardApplied, with.Processors, with.CallWorker = s.controlApplied, s.shardApplied, s.countPlanners, config.CallWorker
 	with.SetWilling = func(willing bool) { s.Node.SetWilling(willing) }
 	with.HandOver = func(group replica.GroupID, to replica.ServerID) { s.Node.HandOver(group, to) }
+	with.Trace = config.Trace
 	s.Host = New(with)
 	s.Hub = relay.NewHub(s.Gateways(), config.Describe().Relay)
 	s.Hub.SetReady(false)

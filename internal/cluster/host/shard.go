@@ -116,10 +116,14 @@ func (g *Shard) ApplyCommand(command *shard.Command, term, index uint64) *shard.
 func (g *Shard) applyEntry(command *shard.Command, e fedEntry) *shard.Result {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	hold := g.host.with.Trace.Hold(int(g.id))
 	g.stateMu.Lock()
 	g.spoilIfAsked()
 	result := g.state.Apply(command, e.Term, e.Index)
 	g.stateMu.Unlock()
+	if g.host.with.Trace != nil {
+		hold.For("apply " + kindOf(command.Change))
+	}
 	if g.keepForWorker(e, result); g.host.isWorker() && outcomeOf(result) != e.Outcome {
 		g.spent = g.state.Lease.Epoch // before its owner can act on it
 	}
@@ -132,6 +136,7 @@ func (g *Shard) applyEntry(command *shard.Command, e fedEntry) *shard.Result {
 	}
 	if g.checkLease(); g.owner != nil {
 		g.applied(result)
+		hold.For("follow")
 	}
 	return result
 }
@@ -257,7 +262,7 @@ func (g *Shard) flush() {
 	effects := g.owner.Take()
 	for _, command := range effects.Proposals {
 		g.host.setLevel(replica.GroupID(g.id), command)
-		g.outbox = append(g.outbox, &outgoing{command: command})
+		g.outbox = append(g.outbox, &outgoing{command: command, span: g.traceCommit(command)})
 	}
 	g.offer()
 	for i := range effects.Downlinks {

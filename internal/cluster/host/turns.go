@@ -103,14 +103,19 @@ func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 		g.owner.SetUnproven(unproven)
 		g.owner.SetWary(g.host.wary())
 	}
+	hold := g.host.with.Trace.Hold(int(g.id))
 	for g.turn = g.waiting(onBeat); len(g.turn) > 0; {
 		g.nextInput()(g.owner, g.now())
 	}
 	if g.owner != nil {
 		g.flush() // so that no answer waits for a plan
+		hold.For("inputs")
 		worked = g.owner.Tick(g.now())
 		g.flush()
+		hold.For("tick")
+		g.host.with.Trace.Delivering(int(g.id), g.owner.Stats().PlansSent, g.owner.Unanswered())
 	}
+	defer hold.For("views")
 	served := g.serveOptional(&g.brief, worked)
 	if viewing {
 		served = g.serveOptional(&g.optional, worked) || served
@@ -121,7 +126,7 @@ func (g *Shard) takeTurn(onBeat, viewing bool) (owned, worked bool) {
 // takeOver gives the shard an owner, unless its models are not yet there to read.
 func (g *Shard) takeOver() {
 	g.jumps, g.lastNow = g.host.clockJumps(), g.clock.Now()
-	began := g.host.Elapsed()
+	began, span := g.host.Elapsed(), g.host.with.Trace.Begin("takeover", int(g.id))
 	if from, ready := g.inherit(); ready {
 		g.epoch = g.entitlement()
 		g.owner = owner.New(g.state, g.epoch, g.now(), from)
@@ -129,6 +134,7 @@ func (g *Shard) takeOver() {
 		g.runErrands()
 		g.owner.SetTimers(ownersTimers{g.host})
 		g.host.with.Link.Own(g.id, g.epoch)
+		span.End()
 		g.host.log.Info("took over a shard", "shard", g.id, "epoch", g.epoch, "format", g.state.Level, "took", g.host.Elapsed()-began)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/replica"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/state/shard"
 	"northmere.example/rebound/schema"
 )
@@ -95,6 +96,7 @@ func (w *Worker) hold(ctx context.Context, g *Shard, epoch uint64) error {
 	g.confirmed.Store(int64(w.servers.offerFor(g.id).asked))
 	w.Go(func() { cancel(w.watchLease(ctx, g, epoch)) })
 	f, began := following{Holder: w.holder(), Epoch: epoch, Whole: true}, w.Elapsed()
+	span := w.with.Trace.Begin("fetch", int(g.id))
 	for ctx.Err() == nil {
 		changed := w.Node.Changed()
 		f.Regardless = w.Elapsed()-began > rowsPatience
@@ -106,7 +108,10 @@ func (w *Worker) hold(ctx context.Context, g *Shard, epoch uint64) error {
 			w.pause(ctx, retryPause, changed)
 			continue
 		case f.Whole:
+			span.Step(trace.Copy)
 			err = w.install(g, a.Copy)
+			span.Step(trace.Work)
+			span.End()
 		default:
 			err = w.follow(g, a.Entries)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"northmere.example/rebound/internal/base/clock"
 	"northmere.example/rebound/internal/base/sched"
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/edge/relay"
 )
 
@@ -19,6 +20,7 @@ type WorkerConfig struct {
 	Log      *slog.Logger
 	Describe func() Description
 	Uplink   Uplink
+	Trace    *trace.Recorder
 }
 
 // WorkerProcess is a Worker on a real machine, with gateways.
@@ -35,7 +37,7 @@ type WorkerProcess struct {
 func OpenWorker(config WorkerConfig) *WorkerProcess {
 	w, machine := &WorkerProcess{stopped: make(chan struct{})}, newClock(config.Clock)
 	with := onMachine(machine, config.Shards, config.Log)
-	with.Worker, with.Describe = config.Name, config.Describe
+	with.Worker, with.Describe, with.Trace = config.Name, config.Describe, config.Trace
 	with.Willing = func() bool { return !w.resigned.Load() && len(w.Hub.Connected()) > 0 }
 	with.Processors = func() int { return sched.Cores - sched.Cores/8 }
 	uplink := config.Uplink

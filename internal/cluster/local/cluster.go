@@ -51,6 +51,8 @@ type Options struct {
 	WorkerPrefixes [][]string
 	// Env is added to each process's environment.
 	Env []string
+	// Trace, if set, is a directory in which each server and worker gets one of its own, for its trace.
+	Trace string
 }
 
 // Cluster is a set of local processes. It is safe for concurrent use.

@@ -63,6 +63,9 @@ func (p *Process) Start() error {
 	}
 	defer log.Close()
 	line := append(slices.Clone(p.prefix), p.Binary, string(p.Role), "--dir", p.Dir, "--stop-with-stdin")
+	if dir := p.cluster.options.Trace; dir != "" && p.Role != identity.Gateway {
+		line = append(line, "--trace", filepath.Join(dir, p.Name))
+	}
 	command := exec.Command(line[0], line[1:]...)
 	command.Env = append(os.Environ(), p.cluster.options.Env...)
 	if p.Role == identity.Gateway {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"northmere.example/rebound/internal/cluster/trace"
 	"northmere.example/rebound/internal/server"
 )
 
@@ -28,7 +29,7 @@ func newWorkerCommand() *cobra.Command {
 }
 
 func nodeCommand(use, short, defaultDir string, run func(context.Context, string, *slog.Logger) error) *cobra.Command {
-	var dir string
+	var dir, traceDir string
 	var level slog.Level
 	var asJSON, stopWithStdin bool
 	command := &cobra.Command{
@@ -48,7 +49,7 @@ func nodeCommand(use, short, defaultDir string, run func(context.Context, string
 				handler = slog.NewJSONHandler(command.ErrOrStderr(), options)
 			}
 			slog.SetDefault(slog.New(handler))
-			err := run(ctx, dir, slog.Default())
+			err := run(trace.Into(ctx, traceDir), dir, slog.Default())
 			if errors.Is(err, server.ErrRemoved) {
 				return exitError{statusRemoved, err}
 			}
@@ -58,6 +59,7 @@ func nodeCommand(use, short, defaultDir string, run func(context.Context, string
 	flags := command.Flags()
 	flags.StringVar(&dir, "dir", defaultDir, fmt.Sprintf("the %s's `directory`, from init or join", use))
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&traceDir, "trace", "", "record where its time goes into this `directory`, for 'rebound sim phases'")
 	flags.BoolVar(&asJSON, "json", false, "log JSON lines")
 	flags.BoolVar(&stopWithStdin, "stop-with-stdin", false, "stop when standard input closes, so as not to outlive a parent process")
 	if defaultDir == "" {

@@ -31,7 +31,7 @@ var simModes = map[string]func(context.Context, *world.World, *simRun) (*judge.R
 
 func newSimCommand() *cobra.Command {
 	command := &cobra.Command{Use: "sim", Short: "Run scenarios on simulated homes, and judge them"}
-	command.AddCommand(newSimRunCommand(), newSimListCommand(), newSimExportCommand(), newSimNightsCommand(), newSimBenchCommand(), newSimCheckCommand(), newSimLoadCommand(), newSimMergeCommand())
+	command.AddCommand(newSimRunCommand(), newSimListCommand(), newSimExportCommand(), newSimNightsCommand(), newSimBenchCommand(), newSimCheckCommand(), newSimLoadCommand(), newSimMergeCommand(), newSimPhasesCommand())
 	return command
 }
 

@@ -27,6 +27,7 @@ type liveFlags struct {
 	serverCPUs             string
 	workerCPUs             []string
 	shards                 int
+	trace                  string
 }
 
 func (f *liveFlags) declare(set *pflag.FlagSet) {
@@ -40,12 +41,13 @@ func (f *liveFlags) declare(set *pflag.FlagSet) {
 func (f *liveFlags) declareCluster(set *pflag.FlagSet) {
 	set.StringVar(&f.serverCPUs, "server-cpus", "", "hold a live run's servers and gateways to these CPUs, such as 0-19 (needs taskset)")
 	set.StringArrayVar(&f.workerCPUs, "worker-cpus", nil, "hold a worker to these CPUs in place of those; repeat it for each, in order")
+	set.StringVar(&f.trace, "trace", "", "have a live run's servers and workers record where their time goes into this `directory`, for 'rebound sim phases'")
 	set.IntVar(&f.shards, "shards", 0, "the number of shards to found a live run's cluster with")
 }
 
 // cluster returns what the flags say of a local cluster.
 func (f *liveFlags) cluster() local.Options {
-	options := local.Options{Shards: f.shards}
+	options := local.Options{Shards: f.shards, Trace: f.trace}
 	if f.serverCPUs != "" {
 		options.Prefix = []string{"taskset", "-c", f.serverCPUs}
 	}
