@@ -51,7 +51,7 @@ func (s *servers) perform(d *desk, index int) error {
 		s.locked(func() { s.splits = append(s.splits, cut) })
 		return s.applySplits()
 	}
-	if step.Which.Pick == scenario.PickSite && slices.Contains([]scenario.Action{scenario.KillServers, scenario.PowerLossServers, scenario.PauseServers}, step.Do) {
+	if step.Which.Pick == scenario.PickSite && step.Do.Stops() {
 		chosen = s.withGateways(chosen)
 	}
 	results := make(chan error)

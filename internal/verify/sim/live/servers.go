@@ -94,7 +94,11 @@ func (s *servers) restoreMajority() (err error) {
 // pick chooses a step's servers from those that are running.
 func (s *servers) pick(d *desk, index int) ([]*local.Process, error) {
 	which := d.world.Timeline[index].Which
-	candidates := slices.DeleteFunc(s.members(), func(p *local.Process) bool { return !p.Running() })
+	candidates := s.members()
+	if which.Pick == scenario.PickWorker {
+		candidates = s.cluster.Workers()
+	}
+	candidates = slices.DeleteFunc(candidates, func(p *local.Process) bool { return !p.Running() })
 	if which.All {
 		return candidates, nil
 	}
@@ -108,7 +112,7 @@ func (s *servers) pick(d *desk, index int) ([]*local.Process, error) {
 				weight[p.Name] = 1
 			}
 		}
-	case "busiest", scenario.PickSite:
+	case "busiest", scenario.PickSite, scenario.PickWorker:
 		if err := s.weigh(d, which.Scope, weight); err != nil {
 			return nil, err
 		}
@@ -121,7 +125,7 @@ func (s *servers) pick(d *desk, index int) ([]*local.Process, error) {
 	return candidates[:min(which.Count, len(candidates))], nil
 }
 
-// weigh counts the transformers in scope that each server owns.
+// weigh counts the transformers in scope that each server or worker owns.
 func (s *servers) weigh(d *desk, scope scenario.Scope, weight map[string]int) error {
 	return d.persist(func(ctx context.Context) error {
 		cluster, err := d.client(operator.Name, d.urls("majority")).Cluster(ctx)

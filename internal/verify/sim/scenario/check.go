@@ -185,6 +185,9 @@ func (c checker) checkTimeline() error {
 		if step.Which.Pick == PickSite && c.Run.Sites == nil {
 			return &Error{step.Line, "which", "pick: site needs run.sites"}
 		}
+		if step.Which.Pick == PickWorker && (c.Run.Workers == 0 || !step.Do.Stops()) {
+			return &Error{step.Line, "which", "pick: worker needs run.workers, and a step that kills or pauses"}
+		}
 		first := &step
 		for hops := 0; first.At.After != ""; hops++ {
 			after := first.At.After

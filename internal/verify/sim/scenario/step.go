@@ -195,7 +195,7 @@ var words = map[string][]string{
 	"connections": {"silent", "reset"},
 	"clock":       {"kept", "lost"},
 	"disks":       {"kept", "empty", "old"},
-	"pick":        {"random", "busiest", "last_called", PickSite},
+	"pick":        {"random", "busiest", "last_called", PickSite, PickWorker},
 }
 
 func checkWords(entries []entry) error {
@@ -309,13 +309,20 @@ func (s *Scope) decode(v value) error {
 	return nil
 }
 
-// PickSite takes every server and gateway in the busiest server's site.
-const PickSite = "site"
+const (
+	// PickSite takes every node in the busiest server's site.
+	PickSite = "site"
+	// PickWorker takes the busiest workers, in place of servers.
+	PickWorker = "worker"
+)
+
+// Stops reports whether an action ends or pauses processes, which is all that can be done to a worker or a gateway.
+func (a Action) Stops() bool { return a == KillServers || a == PowerLossServers || a == PauseServers }
 
 // Which chooses servers.
 type Which struct {
 	All   bool
-	Pick  string `key:"pick"` // random, busiest, last_called or site
+	Pick  string `key:"pick"` // random, busiest, last_called, site or worker
 	Count int    `key:"count" range:"1,99"`
 	Scope Scope  `key:"scope"`
 }

@@ -70,7 +70,7 @@ func (c *cluster) choose(which scenario.Which, inScope []int) []*server {
 	}
 	merit := map[*server]int{}
 	switch which.Pick {
-	case "busiest", scenario.PickSite:
+	case "busiest", scenario.PickSite, scenario.PickWorker: // here every owner is on a server
 		for group, s := range c.seats {
 			merit[s.owner] += inScope[group]
 		}
