@@ -20,8 +20,10 @@ const (
 	idleStep = time.Second
 	// askTimeout frees the task of a request that the coordinator has long since repeated.
 	askTimeout = 30 * time.Second
-	// armingTime outlasts a call to the largest fleet. Erring high costs only what followers then have to catch up.
+	// armingTime outlasts the delivery of a call's plans. Erring high costs only what followers then have to catch up.
 	armingTime = 10 * protocol.Second
+	// decidingTime is as long as a call's offers are waited for. Its decision cuts that short.
+	decidingTime = 90 * time.Second
 )
 
 // controlGroup is the control state as a replica.StateMachine, and its coordinator while this server leads.
@@ -101,7 +103,7 @@ func (h *Host) ApplyControl(command *control.Command, rows replica.Rows) any {
 		rows.Put(limitsKey(outcome.Event), wire.AppendAt(g.state.Level, nil, &decide.Limits))
 	}
 	switch command.Change.(type) {
-	case *control.Call, *control.Revise, *control.Confirm, *control.CallSeries, *control.Amend, *control.Retarget:
+	case *control.Call, *control.Revise, *control.Confirm, *control.CallSeries, *control.Amend, *control.Retarget, *control.Decide:
 		g.clearTheWay(outcome.Event)
 	}
 	if kept := g.state.OldestEvent(); kept > oldest {
@@ -133,8 +135,12 @@ func (g *controlGroup) clearTheWay(id protocol.EventID) {
 	for i, covered := range shards {
 		groups[i] = replica.GroupID(covered)
 	}
-	g.host.calmFrom.Store(int64(g.host.Elapsed() + g.host.with.Pace.Real(armingTime)))
-	g.host.Node.Postpone(groups, g.host.with.Pace.Real(armingTime), shard.ChangesEnrolment)
+	lasts := g.host.with.Pace.Real(armingTime)
+	if g.state.Pending() != nil {
+		lasts = decidingTime
+	}
+	g.host.calmFrom.Store(int64(g.host.Elapsed() + lasts))
+	g.host.Node.Postpone(groups, lasts, shard.ChangesEnrolment)
 }
 
 func (g *controlGroup) changed(command *control.Command) {

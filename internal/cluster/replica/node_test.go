@@ -62,6 +62,19 @@ func TestAFollowerThatPostponesStillReadsAndLeadsWithEveryWrite(t *testing.T) {
 	}
 }
 
+func TestAShorterPostponementEndsALongOne(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.verify()
+	follower, never := c.lastInLine(), func([]byte) bool { return false }
+	follower.Postpone([]replica.GroupID{0}, time.Hour, never)
+	c.write(5)
+	follower.Postpone([]replica.GroupID{0}, 0, never)
+	c.await("the follower to catch up", func() bool {
+		items, _ := follower.lists[0].read()
+		return len(items) >= 5
+	})
+}
+
 func TestASkimSeesPressingWritesAndLeavesLaterOnesPostponed(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.verify()

@@ -24,21 +24,40 @@ timeline:
 - {at: {after: call}, do: power_loss_servers, which: {pick: busiest}, restart_after_s: 60}
 `
 
-func TestLiveRunSurvivesPowerLossAndItsHistoryChecks(t *testing.T) {
+// liveRig writes a scenario into a directory for its results, and returns how to run commands that must succeed.
+func liveRig(t *testing.T, scenario string) (file, out string, run func(args ...string) string) {
+	t.Helper()
 	short.Skip(t)
 	t.Setenv(apitest.AsProgram, "1")
-	out := t.TempDir()
-	file := filepath.Join(out, "short.yaml")
-	if err := os.WriteFile(file, []byte(shortEvening), 0o600); err != nil {
+	out = t.TempDir()
+	file = filepath.Join(out, "short.yaml")
+	if err := os.WriteFile(file, []byte(scenario), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	run := func(args ...string) string {
+	return file, out, func(args ...string) string {
 		var stdout, stderr bytes.Buffer
 		if status := cli.Run(t.Context(), args, nil, &stdout, &stderr); status != 0 {
 			t.Fatalf("%v: status %d\n%s%s", args, status, &stdout, &stderr)
 		}
 		return stdout.String()
 	}
+}
+
+func TestATracedRunShowsItsCallAndTheLossOfAWorker(t *testing.T) {
+	file, out, run := liveRig(t, strings.NewReplacer(
+		"servers: 3", "servers: 1, workers: 2", "{after: call}, do: power_loss_servers, which: {pick: busiest}, restart_after_s: 60", "d1 17:58, do: kill_servers, which: {pick: worker}",
+	).Replace(shortEvening))
+	run("sim", "run", file, "--mode", "live", "--shards", "2", "--out", out, "--trace", out)
+	tables := run("sim", "phases", out)
+	for _, row := range []string{"import of the fleet", "offer", "booking", "first plans sent", "after a loss: owners started", "report"} {
+		if !strings.Contains(tables, "| "+row+" |") {
+			t.Errorf("there is no row for %q:\n%s", row, tables)
+		}
+	}
+}
+
+func TestLiveRunSurvivesPowerLossAndItsHistoryChecks(t *testing.T) {
+	file, out, run := liveRig(t, shortEvening)
 	ran := run("sim", "run", file, "--mode", "live", "--history", "--out", out)
 	if checked := run("sim", "check", out); !strings.HasPrefix(ran, checked) {
 		t.Errorf("the run said:\n%s\nits history says:\n%s", ran, checked)

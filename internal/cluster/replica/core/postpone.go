@@ -26,12 +26,13 @@ type Pressing func(data []byte) bool
 
 // Postpone leaves the processors to the groups that this server leads. For about d
 // the given groups take no checkpoint, and those that it follows apply no further than the last pressing
-// entry. They then catch up one after another, over as long again. It never prolongs an earlier Postpone.
+// entry. They then catch up one after another, over as long again. It may shorten an earlier Postpone, and never prolongs one.
 func (c *Core) Postpone(groups []GroupID, d time.Duration, pressing Pressing) {
 	wait := ticks(d / TickInterval)
 	for i, id := range groups {
-		if p := &c.groups[id].postponed; c.now >= p.until {
-			p.until, p.pressing = c.now+wait+wait*ticks(i)/ticks(len(groups)), pressing
+		p, until := &c.groups[id].postponed, c.now+wait+wait*ticks(i)/ticks(len(groups))
+		if c.now >= p.until || until < p.until {
+			p.until, p.pressing = until, pressing
 		}
 	}
 }

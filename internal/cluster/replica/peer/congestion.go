@@ -55,6 +55,10 @@ func (c *congestion) observe(trip, waited time.Duration) (drained bool) {
 	return drained
 }
 
+// miss comes before observe, for a probe that got no answer. TCP makes up for lost packets,
+// so that is an outage and no spell: a few short partitions must not make a sound link seem lossy.
+func (c *congestion) miss() { c.prompt = false }
+
 func (c *congestion) standing() bool { return c.left > 0 }
 
 // Congested reports whether round trips to a peer have been far slower than usual, for some seconds or again and again.
@@ -63,6 +67,12 @@ func (t *Transport) Congested(address string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.congestion.standing()
+}
+
+func (l *link) missProbe() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.congestion.miss()
 }
 
 // timeProbe starts the streams afresh after congestion. TCP can go on pacing

@@ -69,6 +69,19 @@ func TestAProbeLearnsOfThePeersWaitsUntilTheyAreOld(t *testing.T) {
 	}
 }
 
+func TestShortOutagesAreNotLostPackets(t *testing.T) {
+	var link congestion
+	for outage := range 2 * lossySpells {
+		for range 5 {
+			link.observe(time.Millisecond, 0)
+		}
+		link.miss()
+		if link.observe(time.Second, 0); link.standing() {
+			t.Fatalf("it is congested after outage %d", outage+1)
+		}
+	}
+}
+
 func TestALinkThatLosesPacketsIsCongestedNearlyAllTheTime(t *testing.T) {
 	const probes = 100_000
 	for loss, want := range map[float64][2]float64{0.002: {0, 0.001}, 0.3: {0.99, 1}} {

@@ -29,6 +29,9 @@ func (l *link) probe() {
 	if err == nil {
 		l.judgeStreams(flows, answer)
 	}
+	if err != nil {
+		l.missProbe()
+	}
 	l.timeProbe(time.Since(began), l.transport.waitedAtEitherEnd(header))
 	l.transport.config.Probed(err)
 	if ctx.Err() != nil {
