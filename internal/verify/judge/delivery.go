@@ -47,7 +47,9 @@ func (c *conclusion) judgeEvent(e *event) EventResult {
 		result.Mean, result.FirmInExtension = measured(cut.mean()), firm(c.during(scope.cut(), e.call.End, e.end))
 		for _, name := range e.scope.feeders() {
 			feeder := c.area(e.scope.on(name))
-			result.FirmByFeeder[name] = *c.firmBySteps(e, feeder)
+			if firm := c.firmBySteps(e, feeder); firm != nil {
+				result.FirmByFeeder[name] = *firm
+			}
 			if c.drawsMore(e, feeder) {
 				result.DrewMore = append(result.DrewMore, name)
 			}

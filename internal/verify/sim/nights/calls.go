@@ -115,7 +115,7 @@ var bookings = []feature{
 	{name: "retarget", pct: 15, add: func(d *draft, r dice) {
 		at := d.main.start + minute(pick(r, "first", 5, 10, 20))
 		for i := 0; i < 6 && at+10 < d.main.end(); i++ {
-			d.do(at, "retarget_event, event: %s, ask_kw_per_home: %g", d.main.event, pick(r, fmt.Sprint("ask ", i), 0.3, 0.5, 0.8, 1.2, 2.5))
+			d.book(at, d.main.end(), "retarget_event, event: %s, ask_kw_per_home: %g", d.main.event, pick(r, fmt.Sprint("ask ", i), 0.3, 0.5, 0.8, 1.2, 2.5))
 			at += minute(pick(r, fmt.Sprint("pause ", i), 5, 15, 30))
 		}
 	}},
