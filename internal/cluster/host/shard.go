@@ -272,6 +272,7 @@ func (g *Shard) flush() {
 	if len(effects.Downlinks) > 0 {
 		g.host.with.Link.Flush()
 	}
+	g.logPeaks(effects.BookedPeaks)
 	for _, loan := range effects.Loans {
 		g.lend(loan)
 	}

@@ -73,6 +73,8 @@ type Effects struct {
 	Replies   []Reply
 	// Loans are for every server, this one too, to pass to Inherit. They may be dropped.
 	Loans []*Loan
+	// BookedPeaks describes each new peak that bookings would make on a feeder. It is a fault of the planner, and is to be logged.
+	BookedPeaks []string
 }
 
 // Downlink is a message for one device. It may be dropped without harm.
@@ -138,7 +140,7 @@ func (o *Owner) Take() Effects {
 	clear(spare.Proposals)
 	clear(spare.Downlinks)
 	clear(spare.Replies)
-	o.taken, o.effects = o.effects, Effects{spare.Proposals[:0], spare.Downlinks[:0], spare.Replies[:0], nil}
+	o.taken, o.effects = o.effects, Effects{Proposals: spare.Proposals[:0], Downlinks: spare.Downlinks[:0], Replies: spare.Replies[:0]}
 	return o.taken
 }
 

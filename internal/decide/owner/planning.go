@@ -58,6 +58,8 @@ type sectionPlanning struct {
 	steeredIn protocol.Minute
 	// stuck is as the planner gave it after its last turn.
 	stuck protocol.Watts
+	// newPeak is as its check gave it then.
+	newPeak planner.NewPeak
 	// expected has an entry for each of its commitments whose cut is not over.
 	expected []expectation
 }
@@ -137,6 +139,7 @@ func (s *section) due(problem planner.Problem) planner.Reading {
 	idle := len(problem.Asks) == 0 && problem.Recovery.From == 0
 	if idle {
 		s.planner.Planner = planner.Planner{} // or it would learn of a cancel only with the next call, and plan that again at once
+		s.hearCheck()
 	}
 	if idle && !s.protective() || s.owner.state.ReservedFor(s.index) != 0 && !slices.ContainsFunc(s.members, listed) {
 		return planner.Reading{}
@@ -165,6 +168,7 @@ func (s *section) beginTurn(errand *Errand) (work, then func()) {
 	return work, func() {
 		s.passOnTouches()
 		s.hearProtector()
+		s.hearCheck()
 		s.plannedAt, s.stuck = s.owner.now, s.planner.Stuck()
 		book()
 	}

@@ -118,7 +118,8 @@ func (s *section) need(errand *Errand, supposed *protection.Order, into *budget.
 }
 
 // FeederAlarms implements views.Owner.
-func (v viewed) FeederAlarms() (alarms []schema.Alarm) {
+func (v viewed) FeederAlarms() []schema.Alarm {
+	alarms := v.newPeakAlarms()
 	for _, s := range v.sections {
 		p := s.protection.feeder
 		limited := slices.ContainsFunc(s.protectingLimits(), func(l planner.Limit) bool { return l.Only == nil && l.Holds && l.Watts.End() > v.now.Minute() })

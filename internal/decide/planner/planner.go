@@ -67,6 +67,7 @@ type Planner struct {
 	outlook  *forecast.Outlook
 	guide    allocate.Guide
 	steering steering
+	check    check
 	notes    []notes // by position
 	view     Transformer
 }
@@ -117,6 +118,7 @@ func (p *Planner) Touch(transformer int) {
 	if transformer < len(p.notes) {
 		p.notes[transformer].touched = true
 	}
+	p.check.touch(transformer)
 }
 
 // replan returns the bookings that would improve on the plans now held. It returns quickly if there is nothing to do.
@@ -124,6 +126,9 @@ func (p *Planner) replan(problem Problem) (proposals []Proposal) {
 	due := p.due(problem)
 	if due.Whole {
 		return p.replanSection(problem)
+	}
+	if len(due.Checks) > 0 {
+		p.recheck(problem, due.Checks)
 	}
 	for _, position := range due.Positions {
 		proposals = p.attend(proposals, problem, position)
@@ -153,7 +158,9 @@ func (p *Planner) due(problem Problem) (due Reading) {
 			due.Positions = append(due.Positions, position)
 		}
 	}
-	due.Trims = p.trimDue(&problem)
+	if due.Trims = p.trimDue(&problem); p.outlook != nil {
+		due.Checks = p.check.due(now)
+	}
 	return due
 }
 
@@ -230,6 +237,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	p.followMeters(r, sinceLast)
 	p.keepInHand(r)
 	r.simulate(allocate.AsPlanned)
+	p.check.restart(r, changed)
 	p.steer(r, changed)
 	p.steering.noteAims(r)
 	p.homes, p.leisure = r.Feeder.Homes, (p.leisure+r.Verdict.Leisure())/2

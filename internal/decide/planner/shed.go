@@ -44,7 +44,7 @@ func (c *Crew) Due(problem Problem) (due Reading) {
 	due = c.protector.due(problem)
 	c.each(problem, func(p *Planner, _ part, own Problem) {
 		reads := p.due(own)
-		due = Reading{due.Whole || reads.Whole, due.Trims || reads.Trims, append(due.Positions, reads.Positions...)}
+		due = Reading{due.Whole || reads.Whole, due.Trims || reads.Trims, append(due.Positions, reads.Positions...), append(due.Checks, reads.Checks...)}
 	})
 	return due
 }

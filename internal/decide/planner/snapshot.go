@@ -43,11 +43,12 @@ func NewSnapshot(now protocol.Instant, section Section, admitted []Order, order 
 type Reading struct {
 	// Whole and Trims are each every transformer, and a fresh forecast: for a whole round, and for steering.
 	Whole, Trims bool
-	Positions    []int
+	// Positions are the transformers to attend to, and Checks those whose bookings are to be checked.
+	Positions, Checks []int
 }
 
 // Any reports whether there is anything to read, and so any planning to do.
-func (r Reading) Any() bool { return r.Whole || r.Trims || len(r.Positions) > 0 }
+func (r Reading) Any() bool { return r.Whole || r.Trims || len(r.Positions)+len(r.Checks) > 0 }
 
 // Snapshot copies just that much of a section. It serves for Solve alone.
 func (r Reading) Snapshot(section Section) *Snapshot {
@@ -57,7 +58,7 @@ func (r Reading) Snapshot(section Section) *Snapshot {
 		s.outlook = section.Outlook()
 	}
 	for position := range s.Transformers {
-		if all || slices.Contains(r.Positions, position) {
+		if all || slices.Contains(r.Positions, position) || slices.Contains(r.Checks, position) {
 			s.copy(section, position)
 		}
 	}

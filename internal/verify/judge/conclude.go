@@ -54,6 +54,9 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	if run.Disagreement != "" {
 		c.fail("replicas_agree", "%s", run.Disagreement)
 	}
+	for _, peak := range run.BookedPeaks {
+		c.fail("booked_peak", "%s", peak)
+	}
 	c.measureHardship()
 	c.chartFleet()
 	c.result.Violations = tally.Violations

@@ -108,6 +108,9 @@ func RunLocal(ctx context.Context, w *world.World, options Local) (*judge.Run, [
 	if disagreement := cluster.Agreed(); err == nil && disagreement != nil {
 		run.Disagreement = disagreement.Error()
 	}
+	if err == nil {
+		run.BookedPeaks, err = cluster.BookedPeaks()
+	}
 	return run, tallies, err
 }
 

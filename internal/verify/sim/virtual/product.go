@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/setup"
@@ -33,6 +34,9 @@ type product struct {
 	backend *backend.Backend
 	shards  []*shardSeat // by number, less one
 
+	// faults has the errors that the servers have logged.
+	faults *strings.Builder
+
 	shardOf []grid.Shard // by transformer
 	// stopped says that time stands still, so that nothing may take any.
 	stopped   bool
@@ -49,10 +53,11 @@ type product struct {
 }
 
 func newProduct(s *simulation) *product {
-	root, log := chance.New(s.world.Seed).Named("servers"), slog.New(slog.DiscardHandler)
+	faults := new(strings.Builder)
+	root, log := chance.New(s.world.Seed).Named("servers"), slog.New(slog.NewTextHandler(faults, &slog.HandlerOptions{Level: slog.LevelError}))
 	p := &product{
 		simulation: s, cluster: newCluster(s.world.Run.Servers, shardCount+1, s.now, root).spread(s.world.Run.Sites),
-		log: commitLog{chance: root.For(0)}, rows: rows{}, changed: make(chan struct{}),
+		log: commitLog{chance: root.For(0)}, rows: rows{}, changed: make(chan struct{}), faults: faults,
 	}
 	for number := 1; number <= shardCount; number++ {
 		p.shards = append(p.shards, &shardSeat{
@@ -151,6 +156,7 @@ func (p *product) followCluster() {
 
 func (p *product) finish(ctx context.Context, run *judge.Run) error {
 	run.NoMajority = slices.Clone(p.cluster.noMajority) // before the healing ends a loss that outlasted the run
+	run.BookedPeaks = host.BookedPeaks(p.faults.String())
 	p.cluster.heal()
 	return p.whileStopped(ctx, func() error {
 		var actions []schema.Entry

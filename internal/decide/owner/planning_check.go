@@ -1,0 +1,32 @@
+package owner
+
+import (
+	"fmt"
+
+	"northmere.example/rebound/schema"
+)
+
+// hearCheck takes what the planner's check has found, and tells the host once of a peak that bookings have made.
+func (s *section) hearCheck() {
+	found := s.planner.NewPeak()
+	if found.Booked && !s.newPeak.Booked {
+		s.owner.effects.BookedPeaks = append(s.owner.effects.BookedPeaks, fmt.Sprintf("at %s, %s was booked to reach %.1f%% of its ceiling at %s",
+			s.owner.now.Time().Format(stamp), s.stored().Feeder, 100*found.Load.KW()/found.Ceiling.KW(), found.At.Start().Time().Format(stamp)))
+	}
+	s.newPeak = found
+}
+
+const stamp = "2006-01-02T15:04Z07:00"
+
+func (o *Owner) newPeakAlarms() (alarms []schema.Alarm) {
+	for _, s := range o.sections {
+		if p, feeder := s.newPeak, s.stored().Feeder; p.At > o.now.Minute() {
+			alarms = append(alarms, schema.Alarm{
+				ID: "new_peak:" + feeder, Code: "new_peak", Severity: schema.Warning, Feeder: feeder, KW: (p.Load - p.Ceiling).KW(),
+				Message: fmt.Sprintf("If its homes get no newer plans, the feeder is expected to reach %.0f kW in %s, against a ceiling of %.0f kW.",
+					p.Load.KW(), schema.Count(int(p.At-o.now.Minute()), "minute"), p.Ceiling.KW()),
+			})
+		}
+	}
+	return alarms
+}
