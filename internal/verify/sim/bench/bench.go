@@ -73,6 +73,7 @@ func Run(ctx context.Context, w *world.World, random *rand.Rand, options live.Lo
 	}
 	result := judge.Conclude(run, tallies...)
 	b.takeResult(result)
+	b.takeTargets(run)
 	return run, result, b.figures(), nil
 }
 
@@ -137,6 +138,9 @@ func (b *bench) takeResult(result *judge.Result) {
 	}
 	take(reconnect, result.ReconnectP99)
 	for _, e := range result.Events {
+		if e.Event == retargeted {
+			continue
+		}
 		take(rejoin, e.RejoinP99)
 		if e.Event != previewed {
 			take(joinedLater, e.JoinedLaterPct)

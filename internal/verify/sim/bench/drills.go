@@ -24,6 +24,7 @@ const (
 	unpreviewed = "unpreviewed"
 	withKill    = "with-a-kill"
 	crowding    = "crowding"
+	retargeted  = "retargeted"
 )
 
 const (
@@ -34,7 +35,9 @@ const (
 	// secondRound is how long after a call every section has been planned again, which brings in more homes.
 	secondRound = 58 * protocol.Second
 	// statusLead is how long before its cancel an operator looks at an event.
-	statusLead  = 5 * protocol.Second
+	statusLead = 5 * protocol.Second
+	// feedLasts is for how much of a cut the live feed is read.
+	feedLasts   = 90 * protocol.Second
 	inForcePoll = 100 * time.Millisecond
 )
 
@@ -68,7 +71,16 @@ func Drills(s *scenario.Scenario, random *rand.Rand) []byte {
 	end := call(previewed, opens)
 	at = at.Add(settling)
 	call(crowding, end.Add(8*protocol.Hour))
-	fmt.Fprintf(&text, "run: {end: %v, clock_speedup_x: 1}\n", s.Local(at.Add(2*settling)))
+	at = at.Add(2 * settling)
+	step(at, "cancel_event, event: %s", previewed)
+	step(at, "cancel_event, event: %s", crowding)
+	at = at.Add(settling)
+	start := (at.Add(settling).Minute() + 1).Start()
+	step(at, "call_event, event: %s, scope: all, start: %v, duration_min: 120, ask_kw_per_home: 0.3", retargeted, s.Local(start))
+	for i, least := range []int{40, 10, 50} { // up, down and up
+		step(start.Add(protocol.OneMinute+protocol.Millis(i)*settling/2), "retarget_event, event: %s, ask_kw_per_home: %.2f", retargeted, float64(least+random.IntN(20))/100)
+	}
+	fmt.Fprintf(&text, "run: {end: %v, clock_speedup_x: 1}\n", s.Local(start.Add(feedLasts+3*settling/2)))
 	return []byte(text.String())
 }
 
@@ -80,7 +92,7 @@ func drawCall(random *rand.Rand, after protocol.Instant) (start protocol.Instant
 // drill does what goes with each step of the timeline.
 func (b *bench) drill(ctx context.Context, at protocol.Instant, step *scenario.Step) error {
 	switch {
-	case step.Do == scenario.CancelEvent && b.drilled() && b.until(ctx, at.Add(-statusLead)):
+	case step.Do == scenario.CancelEvent && (step.Event == withKill || step.Event == unpreviewed) && b.until(ctx, at.Add(-statusLead)):
 		return b.timeCancel(ctx, step.Event, at)
 	case step.Do != scenario.CallEvent:
 	case step.Event == previewed && b.until(ctx, at.Add(-previewLead)):
@@ -91,6 +103,8 @@ func (b *bench) drill(ctx context.Context, at protocol.Instant, step *scenario.S
 		return err
 	case step.Event == crowding && b.until(ctx, at):
 		return b.timeUrgentChanges(ctx)
+	case step.Event == retargeted && b.until(ctx, at):
+		return b.timeFeed(ctx, b.world.Instant(step.Start).Add(feedLasts))
 	}
 	return nil
 }

@@ -51,12 +51,16 @@ var (
 	paced            = measure{"Plans that gateways held back for a slow network", "", 0}
 	logged           = measure{"Logged for a home, after the imports", "KB", 0}
 
+	targetAnswered = measure{"A new target answered", "s", 2}
+	feedAge        = measure{"Live feed's age, at each of 100 readers", "s", 15}
+	feedCores      = measure{"Servers' CPU for those readers, at most", "cores", 0.5}
+
 	stretchCPU        = measure{"CPU a report in a later stretch, all nodes", "µs", 8}
 	stretchGatewayCPU = measure{"CPU a report in a later stretch, gateways alone", "µs", 0}
 
 	measures = []measure{
 		answerPreviewed, answer, answerWithKill, armedPreviewed, armed, armedWithKill, joinedLater, armedFirst, cancelInForce, answerCrowded, exclusionInForce, shedInForce,
-		reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
+		targetAnswered, feedAge, feedCores, reconnect, rejoin, ownerlessKill, ownerlessMove, reportCPU, gatewayCPU,
 		stretchCPU, stretchGatewayCPU, gatewayMemory, serverMemory, logged, paced, reportAge, preview, homeRecord, killedVotes, emptyVotes, fleetImport,
 	}
 )
