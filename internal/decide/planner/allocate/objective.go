@@ -199,9 +199,12 @@ func (x *Section) SizeUnless(bound float32, roughWillDo func() bool) (rough bool
 	} else if found && roughWillDo() {
 		return true
 	}
-	// Chance swings weigh more in a sample, so on a tight feeder it stops short by a few percent. A simulation of every home mends that.
-	x.First = false
-	if share, found = x.homeIn(share, top, first, bound); !found {
+	// Chance swings weigh more in a sample, so on a tight feeder it stops short by a few percent. A simulation of more homes mends that.
+	more := x
+	if x.First = false; x.offering {
+		more = cmp.Or(x.widerSample(), x)
+	}
+	if share, found = more.homeIn(share, top, first, bound); !found {
 		share = x.unwarmedIfDeeper(x.deepestShare(bound), bound)
 	}
 	x.Guide.Ease = 1 - share

@@ -15,14 +15,21 @@ import (
 const (
 	// A sample has one site in sparsest, or more if it would then have fewer than sampleSites or sampleUnits.
 	sparsest, sampleSites, sampleUnits = 10, 10, 180
+	// A sample of one site in widerOneIn corrects it, if that has at least twice as many.
+	widerOneIn = 3
 	// What it leaves uncorrected evens out in an event with fewestAlike times the section's homes, and a smaller one is quick anyway.
 	fewestAlike = 4
+	// No more than one home in mostAsideOneIn may be out of scope. A sample's homes get those homes' room on the feeder.
+	mostAsideOneIn = 5
 )
 
 // DrawSample has the searches of a whole round use a sample from now on, if the section can have one. Pool is the homes of the event in question.
 func (x *Section) DrawSample(pool int) {
 	if pool >= fewestAlike*x.Feeder.Homes && !slices.ContainsFunc(x.Cuts, func(c constraint.Cut) bool { return x.mixed(&c) }) {
-		x.sampled = x.part(x.sampleOfSites())
+		sites, homes, stride := x.rankByRoom()
+		if x.sampled = x.part(sites, homes, stride); stride >= 2*widerOneIn {
+			x.wider = x.part(sites, homes, widerOneIn)
+		}
 	}
 }
 
@@ -69,38 +76,46 @@ func (x *Section) Roughly() func(k int) float32 {
 	load := m.Load()
 	return func(k int) float32 {
 		_, firm := m.Promise(k, min(m.Feeder.Baseline[k]-load[k], m.DepthOf(m.Steps[k].Cut).Safe+m.Steps[k].Anyway))
-		return firm * float32(x.Feeder.Homes) / float32(m.Feeder.Homes)
+		return firm / m.share
 	}
 }
 
 // sample returns the section's sample, aimed and guided as the section is now, or nil if it has none. It shares the section's
 // units, so a simulation of either spoils the other's results.
-func (x *Section) sample() *Section {
-	m := x.sampled
+func (x *Section) sample() *Section { return x.aimed(x.sampled) }
+
+// widerSample is sample, for the one that corrects it.
+func (x *Section) widerSample() *Section { return x.aimed(x.wider) }
+
+func (x *Section) aimed(m *Section) *Section {
 	if m == nil || x.smallAsk > 0 {
 		return nil
 	}
-	share := float32(m.Feeder.Homes) / float32(x.Feeder.Homes)
 	for k := range x.Steps {
-		m.Steps[k].Ask, m.Steps[k].Promised, m.Steps[k].Anyway = share*x.Steps[k].Ask, share*x.Steps[k].Promised, share*x.Steps[k].Anyway
+		m.Steps[k].Ask, m.Steps[k].Promised, m.Steps[k].Anyway = m.share*x.Steps[k].Ask, m.share*x.Steps[k].Promised, m.share*x.Steps[k].Anyway
 	}
 	m.Guide.Keep(&x.Guide)
-	m.Guide.Level *= share
+	m.Guide.Level *= m.share
 	m.First, m.offering = x.First, true // its homes give too unevenly to tell whether a promise is kept
 	return m
 }
 
-// part returns a section of just some of the sites, or nil if there are none.
-func (x *Section) part(sites []Site) *Section {
-	if sites == nil {
+// part returns a section of one in every few of some ranked sites, which have so many homes, or nil if that would save little.
+func (x *Section) part(ranked []*Site, of, oneIn int) *Section {
+	if oneIn < 2 {
 		return nil
+	}
+	sites := make([]Site, len(ranked)/oneIn)
+	for i := range sites {
+		sites[i] = *ranked[(2*i+1)*len(ranked)/(2*len(sites))]
 	}
 	m := &Section{Simulating: x.Simulating, Frame: x.Beside(), Sites: sites, InForce: x.InForce, Guide: x.Guide, SizedFrom: x.SizedFrom, whole: x}
 	homes := 0
 	for i := range sites {
 		homes += sites[i].Homes
 	}
-	share := float32(homes) / float32(x.Feeder.Homes)
+	share := float32(homes) / float32(of)
+	m.share = share
 	m.Feeder = x.Feeder.Part(&m.Frame, homes, m.Total(func(s *Site) []float32 { return s.Baseline }))
 	m.Recovery, m.Ceiling, m.margins = m.Series(), m.Series(), make([]margin, len(x.Steps))
 	for k, whole := range x.margins {
@@ -111,36 +126,31 @@ func (x *Section) part(sites []Site) *Section {
 	return m
 }
 
-// sampleOfSites returns sites that are evenly spread from the tightest to the roomiest, since the tight ones have the cold homes.
-// It returns none if that would save little, or if the orders differ from site to site.
-func (x *Section) sampleOfSites() []Site {
-	type ranked struct {
-		site *Site
-		room float32
-	}
-	var order []ranked
-	units := 0
+// rankByRoom returns the sites from the tightest to the roomiest, since the tight ones have the cold homes. It also returns their homes,
+// and one in how many a sample can do with. A few sites may be in no order's scope, as a holdout's are, and are left out.
+// It returns none if the orders differ otherwise from site to site.
+func (x *Section) rankByRoom() (ranked []*Site, homes, oneIn int) {
+	var scope *Steps
+	rooms, units := map[*Site]float32{}, 0
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		if s.InScope != x.Sites[0].InScope || s.Shed != (Steps{}) {
-			return nil
+		if s.InScope == (Steps{}) {
+			continue
+		}
+		if scope = cmp.Or(scope, &s.InScope); s.InScope != *scope || s.Shed != (Steps{}) {
+			return nil, 0, 0
 		}
 		var room float32
 		for k, spare := range s.Spare {
 			room += spare * x.Steps[k].Hours
 		}
-		if units += len(s.Units); len(s.Units) > 0 {
-			order = append(order, ranked{s, room / float32(s.Homes)})
+		if units, homes = units+len(s.Units), homes+s.Homes; len(s.Units) > 0 {
+			ranked, rooms[s] = append(ranked, s), room/float32(s.Homes)
 		}
 	}
-	stride := min(sparsest, len(order)/sampleSites, units/sampleUnits)
-	if stride < 2 {
-		return nil
+	if (x.Feeder.Homes-homes)*mostAsideOneIn > x.Feeder.Homes {
+		return nil, 0, 0
 	}
-	slices.SortStableFunc(order, func(a, b ranked) int { return cmp.Compare(a.room, b.room) })
-	sites := make([]Site, len(order)/stride)
-	for i := range sites {
-		sites[i] = *order[(2*i+1)*len(order)/(2*len(sites))].site
-	}
-	return sites
+	slices.SortStableFunc(ranked, func(a, b *Site) int { return cmp.Compare(rooms[a], rooms[b]) })
+	return ranked, homes, min(sparsest, len(ranked)/sampleSites, units/sampleUnits)
 }
