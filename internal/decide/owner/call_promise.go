@@ -249,9 +249,7 @@ func (s *section) promise(errand *Errand, promise *shard.Promise, r *Request) (w
 		orders := append(s.admitted(order.Event), planner.Order{Event: order.Event, End: order.End})
 		s.book(from, orders, offer.Proposals, promise, offer.Shares)
 		s.plannedAt, s.totalledAt, s.urgent = s.owner.now, 0, s.urgent && len(orders) > 1
-		if s.joiners = nil; offer.LeftOut.Any() {
-			s.joiners = &joiners{LeftOut: offer.LeftOut, event: order.Event, revision: order.Revision, planner: s.planner}
-		}
+		s.noteFirstPlans(order, &offer)
 		if s.owner.arming() {
 			s.pause = protocol.Millis(crc32.ChecksumIEEE([]byte(s.stored().Feeder))) % replanSpread
 		}

@@ -37,8 +37,8 @@ type sectionPlanning struct {
 	// replanning is the errand that has the planner, and touched the transformers to tell that of once it is back.
 	replanning *Errand
 	touched    []int32
-	// joiners is nil unless its latest first plans left homes out, and no whole round has come since.
-	joiners *joiners
+	// first is nil once a whole round has followed its latest first plans.
+	first *firstPlans
 
 	// urgent asks for a replan without waiting for its turn.
 	urgent    bool
@@ -190,7 +190,7 @@ func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) 
 	var proposals []planner.Proposal
 	if due := s.due(problem); due.Any() {
 		if due.Whole {
-			s.joiners = nil
+			problem.Sized, s.first = s.firstSizing(), nil
 		}
 		if problem.Feedback != nil { // the planner has had this minute's, and its work may not read the owner
 			problem.Feedback = func() (none planner.Feedback) { return none }

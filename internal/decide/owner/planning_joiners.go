@@ -9,38 +9,68 @@ import (
 )
 
 // A section counts as having answered when no more than one in stragglersOneIn of its devices has yet to.
-// Once plans have been repeated, one in slowOneIn will do.
-const stragglersOneIn, slowOneIn = 200, 10
+const stragglersOneIn = 200
 
-// joiners are the homes that wait for their neighbours' answers to an event's first plans.
-type joiners struct {
-	planner.LeftOut
+// Homes that first plans left out need not wait for that. They have a turn once quick links have answered, and the rest
+// another once most slow ones have. journal/late-joiners.md has the figures.
+var joinersTurns = [...]struct {
+	after           protocol.Millis
+	unansweredOneIn int
+}{{protocol.Second, 4}, {firstRetry, 10}}
+
+// firstPlans is what an event's first plans leave for the planning that follows them.
+type firstPlans struct {
 	event    protocol.EventID
 	revision int32
 	planner  *planner.Crew // as in footing
-	// sentAt is when the event was found admitted, and due says that enough answers are in.
+	// sizing is as Offer.Deepest gives it.
+	sizing *planner.Sizing
+	// joiners are the homes that wait for their neighbours' answers. They have had so many turns, and due says that enough answers are in for the next.
+	joiners planner.LeftOut
+	turns   int
+	due     bool
+	// sentAt is when the event was found admitted.
 	sentAt protocol.Instant
-	due    bool
+}
+
+func (s *section) noteFirstPlans(order *shard.Order, offer *planner.Offer) {
+	s.first = &firstPlans{event: order.Event, revision: order.Revision, planner: s.planner, sizing: offer.Deepest(), joiners: offer.LeftOut}
+}
+
+// firstPlansStand reports whether the section has such plans, and they have been sent for an event that has not changed since.
+func (s *section) firstPlansStand() bool {
+	if s.first == nil {
+		return false
+	}
+	e := s.owner.state.Event(s.first.event)
+	if e == nil || e.Stage == shard.Reserving {
+		return false
+	}
+	if e.Stage != shard.Admitted || e.Revision != s.first.revision || s.planner != s.first.planner {
+		s.first = nil
+	}
+	return s.first != nil
+}
+
+// firstSizing returns the sizing that the round after them may keep, or nil.
+func (s *section) firstSizing() *planner.Sizing {
+	if !s.firstPlansStand() {
+		return nil
+	}
+	return s.first.sizing
 }
 
 // joinersDue reports whether the section has such homes, and they need wait no longer.
 func (s *section) joinersDue() bool {
-	o, j := s.owner, s.joiners
-	if j == nil {
+	if s.booking || !s.firstPlansStand() || !s.first.joiners.Any() {
 		return false
 	}
-	switch e := o.state.Event(j.event); {
-	case e == nil || e.Stage == shard.Reserving || s.booking:
-	case e.Stage != shard.Admitted || e.Revision != j.revision || s.planner != j.planner:
-		s.joiners = nil
-	case !j.due:
-		oneIn := stragglersOneIn
-		if j.sentAt = cmp.Or(j.sentAt, o.now); o.elapsed(j.sentAt, firstRetry) {
-			oneIn = slowOneIn
-		}
-		j.due = s.answered(oneIn)
+	first, oneIn := s.first, stragglersOneIn
+	if first.sentAt = cmp.Or(first.sentAt, s.owner.now); s.owner.elapsed(first.sentAt, joinersTurns[first.turns].after) {
+		oneIn = joinersTurns[first.turns].unansweredOneIn
 	}
-	return s.joiners != nil && j.due && !s.barred()
+	first.due = first.due || s.answered(oneIn)
+	return first.due && !s.barred()
 }
 
 // answered reports whether at most one in so many of the section's devices is in touch, and has a plan to answer.
@@ -62,15 +92,18 @@ func (s *section) answered(oneIn int) bool {
 
 // join gives them their first plans. The planner's own turns come when they would have.
 func (s *section) join() {
-	left := s.joiners.LeftOut
-	from := s.footing()
-	s.joiners, s.replanning = nil, &Errand{books: s, dropped: s.passOnTouches}
+	first, left, from := s.first, s.first.joiners, s.footing()
+	first.joiners, first.turns, first.due = planner.LeftOut{}, first.turns+1, false
+	s.replanning = &Errand{books: s, dropped: s.passOnTouches}
 	s.replanning.wanted = func() bool { return !s.barred() && s.standsOn(from) }
 	s.replanning.begin = func(errand *Errand) (work, then func()) {
 		from = s.footing()
 		problem := left.Snapshot(s.problem(errand, s.admitted(0)))
 		var proposals []planner.Proposal
-		return func() { proposals = left.Join(problem) }, func() {
+		return func() { proposals, left = left.Join(problem) }, func() {
+			if first.turns < len(joinersTurns) {
+				first.joiners = left
+			}
 			s.passOnTouches()
 			s.book(from, problem.Asks, proposals, nil, nil)
 		}

@@ -22,17 +22,26 @@ const fewHomes = 0.3
 // simulateWarm simulates first plans, with no more homes than they can keep off their floors.
 func (r *round) simulateWarm() {
 	r.Flatten()
-	for try, before := 1, math.MaxInt; ; try++ {
-		r.Simulate(allocate.Afresh, r.Overrides.Rate)
-		chilled, count, homes := r.chilled()
-		last := try == 2*allocate.Tries || float32(count) <= max(1, allocate.MostCold*float32(homes))
-		// Where leaving homes out has only chilled others, more of it would too.
-		if !last && count > 0 && count >= before && !r.Local {
+	homes := 0
+	for i := range r.Sites {
+		homes += r.Sites[i].Homes
+	}
+	bearable := max(1, int(allocate.MostCold*float32(homes)))
+	for try, before, wasWhole := 1, math.MaxInt, true; ; try++ {
+		most := bearable
+		if try == 2*allocate.Tries {
+			most = math.MaxInt
+		}
+		whole := r.SimulateUnlessChilled(most)
+		chilled, count := r.chilled()
+		last := whole && count <= most
+		// Where leaving homes out has only chilled others, more of it would too. A whole simulation finds more than part of one.
+		if !last && count > 0 && count >= before && (wasWhole || !whole) && !r.Local {
 			r.Shallower()
 			before = math.MaxInt
 			continue
 		}
-		before = count
+		before, wasWhole = count, whole
 		for _, units := range chilled {
 			for i, u := range units {
 				if last || i*allocate.Tries < len(units) { // the rest may do with the turns that these leave
@@ -50,8 +59,8 @@ func (r *round) simulateWarm() {
 	}
 }
 
-// chilled lists, by site and with those that cool fastest first, the homes that the ideal would take near their floors. It counts those, and all.
-func (r *round) chilled() (bySite [][]*allocate.Unit, count, homes int) {
+// chilled lists, by site and with those that cool fastest first, the homes that the ideal would take near their floors. It counts them too.
+func (r *round) chilled() (bySite [][]*allocate.Unit, count int) {
 	for i := range r.Sites {
 		s := &r.Sites[i]
 		var units []*allocate.Unit
@@ -65,17 +74,19 @@ func (r *round) chilled() (bySite [][]*allocate.Unit, count, homes int) {
 			}
 		}
 		slices.SortStableFunc(units, func(a, b *allocate.Unit) int { return cmp.Compare(b.Drain[0]/b.Mass, a.Drain[0]/a.Mass) })
-		bySite, count, homes = append(bySite, units), count+len(units), homes+s.Homes
+		bySite, count = append(bySite, units), count+len(units)
 	}
-	return bySite, count, homes
+	return bySite, count
 }
 
 // unbooked returns those of some wishes that are newcomers', and got none of some grants, which are in order of account.
 func (s *site) unbooked(grants []ledger.Grant, wishes []compile.Wish) []compile.Wish {
-	return slices.DeleteFunc(s.newcomers(wishes), func(w compile.Wish) bool {
-		_, granted := slices.BinarySearchFunc(grants, w.Account, func(g ledger.Grant, account int) int { return g.Account - account })
-		return granted
-	})
+	return slices.DeleteFunc(s.newcomers(wishes), func(w compile.Wish) bool { return granted(grants, w.Account) })
+}
+
+func granted(grants []ledger.Grant, account int) bool {
+	_, found := slices.BinarySearchFunc(grants, account, func(g ledger.Grant, account int) int { return g.Account - account })
+	return found
 }
 
 // harms reports whether a unit is better off with the plan that it has, or with none, than with its ideal.
@@ -209,7 +220,7 @@ func (r *round) firstPlans(at pitch) Offer {
 	if offer.Proposals = proposals; offer.Firm == 0 && !r.newOrder().Shed {
 		offer.Proposals, offer.Load = nil, r.loadAsPlanned()
 	} else if !r.hasNotice(r.newOrder()) && !r.newOrder().Shed {
-		offer.LeftOut = r.leftOut()
+		offer.LeftOut = r.leftOut(proposals)
 	}
 	return offer
 }

@@ -2,11 +2,11 @@ package planner
 
 import (
 	"math"
-	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
 	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/state/ledger"
 )
 
 // First plans must fit beside the normal draw of every neighbour that has yet to answer, so on tight transformers they leave
@@ -28,13 +28,20 @@ type LeftOut struct {
 // Any reports whether there are such homes.
 func (l LeftOut) Any() bool { return len(l.positions) > 0 }
 
-// leftOut is for a round whose first plans have been booked.
-func (r *round) leftOut() LeftOut {
+// uncalled reports whether a device has no plan for any event. Under protection, each has some plan.
+func (m member) uncalled() bool { return m.plan == nil || Protective(m.plan) }
+
+// leftOut is for a round that has proposed first plans.
+func (r *round) leftOut(proposals []Proposal) LeftOut {
 	l, devices := LeftOut{guide: r.Guide, outlook: r.Outlook}, 0
 	for i := range r.sites {
 		s, before := &r.sites[i], devices
+		var grants []ledger.Grant
+		if len(proposals) > 0 && proposals[0].Transformer == s.position {
+			grants, proposals = proposals[0].Booking.Grants, proposals[1:]
+		}
 		for j, m := range s.members {
-			if m.plan == nil && s.Units[j].Booked.Caps == nil && (s.Units[j].Spared() || s.planned(j)) && r.newOrder().covers(s.position) {
+			if m.uncalled() && !granted(grants, m.account) && (s.Units[j].Spared() || s.planned(j)) && r.newOrder().covers(s.position) {
 				devices++
 			}
 		}
@@ -55,11 +62,13 @@ func (l LeftOut) Snapshot(p Problem) Problem {
 }
 
 // Join makes first plans for those homes, beside the ones that their neighbours now hold.
-func (l LeftOut) Join(p Problem) (proposals []Proposal) {
+// It also returns those that are still left out, on transformers where more answers will make more room.
+func (l LeftOut) Join(p Problem) (proposals []Proposal, still LeftOut) {
 	p = part{Section: p.Section, positions: shedAfter(0, p.Asks), rest: true}.of(p)
 	if p.Asks = InReach(p.Now.Minute(), p.Asks); len(p.Asks) == 0 {
-		return nil
+		return nil, LeftOut{}
 	}
+	still = LeftOut{guide: l.guide, outlook: l.outlook}
 	r := newRound(p, l.outlook)
 	defer r.close()
 	r.Local, r.Guide, r.Rise = true, l.guide, l.guide.Rise
@@ -68,7 +77,7 @@ func (l LeftOut) Join(p Problem) (proposals []Proposal) {
 	}
 	for i := range r.sites {
 		for j, m := range r.sites[i].members {
-			r.Sites[i].Units[j].Movable = r.Sites[i].Units[j].Movable && m.plan == nil
+			r.Sites[i].Units[j].Movable = r.Sites[i].Units[j].Movable && m.uncalled()
 		}
 	}
 	r.simulate(allocate.AsPlanned)
@@ -76,14 +85,30 @@ func (l LeftOut) Join(p Problem) (proposals []Proposal) {
 	r.simulate(allocate.Afresh)
 	for i := range r.sites {
 		s := &r.sites[i]
-		if r.hoursOver(s, s.Ideal.Load) > r.hoursOver(s, s.Following.Load)+measure.Hours(joinersOverload) {
-			continue // these plans may be the last, and nothing would then make up for it
+		proposal := r.joining(s)
+		if len(proposal.Booking.Grants) > 0 {
+			proposals = append(proposals, proposal)
 		}
-		r.reserveCatchUp(s, &s.Ideal)
-		proposal, _ := r.book(s, r.wishes(s, false))
-		proposals = append(proposals, proposal)
+		waiting := 0
+		for j := range s.Units {
+			if u := &s.Units[j]; u.Movable && (s.planned(j) || u.Felt) {
+				waiting++
+			}
+		}
+		if waiting > len(proposal.Booking.Grants) && !s.view.answered() {
+			still.positions = append(still.positions, s.position)
+		}
 	}
-	return slices.DeleteFunc(proposals, func(p Proposal) bool { return len(p.Booking.Grants) == 0 })
+	return proposals, still
+}
+
+// joining books a site's joiners, unless they would overload it: these plans may be the last, and nothing would then make up for that.
+func (r *round) joining(s *site) (proposal Proposal) {
+	if r.hoursOver(s, s.Ideal.Load) <= r.hoursOver(s, s.Following.Load)+measure.Hours(joinersOverload) {
+		r.reserveCatchUp(s, &s.Ideal)
+		proposal, _ = r.book(s, r.wishes(s, false))
+	}
+	return proposal
 }
 
 // hoursOver returns for how long a load is expected to take a site past its limit.

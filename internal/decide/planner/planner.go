@@ -300,16 +300,20 @@ func (p *Planner) steer(r *round, changed bool) {
 	if next != nil && next.Last > 0 {
 		r.DrawSample(r.pool(next.Last))
 	}
+	kept := !begun && p.sized == 0 && r.keepsSizing()
 	if flat {
 		r.Size(allocate.Alarming)
-	} else {
+	} else if !kept {
 		r.Size(1)
 	}
 	if flat && next.Last > 0 {
 		r.simulate(allocate.Sizing)
 		r.Guide.Level = min(p.guide.Level, max(r.DepthOf(next).Level, 1e-3))
 	}
-	r.simulate(allocate.Afresh)
+	if r.simulate(allocate.Afresh); kept && r.Verdict.Strain() > allocate.Alarming {
+		r.Size(1)
+		r.simulate(allocate.Afresh)
+	}
 	if next != nil && next.Last > 0 {
 		r.Guide.Level, p.cutEnd, p.ask = max(r.DepthOf(next).Level, 1e-3), next.End, r.Steps[next.First].Ask
 	}

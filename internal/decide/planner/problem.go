@@ -22,6 +22,7 @@ type Problem struct {
 	// Recovery is for homes that are held though no ask has a claim on them.
 	Recovery Recovery
 	// Sized, if not nil, is from a recent offer to the same order with any ask, since when only the state of the devices has changed.
+	// For Solve, it is what Offer.Deepest gave for the only order.
 	Sized *Sizing
 	// Sounding means that the ask may yet be raised. So a section that has more than that makes no plans for it.
 	Sounding bool

@@ -42,3 +42,18 @@ func (c *capacity) restate(offer *Offer, byFirstPlans bool) {
 func (c *capacity) stands(offer *Offer) bool {
 	return offer.Capacity == c.firm && len(c.steps.Over(offer.Steps))+len(offer.Steps.Over(c.steps)) == 0
 }
+
+// Deepest returns the sizing that an offer's first plans were made by, if they aim at all there is, and otherwise nil.
+// The round that follows them would make the same search again.
+func (o *Offer) Deepest() *Sizing {
+	if o.pitch.aim != everything || o.yielded || o.Firm == 0 {
+		return nil
+	}
+	return &Sizing{whole: Offer{pitch: o.pitch}}
+}
+
+// keepsSizing sizes a whole round as its only order's offer was, and reports whether it could.
+func (r *round) keepsSizing() bool {
+	sized := r.problem.Sized
+	return sized != nil && len(r.orders) == 1 && r.SizeAs(sized.whole.pitch.ease, sized.whole.pitch.unwarmed)
+}

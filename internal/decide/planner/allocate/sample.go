@@ -80,6 +80,27 @@ func (x *Section) Roughly() func(k int) float32 {
 	}
 }
 
+// SizeAs takes the place of Size in the round that follows an offer of all there is, which has found an ease. It reports false if the section has no sample:
+// its search is then quick, or its event too small for errors to even out.
+func (x *Section) SizeAs(ease float32, unwarmed bool) bool {
+	if x.sample() == nil {
+		return false
+	}
+	x.Guide.Level, x.Guide.strained, x.Guide.Unwarmed = 0, false, unwarmed
+	x.Guide.Ease = max(ease, 1-x.flatShare())
+	return true
+}
+
+// BearsOnSample reports whether the wider sample keeps within a strain with no ease. If so, its verdict is the section's.
+func (x *Section) BearsOnSample(bound float32) bool {
+	m := x.widerSample()
+	if m == nil || m.probe(1, bound).strain > 1 {
+		return false
+	}
+	x.Verdict = m.Verdict
+	return true
+}
+
 // sample returns the section's sample, aimed and guided as the section is now, or nil if it has none. It shares the section's
 // units, so a simulation of either spoils the other's results.
 func (x *Section) sample() *Section { return x.aimed(x.sampled) }
@@ -131,10 +152,11 @@ func (x *Section) part(ranked []*Site, of, oneIn int) *Section {
 // It returns none if the orders differ otherwise from site to site.
 func (x *Section) rankByRoom() (ranked []*Site, homes, oneIn int) {
 	var scope *Steps
+	cutting := slices.ContainsFunc(x.Cuts, func(c constraint.Cut) bool { return c.Last > 0 })
 	rooms, units := map[*Site]float32{}, 0
 	for i := range x.Sites {
 		s := &x.Sites[i]
-		if s.InScope == (Steps{}) {
+		if cutting && s.InScope == (Steps{}) {
 			continue
 		}
 		if scope = cmp.Or(scope, &s.InScope); s.InScope != *scope || s.Shed != (Steps{}) {

@@ -157,7 +157,7 @@ func (x *Section) run() {
 	mode, judged, counted := x.mode, x.judged(), cmp.Or(x.whole, x)
 	for k := range x.Steps {
 		step, deciding := &x.Steps[k], mode >= Afresh && k > 0
-		if judged && !x.Verdict.done && x.judge(k) && mode == Sizing || x.cutsOnly && !step.Ahead() {
+		if judged && !x.Verdict.done && x.judge(k) && mode == Sizing || x.cutsOnly && !step.Ahead() || x.givesUp(k) {
 			return
 		}
 		if step.Opens {
