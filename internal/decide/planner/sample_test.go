@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 
 	"northmere.example/rebound/internal/verify/short"
@@ -29,5 +30,52 @@ func TestASectionOfALargeEventOffersAsMuchAfterSearchingOnASample(t *testing.T) 
 			}
 		}
 		s.book(whole.Proposals)
+	}
+}
+
+func TestASectionIsSampledBesideAHoldoutOfTransformers(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStreet(t, 64, 49_000, 4)
+	offer := func(pool int) Offer {
+		order := s.order(10, 180, 0)
+		order.Ask, order.Pool, order.Holdout = everything, pool, Holdout{Transformers: []int{0, 31}}
+		return Propose(s.problem(), order)
+	}
+	exact, whole := offer(4*s.homes()-1), offer(4*s.homes())
+	if ratio := float64(whole.Firm) / float64(exact.Firm); ratio < 0.98 || ratio > 1.02 || 4*whole.Work.Steps > 3*exact.Work.Steps {
+		t.Errorf("a sample gives %d W after %+v, and every home %d W after %+v", whole.Firm, whole.Work, exact.Firm, exact.Work)
+	}
+}
+
+func TestALargeEventIsSizedOnceForItsOfferAndTheRoundsAfterIt(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStreet(t, 64, 49_000, 4)
+	order := s.order(15, 180, 0)
+	order.Ask, order.Pool = everything, 4*s.homes()
+	offer := Propose(s.problem(), order)
+	s.book(offer.Proposals)
+	order.Promised = offer.Firm
+	s.coastUntil(s.now + 1)
+
+	second := func(sized *Sizing) (float32, Work) {
+		p, crew := s.problem().with([]Order{order}), new(Crew)
+		crew.Due(p)
+		p.Now, p.Sized = p.Now.Add(settling), sized
+		work := Solve(p, crew).Work
+		return crew.guide.Level, work
+	}
+	searched, search := second(nil)
+	kept, keeping := second(offer.Deepest())
+	if kept < 0.97*searched || kept > 1.03*searched || 6*keeping.Steps > 5*search.Steps {
+		t.Errorf("the second round keeps a depth of %.0f kW after %+v, and finds %.0f after %+v", kept, keeping, searched, search)
+	}
+
+	sampled := Expect(s.problem(), order, false)
+	order.Pool--
+	exact := Expect(s.problem(), order, false)
+	if !slices.Equal(sampled.Gives, exact.Gives) || 3*sampled.Work.Steps > 2*exact.Work.Steps {
+		t.Errorf("with a sample it expects %+v, and without %+v", sampled, exact)
 	}
 }

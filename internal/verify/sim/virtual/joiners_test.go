@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 )
 
@@ -20,6 +21,17 @@ timeline:
 		t.Fatal(err)
 	}
 	_, result := simulate(t, load(t, "speed-cold", scenario.Options{Scale: 0.003, With: with}), ledger)
+	if late := *result.Events[0].JoinedLaterPct; late > 1 {
+		t.Errorf("%.1f%% of the devices had their first plan only in a later round", late)
+	}
+}
+
+func TestProtectedHomesJoinAsSoon(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	file := load(t, "six-million", scenario.Options{Scale: 0.0004, Until: "d1 16:46"})
+	file.Timeline = file.Timeline[:2] // protection, and the call
+	_, result := simulate(t, file, ledger)
 	if late := *result.Events[0].JoinedLaterPct; late > 1 {
 		t.Errorf("%.1f%% of the devices had their first plan only in a later round", late)
 	}
