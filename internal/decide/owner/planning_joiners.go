@@ -23,8 +23,9 @@ type firstPlans struct {
 	event    protocol.EventID
 	revision int32
 	planner  *planner.Crew // as in footing
-	// sizing is as Offer.Deepest gives it.
+	// sizing is as Offer.Deepest gives it, and sized what it rests on.
 	sizing *planner.Sizing
+	sized  question
 	// joiners are the homes that wait for their neighbours' answers. They have had so many turns, and due says that enough answers are in for the next.
 	joiners planner.LeftOut
 	turns   int
@@ -34,7 +35,8 @@ type firstPlans struct {
 }
 
 func (s *section) noteFirstPlans(order *shard.Order, offer *planner.Offer) {
-	s.first = &firstPlans{event: order.Event, revision: order.Revision, planner: s.planner, sizing: offer.Deepest(), joiners: offer.LeftOut}
+	s.first = &firstPlans{event: order.Event, revision: order.Revision, planner: s.planner, joiners: offer.LeftOut}
+	s.first.sizing, s.first.sized = offer.Deepest(), s.question(planner.Order{}, nil)
 }
 
 // firstPlansStand reports whether the section has such plans, and they have been sent for an event that has not changed since.
@@ -54,7 +56,10 @@ func (s *section) firstPlansStand() bool {
 
 // firstSizing returns the sizing that the round after them may keep, or nil.
 func (s *section) firstSizing() *planner.Sizing {
-	if !s.firstPlansStand() {
+	if !s.firstPlansStand() || s.owner.elapsed(s.first.sized.at, confirmingTime) {
+		return nil
+	}
+	if now := s.question(planner.Order{}, nil); !now.repeats(&s.first.sized) || !now.reachesAsMany(&s.first.sized) {
 		return nil
 	}
 	return s.first.sizing

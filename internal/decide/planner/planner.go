@@ -300,20 +300,16 @@ func (p *Planner) steer(r *round, changed bool) {
 	if next != nil && next.Last > 0 {
 		r.DrawSample(r.pool(next.Last))
 	}
-	kept := !begun && p.sized == 0 && r.keepsSizing()
 	if flat {
 		r.Size(allocate.Alarming)
-	} else if !kept {
+	} else if begun || !r.keepsSizing() {
 		r.Size(1)
 	}
 	if flat && next.Last > 0 {
 		r.simulate(allocate.Sizing)
 		r.Guide.Level = min(p.guide.Level, max(r.DepthOf(next).Level, 1e-3))
 	}
-	if r.simulate(allocate.Afresh); kept && r.Verdict.Strain() > allocate.Alarming {
-		r.Size(1)
-		r.simulate(allocate.Afresh)
-	}
+	r.simulate(allocate.Afresh)
 	if next != nil && next.Last > 0 {
 		r.Guide.Level, p.cutEnd, p.ask = max(r.DepthOf(next).Level, 1e-3), next.End, r.Steps[next.First].Ask
 	}
