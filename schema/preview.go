@@ -24,6 +24,8 @@ type PreviewRequest struct {
 	MinKW             float64 `json:"min_kw,omitempty" minimum:"0" maximum:"1e9"`
 	ReboundCeilingPct float64 `json:"rebound_ceiling_pct,omitempty" minimum:"0" maximum:"1000"`
 	NoHoldout         bool    `json:"no_holdout,omitempty" doc:"As in a call."`
+
+	Estimate bool `json:"estimate,omitempty" doc:"Asks only for about how many firm kW there are, which in a large fleet comes several times sooner. Not with a shape or a shed."`
 }
 
 // Preview answers a PreviewRequest, with one offer for each duration.
@@ -33,6 +35,7 @@ type Preview struct {
 	Homes         int       `json:"homes" doc:"Enrolled homes in scope."`
 	Offers        []Offer   `json:"offers"`
 	MissingShards int       `json:"missing_shards,omitempty"`
+	Estimated     bool      `json:"estimated,omitempty" doc:"Each offer has only its duration, about its firm kW, and the decision that those would get. A call cannot be confirmed on that."`
 }
 
 // Offer is what an event of one length would give.

@@ -12,6 +12,8 @@ type Estimate struct {
 	// Outdoor, unless nil, asks what a day that stayed at that temperature would give, with no other event and no limit used up.
 	// The cut must be over a day ahead, so that nothing of the present is simulated.
 	Outdoor *protocol.CentiC `wire:"1"`
+	// Rough asks only about how much there is, with no load. A large event's sections then simulate just their samples.
+	Rough bool `wire:"4200,since7"`
 }
 
 func (s *section) estimate(errand *Errand, r *Request, asked planner.Order, total *Reply) (work, then func()) {
@@ -22,6 +24,12 @@ func (s *section) estimate(errand *Errand, r *Request, asked planner.Order, tota
 	asked, _ = s.drawing(r.Preview, nil).least(asked)
 	problem = problem.Snapshot(asked)
 	var offer planner.Offer
+	if r.Estimate.Rough {
+		return func() { offer = planner.Roughly(problem, asked) }, func() {
+			total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Capacity)})
+			total.Drag = offer.Drag
+		}
+	}
 	return func() { offer = planner.Propose(problem, asked) }, func() {
 		total.Offer.Add(commitment.Offer{Firm: commitment.Watts(offer.Firm)})
 		total.addLoad(r.Preview, &offer)

@@ -27,6 +27,11 @@ func (m *Estimate) WriteWire(w *wire.Writer) {
 	if m.Outdoor != nil {
 		w.Int(1, int64((*m.Outdoor)))
 	}
+	if w.Has(7) {
+		if m.Rough {
+			w.Bool(4200, bool(m.Rough))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -36,6 +41,8 @@ func (m *Estimate) ReadWire(r *wire.Reader) {
 		case 1:
 			wire.New(&m.Outdoor)
 			wire.ReadInt(r, m.Outdoor)
+		case 4200:
+			wire.ReadBool(r, &m.Rough)
 		default:
 			r.Skip()
 		}
@@ -45,6 +52,7 @@ func (m *Estimate) ReadWire(r *wire.Reader) {
 // ClearWire is for package wire.
 func (m *Estimate) ClearWire() {
 	wire.Zero(&m.Outdoor)
+	wire.Zero(&m.Rough)
 }
 
 // WriteWire is for package wire.

@@ -233,3 +233,10 @@ func (r *round) sample(s *site, plan *protocol.Plan) allocate.Schedule {
 	}
 	return sampled
 }
+
+// Roughly is Propose for about the Capacity alone, and any Drag. Where the section has a sample, it simulates nothing else.
+func Roughly(p Problem, order Ask) Offer {
+	// A sounding makes no plans for an ask that is well within what its sample gives.
+	p.Sounding, order.Ask = true, 1
+	return Propose(p, order)
+}

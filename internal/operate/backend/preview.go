@@ -23,12 +23,15 @@ const (
 
 // Preview implements api.Events.
 func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (schema.Preview, error) {
+	if request.Estimate && (request.Shed != "" || len(request.Shape) > 0) {
+		return schema.Preview{}, schema.Errorf(schema.Invalid, "an estimate is of a flat cut; leave it out to preview a shape or an emergency cut")
+	}
 	done, err := b.Host.AdmitPreview()
 	if err != nil {
 		return schema.Preview{}, err
 	}
 	defer done()
-	preview := schema.Preview{AsOf: b.Now(), Start: schema.NextMinute(request.Start)}
+	preview := schema.Preview{AsOf: b.Now(), Start: schema.NextMinute(request.Start), Estimated: request.Estimate}
 	call := schema.Call{
 		Scope: request.Scope, Start: request.Start, ReboundCeilingPct: request.ReboundCeilingPct, NoHoldout: request.NoHoldout,
 		AskKW: request.AskKW, AskKWPerHome: request.AskKWPerHome, MinKW: request.MinKW, MinKWPerHome: request.MinKWPerHome,
@@ -51,11 +54,39 @@ func (b *Backend) Preview(ctx context.Context, request schema.PreviewRequest) (s
 		if err != nil {
 			return schema.Preview{}, err
 		}
-		if _, err := b.addOffer(ctx, &preview, trial, nil); err != nil {
+		if request.Estimate {
+			err = b.addEstimate(ctx, &preview, trial)
+		} else {
+			_, err = b.addOffer(ctx, &preview, trial, nil)
+		}
+		if err != nil {
 			return schema.Preview{}, err
 		}
 	}
 	return preview, nil
+}
+
+// addEstimate adds about what a call would be admitted: the lesser of its ask and all that there is. It leaves nothing for a call to rely on.
+func (b *Backend) addEstimate(ctx context.Context, preview *schema.Preview, trial control.Trial) error {
+	request, round := owner.Request{Preview: &trial.Order, Estimate: &owner.Estimate{Rough: true}}, trial.Round
+	b.Host.PeekControl(func(s *control.State) { request.NextEvent = s.NextEvent() })
+	replies, missing, err := b.gather(ctx, trial.Reach.Shards, request)
+	if err != nil {
+		return err
+	}
+	offer, firm := schema.Offer{DurationMin: round.Call.DurationMin, Decision: schema.Admitted}, sumOffers(replies).Firm
+	switch {
+	case firm == 0 || firm < round.Minimum():
+		offer.Decision = schema.Refused
+	case round.Call.AllAvailable:
+	case firm < round.Asked():
+		offer.Decision = schema.ScaledDown
+	default:
+		firm = round.Asked()
+	}
+	offer.FirmKW, offer.FirmKWPerHome = firm.KW(), firm.KW()/float64(round.Homes)
+	preview.Homes, preview.MissingShards, preview.Offers = round.Homes, max(preview.MissingShards, missing), append(preview.Offers, offer)
+	return nil
 }
 
 // addOffer goes through the same rounds as the call would, and reserves nothing.

@@ -51,7 +51,9 @@ func newPreviewCommand() *cobra.Command {
 	flags.Float64Var(&request.ReboundCeilingPct, "rebound-ceiling-pct", 0, ceilingHelp)
 	flags.BoolVar(&request.NoHoldout, "no-holdout", false, holdoutHelp)
 	flags.StringVar(&shape, "shape", "", shapeHelp)
+	flags.BoolVar(&request.Estimate, "estimate", false, "say only about how much there is, which in a large fleet is several times quicker")
 	command.MarkFlagsMutuallyExclusive("shape", "for")
+	command.MarkFlagsMutuallyExclusive("shape", "estimate")
 	return command
 }
 
@@ -59,8 +61,21 @@ const holdoutHelp = "leave no homes out to measure it against: up to 2% more, wi
 
 const ceilingHelp = "each feeder's limit in recovery, against its no-event peak (default 100)"
 
+func writeEstimatedPreview(p page, preview schema.Preview) {
+	p.heading("LENGTH", "FIRM, ABOUT", "KW/HOME")
+	for _, offer := range preview.Offers {
+		p.row(fmt.Sprintf("%d min", offer.DurationMin), power(offer.FirmKW), perHome(offer.FirmKWPerHome))
+	}
+	p.line("These are estimates. Leave out --estimate for what a call would be promised.")
+	p.missing(preview.MissingShards)
+}
+
 func (s *session) writePreview(p page, preview schema.Preview) {
 	p.line("From %s, over %s:", s.local(preview.Start), schema.Count(preview.Homes, "enrolled home"))
+	if preview.Estimated {
+		writeEstimatedPreview(p, preview)
+		return
+	}
 	p.heading("LENGTH", "FIRM", "KW/HOME", "EXPECTED", "HOMES", "LAST PLAN ENDS", "COMMONEST LIMIT")
 	for _, offer := range preview.Offers {
 		limit := "-"
