@@ -118,8 +118,8 @@ declare namespace API {
   interface PickupRequest { at?: string; limit?: number; out_min?: number; scope: string[] | null }
   interface PickupStep { from: string; load_kw: number; uncontrolled_kw: number; usual_kw: number }
   interface Plan { adopt_by: number; boost?: number; boost_until?: number; caps?: Step[] | null; cut_end: number; discharge?: Step[] | null; earlier?: Episode[] | null; events?: number[] | null; fallback: Fallback; floor_below?: number; hold?: Hold; pickup?: Pickup; reserve?: number; restart: number; version: number }
-  interface Preview { as_of: string; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
-  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; min_kw?: number; min_kw_per_home?: number; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shed?: string; start?: string }
+  interface Preview { as_of: string; estimated?: boolean; homes: number; missing_shards?: number; offers: Offer[] | null; start: string }
+  interface PreviewRequest { ask_kw?: number; ask_kw_per_home?: number; durations_min?: number[] | null; estimate?: boolean; min_kw?: number; min_kw_per_home?: number; no_holdout?: boolean; rebound_ceiling_pct?: number; scope?: string[] | null; shape?: AskStep[] | null; shed?: string; start?: string }
   interface Problem { code: string; message: string; rows?: RowError[] | null }
   interface Programme { currency: string; from: string; max_events?: number; max_events_per_day?: number; max_hours?: number; max_hours_per_day?: number; name?: string; new?: boolean; rate_per_kwh: string; until: string; version?: number }
   interface Promise { admitted_kw: number; from: string; pending?: boolean; until: string }
