@@ -33,8 +33,10 @@ type Memory struct {
 	Outage Outage `json:"outage,omitzero"`
 	// AfterPickup is zero unless the turns of a pickup that has ended stand in for those of the fallback.
 	AfterPickup protocol.Fallback `json:"after_pickup,omitzero"`
-	// Writing is the plan whose hold a Timed thermostat is being sent, or nil.
-	Writing *protocol.Plan `json:"writing,omitempty"`
+	// Writing is zero unless a Timed thermostat has plans that are not yet answered.
+	Writing Writing `json:"writing,omitzero"`
+	// Withdrawn is the newest of its plans that an override came after. Another bridge may have written a later one that the dispatcher counts on.
+	Withdrawn protocol.Version `json:"withdrawn,omitempty"`
 	// Notes are those not known to be recorded. The newest has the number LastNote.
 	Notes    []protocol.Note `json:"notes"`
 	LastNote uint32          `json:"last_note"`

@@ -1,24 +1,62 @@
 package device
 
-import "northmere.example/rebound/protocol"
+import (
+	"cmp"
 
-// Timed follows plans on behalf of a thermostat that stores one hold, and is reached through its maker's cloud.
+	"northmere.example/rebound/protocol"
+)
+
+// Timed follows plans on behalf of a thermostat that stores timed holds, and is reached through its maker's cloud.
 //
-// A maker knows no versions, and a write can take minutes or be lost. So a plan is stored before its hold is written, one write is
-// open at a time, and the plan is neither acknowledged nor declined until a reading from the thermostat shows which hold it has.
-// The dispatcher charges for both meanwhile. Its host:
+// A maker knows no versions, a write can take minutes or be lost, and a second bridge may be writing to the same thermostat.
+// So the thermostat is the only record that all share, and every rule goes by what it shows:
+//
+//   - Each hold is written under its plan's version. The newest that the thermostat shows wins, and only then are older ones removed.
+//   - A write begins only while the dispatcher still offers its plan, and only if it can land before the plan's adopt-by time.
+//   - A plan is answered only once no write, by any bridge, can still change the answer. The dispatcher charges for all of them meanwhile.
+//
+// journal/the-bridge.md has the argument. Its host:
 //
 //   - passes each downlink to Receive, and calls Step at least once every Boot.Tick;
-//   - writes the hold of the plan that Writing returns, unless MayWrite says that it is too late;
-//   - passes each reading to Read, and what it shows of the hold to ReadBack or Overridden.
+//   - runs the errand that Next returns, after passing it to Begin;
+//   - passes what the thermostat shows to See, and each reading to Read.
 type Timed struct {
 	Follower
 	reading Reading
-	// next is the newest plan that came while a write was open, or before the time was known.
-	next *protocol.Plan
+	watch
+	// offeredUntil is the timer until which the dispatcher is taken to offer the plan that is being written.
+	offeredUntil protocol.Millis
+	// early is the newest plan that came before the time was known.
+	early *protocol.Plan
+	// overtaken is the last plan that a newer one replaced before it was answered.
+	overtaken *protocol.Plan
 }
 
-// Reading is what a maker's cloud last said of a thermostat.
+const (
+	// Fresh is how long a write may rest on a view of the thermostat, or on the dispatcher's offer of its plan.
+	Fresh = protocol.OneMinute
+	// writeTime is protocol.WriteTime, and settleTime the longest from the last cause for a write until it has landed.
+	writeTime  = protocol.Millis(protocol.WriteTime) * protocol.OneMinute
+	settleTime = Fresh + writeTime
+)
+
+// Writing is what must be remembered of the plans that a Timed thermostat has yet to answer.
+type Writing struct {
+	// Plan is the newest of them, and Arrived when it came.
+	Plan    *protocol.Plan   `json:"plan"`
+	Arrived protocol.Instant `json:"arrived"`
+	// FirstEnd and LastEnd bound the ends of their holds, and are zero if they have none. Frees says that one of them has none.
+	FirstEnd protocol.Minute `json:"first_end,omitempty"`
+	LastEnd  protocol.Minute `json:"last_end,omitempty"`
+	Frees    bool            `json:"frees,omitempty"`
+	// Contested says that a write for an older plan may be on its way, and Missed that some older plan was never seen here.
+	Contested bool `json:"contested,omitempty"`
+	Missed    bool `json:"missed,omitempty"`
+	// OpenUntil is when the last write from here will have landed or been lost, unless it has been seen to land.
+	OpenUntil protocol.Instant `json:"open_until,omitempty"`
+}
+
+// Reading is what a thermostat has measured.
 type Reading struct {
 	protocol.RunTime
 	// Room has the resident's own setpoint, without the hold.
@@ -37,47 +75,58 @@ func NewTimed(varies bool, boot Boot) (Timed, error) {
 
 // Receive is Follower.Receive.
 func (t *Timed) Receive(timer protocol.Millis, d *protocol.Downlink) (reportNow bool) {
-	rest, m := *d, &t.memory
-	if p := d.Plan; p != nil && p.Version > max(m.Held, m.Declined) && !m.Lost {
-		if rest.Plan = nil; (t.next == nil || p.Version > t.next.Version) && (m.Writing == nil || p.Version > m.Writing.Version) {
-			t.next, reportNow = p, t.clock.hurry()
+	rest := *d
+	if p := d.Plan; p != nil && p.Version > t.answered() && !t.memory.Lost {
+		if rest.Plan = nil; t.early == nil || p.Version >= t.early.Version {
+			t.early, reportNow = p, t.clock.hurry()
+		}
+		if p.Version >= max(t.newestKnown(), t.early.Version) {
+			t.offeredUntil = timer + Fresh
 		}
 	}
 	reportNow = t.Follower.Receive(timer, &rest) || reportNow
-	return t.takeNext(timer) || reportNow
-}
-
-// takeNext begins the write of a plan that waits, or answers it if it needs none or is too late for one. It reports whether it answered.
-func (t *Timed) takeNext(timer protocol.Millis) bool {
-	plan, next := t.next, t.memory
-	if plan == nil || next.Writing != nil || !t.clock.settled() {
-		return false
+	if t.early != nil && t.clock.settled() {
+		t.take(timer, t.early)
+		t.early = nil
 	}
-	t.next = nil
-	_, latest := t.clock.bounds(timer)
-	switch {
-	case latest.Minute() >= plan.AdoptBy || len(plan.Caps) > 0 && !plan.Hold.Any() || plan.Pickup != nil:
-		next.Declined = plan.Version
-	case sameFrom(latest.Minute(), plan.Hold, t.Hold()):
-		next.Held, next.Plan = plan.Version, plan
-	case !t.inTime(timer, plan) || plan.Hold.Any() && t.overridden() && plan.Hold.From < next.OverrideUntil:
-		next.Declined = plan.Version
-	default:
-		next.Writing = plan
+	return reportNow
+}
+
+func (t *Timed) answered() protocol.Version { return max(t.memory.Held, t.memory.Declined) }
+
+// newestKnown returns the highest version that has been stored, whether or not it is answered.
+func (t *Timed) newestKnown() protocol.Version {
+	if plan := t.Writing(); plan != nil {
+		return plan.Version
 	}
-	return t.commit(timer, &next) && next.Writing == nil
+	return t.answered()
 }
 
-// sameFrom reports whether a thermostat would do the same under two holds, from a minute on.
-func sameFrom(m protocol.Minute, a, b protocol.Hold) bool {
-	return a.Sets() == b.Sets() || max(a.Until, b.Until)+protocol.EarlyRise < m
+// take makes a plan the one to be written, unless a newer one is known.
+func (t *Timed) take(timer protocol.Millis, plan *protocol.Plan) {
+	next, known := t.memory, t.newestKnown()
+	w, was := &next.Writing, t.Writing()
+	if was != nil && plan.Version == known && inferred(was) && !inferred(plan) {
+		w.Plan = plan
+		t.commit(timer, &next)
+	}
+	if plan.Version <= known {
+		return
+	}
+	_, now := t.clock.bounds(timer)
+	old := t.Hold()
+	w.Missed = w.Missed || plan.Version != known+1 && (known != 0 || uint32(plan.Version) != 1)
+	w.Contested = w.Missed || was != nil || old.Until+protocol.EarlyRise >= now.Minute() && old.Sets() != plan.Hold.Sets()
+	if end := plan.Hold.Until; end != 0 {
+		w.FirstEnd, w.LastEnd = min(cmp.Or(w.FirstEnd, end), end), max(w.LastEnd, end)
+	}
+	if w.Plan, w.Arrived, w.Frees = plan, now, w.Frees || !plan.Hold.Any(); t.commit(timer, &next) {
+		t.overtaken, t.progress = was, progress{}
+	}
 }
 
-// inTime reports whether a write that began now would land before a plan's adopt-by time.
-func (t *Timed) inTime(timer protocol.Millis, plan *protocol.Plan) bool {
-	_, latest := t.clock.bounds(timer)
-	return latest < (plan.AdoptBy - protocol.WriteTime).Start()
-}
+// followable reports whether a plan has a hold, or frees the thermostat.
+func followable(p *protocol.Plan) bool { return (p.Hold.Any() || len(p.Caps) == 0) && p.Pickup == nil }
 
 // commit makes a memory durable, and only then takes it up.
 func (t *Timed) commit(timer protocol.Millis, next *Memory) bool {
@@ -93,7 +142,7 @@ func (t *Timed) commit(timer protocol.Millis, next *Memory) bool {
 	return true
 }
 
-// Hold returns the one that the thermostat was last seen to take.
+// Hold returns that of the plan which it has acknowledged.
 func (t *Timed) Hold() protocol.Hold {
 	if t.memory.Plan == nil {
 		return protocol.Hold{}
@@ -101,44 +150,22 @@ func (t *Timed) Hold() protocol.Hold {
 	return t.memory.Plan.Hold
 }
 
-// Writing returns the plan whose write is open, or nil. If it has no hold, the write takes the thermostat's away.
-func (t *Timed) Writing() *protocol.Plan { return t.memory.Writing }
+// Writing returns the newest plan that is not yet answered, or nil.
+func (t *Timed) Writing() *protocol.Plan { return t.memory.Writing.Plan }
 
-// MayWrite reports whether the open write may still be sent, or sent again.
-func (t *Timed) MayWrite(timer protocol.Millis) bool {
-	return t.memory.Writing != nil && t.clock.settled() && t.inTime(timer, t.memory.Writing)
-}
-
-// ReadBack closes the open write. Taken says that the thermostat has shown its hold. Otherwise it has shown the old one, and no write
-// can still be on its way. ReadBack reports whether to send a report now.
-func (t *Timed) ReadBack(timer protocol.Millis, taken bool) bool {
-	next := t.memory
-	plan := next.Writing
-	if plan == nil {
+// Read takes a reading and reports true, unless it has had a later one.
+func (t *Timed) Read(r Reading) bool {
+	if r.At <= t.reading.At {
 		return false
 	}
-	if next.Writing = nil; taken {
-		next.Held, next.Plan = plan.Version, plan
-	} else {
-		next.Declined = plan.Version
-	}
-	if !t.commit(timer, &next) {
-		return false
-	}
-	t.takeNext(timer)
+	t.reading = r
 	return true
-}
-
-// Read takes a reading, unless it has had a later one.
-func (t *Timed) Read(r Reading) {
-	if r.At > t.reading.At {
-		t.reading = r
-	}
 }
 
 // Overridden notes that the resident ended the hold some time ago, and reports whether that is news.
 // No new hold is written until the given minute, or the end of the plan if that is later.
 func (t *Timed) Overridden(timer, ago protocol.Millis, until protocol.Minute) bool {
+	t.memory.Withdrawn = max(t.memory.Withdrawn, t.newestKnown())
 	return t.Override(timer-ago, until)
 }
 
@@ -169,8 +196,10 @@ func (t *Timed) Step(timer protocol.Millis) {
 	}
 }
 
-// FillReport sets every field of r, with the latest reading.
+// FillReport sets every field of r but Leeway.Notice, with the latest reading.
 func (t *Timed) FillReport(timer protocol.Millis, r *protocol.Report) {
-	t.Follower.FillReport(timer, r)
-	r.RunTime, r.Indoor, r.Setpoint = t.reading.RunTime, t.reading.Indoor, t.reading.Setpoint
+	if t.Follower.FillReport(timer, r); r.Plan != nil && inferred(r.Plan) {
+		r.Plan = nil // it would understate the restart
+	}
+	r.RunTime, r.Indoor, r.Setpoint, r.Leeway.Lowest = t.reading.RunTime, t.reading.Indoor, t.reading.Setpoint, max(t.view.Lowest, 0)
 }

@@ -19,7 +19,46 @@ const (
 	EarlyRise Minute = 5
 	// LongestWarming bounds the time from the end of a plan's caps until its hold's WarmBy.
 	LongestWarming Minute = 6 * 60
+	// LongestRestart bounds the time for which the end of a hold is granted its nameplate.
+	LongestRestart Minute = 65
+	// LowestHold is the lowest setpoint that a hold may make. Under it, strips could start too late to keep the room at LowestFloor.
+	LowestHold = LowestFloor + StripsLoss
 )
+
+// The faults of a Timed thermostat's route. Its bridge reports one in place of a reading, so the thermostat counts as silent.
+const (
+	FaultCloudDown      Fault = iota + 16 // the cloud does not answer, or answers that it has failed
+	FaultCloudLogin                       // it refuses the account's credentials
+	FaultCloudThrottles                   // it refuses requests as too many, well under the account's allowance
+	FaultCloudGarbled                     // its answer cannot be read
+	FaultCloudUnknown                     // the account has no such thermostat
+	FaultCloudRejects                     // it refuses a hold, or stores another than was written
+)
+
+// InCloud reports whether it is one of those.
+func (f Fault) InCloud() bool { return FaultCloudDown <= f && f <= FaultCloudRejects }
+
+// Leeway says which holds a Timed thermostat can be given.
+type Leeway struct {
+	// Notice is the time that its write may have to wait for the maker's allowance of requests.
+	Notice Minute `json:"notice,omitempty"`
+	// Lowest, if not zero, is the lowest setpoint in its resident's schedule.
+	Lowest CentiC `json:"lowest,omitempty"`
+}
+
+// Lead returns the least time from planning a hold until it may differ from what the thermostat has, if that takes so many writes.
+// It includes a minute for the plan to arrive.
+func (l Leeway) Lead(writes Minute) Minute {
+	return WriteTime + 2 + writes*min(max(l.Notice, 0), Horizon)
+}
+
+// Deepest returns the greatest offset that keeps a setpoint, and every one in the schedule, at LowestHold.
+func (l Leeway) Deepest(setpoint CentiC) CentiC {
+	if l.Lowest != 0 {
+		setpoint = min(setpoint, l.Lowest)
+	}
+	return setpoint - LowestHold
+}
 
 // Hold lowers a thermostat's setpoint for a time. The zero value is none.
 //

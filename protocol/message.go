@@ -64,8 +64,9 @@ type Report struct {
 	Abilities Abilities `json:"abilities,omitempty"`
 	// Car comes from chargers.
 	Car Car `json:"car,omitzero"`
-	// RunTime comes from Timed thermostats, in place of Power and Drawn.
+	// RunTime comes from Timed thermostats, in place of Power and Drawn, and so does Leeway.
 	RunTime RunTime `json:"run_time,omitzero"`
+	Leeway  Leeway  `json:"leeway,omitzero"`
 }
 
 // Fault is why a device cannot be counted on. Such a device goes on heating.

@@ -58,6 +58,8 @@ func TestPackagesKeepToTheirBoundaries(t *testing.T) {
 		{"the client knows the dispatcher only by its API", is("client"), not(is("protocol|schema|internal/base")), true},
 		{"the cluster runs with no operator's interface", is("internal/cluster"), is("internal/(operate|server)"), true},
 		{"the planner sees ledgers, and nothing else of the state", is("internal/decide/planner"), is("internal/state/(shard|control|record)"), true},
+		{"a bridge decides by the protocol alone", is("internal/bridge/account"), not(is("protocol|device")), true},
+		{"a bridge's decisions have no I/O, clock or randomness", is("internal/bridge/account"), is("os|net|log|time|math/rand|crypto/rand"), false},
 		{"pure packages use only each other", pure.MatchString, not(pure.MatchString), true},
 		{"pure packages have no I/O or randomness", pure.MatchString, is("os|net|log|math/rand|crypto/rand"), false},
 	}

@@ -65,6 +65,10 @@ func (d *device) observeTimed(slot grid.Slot, now protocol.Instant, r *protocol.
 		d.rerate()
 		d.transformer.section.prepared = false
 	}
+	if r.Fault.InCloud() { // only its bridge has been heard
+		d.takeNotes(r, slot, now, false)
+		return
+	}
 	if d.silent(now) {
 		d.quietFrom, d.quietUntil = d.heard.Minute(), now.Minute()
 	}

@@ -26,6 +26,7 @@ type contact struct {
 	reserve   protocol.WattHours
 	fault     protocol.Fault
 	abilities protocol.Abilities
+	leeway    protocol.Leeway
 	// A report that names these versions tells the state nothing new.
 	held, declined protocol.Version
 	// offered is the released plan that the device has yet to answer, or nil.
@@ -90,7 +91,7 @@ func (o *Owner) Report(now protocol.Instant, slot grid.Slot, r *protocol.Report)
 	} else if c.overriding == 0 {
 		c.obeying, c.overriding = cmp.Or(c.obeying, o.models.Latest(slot).Heard.Minute()), now.Minute()
 	}
-	c.heard = now
+	c.heard, c.leeway = now, r.Leeway
 	if o.suspect && r.At != 0 {
 		o.witness(now.Sub(r.At))
 	}

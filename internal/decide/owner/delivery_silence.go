@@ -57,7 +57,7 @@ func (o *Owner) unanswering(slot grid.Slot) bool {
 	// One that was unavailable already gets no fresh time for each plan, or from each owner.
 	patience := answerTime
 	if c.abilities.Has(protocol.Timed) { // its answer waits for its maker's cloud
-		patience += protocol.Millis(protocol.WriteTime) * protocol.OneMinute
+		patience += protocol.Millis(c.leeway.Lead(2)) * protocol.OneMinute
 	}
 	return c.offered != nil && (o.elapsed(c.issuedAt, patience) || o.state.Unavailable.Has(slot))
 }

@@ -262,7 +262,10 @@ func appendEvents(events []protocol.EventID, grants []ledger.Grant) []protocol.E
 }
 
 func (o *Owner) street(index int32) reconcile.Street {
-	return reconcile.Street{State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent, RunsStrips: o.runsStrips}
+	return reconcile.Street{
+		State: o.state, Transformer: o.state.Transformers[index], Now: o.commandTime().Minute(), Silent: o.silent, RunsStrips: o.runsStrips,
+		Leeway: func(slot grid.Slot) protocol.Leeway { return o.contacts[slot].leeway },
+	}
 }
 
 // awaitsAnswers reports whether a transformer's last wave is recent, and some reachable device has yet to answer.

@@ -95,8 +95,8 @@ func (o *Owner) readDevice(supposed *shard.Event, slot grid.Slot, barred bool) p
 		Nameplate: &d.Device, Account: int(d.Account), Permit: o.state.PermitIf(supposed, slot, o.now.Minute()), Fixed: barred || o.fixed(slot), Silent: o.unavailable(slot), Unanswering: o.unanswering(slot), OverriddenUntil: d.OverriddenUntil,
 		Heard: latest.Heard, Mode: latest.Mode, Power: latest.Power, Abilities: latest.Abilities,
 		Declared: latest.At != 0 || latest.Heard != 0,
-		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys,
-		Indoor:   latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
+		Disobeys: o.contacts[slot].fault == protocol.FaultDisobeys, Leeway: o.contacts[slot].leeway,
+		Indoor: latest.Indoor, Setpoint: latest.Setpoint, Stored: latest.Stored, Reserve: latest.Reserve,
 	}
 }
 

@@ -195,7 +195,7 @@ func (x *heldRound) feederRoom(beside bool) func(protocol.Minute) float32 {
 func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger.Draft, order *Order, books bool) holds.Thermostat {
 	d, home, now := m.device, m.home.Enrolment, x.Now
 	account := &s.view.Ledger.Accounts[d.Account]
-	t := holds.Thermostat{Account: d.Account, Normal: draft.Normal(d.Account), House: m.house, Plan: m.plan}
+	t := holds.Thermostat{Account: d.Account, Normal: draft.Normal(d.Account), House: m.house, Plan: m.plan, Leeway: d.Leeway}
 	if m.house == nil || order == nil && m.plan == nil {
 		return t
 	}
@@ -233,6 +233,7 @@ func (h *holdings) describe(x *heldRound, s *site, m *timedMember, draft *ledger
 	default:
 		t.Offset = m.offset(account)
 	}
+	t.SentAt = max(now, order.Start-holdsAhead)
 	t.Rank = own.lot(account.Slot) + float32(m.home.Burden)/fullBurden/2 + m.store.Reluctance/2
 	if !m.house.Modulates() { // many start together as a cut does, and large heaters would go on to cycle in step
 		t.Rank += m.store.Full * rankPerKW

@@ -156,13 +156,15 @@ func (m *timedMember) offset(account *ledger.Account) protocol.CentiC {
 		noticed protocol.CentiC = 190
 		// A hold keeps clearance off the floor. One under least gives too little to be worth a restart.
 		clearance, least, grain protocol.CentiC = 10, 30, 10
+		// If its resident turns far down, a room takes longer to cool by this much than its bridge takes to remove the hold.
+		cooling protocol.CentiC = 150
 	)
 	if m.house == nil || m.store.Unfit != resource.Fit {
 		return 0
 	}
 	floor := m.store.FloorBelow
 	offset := min(noticed, min(account.DeepestHold(floor), floor-protocol.CentiC(100*m.house.Falls))-clearance)
-	if m.store.Surge > 0 {
+	if offset = min(offset, m.device.Leeway.Deepest(m.device.Setpoint-cooling)); m.store.Surge > 0 {
 		offset = min(offset, ledger.GentleOffset)
 	}
 	if offset < least {

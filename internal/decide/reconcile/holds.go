@@ -7,12 +7,17 @@ import (
 
 // A timed hold has no turns to give up. It can be taken back before it begins, and after that only be ended sooner, which is a restart that needs room.
 
-const (
-	// holdNotice is the time that a plan needs to reach a bridge, and its write to reach the thermostat.
-	holdNotice = protocol.WriteTime + 2
-	// holdStep is the least by which an end is worth moving.
-	holdStep protocol.Minute = 5
-)
+// holdStep is the least by which an end is worth moving.
+const holdStep protocol.Minute = 5
+
+// changeFrom returns the first minute that a plan made now could change in a thermostat, with so many writes.
+func (r *Reconciler) changeFrom(a *ledger.Account, writes protocol.Minute) protocol.Minute {
+	var leeway protocol.Leeway
+	if r.Leeway != nil {
+		leeway = r.Leeway(a.Slot)
+	}
+	return r.Now + leeway.Lead(writes)
+}
 
 // endHolds adds a plan to the wave for each timed hold that lies outside its permit, or would pass a floor that has been tightened.
 func (r *Reconciler) endHolds() {
@@ -32,7 +37,7 @@ func (r *Reconciler) endHolds() {
 			}
 		}
 		switch unwanted := atOnce || plan.CutEnd < old.CutEnd && plan.CutEnd <= old.Hold.From; {
-		case unwanted && old.Hold.From >= r.Now+holdNotice:
+		case unwanted && old.Hold.From >= r.changeFrom(a, 1):
 			r.try(i, &protocol.Plan{Events: plan.Events, CutEnd: min(plan.CutEnd, r.Now)})
 		case r.State.Medical(a.Slot) || len(a.Unanswered()) > 0: // its owner lifts the first with no booking, and a bridge keeps one write open
 		case atOnce:
@@ -52,7 +57,7 @@ func (r *Reconciler) endSooner(account int, old *protocol.Plan) {
 	load, _ := a.RestartAfter(was.Offset, r.draft.Normal(account))
 	load = max(load, old.RestartLoad())
 	length := max(old.End()-was.Until, ledger.RestartLength(was.Offset, load, r.draft.Normal(account)))
-	for until := max(r.Now+holdNotice, was.From+1) + protocol.EarlyRise; until <= was.Until-holdStep; until += holdStep {
+	for until := max(r.changeFrom(a, 2), was.From+1) + protocol.EarlyRise; until <= was.Until-holdStep; until += holdStep {
 		plan := *old
 		if plan.Hold.Until = until; was.WarmBy != 0 {
 			plan.Hold.WarmBy -= was.Until - until

@@ -33,6 +33,8 @@ type Street struct {
 	Silent func(grid.Slot) bool
 	// RunsStrips, unless it is nil, reports whether a heater's turns must cover its strips.
 	RunsStrips func(grid.Slot) bool
+	// Leeway, unless it is nil, returns that of a timed thermostat.
+	Leeway func(grid.Slot) protocol.Leeway
 	// Forecast, if it has one, takes the place of the forecast last committed.
 	Forecast ledger.Booking
 	// Planning means that the planner is about to look at it, so cuts under way and turns at risk are left to that.

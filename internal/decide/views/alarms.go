@@ -16,7 +16,7 @@ func (r *Reader) Alarms() (sure, unsure []schema.Alarm) { return r.splitUnsure(r
 
 // alarms lists the conditions that hold now. Their ids are the same on any owner.
 func (r *Reader) alarms() []schema.Alarm {
-	alarms := slices.Concat(r.owner.OverdueAlarms(), r.qualityAlarms(), r.hubAlarms(), r.owner.FeederAlarms())
+	alarms := slices.Concat(r.owner.OverdueAlarms(), r.qualityAlarms(), r.hubAlarms(), r.cloudAlarms(), r.owner.FeederAlarms())
 	s := r.surveyed()
 	for i, t := range s.transformers {
 		raise := func(code string, severity schema.Severity, format string, args ...any) {
@@ -60,6 +60,7 @@ func (r *Reader) alarms() []schema.Alarm {
 	for slot := range grid.Slot(len(r.state.Devices)) {
 		d := &r.state.Devices[slot]
 		switch t, fault := &r.state.Transformers[d.Transformer].Transformer, r.owner.Fault(slot); {
+		case fault.InCloud():
 		case fault != 0 && r.state.Account(slot) != nil:
 			alarms = append(alarms, faultAlarm(d.ID, t, fault))
 		case r.owner.Forgetful(slot):

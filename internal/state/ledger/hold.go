@@ -13,9 +13,8 @@ import (
 const (
 	// GentleOffset is the deepest hold whose end leaves a room too near its setpoint for a usual thermostat to start strips.
 	GentleOffset protocol.CentiC = 90
-	// airPerDegree is the least electricity that warms a room's air by a degree, and longestRestart the most that is booked for that.
-	airPerDegree   WattMinutes     = 30_000
-	longestRestart protocol.Minute = 65
+	// airPerDegree is the least electricity that warms a room's air by a degree.
+	airPerDegree WattMinutes = 30_000
 )
 
 // RestartAfter returns the least that the device is granted as a hold of some depth ends, and for how long after that, given its normal draw.
@@ -30,7 +29,7 @@ func (a *Account) RestartAfter(offset protocol.CentiC, normal protocol.Watts) (p
 // RestartLength returns the least time in which a restart of some load makes up for a hold, in the air alone.
 func RestartLength(offset protocol.CentiC, load, normal protocol.Watts) protocol.Minute {
 	minutes := airPerDegree * WattMinutes(offset) / 100 / WattMinutes(max(load-normal, load/8, 1))
-	return protocol.Minute(min(max(minutes, WattMinutes(ShortestCatchUp)), WattMinutes(longestRestart)))
+	return protocol.Minute(min(max(minutes, WattMinutes(ShortestCatchUp)), WattMinutes(protocol.LongestRestart)))
 }
 
 // FinishHold gives a plan with a hold its restart slot, and the latest adopt-by time that it may carry.

@@ -13,8 +13,8 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-// Lead is the least time from planning a hold until it may differ from what a thermostat has: that of a write, and a minute for the plan to arrive.
-const Lead = protocol.WriteTime + 2
+// Lead is that of a thermostat whose writes never have to wait.
+var Lead = protocol.Leeway{}.Lead(0)
 
 // Thermostat is one that takes timed holds.
 type Thermostat struct {
@@ -29,6 +29,9 @@ type Thermostat struct {
 	For   []protocol.EventID
 	// FreeBy is the minute by which a plan must have ended.
 	FreeBy protocol.Minute
+	// Leeway says how long after SentAt it could have a new hold, and how long after now a changed one.
+	Leeway protocol.Leeway
+	SentAt protocol.Minute
 	// Offset is that of a new hold, or zero if it may have none. Those with a lower Rank are started first.
 	Offset protocol.CentiC
 	Rank   float32

@@ -38,9 +38,9 @@ func (x *Section) Move() {
 	risen := make([]float32, len(x.room))
 	for _, m := range movers {
 		switch t, hold := m.Thermostat, m.Plan.Hold; {
-		case hold.From >= t.Terms.CutEnd && hold.From >= x.Now+Lead:
+		case hold.From >= t.Terms.CutEnd && hold.From >= x.Now+t.Leeway.Lead(1):
 			x.takeBack(m.site, t)
-		case hold.Until-protocol.EarlyRise >= x.Now+Lead && x.moveEnd(m.site, t, risen):
+		case hold.Until-protocol.EarlyRise >= x.Now+t.Leeway.Lead(2) && x.moveEnd(m.site, t, risen):
 		case t.Outdated && t.Terms.CutEnd <= t.Plan.CutEnd:
 			plan := *t.Plan
 			plan.Events, plan.CutEnd = t.Terms.Events, cmp.Or(t.Terms.CutEnd, x.Now)
@@ -67,7 +67,7 @@ func (x *Section) takeBack(s *Site, t *Thermostat) {
 func (x *Section) moveEnd(s *Site, t *Thermostat, risen []float32) bool {
 	hold := t.Plan.Hold
 	start, old := x.slotAfter(hold.From), x.slotAfter(hold.Until)
-	first, last := max(x.slotAfter(max(t.Terms.CutEnd, x.Now+Lead)+protocol.EarlyRise), start+2), old-worthMoving
+	first, last := max(x.slotAfter(max(t.Terms.CutEnd, x.Now+t.Leeway.Lead(2))+protocol.EarlyRise), start+2), old-worthMoving
 	if hold.Until < t.Terms.CutEnd {
 		last = x.slotAfter(min(t.Terms.CutEnd+recoveryTime/2, t.FreeBy)) - mostRestartSlots
 	}

@@ -23,9 +23,11 @@ type candidate struct {
 	site *Site
 	// Its hold is from slot start until end. Start is none if it has no hold, and end if that has no place yet.
 	start, end int
-	// deep is its first choice. Dropped means that it was found to have no room to end any hold.
-	deep    *response
-	dropped bool
+	// ready is the first slot by which it can have been written.
+	ready int
+	// deep is its first choice, and shallow its second, or nil. Dropped means that it was found to have no room to end either.
+	deep, shallow *response
+	dropped       bool
 }
 
 // giveWay takes a candidate whose hold had no room to end in time. One that is too shallow to leave the room cold may end later.
@@ -37,13 +39,16 @@ func (s *starting) giveWay(c *candidate) {
 		c.dropped, c.site.Full = true, true
 		return
 	}
-	c.response = s.respond(c.site, t, shallow)
-	c.lingers = true
+	if c.shallow == nil {
+		c.shallow = s.respond(c.site, t, shallow)
+		c.shallow.lingers = true
+	}
+	c.response = c.shallow
 }
 
 func (s *starting) respond(site *Site, t *Thermostat, offset protocol.CentiC) *response {
 	slots := s.slotAfter(t.Terms.CutEnd+recoveryTime) - s.first
-	return newResponse(t, &site.Ledger.Accounts[t.Account], offset, s.minute(s.first), t.Terms.CutEnd+recoveryTime/3, slots)
+	return newResponse(t, &site.Ledger.Accounts[t.Account], offset, s.minute(s.first), t.Terms.CutEnd+recoveryTime/2, slots)
 }
 
 const none = -1
@@ -73,7 +78,7 @@ func (x *Section) Start(cut Cut) (capacity float32) {
 		for i := range site.Thermostats {
 			if t := &site.Thermostats[i]; t.Offset > 0 {
 				r := s.respond(site, t, t.Offset)
-				s.candidates = append(s.candidates, &candidate{response: r, deep: r, site: site})
+				s.candidates = append(s.candidates, &candidate{response: r, deep: r, site: site, ready: x.slotAfter(t.SentAt + t.Leeway.Lead(1) - 1)})
 			}
 		}
 	}
@@ -119,11 +124,14 @@ func (s *starting) fill(level float32) bool {
 		c.start = none
 	}
 	for k := s.first; k < s.last; k++ {
-		for ; given[k]*s.sure[k] < level; next++ {
-			if next == len(s.candidates) {
+		for next < len(s.candidates) && (s.candidates[next].dropped || s.candidates[next].start != none) {
+			next++
+		}
+		for i := next; given[k]*s.sure[k] < level; i++ {
+			if i == len(s.candidates) {
 				return false
 			}
-			if c := s.candidates[next]; !c.dropped {
+			if c := s.candidates[i]; !c.dropped && c.start == none && c.ready <= k {
 				c.start = k
 				for j := k; j < s.last; j++ {
 					given[j] -= c.fall[j-k]

@@ -47,8 +47,11 @@ func TestTimedHoldsFinishAnEventWithEveryLinkLost(t *testing.T) {
 
 func TestACancelBeforeTheStartTakesTimedHoldsBack(t *testing.T) {
 	call := strings.Replace(timedCall, "16:50", "16:20", 1)
-	result := runTimed(t, timedStreet+allTimed+"run: {end: d1 19:00}\n"+call+"- {at: d1 16:35, do: cancel_event, event: E1}\n")
-	if kW := cutBetween(result, 60, 180); kW > 0.05 {
+	street := timedStreet + allTimed + "run: {end: d1 19:00}\n"
+	result := runTimed(t, street+call+"- {at: d1 16:35, do: cancel_event, event: E1}\n")
+	// By chance, these homes draw 0.04 kW less than their twins even with no call.
+	_, uncalled := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(street), "", scenario.Options{})), ledger)
+	if kW := cutBetween(result, 60, 180) - cutBetween(uncalled, 60, 180); kW > 0.01 {
 		t.Errorf("homes still gave %.2f kW", kW)
 	}
 }
@@ -61,6 +64,12 @@ func TestACancelInTheCutEndsTimedHoldsSoonerAndInTurn(t *testing.T) {
 		t.Errorf("homes were held for %.1f hours, against %.1f with no cancel, with added overload on %d transformers",
 			cancelled.PlanHours, whole.PlanHours, cancelled.AddedOverloadTransformers)
 	}
+}
+
+func TestATimedHoldKeepsTheLowestFloorWhenItsResidentTurnsFarDown(t *testing.T) {
+	// Light houses, which a hold would take under 12 °C within the cut.
+	runTimed(t, timedStreet+allTimed+"home_model: {setpoint_c: 18, heat_capacity_kwh_per_c: 2}\nrun: {start: d1 12:00, end: d1 21:00}\n"+
+		strings.Replace(timedCall, "120", "180", 1)+"- {at: d1 17:20, do: change_setpoints, scope: all, pct_of_homes: 50, by_c: -5.5, for_min: 200}\n")
 }
 
 func TestProtectionLeavesTimedThermostatsAlone(t *testing.T) {

@@ -105,6 +105,9 @@ func holdsAhead(plan *protocol.Plan, now protocol.Minute, rated protocol.Watts) 
 // underPlanAt reports whether the thermostat holds a plan that could be keeping the heat off.
 func (r *room) underPlanAt(m protocol.Minute) bool {
 	plan := r.node.follower.Plan()
+	if r.timed != nil && r.timed.offset(m) != 0 { // whatever its bridge believes
+		return true
+	}
 	return plan != nil && (r.node.mode != protocol.ModeNormal || plan.Caps.At(m) != protocol.Free)
 }
 

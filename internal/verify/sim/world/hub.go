@@ -143,7 +143,8 @@ func (p *Partition) handOver(n *node, d *protocol.Downlink) bool {
 		return b.steward.HasNews()
 	}
 	if t := n.timed(); t != nil {
-		return t.logic.Receive(p.timerOf(n), d)
+		news := t.logic.Receive(p.timerOf(n), d)
+		return p.runErrands(n, t) || news
 	}
 	return n.follower.Receive(p.timerOf(n), d)
 }

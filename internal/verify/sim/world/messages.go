@@ -44,6 +44,9 @@ func (p *Partition) reportNow(n *node) {
 
 // transmit puts a report on its device's link. Only turnWheel sends routine ones.
 func (p *Partition) transmit(n *node, r *protocol.Report, made protocol.Instant, routine bool) {
+	if p.bridged(n) {
+		return
+	}
 	f := p.drawFate(&n.link)
 	if n.special {
 		f.lost = p.tamper(n, r) || f.lost
@@ -100,6 +103,10 @@ func (p *Partition) arrive(n *node, r *protocol.Report, made protocol.Instant) {
 // Send puts a downlink on a device's link. It keeps d.Plan, which must not change.
 func (p *Partition) Send(now protocol.Instant, to Port, d protocol.Downlink) {
 	n := &p.nodes[to]
+	if p.bridged(n) {
+		p.overhear(n, &d)
+		return
+	}
 	if d.Plan != nil && d.Plan.Version > n.newestOffered() {
 		if n.newestDecided() >= n.newestOffered() || slices.ContainsFunc(d.Plan.Events, func(e protocol.EventID) bool { return !slices.Contains(n.offered.Events, e) }) {
 			n.offeredAt = now

@@ -67,7 +67,9 @@ type flash struct {
 // Save implements device.Store.
 func (f *flash) Save(m *device.Memory) error {
 	p, old := f.partition, &f.Memory
-	if m.Held != old.Held {
+	if t := f.node.timed(); t != nil {
+		p.store(f.node, t, m.Held)
+	} else if m.Held != old.Held {
 		p.note(f.node, judge.Entry{Kind: judge.Stored, Version: m.Held})
 	}
 	if m.Declined != old.Declined {

@@ -2,6 +2,8 @@ package world
 
 import (
 	"math"
+	"slices"
+	"strconv"
 
 	"northmere.example/rebound/device"
 	"northmere.example/rebound/internal/verify/judge"
@@ -22,12 +24,18 @@ const (
 type timedRoom struct {
 	logic  device.Timed
 	chance chance.Stream
-	// hold is what the thermostat has stored, and target its setpoint in this tick.
-	hold   protocol.Hold
-	target protocol.CentiC
-	// writing is the plan whose hold is in the cloud until landsAt, or nil.
-	writing *protocol.Plan
+	// entries are what the thermostat stores, stored the newest plan that it has done as told by, and target its setpoint in this tick.
+	entries []device.Entry
+	stored  protocol.Version
+	target  protocol.CentiC
+	// errand is in the cloud until landsAt.
+	errand  device.Errand
 	landsAt protocol.Instant
+	// toldSetpoint is the resident's, as its cloud last heard.
+	toldSetpoint protocol.CentiC
+	// If a real bridge speaks for it, plans are those sent, and disowned says that the bridge has been caught denying a hold.
+	plans    []*protocol.Plan
+	disowned bool
 	// overrodeAt is when its resident ended the hold, until a reading has told of that.
 	overrodeAt protocol.Instant
 
@@ -65,23 +73,28 @@ func (p *Partition) bootTimed(n *node, boot *device.Boot) (err error) {
 		restart(&r.heater.Thermostat, boot.Timer)
 	}
 	t := r.timed
-	t.logic, err = device.NewTimed(n.home.habits.varies(), *boot)
-	if n.follower, t.writing = &t.logic.Follower, nil; t.logic.Writing() != nil {
-		t.logic.ReadBack(boot.Timer, false)
+	if n.follower, t.errand = &t.logic.Follower, (device.Errand{}); p.bridged(n) {
+		p.mirror(n, t)
+		return nil
 	}
+	t.logic, err = device.NewTimed(n.home.habits.varies(), *boot)
 	return err
 }
 
 // stepTimed is stepRoom for such a room, while it has power.
 func (p *Partition) stepTimed(h *home, r *room, truth *judge.Truth) protocol.Watts {
 	t, n, thermostat, timer := r.timed, r.node, &r.heater.Thermostat, p.timerOf(r.node)
-	p.passOnWrite(n, t)
+	if p.runErrands(n, t) {
+		p.reportNow(n)
+	}
 	t.logic.Step(timer)
 	sensed, air, wasRunning := h.sense(&r.warmth, thermostat), r.air, thermostat.Running
 	r.indoor = sensed.Indoor
-	p.takeReading(n, r)
+	if !p.bridged(n) {
+		p.takeReading(n, r)
+	}
 	if p.now >= h.overrideUntil {
-		sensed.Setpoint -= t.hold.At(p.now.Add(n.store.clockOffset).Minute())
+		sensed.Setpoint -= t.offset(p.ownMinute(n))
 	}
 	stages, demand := thermostat.Step(timer, sensed), h.unplanned()
 	demand.Target, t.target = sensed.Setpoint, sensed.Setpoint
@@ -92,24 +105,85 @@ func (p *Partition) stepTimed(h *home, r *room, truth *judge.Truth) protocol.Wat
 	if stages.Strips {
 		t.run.Strips += tick
 	}
+	if p.bridged(n) {
+		p.visitCloud(n, r, stages)
+	}
 	p.draw(n, draw, 0) // its caps bind nothing
 	p.watchHeating(h, r, air, stages)
 	n.countWear(truth, stages.Main && !wasRunning)
 	return draw
 }
 
-// passOnWrite takes an open write into the cloud, or out of it. The bridge reads it back as it lands.
-func (p *Partition) passOnWrite(n *node, t *timedRoom) {
-	if t.writing == nil {
-		if t.writing = t.logic.Writing(); t.writing != nil {
-			t.landsAt = p.now.Add(protocol.Millis(t.chance.Below(int(protocol.Millis(protocol.WriteTime)*protocol.OneMinute - 2*tick))))
+// ownMinute returns the minute by a thermostat's own clock.
+func (p *Partition) ownMinute(n *node) protocol.Minute {
+	return p.now.Add(n.store.clockOffset).Minute()
+}
+
+// offset returns that of the first entry which runs in a minute.
+func (t *timedRoom) offset(m protocol.Minute) protocol.CentiC {
+	for _, e := range t.entries {
+		if offset := e.Hold.At(m); offset != 0 {
+			return offset
 		}
-		return
 	}
-	if p.now >= t.landsAt {
-		if t.hold, t.writing = t.writing.Hold, nil; t.logic.ReadBack(p.timerOf(n), true) {
-			p.reportNow(n)
+	return 0
+}
+
+// runErrands takes the bridge's errands into the cloud and out of it, one at a time. A write replaces the thermostat's hold, and is
+// read back as it lands. It reports whether the bridge has news.
+func (p *Partition) runErrands(n *node, t *timedRoom) (news bool) {
+	if p.bridged(n) {
+		return false
+	}
+	if len(t.entries) > 0 && t.entries[0].Hold.Until <= p.ownMinute(n) {
+		t.entries = nil
+	}
+	landed := t.errand.Kind != 0 && p.now >= t.landsAt
+	if landed {
+		if t.entries = nil; t.errand.Kind == device.Write {
+			t.entries = []device.Entry{t.errand.Entry}
+			p.store(n, t, t.errand.Entry.Version)
 		}
+		t.errand = device.Errand{}
+	}
+	if plan := t.logic.Writing(); plan != nil && t.errand.Kind != device.Write {
+		p.storeIfKept(n, t, plan)
+	}
+	timer := p.timerOf(n)
+	errand := t.logic.Next(timer)
+	if landed || errand.Kind == device.Look || errand.Kind == device.LookFirst {
+		news = p.look(n, t)
+		errand = t.logic.Next(timer)
+	}
+	if changes := errand.Kind == device.Write || errand.Kind == device.Remove; changes && t.errand.Kind == 0 && n.up && t.logic.Begin(timer, errand) {
+		t.errand, t.landsAt = errand, p.now.Add(protocol.Millis(t.chance.Below(int(protocol.Millis(protocol.WriteTime)*protocol.OneMinute-2*tick))))
+		t.errand.Entry.Ref = strconv.FormatUint(uint64(errand.Entry.Version), 10)
+	}
+	return news
+}
+
+func (p *Partition) look(n *node, t *timedRoom) (news bool) {
+	timer := p.timerOf(n)
+	return t.logic.See(timer, device.View{Asked: timer, Online: protocol.Hour, Entries: t.entries, Setpoint: t.toldSetpoint})
+}
+
+// store logs that a thermostat has taken a plan. Its bridge learns that later.
+func (p *Partition) store(n *node, t *timedRoom, v protocol.Version) {
+	if v > t.stored {
+		t.stored = v
+		p.note(n, judge.Entry{Kind: judge.Stored, Version: v})
+	}
+}
+
+// storeIfKept does so for a plan that needs no write, as long as that may be adopted.
+func (p *Partition) storeIfKept(n *node, t *timedRoom, plan *protocol.Plan) {
+	now := p.now.Minute()
+	kept := !slices.ContainsFunc(t.entries, func(e device.Entry) bool { return !e.Keeps(plan.Hold, now) })
+	if len(t.entries) == 0 && plan.Hold.Any() { // it is over, or its resident has ended it
+		kept = plan.Hold.Sets() == t.logic.Hold().Sets()
+	}
+	if kept && now < plan.AdoptBy {
+		p.store(n, t, plan.Version)
 	}
 }
 
@@ -136,5 +210,7 @@ func (p *Partition) takeReading(n *node, r *room) {
 		t.logic.Read(reading)
 		p.reportNow(n)
 	}
-	t.waiting = t.waiting[:0]
+	if t.waiting, t.toldSetpoint = t.waiting[:0], h.setpoint; p.look(n, t) {
+		p.reportNow(n)
+	}
 }

@@ -27,6 +27,8 @@ type World struct {
 	Homes int
 	// Version1 puts every device on version 1 of the protocol, whatever the scenario says.
 	Version1 bool
+	// Cloud, if set, leaves timed thermostats to a real bridge.
+	Cloud Cloud
 
 	chance   chance.Stream
 	calendar calendar

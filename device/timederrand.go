@@ -1,0 +1,118 @@
+package device
+
+import (
+	"slices"
+
+	"northmere.example/rebound/protocol"
+)
+
+// Errand is what should next be asked of a thermostat's cloud. The zero value is nothing.
+type Errand struct {
+	Kind ErrandKind
+	// Entry is the one to write or remove.
+	Entry Entry
+	// By is the minute in which it becomes too late to begin, or zero if it should be done at once.
+	By protocol.Minute
+}
+
+// ErrandKind says what an errand does.
+type ErrandKind uint8
+
+// The kinds of errand.
+const (
+	Look      ErrandKind = iota + 1 // ask what the thermostat shows, to answer a plan
+	LookFirst                       // the same, since a write or a removal needs a fresh view
+	Write
+	Remove
+)
+
+// firstLook is how long after a write the thermostat is first asked for it, and the least time between two looks.
+const firstLook = 15 * protocol.Second
+
+// Next returns what is to be done now. It changes nothing.
+func (t *Timed) Next(timer protocol.Millis) Errand {
+	errand := t.change(timer)
+	switch age := timer - t.view.Asked; {
+	case errand.Kind != 0 && (!t.viewed || age > Fresh):
+		return Errand{Kind: LookFirst, By: errand.By}
+	case errand.Kind != 0:
+		return errand
+	case !t.viewed && t.Plan() != nil, t.Writing() != nil && t.clock.settled() && (!t.viewed || t.worthALook(timer)):
+		return Errand{Kind: Look}
+	}
+	return Errand{}
+}
+
+// change returns the write or the removal that the last view calls for.
+func (t *Timed) change(timer protocol.Millis) Errand {
+	_, latest := t.clock.bounds(timer)
+	now, plan := latest.Minute(), t.Writing()
+	newest, _ := t.newest(now)
+	mayBegin := plan != nil && t.clock.settled() && followable(plan) && timer < t.offeredUntil && latest < (plan.AdoptBy-protocol.WriteTime).Start()
+	for _, e := range t.view.Entries {
+		switch errand := (Errand{Kind: Remove, Entry: e}); {
+		case slices.ContainsFunc(t.removals, func(r removal) bool { return r.ref == e.Ref && timer < r.begun+Fresh }):
+		case t.view.tooDeep(e.Hold), t.withdrawn(e.Hold) && e.Version <= t.memory.Withdrawn:
+			return errand
+		case !t.clock.settled():
+		case t.stray(e, now):
+			return errand
+		case e.Version < newest.Version && !e.Keeps(newest.Hold, now):
+			errand.By = min(e.Hold.Until, newest.Hold.Until) - protocol.EarlyRise - protocol.WriteTime
+			return errand
+		case mayBegin && !plan.Hold.Any() && e.Version < plan.Version:
+			errand.By = min(plan.AdoptBy, max(e.Hold.From, now)) - protocol.WriteTime // a release has hours to be adopted, and must not take them
+			return errand
+		}
+	}
+	if !mayBegin || !plan.Hold.Any() || t.shown || t.has(plan, now) || plan.Hold.Sets() == t.Hold().Sets() && t.viewed && len(t.view.Entries) == 0 ||
+		latest < t.memory.Writing.OpenUntil || t.withdrawn(plan.Hold) || t.view.tooDeep(plan.Hold) || plan.Hold.Until-protocol.EarlyRise <= now {
+		return Errand{}
+	}
+	return Errand{Kind: Write, Entry: Entry{Version: plan.Version, Hold: plan.Hold.Sets()}, By: plan.AdoptBy - protocol.WriteTime}
+}
+
+// withdrawn reports whether a hold would begin before an override ends.
+func (t *Timed) withdrawn(h protocol.Hold) bool {
+	return t.overridden() && h.From < t.memory.OverrideUntil
+}
+
+// worthALook reports whether another view could bring the plan that is being written nearer to an answer.
+func (t *Timed) worthALook(timer protocol.Millis) bool {
+	now, _ := t.clock.bounds(timer)
+	age, open, removed := timer-t.view.Asked, t.memory.Writing.OpenUntil, settleTime
+	if n := len(t.removals); n > 0 {
+		removed = timer - t.removals[n-1].begun
+	}
+	switch {
+	case !t.looked:
+		return true
+	case now < open: // each wait is as long as the write had then been under way
+		return age >= max(firstLook, (writeTime-open.Sub(now))/2)
+	case removed < settleTime && len(t.view.Entries) > 0 && (!t.Writing().Hold.Any() || t.due == 0):
+		return age >= max(firstLook, removed/2)
+	}
+	return age >= firstLook && now >= t.due
+}
+
+// Begin must come before a write or a removal is sent, and reports whether it may be.
+func (t *Timed) Begin(timer protocol.Millis, e Errand) bool {
+	if e.Kind == Remove {
+		t.removals = append(slices.DeleteFunc(t.removals, func(r removal) bool { return timer >= r.begun+Fresh }), removal{e.Entry.Ref, timer})
+		return true
+	}
+	_, latest := t.clock.bounds(timer)
+	next := t.memory
+	next.Writing.OpenUntil = latest.Add(writeTime)
+	return t.commit(timer, &next)
+}
+
+// Unsent says that the cloud has surely done nothing with an errand that was begun, so that it may be tried again at once.
+func (t *Timed) Unsent(timer protocol.Millis, e Errand) {
+	if next := t.memory; e.Kind == Remove {
+		t.removals = slices.DeleteFunc(t.removals, func(r removal) bool { return r.ref == e.Entry.Ref })
+	} else if next.Writing.OpenUntil != 0 {
+		next.Writing.OpenUntil = 0
+		t.commit(timer, &next)
+	}
+}

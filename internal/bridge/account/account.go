@@ -1,0 +1,173 @@
+// Package account decides what a bridge asks of one account in a maker's cloud, and what it tells the dispatcher.
+//
+// Each thermostat's own rules are those of device.Timed. This package shares out the maker's allowance of requests among them
+// (requests.go), and keeps a failure to the thermostats that it concerns (replies.go). It has no clock, network or goroutine. Its host:
+//
+//   - passes each downlink to Receive, and calls Tick at least once a second;
+//   - sends each Request that Next returns, and passes what comes of it to Finish;
+//   - lets no request or report leave until all that the thermostats' stores have been given is durable.
+package account
+
+import (
+	"hash/fnv"
+	"slices"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/protocol"
+)
+
+// ReportEvery is the time between one thermostat's routine reports.
+const ReportEvery = 10 * protocol.Second
+
+// Limits are what a maker allows.
+type Limits struct {
+	// PerMinute is the allowance of requests, and AtOnce the most that may be open.
+	PerMinute float64
+	AtOnce    int
+	// Batch is the most thermostats that one request may look at.
+	Batch int
+	// SurveyEvery is how often the cloud may be asked which thermostats have changed.
+	SurveyEvery protocol.Millis
+}
+
+// Member describes one of the account's thermostats.
+type Member struct {
+	Device string
+	Varies bool
+	Store  device.Store
+	Memory device.Memory
+}
+
+// Config describes an account as its bridge starts, when the timer reads zero.
+type Config struct {
+	Limits
+	Members []Member
+	// Epoch is the machine's time. Reports are numbered by it, so that those of two bridges interleave.
+	Epoch protocol.Instant
+	// Send takes a member's report, which is valid only during the call.
+	Send func(member int, r *protocol.Report, urgent bool)
+}
+
+// Account is not safe for concurrent use.
+type Account struct {
+	config      Config
+	thermostats []thermostat
+	// turns counts the routine reports that have come due, in the order of the members.
+	turns  int64
+	report protocol.Report
+	queues
+	pace
+	health
+}
+
+type thermostat struct {
+	device.Timed
+	member int
+	// place is its own among the members, by lot. It is promised a write after those with lower places.
+	place    int
+	sequence uint64
+	// asked has its last questions of the time. The answers to another bridge's come here too.
+	asked [2]uint64
+
+	// online is as its cloud last said. It needs a look while the revision that was surveyed is not the one that was read.
+	online         bool
+	surveyed, read string
+	// busy says that an open request concerns it.
+	busy bool
+	waiting
+	trouble
+}
+
+// New starts an account.
+func New(config Config) (*Account, error) {
+	a := &Account{config: config, thermostats: make([]thermostat, len(config.Members))}
+	a.gap, a.changes.of = a.leastGap(), a.thermostats
+	lots := make([]uint64, len(config.Members))
+	for i, m := range config.Members {
+		timed, err := device.NewTimed(m.Varies, device.Boot{Tick: ReportEvery, Store: m.Store, Memory: m.Memory})
+		if err != nil {
+			return nil, err
+		}
+		a.thermostats[i] = thermostat{Timed: timed, member: i, waiting: waiting{position: notQueued}}
+		lots[i] = lot(m.Device)<<32 | uint64(i)
+	}
+	slices.Sort(lots)
+	for place, lot := range lots {
+		a.thermostats[uint32(lot)].place = place
+	}
+	return a, nil
+}
+
+// lot spreads neighbours, whose ids are often alike, through the queue.
+func lot(id string) uint64 {
+	const goldenStep = 0x9E3779B97F4A7C15
+	h := fnv.New64a()
+	h.Write([]byte(id))
+	return h.Sum64() * goldenStep >> 32
+}
+
+// Receive takes a member's downlink.
+func (a *Account) Receive(timer protocol.Millis, member int, d protocol.Downlink) {
+	t := &a.thermostats[member]
+	if !slices.Contains(t.asked[:], d.TimeEcho) {
+		d.Time, d.TimeEcho = 0, 0
+	}
+	if t.Receive(timer, &d) {
+		a.send(timer, t, true)
+	}
+	a.review(timer, t)
+}
+
+// Tick makes the routine reports that have come due. A thermostat that is out of touch makes none, so that it counts as silent.
+func (a *Account) Tick(timer protocol.Millis) {
+	count := int64(len(a.thermostats))
+	due := int64(timer) * count / int64(ReportEvery)
+	for a.turns = max(a.turns, due-count); a.turns < due; a.turns++ {
+		t := &a.thermostats[a.turns%count]
+		if t.Step(timer); t.online || a.faultOf(timer, t) != 0 {
+			a.send(timer, t, false)
+		}
+		a.review(timer, t)
+	}
+}
+
+func (a *Account) send(timer protocol.Millis, t *thermostat, urgent bool) {
+	const perMillisecond = 16
+	r := &a.report
+	*r = protocol.Report{}
+	t.FillReport(timer, r)
+	t.sequence = max(t.sequence+1, perMillisecond*uint64(a.config.Epoch.Add(timer)))
+	if r.Sequence, r.Leeway.Notice = t.sequence, a.notice(t.place); r.AskTime != 0 && r.AskTime != t.asked[0] {
+		t.asked = [2]uint64{r.AskTime, t.asked[0]}
+	}
+	if r.Fault == 0 {
+		r.Fault = a.faultOf(timer, t)
+	}
+	a.config.Send(t.member, r, urgent || r.AskTime != 0 || len(r.Notes) > 0)
+}
+
+// Census counts an account's thermostats.
+type Census struct {
+	Online, Faulty int
+	// Unanswered have a plan that is neither acknowledged nor declined, and Queued wait for a write or a removal.
+	Unanswered, Queued int
+	// Notice is the longest that any is told to expect.
+	Notice protocol.Minute
+}
+
+// Census takes one.
+func (a *Account) Census(timer protocol.Millis) Census {
+	c := Census{Queued: a.changes.Len(), Notice: a.notice(len(a.thermostats))}
+	for i := range a.thermostats {
+		t := &a.thermostats[i]
+		if a.faultOf(timer, t) != 0 {
+			c.Faulty++
+		} else if t.online {
+			c.Online++
+		}
+		if t.Writing() != nil {
+			c.Unanswered++
+		}
+	}
+	return c
+}

@@ -1,0 +1,200 @@
+package account_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/protocol"
+)
+
+var seeds = flag.Uint64("seeds", 12, "how many seeds to try crashes and twins on")
+
+// replan gives a home a new hold, another end, or none. It does not wait for answers.
+func (r *rig) replan(member int) {
+	h, now := r.homes[member], r.now.Minute()
+	soon := protocol.Minute(7 + r.dice.IntN(25))
+	var hold protocol.Hold
+	var busyUntil protocol.Minute
+	for _, p := range h.plans {
+		if busyUntil = max(busyUntil, p.End()); p.Hold.Any() {
+			hold = p.Hold
+		}
+	}
+	switch {
+	case now < h.overriddenUntil:
+	case now >= busyUntil:
+		r.issue(member, r.holdIn(soon, soon+20+protocol.Minute(r.dice.IntN(120))))
+	case hold.From > now && r.chance(40):
+		r.issue(member, protocol.Hold{})
+	case r.chance(15):
+		r.issue(member, hold)
+	case hold.Until > now+protocol.EarlyRise:
+		hold.Until = max(now, hold.From) + protocol.EarlyRise + soon + protocol.Minute(r.dice.IntN(2)*r.dice.IntN(90))
+		r.issue(member, hold)
+	}
+}
+
+// mishap does one thing to a bridge, the cloud or a thermostat.
+func (r *rig) mishap() {
+	b, h := r.bridges[r.dice.IntN(len(r.bridges))], r.homes[r.dice.IntN(len(r.homes))]
+	switch r.dice.IntN(8) {
+	case 0, 1, 2:
+		b.Account, b.deadUntil = nil, r.within(minutes(1+r.dice.IntN(2)*20))
+		if r.chance(10) {
+			clear(b.stores)
+		}
+	case 3:
+		b.cutOffUntil = r.within(minutes(40))
+	case 4:
+		r.downUntil = r.within(minutes(1 + r.dice.IntN(2)*45))
+	case 5, 6:
+		h.offline = true
+		r.later.Add(r.within(minutes(45)), func() { h.offline, h.onlineAt = false, r.now })
+	default:
+		for _, p := range h.plans {
+			if h.wasHeld {
+				h.entries, h.dismissed, h.revision = nil, max(h.dismissed, p.End()), h.revision+1
+			}
+		}
+	}
+}
+
+func TestNoRestartIsUnbookedThroughCrashesTwinsAndLateOrLostWrites(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, seed, 12, 1+int(seed%3))
+			r.delay, r.losses, r.failures = []protocol.Millis{minutes(1), minutes(5) - 3*step}[seed/3%2], 10, 5
+			r.run(8*protocol.Hour, func() {
+				if r.dice.IntN(60) == 0 {
+					r.replan(r.dice.IntN(len(r.homes)))
+				}
+				if r.dice.IntN(300) == 0 {
+					r.mishap()
+				}
+			})
+			// Doing nothing would be safe too.
+			r.losses, r.failures = 0, 0
+			r.run(12 * protocol.Hour)
+			for i, h := range r.homes {
+				if h.offered() != nil && h.report.Declined < h.issued || len(h.entries) > 0 { // one that lost its disk is not believed until it holds a plan
+					t.Errorf("home %d has not settled: %s", i, h)
+				}
+				r.issue(i, r.holdIn(8, 60))
+			}
+			r.run(minutes(15))
+			for i, h := range r.homes {
+				if h.held != h.issued || !h.wasHeld {
+					t.Errorf("home %d has not taken its last plan: %s", i, h)
+				}
+			}
+		})
+	}
+}
+
+func TestOneSoundBridgeTakesEveryChangeAndInventsNoOverride(t *testing.T) {
+	r := newRig(t, 1, 10, 1)
+	r.delay = minutes(2)
+	r.run(minutes(1))
+	for _, hold := range []protocol.Hold{r.holdIn(60, 200), {}, r.holdIn(60, 200), r.holdIn(60, 260), r.holdIn(60, 260), r.holdIn(60, 65+12)} {
+		for i := range r.homes {
+			r.issue(i, hold)
+		}
+		r.run(minutes(10))
+		for i, h := range r.homes {
+			if h.held != h.issued || len(h.entries) != min(int(hold.Offset), 1) || h.overriddenUntil != 0 {
+				t.Fatalf("home %d, ten minutes after %+v: %s", i, hold, h)
+			}
+		}
+	}
+}
+
+func TestEveryHoldThatGivesItsNoticeIsWrittenInTime(t *testing.T) {
+	for _, allowance := range []int{0, 25} { // the cloud may allow less than was agreed
+		r := newRig(t, 2, 600, 1)
+		r.allowance = allowance
+		r.run(minutes(4))
+		var longest protocol.Minute
+		for round := range 2 {
+			first := r.homes[0].issued + 1
+			for i, h := range r.homes {
+				lead := h.report.Leeway.Lead(1)
+				r.issue(i, r.holdIn(lead, lead+15))
+				longest = max(longest, lead)
+			}
+			r.run(minutes(int(longest) + 50))
+			late := len(slices.DeleteFunc(slices.Clone(r.homes), func(h *home) bool { return h.held == first }))
+			if mayMiss := map[bool]int{true: len(r.homes)}[allowance != 0 && round == 0]; late > mayMiss {
+				t.Errorf("with an allowance of %d, %d holds of round %d were not written in time", allowance, late, round)
+			}
+		}
+		if least := protocol.Minute(len(r.homes)) / protocol.Minute(r.limits.PerMinute); allowance == 0 && longest > 2*least+7 {
+			t.Errorf("the last thermostat asks for %d minutes, where the writes alone take %d", longest, least)
+		}
+	}
+}
+
+func TestAFaultCostsOnlyItsOwnThermostats(t *testing.T) {
+	r := newRig(t, 3, 60, 1)
+	r.homes[7].poisons, r.homes[40].fault = true, protocol.FaultCloudUnknown
+	r.run(minutes(2))
+	for i := range r.homes {
+		r.issue(i, r.holdIn(10, 60))
+	}
+	r.run(minutes(10))
+	expect := func(all protocol.Fault, own map[int]protocol.Fault) {
+		t.Helper()
+		for i, h := range r.homes {
+			if h.report.Fault != max(all, own[i]) || h.held == 0 && i != 7 && i != 40 {
+				t.Errorf("home %d reports fault %d: %s", i, h.report.Fault, h)
+			}
+		}
+	}
+	expect(0, map[int]protocol.Fault{7: protocol.FaultCloudGarbled, 40: protocol.FaultCloudUnknown})
+	r.homes[7].poisons, r.homes[40].fault, r.downUntil = false, 0, r.now.Add(minutes(10))
+	r.run(minutes(5))
+	expect(protocol.FaultCloudDown, nil)
+	r.run(minutes(12))
+	expect(0, nil)
+}
+
+func TestAHoldIsRemovedWhenItsResidentTurnsFarDown(t *testing.T) {
+	r := newRig(t, 4, 3, 1)
+	r.run(minutes(1))
+	for i := range r.homes {
+		r.issue(i, r.holdIn(8, 200))
+	}
+	r.run(minutes(20))
+	// It needs no dispatcher, even after a crash.
+	b := r.bridges[0]
+	b.Account, b.cutOffUntil = nil, r.now.Add(minutes(10))
+	for i, setpoint := range []protocol.CentiC{1490, 1500} {
+		r.homes[i].setpoint, r.homes[i].dismissed = setpoint, r.now.Minute()+10
+		r.homes[i].revision++
+	}
+	r.run(minutes(4))
+	if held := [...]bool{r.homes[0].wasHeld, r.homes[1].wasHeld, r.homes[2].wasHeld}; held != [...]bool{false, true, true} {
+		t.Errorf("held are %v", held)
+	}
+	if r.run(minutes(10)); r.homes[0].overriddenUntil == 0 || r.homes[1].overriddenUntil != 0 {
+		t.Error("the dispatcher was not told of the one that was removed, and only of that")
+	}
+}
+
+func TestAHoldThatLandsAfterItWasDeclinedIsRemoved(t *testing.T) {
+	r := newRig(t, 5, 1, 1)
+	r.losses = 100
+	r.run(minutes(1))
+	h, plan := r.homes[0], r.issue(0, r.holdIn(8, 200))
+	if r.run(minutes(10)); h.declined != plan.Version {
+		t.Fatal(h)
+	}
+	r.losses, h.dismissed = 0, r.now.Minute()+5 // the cloud breaks its bound, so nothing can be promised
+	r.pass(h, device.Errand{Kind: device.Write, Entry: device.Entry{Version: plan.Version, Hold: plan.Hold}})
+	if r.run(minutes(5)); len(h.entries) > 0 {
+		t.Error(h)
+	}
+}
