@@ -378,11 +378,11 @@ func Expect(p Problem, order Ask, frozen bool) Expectation {
 	r := n.round(p)
 	defer r.close()
 	r.addAll()
-	if r.DrawSample(order.Pool); !r.BearsOnSample(allocate.Alarming) {
-		before := r.Simulations
-		if r.Size(allocate.Alarming); r.Simulations == before {
-			r.simulate(allocate.Sizing)
-		}
+	if r.DrawSample(order.Pool); !r.SizeOnSample(allocate.Alarming) {
+		r.Size(allocate.Alarming)
+	}
+	if r.Simulations == 0 {
+		r.simulate(allocate.Sizing)
 	}
 	late := int(r.Verdict.Late*float32(r.Feeder.Homes) + 0.5)
 	switch {

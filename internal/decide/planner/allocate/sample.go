@@ -91,13 +91,15 @@ func (x *Section) SizeAs(ease float32, unwarmed bool) bool {
 	return true
 }
 
-// BearsOnSample reports whether the wider sample keeps within a strain with no ease. If so, its verdict is the section's.
-func (x *Section) BearsOnSample(bound float32) bool {
+// SizeOnSample is Size on the wider sample alone, whose verdict it takes for the section's. That will do for a figure
+// which is only shown. It reports false if there is no such sample.
+func (x *Section) SizeOnSample(bound float32) bool {
 	m := x.widerSample()
-	if m == nil || m.probe(1, bound).strain > 1 {
+	if m == nil {
 		return false
 	}
-	x.Verdict = m.Verdict
+	share := m.deepestShare(bound)
+	x.Guide.Ease, x.Guide.strained, x.Verdict = 1-share, m.Guide.strained, m.Verdict
 	return true
 }
 
