@@ -52,9 +52,9 @@ func (l *leaning) gap() (share float64, urgent bool) {
 }
 
 // next returns it after one more balance. It starts from the lean that the balance shows, so that none is asked for twice.
-func (l leaning) next(e *control.Task, b *owner.Balance, now protocol.Instant) leaning {
+func (l leaning) next(e *control.Task, b *owner.Balance, doubt float32, now protocol.Instant) leaning {
 	var latest float64
-	if least, most, steady := corridor(e, now.Minute()); steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
+	if least, most, steady := corridor(e, doubt, now.Minute()); steady && adjustable(e, now) && !b.Unmeasured && b.Promised > 0 {
 		chance, measured := leanChances*chanceWatts*math.Sqrt(float64(e.Round.Homes)), float64(b.Measured)
 		latest = (min(max(measured, float64(least)-chance), float64(most)+chance) - measured) / float64(least)
 	}
@@ -64,6 +64,8 @@ func (l leaning) next(e *control.Task, b *owner.Balance, now protocol.Instant) l
 	switch gap, urgent := l.gap(); {
 	case urgent:
 		lean = max(lean, shown+urgentGain*gap)
+	case latest > 0 && lean < 0: // the surplus that it made up for has ended, and the promise cannot wait
+		lean = max(lean, min(0, shown+urgentGain*latest))
 	case gap != 0:
 		lean += leanGain * (shown + gap - lean)
 	case latest*lean < 0: // it has gone too far
@@ -77,8 +79,8 @@ func (l leaning) next(e *control.Task, b *owner.Balance, now protocol.Instant) l
 }
 
 // corridor returns the least and the most that an event should give in a minute. Steady means that it has had the time to.
-func corridor(e *control.Task, now protocol.Minute) (least, most commitment.Watts, steady bool) {
+func corridor(e *control.Task, doubt float32, now protocol.Minute) (least, most commitment.Watts, steady bool) {
 	promised, since := e.Promised.At(now), now-protocol.Minute(takingEffect/protocol.OneMinute)
-	least, most = commitment.Corridor(promised, e.AskedAt(now), e.Round.Homes, e.Round.Homes, e.Order.Target != nil)
+	least, most = commitment.Corridor(promised, e.AskedAt(now), e.Round.Homes, commitment.Doubt(doubt, e.Round.Homes), e.Order.Target != nil)
 	return least, most, promised > 0 && promised == e.Promised.At(since) && e.AskedAt(now) == e.AskedAt(since)
 }

@@ -20,9 +20,9 @@ type watch struct {
 	changes map[protocol.EventID]makeUpChange
 	// shortSince is when each cut that is measured far short of its promise began to be.
 	shortSince map[protocol.EventID]protocol.Instant
-	// blends has what each holdout last added to its event's report, in watts for each home. Shards pass it on to the live feed.
-	blends map[protocol.EventID]float32
-	leans  map[protocol.EventID]leaning
+	// corrections are passed to the shards, for steering and the live feed.
+	corrections map[protocol.EventID]correction
+	leans       map[protocol.EventID]leaning
 }
 
 // askBalances asks how each admitted event stands, if that is due, and acts once all its shards have answered.
@@ -36,27 +36,28 @@ func (k *Coordinator) askBalances() {
 	unmeasured := !k.state.Level.Has(wire.Format7)
 	last := k.watch
 	k.watch = watch{askedAt: now, changes: map[protocol.EventID]makeUpChange{}, shortSince: map[protocol.EventID]protocol.Instant{}, leans: map[protocol.EventID]leaning{}}
-	k.watch.blends = map[protocol.EventID]float32{}
+	k.watch.corrections = map[protocol.EventID]correction{}
 	for _, e := range k.state.Committed(now.Minute()) {
 		k.watch.changes[e.Order.Event], k.watch.shortSince[e.Order.Event] = last.changes[e.Order.Event], last.shortSince[e.Order.Event]
-		leaned := last.leans[e.Order.Event]
-		k.watch.leans[e.Order.Event] = leaned
+		leaned, corrected := last.leans[e.Order.Event], last.corrections[e.Order.Event]
+		k.watch.leans[e.Order.Event], k.watch.corrections[e.Order.Event] = leaned, corrected
 		// Until the shards have a change, they speak of another cut than the control group does.
 		delivered := k.state.EventDelivered(e.Order.Event)
 		sum, waiting := &owner.Balance{Unsure: !delivered}, len(e.Audience)
 		for _, to := range e.Audience {
-			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaned.lean()), Blend: last.blends[e.Order.Event]}}, func(reply *owner.Reply) {
+			k.send(to, owner.Request{Query: &owner.Query{Balance: e.Order.Event, Lean: float32(leaned.lean()), Blend: corrected.by, Doubt: corrected.doubt}}, func(reply *owner.Reply) {
 				if reply.View != nil && reply.View.Balance != nil {
 					sum.Add(reply.View.Balance)
 				} else {
 					sum.Unsure = true
 				}
 				if waiting--; waiting == 0 && k.watch.askedAt == now {
-					k.watch.blends[e.Order.Event] = float32(sum.Blend()) / float32(max(e.Round.Homes, 1))
+					corrected = corrected.next(sum, e.Round.Homes)
+					k.watch.corrections[e.Order.Event] = corrected
 					if len(e.Order.Eased) > 0 {
 						sum.Promised = min(sum.Promised, e.Promised.At(now.Minute()), e.Promised.At(max(now.Minute()-owner.BalanceMinutes, e.Order.Start)))
 					}
-					k.watch.leans[e.Order.Event] = leaned.next(e, sum, now)
+					k.watch.leans[e.Order.Event] = leaned.next(e, sum, corrected.doubt, now)
 					k.makeUp(e, sum)
 					sum.Unmeasured = sum.Unmeasured || unmeasured
 					if k.ease(e, sum) {

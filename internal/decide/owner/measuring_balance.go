@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/holdout"
@@ -54,17 +55,19 @@ func (b *Balance) Add(other *Balance) {
 	b.Causes, b.Changes = union(b.Causes, other.Causes), union(b.Changes, other.Changes)
 }
 
-// Blend corrects the balance of all of an event's shards by its holdout. It returns what that adds to Measured.
-func (b *Balance) Blend() commitment.Watts {
+// Blend corrects the balance of all of an event's shards by its holdout. It leaves Measured alone, and returns what the latest quarter hour
+// would add to that, and one standard deviation of the sum. Both are zero if nothing was measured.
+func (b *Balance) Blend() (by, doubt commitment.Watts) {
 	estimate := b.Holdout.Estimate()
-	if b.Holdout = nil; estimate == nil || b.Unmeasured {
-		return 0
+	if b.Holdout = nil; b.Unmeasured {
+		return 0, 0
+	} else if estimate == nil {
+		return 0, commitment.Watts(math.Sqrt(b.CommonError*b.CommonError + b.OwnVariance))
 	}
 	latest, whole := estimate.Quarters[len(estimate.Quarters)-1], estimate.Blended
-	by := commitment.Watts(1000 * latest.By * whole.Own)
-	b.Measured, b.Reported = b.Measured+by, b.Reported+commitment.Watts(1000*whole.By*whole.Own)
+	b.Reported += commitment.Watts(1000 * whole.By * whole.Own)
 	b.CommonError, b.OwnVariance = 1000*whole.Error, 0
-	return by
+	return commitment.Watts(1000 * latest.By * whole.Own), commitment.Watts(1000 * latest.Error)
 }
 
 func (o *Owner) balance(id protocol.EventID) *Balance {

@@ -16,16 +16,14 @@ const leanLasts = 3 * protocol.OneMinute
 type lean struct {
 	event protocol.EventID
 	share float32
-	// blend is as in a Query.
-	blend float32
-	at    protocol.Instant
+	// blend and doubt are as in a Query.
+	blend, doubt float32
+	at           protocol.Instant
 }
 
-func (o *Owner) takeLean(id protocol.EventID, share, blend float32) {
-	o.leans = slices.DeleteFunc(o.leans, func(l lean) bool { return l.event == id || o.elapsed(l.at, leanLasts) })
-	if share != 0 || blend != 0 {
-		o.leans = append(o.leans, lean{id, share, blend, o.now})
-	}
+func (o *Owner) takeLean(next lean) {
+	o.leans = slices.DeleteFunc(o.leans, func(l lean) bool { return l.event == next.event || o.elapsed(l.at, leanLasts) })
+	o.leans = append(o.leans, next)
 }
 
 // feedback returns what the section's cuts gave in the last minute, by their reports as their holdouts correct those.
@@ -42,7 +40,7 @@ func (s *section) feedback() (f planner.Feedback) {
 		var blend float32
 		for _, l := range o.leans {
 			if l.event == e.Event && !o.elapsed(l.at, leanLasts) {
-				leaned, blend = leaned+own*l.share, l.blend
+				leaned, blend, f.Doubt = leaned+own*l.share, l.blend, max(f.Doubt, l.doubt)
 			}
 		}
 		report, _ := o.book.Reduction(e.Event, schema.ReductionQuery{Feeder: s.stored().Feeder}, o.lastPlan)

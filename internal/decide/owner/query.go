@@ -48,7 +48,7 @@ func (o *Owner) view(q *Query) (*View, error) {
 	case q.Live != 0:
 		view.Live = o.live(q.Live)
 	case q.Balance != 0:
-		o.takeLean(q.Balance, q.Lean, q.Blend)
+		o.takeLean(lean{q.Balance, q.Lean, q.Blend, q.Doubt, o.now})
 		view.Balance = o.balance(q.Balance)
 	case q.Emigrants:
 		for _, index := range o.backlog {

@@ -132,6 +132,8 @@ type Query struct {
 	Lean float32 `json:",omitempty"`
 	// Blend goes with it too. It is the watts by which the holdout lately corrected the event's report, for each home.
 	Blend float32 `json:",omitempty"`
+	// Doubt is one standard deviation of that report, likewise.
+	Doubt float32 `json:",omitempty"`
 	// Rest is for a new target, and gives Rests.
 	Rest *RestQuery `json:",omitempty"`
 	// Emigrants asks for the devices whose old plans hold up a change, and Answered what is known of another shard's. Both give Emigrants.

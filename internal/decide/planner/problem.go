@@ -32,6 +32,8 @@ type Problem struct {
 	work *Work
 	// holds is nil unless its timed holds have been seen to.
 	holds *holdings
+	// protecting is what protection will look at in this turn. It goes before any trim.
+	protecting Reading
 }
 
 // Ask is what one event wants of a section.

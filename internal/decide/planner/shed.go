@@ -50,6 +50,7 @@ func (c *Crew) Due(problem Problem) (due Reading) {
 }
 
 func (c *Crew) replan(problem Problem) (proposals []Proposal) {
+	problem.protecting = c.protector.due(problem)
 	c.each(problem, func(p *Planner, part part, own Problem) {
 		for _, proposal := range p.replan(own) {
 			if part.has(proposal.Transformer) {

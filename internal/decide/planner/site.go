@@ -247,6 +247,7 @@ func (r *round) wishes(s *site, all bool) []compile.Wish {
 			if compile.Render(plan, m.plan, &r.Timeline, s.Site, u); u.Outdated && plan.End() == 0 && m.plan != nil && m.plan.Start() > r.now.Minute() {
 				continue // a withdrawal lets it go, and adds no hold where there is no room for that yet
 			}
+			r.keepWarm(plan, m)
 			wish := compile.Wish{Account: m.account, Slot: s.view.Ledger.Accounts[m.account].Slot, Plan: plan, Near: s.servedBy(i).near, Slack: slack, First: r.First, Urgent: urgent}
 			wish.Needed, wish.Lingers = m.stale, s.lingers(i, plan)
 			if !u.Excluded {

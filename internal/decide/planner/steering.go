@@ -23,7 +23,7 @@ const (
 	// longestRest is the most minutes for which steering goes by one look at the plans.
 	longestRest = 4
 	// learning is the share of each minute's surprise that is taken to last.
-	learning = 0.5
+	learning = 0.8
 )
 
 // Feedback is what is known of how a section's cut is going.
@@ -33,6 +33,8 @@ type Feedback struct {
 	Known    bool
 	// Lean is the share by which it should give more than its own part, or less, for the sake of the whole event.
 	Lean float32
+	// Doubt is as commitment.Doubt takes it.
+	Doubt float32
 }
 
 // minutes has a figure in kW for each minute from the present one.
@@ -40,8 +42,8 @@ type minutes [course]float32
 
 // steering is what a Planner remembers between trims.
 type steering struct {
-	// aims is what the last whole round aimed at in its next cut.
-	aims protocol.Schedule
+	// aims is what the last whole round aimed at in its next cut. Anyway is what protection withholds besides, which no report counts.
+	aims, anyway protocol.Schedule
 	// heard is the minute of the last feedback.
 	heard    protocol.Minute
 	feedback Feedback
@@ -63,33 +65,36 @@ func (p *Planner) Stuck() protocol.Watts { return measure.Watts(p.steering.stuck
 
 // noteAims keeps what a whole round aims at.
 func (st *steering) noteAims(r *round) {
-	st.aims, st.restsUntil, st.trimmed = st.aims[:0], 0, 0
+	st.aims, st.anyway, st.restsUntil, st.trimmed = st.aims[:0], st.anyway[:0], 0, 0
 	if c := r.Steps[1].Cut; c != nil && c.Last > 0 {
 		for k := c.First; k <= c.Last; k++ {
-			st.aims = st.aims.Then(r.Steps[k].From, measure.Watts(max(0, r.Feeder.Baseline[k]-r.Ceiling[k])))
+			step := &r.Steps[k]
+			st.aims = st.aims.Then(step.From, measure.Watts(max(0, r.Feeder.Baseline[k]-r.Ceiling[k]-step.Anyway)))
+			st.anyway = st.anyway.Then(step.From, measure.Watts(step.Anyway))
 		}
 		st.aims = st.aims.Then(c.End, protocol.Free)
 	}
 }
 
+func (st *steering) anywayAt(m protocol.Minute) float32 { return measure.KW(max(0, st.anyway.At(m))) }
+
 // steers reports whether the cut was being steered in the last minute.
 func (st *steering) steers(now protocol.Minute) bool { return st.heard >= now-1 }
 
 // trimDue takes each minute's feedback, and reports whether plans are to be trimmed now.
-// Where protection holds homes too, a report cannot tell its part from an event's.
 func (p *Planner) trimDue(problem *Problem) bool {
 	st, now := &p.steering, problem.Now.Minute()
 	steered := func(o Order) bool {
 		return !o.Shed && o.cut().Has(now+constraint.Lead) && (o.Pool >= commitment.FewestSteered || o.Followed)
 	}
-	if problem.Feedback == nil || problem.Protective || p.outlook == nil || st.aims.At(now+constraint.Lead) <= 0 || !slices.ContainsFunc(p.orders, steered) {
+	if problem.Feedback == nil || p.outlook == nil || st.aims.At(now+constraint.Lead) <= 0 || !slices.ContainsFunc(p.orders, steered) {
 		return false
 	}
 	if st.heard != now {
 		st.hear(now, problem.Feedback())
 	}
 	moved := st.shift() - st.wanted
-	return st.trimmed != now && (now >= st.restsUntil || max(moved, -moved) > st.slack)
+	return st.trimmed != now && !problem.protecting.Whole && (now >= st.restsUntil || max(moved, -moved) > st.slack)
 }
 
 // shift returns the kW by which the report and the lean move what plans should give.
@@ -121,19 +126,27 @@ func (st *steering) foresee(origin protocol.Minute, kW []float32) {
 
 // corridor returns the least and the most that a section should give in a minute of its cut. Both are zero outside it.
 // The most is what was asked, or the depth that its homes can keep up. So an early surplus is kept for the cut's end.
-func (r *round) corridor(m protocol.Minute, aims protocol.Schedule) (low, high float32) {
+func (r *round) corridor(m protocol.Minute, st *steering) (low, high float32) {
 	var promised float32
 	for i := range r.orders {
 		if o := &r.orders[i]; !o.Shed && o.cut().Has(m) {
-			least, most := commitment.Corridor(commitment.Watts(o.PromisedAt(m)), commitment.Watts(o.askedAt(m)-o.MakeUp), r.homesIn(o), o.Pool, o.Followed)
+			homes := r.homesIn(o)
+			least, most := commitment.Corridor(commitment.Watts(o.PromisedAt(m)), commitment.Watts(o.askedAt(m)-o.MakeUp), homes, commitment.Doubt(st.feedback.Doubt, max(o.Pool, homes)), o.Followed)
 			low, high, promised = low+float32(least.KW()), high+float32(most.KW()), promised+measure.KW(o.PromisedAt(m))
 		}
 	}
-	if aim := aims.At(m); aim != protocol.Free {
+	if aim := st.aims.At(m); aim != protocol.Free {
 		deepest := max(promised, measure.KW(aim))
 		low, high = min(low, deepest), min(high, deepest)
 	}
 	return low, high
+}
+
+// keepWarm gives a new plan the boost that a trim has drawn out into the cut. It would otherwise end at once, in minutes that no trim can mend.
+func (r *round) keepWarm(plan *protocol.Plan, m *member) {
+	if old := m.plan; old != nil && !m.stale && plan.Boost == 0 && r.Steps[1].Cutting && max(r.Steps[1].Cut.Start, r.now.Minute()) < old.BoostUntil && old.BoostUntil < r.Steps[1].Cut.End {
+		plan.Boost, plan.BoostUntil = old.Boost, old.BoostUntil
+	}
 }
 
 // askedAt returns what is asked in a minute of the cut.
@@ -163,16 +176,19 @@ func (p *Planner) trim(proposals []Proposal, problem Problem) []Proposal {
 		r.add(position)
 	}
 	t := newTrimmer(r, proposals)
+	for i := range t.given {
+		t.given[i] -= st.anywayAt(now + protocol.Minute(i))
+	}
 	if st.unlearned {
 		st.learn(t.given[0])
 	}
 	for i := range t.given {
 		m := now + protocol.Minute(i)
-		low, high := r.corridor(m, st.aims)
+		low, high := r.corridor(m, st)
 		low, high = low*(1+st.feedback.Lean), high*(1+st.feedback.Lean)
 		// A limit on the section may have it draw less than the cut alone would.
 		if limit := problem.limitOn(-1, m); limit != protocol.Free && high > 0 {
-			high = max(high, t.baseline-measure.KW(limit))
+			high = max(high, t.baseline-measure.KW(limit)-st.anywayAt(m))
 		}
 		t.low[i], t.high[i], t.cutting[i] = low-st.surprise, high-st.surprise, high > 0 && i >= lead
 	}

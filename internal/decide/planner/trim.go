@@ -79,7 +79,8 @@ func newTrimmer(r *round, proposed []Proposal) *trimmer {
 			continue
 		}
 		variance += s.Swing() * s.Swing()
-		street.open = all && !s.view.Recovering && !slices.ContainsFunc(proposed, func(p Proposal) bool { return p.Transformer == s.position })
+		street.open = all && !s.view.Recovering && !slices.Contains(r.problem.protecting.Positions, s.position) &&
+			!slices.ContainsFunc(proposed, func(p Proposal) bool { return p.Transformer == s.position })
 		street.homes = make([]trimmedHome, s.Homes)
 		for j := range s.Units {
 			home := &street.homes[s.Units[j].Home]
@@ -267,7 +268,7 @@ func (t *trimmer) trimmed(u *allocate.Unit, old *protocol.Plan, deeper bool) (ne
 	case u.Divisible() && u.Felt:
 		limit = min(limit, max(measure.Watts(u.Least), was+measure.Watts(u.Grain)))
 	}
-	if limit > was == deeper || limit == was {
+	if limit > was == deeper || limit == was && deeper {
 		return next, 0
 	}
 	// A compressor's runs and rests may not be cut short, so a trim takes in any remnant of either that it would leave.
@@ -299,6 +300,11 @@ func (t *trimmer) trimmed(u *allocate.Unit, old *protocol.Plan, deeper bool) (ne
 		}
 	}
 	next.Caps = ledger.Map(old.Caps, from, until, towards(limit, deeper))
+	// A preheated room would use no turn until it had cooled. Kept warm, it has that heat for later in the cut.
+	if !deeper && u.Felt && old.Boost > 0 && t.now.Minute() < old.BoostUntil && old.BoostUntil < until {
+		next.BoostUntil = until
+		return next, u.Under(measure.KW(limit))
+	}
 	return next, max(u.Under(measure.KW(limit))-u.Under(measure.KW(was)), u.Under(measure.KW(was))-u.Under(measure.KW(limit)))
 }
 

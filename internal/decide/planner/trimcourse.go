@@ -30,7 +30,7 @@ func (t *trimmer) follow(s *site, home *trimmedHome, changed int, next *protocol
 		} else if plan == nil || u.Overriding {
 			plan = &noPlan
 		}
-		m.start(u, plan.Caps.At(now-1) > 0 && plan.Caps.At(now) > 0)
+		m.start(u, plan.Caps.At(now-1), plan.Caps.At(now))
 		for i, held := 0, u.Capped && !u.Overriding; i < course; i++ {
 			minute, k := now+protocol.Minute(i), t.step[i]
 			if i == 0 || k != t.step[i-1] {
@@ -59,13 +59,13 @@ func (t *trimmer) follow(s *site, home *trimmedHome, changed int, next *protocol
 	return given
 }
 
-// start puts a unit in the state that its latest report shows. One that draws nothing in a turn has had enough.
-func (m *member) start(u *allocate.Unit, inTurn bool) {
+// start puts a unit in the state that its latest report shows. One that draws nothing has had enough, unless its last two caps have held it.
+func (m *member) start(u *allocate.Unit, before, limit protocol.Watts) {
 	if u.State = u.Initial; m.shortOfFull >= 0 {
 		u.Lack = m.shortOfFull / u.Mass
 	}
-	if inTurn && m.drawing == 0 {
-		if u.Satisfied = u.Band > 0 && u.Lack < u.Band; u.Waits {
+	if before != 0 && limit != 0 && m.drawing == 0 {
+		if u.Satisfied = u.Band > 0 && u.Lack < u.Band; u.Waits && limit > 0 {
 			u.Lack = min(u.Lack, 0)
 		}
 	}

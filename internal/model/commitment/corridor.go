@@ -2,26 +2,38 @@ package commitment
 
 import "math"
 
-// A report is out by a few percent, and by chance in a small event. A cut that falls short costs more than one that passes its ask, so steering keeps above both.
+// A report is out by a few percent, and by more where homes are few or hard to model. A cut that falls short costs more than one that passes its ask, so steering keeps above both.
 const (
-	// overPromisePct is kept above a promise, and overAskPct may be given beyond an ask.
-	overPromisePct, overAskPct = 5, 9
-	// doubtWatts, times the root of an event's homes, is about what chance puts into a quarter hour of its report.
-	doubtWatts = 1500
+	// overPromise is the share that is kept above a promise, and overAsk the one that may be given beyond an ask.
+	overPromise, overAsk = 0.05, 0.09
+	// A cut whose report is out by its whole band should still give all but mostUnder of its promise, if mostOver is enough for that.
+	mostUnder, mostOver = 0.1, 1.0 / 3
+	// chanceWatts, times the root of an event's homes, is about what chance puts into a quarter hour of its report.
+	chanceWatts = 2000
 )
 
 // FewestSteered is the number of homes under which an event's report is mostly chance, and no guide.
 const FewestSteered = 250
 
-// Corridor returns the least and the most that so many homes are steered to give, in an event of pool homes.
+// Doubt returns one standard deviation of a quarter hour of an event's report, in watts for each of its homes.
+// Reported is what the report says that it is, or zero if there is none yet.
+func Doubt(reported float32, homes int) float64 {
+	if reported > 0 {
+		return float64(reported)
+	}
+	return chanceWatts / math.Sqrt(float64(max(homes, 1)))
+}
+
+// Corridor returns the least and the most that so many homes are steered to give, in an event whose report has such a Doubt.
 // One that is followed has a target which moves, and is as wrong above that as below it.
-func Corridor(promised, asked Watts, homes, pool int, followed bool) (least, most Watts) {
+func Corridor(promised, asked Watts, homes int, doubt float64, followed bool) (least, most Watts) {
 	if followed {
 		return promised, promised
 	}
-	doubt := Watts(doubtWatts * float64(homes) / math.Sqrt(float64(max(pool, homes, 1))))
-	least = promised*(100+overPromisePct)/100 + min(doubt, promised/4)
-	return least, max(least, asked*(100+overAskPct)/100+min(doubt, asked/4))
+	whole, deviation := float64(promised), doubt*float64(homes)
+	over := max(math.Hypot(overPromise*whole, deviation), 2*deviation-mostUnder*whole)
+	least = promised + Watts(min(over, mostOver*whole))
+	return least, max(least, asked+Watts(overAsk*float64(asked)))
 }
 
 // Likeliest returns what an event of so many homes is likeliest to give for a promise, while nothing speaks against that: the middle of its corridor.
@@ -29,6 +41,6 @@ func Likeliest(promised Watts, homes int, followed bool) Watts {
 	if homes < FewestSteered {
 		return promised
 	}
-	least, most := Corridor(promised, promised, homes, homes, followed)
+	least, most := Corridor(promised, promised, homes, Doubt(0, homes), followed)
 	return (least + most) / 2
 }

@@ -129,7 +129,7 @@ func (b *Backend) describeOffers(round control.Round, order *shard.Order, offers
 	}
 	offer.Steps = round.Steps(round.Admissible(&offers.Offer), offers.From)
 	offer.FirmKWPerHome, offer.ExpectedKW = offer.FirmKW/float64(round.Homes), mean.Firm.KW()*(1+offers.Margin.KW()/max(offers.Firm, 1).KW())
-	if least, _ := commitment.Corridor(mean.Firm, 0, round.Homes, round.Homes, false); round.Homes >= commitment.FewestSteered && !round.Call.AllAvailable && mean.Firm >= flat.Asked() {
+	if least, _ := commitment.Corridor(mean.Firm, 0, round.Homes, commitment.Doubt(0, round.Homes), false); round.Homes >= commitment.FewestSteered && !round.Call.AllAvailable && mean.Firm >= flat.Asked() {
 		offer.ExpectedKW = min(offer.ExpectedKW, least.KW()) // steering hands back the rest of the plans' margin
 	}
 	if offer.ExpectedKWPerHome = offer.ExpectedKW / float64(round.Homes); round.Homes >= schema.ConfidentHomes {

@@ -11,9 +11,16 @@ import (
 // Preheating puts homes in step, as a cut does. Freed together, they would coast for hours and then all call for heat.
 // So whatever becomes of its cut, a preheated home leaves its plan in its turn.
 
+// keptWarm is how far into a cut steering may have drawn a boost out by the time that the cut begins.
+const keptWarm protocol.Minute = 30
+
 // warms reports whether a plan preheats its home for an event.
 func (s *State) warms(account *ledger.Account, plan *protocol.Plan, e *Event) bool {
-	return s.Level.Has(wire.Format6) && plan.Boost > 0 && plan.BoostUntil >= e.Start && plan.BoostUntil <= e.Start+Notice &&
+	latest := e.Start + Notice
+	if s.Level.Has(wire.Format7) {
+		latest = e.Start + keptWarm
+	}
+	return s.Level.Has(wire.Format6) && plan.Boost > 0 && plan.BoostUntil >= e.Start && plan.BoostUntil <= latest &&
 		account.Nameplate.Kind.Warms() && slices.Contains(plan.Events, e.Event)
 }
 

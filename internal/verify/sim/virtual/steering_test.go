@@ -29,6 +29,32 @@ timeline: [{at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_m
 	}
 }
 
+// Left to cool, preheated rooms use no turn in the first quarter hour, and pass the bound by 0.3 kW a home.
+func TestPreheatedRoomsKeepTheirHeatUntilItIsNeeded(t *testing.T) {
+	e := playOnce(t, `
+extends: two-peaks.yaml
+run: {start: d1 12:30, end: d1 16:21}
+timeline: [{at: d1 13:30, do: call_event, event: E1, start: d1 16:00, duration_min: 240, ask_kw_per_home: 1.3}]
+`, 0.5).Events[0]
+	if t.Log(*e.Overshoot, *e.DeliveredPct); *e.Overshoot > 0.07 || *e.DeliveredPct < 90 {
+		t.Errorf("it overshot by %.3f kW a home, and gave %.0f%% of its promise", *e.Overshoot, *e.DeliveredPct)
+	}
+}
+
+// Unsteered, these homes are reported to give twice the ask. So few have a wide band, and are steered to a third more than it.
+func TestACutIsSteeredUnderProtection(t *testing.T) {
+	e := playOnce(t, `
+extends: two-peaks.yaml
+run: {start: d1 14:00, end: d1 16:46}
+timeline:
+- {at: d1 14:30, do: protect, scope: all}
+- {at: d1 15:10, do: call_event, event: E1, start: d1 16:00, duration_min: 45, ask_kw_per_home: 0.4}
+`, 0.5).Events[0]
+	if t.Log(*e.Reported, *e.DeliveredPct); *e.Reported > 0.62 || *e.DeliveredPct < 90 {
+		t.Errorf("it was reported to give %.3f kW a home, and gave %.0f%% of its promise", *e.Reported, *e.DeliveredPct)
+	}
+}
+
 func TestASteeredCutKeepsItsPromiseOnceLinksAreLost(t *testing.T) {
 	e := playOnce(t, `
 extends: all-electric.yaml
