@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"northmere.example/rebound/internal/base/build"
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/host"
 	"northmere.example/rebound/internal/cluster/identity"
 	"northmere.example/rebound/internal/cluster/replica/peer"
@@ -68,6 +69,7 @@ func RunWorker(ctx context.Context, dir string, log *slog.Logger) error {
 	defer renewal.Close()
 
 	limitHeap()
+	spareProcessors(2 * sched.Cores) // planners may fill every core, and check-ins and reports must not queue behind them
 	stopHTTP, err := n.serveHealth(w.Served, n.metrics(workerCollector{w}))
 	if err != nil {
 		return err

@@ -61,13 +61,13 @@ func TestOnlySomeShardsWorkOnViewsAtOnceAndTheRestStillTakeChanges(t *testing.T)
 	h.viewers.admit(busy, false)
 	post(g.optional.queue, func(*owner.Owner, protocol.Instant) { viewed = true })
 	post(g.inputs, func(*owner.Owner, protocol.Instant) { changed = true })
-	if _, again := g.admittedTurn(false); viewed || !changed || again {
+	if _, again := g.admittedTurn(t.Context(), false); viewed || !changed || again {
 		t.Errorf("with no place free: viewed %t, changed %t, wants another turn %t", viewed, changed, again)
 	}
 	if h.viewers.leave(busy); len(g.wake) == 0 {
 		t.Error("the shard was not woken for its place")
 	}
-	if g.admittedTurn(false); !viewed || !h.viewers.admit(busy, false) {
+	if g.admittedTurn(t.Context(), false); !viewed || !h.viewers.admit(busy, false) {
 		t.Errorf("viewed is %t, or the place was kept", viewed)
 	}
 }

@@ -26,12 +26,19 @@ type census struct {
 	status   replica.Status
 	sighted  map[string]sighted
 	draining []string
+	// devices has those of each worker's shards.
+	devices map[string]int
 	// overloaded means that most servers or most workers are slow. oldGateway means that some gateway cannot reach workers.
 	overloaded, oldGateway bool
 }
 
 func (h *Host) newCensus() *census {
 	c := &census{host: h, now: h.Elapsed(), status: h.Node.Status(), sighted: h.workers.all(), draining: *h.control.draining.Load()}
+	c.devices = map[string]int{}
+	for _, g := range h.shards {
+		t := g.tenure.Load()
+		c.devices[t.holder.Worker] += t.devices
+	}
 	running, slow := 0, 0
 	for _, s := range c.sighted {
 		if silence := c.now - s.lastSign(); s.refused < s.visited && silence < leaseLasts {
@@ -67,8 +74,8 @@ func (c *census) hindrance(name string) string {
 }
 
 // expired reports whether a worker has been silent for too long. This server's own start and standstills are not the worker's fault.
-func (c *census) expired(lastSign time.Duration) bool {
-	h, limit := c.host, workerExpiry
+func (c *census) expired(worker string, lastSign time.Duration) bool {
+	h, limit := c.host, workerExpiry+min(time.Duration(c.devices[worker])*takeoverPerDevice, mostLeeway)
 	if c.overloaded {
 		limit = leaseLasts
 	}
@@ -89,7 +96,7 @@ func (c *census) lapsed(g *Shard, t *tenure) bool {
 		s := c.sighted[t.holder.Worker]
 		// What was seen before the lease began says nothing against it.
 		dead := s.refused > max(s.visited, t.since) || s.visited > t.since && s.said.Run != t.holder.Run
-		return dead || c.expired(max(s.lastSign(), t.since)) || c.hindrance(t.holder.Worker) != "" || c.starting(g.id, t) && c.now-t.since > startLimit
+		return dead || c.expired(t.holder.Worker, max(s.lastSign(), t.since)) || c.hindrance(t.holder.Worker) != "" || c.starting(g.id, t) && c.now-t.since > startLimit
 	case t.term == 0:
 		return false
 	case t.holder.Server == c.status.Self:
@@ -116,10 +123,12 @@ func (c *census) starting(id grid.Shard, t *tenure) bool {
 // heirs returns, by shard less one, the worker that each should go to now, if any.
 func (c *census) heirs() []string {
 	h := c.host
-	cluster := placement.Cluster{Servers: max(len(c.status.Groups[ControlGroup].Voters), 1)}
+	voters := c.status.Groups[ControlGroup].Voters
+	up := slices.DeleteFunc(slices.Clone(voters), func(id replica.ServerID) bool { return !memberOf(c.status, id).Reachable })
+	cluster := placement.Cluster{Servers: max(len(up), replica.Majority(len(voters)))}
 	for _, name := range slices.Sorted(maps.Keys(c.sighted)) {
 		if s, err := c.workerNamed(name); err == nil && c.now >= s.shunned && s.sure == s.visited {
-			cluster.Workers = append(cluster.Workers, placement.Worker{Name: name, Settled: c.now >= s.settled})
+			cluster.Workers = append(cluster.Workers, placement.Worker{Name: name, Settled: c.now >= s.settled, Strength: int(s.said.Strength)})
 		}
 	}
 	if len(cluster.Workers) == 0 {

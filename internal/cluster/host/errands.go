@@ -78,6 +78,15 @@ func without(claims []*claim, c *claim) []*claim {
 	return slices.DeleteFunc(claims, func(other *claim) bool { return other == c })
 }
 
+// aheadOfPlanning does a step of a takeover on a processor that planners have given up for it. While a shard has no owner, nothing of it can be planned.
+func (g *Shard) aheadOfPlanning(ctx context.Context, step func()) {
+	c := g.host.processors.claim(g.id, func() owner.Rank { return owner.Safety - 1 }, 0)
+	defer g.host.processors.release(c)
+	if g.host.await(ctx, c.granted) == nil {
+		step()
+	}
+}
+
 // runErrands has a new owner's errands run until it is retired. The caller holds mu.
 func (g *Shard) runErrands() {
 	h, of := g.host, g.owner

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"runtime"
 	"testing"
 
+	"northmere.example/rebound/internal/base/sched"
 	"northmere.example/rebound/internal/cluster/replica"
 	"northmere.example/rebound/internal/cluster/replica/core"
 	"northmere.example/rebound/internal/decide/owner"
@@ -78,5 +80,20 @@ func TestPlannersLeaveCoresToOtherWorkAndOtherServers(t *testing.T) {
 		if got := planners(c.cores, status); got != c.want {
 			t.Errorf("%d planners on %d cores, with servers at %v", got, c.cores, c.addresses)
 		}
+	}
+}
+
+func TestATakeoverGetsAPlannersProcessor(t *testing.T) {
+	h := New(Surroundings{Shards: 1, Scheduler: sched.Machine{}, Clock: stoppedClock(1)})
+	planner, done := h.processors.claim(2, func() owner.Rank { return owner.Safety }, 1), make(chan struct{})
+	<-planner.granted
+	h.Go(func() { h.shards[0].aheadOfPlanning(t.Context(), func() { close(done) }) })
+	for !h.processors.giveWay(planner) {
+		if runtime.Gosched(); closed(done) {
+			t.Fatal("it did not wait for a processor")
+		}
+	}
+	if <-planner.granted; !closed(done) {
+		t.Error("the planner went on before it")
 	}
 }

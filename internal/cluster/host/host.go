@@ -152,6 +152,8 @@ type Host struct {
 	// previews are the places for those that operators ask of this server.
 	previews   slots
 	processors processors
+	// strength is a worker's, as in its report.
+	strength atomic.Uint32
 
 	// leasing asks for a look at the leases.
 	leasing chan struct{}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -59,7 +60,7 @@ func (l *line) fill(awake *Shard) {
 }
 
 // admittedTurn is Turn, less a takeover or views for which the shard must wait in line.
-func (g *Shard) admittedTurn(onBeat bool) (owned, worked bool) {
+func (g *Shard) admittedTurn(ctx context.Context, onBeat bool) (owned, worked bool) {
 	h := g.host
 	due, pressing := g.takeoverDue()
 	if due {
@@ -73,7 +74,11 @@ func (g *Shard) admittedTurn(onBeat bool) (owned, worked bool) {
 	if viewing {
 		defer h.viewers.leave(g)
 	}
-	return g.takeTurn(onBeat, viewing)
+	if !due {
+		return g.takeTurn(onBeat, viewing)
+	}
+	g.aheadOfPlanning(ctx, func() { owned, worked = g.takeTurn(onBeat, viewing) })
+	return owned, worked
 }
 
 func (g *Shard) takeoverDue() (due, pressing bool) {

@@ -15,13 +15,13 @@ func TestShardsWaitForATakeoverUnlockedAndThoseWithEventsGoFirst(t *testing.T) {
 	for _, g := range h.shards[1:] {
 		g.Lead(1)
 		<-g.wake
-		if owned, _ := g.admittedTurn(false); owned || !g.mu.TryLock() {
+		if owned, _ := g.admittedTurn(t.Context(), false); owned || !g.mu.TryLock() {
 			t.Fatalf("shard %d took over out of turn, or waits under its lock", g.id)
 		}
 		g.mu.Unlock()
 	}
 	deposed.term = 0
-	deposed.admittedTurn(false)
+	deposed.admittedTurn(t.Context(), false)
 	for _, next := range []*Shard{cutting, idle} {
 		h.takeovers.leave(reading)
 		for _, g := range h.shards {

@@ -42,7 +42,7 @@ func (g *Shard) run(ctx context.Context) {
 		if onBeat {
 			next, hurry = sched.Forever, g.hurry
 		}
-		owned, worked := g.admittedTurn(onBeat)
+		owned, worked := g.admittedTurn(ctx, onBeat)
 		if owned && next == sched.Forever {
 			next = g.nextBeat(restingBeat)
 		}

@@ -1147,6 +1147,9 @@ func (m *workerReport) WriteWire(w *wire.Writer) {
 		}
 		w.End(at)
 	}
+	if m.Strength != 0 {
+		w.Uint(4250, uint64(m.Strength))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1168,6 +1171,8 @@ func (m *workerReport) ReadWire(r *wire.Reader) {
 			for i := range rows {
 				wire.ReadUint(r, &rows[i])
 			}
+		case 4250:
+			wire.ReadUint(r, &m.Strength)
 		default:
 			r.Skip()
 		}
@@ -1181,4 +1186,5 @@ func (m *workerReport) ClearWire() {
 	m.Description.ClearWire()
 	wire.Zero(&m.Willing)
 	wire.Zero(&m.Owning)
+	wire.Zero(&m.Strength)
 }

@@ -109,7 +109,10 @@ func (w *Worker) hold(ctx context.Context, g *Shard, epoch uint64) error {
 			continue
 		case f.Whole:
 			span.Step(trace.Copy)
-			err = w.install(g, a.Copy)
+			g.aheadOfPlanning(ctx, func() {
+				span.Step(trace.Processor)
+				err = w.install(g, a.Copy)
+			})
 			span.Step(trace.Work)
 			span.End()
 		default:

@@ -39,7 +39,8 @@ func OpenWorker(config WorkerConfig) *WorkerProcess {
 	with := onMachine(machine, config.Shards, config.Log)
 	with.Worker, with.Describe, with.Trace = config.Name, config.Describe, config.Trace
 	with.Willing = func() bool { return !w.resigned.Load() && len(w.Hub.Connected()) > 0 }
-	with.Processors = func() int { return sched.Cores - sched.Cores/8 }
+	// It has no heartbeats to keep, so every core may plan or take over.
+	with.Processors, with.Takeovers, with.SideBySide = func() int { return sched.Cores }, max(sched.Cores, 2), sideBySide(2*sched.Cores)
 	uplink := config.Uplink
 	uplink.Briefed = func(b *Briefing) {
 		machine.origin.Store(int64(b.ClockOrigin))
@@ -52,7 +53,8 @@ func OpenWorker(config WorkerConfig) *WorkerProcess {
 	ctx, w.stop = context.WithCancel(context.Background())
 	w.Go(func() {
 		defer close(w.stopped)
-		w.Run(ctx)
+		work := []func(context.Context){w.Run, w.watchStrength}
+		sched.Each(w, len(work), func(i int) { work[i](ctx) })
 	})
 	return w
 }

@@ -23,6 +23,8 @@ import (
 const (
 	// workerExpiry is the silence after which a worker's shards go to others. While most nodes are slow it is leaseLasts.
 	workerExpiry = 2 * time.Second
+	// One that only stood still is waited for about as long as others would take to replace it, which at worst doubles the delay.
+	takeoverPerDevice, mostLeeway = 4 * time.Microsecond, 2 * time.Second
 	// A new worker is given shards that have owners after newWorkerSettles, and one that has failed after workerSettles.
 	newWorkerSettles, workerSettles = time.Second, 10 * time.Second
 	longestProbation                = 5 * time.Minute
@@ -41,6 +43,8 @@ type workerReport struct {
 	Willing bool `wire:"4"`
 	// Owning has, by shard, the epoch of its running owner, or zero.
 	Owning []uint64 `wire:"5"`
+	// Strength is in hundredths of a core.
+	Strength uint32 `wire:"4250"`
 }
 
 // sighted is what a server knows of one worker. Times are readings of its timer.

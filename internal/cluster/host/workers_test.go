@@ -17,3 +17,10 @@ func TestAWorkerThatKeepsFailingWaitsLongerEachTime(t *testing.T) {
 		t.Errorf("after an hour's good work it waits %v", s.probation)
 	}
 }
+
+func TestAWorkerWithManyDevicesMayStandStillForLonger(t *testing.T) {
+	c := census{host: New(Surroundings{}), now: time.Hour, devices: map[string]int{"small": 1000, "large": 750_000}}
+	if silent := c.now - 3*time.Second; !c.expired("small", silent) || c.expired("large", silent) || !c.expired("large", c.now-leaseLasts) {
+		t.Error("after 3 s only the small one should have lost its shards, and both before their leases run out")
+	}
+}

@@ -5,6 +5,7 @@
 //
 // Workers take every shard that has devices, once there are as many of them as servers. Until then each takes about what
 // a server would have without them. So one small worker, or the last that is left, is never given the whole fleet.
+// Among themselves they share devices by their strengths, since a call ends with the slowest.
 package placement
 
 import (
@@ -26,89 +27,122 @@ type Worker struct {
 	Name string
 	// Settled means that it has been sound for long enough to be given a shard that has an owner.
 	Settled bool
+	// Strength is how fast it plans, in a unit that all share.
+	Strength int
 }
 
-// Cluster is what there is to place. Workers are in order of name.
+// Cluster is what there is to place. Workers are in order of name, and Servers counts those that are up.
 type Cluster struct {
 	Shards  []Shard
 	Workers []Worker
 	Servers int
 }
 
-// load returns the devices of the shards that have the same holder as one.
-func (c Cluster) load(like Shard) (devices int) {
-	for _, s := range c.Shards {
-		if s.Server == like.Server && s.Worker == like.Worker {
-			devices += s.Devices
-		}
-	}
-	return devices
+// holder is who has a shard.
+type holder struct {
+	server uint64
+	worker string
 }
 
-// lightest returns the worker with the fewest devices among some, or false if there are none.
-func (c Cluster) lightest(among func(Worker) bool) (best Shard, found bool) {
-	for _, w := range c.Workers {
-		if load := c.load(Shard{Worker: w.Name}); among(w) && (!found || load < best.Devices) {
-			best, found = Shard{Devices: load, Worker: w.Name}, true
+func (s Shard) holder() holder { return holder{s.Server, s.Worker} }
+
+// loads has each holder's devices.
+type loads map[holder]int
+
+func (c Cluster) loads() loads {
+	l := loads{}
+	for _, s := range c.Shards {
+		l[s.holder()] += s.Devices
+	}
+	return l
+}
+
+func (w Worker) strength() float64 { return float64(max(w.Strength, 1)) }
+
+// time is how long a worker would take over its devices and so many more, in a unit that all share.
+func (l loads) time(w Worker, more float64) float64 {
+	return (float64(l[holder{worker: w.Name}]) + more) / w.strength()
+}
+
+// quickest returns the worker that a shard would burden least, or false if there is none.
+func (l loads) quickest(workers []Worker, s Shard) (best Worker, found bool) {
+	for _, w := range workers {
+		if half := float64(s.Devices) / 2; !found || l.time(w, half) < l.time(best, half) {
+			best, found = w, true
 		}
 	}
 	return best, found
 }
 
-// hasRoom reports whether a worker with a load may take a shard that would otherwise be on a server.
-func (c Cluster) hasRoom(load int, s Shard) bool {
-	all := 0
-	for _, s := range c.Shards {
-		all += s.Devices
+// hasRoom reports whether a worker may take a shard that would otherwise be on a server.
+func (c Cluster) hasRoom(l loads, w Worker, s Shard) bool {
+	all, load := 0, l[holder{worker: w.Name}]
+	for _, devices := range l {
+		all += devices
 	}
 	return s.Devices > 0 && (load == 0 || len(c.Workers) >= c.Servers || load+s.Devices/2 <= all/c.Servers)
 }
 
-// heaviestFirst returns the positions of the shards, by their holders' loads and then by their own.
-func (c Cluster) heaviestFirst() []int {
-	order, loads := make([]int, len(c.Shards)), map[Shard]int{}
-	holder := func(i int) Shard { return Shard{Server: c.Shards[i].Server, Worker: c.Shards[i].Worker} }
+// worker returns the one of a name. One that may be given no shards is taken to be as strong as another.
+func (c Cluster) worker(name string, like Worker) Worker {
+	if i := slices.IndexFunc(c.Workers, func(w Worker) bool { return w.Name == name }); i >= 0 {
+		return c.Workers[i]
+	}
+	return Worker{Name: name, Strength: like.Strength}
+}
+
+// slowestFirst returns the positions of the shards, by the time that their holders would take and then by their own devices.
+func (c Cluster) slowestFirst(l loads) []int {
+	order, times := make([]int, len(c.Shards)), make([]float64, len(c.Shards))
 	for i, s := range c.Shards {
-		order[i] = i
-		loads[holder(i)] += s.Devices
+		order[i], times[i] = i, float64(l[s.holder()])/c.worker(s.Worker, Worker{}).strength()
 	}
 	slices.SortStableFunc(order, func(a, b int) int {
-		return cmp.Or(loads[holder(b)]-loads[holder(a)], c.Shards[b].Devices-c.Shards[a].Devices)
+		return cmp.Or(cmp.Compare(times[b], times[a]), c.Shards[b].Devices-c.Shards[a].Devices)
 	})
 	return order
 }
 
 // Fill returns the worker for each vacant shard, by position. One that has none is left to its leader.
 func (c Cluster) Fill() []string {
-	c.Shards = slices.Clone(c.Shards)
-	heirs := make([]string, len(c.Shards))
-	for _, i := range c.heaviestFirst() {
-		if !c.Shards[i].vacant() {
+	heirs, l := make([]string, len(c.Shards)), c.loads()
+	for _, i := range c.slowestFirst(l) {
+		s := c.Shards[i]
+		if !s.vacant() {
 			continue
 		}
-		if to, found := c.lightest(func(Worker) bool { return true }); found && c.hasRoom(to.Devices, c.Shards[i]) {
-			heirs[i], c.Shards[i].Worker = to.Worker, to.Worker
+		if to, found := l.quickest(c.Workers, s); found && c.hasRoom(l, to, s) {
+			heirs[i] = to.Name
+			l[holder{}] -= s.Devices
+			l[holder{worker: to.Name}] += s.Devices
 		}
 	}
 	return heirs
 }
 
+// margin keeps near equals from trading places. With any over a half, each move between workers lowers
+// the sum of their loads' squares over their strengths, so the moves end.
+const margin = 0.625
+
 // Move returns the one shard that should go to a worker next, by position. The worker is empty if no move is worth a takeover.
 func (c Cluster) Move() (shard int, worker string) {
-	to, found := c.lightest(func(w Worker) bool { return w.Settled })
-	if !found || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.vacant() && s.Devices > 0 }) {
+	settled := slices.DeleteFunc(slices.Clone(c.Workers), func(w Worker) bool { return !w.Settled })
+	if len(settled) == 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.vacant() && s.Devices > 0 }) {
 		return 0, ""
 	}
-	order := c.heaviestFirst()
+	l := c.loads()
+	order := c.slowestFirst(l)
 	for _, i := range order {
-		if s := c.Shards[i]; s.Server != 0 && c.hasRoom(to.Devices, s) {
-			return i, to.Worker
+		s := c.Shards[i]
+		if to, _ := l.quickest(settled, s); s.Server != 0 && c.hasRoom(l, to, s) {
+			return i, to.Name
 		}
 	}
 	for _, i := range order {
-		// The margin keeps near equals from trading places.
-		if s := c.Shards[i]; s.Worker != "" && s.Devices > 0 && c.load(s)-to.Devices > s.Devices+s.Devices/4 {
-			return i, to.Worker
+		s := c.Shards[i]
+		to, _ := l.quickest(settled, s)
+		if part := margin * float64(s.Devices); s.Worker != "" && s.Devices > 0 && l.time(to, part) < l.time(c.worker(s.Worker, to), -part) {
+			return i, to.Name
 		}
 	}
 	return 0, ""

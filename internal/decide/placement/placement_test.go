@@ -59,6 +59,30 @@ func TestEnoughWorkersTakeEveryShardEvenlyAndThenNoneMoves(t *testing.T) {
 	}
 }
 
+func TestWorkersShareDevicesByTheirStrengths(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		c := cluster(3, 8, slices.Repeat([]int{100}, 128)...)
+		settle(t, c)
+		strengths := 0
+		for i := range c.Workers {
+			c.Workers[i].Strength = 200 + random.IntN(600)
+			strengths += c.Workers[i].Strength
+		}
+		settle(t, c)
+		moved := loads(c)
+		c.Shards = slices.Repeat([]placement.Shard{{Devices: 100}}, 128)
+		for i, heir := range c.Fill() {
+			c.Shards[i].Worker = heir
+		}
+		for _, w := range c.Workers {
+			if due := 12800 * w.Strength / strengths; max(moved[w.Name], loads(c)[w.Name]) > due+150 {
+				t.Fatalf("seed %d: %s is due %d, and has %d by moves and %d of vacant shards", seed, w.Name, due, moved[w.Name], loads(c)[w.Name])
+			}
+		}
+	}
+}
+
 func TestAFewWorkersTakeNoMoreThanServersHad(t *testing.T) {
 	c := cluster(5, 2, slices.Repeat([]int{100}, 30)...)
 	if moves, by := settle(t, c), loads(c); moves != 12 || by["w0"] != 600 || by["w1"] != 600 {

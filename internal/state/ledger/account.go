@@ -232,7 +232,7 @@ func (a *Account) Acknowledge(held, declined protocol.Version, now protocol.Minu
 	a.advance(now)
 	a.Held = held
 	for len(a.Plans) > 0 && a.Plans[0].Version < held {
-		a.Plans = a.Plans[1:]
+		a.Plans = append([]*protocol.Plan{}, a.Plans[1:]...) // a part of the old list would keep the former plan in memory
 	}
 	if declined > held {
 		a.Plans = slices.DeleteFunc(slices.Clone(a.Plans), func(p *protocol.Plan) bool { return held < p.Version && p.Version <= declined })

@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// maxCallBytes bounds a call's request and its reply.
-	maxCallBytes = 256 << 20
-	dialTimeout  = 5 * time.Second
+	// maxCallBytes bounds a call's request. A reply may be a whole shard, with its models.
+	maxCallBytes, maxReplyBytes = 256 << 20, 1<<31 - 2
+	dialTimeout                 = 5 * time.Second
 	// maxCalls is how many one connection carries at once, and callConnections how many of those there are to one peer.
 	maxCalls        = 1 << 14
 	callConnections = 2
@@ -265,7 +265,7 @@ func (t *Transport) exchange(ctx context.Context, client *http.Transport, addres
 		return nil, nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
 	}
 	defer response.Body.Close()
-	reply, err := ReadAll(response.Body)
+	reply, err := readUpTo(response.Body, maxReplyBytes)
 	switch {
 	case err != nil:
 		return nil, nil, fmt.Errorf("%w at %s: %w", ErrUnreachable, address, err)
@@ -278,11 +278,13 @@ func (t *Transport) exchange(ctx context.Context, client *http.Transport, addres
 	return reply, response.Header, nil
 }
 
-// ReadAll reads a request or reply of at most maxCallBytes.
-func ReadAll(r io.Reader) ([]byte, error) {
-	b, err := io.ReadAll(io.LimitReader(r, maxCallBytes+1))
-	if len(b) > maxCallBytes {
-		return nil, fmt.Errorf("a call between servers is limited to %d bytes", maxCallBytes)
+// ReadAll reads a request of at most maxCallBytes.
+func ReadAll(r io.Reader) ([]byte, error) { return readUpTo(r, maxCallBytes) }
+
+func readUpTo(r io.Reader, limit int) ([]byte, error) {
+	b, err := io.ReadAll(io.LimitReader(r, int64(limit)+1))
+	if len(b) > limit {
+		return nil, fmt.Errorf("a call between servers is limited to %d bytes", limit)
 	}
 	return b, err
 }

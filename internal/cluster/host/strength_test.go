@@ -1,0 +1,29 @@
+package host
+
+import "testing"
+
+func TestStrengthFollowsALastingNeighbourAndIgnoresAPassingOne(t *testing.T) {
+	s := strength{cores: 8}
+	look := func(times int, stolen float64, mayChange bool) (told float64, changes int) {
+		for range times {
+			before := s.told
+			if told = s.observe(stolen, mayChange); told != before {
+				changes++
+			}
+		}
+		return told, changes
+	}
+	look(1, 0, true)
+	if told, _ := look(3, 0.4, true); told != 8 {
+		t.Errorf("a quarter of a minute of theft left %v", told)
+	}
+	if told, _ := look(60, 0.4, false); told != 8 {
+		t.Errorf("it changed to %v in a cut", told)
+	}
+	if told, changes := look(60, 0.4, true); told > 3.6 || changes != 1 {
+		t.Errorf("after the cut it is %v, by %d changes", told, changes)
+	}
+	if told, changes := look(60, 0.02, true); told != 8 || changes > 5 {
+		t.Errorf("it recovered to %v, by %d changes", told, changes)
+	}
+}
