@@ -11,6 +11,8 @@ const (
 	powerStep = 1.0 / 127
 	// leastUse is the share of its rating that a battery must supply, unasked, to be taken to work for its owner.
 	leastUse = 0.02
+	// One follows its home if it supplies within this share of the load, for so many minutes.
+	matchShare, matchMinutes = 0.1, 3
 )
 
 // use is what a battery does for its owner.
@@ -193,6 +195,9 @@ func (s *section) sweepBattery(d *device, now protocol.Instant, elapsed float32,
 		d.learnWish(now.Minute())
 		noEvent = d.recentPower()
 	} else {
+		if heard {
+			d.watchCovering(now.Minute(), plan)
+		}
 		charge, wish := float32(d.resting), d.wish(now.Minute()-1, d.noEventHomeLoad(now, s))
 		if d.use.own {
 			wish = d.recentPower()
@@ -272,7 +277,6 @@ func (d *device) watchSupply(now protocol.Minute, plan *protocol.Plan) {
 
 // learnWish takes a minute in which a battery was left alone.
 func (d *device) learnWish(now protocol.Minute) {
-	const matchMinutes, tolerance = 3, 0.1
 	u, power, little := &d.use, d.recentPower(), leastUse*d.plant.Rated
 	if d.lately.add(power, float32(slotMinutes/2)); d.habit == nil && power < -little {
 		d.habit, d.lately = new(week), mean{value: power, count: 1}
@@ -282,13 +286,13 @@ func (d *device) learnWish(now protocol.Minute) {
 	}
 	if load := min(d.share()*d.houseLoad(), d.plant.Rated); load > little && float32(d.stored-d.reserve) > d.margin() {
 		miss := float32(d.Power) + load
-		u.following = count(&u.matchedFor, max(miss, -miss) <= tolerance*load+little/2) >= matchMinutes || u.following && d.Power < 0
+		u.following = count(&u.matchedFor, d.matches(load)) >= matchMinutes || u.following && d.Power < 0
 		if belied := count(&u.missedFor, !u.following && power < -little) > 3*matchMinutes; u.following || u.presumed && belied {
 			u.follows, u.presumed = u.following, false
 		}
-		if supply := -float32(d.Power); count(&u.shortFor, supply > little && miss > 2*tolerance*load) >= matchMinutes {
+		if supply := -float32(d.Power); count(&u.shortFor, supply > little && miss > 2*matchShare*load) >= matchMinutes {
 			u.limit = supply
-		} else if supply > (1+2*tolerance)*u.limit {
+		} else if supply > (1+2*matchShare)*u.limit {
 			u.limit = 0
 		}
 	}
@@ -387,7 +391,7 @@ func (d *device) learnUse(p *past, power series) {
 	}
 	if least, _ := d.habit.extremes(); !used && (least*powerStep*d.habitScale() >= -leastUse*d.plant.Rated && !d.use.follows || !had) {
 		d.dropHabit()
-	} else if !had && !d.use.follows && suppliesUnevenly(p, power, leastUse*d.plant.Rated) {
+	} else if !had && !d.use.follows && !suppliesSteadily(p, power, leastUse*d.plant.Rated) {
 		d.use.follows, d.use.presumed = true, true
 	}
 }

@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
 )
@@ -11,38 +13,23 @@ import (
 // covers reports whether a battery that works for its owner gives its home all that a plan could make it give.
 func (d *device) covers() bool { return d.use.follows && d.mostUnasked() >= d.mostSupply() }
 
-// suppliesUnevenly reports whether a battery's supply differs as a home's load does, and a set rate does not.
-// What such a battery gave on past evenings is no limit to what it will give when it is fuller.
-func suppliesUnevenly(p *past, power series, little float32) bool {
-	const fewest = 3
-	differ := func(a, b float32) bool { return min(a, b) < (1-sameLevel)*max(a, b) }
-	var supplies []float32
-	var pairs, unlike int
+// suppliesSteadily reports whether a history shows a battery to supply at a set rate, which is the same from one hour to the next as no home's load is.
+// One that shows none is taken to follow its home, and what it gave on past evenings is no limit to what it will give when it is fuller.
+func suppliesSteadily(p *past, power series, little float32) bool {
+	const sameRate = 0.03
+	var runs, steady, pairs int
 	for hour := range power.hours {
-		if p.disturbed[hour] || power.value[hour] >= -little {
+		if slices.Contains(p.disturbed[max(hour-1, 0):min(hour+2, len(p.disturbed))], true) || power.value[hour] >= -little {
 			continue
 		}
-		before, _ := power.at(max(hour-1, 0))
-		if after, _ := power.at(hour + 1); max(before, after) < -little {
-			supplies = append(supplies, -power.value[hour])
-		}
-		if nextDay, _ := power.at(hour + hoursPerDay); nextDay < -little && !p.disturbed[hour+hoursPerDay] {
-			if pairs++; differ(-power.value[hour], -nextDay) {
-				unlike++
-			}
+		if next, _ := power.at(hour + 1); next >= -little {
+			runs++
+		} else if pairs++; max(next, power.value[hour]) <= (1-sameRate)*min(next, power.value[hour]) {
+			steady++
 		}
 	}
-	// One that soon runs out has few whole hours to compare with each other, so each hour is compared with the next day's.
-	if len(supplies) <= 2*fewest && unlike >= fewest && 3*unlike > pairs {
-		return true
-	}
-	var uneven int
-	for i := 1; i < len(supplies); i++ {
-		if differ(supplies[i-1], supplies[i]) {
-			uneven++
-		}
-	}
-	return uneven >= fewest && 2*uneven > len(supplies)
+	// A run's first and last hours may be only part ones.
+	return 2*steady >= max(runs, pairs-2*runs)
 }
 
 // learnCovered reads a home's other load from the hours in which its battery covered it to their end: the supply less the enrolled devices' draw.
@@ -94,5 +81,22 @@ func (d *device) addEnrolled(load *[BlockCount]float32, view *Transformer, start
 	}
 	for i := range view.Appliances {
 		add(view.Appliances[i].Slot, view.Appliances[i].NoEvent)
+	}
+}
+
+// matches reports whether a battery supplies just some load.
+func (d *device) matches(load float32) bool {
+	miss := float32(d.Power) + load
+	return max(miss, -miss) <= matchShare*load+leastUse*d.plant.Rated/2
+}
+
+// watchCovering takes a minute in which plans act on a battery's home. One that is told no discharge, and meets a load
+// beyond its habit, follows its home. That it meets a smaller one says nothing, and nor does its rest.
+func (d *device) watchCovering(now protocol.Minute, plan *protocol.Plan) {
+	u, load := &d.use, min(d.share()*d.houseLoad(), d.plant.Rated)
+	unasked := d.habit != nil && (plan == nil || plan.Discharge.At(now-1) == protocol.Free && plan.Discharge.At(now) == protocol.Free)
+	beyond := (1-2*matchShare)*load > leastUse*d.plant.Rated-d.wish(now, load)
+	if count(&u.matchedFor, unasked && beyond && d.matches(load)) >= matchMinutes {
+		u.follows, u.following, u.presumed, u.limit = true, true, false, 0
 	}
 }

@@ -42,3 +42,41 @@ func TestABatteryThatSoonRanOutIsForecastToCoverItsWholeHome(t *testing.T) {
 		}
 	}
 }
+
+// A battery has given the same each evening. Only two like hours in a row, or its plain sight, show how it goes about that.
+func TestABatteryFollowsItsHomeUnlessItShowsASetRate(t *testing.T) {
+	for name, c := range map[string]struct {
+		evening []protocol.Watts
+		// meets is the load that it is then seen to meet, while a plan holds its home's heater.
+		meets  protocol.Watts
+		covers bool
+	}{
+		"spent within an hour":     {evening: []protocol.Watts{-3000}, covers: true},
+		"spent in its second":      {evening: []protocol.Watts{-3500, -2500}, covers: true},
+		"a set rate":               {evening: []protocol.Watts{-1000, -2000, -2000, -500}},
+		"which a small load is in": {evening: []protocol.Watts{-2000, -2000}, meets: 900},
+		"which a large one belies": {evening: []protocol.Watts{-2000, -2000}, meets: 4000, covers: true},
+	} {
+		s := newStreet(1)
+		s.SetDevice(1, "T", grid.Device{ID: "B", Home: "H0", Kind: grid.Battery, Rated: 5000, Capacity: 20_000})
+		history := s.history()
+		row := grid.DeviceHistory{Device: "B", Power: make([]protocol.Watts, len(history.Load))}
+		for hour := range row.Power {
+			if i := (hour + int(history.Start-s.now.Minute())/60 + 24*30) % 24; i < len(c.evening) {
+				row.Power[hour] = c.evening[i]
+			}
+		}
+		history.Devices = append(history.Devices, row)
+		s.learn(history)
+		held := &protocol.Plan{Version: 1, Caps: protocol.Schedule{}.Then(s.now.Minute(), 0).Then(s.now.Minute()+60, protocol.Free)}
+		for n := range protocol.WattHours(6) {
+			s.now = s.now.Add(protocol.OneMinute)
+			s.Observe(0, s.now, &protocol.Report{Sequence: uint64(n + 1), At: s.now, Mode: protocol.ModePlan, Indoor: 2000, Setpoint: 2100})
+			s.Observe(1, s.now, &protocol.Report{Sequence: uint64(n + 1), At: s.now, Power: -c.meets, HomeLoad: c.meets, Supplied: n * protocol.WattHours(c.meets) / 60, Stored: 15_000})
+			s.Tick(s.now, func(slot grid.Slot) *protocol.Plan { return map[grid.Slot]*protocol.Plan{0: held}[slot] })
+		}
+		if got := s.view().Batteries[0].Covers; got != c.covers {
+			t.Errorf("%s: it covers its home: %t", name, got)
+		}
+	}
+}

@@ -50,11 +50,18 @@ func Withheld(p Problem, displaced map[grid.Slot]*protocol.Plan, span commitment
 				ideal = following
 			}
 		}
+		// Until turns begin, the simulation differs from the forecast only by the rooms' present warmth and by chance.
+		first := 0
+		for first < len(st.Steps) && !ideal.Held.Has(first) {
+			first++
+		}
 		for from := span.From; from < span.Until; from += forecast.BlockMinutes {
 			var usual, withheld float32
 			for m := from; m < from+forecast.BlockMinutes; m++ {
 				k := max(st.stepAfter(m+1)-1, 0)
-				usual, withheld = usual+st.Baseline[k]-st.Other[k], withheld+st.Baseline[k]-ideal.Load[k]
+				if usual += st.Baseline[k] - st.Other[k]; k >= first {
+					withheld += st.Baseline[k] - ideal.Load[k]
+				}
 			}
 			all[position] = append(all[position], forecast.Withheld{Watts: measure.Watts(withheld / minutes), Of: measure.Watts(usual / minutes)})
 		}

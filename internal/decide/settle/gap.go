@@ -67,17 +67,18 @@ func (g *gap) baselines(yield func(protocol.Minute, float32) bool) {
 		course.PowerCut(g.darkFrom, g.darkUntil)
 	}
 	// The normal draw is known as the gap began, and now. In between it follows the weather, and the luck of either end fades.
-	const luckLasts = protocol.Hour
-	usual, fade := g.sample.Normal-g.sample.Luck-course.SteadyNow(), float32(min(g.until.Sub(g.at), luckLasts))
-	if g.sample.Mirrored { // what it has beyond its normal draw is the sun's or the wind's, and lasts
-		fade = float32(g.until.Sub(g.at))
+	// Each is that of the whole minute in which its report was made.
+	const luckLasts = 60 // minutes
+	began, ended := (g.at - 1).Minute(), (g.until - 1).Minute()
+	usual, fade := g.sample.Normal-g.sample.Luck-course.SteadyNow(), float32(max(ended-began, 1))
+	if !g.sample.Mirrored { // what a mirror has beyond its normal draw is the sun's or the wind's, and lasts
+		fade = min(fade, luckLasts)
 	}
 	firstLuck := g.normal - course.Steady(g.at.Minute()) - usual
 	for m := g.first(); m.Start() < g.until; m++ {
 		var baseline float32
 		if !g.powerCut(m) {
-			at := max(m.Start(), g.at)
-			luck := firstLuck*max(1-float32(at-g.at)/fade, 0) + g.sample.Luck*max(1-float32(g.until-at)/fade, 0)
+			luck := firstLuck*max(1-float32(m-min(began, ended-1))/fade, 0) + g.sample.Luck*max(1-float32(ended-m)/fade, 0)
 			baseline = course.Draw(m, course.Steady(m)+usual+luck)
 		}
 		if !yield(m, baseline) {

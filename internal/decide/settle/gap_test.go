@@ -249,6 +249,17 @@ func TestASilentUnitIsNotTakenToDrawAPartCapThatItHasNoNeedOf(t *testing.T) {
 	near(t, "the draw of four homes that need 1 kW each", h.report(1).Points[30].ActualKW, 4)
 }
 
+func TestAStepInABaselineIsBookedInItsOwnMinute(t *testing.T) {
+	h := newHomes()
+	h.runUntil(start + 5)
+	for i := range h.samples {
+		h.samples[i].Normal = 2000
+	}
+	h.runUntil(start + 10)
+	near(t, "the baseline before it", h.report(1).Points[4].BaselineKW, 4)
+	near(t, "the baseline in its first minute", h.report(1).Points[5].BaselineKW, 8)
+}
+
 func TestAMirrorsSunshineLastsThroughAGap(t *testing.T) {
 	h := newHomes()
 	for i := range h.samples {

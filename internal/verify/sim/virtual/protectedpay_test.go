@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/operate/backend"
 	"northmere.example/rebound/internal/verify/short"
 	"northmere.example/rebound/protocol"
+	"northmere.example/rebound/schema"
 )
 
 func TestACutUnderProtectionIsPaidWhatItGaveBeyondThat(t *testing.T) {
@@ -36,6 +37,25 @@ func TestACutUnderProtectionIsPaidWhatItGaveBeyondThat(t *testing.T) {
 				t.Errorf("the pay is %.0f kWh over what was given", over)
 			}
 		})
+	}
+}
+
+func TestProtectionThatWouldHoldNobodyTakesNothingOffABaseline(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	baselineKW := func(steps string) (kW float64) {
+		options := ledger
+		options.Reported = func(r schema.Reduction) { kW = r.BaselineKW }
+		simulate(t, parse(t, `
+run: {start: d1 17:00, end: d1 18:35}
+devices: {temperature_step_c: 0.5}
+grid: {limit_x_nameplate: 3, feeders: [{name: elm, home_mix: typical, transformers: [{count: 30, kva: 25, homes_each: 5}]}]}
+timeline:
+`+steps+"- {at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_min: 30, ask_kw_per_home: 1}"), options)
+		return kW
+	}
+	if with, without := baselineKW("- {at: d1 17:30, do: protect, scope: all}\n"), baselineKW(""); math.Abs(with-without) > 0.015*without {
+		t.Errorf("the baseline is %.1f kW under protection, and %.1f without", with, without)
 	}
 }
 
