@@ -185,6 +185,18 @@ func (m *meter) take(now protocol.Instant, r reading) bool {
 	return true
 }
 
+// meanUntil returns the mean of its readings in the BlockMinutes before a minute, or zero if it lacks any, or the power was off.
+func (m *meter) meanUntil(until protocol.Minute) (sum protocol.Watts) {
+	for minute := max(0, until-BlockMinutes); minute < until; minute++ {
+		shown := &m.minutes[minute%drawMinutes]
+		if shown.minute != minute || shown.load == 0 {
+			return 0
+		}
+		sum += shown.load
+	}
+	return sum / protocol.Watts(BlockMinutes)
+}
+
 func (m *meter) noteDraw(minute protocol.Minute, draw enrolledDraw, devices int) {
 	// A heater that switches does so, on average, in the middle of the minute.
 	draw.Heaters = (m.switched + m.switchedBefore) / 2

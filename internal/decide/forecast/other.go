@@ -262,6 +262,7 @@ func (t *transformer) forecast(view *Transformer, now protocol.Instant, c *clima
 	view.ID, view.Limit, view.Meter = t.id, t.limit, t.meter.state(now)
 	if view.Metered, view.MeteredAt = t.meter.trusted, t.meter.trustedAt; view.Meter == MeterLive {
 		view.Metered, view.MeteredAt = t.meter.load, min(t.meter.end, now)
+		view.Lately = t.meter.meanUntil(view.MeteredAt.Minute())
 	}
 	view.Heating = protocol.Watts(max(-t.slope, 0) * max(celsius(usualSetpoint)-usualGain-t.zone.outdoorNow, 0))
 	// Swings that last an hour are already in the variance from day to day.

@@ -116,8 +116,10 @@ type Transformer struct {
 	// Unproven is as in Outlook, for its own heaters.
 	Unproven Blocks
 	// Metered is the meter's last usable reading, for the interval that ended at MeteredAt.
-	Metered    protocol.Watts
-	MeteredAt  protocol.Instant
+	Metered   protocol.Watts
+	MeteredAt protocol.Instant
+	// Lately is the mean of a live meter's readings in the BlockMinutes until then, or zero if some are missing.
+	Lately     protocol.Watts
 	Heaters    []Heater
 	Batteries  []Battery
 	Appliances []Appliance

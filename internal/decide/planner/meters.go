@@ -8,6 +8,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
@@ -17,14 +18,30 @@ import (
 // mostUndrawn bounds the share of heaters' turns that is put down to that.
 const mostUndrawn = 0.25
 
-// foresee notes what a site is expected to draw until the next rounds, outside cuts.
+// foresee notes what a site is expected to draw until the next rounds, outside cuts. It keeps what meters have yet to be compared with.
 func (r *round) foresee(n *notes, s *site, expected *allocate.Outcome) {
-	n.foreseen = n.foreseen[:0]
+	const kept = 3 * constraint.FineStep
+	n.foreseen = slices.Delete(n.foreseen, 0, max(0, n.foreseen.Index(r.Origin()-kept)))
+	n.foreseen = slices.DeleteFunc(n.foreseen, func(step protocol.Step) bool { return step.From >= r.Origin() })
 	k := 1
 	for ; k < len(r.Steps) && k <= 2 && !r.Steps[k].Cutting; k++ {
 		n.foreseen = n.foreseen.Then(r.Boundary(k, s.Phase), measure.Watts(max(0, expected.Load[k])))
 	}
 	n.foreseen = n.foreseen.Then(r.Boundary(k, s.Phase), protocol.Free)
+}
+
+// undrawnBy returns how much less a transformer has drawn in its meter's last quarter of an hour than was foreseen, if both are known.
+// A single minute would not do: turns begin together, and thermostats that are soon satisfied leave their ends unused.
+func (n *notes) undrawnBy(view *forecast.Transformer) (kW float32, known bool) {
+	until := view.MeteredAt.Minute()
+	for m := until - forecast.BlockMinutes; m < until; m++ {
+		expected := n.foreseen.At(m)
+		if expected == protocol.Free {
+			return 0, false
+		}
+		kW += measure.KW(expected) / float32(forecast.BlockMinutes)
+	}
+	return kW - measure.KW(view.Lately), view.Lately != 0
 }
 
 // followMeters lowers a round's ceiling by as much as the section has lately drawn more than was expected. If it has drawn less,
@@ -35,20 +52,20 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	for i := range r.sites {
 		s := &r.sites[i]
 		view := find(r.Outlook.Transformers, s.position, func(t *forecast.Transformer) bool { return t.ID == s.view.ID })
-		if expected := p.notes[s.position].foreseen.At((view.MeteredAt - 1).Minute()); view.Meter == forecast.MeterLive && expected != protocol.Free {
-			gap, metered = gap+measure.KW(expected-view.Metered), metered+s.Homes
+		if kW, known := p.notes[s.position].undrawnBy(view); known {
+			gap, metered = gap+kW, metered+s.Homes
 		}
 	}
 	if r.Feeder.Homes < constraint.SmallFeeder {
 		return // a few thermostats would move it more
 	}
-	const weight = float32(roundInterval) / float32(protocol.Hour) // it goes by the last hour or so
+	const weight = float32(constraint.FineStep) / 60 // it goes by the last hour or so
 	if 2*metered > r.Feeder.Homes {
 		gap *= float32(r.Feeder.Homes) / float32(metered)
 		// Load beyond what chance explains cannot wait for that.
 		chance := risk.Quantile * max(measure.Sqrt(p.scatter), r.Feeder.Swing())
 		p.undrawn += min(0, gap-p.undrawn+chance) / 2
-		news, step := gap-p.undrawn, weight*min(1, float32(sinceLast)/float32(roundInterval))
+		news, step := gap-p.undrawn, min(weight, float32(sinceLast)/float32(protocol.Hour))
 		p.undrawn, p.scatter = p.undrawn+step*news, p.scatter+step*(news*news-p.scatter)
 	} else if r.Steps[1].Cutting {
 		p.undrawn = min(p.undrawn, 0) // turns that went unused before a cut will be used after it
@@ -63,15 +80,21 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 }
 
 // keepInHand lowers the ceiling of a recovery that has time to spare. Both the load and the no-event peak are matters
-// of chance, and among hundreds of feeders that run at their ceilings for hours, some would pass their peaks.
+// of chance, and a third of the feeders that run at their ceilings for hours would pass their peaks. Each round's verdict
+// is of the lowered ceiling, so it settles where the guards are just safe.
 func (p *Planner) keepInHand(r *round) {
-	const mostKept = 0.1 // of the room
+	// It keeps a share of the ceiling and a share of the room, since what catches up is the least known load. The last is the most, of the room.
+	const ofCeiling, ofRoom, mostKept = 0.03, 0.15, 0.6
 	r.easePreheating()
-	if c := r.Steps[1].Cut; r.Feeder.Homes < constraint.SmallFeeder || c == nil || c.Brief() || r.Steps[1].Ahead() {
+	if r.Feeder.Homes < constraint.SmallFeeder || len(r.Cuts) == 0 {
 		return
 	}
-	for k, ceiling := range r.Recovery {
-		r.Recovery[k] -= measure.Clamp(mostKept*(ceiling-r.Feeder.Baseline[k]), 0, p.leisure*risk.Quantile*r.Feeder.Swing())
+	r.InHand = r.Series()
+	for k := range r.Steps {
+		if step := &r.Steps[k]; step.From >= r.Cuts[0].End && (!step.Ahead() || step.From < step.Cut.Start-commitment.Preheat) && !step.Cut.Brief() {
+			room := max(0, r.Recovery[k]-r.Feeder.Baseline[k])
+			r.InHand[k] = p.leisure * min(mostKept*room, max(r.Feeder.Risen[k], ofRoom*room)+ofCeiling*r.Recovery[k])
+		}
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"testing"
 
 	"northmere.example/rebound/internal/decide/planner/allocate"
+	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/verify/short"
+	"northmere.example/rebound/protocol"
 )
 
 func TestARecoveryWithTimeToSpareStaysFurtherUnderThePeak(t *testing.T) {
@@ -18,11 +20,20 @@ func TestARecoveryWithTimeToSpareStaysFurtherUnderThePeak(t *testing.T) {
 	defer r.close()
 	r.addAll()
 	r.simulate(allocate.Afresh)
-	ceiling, p := r.Recovery[1], Planner{leisure: r.Verdict.Leisure()}
-	if p.keepInHand(r); r.Recovery[1] > 0.995*ceiling || r.Recovery[1] < 0.97*ceiling {
-		t.Errorf("a ceiling of %.0f kW becomes %.0f", ceiling, r.Recovery[1])
+	p := Planner{leisure: r.Verdict.Leisure()}
+	p.keepInHand(r)
+	r.simulate(allocate.Afresh)
+	if load := r.Load()[1]; load > 0.97*r.Recovery[1] || load < 0.9*r.Recovery[1] {
+		t.Errorf("it would draw %.0f kW under a ceiling of %.0f", load, r.Recovery[1])
 	}
-	if r.Verdict.Debt = 0.2; r.Verdict.Leisure() != 0 {
+	if r.Verdict.Debt = 0.24; r.Verdict.Leisure() != 0 {
 		t.Error("a recovery that needs all of its room gives some up")
+	}
+	for late := range protocol.Minute(15) {
+		due := (s.now + late).Start()
+		next := r.onTheQuarter(due)
+		if first := constraint.NewTimeline(next.Minute(), constraint.PlanLength, []constraint.Ask{{Span: order.cut()}}).Steps[1]; first.Until-first.From > 15 || next < due {
+			t.Errorf("a round that is due in minute %d comes in %d, with a first step of %d minutes", due.Minute(), next.Minute(), first.Until-first.From)
+		}
 	}
 }

@@ -54,7 +54,7 @@ func (o *Order) warmFrom() protocol.Minute { return o.Start - max(o.Preheat, com
 
 // Held returns the time in which the order's plans may apply.
 func (o *Order) Held() commitment.Span {
-	return commitment.Span{From: o.warmFrom(), Until: commitment.Held(o.unsettling()).Until}
+	return commitment.Span{From: o.warmFrom(), Until: commitment.FreeBy(o.unsettling())}
 }
 
 func (o *Order) touches(other Order) bool { return commitment.Touch(o.cut(), other.cut()) }

@@ -233,6 +233,7 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	defer r.close()
 	r.Behind = now.Minute() < p.behindUntil
 	r.addAll()
+	p.nextRound = r.onTheQuarter(p.nextRound)
 	r.guardPromises()
 	p.followMeters(r, sinceLast)
 	p.keepInHand(r)
@@ -278,6 +279,19 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 		proposals = p.propose(proposals, r, s, replace)
 	}
 	return proposals
+}
+
+// onTheQuarter puts a large section's next round off until its plans would begin with a step, unless a cut is near. At other times their
+// first step is up to 24 minutes long. It then spans two of the old plans' turns, and the mix of old and new swings by a tenth of the load.
+func (r *round) onTheQuarter(next protocol.Instant) protocol.Instant {
+	origin := next.Minute() + constraint.Lead
+	if step := &r.Steps[1]; r.Feeder.Homes < constraint.SmallFeeder || step.Cut != nil && step.Cut.Start-brink-constraint.FineStep <= origin && origin < step.Cut.End {
+		return next
+	}
+	if late := origin % constraint.FineStep; late > constraint.Phases {
+		return (next.Minute() + constraint.FineStep - late).Start().Add(next.Sub(next.Minute().Start()))
+	}
+	return next
 }
 
 // steer works out a whole round's ideal. A cut is sized when its orders change and until it begins,

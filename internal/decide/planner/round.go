@@ -133,7 +133,7 @@ func (r *round) add(position int) {
 // addAll makes this a whole round.
 func (r *round) addAll() {
 	r.SetRise()
-	r.Guide.Rise, r.Feeder.Baseline, r.Feeder.Lift = r.Rise, r.Series(), r.Series()
+	r.Guide.Rise, r.Feeder.Baseline, r.Feeder.Lift, r.Feeder.Risen = r.Rise, r.Series(), r.Series(), r.Series()
 	for position := range r.section.Len() {
 		r.add(position)
 	}

@@ -125,7 +125,7 @@ func (t Teller) optOutNear(event schema.Event, optOuts []schema.OptOut) string {
 			return "It is opted out for the time of the cut."
 		case o.From.Before(needed):
 			return fmt.Sprintf("It is opted out from %s, and a home in this cut must be free to recover in turns until %s.", t.clock(o.From), t.clock(needed))
-		case o.From.Before(commitment.Held(cutOf(event)).Until.Start().Time()):
+		case o.From.Before(commitment.FreeBy(cutOf(event)).Start().Time()):
 			return fmt.Sprintf("It is opted out from %s, when the recovery may not be over, and only a few of a transformer's homes can leave one early.", t.clock(o.From))
 		}
 	}

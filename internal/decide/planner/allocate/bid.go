@@ -5,6 +5,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/resource"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/protocol"
 )
 
 // A claim is in levels: the less slack a store has, the higher it is. Ahead of a cut's end, slack is the time for which
@@ -48,6 +49,10 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	pledged := x.pledged(s, u, k) && (u.Settles <= 0 || u.Divisible())
 	mayLeave := rescue || !pledged && x.mayLeave(s, u, k, claim)
 	accepted, _ := u.Accepts()
+	// Light air takes its heat as a long step begins, and load is judged by the quarter of an hour.
+	if u.LightAir && !u.Divisible() && !step.Cutting {
+		wanted *= max(1, step.Hours/measure.Hours(constraint.FineStep))
+	}
 	wanted, useful := min(wanted, accepted), min(wanted+max(0, u.Unsure)/step.Hours, accepted)
 	// Only so much of a modulating unit's draw is for its floor's sake, or is due.
 	var vital, owed float32
@@ -183,7 +188,7 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			claim *= lightest // a level takes it a fraction of what it takes a house
 		}
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
-		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance {
+		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance-x.headStart(u) {
 			claim = min(claim, recovered)
 		}
 		return claim, 1 / u.Mass, true
@@ -215,7 +220,16 @@ func (x *Section) untilDue(u *Unit, step *constraint.Step) float32 {
 	if step.Ahead() {
 		return measure.Hours(c.Start - step.From)
 	}
-	return min(u.Grace, measure.Hours(c.Settled()+commitment.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End)
+	return min(u.Grace, measure.Hours(c.Settled()+commitment.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End+x.headStart(u))
+}
+
+// headStart returns how much sooner than the last of its kind a store that nobody feels comes due. If all did in one step, a third of
+// the feeder's load would change hands in it, and a few minutes' delay in some of those plans would be a peak.
+func (x *Section) headStart(u *Unit) protocol.Minute {
+	if !x.large() {
+		return 0
+	}
+	return constraint.FineStep * protocol.Minute(u.lot)
 }
 
 // ration returns the most that a unit should supply in step k of a cut.

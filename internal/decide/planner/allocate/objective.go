@@ -60,10 +60,13 @@ func (v Verdict) Strain() float32 {
 
 // Leisure returns, from 0 to 1, how well a recovery can do without the last of the feeder's room.
 func (v Verdict) Leisure() float32 {
-	if !v.done || v.Late > Alarming*Alarming*MostCold || v.Drain > mostDrain {
+	const ample = 0.3 // of each bound
+	// Plans keep margins in their later hours that the next ones give back, so their figures may be a little over the bounds of sizing.
+	const latest, deepest = Alarming * Alarming * MostCold, 0.24
+	if !v.done {
 		return 0
 	}
-	return measure.Clamp(2-4*v.Debt/mostDebt, 0, 1)
+	return measure.Clamp((1-max(v.Late/latest, v.Debt/deepest, v.Drain/mostDrain))/ample, 0, 1)
 }
 
 // judgeCut notes by how many kW the section passes its ceiling in step k.

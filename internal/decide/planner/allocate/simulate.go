@@ -224,6 +224,9 @@ func (x *Section) begin(mode Mode, rate float32) {
 	if x.beginScopes(); mode >= Afresh && !x.Local {
 		x.Guide.scoped, x.Guide.reaches = x.Scopes != nil, map[protocol.Minute][]scopeReach{}
 		copy(x.Ceiling, x.Recovery)
+		for k := 0; mode == Afresh && k < len(x.InHand); k++ {
+			x.Ceiling[k] -= x.InHand[k]
+		}
 		x.Guide.bars, x.Guide.pressed, x.Guide.chillyUntil, x.Depths = nil, false, 0, make([]Depth, len(x.Cuts))
 	}
 	for i := range x.Sites {
@@ -239,6 +242,7 @@ func (x *Section) begin(mode Mode, rate float32) {
 		}
 		x.weighHomes(s)
 		for u := range s.units {
+			u.lot = (u.Home + s.Position) % dueSteps
 			held := u.Following.Holds(0) && !u.Overriding
 			u.State, u.course = u.Initial, course{debt: u.FirstDebt, held: held, touched: held}
 			if s.notePlan(u); mode >= Afresh {

@@ -11,6 +11,8 @@ const (
 	burstiness = 3.0
 	// ceilingPlay is the share by which a feeder's load may pass its ceiling by chance. The guard allows 3%.
 	ceilingPlay = 0.02
+	// farError is the share by which load that is many hours off may fall short of its forecast.
+	farError = 0.03
 	// peakLuck is the standard deviations by which the true peak is counted on to pass that of the forecast.
 	peakLuck = 0.5
 	// SmallFeeder is the number of homes below which the peak with no event is set by thermostats that happen to be on together.
@@ -32,6 +34,8 @@ type Feeder struct {
 	Baseline []float32
 	// Lift is how far the load to come lies above its ceiling, by step. Only homes that are due may use that, and it is no reason for a deeper cut.
 	Lift []float32
+	// Risen is the part of its ceiling that rests on a peak which is more than eight hours after the cut, by step.
+	Risen []float32
 
 	// LargestTurn is the step in which its load can be steered.
 	LargestTurn float32
@@ -92,8 +96,9 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.proven(f, k))
-			if coming := d.coming(f, k); coming > ceiling[k] {
-				ceiling[k] = max(ceiling[k], min(coming, f.peak(from, step.Cut.End+sameDay)))
+			if coming := (1 - farError) * d.coming(f, k); coming > ceiling[k] {
+				d.Risen[k] = max(0, min(coming, f.peak(from, step.Cut.End+sameDay))-ceiling[k])
+				ceiling[k] += d.Risen[k]
 				d.Lift[k] = coming - ceiling[k]
 			}
 		}

@@ -83,7 +83,7 @@ func (c *Cut) Settled() protocol.Minute { return c.Deadline() - commitment.Leavi
 func (c *Cut) Brief() bool { return c.Settled() <= c.Due }
 
 // Deadline returns when every device must be free of a cut, caught up or not.
-func (c *Cut) Deadline() protocol.Minute { return commitment.Held(c.Unsettling()).Until }
+func (c *Cut) Deadline() protocol.Minute { return commitment.FreeBy(c.Unsettling()) }
 
 // Timeline divides the future into steps. Step 0 runs from now until new plans can take effect.
 // Boundaries fall on multiples of the step, so that successive replans line up.

@@ -9,3 +9,11 @@ func TestLightHousesOnALevelLoadMakeNoNewPeak(t *testing.T) {
 		t.Errorf("the feeder reached a mean of %.1f%% of its no-event peak, and %.1f%% at most", mean, most)
 	}
 }
+
+// If plans had to end within nine hours of it, batteries would be freed while they were still short, and take the feeder to about 111%.
+func TestABriefCutOnALevelLoadMakesNoNewPeak(t *testing.T) {
+	t.Parallel()
+	if _, most := overSeeds(t, "brief-cut-level-load", 3, feederPeakPct); most > 105 {
+		t.Errorf("the feeder reached %.1f%% of its no-event peak", most)
+	}
+}

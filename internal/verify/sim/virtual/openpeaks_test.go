@@ -49,11 +49,3 @@ func TestPreheatedHomesThatReadWholeDegreesAreStillUnderreported(t *testing.T) {
 		t.Error("the worst quarter hour is known to be about 0.23 kW a home out")
 	}
 }
-
-// See journal/bugs/brief_cut_frees_batteries_into_peak.md.
-func TestABriefCutOnALevelLoadStillEndsInAPeak(t *testing.T) {
-	t.Parallel()
-	if _, most := overSeeds(t, "brief-cut-level-load", 3, feederPeakPct); most <= 105 || most > 125 {
-		t.Error("about 111% of the no-event peak is known, on the seeds that do not preheat")
-	}
-}
