@@ -117,7 +117,7 @@ func (h *Host) clockJumps() uint64 {
 
 // keepTime checks the time until ctx ends. A server that stays unsure of the time hands its shards to the others.
 func (h *Host) keepTime(ctx context.Context) {
-	if h.AwaitReady(ctx) != nil {
+	if h.standAsideUntilReady(ctx) != nil {
 		return
 	}
 	willing, checkedAt, trustedAt := true, h.Elapsed(), h.Elapsed()

@@ -242,6 +242,19 @@ func (h *Host) synchronize(ctx context.Context) {
 // AwaitReady waits until Ready.
 func (h *Host) AwaitReady(ctx context.Context) error { return h.await(ctx, h.synced) }
 
+// standAsideUntilReady is AwaitReady, but has the replica lead nothing if that takes long. The replica counts as caught up once it has stored
+// the control state, which for a large fleet takes many seconds more to read. Until then it could give no lease, and renew none.
+func (h *Host) standAsideUntilReady(ctx context.Context) error {
+	const usual = time.Second / 2
+	for !h.Node.Status().Ready && h.pause(ctx, retryPause, nil) {
+	}
+	if h.pause(ctx, usual, h.synced) && !closed(h.synced) {
+		h.with.SetWilling(false)
+		defer h.with.SetWilling(true)
+	}
+	return h.AwaitReady(ctx)
+}
+
 // Ready reports whether this server has passed its start-up gate and caught up, and has no state that is known to be wrong.
 func (h *Host) Ready() bool { return closed(h.synced) && !h.Node.Astray() }
 

@@ -52,6 +52,8 @@ func Merge(others []schema.Entry, sources []Source, yield func(schema.Entry) err
 	return yieldThrough(math.MaxInt64)
 }
 
+const readAhead = 64
+
 func mergeDay(sources []Source, day Day, visit func(*Source, *Block) error) error {
 	var next places
 	for i := range sources {
@@ -62,18 +64,25 @@ func mergeDay(sources []Source, day Day, visit func(*Source, *Block) error) erro
 	for heap.Init(&next); len(next) > 0; {
 		p := heap.Pop(&next).(*place)
 		source, end := &sources[p.source], runEnd(p.key)
-		rows, err := firstRows(source.Scan, p.key, end, 2)
+		// Each scan costs a seek, so the only run that is left is read ahead.
+		due := 1
+		if len(next) == 0 {
+			due = readAhead
+		}
+		rows, err := firstRows(source.Scan, p.key, end, due+1)
 		if err != nil {
 			return err
 		}
 		if len(rows) == 0 {
 			return schema.Errorf(schema.NotFound, "part of the record passed out of retention while it was being read")
 		}
-		if err := visit(source, &rows[0].Block); err != nil {
-			return err
+		for i := range min(due, len(rows)) {
+			if err := visit(source, &rows[i].Block); err != nil {
+				return err
+			}
 		}
-		if len(rows) > 1 {
-			p.at, p.key = rows[1].At, rows[1].key
+		if len(rows) > due {
+			p.at, p.key = rows[due].At, rows[due].key
 			heap.Push(&next, p)
 		}
 	}
