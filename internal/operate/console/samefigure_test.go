@@ -59,6 +59,20 @@ func TestAPreviewItsDialogAndItsCallGiveOneFigure(t *testing.T) {
 		b.click("button", "Call this event")
 		b.await("dialog .moved", "The preview said 0.149 MW")
 	})
+	b.step("a large fleet's estimate comes first, and cannot be called", func(_ *testing.T, b browser) {
+		b.script(`window.fetch = async (url, options) => {
+				if (url.endsWith('/previews') && !JSON.parse(options.body).estimate) await new Promise(open => { window.exact = open; });
+				const answer = await plain(url, options);
+				return url.endsWith('/fleet') ? Response.json({ ...await answer.json(), homes: 600000 }) : answer;
+			}`)
+		defer b.script("window.fetch = plain")
+		b.visit("/plan?scope=west")
+		b.await("main .tile", "about ")
+		b.find("#call", "Working out the preview", "!found.querySelector('button') && Boolean(window.exact)")
+		b.script("exact()")
+		b.await("#call", "Call this event")
+		b.await("#lengths", "≈ marks an estimate")
+	})
 	b.step("each length is drawn as it comes, and none holds up the call", func(_ *testing.T, b browser) {
 		b.script(`window.gates = [];
 			window.fetch = async (url, options) => {

@@ -15,6 +15,9 @@ const noticeMin = 10;
 /** For a little longer than this, the servers keep the plans of a preview for its call. */
 const quoteMs = 45_000;
 const usualLengths = [60, 120, 180, 240];
+/** With so many homes a preview takes long enough for an estimate to be shown first, and for the other lengths to be only estimates. */
+const manyHomes = 50_000;
+let estimates = false;
 
 /** The form's fields. @param {URLSearchParams} query */
 function readForm(query) {
@@ -40,10 +43,10 @@ function readForm(query) {
 /** @typedef {ReturnType<typeof readForm>} Form */
 
 /** @param {Form} form @param {number} minutes @param {number} askKW zero for all that is available @param {AbortSignal} [unwanted] */
-async function previewOf(form, minutes, askKW, unwanted) {
+async function previewOf(form, minutes, askKW, unwanted, estimate = false) {
   const [terms, shape] = [form.terms(), form.shape()];
   if (form.namesTyped) terms.scope = await spelt(terms.scope);
-  const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW }) }, unwanted);
+  const preview = await api.preview({ ...terms, ...(shape ? { shape } : { durations_min: [minutes], ask_kw: askKW, ...(estimate && { estimate }) }) }, unwanted);
   const [offer] = preview.offers ?? [];
   return { ...preview, terms, offer, firmKW: firmOf(offer, askKW, terms.min_kw) };
 }
@@ -60,6 +63,7 @@ addEventListener('mended', () => document.querySelector('#outlook > .problem:not
 /** The form is drawn at once and then left alone. Only the outlook beside it waits for the planner. @param {URLSearchParams} query */
 export async function plan(query) {
   const fleet = await api.fleet();
+  estimates = fleet.homes >= manyHomes;
   setTimeout(() => location.hash.startsWith('#/plan') && formNow() && showOutlook());
   return [
     heading('Plan and call', 'The real planner works this out, and books nothing until you call.',
@@ -137,6 +141,7 @@ function formOf(query, fleet) {
 async function outlook(form, unwanted) {
   if (form.asksForNothing) return [h('p.decision', {}, 'Ask for more than 0 MW, or leave the ask blank for all that is available.')];
   if (outOfRange(formNow())) return [h('p.problem', {}, outOfRange(formNow()))];
+  if (estimates && !form.shape()) await showEstimate(form, unwanted);
   const preview = await previewOf(form, form.minutes, form.askKW, unwanted);
   const { offer } = preview;
   const refused = offer.decision === 'refused';
@@ -159,13 +164,21 @@ async function outlook(form, unwanted) {
   ];
 }
 
+/** It has no button, since only a preview's figure can be confirmed. @param {Form} form @param {AbortSignal} unwanted */
+async function showEstimate(form, unwanted) {
+  const { offer, firmKW, missing_shards } = await previewOf(form, form.minutes, form.askKW, unwanted, true);
+  if (unwanted.aborted) return;
+  byID('outlook').prepend(h('div.stack', {}, incomplete(missing_shards), h('div.tiles', {},
+    tile(`Estimate for ${length(offer.duration_min)}`, `about ${mw(firmKW)}`, `${perHome(offer.firm_kw_per_home)}; the firm figure follows`))));
+}
+
 /** @param {Form} form @param {Preview[]} known */
 const unknownLengths = (form, known) => [...new Set([form.minutes, ...usualLengths])].filter(minutes => !known.some(each => each.offer.duration_min === minutes));
 
 /** Works out the other lengths one at a time, and draws each as it comes. @param {Form} form @param {Preview[]} known @param {AbortSignal} unwanted */
 async function addLengths(form, known, unwanted) {
   for (const minutes of unknownLengths(form, known)) {
-    const problem = await previewOf(form, minutes, 0, unwanted).then(preview => void known.push(preview), explain);
+    const problem = await previewOf(form, minutes, 0, unwanted, estimates).then(preview => void known.push(preview), explain);
     const place = document.getElementById('lengths');
     if (unwanted.aborted || !place) return;
     const focused = place.querySelector(':focus')?.getAttribute('data-column');
@@ -179,9 +192,10 @@ async function addLengths(form, known, unwanted) {
 function lengthChart(form, known, problem) {
   const [write, rest] = [inOneUnit(known.map(each => each.firmKW)), unknownLengths(form, known)];
   return [
-    known.length > 0 && columnChart(known.toSorted((a, b) => a.offer.duration_min - b.offer.duration_min).map(({ firmKW, offer: { duration_min } }) => ({
-      label: length(duration_min), text: write(firmKW), value: firmKW, choose: () => chooseLength(duration_min), chosen: duration_min === form.minutes,
+    known.length > 0 && columnChart(known.toSorted((a, b) => a.offer.duration_min - b.offer.duration_min).map(({ firmKW, estimated, offer: { duration_min } }) => ({
+      label: length(duration_min), text: `${estimated ? '≈ ' : ''}${write(firmKW)}`, value: firmKW, choose: () => chooseLength(duration_min), chosen: duration_min === form.minutes,
     }))),
+    known.some(each => each.estimated) && h('p.muted', {}, '≈ marks an estimate. Choose a length for its preview.'),
     problem ? h('p.problem', {}, problem) : rest.length > 0 && h('p.muted', {}, `Still to come: ${rest.map(length).join(', ')}.`),
   ];
 }
