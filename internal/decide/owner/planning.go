@@ -37,7 +37,7 @@ type sectionPlanning struct {
 	// replanning is the errand that has the planner, and touched the transformers to tell that of once it is back.
 	replanning *Errand
 	touched    []int32
-	// first is nil once a whole round has followed its latest first plans.
+	// first is nil unless it has lately made first plans.
 	first *firstPlans
 
 	// urgent asks for a replan without waiting for its turn.
@@ -189,8 +189,8 @@ func (s *section) replan(errand *Errand, from *footing, promise *shard.Promise) 
 	problem, crew := s.replanProblem(errand, s.admitted(0), nil), s.planner
 	var proposals []planner.Proposal
 	if due := s.due(problem); due.Any() {
-		if due.Whole {
-			problem.Sized, s.first = s.firstSizing(), nil
+		if due.Whole && s.firstPlansStand() {
+			problem.Sized, s.first.joiners = s.firstSizing(), planner.LeftOut{}
 		}
 		if problem.Feedback != nil { // the planner has had this minute's, and its work may not read the owner
 			problem.Feedback = func() (none planner.Feedback) { return none }

@@ -18,6 +18,9 @@ var joinersTurns = [...]struct {
 	unansweredOneIn int
 }{{protocol.Second, 4}, {firstRetry, 10}}
 
+// firstPlansLast outlasts the wait for a second round.
+const firstPlansLast = 5 * protocol.OneMinute
+
 // firstPlans is what an event's first plans leave for the planning that follows them.
 type firstPlans struct {
 	event    protocol.EventID
@@ -48,17 +51,14 @@ func (s *section) firstPlansStand() bool {
 	if e == nil || e.Stage == shard.Reserving {
 		return false
 	}
-	if e.Stage != shard.Admitted || e.Revision != s.first.revision || s.planner != s.first.planner {
+	if e.Stage != shard.Admitted || e.Revision != s.first.revision || s.planner != s.first.planner || s.owner.elapsed(s.first.sized.at, firstPlansLast) {
 		s.first = nil
 	}
 	return s.first != nil
 }
 
-// firstSizing returns the sizing that the round after them may keep, or nil.
+// firstSizing returns the sizing of first plans that stand, or nil if what it rests on has changed.
 func (s *section) firstSizing() *planner.Sizing {
-	if !s.firstPlansStand() || s.owner.elapsed(s.first.sized.at, confirmingTime) {
-		return nil
-	}
 	if now := s.question(planner.Order{}, nil); !now.repeats(&s.first.sized) || !now.reachesAsMany(&s.first.sized) {
 		return nil
 	}

@@ -316,7 +316,7 @@ func (p *Planner) steer(r *round, changed bool) {
 	}
 	if flat {
 		r.Size(allocate.Alarming)
-	} else if begun || !r.keepsSizing() {
+	} else if begun || p.sized != 0 || !r.keepsSizing() {
 		r.Size(1)
 	}
 	if flat && next.Last > 0 {

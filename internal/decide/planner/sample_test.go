@@ -23,6 +23,11 @@ func TestASectionOfALargeEventOffersAsMuchAfterSearchingOnASample(t *testing.T) 
 		if ratio := float64(whole.Firm) / float64(exact.Firm); exact.Firm == 0 || ratio < 0.98 || ratio > 1.02 || 4*whole.Work.Steps > 3*exact.Work.Steps {
 			t.Errorf("under %d W a sample gives %d W after %+v, and every home %d W after %+v", limit, whole.Firm, whole.Work, exact.Firm, exact.Work)
 		}
+		order := s.order(10, 180, 0)
+		order.Pool = 4 * s.homes()
+		if rough := Roughly(s.problem(), order); rough.Capacity < whole.Firm/100*92 || rough.Capacity > whole.Firm/100*108 || 2*rough.Work.Steps > whole.Work.Steps {
+			t.Errorf("under %d W it has roughly %d W of %d, after %+v", limit, rough.Capacity, whole.Firm, rough.Work)
+		}
 		for pct := protocol.Watts(20); pct < 130; pct += 8 {
 			ask := whole.Firm / 100 * pct
 			if got := offer(ask, 4*s.homes()); got.Firm != min(ask, whole.Firm) || pct < 70 && got.Work.Steps > whole.Work.Steps*5/4 {
