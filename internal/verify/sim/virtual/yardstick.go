@@ -156,12 +156,18 @@ func (y *yardstick) choose(e *yardstickEvent) {
 	e.AskedKW = e.Call.AskKWPerHome * float64(e.Homes)
 	stream := chance.New(y.world.Seed).Named("yardstick").For(int(e.ID))
 	enough := func(int) bool { return e.AdmittedKW >= e.AskedKW }
+	preferred := 0
 	if setback := y.options.Setback; setback != nil {
+		preferred = spareFirst(prospects)
 		enough = func(taken int) bool { return float64(taken) >= setback.Share*float64(e.Homes) }
 		defer func() { e.AdmittedKW = max(setback.kwPerHome, 0) * float64(e.Homes) }()
 	}
 	for i := 0; i < len(prospects) && !enough(i); i++ {
-		pick := i + stream.Below(len(prospects)-i)
+		among := len(prospects)
+		if i < preferred {
+			among = preferred
+		}
+		pick := i + stream.Below(among-i)
 		prospects[i], prospects[pick] = prospects[pick], prospects[i]
 		h := y.home(prospects[i], protocol.Minute(stream.Below(longestDelay+1)))
 		if !slices.ContainsFunc(h.events, func(other *yardstickEvent) bool {

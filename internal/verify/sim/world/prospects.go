@@ -25,8 +25,8 @@ type Prospect struct {
 	FloorBelow protocol.CentiC
 	// Cover is the discharge limit under which its battery covers the home's load.
 	Cover protocol.Watts
-	// Usable is what its battery holds at rest, above its reserve.
-	Usable protocol.WattHours
+	// Spare is what its battery holds at rest, above its reserve. One that supplies its home every day has none, since that is no cut.
+	Spare protocol.WattHours
 }
 
 // Prospects returns, for each enrolled home on a transformer, its expected cut in minute m.
@@ -42,7 +42,11 @@ func (w *World) Prospects(t int, m protocol.Minute) []Prospect {
 		}
 		_, heatingKW := traits.steadyState(&c)
 		kw := heatingKW + covered.KW() + traits.tank.meanKW(&c) + traits.car.meanKW(&c)
-		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover, max(traits.battery.resting-traits.battery.reserve, 0)})
+		var spare protocol.WattHours
+		if traits.battery.habit == scenario.Rest {
+			spare = max(traits.battery.resting-traits.battery.reserve, 0)
+		}
+		prospects = append(prospects, Prospect{traits.devices(home), kw, traits.floorBelow, cover, spare})
 	}
 	return prospects
 }
