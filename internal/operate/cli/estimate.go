@@ -28,8 +28,9 @@ type estimateFlags struct {
 	options schema.ImportOptions
 	paths   map[string]*[]string // by table
 
-	out, start           string
-	dates, mix, otherMix []string
+	out, start            string
+	lockoutC, sensorStepC float64
+	dates, mix, otherMix  []string
 }
 
 func newEstimateCommand() *cobra.Command {
@@ -72,6 +73,10 @@ func (e *estimateFlags) declareHomes(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&e.otherMix, "other-mix", nil, "`name=percent` of the homes that are not enrolled, if they differ")
 	flags.StringVar((*string)(&t.Cooling), "cooling", "", "slow or quick: how rooms cool, in homes with no device history (default: half of each)")
 	flags.StringVar((*string)(&t.HeatPumps), "heat-pumps", "", "single-speed or variable-speed, in homes with no device history (default: half of each)")
+	flags.Float64Var(&e.lockoutC, "lockout", 0, "outdoor `°C` below which single-speed heat pumps with strips use only those (default: they run in any cold)")
+	flags.Float64Var(&e.sensorStepC, "sensor-step", 0, "the step in `°C` in which thermostats read, such as 0.5 (default: from device history, or else exact)")
+	flags.Float64Var(&t.HubPct, "behind-hubs", 0, "`percent` of enrolled homes whose devices a hub drives")
+	flags.Float64Var(&t.CloudPct, "through-cloud", 0, "`percent` of enrolled homes whose thermostats take timed holds, through their maker's cloud")
 	flags.BoolVar(&t.AllMetered, "all-metered", false, "give every transformer a live meter, and not only those with a history")
 }
 
@@ -191,6 +196,12 @@ func (e *estimateFlags) parse(zone string, flags *pflag.FlagSet) (err error) {
 		}
 		t.Dates = append(t.Dates, date)
 	}
+	if flags.Changed("lockout") {
+		t.LockoutC = &e.lockoutC
+	}
+	if flags.Changed("sensor-step") {
+		t.SensorStepC = &e.sensorStepC
+	}
 	return e.checkRanges(flags)
 }
 
@@ -208,6 +219,10 @@ func (e *estimateFlags) checkRanges(flags *pflag.FlagSet) error {
 		{"enrolment", within(t.EnrolmentPct, 1, 100), "a percentage from 1 to 100, such as 20"},
 		{"cooling", t.Cooling == estimate.Slowly || t.Cooling == estimate.Quickly, "slow or quick"},
 		{"heat-pumps", t.HeatPumps == estimate.SingleSpeed || t.HeatPumps == estimate.VariableSpeed, "single-speed or variable-speed"},
+		{"lockout", within(e.lockoutC, -40, 10), "-40 to 10, in °C"},
+		{"sensor-step", within(e.sensorStepC, 0, 1), "0 to 1, in °C"},
+		{"behind-hubs", within(t.HubPct, 0, 100), "a percentage from 0 to 100"},
+		{"through-cloud", within(t.CloudPct, 0, 100-t.HubPct), "a percentage from 0 to 100, less --behind-hubs"},
 		{"days", t.Days >= 1 && t.Days <= mostDays, "1 to 31"},
 		{"date", len(t.Dates) <= mostDays, "31 days at most"},
 		{"for", minutes(t.Length, 30*time.Minute, 6*time.Hour), "whole minutes from 30m to 6h"},
@@ -264,6 +279,8 @@ func sumUpEstimate(p page, e *estimate.Estimate) {
 	if e.Money != nil {
 		p.row("Net value a year, "+e.Prices.Currency, estimate.Rounded(e.Money.Net.Plain), estimate.Rounded(e.Money.Net.Ours))
 	}
+	p.gap()
+	p.line("The plain programme %s.", e.PlainDoes)
 	if len(e.Feeders) <= feedersSummed {
 		p.gap()
 		p.heading("FEEDER", "HOMES", "ENROLLED", "FIRM KW", "RANGE")

@@ -20,6 +20,8 @@ func TestAnEstimateRefusesBadFlagsWithTheReason(t *testing.T) {
 	for line, want := range map[string]string{
 		"--enrolment 0.2":                         "a percentage from 1 to 100",
 		"--mix heatpump=50":                       "is not one of heat_pump",
+		"--behind-hubs 60 --through-cloud 50":     "less --behind-hubs",
+		"--lockout 32":                            "in °C",
 		"--start 5pm":                             "such as 17:00",
 		"--for 20h":                               "from 30m to 6h",
 		"--date 2026-03-01":                       "the weather does not cover 2026-03-01",

@@ -33,10 +33,31 @@ func (f *fleet) assume(topic Topic, format string, args ...any) {
 
 // assumeHouses tells of the houses that have no history.
 func (f *fleet) assumeHouses() {
-	f.assume(Homes, "With no history of its heating, a usual house loses %.2f kW for each °C, and is kept at 20 to 22 °C.", f.model.HomeModel.HeatLossKWPerC.Mean())
+	f.assume(Homes, "With no history of its heating, a usual house loses %.2f kW for each °C, and is kept at 20 to 22 °C day and night.", f.model.HomeModel.HeatLossKWPerC.Mean())
 	cooling := map[Cooling]string{"": "Half of such houses cool slowly, and half quickly", Slowly: "Such houses cool slowly", Quickly: "Such houses cool quickly"}
 	pumps := map[HeatPumps]string{"": "Half of their heat pumps have variable speed", SingleSpeed: "Their heat pumps have one speed", VariableSpeed: "Their heat pumps have variable speed"}
 	f.assume(Homes, "%s (--cooling). %s (--heat-pumps). Device history would show which.", cooling[f.Cooling], pumps[f.HeatPumps])
+}
+
+// assumeEquipment tells of what only the terms can say of the devices.
+func (f *fleet) assumeEquipment() {
+	if f.LockoutC == nil {
+		f.assume(Homes, "Heat pumps run in any cold. If yours change to their strips below some temperature, give it as --lockout.")
+	} else {
+		f.assume(Homes, "Single-speed heat pumps with strips use only those below %g °C, give or take %d (--lockout).", *f.LockoutC, lockoutSpreadC)
+	}
+	f.assume(Homes, "%g%% of enrolled homes are reached through a hub (--behind-hubs), and %g%% through their thermostat maker's cloud (--through-cloud). "+
+		"The rest have devices that speak rebound's protocol, which give the most.", f.HubPct, f.CloudPct)
+	if f.sensorStepC > 0 {
+		f.assume(Homes, "Thermostats read in steps of %.2g °C (--sensor-step).", f.sensorStepC)
+	} else {
+		f.assume(Homes, "Thermostats read exactly. Steps of half a degree can cost a fifth of the cut (--sensor-step).")
+	}
+	if f.windowM2 >= 1 {
+		f.assume(Homes, "The history shows less heating by day, as if a house had %.0f m² of glass in the sun. The days that are played are clear.", f.windowM2)
+	} else {
+		f.assume(Homes, "The sun warms no house, since no device history shows that it does.")
+	}
 }
 
 // assumeTheRest tells of all that does not depend on the files.
@@ -45,12 +66,12 @@ func (f *fleet) assumeTheRest(groups []*group) {
 	f.assume(Homes, "In each hour of a cut, %g%% of residents override, and %g times as many if they are 2 °C cold. They do not tire of events.",
 		f.model.Residents.OverridePctPerHour.Mean(), f.model.Residents.WhenColdX.Mean())
 	cars := f.model.HomeModel.ManagedCars
-	f.assume(Homes, "Batteries wait at 60 to 95%% of their charge, unless their history shows daily use. There is no sun.")
-	f.assume(Homes, "Heat pumps run in any cold. Where many lock out and fall back on their strips, the estimate can be out by half.")
+	f.assume(Homes, "Batteries wait at 60 to 95%% of their charge, unless their history shows daily use.")
+	f.assumeEquipment()
 	f.assume(Homes, "Cars plug in from %s to %s on %.0f%% of nights, and need %.0f kWh by %s. All but that deadline come from the chargers' history, if there is enough.",
 		clock(cars.PlugsInBetween[0].OfDay.Duration()), clock(cars.PlugsInBetween[1].OfDay.Duration()), cars.NightsPct.Mean(), cars.KWh.Mean(), clock(cars.FullBy.OfDay.Duration()))
 	f.assume(Grid, "A transformer's limit is its limit_kw, or else its kVA times its power factor. Most can carry more in the cold, so give winter ratings if you have them.")
-	f.assume(Grid, "At any time %g%% of devices are unreachable. Devices report truly, the map of homes is right, and no server fails.", f.model.Links.UnreachablePct)
+	f.assume(Grid, "At any time %g%% of devices are unreachable. Devices report their watts truly, the map of homes is right, and no server fails.", f.model.Links.UnreachablePct)
 	ask := "all that is available"
 	if f.AskKWPerHome > 0 {
 		ask = fmt.Sprintf("%g kW a home", f.AskKWPerHome)
@@ -64,8 +85,6 @@ func (f *fleet) assumeTheRest(groups []*group) {
 	} else {
 		f.assume(Events, "rebound only avoids adding overload. To see how much it would remove as well, add --protect.")
 	}
-	f.assume(Method, "The plain programme gets the same ask. It switches off that much load, and restarts each home after a random delay of up to an hour. "+
-		"It knows nothing of transformers. A programme with well-tuned setbacks would rebound less, and give less.")
 	var played, whole float64
 	for _, g := range groups {
 		played, whole = played+g.sample.transformers, whole+g.whole.transformers

@@ -1,6 +1,7 @@
 package estimate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -8,10 +9,16 @@ import (
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/internal/verify/sim/scenario"
 	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
 )
+
+// Outdoor sensors differ by up to so much, so a fleet does not lock out in one minute.
+const lockoutSpreadC = 2
 
 // builder describes homes to the simulator.
 type builder struct {
+	*fleet
+	// model is the run's own, in place of the fleet's.
 	model *scenario.Scenario
 	// unknown, if not nil, replaces the build of each enrolled home that was not measured.
 	unknown *build
@@ -24,7 +31,7 @@ type builder struct {
 // lay gives a scenario a feeder for each part.
 func (b *builder) lay(f *fleet, parts []part) *world.World {
 	s := b.model
-	b.speeds = map[int][]scenario.Speed{}
+	b.fleet, b.speeds = f, map[int][]scenario.Speed{}
 	streets, unmetered := make([][]world.Street, len(parts)), false
 	for i, p := range parts {
 		weather := p.transformers[0].feeder.weather
@@ -35,7 +42,7 @@ func (b *builder) lay(f *fleet, parts []part) *world.World {
 			streets[i], unmetered = append(streets[i], b.street(t)), unmetered || !t.metered
 		}
 	}
-	if !unmetered {
+	if !unmetered && len(f.files.Houses) == 0 || !f.hasHouseMeters() {
 		s.Grid.Meters.Houses = nil
 	}
 	return world.Lay(s, streets)
@@ -62,11 +69,17 @@ func (b *builder) household(h *home) *world.Household {
 	}
 	model := b.model.HomeModel
 	model.HeatLossKWPerC, model.BaseLoadKW, model.FloorBelowC = constant(h.lossKWPerC), constant(h.baseKW), constant(h.floorBelow.C())
-	model.SetpointC = constant(model.SetpointC.Draw(&s))
+	model.SetpointC, model.WindowM2 = constant(cmp.Or(h.setpointC, model.SetpointC.Draw(&s))), constant(h.size*b.windowM2)
+	if night := *model.Setback; h.nightSetbackC > 0 {
+		night.C = constant(h.nightSetbackC)
+		model.Setback = &night
+	} else {
+		model.Setback = nil
+	}
 	if built.cooling == Slowly {
 		model.CapacityKWhPerC, model.Mass = constant(h.size*model.CapacityKWhPerC.Draw(&s)), nil
 	} else {
-		model.CapacityKWhPerC = constant(h.size * leastAirKWhPerC * (1 + s.Float()))
+		model.CapacityKWhPerC = constant(h.size * h.airKWhPerC * math.Pow(airStepX, s.Float()-0.5))
 		model.Mass = &scenario.Mass{KWhPerC: constant(h.size * model.Mass.KWhPerC.Draw(&s)), CouplingKWPerC: constant(h.size * model.Mass.CouplingKWPerC.Draw(&s))}
 	}
 	tank, car := *model.WaterHeater, *model.ManagedCars
@@ -83,8 +96,9 @@ func (b *builder) household(h *home) *world.Household {
 		kind.BatteryKW, kind.BatteryKWh, kind.BatteryReservePct = constant(d.Rated.KW()), constant(float64(d.Capacity)/1000), constant(reservePct(d))
 		kind.BatteryRoundTripPct, kind.BatteryMayExport = constant(float64(d.RoundTripPct)), d.MayExport
 		startPct := b.model.HomeTypes["heat_pump_battery"].BatteryStartPct.Draw(&s)
-		if h.batteryDailyPct > 0 {
-			kind.BatteryHabit, startPct = scenario.Evening, min(reservePct(d)+h.batteryDailyPct, 100)
+		if use := h.daily; use != nil {
+			kind.BatteryHabit, kind.SolarKW = scenario.Evening, constant(use.solarKW)
+			startPct = min(reservePct(d)+use.sparePct[b.model.Run.Start.OfDay/protocol.Hour], 100)
 		}
 		kind.BatteryStartPct = constant(max(startPct, reservePct(d)))
 	}
@@ -101,6 +115,8 @@ func (b *builder) heating(h *home, built build) scenario.HomeType {
 		kind.HeatPumpKW, kind.StripKW = constant(kw), constant(h.heater.Strips.KW()*h.heaterX)
 		if built.heatPumps == VariableSpeed {
 			kind.Speeds, kind.Defrost = b.speedsOf(kw), b.model.HomeTypes["variable_speed"].Defrost
+		} else if s := h.chance.Named("lockout"); b.LockoutC != nil && h.heater.Strips > 0 {
+			kind.LockoutBelowC = constant(*b.LockoutC + lockoutSpreadC*(2*s.Float()-1))
 		}
 	case grid.Resistance:
 		kind.ResistanceKW = constant(kw)

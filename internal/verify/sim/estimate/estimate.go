@@ -1,8 +1,8 @@
 // Package estimate tells a utility what its own fleet would give, from its import files alone.
 //
 // It gives every home a house and equipment, fits those to whatever history there is, and plays the
-// coldest days in virtual time: once with the product's planner and ledger, and once with a plain
-// programme. docs/estimate.md is the manual, and journal/estimate.md has the reasons.
+// coldest days in virtual time: once with the product's planner and ledger, and once with each of two plain
+// programmes. docs/estimate.md is the manual, and journal/estimate.md has the reasons.
 package estimate
 
 import (
@@ -31,6 +31,12 @@ type Terms struct {
 	// Cooling and HeatPumps, if not empty, say how the homes with no history are built.
 	Cooling   Cooling
 	HeatPumps HeatPumps
+	// LockoutC, if not nil, is the outdoor temperature below which single-speed heat pumps with strips use only those.
+	LockoutC *float64
+	// SensorStepC, if not nil, is the step in which thermostats read. Otherwise any history shows it.
+	SensorStepC *float64
+	// These percentages of enrolled homes are reached through a hub, and by timed holds through a maker's cloud. The rest speak the protocol.
+	HubPct, CloudPct float64
 	// AllMetered gives every transformer a live meter, and not only those that have a history.
 	AllMetered bool
 
@@ -79,9 +85,13 @@ func Make(ctx context.Context, files *Files, terms Terms, progress Progress) (*E
 	if err := f.fit(ctx, files, playedIn(groups), progress); err != nil {
 		return nil, err
 	}
-	trials := f.trials(days)
-	if err := f.play(ctx, batchesOf(groups), trials, progress); err != nil {
+	trials, batches := f.trials(days), batchesOf(groups)
+	programmes, err := f.plainProgrammes(ctx, groups, batches, days[0], progress)
+	if err != nil {
 		return nil, err
 	}
-	return f.conclude(groups, trials), nil
+	if err := f.play(ctx, batches, trials, programmes, progress); err != nil {
+		return nil, err
+	}
+	return f.conclude(groups, trials, programmes), nil
 }

@@ -239,11 +239,15 @@ timeline: [{at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_m
 
 func simulate(meters, homeModel string, options scenario.Options) (*world.World, *Files) {
 	w := world.New(must(scenario.Parse(fmt.Appendf(nil, simulated, meters, homeModel), "", options)))
+	return w, filesOf(w)
+}
+
+func filesOf(w *world.World) *Files {
 	files := texts{}
 	for table, text := range FilesOf(w) {
 		files[table] = string(text)
 	}
-	return w, must(files.read())
+	return must(files.read())
 }
 
 func TestHistoryShowsHowHomesAreBuiltAndWhatTheyDraw(t *testing.T) {
@@ -271,7 +275,7 @@ func TestHistoryShowsHowHomesAreBuiltAndWhatTheyDraw(t *testing.T) {
 				}
 			}
 		}
-		// In mild weather a variable-speed unit cycles too, so some single-speed ones pass for it.
+		// A single-speed unit whose cycle fits an hour can pass for one of variable speed.
 		if want := w.HomeModel.HeatLossKWPerC.Mean(); alike < 0.7*pumps || math.Abs(lossKW/pumps/want-1) > 0.12 {
 			t.Errorf("%s: %.0f of %.0f homes have the true build, and they lose %.3f kW/°C for %.3f", name, alike, pumps, lossKW/pumps, want)
 		}
@@ -287,6 +291,95 @@ func TestHistoryShowsHowHomesAreBuiltAndWhatTheyDraw(t *testing.T) {
 		if math.Abs(fitted/truth-1) > 0.04 || played[0].metered != (c.meters == "") {
 			t.Errorf("%s: the homes draw %.0f kW for %.0f, and metered is %v", name, fitted/1000, truth/1000, played[0].metered)
 		}
+	}
+}
+
+// lived has all that a history can show beyond heat loss: light air, sun, night setbacks, coarse thermostats, and batteries that panels fill.
+const lived = `
+weather: {sun_by_hour: {0: 0, 7.5: 0, 9.5: 0.2, 12: 0.4, 14.5: 0.3, 17: 0, 24: 0}}
+grid: {feeders: [{name: elm, home_mix: lived, transformers: [{count: 10, kva: 75, homes_each: 16}]}]}
+devices: {temperature_step_c: 0.5}
+home_mixes_pct: {lived: {gas_thermostat: 50, solar: 50}}
+home_types:
+  solar: {heat_pump_kw: 3.2, battery_kwh: 12, battery_kw: 5, battery_reserve_pct: 25, battery_start_pct: 100, battery_habit: evening, solar_kw: 6,
+    defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5},
+    speeds: [{heat_kw: {-15: 1.9, -8: 2.3, 8: 2.8}, draw_kw: {-15: 0.84, -8: 0.82, 8: 0.58}}, {heat_kw: {-15: 5.9, -8: 6.8, 8: 10.2}, draw_kw: {-15: 3.05, -8: 3, 8: 2.9}}]}
+home_model:
+  heat_capacity_kwh_per_c: {uniform: [0.8, 1]}
+  mass: {kwh_per_c: 6, coupling_kw_per_c: {uniform: [1.4, 3.7]}}
+  window_m2: 4
+  night_setback: {pct_of_homes: 30, c: 2, from: d1 22:30, until: d2 06:00}
+timeline: [{at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 20}]
+`
+
+func TestHistoryShowsAirSunSetbacksSensorsAndPanels(t *testing.T) {
+	short.Skip(t)
+	files, terms := filesOf(world.New(must(scenario.Parse([]byte(lived), "", scenario.Options{})))), usualTerms()
+	f := must(newFleet(files, &terms))
+	if err := f.fit(t.Context(), files, playedIn(f.sample()), quiet); err != nil {
+		t.Fatal(err)
+	}
+	var air, setBack, variable, solarKW, sparePct series
+	share := map[bool]float64{true: 1}
+	for _, h := range f.homes {
+		air, setBack = append(air, h.airKWhPerC), append(setBack, share[h.nightSetbackC > 1.5])
+		if h.daily != nil {
+			variable, solarKW, sparePct = append(variable, share[h.heatPumps == VariableSpeed]), append(solarKW, h.daily.solarKW), append(sparePct, h.daily.sparePct[16])
+		}
+	}
+	for name, c := range map[string]struct{ got, least, most float64 }{
+		"air":                     {air.mean(), 0.8, 1.1},
+		"windows":                 {f.windowM2, 2.5, 6},
+		"homes set back":          {setBack.mean(), 0.2, 0.4},
+		"sensors' step":           {f.sensorStepC, 0.5, 0.5},
+		"variable speed":          {variable.mean(), 0.85, 1},
+		"panels":                  {solarKW.mean(), 4, 8},
+		"spare charge at 16:00":   {sparePct.mean(), 60, 76},
+		"bursts, which are none,": {f.model.HomeModel.Bursts.Sigma.Mean(), 0, 0.3},
+	} {
+		if !(c.got >= c.least && c.got <= c.most) {
+			t.Errorf("%s: got %.2f, want %g to %g", name, c.got, c.least, c.most)
+		}
+	}
+}
+
+func TestTheTermsForEquipmentReachThePlayedHomes(t *testing.T) {
+	short.Skip(t)
+	files := must(small.read())
+	terms := usualTerms()
+	terms.Days, terms.Length, terms.EnrolmentPct, terms.Cooling, terms.HeatPumps = 1, time.Hour, 100, Slowly, SingleSpeed
+	terms.Mix = Mix{"heat_pump_strips": 100}
+	hour := func(terms Terms) (noEventKW, cutKW float64) {
+		f := must(newFleet(files, &terms))
+		groups := f.sample()
+		played := &trial{day: must(f.chooseDays())[0]}
+		if err := f.play(t.Context(), batchesOf(groups), []*trial{played}, nil, quiet); err != nil {
+			t.Fatal(err)
+		}
+		sum := wholeOf(groups).totalOf(played.ours)
+		return sum.noEvent.mean(), f.figuresOf(&sum).Mean
+	}
+	usualKW, usualCut := hour(terms)
+	locked, cloud, hubs, coarse := terms, terms, terms, terms
+	locked.LockoutC, cloud.CloudPct, hubs.HubPct, coarse.SensorStepC = new(-10.0), 100, 100, new(1.0)
+	if kw, _ := hour(locked); kw < 1.3*usualKW {
+		t.Errorf("with lockouts the homes draw %.0f kW, and without them %.0f", kw, usualKW)
+	}
+	for name, terms := range map[string]Terms{"a cloud": cloud, "hubs": hubs, "coarse sensors": coarse} {
+		if kw, cut := hour(terms); kw != usualKW || cut == usualCut {
+			t.Errorf("with %s the homes draw %.1f kW and give %.1f, against %.1f and %.1f", name, kw, cut, usualKW, usualCut)
+		}
+	}
+}
+
+func TestThePlainProgrammeIsTheBetterOfTwo(t *testing.T) {
+	short.Skip(t)
+	terms := usualTerms()
+	terms.Days, terms.EnrolmentPct, terms.Cooling, terms.HeatPumps = 1, 100, Quickly, SingleSpeed
+	// Switching every home off gives a large cut, and then a far larger peak.
+	e := must(Make(t.Context(), must(small.read()), terms, quiet))
+	if page := written(e); !strings.Contains(e.PlainDoes, "lowers thermostats") || !strings.Contains(page, "The other switches heating off") || e.Fleet.Plain.Firm <= 0 {
+		t.Errorf("it %s, and gives %+v", e.PlainDoes, e.Fleet.Plain)
 	}
 }
 

@@ -20,6 +20,8 @@ type Estimate struct {
 	Days, Builds []Case
 	// Transformers has those that were played, worst first.
 	Transformers []Transformer
+	// PlainDoes says what the plain programme does, after the word "It".
+	PlainDoes string
 	// Money is nil if no price was given.
 	Money       *Money
 	Assumptions []Assumption
@@ -96,6 +98,14 @@ func (t *total) load() series { return slices.Clone(t.noEvent).plus(t.cut, -1) }
 
 // share says how much of each group an area is.
 type share map[*group]extent
+
+func wholeOf(groups []*group) share {
+	whole := share{}
+	for _, g := range groups {
+		whole[g] = g.whole
+	}
+	return whole
+}
 
 func (s share) totalOf(outcomes []*outcome) (t total) {
 	for _, o := range outcomes {
@@ -175,11 +185,11 @@ func (a *Area) fill(s share, days, builds []Case, transformers []Transformer) {
 	}
 }
 
-func (f *fleet) conclude(groups []*group, trials []*trial) *Estimate {
-	e := &Estimate{Terms: *f.Terms, Transformers: transformersOf(trials[0])}
-	whole, shares := share{}, map[*feeder]share{}
+func (f *fleet) conclude(groups []*group, trials []*trial, programmes []programme) *Estimate {
+	whole, shares := wholeOf(groups), map[*feeder]share{}
+	e := &Estimate{Terms: *f.Terms, PlainDoes: f.choosePlain(programmes, whole, trials)}
+	e.Transformers = transformersOf(trials[0])
 	for _, g := range groups {
-		whole[g] = g.whole
 		for i, feeder := range g.feeders {
 			shares[feeder] = share{g: g.ofFeeder[i]}
 		}

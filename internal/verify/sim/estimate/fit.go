@@ -22,16 +22,17 @@ const (
 // fitting corrects the houses until a week that they live in the simulator is like one that was read.
 type fitting struct {
 	*fleet
-	played   []*transformer
-	readings []*readings // by transformer
-	start    hour        // of the week
-	gauge    *gauge
+	played    []*transformer
+	readings  []*readings // by transformer
+	start     hour        // of the week
+	hourOfDay [weekHours]int
+	gauge     *gauge
 }
 
 // fit also decides which transformers have a meter.
 func (f *fleet) fit(ctx context.Context, files *Files, played []*transformer, progress Progress) error {
 	x := &fitting{fleet: f, played: played, readings: make([]*readings, len(played))}
-	x.gauge = &gauge{doing: "Fitting the homes to their history", progress: progress, total: float64(len(played) * (len(allBuilds) + 2*fitPasses))}
+	x.gauge = &gauge{doing: "Fitting the homes to their history", progress: progress, total: float64(len(played) * (buildPasses + 2*fitPasses))}
 	inParallel(len(played), func(i int) { x.readings[i] = readingsOf(played[i], files) })
 	x.placeMeters()
 	if len(files.History.Transformers)+len(files.Houses) == 0 {
@@ -42,6 +43,10 @@ func (f *fleet) fit(ctx context.Context, files *Files, played []*transformer, pr
 	if err := x.chooseWeek(); err != nil {
 		return err
 	}
+	for i := range x.hourOfDay {
+		x.hourOfDay[i] = x.timeOf(x.start + hour(i)).Hour()
+	}
+	x.fitSensors()
 	x.fitBatteries()
 	x.fitCars()
 	if x.fitHeaters(ctx); f.measured < enoughMeasured {
@@ -49,6 +54,11 @@ func (f *fleet) fit(ctx context.Context, files *Files, played []*transformer, pr
 	}
 	x.fitMeters(ctx)
 	return ctx.Err()
+}
+
+// hasHouseMeters takes a utility that gave no readings at all to have billing meters. Otherwise it has what it gave.
+func (f *fleet) hasHouseMeters() bool {
+	return len(f.files.Houses) > 0 || len(f.files.History.Transformers) == 0
 }
 
 func (x *fitting) placeMeters() {
@@ -59,7 +69,10 @@ func (x *fitting) placeMeters() {
 			metered++
 		}
 	}
-	const houseMeters = "The dispatcher gets every home's billing meter by the hour, a day late"
+	houseMeters := "The dispatcher gets no billing meters (--house-meters)"
+	if x.hasHouseMeters() {
+		houseMeters = "The dispatcher gets every home's billing meter by the hour, a day late"
+	}
 	switch metered {
 	case len(x.played):
 		x.assume(Grid, "Every transformer has a meter that is read each minute.")
@@ -133,6 +146,17 @@ func (x *fitting) forgetHoursWithoutWeather(zones []zoneHomes) {
 }
 
 func (x *fitting) timeOf(h hour) time.Time { return h.minute().Start().Time().In(x.Zone) }
+
+// dark reports whether an hour of the week is one in which no sun has warmed a house for some time.
+func (x *fitting) dark(i int) bool { return x.hourOfDay[i] >= 19 || x.hourOfDay[i] < 8 }
+
+// The simulator's past days have this share of a clear day's sun, on average.
+const pastSunX = 0.75
+
+// sunIn returns the mean kW on a square metre in an hour of a past day.
+func (x *fitting) sunIn(hourOfDay int) float64 {
+	return pastSunX * x.model.Weather.SunByHour.At(float64(hourOfDay)+0.5)
+}
 
 func (x *fitting) dateOf(h hour) string { return x.timeOf(h).Format("2 January 2006") }
 

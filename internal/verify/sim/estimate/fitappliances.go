@@ -27,23 +27,56 @@ func (x *fitting) eachDevice(kind grid.Kind, visit func(h *home, d grid.Device, 
 	}
 }
 
-// fitBatteries takes a battery that is used daily to supply as much each evening. That much is no cut.
+// fitBatteries finds the batteries that supply their homes daily, since that much is no cut. One with no history is like one of those that have.
 func (x *fitting) fitBatteries() {
-	const leastDailyPct = 10
-	used := 0
+	var uses []*batteryUse
+	known, used := map[*home]bool{}, 0
 	x.eachDevice(grid.Battery, func(h *home, d grid.Device, watts []float64) {
-		var supplied, hours float64
-		for _, w := range slices.DeleteFunc(watts, math.IsNaN) {
-			supplied, hours = supplied+max(-w, 0), hours+1
-		}
-		if pct := 100 * supplied * 24 / hours / float64(d.Capacity); hours >= leastHours && pct > leastDailyPct {
-			h.batteryDailyPct = pct
-			used++
+		if byHour, enough := x.meansByHour(watts); enough {
+			h.daily, known[h] = x.useOf(d, byHour), true
+			if uses = append(uses, h.daily); h.daily != nil {
+				used++
+			}
 		}
 	})
-	if used > 0 {
-		x.assume(Homes, "%d played batteries are used daily. They supply as much from 16:00, with or without an event.", used)
+	if used == 0 {
+		return
 	}
+	for _, t := range x.played {
+		for _, h := range t.homes {
+			if s := h.chance.Named("battery"); h.battery.Rated > 0 && !known[h] {
+				h.daily = uses[s.Below(len(uses))]
+			}
+		}
+	}
+	x.assume(Homes, "%d played batteries are used daily. They start each run with their usual charge for that hour, and supply their homes from 16:00, with or without an event. "+
+		"Those that charge in daylight have solar panels.", used)
+}
+
+// useOf takes a battery's mean watts in each hour of the day. It returns nil for one that mostly rests.
+func (x *fitting) useOf(d grid.Device, byHour [24]float64) *batteryUse {
+	const leastDailyPct = 10
+	var use batteryUse
+	var suppliedWh, chargedWh float64
+	for _, watts := range byHour {
+		suppliedWh, chargedWh = suppliedWh+max(-watts, 0), chargedWh+max(watts, 0)
+	}
+	if 100*suppliedWh <= leastDailyPct*float64(d.Capacity) {
+		return nil
+	}
+	for hour, watts := range byHour[:23] {
+		if watts > 0 {
+			watts *= suppliedWh / chargedWh // what it loses
+		}
+		use.sparePct[hour+1] = use.sparePct[hour] + 100*watts/float64(d.Capacity)
+	}
+	emptiest := slices.Min(use.sparePct[:])
+	for hour := range use.sparePct {
+		use.sparePct[hour] -= emptiest
+	}
+	// Later in the day it may be full, and show nothing of the panels.
+	use.solarKW = max(byHour[9]+byHour[10], 0) / 1000 / (x.sunIn(9) + x.sunIn(10))
+	return &use
 }
 
 // fitCars gives all cars the times and needs of those that have a history.

@@ -11,8 +11,10 @@ import (
 // street is one metered transformer's week, in watts. Hours that were not read are NaN in load.
 type street struct {
 	*transformer
-	// load is the meter's, less the appliances and the measured heaters. What is left is other load and guessed heating.
+	// load is what the meter shows of other load and guessed heating.
 	load [weekHours]float64
+	// readRest and livedRest are the whole load, less that of the devices which were read.
+	readRest, livedRest [weekHours]float64
 	// enrolled and others are the guessed heating of those homes, as it was lived.
 	enrolled, others [weekHours]float64
 	outdoorC         [weekHours]float64
@@ -37,9 +39,6 @@ func (x *fitting) fitMeters(ctx context.Context) {
 		}
 	}
 	m := meterFit{fitting: x, heatingX: 1}
-	for i := range m.hourOfDay {
-		m.hourOfDay[i] = x.timeOf(x.start + hour(i)).Hour()
-	}
 	for pass := range fitPasses {
 		if m.liveStreets(ctx, func(h *home) bool { return metered[h] }); len(m.streets) == 0 {
 			x.assume(Homes, "No transformer was read for %d hours of that week, so other load is a guess: about 0.9 kW a home, and highest at 18:30.", leastHours)
@@ -55,8 +54,7 @@ func (x *fitting) fitMeters(ctx context.Context) {
 // meterFit splits what meters read into heating, which follows the weather, and other load, which follows the clock.
 type meterFit struct {
 	*fitting
-	hourOfDay [weekHours]int
-	streets   []*street
+	streets []*street
 	// othersOnly says that the correction to heating falls on the homes that are not enrolled, and heatingX is all of it so far.
 	othersOnly bool
 	heatingX   float64
@@ -83,17 +81,16 @@ func (m *meterFit) streetOf(t int, weeks []world.Week) *street {
 		at := m.start + hour(i)
 		s.read[i], s.outdoorC[i] = m.readings[t].meter.at(at), meanC(s.feeder.weather, at.minute(), at.minute()+60)
 	}
-	s.load = s.read
+	s.readRest = s.read
 	for j, h := range s.homes {
 		s.baseWatts += 1000 * h.baseKW
 		for i := range weekHours {
-			heating := weeks[j].Heating[i]
-			s.load[i], s.lived[i] = s.load[i]-weeks[j].Appliances[i], s.lived[i]+weeks[j].Load[i]
-			switch read := m.readings[t].heating(h, m.start+hour(i)); {
-			case h.measured && !math.IsNaN(read):
-				s.load[i] -= read
+			heating, at := weeks[j].Heating[i], m.start+hour(i)
+			s.lived[i], s.livedRest[i] = s.lived[i]+weeks[j].Load[i], s.livedRest[i]+weeks[j].Load[i]
+			s.leaveOut(i, m.readings[t].appliances(h, at), weeks[j].Appliances[i])
+			switch {
 			case h.measured:
-				s.load[i] -= heating
+				s.leaveOut(i, m.readings[t].heating(h, at), heating)
 			case h.enrolled:
 				s.enrolled[i] += heating
 			default:
@@ -101,7 +98,17 @@ func (m *meterFit) streetOf(t int, weeks []world.Week) *street {
 			}
 		}
 	}
+	for i := range weekHours {
+		s.load[i] = s.readRest[i] - s.livedRest[i] + s.baseWatts*m.shapeAt(i) + s.enrolled[i] + s.others[i]
+	}
 	return s
+}
+
+// leaveOut takes some devices from both of an hour's rests, if they were read.
+func (s *street) leaveOut(i int, read, lived float64) {
+	if !math.IsNaN(read) {
+		s.readRest[i], s.livedRest[i] = s.readRest[i]-read, s.livedRest[i]-lived
+	}
 }
 
 // each visits every hour that was read.
@@ -130,6 +137,7 @@ func (m *meterFit) correct() {
 	var enrolled, others float64
 	m.each(func(s *street, i int) { enrolled, others = enrolled+s.enrolled[i], others+s.others[i] })
 	m.othersOnly = m.othersOnly || 2*others > enrolled
+	m.correctBursts()
 	heatingX := m.heatingByWeather()
 	m.heatingX *= heatingX
 	m.baseShape = m.shapeByHour(heatingX)
@@ -142,6 +150,26 @@ func (m *meterFit) correct() {
 	}
 	for _, s := range m.streets {
 		m.size(s, heatingX)
+	}
+}
+
+// correctBursts makes other load as uneven from hour to hour as the meters show it. The more uneven, the more a transformer keeps in reserve.
+func (m *meterFit) correctBursts() {
+	// An hour's departure from the mean of its neighbours has departureX times its own variance.
+	const departureX, mostSigma = 1.5, 0.9
+	bursts := m.model.HomeModel.Bursts
+	var excess, unit float64
+	m.each(func(s *street, i int) {
+		if i == 0 || i == weekHours-1 || !m.dark(i) || math.IsNaN(departure(&s.readRest, i)) {
+			return
+		}
+		excess += math.Pow(departure(&s.readRest, i), 2) - math.Pow(departure(&s.livedRest, i), 2)
+		for _, h := range s.homes {
+			unit += departureX * math.Pow(1000*h.baseKW*m.shapeAt(i), 2) * bursts.Minutes.Mean() / 60
+		}
+	})
+	if sigma := bursts.Sigma.Mean(); unit > 0 {
+		bursts.Sigma = scenario.Constant(min(math.Sqrt(math.Log1p(max(math.Expm1(sigma*sigma)+excess/unit, 0))), mostSigma))
 	}
 }
 
@@ -177,7 +205,7 @@ func (m *meterFit) shapeAt(i int) float64 { return m.baseShape.At(float64(m.hour
 
 // shapeByHour gives other load whatever the heating leaves, in each hour of the day.
 func (m *meterFit) shapeByHour(heatingX float64) (shape scenario.Table) {
-	const least = 0.05 // panels may take the rest below zero, and are not played
+	const least = 0.05 // panels with no battery may take the rest below zero, and are not played
 	var left, base [24]float64
 	m.each(func(s *street, i int) {
 		load, heating := m.split(s, i)

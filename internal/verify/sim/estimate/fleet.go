@@ -34,6 +34,10 @@ type fleet struct {
 	model *scenario.Scenario
 	// baseShape is the homes' other load by the hour, which meters may correct.
 	baseShape scenario.Table
+	// windowM2 is the glass that a usual house turns to the sun.
+	windowM2 float64
+	// sensorStepC is zero if thermostats read exactly.
+	sensorStepC float64
 	// measured counts the homes whose heating was fitted to their own history.
 	measured int
 
@@ -69,6 +73,9 @@ type home struct {
 func newFleet(files *Files, terms *Terms) (*fleet, error) {
 	f := &fleet{Terms: terms, files: files, model: parseModel()}
 	f.baseShape = f.model.HomeModel.BaseLoadByHour
+	if terms.SensorStepC != nil {
+		f.sensorStepC = *terms.SensorStepC
+	}
 	transformers, err := f.inScope()
 	if err != nil {
 		return nil, err

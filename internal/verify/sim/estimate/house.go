@@ -64,24 +64,41 @@ type house struct {
 	// size is against a usual house, and heaterX against its equipment's nameplate.
 	size, heaterX      float64
 	lossKWPerC, baseKW float64
+	// airKWhPerC is the heat that its air holds if it cools quickly, before its size.
+	airKWhPerC float64
 	// measured says that its heating was fitted to its own history.
 	measured bool
-	// batteryDailyPct is the share of its capacity that its battery supplies each evening.
-	batteryDailyPct float64
+	routine
+	// daily is nil unless its battery supplies it every day.
+	daily *batteryUse
+}
+
+// routine is how a home's thermostat is set. A setpoint of zero is not known.
+type routine struct{ setpointC, nightSetbackC float64 }
+
+// batteryUse is the day of a battery that supplies its home with or without an event.
+type batteryUse struct {
+	// sparePct is its charge above its reserve as each hour of the day begins, against its capacity.
+	sparePct [24]float64
+	solarKW  float64
 }
 
 const (
 	// A house with resistance heat is smaller or better insulated than most, as in the default scenario.
 	resistanceLossX = 0.7
-	// The air of a house that cools quickly holds from so many kWh a degree to twice that.
-	leastAirKWhPerC = 0.9
 	furnaceHeatKW   = 18
 )
+
+// airs are the kWh a degree that the air may hold in a house that cools quickly. Each is airStepX times the last.
+var airs = [...]float64{0.85, 1.15, 1.55, 2.1}
+
+const airStepX = 1.35
 
 // guessHouse sizes a house by the square root of its heater, since installers match the two only roughly.
 func guessHouse(h *home, model *scenario.HomeModel, builds []build) house {
 	s := h.chance.Named("house")
 	guess := house{size: 1, heaterX: 1, lossKWPerC: model.HeatLossKWPerC.Draw(&s), baseKW: model.BaseLoadKW.Draw(&s), build: builds[s.Below(len(builds))]}
+	guess.airKWhPerC = airs[s.Below(len(airs))]
 	switch h.heater.Kind {
 	case grid.HeatPump:
 		guess.size = math.Sqrt(h.heater.Rated.KW() / usualHeatPump.Rated.KW())

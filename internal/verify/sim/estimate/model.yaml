@@ -4,6 +4,9 @@ name: estimate
 grid:
   meters: {house_meters: {interval_s: 3600, lag_s: 86400}}
   feeders: [{name: none, home_mix: typical, transformers: [{count: 1, kva: 1, homes_each: 1}]}]
+weather:
+  # A clear winter day. It warms only the homes whose history shows that it does.
+  sun_by_hour: {0: 0, 7.5: 0, 9.5: 0.2, 12: 0.41, 14.5: 0.3, 17: 0, 24: 0}
 home_types:
   # RESNET Addendum 82's means. A unit of another rating has them in proportion.
   variable_speed:
@@ -16,6 +19,9 @@ home_types:
 home_model:
   # Only a house that cools quickly has these walls. One that cools slowly has the default heat capacity.
   mass: {kwh_per_c: {uniform: [3, 9]}, coupling_kw_per_c: {uniform: [1.4, 3.7]}}
+  appliance_bursts: {minutes: 20, sigma: 0.6}
+  # Only a home whose history shows a setback has one, of its own depth.
+  night_setback: {pct_of_homes: 100, c: 2, from: d1 22:30, until: d2 06:00}
   # A home has each of these only if its equipment says so, and then with its own nameplate.
   water_heater:
     pct_of_homes: 100

@@ -42,8 +42,9 @@ type trial struct {
 	whole bool
 	// unknown, if not nil, is the build of all enrolled homes with no history. Such a trial has no plain programme.
 	unknown *build
-	// These have an outcome for each batch.
+	// These have an outcome for each batch. plain is one of programmes, once all have been played.
 	ours, plain []*outcome
+	programmes  [][]*outcome
 }
 
 // trials plays each day on the likeliest homes, and the coldest in whole. Where their build is a guess, it also plays the middle day with each build in turn.
@@ -69,19 +70,42 @@ func (f *fleet) endOf(t *trial) time.Time {
 	return t.start.Add(f.Length)
 }
 
-func (f *fleet) play(ctx context.Context, batches []*batch, trials []*trial, progress Progress) error {
+func (f *fleet) ask() float64 { return cmp.Or(f.AskKWPerHome, allKWPerHome) }
+
+var product = virtual.Options{Strategy: judge.StrategyLedger}
+
+func (f *fleet) play(ctx context.Context, batches []*batch, trials []*trial, programmes []programme, progress Progress) error {
 	var runs []*run
-	gauge := &gauge{doing: "Playing the days", progress: progress}
+	add := func(t *trial, options virtual.Options) []*outcome {
+		outcomes := make([]*outcome, len(batches))
+		runs = append(runs, f.runsOf(t, options, batches, outcomes)...)
+		return outcomes
+	}
 	for _, t := range trials {
-		t.ours, t.plain = make([]*outcome, len(batches)), make([]*outcome, len(batches))
-		hours := startUpHours + f.endOf(t).Sub(t.start.Add(-f.Notice-runsBefore)).Hours()
-		for i, b := range batches {
-			runs = append(runs, &run{f, t, b, judge.StrategyLedger, gauge, b.work * hours, &t.ours[i]})
-			if t.unknown == nil {
-				runs = append(runs, &run{f, t, b, virtual.RandomDelay, gauge, plainWork * b.work * hours, &t.plain[i]})
-			}
+		if t.ours = add(t, product); t.unknown != nil {
+			continue
+		}
+		for _, p := range programmes {
+			t.programmes = append(t.programmes, add(t, p.options))
 		}
 	}
+	return playAll(ctx, "Playing the days", progress, runs)
+}
+
+// runsOf returns a run for each batch, which will fill in that batch's outcome.
+func (f *fleet) runsOf(t *trial, options virtual.Options, batches []*batch, outcomes []*outcome) (runs []*run) {
+	hours := startUpHours + f.endOf(t).Sub(t.start.Add(-f.Notice-runsBefore)).Hours()
+	if options.Strategy != judge.StrategyLedger {
+		hours *= plainWork
+	}
+	for i, b := range batches {
+		runs = append(runs, &run{f, t, b, options, b.work * hours, &outcomes[i]})
+	}
+	return runs
+}
+
+func playAll(ctx context.Context, doing string, progress Progress, runs []*run) error {
+	gauge := &gauge{doing: doing, progress: progress}
 	for _, r := range runs {
 		gauge.total += r.work
 	}
@@ -89,7 +113,7 @@ func (f *fleet) play(ctx context.Context, batches []*batch, trials []*trial, pro
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(min(runtime.GOMAXPROCS(0), mostRuns))
 	for _, r := range runs {
-		group.Go(func() error { return r.play(ctx) })
+		group.Go(func() error { return r.play(ctx, gauge) })
 	}
 	return group.Wait()
 }
@@ -97,15 +121,14 @@ func (f *fleet) play(ctx context.Context, batches []*batch, trials []*trial, pro
 // run is one batch in one trial, with one programme.
 type run struct {
 	*fleet
-	trial    *trial
-	batch    *batch
-	strategy string
-	gauge    *gauge
-	work     float64
-	outcome  **outcome // where it goes
+	trial   *trial
+	batch   *batch
+	options virtual.Options
+	work    float64
+	outcome **outcome // where it goes
 }
 
-func (r *run) play(ctx context.Context) error {
+func (r *run) play(ctx context.Context, gauge *gauge) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -113,24 +136,31 @@ func (r *run) play(ctx context.Context) error {
 	s := r.scenario(call.Add(-runsBefore), r.endOf(r.trial))
 	protect, cut := r.model.Timeline[0], r.model.Timeline[1]
 	protect.At.Time, cut.At.Time = s.Run.Start, s.Local(protocol.InstantOf(call))
-	cut.Start, cut.DurationMin, cut.AskKWPerHome = s.Local(protocol.InstantOf(r.trial.start)), int(r.Length.Minutes()), cmp.Or(r.AskKWPerHome, allKWPerHome)
+	cut.Start, cut.DurationMin, cut.AskKWPerHome = s.Local(protocol.InstantOf(r.trial.start)), int(r.Length.Minutes()), r.ask()
 	cut.CeilingPct = r.CeilingPct
 	s.Timeline = []scenario.Step{cut}
-	if r.Protect && r.strategy == judge.StrategyLedger {
-		s.Timeline = append(s.Timeline, protect)
+	if r.options.Strategy == judge.StrategyLedger {
+		if r.Protect {
+			s.Timeline = append(s.Timeline, protect)
+		}
+		s.Devices.HubPct = r.HubPct
+		if r.sensorStepC > 0 {
+			s.Devices.TemperatureStepC = scenario.Constant(r.sensorStepC)
+		}
+		if r.CloudPct > 0 { // the simulator takes it as a share of the homes that have no hub
+			s.Devices.TimedPct = 100 * r.CloudPct / (100 - r.HubPct)
+		}
 	}
 	s.Seed += int64(r.trial.luck)
 	w := (&builder{model: s, luck: r.trial.luck, unknown: r.trial.unknown}).lay(r.fleet, r.batch.parts)
 	var truths []*judge.Truth
 	told := w.Start
-	log, result, err := virtual.Run(ctx, w, virtual.Options{
-		Strategy: r.strategy,
-		Truths:   func(all []*judge.Truth) { truths = all },
-		Progress: func(now protocol.Instant) {
-			r.gauge.add(r.work * float64(now-told) / float64(w.End-w.Start))
-			told = now
-		},
-	})
+	r.options.Truths = func(all []*judge.Truth) { truths = all }
+	r.options.Progress = func(now protocol.Instant) {
+		gauge.add(r.work * float64(now-told) / float64(w.End-w.Start))
+		told = now
+	}
+	log, result, err := virtual.Run(ctx, w, r.options)
 	if err != nil {
 		return fmt.Errorf("playing %s: %w", r.trial.start.Format(time.DateOnly), err)
 	}

@@ -22,7 +22,7 @@ type hourly struct {
 var missing = math.NaN()
 
 // hourlyOf takes the mean of the intervals that begin in each hour.
-func hourlyOf(start, interval protocol.Minute, loads []protocol.Watts) hourly {
+func hourlyOf[T protocol.Watts | protocol.CentiC](start, interval protocol.Minute, loads []T) hourly {
 	s := hourly{start: hour(start / 60)}
 	var sum, count float64
 	for i, load := range loads {
@@ -50,16 +50,21 @@ type readings struct {
 	// meter is its own, or else the sum of its house meters.
 	meter   hourly
 	devices map[string]hourly
+	// rooms has the thermostats' temperatures in place of watts, in hundredths of a degree.
+	rooms map[string]hourly
+	steps stepTally
 }
 
 // readingsOf also marks a transformer that has a meter of its own.
 func readingsOf(t *transformer, files *Files) *readings {
-	r := &readings{devices: map[string]hourly{}}
+	r := &readings{devices: map[string]hourly{}, rooms: map[string]hourly{}}
 	if _, found := slices.BinarySearch(files.History.Transformers, t.ID); found {
 		history := files.History.Of(t.ID)
 		r.meter = hourlyOf(history.Start, history.Interval, history.Load)
 		for _, d := range history.Devices {
 			r.devices[d.Device] = hourlyOf(history.Start, history.Interval, d.Power)
+			r.rooms[d.Device] = hourlyOf(history.Start, history.Interval, d.Indoor)
+			r.steps.add(d.Indoor)
 		}
 	}
 	t.metered = slices.ContainsFunc(r.meter.watts, func(w float32) bool { return !math.IsNaN(float64(w)) })
@@ -71,12 +76,29 @@ func readingsOf(t *transformer, files *Files) *readings {
 
 // heating returns what all of a home's heaters drew in an hour, or NaN.
 func (r *readings) heating(h *home, at hour) float64 {
-	if h.rooms == 0 || len(h.devices) == 0 {
+	if h.rooms == 0 {
 		return missing
 	}
-	var watts float64
+	return r.drawn(h, true, at)
+}
+
+// appliances is heating for a home's other devices.
+func (r *readings) appliances(h *home, at hour) float64 { return r.drawn(h, false, at) }
+
+// indoorC returns the temperature at a home's first thermostat, or NaN.
+func (r *readings) indoorC(h *home, at hour) float64 {
+	if i := slices.IndexFunc(h.devices, func(d grid.Device) bool { return d.Kind.Warms() }); i >= 0 {
+		return r.rooms[h.devices[i].ID].at(at) / 100
+	}
+	return missing
+}
+
+func (r *readings) drawn(h *home, heaters bool, at hour) (watts float64) {
+	if len(h.devices) == 0 {
+		return missing
+	}
 	for _, d := range h.devices {
-		if d.Kind.Warms() {
+		if d.Kind.Warms() == heaters {
 			watts += r.devices[d.ID].at(at)
 		}
 	}
