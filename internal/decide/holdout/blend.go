@@ -7,13 +7,13 @@ import "math"
 
 const (
 	// lasting is the share of the model's error that lasts, and memory the quarter hours for which it does.
-	lasting, memory = 0.7, 4
+	lasting, memory = 0.9, 8
 	// leastModelKW is the least that one standard deviation of the model is taken to be, for each home.
 	leastModelKW = 0.02
 )
 
-// nights says how often the model is out by some multiple of its band.
-var nights = []struct{ times, chance float64 }{{1, 0.9}, {3, 0.1}}
+// nights says how often the model is out by some multiple of its band. That is wide enough for its bad nights, so most are well inside it.
+var nights = []struct{ times, chance float64 }{{0.5, 0.6}, {1.2, 0.3}, {3, 0.1}}
 
 // belief is the model's error on one kind of night, in each quarter hour and last in their mean.
 type belief struct {

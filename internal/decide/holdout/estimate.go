@@ -17,7 +17,7 @@ const (
 	// preciseKW is the standard deviation, for each home, up to which a holdout gives the total by itself. A coarser one is further out than the blend.
 	preciseKW = 0.035
 	// wrongWatts is one standard deviation of the share by which devices' watts are out together. Only house meters can show that.
-	wrongWatts = 0.02
+	wrongWatts = 0.03
 )
 
 // Correction is what the holdout adds to the model's baseline for a period, and one standard deviation of the corrected figure.

@@ -1,6 +1,7 @@
 package settle
 
 import (
+	"math"
 	"slices"
 
 	"northmere.example/rebound/internal/decide/forecast"
@@ -54,6 +55,9 @@ type entry struct {
 	tether   tether             `wire:"1610,since6"` // then
 	// unmodelled means that normal is yet to be known.
 	unmodelled bool `wire:"2900,since6"`
+	// byWatts means that its totals were adrift when they were first counted, and have not moved since. There is no earlier total
+	// to square them with, so nothing is gained by waiting: they go on by its watts, and their first leap is left out.
+	byWatts bool `wire:"4150,since7"`
 	// unheard means that it had never reported when its booking began, and has yet to be counted.
 	unheard bool `wire:"550"`
 	// Its transformer's meter last showed a power cut in these minutes.
@@ -125,7 +129,7 @@ func (e *entry) noteSilence(sample *forecast.Sample, held forecast.Held, unanswe
 }
 
 func (e *entry) moveTo(sample *forecast.Sample, plan *protocol.Plan) {
-	e.at = sample.At
+	e.at, e.byWatts = sample.At, sample.Adrift && (e.byWatts || !e.counted)
 	e.counted, e.unheard = true, false
 	e.drawn = sample.Drawn
 	e.supplied = sample.Supplied
@@ -139,7 +143,8 @@ func (e *entry) moveTo(sample *forecast.Sample, plan *protocol.Plan) {
 func (e *entry) ready(sample *forecast.Sample, now protocol.Instant) bool {
 	// A restored cluster asks for lost plans only once it is sure of the time.
 	const mostWaits, mostWaitsForPlan = 5, 60
-	if sample.At <= e.at || sample.Adrift || e.handing(now) || e.uncounted(sample) {
+	adrift := sample.Adrift && e.counted && (!e.byWatts || sample.At.Sub(e.at) > forecast.SilentAfter)
+	if sample.At <= e.at || adrift || e.handing(now) || e.uncounted(sample) {
 		return false
 	}
 	if sample.AwaitsCar && slices.ContainsFunc(e.sheet.accounts, func(a *account) bool { return a.cuts(e.at.Minute()) }) {
@@ -159,6 +164,10 @@ func (e *entry) ready(sample *forecast.Sample, now protocol.Instant) bool {
 func (e *entry) advance(sample *forecast.Sample, held forecast.Held, p *poster) {
 	during := sample.At.Sub(e.at)
 	drawn, supplied := sample.Drawn-e.drawn, sample.Supplied-e.supplied
+	if e.byWatts && !sample.Adrift && during <= forecast.SilentAfter {
+		energy := protocol.WattHours(math.Round(float64(sample.Power) * float64(during) / float64(protocol.Hour)))
+		drawn, supplied = max(energy, 0), max(-energy, 0)
+	}
 	measured := e.counted && intake.PossibleEnergy(drawn, sample.Most, during) && intake.PossibleEnergy(supplied, sample.Most, during)
 	if e.unsure {
 		e.lostUntil = max(e.lostUntil, sample.At.Minute())

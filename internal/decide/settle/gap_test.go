@@ -260,6 +260,25 @@ func TestAStepInABaselineIsBookedInItsOwnMinute(t *testing.T) {
 	near(t, "the baseline in its first minute", h.report(1).Points[5].BaselineKW, 8)
 }
 
+// After a failover a coarse total is adrift until it next moves, and an idle heater's does not. Only the idle ones were once estimated, at their mean.
+func TestAnIdleHeaterWhoseTotalIsAdriftAsItsBookingBeginsDrawsNothing(t *testing.T) {
+	h := newHomes()
+	h.plan = h.replanned(start-10, nil)
+	h.draw = func(int, protocol.Watts) protocol.Watts { return 0 }
+	for i := range h.samples {
+		h.samples[i].Adrift = true
+	}
+	h.runUntil(start + 30)
+	near(t, "their draw so far", h.report(1).Points[20].ActualKW, 0)
+	h.draw = nil
+	for i := range h.samples {
+		h.samples[i].Adrift, h.drawn[i] = false, 90 // from before the silence
+	}
+	h.runUntil(end)
+	near(t, "their draw while idle", h.report(1).Points[20].ActualKW, 0)
+	near(t, "and as their totals move", h.report(1).Points[30].ActualKW, 4)
+}
+
 func TestAMirrorsSunshineLastsThroughAGap(t *testing.T) {
 	h := newHomes()
 	for i := range h.samples {

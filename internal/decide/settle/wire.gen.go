@@ -756,6 +756,11 @@ func (m *entry) WriteWire(w *wire.Writer) {
 			}
 		}
 	}
+	if w.Has(7) {
+		if m.byWatts {
+			w.Bool(4150, bool(m.byWatts))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -841,6 +846,8 @@ func (m *entry) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			next.ReadWire(r)
 			r.Leave(end)
+		case 4150:
+			wire.ReadBool(r, &m.byWatts)
 		default:
 			r.Skip()
 		}
@@ -880,6 +887,7 @@ func (m *entry) ClearWire() {
 	wire.Zero(&m.kind)
 	wire.Zero(&m.rated)
 	wire.Zero(&m.traces)
+	wire.Zero(&m.byWatts)
 }
 
 // FinishWire is for package wire.
