@@ -188,7 +188,7 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			claim *= lightest // a level takes it a fraction of what it takes a house
 		}
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
-		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance-x.headStart(u) {
+		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance+x.byLot(u, -2) {
 			claim = min(claim, recovered)
 		}
 		return claim, 1 / u.Mass, true
@@ -220,16 +220,16 @@ func (x *Section) untilDue(u *Unit, step *constraint.Step) float32 {
 	if step.Ahead() {
 		return measure.Hours(c.Start - step.From)
 	}
-	return min(u.Grace, measure.Hours(c.Settled()+commitment.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End+x.headStart(u))
+	return min(u.Grace, measure.Hours(c.Settled()+commitment.LeavingTime/2-c.End)) - measure.Hours(step.From-c.End+x.byLot(u, 0))
 }
 
-// headStart returns how much sooner than the last of its kind a store that nobody feels comes due. If all did in one step, a third of
-// the feeder's load would change hands in it, and a few minutes' delay in some of those plans would be a peak.
-func (x *Section) headStart(u *Unit) protocol.Minute {
+// byLot returns the minutes by which a time moves for a store that nobody feels, from so many steps on. If all came due in one step,
+// a third of the feeder's load would change hands in it, and a few minutes' delay in some of those plans would be a peak.
+func (x *Section) byLot(u *Unit, first int) protocol.Minute {
 	if !x.large() {
 		return 0
 	}
-	return constraint.FineStep * protocol.Minute(u.lot)
+	return constraint.FineStep * protocol.Minute(first+u.lot)
 }
 
 // ration returns the most that a unit should supply in step k of a cut.

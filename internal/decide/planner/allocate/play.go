@@ -11,6 +11,8 @@ import (
 const (
 	largePlay, smallPlay = 0.035, 0.015
 	unsizedPlay          = 0.015
+	// leastPlay is in heaters. With less, a few free thermostats that happen to be on would keep a home that is due from its turn.
+	leastPlay = 2
 )
 
 // play returns how far homes that are due may take the section past its ceiling in step k.
@@ -24,10 +26,11 @@ func (x *Section) play(k int) float32 {
 	case x.large():
 		share = largePlay
 	}
+	least := leastPlay * x.Feeder.LargestTurn
 	if x.mode == Sizing {
-		return (share - unsizedPlay) * x.Ceiling[k]
+		return max(least, (share-unsizedPlay)*x.Ceiling[k])
 	}
-	return share*x.Ceiling[k] + x.Feeder.Lift[k]
+	return max(least, share*x.Ceiling[k]) + x.Feeder.Lift[k]
 }
 
 // Undrawn is the share by which heaters draw less in their turns than is expected, as meters have shown. It applies before step Until.

@@ -78,7 +78,7 @@ func (x *Section) claimWaiting(s *Site, u *Unit, k int, wanted float32) (claim, 
 		used = max(used, min(1, s.backlog))
 	}
 	switch claim = boundClaim * used * used * used; {
-	case step.Cut == nil || step.Ahead() || step.From >= step.Cut.Due+dueSteps/2*constraint.FineStep-x.headStart(u):
+	case step.Cut == nil || step.Ahead() || step.From >= step.Cut.Due+x.byLot(u, 0):
 	case x.roomComes(s, step.Cut):
 		claim = min(claim, caughtUp/2) // homes are due first
 	default:

@@ -11,7 +11,7 @@ const (
 	burstiness = 3.0
 	// ceilingPlay is the share by which a feeder's load may pass its ceiling by chance. The guard allows 3%.
 	ceilingPlay = 0.02
-	// farError is the share by which load that is many hours off may fall short of its forecast.
+	// farError is the share by which a peak that is many hours off may fall short of its forecast.
 	farError = 0.03
 	// peakLuck is the standard deviations by which the true peak is counted on to pass that of the forecast.
 	peakLuck = 0.5
@@ -96,8 +96,8 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
 			ceiling[k] = max(ceiling[k], d.proven(f, k))
-			if coming := (1 - farError) * d.coming(f, k); coming > ceiling[k] {
-				d.Risen[k] = max(0, min(coming, f.peak(from, step.Cut.End+sameDay))-ceiling[k])
+			if coming := min(d.coming(f, k), (1-farError)*f.peak(step.From, step.From+peakAfter)); coming > ceiling[k] {
+				d.Risen[k] = max(0, min(coming, (1-farError)*f.peak(from, step.Cut.End+sameDay))-ceiling[k])
 				ceiling[k] += d.Risen[k]
 				d.Lift[k] = coming - ceiling[k]
 			}

@@ -109,21 +109,18 @@ grid:
 	return *capacity.Cells[0].FirmKW, *capacity.Cells[1].FirmKW
 }
 
-// In all, hours must get about as much as two hours do. That some get less, and one gets nothing, is expected
+// In all, hours must get about as much as two hours do. That some get less is expected
 // to fail: see journal/bugs/cold_morning_hour_gets_less.md.
 func TestOnAColdMorningOneHourStillGetsLessThanTwo(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	const seeds = 16
-	muchLess, refused := 0, 0
+	muchLess := 0
 	for streets, outdoorC := range map[string]float64{"3": -18, "12": -16} {
 		var hours, twoHours float64
 		for seed := range seeds {
 			short, long := coldMorning(t, fmt.Sprint(seed+1), streets, outdoorC)
-			if short == 0 {
-				refused++
-			}
-			if long == 0 || short == 0 && (refused > 1 || streets != "3") {
+			if long == 0 || short == 0 {
 				t.Errorf("%s streets, seed %d: one hour gets %.0f kW, and two get %.0f", streets, seed+1, short, long)
 			} else if short < 0.8*long {
 				muchLess++
