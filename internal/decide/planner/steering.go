@@ -6,6 +6,7 @@ import (
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/model/commitment"
+	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
 
@@ -128,16 +129,21 @@ func (st *steering) foresee(origin protocol.Minute, kW []float32) {
 // The most is what was asked, or the depth that its homes can keep up. So an early surplus is kept for the cut's end.
 func (r *round) corridor(m protocol.Minute, st *steering) (low, high float32) {
 	var promised float32
+	blind := !st.feedback.Known
 	for i := range r.orders {
 		if o := &r.orders[i]; !o.Shed && o.cut().Has(m) {
 			homes := r.homesIn(o)
 			least, most := commitment.Corridor(commitment.Watts(o.PromisedAt(m)), commitment.Watts(o.askedAt(m)-o.MakeUp), homes, commitment.Doubt(st.feedback.Doubt, max(o.Pool, homes)), o.Followed)
 			low, high, promised = low+float32(least.KW()), high+float32(most.KW()), promised+measure.KW(o.PromisedAt(m))
+			blind = blind && !o.Followed
 		}
 	}
 	if aim := st.aims.At(m); aim != protocol.Free {
 		deepest := max(promised, measure.KW(aim))
-		low, high = min(low, deepest), min(high, deepest)
+		// Until there is a report, trims go by the model alone, and the margin for its error must stay.
+		if low, high = min(low, deepest), min(high, deepest); blind && high > 0 {
+			high = deepest
+		}
 	}
 	return low, high
 }
@@ -164,6 +170,15 @@ func (r *round) homesIn(o *Order) (homes int) {
 		}
 	}
 	return homes
+}
+
+// spare has leftover wishes leave trimmed plans as they are until a minute. A trim's answer brings on a wave, which would undo it.
+func (n *notes) spare(trims []ledger.Grant, until protocol.Minute) {
+	for i := range n.left {
+		if w := &n.left[i]; !w.Urgent && slices.ContainsFunc(trims, func(g ledger.Grant) bool { return g.Account == w.Account }) {
+			w.From = max(w.From, until)
+		}
+	}
 }
 
 // trim steers the cut under way. It leaves alone the transformers for which there are proposals already.
@@ -194,6 +209,9 @@ func (p *Planner) trim(proposals []Proposal, problem Problem) []Proposal {
 	}
 	t.close()
 	trims := t.proposals()
+	for _, trim := range trims {
+		p.notes[trim.Transformer].spare(trim.Booking.Grants, r.Origin()+steeredMinutes)
+	}
 	st.foresee(r.Origin(), t.given[lead:])
 	st.trimmed, st.restsUntil, st.unlearned = now, now+t.rest(len(trims) > 0), false
 	st.slack, st.high = t.slack(), t.high[lead]+st.surprise

@@ -91,7 +91,7 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 	if model.Disobeys {
 		s.Unfit = Doubted
 	}
-	s.Deepest = levels(resting - reserve)
+	s.Deepest, supply.OwnStock = levels(resting-reserve), max(0, resting-reserve)
 	s.Initial = State{Lack: levels(resting - stored), Stock: stored - reserve, On: reading.InTurn}
 	s.Initial.Unsure = unsureShare * s.Initial.Lack * s.Mass
 	// One with a programme of its own keeps its room for that.

@@ -13,6 +13,8 @@ type Supply struct {
 	Exports bool
 	// covers means that its own programme supplies all that its home draws, whenever it supplies any.
 	covers bool
+	// OwnStock is the kWh that it would now have left to supply with no event.
+	OwnStock float32
 	// efficiency is that of a round trip. All the loss falls on refilling.
 	efficiency float32
 	// HomeLoad is what its home draws apart from enrolled devices, and own what it supplies with no event, by step.
@@ -41,6 +43,9 @@ func (s *Store) OwnSupply(k int) float32 {
 
 // Covering reports whether it would be supplying all of its home's load in step k with no event.
 func (s *Store) Covering(k int) bool { return s.OwnSupply(k) > 0 && s.Supply.covers }
+
+// Covers reports whether its own programme supplies all that its home draws, whenever it supplies any.
+func (s *Supply) Covers() bool { return s.covers }
 
 // OwnCharge returns what it would draw from the grid in step k with no event.
 func (s *Store) OwnCharge(k int) float32 {

@@ -55,6 +55,22 @@ timeline:
 	}
 }
 
+// These minutes are trimmed before any report. Batteries that run out in them were once taken for a surplus, and the cut began at nothing.
+func TestACutOfCoveredHomesBeginsAtItsPromise(t *testing.T) {
+	e := playOnce(t, `
+extends: real-homes.yaml
+run: {start: d1 16:20, end: d1 18:04}
+weather: {outdoor_c_by_zone: {default: [{at: d1 16:00, c: -20}]}}
+grid: {feeders: [{name: elm, home_mix: covered, transformers: [{count: 30, kva: 75, homes_each: 14}]}]}
+home_mixes_pct: {covered: {solar_evening: 70, inverter: 30}}
+home_types: {solar_evening: {battery_start_pct: {uniform: [85, 95]}}}
+timeline: [{at: d1 17:50, do: call_event, event: E1, start: d1 18:00, duration_min: 60, ask_kw_per_home: 0.5}]
+`, 1).Events[0]
+	if t.Log(*e.Mean); *e.Mean < 0.45 || *e.Mean > 0.7 {
+		t.Errorf("its first minutes gave %.3f kW a home", *e.Mean)
+	}
+}
+
 func TestASteeredCutKeepsItsPromiseOnceLinksAreLost(t *testing.T) {
 	e := playOnce(t, `
 extends: all-electric.yaml
