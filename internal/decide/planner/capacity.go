@@ -126,6 +126,11 @@ func offerIn(p Problem, order Order) Offer {
 			return whole
 		}
 	case len(order.Peers) == 0 && (sizing == nil || sizing.rough && !sizing.lightens(order.Ask)):
+		if p.rough {
+			if capacity := first.sampleCapacity(); capacity > 0 {
+				return Offer{Capacity: capacity}
+			}
+		}
 		sizing = first.sizeRoughly()
 	}
 	var offer Offer

@@ -172,8 +172,11 @@ func (r *round) roughCapacity() protocol.Watts {
 func (f *firstRounds) plans(at pitch) Offer {
 	r := f.sized
 	if f.sized = nil; r == nil {
-		return f.open(at).firstPlans(at)
+		r = f.open(at)
+		defer r.close()
+		return r.firstPlans(at)
 	}
+	defer r.close()
 	r.orders = f.problem.pitched(at).Asks
 	r.sumAsks()
 	r.cutBeyondProtection()
@@ -183,9 +186,8 @@ func (f *firstRounds) plans(at pitch) Offer {
 	return r.firstPlans(at)
 }
 
-// firstPlans makes a sized round's offer, and closes it. With short notice it promises what the plans give as the ledger takes them.
+// firstPlans makes a sized round's offer. With short notice it promises what the plans give as the ledger takes them.
 func (r *round) firstPlans(at pitch) Offer {
-	defer r.close()
 	var offer Offer
 	if r.hasNotice(r.newOrder()) {
 		r.simulateLater()
@@ -232,11 +234,4 @@ func (r *round) sample(s *site, plan *protocol.Plan) allocate.Schedule {
 		sampled.LiftUntil++
 	}
 	return sampled
-}
-
-// Roughly is Propose for about the Capacity alone, and any Drag. Where the section has a sample, it simulates nothing else.
-func Roughly(p Problem, order Ask) Offer {
-	// A sounding makes no plans for an ask that is well within what its sample gives.
-	p.Sounding, order.Ask = true, 1
-	return Propose(p, order)
 }

@@ -55,7 +55,9 @@ func (x *Section) fallsInStep(s *Site, neighbours circle, u *Unit, k int, elapse
 	}
 	var crowd float32
 	for i := range neighbours {
-		crowd += neighbours[i].rhythm.at(own.middle)
+		if r := &neighbours[i].rhythm; r.pace > 0 { // most are still held, and have none
+			crowd += r.at(own.middle)
+		}
 	}
 	if crowd > u.Full || x.runsIntoOthers(s, u, own, k, elapsed) {
 		return true

@@ -103,6 +103,19 @@ func (x *Section) SizeOnSample(bound float32) bool {
 	return true
 }
 
+// Sample returns the section's sample as a section to be planned in its place, and the share of the homes that it has.
+// That is zero if there is none. The section itself is of no more use.
+func (x *Section) Sample() (_ Section, share float32) {
+	m := x.sample()
+	if m == nil {
+		return Section{}, 0
+	}
+	standIn := *m
+	standIn.Sites, standIn.sampled = slices.Clone(m.Sites), m
+	share, m.share = m.share, 1
+	return standIn, share
+}
+
 // sample returns the section's sample, aimed and guided as the section is now, or nil if it has none. It shares the section's
 // units, so a simulation of either spoils the other's results.
 func (x *Section) sample() *Section { return x.aimed(x.sampled) }
