@@ -42,14 +42,21 @@ func TestASectionIsSampledBesideAHoldoutOfTransformers(t *testing.T) {
 	short.Skip(t)
 	t.Parallel()
 	s := newStreet(t, 64, 49_000, 4)
-	offer := func(pool int) Offer {
-		order := s.order(10, 180, 0)
-		order.Ask, order.Pool, order.Holdout = everything, pool, Holdout{Transformers: []int{0, 31}}
-		return Propose(s.problem(), order)
+	// One offer of one section may be out by a few percent either way, which a large event evens out.
+	offers := func(pool int) (firm protocol.Watts, work Work) {
+		for length := protocol.Minute(90); length <= 240; length += 30 {
+			order := s.order(10, length, 0)
+			order.Ask, order.Pool, order.Holdout = everything, pool, Holdout{Transformers: []int{0, 31}}
+			offer := Propose(s.problem(), order)
+			firm += offer.Firm
+			work.Add(offer.Work)
+		}
+		return firm, work
 	}
-	exact, whole := offer(4*s.homes()-1), offer(4*s.homes())
-	if ratio := float64(whole.Firm) / float64(exact.Firm); ratio < 0.98 || ratio > 1.02 || 4*whole.Work.Steps > 3*exact.Work.Steps {
-		t.Errorf("a sample gives %d W after %+v, and every home %d W after %+v", whole.Firm, whole.Work, exact.Firm, exact.Work)
+	exact, search := offers(4*s.homes() - 1)
+	sampled, sampling := offers(4 * s.homes())
+	if ratio := float64(sampled) / float64(exact); ratio < 0.98 || ratio > 1.02 || 4*sampling.Steps > 3*search.Steps {
+		t.Errorf("a sample gives %d W after %+v, and every home %d W after %+v", sampled, sampling, exact, search)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 const (
 	// A sample has one site in sparsest, or more if it would then have fewer than sampleSites or sampleUnits.
 	sparsest, sampleSites, sampleUnits = 10, 10, 180
-	// A sample of one site in widerOneIn corrects it, if that has at least twice as many.
-	widerOneIn = 3
+	// One that is at least widerBy times as large corrects it, or else the whole section does.
+	widerBy = 3
 	// What it leaves uncorrected evens out in an event with fewestAlike times the section's homes, and a smaller one is quick anyway.
 	fewestAlike = 4
 	// No more than one home in mostAsideOneIn may be out of scope. A sample's homes get those homes' room on the feeder.
@@ -26,10 +26,8 @@ const (
 // DrawSample has the searches of a whole round use a sample from now on, if the section can have one. Pool is the homes of the event in question.
 func (x *Section) DrawSample(pool int) {
 	if pool >= fewestAlike*x.Feeder.Homes && !slices.ContainsFunc(x.Cuts, func(c constraint.Cut) bool { return x.mixed(&c) }) {
-		sites, homes, stride := x.rankByRoom()
-		if x.sampled = x.part(sites, homes, stride); stride >= 2*widerOneIn {
-			x.wider = x.part(sites, homes, widerOneIn)
-		}
+		sites, homes, oneIn := x.rankByRoom()
+		x.sampled, x.wider = x.part(sites, homes, oneIn), x.part(sites, homes, oneIn/widerBy)
 	}
 }
 
