@@ -79,26 +79,20 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	}
 }
 
-// keepInHand lowers the ceiling of a recovery that has time to spare. Both the load and the no-event peak are matters
-// of chance, and a third of the feeders that run at their ceilings for hours would pass their peaks. Each round's verdict
-// is of the lowered ceiling, so it settles where the guards are just safe.
+// keepInHand sets the ceiling of each recovery by the time that it has to spare. Preheating is left alone, since a promise rests on it.
 func (p *Planner) keepInHand(r *round) {
-	// It keeps a share of the ceiling and a share of the room, since what catches up is the least known load. The last is the most, of the room.
-	const ofCeiling, ofRoom, mostKept = 0.03, 0.15, 0.6
 	r.easePreheating()
 	if r.Feeder.Homes < constraint.SmallFeeder || len(r.Cuts) == 0 {
 		return
 	}
-	r.InHand = r.Series()
 	for k := range r.Steps {
 		if step := &r.Steps[k]; step.From >= r.Cuts[0].End && (!step.Ahead() || step.From < step.Cut.Start-commitment.Preheat) && !step.Cut.Brief() {
-			room := max(0, r.Recovery[k]-r.Feeder.Baseline[k])
-			r.InHand[k] = p.leisure * min(mostKept*room, max(r.Feeder.Risen[k], ofRoom*room)+ofCeiling*r.Recovery[k])
+			r.KeepInHand(k, p.leisure)
 		}
 	}
 }
 
-// easePreheating does the same for the next hours of preheating for an amended event. Old and new turns mix as its plans change.
+// easePreheating lowers the ceiling in the next hours of preheating for an amended event. Old and new turns mix as its plans change.
 func (r *round) easePreheating() {
 	amended := func(o Order) bool { return o.Warmed && o.Replaces != 0 }
 	if r.Feeder.Homes < constraint.SmallFeeder || len(r.Cuts) == 0 || !slices.ContainsFunc(r.orders, amended) {

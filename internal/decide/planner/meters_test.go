@@ -20,13 +20,22 @@ func TestARecoveryWithTimeToSpareStaysFurtherUnderThePeak(t *testing.T) {
 	defer r.close()
 	r.addAll()
 	r.simulate(allocate.Afresh)
-	p := Planner{leisure: r.Verdict.Leisure()}
+	var p Planner
+	for range 5 {
+		p.leisure.Follow(r.Verdict)
+	}
 	p.keepInHand(r)
 	r.simulate(allocate.Afresh)
 	if load := r.Load()[1]; load > 0.97*r.Recovery[1] || load < 0.9*r.Recovery[1] {
 		t.Errorf("it would draw %.0f kW under a ceiling of %.0f", load, r.Recovery[1])
 	}
-	if r.Verdict.Debt = 0.24; r.Verdict.Leisure() != 0 {
+	var late, owing allocate.Leisure
+	r.Verdict.Late = 0.05
+	if late.Follow(r.Verdict); late.Cold != 0 || late.Debts == 0 {
+		t.Errorf("late homes should have all the room, and only they: %+v", late)
+	}
+	r.Verdict.Debt = 0.24
+	if owing.Follow(r.Verdict); owing != (allocate.Leisure{}) {
 		t.Error("a recovery that needs all of its room gives some up")
 	}
 	for late := range protocol.Minute(15) {

@@ -60,7 +60,7 @@ type Planner struct {
 	// undrawn is the kW by which the section has lately drawn less than was expected, outside cuts, and scatter the variance of one round's figure.
 	undrawn, scatter float32
 	// leisure is as the last rounds' verdicts had it.
-	leisure float32
+	leisure allocate.Leisure
 	// behindUntil is until when its recovery counts as running late.
 	behindUntil protocol.Minute
 	// outlook and guide are from the last whole round.
@@ -241,7 +241,8 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	p.check.restart(r, changed)
 	p.steer(r, changed)
 	p.steering.noteAims(r)
-	p.homes, p.leisure = r.Feeder.Homes, (p.leisure+r.Verdict.Leisure())/2
+	p.homes = r.Feeder.Homes
+	p.leisure.Follow(r.Verdict)
 	if c := r.Steps[1].Cut; c != nil && c.End <= r.Origin()+brink && r.Verdict.Cold > allocate.Alarming*allocate.Alarming*allocate.MostCold {
 		p.behindUntil = c.Due + constraint.FineMargin
 	}

@@ -133,7 +133,8 @@ func (r *round) add(position int) {
 // addAll makes this a whole round.
 func (r *round) addAll() {
 	r.SetRise()
-	r.Guide.Rise, r.Feeder.Baseline, r.Feeder.Lift, r.Feeder.Risen = r.Rise, r.Series(), r.Series(), r.Series()
+	r.Guide.Rise, r.Feeder.Baseline, r.Feeder.Lift = r.Rise, r.Series(), r.Series()
+	r.Feeder.Risen, r.Feeder.Beyond = r.Series(), r.Series()
 	for position := range r.section.Len() {
 		r.add(position)
 	}
@@ -151,6 +152,7 @@ func (r *round) addAll() {
 	for k := range r.Steps {
 		r.Recovery[k] = min(r.unlimited[k], r.sectionLimit(k))
 		r.Feeder.Lift[k] = min(r.Feeder.Lift[k], r.sectionLimit(k)-r.Recovery[k])
+		r.Feeder.Beyond[k] = min(r.Feeder.Beyond[k], r.sectionLimit(k)-r.Recovery[k])
 	}
 	copy(r.Ceiling, r.Recovery)
 	r.freePreheated()

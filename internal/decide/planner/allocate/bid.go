@@ -188,7 +188,7 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			claim *= lightest // a level takes it a fraction of what it takes a house
 		}
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
-		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance+x.byLot(u, -2) {
+		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance+x.byLot(u, -3) {
 			claim = min(claim, recovered)
 		}
 		return claim, 1 / u.Mass, true

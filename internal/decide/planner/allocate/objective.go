@@ -58,17 +58,6 @@ func (v Verdict) Strain() float32 {
 	return strain
 }
 
-// Leisure returns, from 0 to 1, how well a recovery can do without the last of the feeder's room.
-func (v Verdict) Leisure() float32 {
-	const ample = 0.3 // of each bound
-	// Plans keep margins in their later hours that the next ones give back, so their figures may be a little over the bounds of sizing.
-	const latest, deepest = Alarming * Alarming * MostCold, 0.24
-	if !v.done {
-		return 0
-	}
-	return measure.Clamp((1-max(v.Late/latest, v.Debt/deepest, v.Drain/mostDrain))/ample, 0, 1)
-}
-
 // judgeCut notes by how many kW the section passes its ceiling in step k.
 func (x *Section) judgeCut(k int, over float32) {
 	if step, v := &x.Steps[k], &x.Verdict; !step.Ahead() {

@@ -30,7 +30,7 @@ func (x *Section) play(k int) float32 {
 	if x.mode == Sizing {
 		return max(least, (share-unsizedPlay)*x.Ceiling[k])
 	}
-	return max(least, share*x.Ceiling[k]) + x.Feeder.Lift[k]
+	return max(least, share*x.Ceiling[k]) + max(0, x.Feeder.Lift[k]-max(0, x.Ceiling[k]-x.Recovery[k]))
 }
 
 // Undrawn is the share by which heaters draw less in their turns than is expected, as meters have shown. It applies before step Until.

@@ -224,9 +224,7 @@ func (x *Section) begin(mode Mode, rate float32) {
 	if x.beginScopes(); mode >= Afresh && !x.Local {
 		x.Guide.scoped, x.Guide.reaches = x.Scopes != nil, map[protocol.Minute][]scopeReach{}
 		copy(x.Ceiling, x.Recovery)
-		for k := 0; mode == Afresh && k < len(x.InHand); k++ {
-			x.Ceiling[k] -= x.InHand[k]
-		}
+		x.lowerCeiling()
 		x.Guide.bars, x.Guide.pressed, x.Guide.chillyUntil, x.Depths = nil, false, 0, make([]Depth, len(x.Cuts))
 	}
 	for i := range x.Sites {

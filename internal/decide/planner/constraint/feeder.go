@@ -3,6 +3,7 @@ package constraint
 import (
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/decide/planner/risk"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
@@ -36,6 +37,8 @@ type Feeder struct {
 	Lift []float32
 	// Risen is the part of its ceiling that rests on a peak which is more than eight hours after the cut, by step.
 	Risen []float32
+	// Beyond is how far a peak before debts are judged lies above its ceiling. A cut is sized without that, so it is left for one that goes badly.
+	Beyond []float32
 
 	// LargestTurn is the step in which its load can be steered.
 	LargestTurn float32
@@ -72,6 +75,7 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 		if step.Cut != nil {
 			from, until = f.Cuts[0].Start-peakBefore, max(until, step.Cut.End+peakAfter)
 		}
+		var kept float32
 		pct := pctAt(step.From)
 		peak := f.peak(from, until)
 		if f.uncut(k) {
@@ -91,7 +95,8 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 			}
 			// Timers switch many loads at once, and may do so a quarter of an hour sooner or later than is forecast.
 			sudden := f.peak(step.From-FineStep, step.Until+FineStep-1) - f.peak(step.From, step.Until-1)
-			ceiling[k] -= max(0, margin) + max(0, sudden-ceilingPlay*peak)
+			kept = max(0, margin) + max(0, sudden-ceilingPlay*peak)
+			ceiling[k] -= kept
 		}
 		// Staying under the no-event load would be a second cut. It is made only if the operator asked for that.
 		if pct >= 100 {
@@ -100,6 +105,9 @@ func (d *Feeder) Ceiling(f *Frame, pctAt func(protocol.Minute) int32) []float32 
 				d.Risen[k] = max(0, min(coming, (1-farError)*f.peak(from, step.Cut.End+sameDay))-ceiling[k])
 				ceiling[k] += d.Risen[k]
 				d.Lift[k] = coming - ceiling[k]
+			}
+			if step.Cut != nil && !step.Ahead() {
+				d.Beyond[k] = max(0, (1-farError)*f.peak(step.From, step.Cut.End+commitment.Recovery+FineStep)-kept-ceiling[k])
 			}
 		}
 	}

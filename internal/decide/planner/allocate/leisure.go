@@ -1,0 +1,53 @@
+package allocate
+
+import "northmere.example/rebound/internal/decide/planner/measure"
+
+// Both a feeder's load and its no-event peak are matters of chance, and a third of those that run at their ceilings for hours pass
+// their peaks. So a recovery takes only as much of its room as its guards need. Each round's verdict is of the room
+// that the last one chose, so the choice settles where the guards are just safe.
+
+// Leisure is how well a recovery can do without the last of the feeder's room, from 0 to 1.
+type Leisure struct {
+	// Debts goes by what homes and batteries will owe, and Cold by the homes that will be late too.
+	Debts, Cold float32
+}
+
+// Follow moves it half of the way to what a verdict shows.
+func (l *Leisure) Follow(v Verdict) {
+	const ample = 0.3 // of each bound
+	// Plans keep margins in their later hours that the next ones give back, so their figures may be a little over the bounds of sizing.
+	const latest, deepest = Alarming * Alarming * MostCold, 0.24
+	var now Leisure
+	if v.done {
+		now.Debts = measure.Clamp((1-max(v.Debt/deepest, v.Drain/mostDrain))/ample, 0, 1)
+		now.Cold = measure.Clamp((1-v.Late/latest)/ample, 0, now.Debts)
+	}
+	l.Debts, l.Cold = (l.Debts+now.Debts)/2, (l.Cold+now.Cold)/2
+}
+
+// KeepInHand has new plans leave some of the room in step k unused, or use more than a cut is sized with.
+func (x *Section) KeepInHand(k int, l Leisure) {
+	// It keeps a share of the ceiling and a share of the room, since what catches up is the least known load. The last is the most, of the room.
+	const ofCeiling, ofRoom, mostKept = 0.03, 0.15, 0.6
+	if x.inHand == nil {
+		x.inHand, x.fromWarm = x.Series(), x.Series()
+	}
+	room, beyond := max(0, x.Recovery[k]-x.Feeder.Baseline[k]), x.Feeder.Beyond[k]
+	span := beyond + min(mostKept*room, max(x.Feeder.Risen[k], ofRoom*room)+ofCeiling*x.Recovery[k])
+	x.inHand[k], x.fromWarm[k] = l.Cold*span-beyond, (l.Debts-l.Cold)*span
+}
+
+// lowerCeiling applies that to a simulation of new plans.
+func (x *Section) lowerCeiling() {
+	for k := 0; x.mode == Afresh && k < len(x.inHand); k++ {
+		x.Ceiling[k] -= x.inHand[k]
+	}
+}
+
+// keepFromWarm keeps room out of step k's auction that only cold homes need. Where they are late for lack of power or of room
+// on their transformers, it would otherwise go to stores that can wait.
+func (x *Section) keepFromWarm(k int) {
+	if x.mode == Afresh && x.fromWarm != nil {
+		x.auction.reserve(x.fromWarm[k], recovered+warmEnough/2)
+	}
+}
