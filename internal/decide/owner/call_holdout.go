@@ -292,10 +292,16 @@ func (s *section) outgrowsHoldout(e *shard.Event) bool {
 
 // narrowHoldouts takes back the homes that a call had room to leave out, once its section must give more or has less to give.
 func (s *section) narrowHoldouts() {
+	// Later, plans can hardly change in time, so any reach seems small. The whole cut's proof would go for its last minutes.
+	const fewestLeft = 20
 	o := s.owner
 	for _, e := range o.active {
 		draw, r := e.Draw(s.index), s.reachOf(e.Event)
-		if draw == nil || draw.Core == nil || r == nil || e.End <= o.now.Minute()+shard.Notice {
+		if draw == nil || draw.Core == nil || r == nil || e.End <= o.now.Minute()+fewestLeft {
+			continue
+		}
+		// Homes that are out of touch with the rest would give nothing either, and a new owner has yet to hear them all.
+		if !o.measures() || 2*r.away > r.homes || r.most == 0 {
 			continue
 		}
 		_, homes := s.order(&e.Order)

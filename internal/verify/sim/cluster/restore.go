@@ -87,6 +87,9 @@ func (d *disasters) backUp(then func(*backup)) {
 	for number := grid.Shard(1); number <= shardCount; number++ {
 		p.server.host.PeekShard(number, func(s *shard.State) {
 			for slot := range grid.Slot(len(s.Devices)) {
+				if s.Account(slot) == nil { // it has moved to the other shard
+					continue
+				}
 				if b.issued[s.Devices[slot].ID] = s.Account(slot).Issued; s.Account(slot).Reserved {
 					b.issued[s.Devices[slot].ID]--
 				}
