@@ -49,9 +49,11 @@ func (x *Section) bidToDraw(s *Site, i, k int) {
 	pledged := x.pledged(s, u, k) && (u.Settles <= 0 || u.Divisible())
 	mayLeave := rescue || !pledged && x.mayLeave(s, u, k, claim)
 	accepted, _ := u.Accepts()
-	// Light air takes its heat as a long step begins, and load is judged by the quarter of an hour.
-	if u.LightAir && !u.Divisible() && !step.Cutting {
-		wanted *= max(1, step.Hours/measure.Hours(constraint.FineStep))
+	// Light air and tanks take their heat as a step begins, and load is judged by any quarter of an hour.
+	if (u.LightAir || u.Waits && u.Lift > 0) && !u.Divisible() && !step.Cutting {
+		if wanted *= max(1, step.Hours/measure.Hours(constraint.FineStep)); u.Waits {
+			wanted = max(wanted, (wanted+u.Full)/2) // topping up comes all at once, after a step that was full to its end
+		}
 	}
 	wanted, useful := min(wanted, accepted), min(wanted+max(0, u.Unsure)/step.Hours, accepted)
 	// Only so much of a modulating unit's draw is for its floor's sake, or is due.
@@ -226,7 +228,7 @@ func (x *Section) untilDue(u *Unit, step *constraint.Step) float32 {
 // byLot returns the minutes by which a time moves for a store that nobody feels, from so many steps on. If all came due in one step,
 // a third of the feeder's load would change hands in it, and a few minutes' delay in some of those plans would be a peak.
 func (x *Section) byLot(u *Unit, first int) protocol.Minute {
-	if !x.large() {
+	if !x.large() || x.mode == Sizing {
 		return 0
 	}
 	return constraint.FineStep * protocol.Minute(first+u.lot)
