@@ -65,3 +65,7 @@ Times are seconds from the order, the call, the loss or the start of the cut, ov
 4. **An empty server led groups before it could serve them.** It counted as caught up 24 s before it had read the control state, and the leases of those groups ran out.
 5. **Every device's former plan stayed in memory,** behind the first element of a list that had been resliced.
 6. Servers were never the limit of the call, but used 3 to 6 cores throughout. A quarter of that was compaction.
+
+## The second run
+
+**Question.** With those mended, and the planner's own gains: where does the time go now, and is the cut delivered and reported through half an hour with the site lost?

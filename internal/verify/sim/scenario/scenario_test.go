@@ -74,6 +74,7 @@ func TestErrorsNameTheLine(t *testing.T) {
 		"timeline: [{at: {after: a}, id: a, do: add_server}]":                                                                 "comes before",
 		"timeline: [{at: d1 17:00, do: grid_outage, scope: oak, for_min: 1}]":                                                 `no region, feeder or transformer "oak"`,
 		"timeline: [{at: d1 17:00, do: kill_servers, which: {pick: oldest}}]":                                                 "not one of",
+		"timeline: [{at: d1 17:00, do: kill_servers, which: {pick: worker}}]":                                                 "needs run.workers",
 		"timeline: [{at: d1 17:00, do: extend_event, event: E1, operator: someone}]":                                          `"by_min" is missing`,
 		"weather: {outdoor_c_by_zone: {default: {csv: missing.csv, from: 2018-01-06}}}":                                       "missing.csv",
 		"timeline: [{at: d1 17:00, do: protect, scope: t2}]":                                                                  "t0 to t1",
