@@ -79,15 +79,12 @@ type thermostat struct {
 }
 
 // New starts an account.
-func New(config Config) (*Account, error) {
+func New(config Config) *Account {
 	a := &Account{config: config, thermostats: make([]thermostat, len(config.Members))}
 	a.gap, a.changes.of = a.leastGap(), a.thermostats
 	lots := make([]uint64, len(config.Members))
 	for i, m := range config.Members {
-		timed, err := device.NewTimed(m.Varies, device.Boot{Tick: ReportEvery, Store: m.Store, Memory: m.Memory})
-		if err != nil {
-			return nil, err
-		}
+		timed, _ := device.NewTimed(m.Varies, device.Boot{Tick: ReportEvery, Store: m.Store, Memory: m.Memory}) // it has a tick and a store
 		a.thermostats[i] = thermostat{Timed: timed, member: i, waiting: waiting{position: notQueued}}
 		lots[i] = lot(m.Device)<<32 | uint64(i)
 	}
@@ -95,7 +92,8 @@ func New(config Config) (*Account, error) {
 	for place, lot := range lots {
 		a.thermostats[uint32(lot)].place = place
 	}
-	return a, nil
+	a.config.Members = nil
+	return a
 }
 
 // lot spreads neighbours, whose ids are often alike, through the queue.

@@ -19,8 +19,9 @@ type Reply struct {
 
 // Shown is what a cloud says of one thermostat.
 type Shown struct {
-	// Fault is why it says nothing, or zero.
+	// Fault is why it says nothing, or zero. Cause has the details, for the log.
 	Fault  protocol.Fault
+	Cause  error
 	Online bool
 	// Revision comes from a survey. It changes whenever a look would show anything new.
 	Revision string

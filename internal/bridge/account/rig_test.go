@@ -102,11 +102,7 @@ func (r *rig) boot(b *bridge) {
 	for i := range b.stores {
 		config.Members = append(config.Members, account.Member{Device: strconv.Itoa(i), Store: &b.stores[i], Memory: b.stores[i].Memory})
 	}
-	var err error
-	if b.Account, err = account.New(config); err != nil {
-		r.Fatal(err)
-	}
-	b.booted = r.now
+	b.Account, b.booted = account.New(config), r.now
 }
 
 // run lets time pass, and calls each at every step.

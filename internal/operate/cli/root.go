@@ -67,7 +67,7 @@ func newRoot() *cobra.Command {
 		newClusterCommand(), newCredentialCommand(), newFleetCommand(), newLoginCommand(), newNoticesCommand(), newOperatorCommand(), newSettingsCommand(), newSignOnCommand(),
 	)
 	addGroup(root, "Running servers:",
-		newBackupCommand(), newDevCommand(), newGatewayCommand(), newWorkerCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),
+		newBackupCommand(), newBridgeCommand(), newDevCommand(), newGatewayCommand(), newWorkerCommand(), newInitCommand(), newJoinCommand(), newRestoreCommand(),
 		newServerCommand(),
 	)
 	addGroup(root, "In the home:", hubcommand.New("hub"))

@@ -38,8 +38,8 @@ func (w *World) HasTimedThermostat(home int) (timed, varies bool) {
 func (p *Partition) bridged(n *node) bool { return n.takesHolds && p.world.Cloud != nil }
 
 // overhear takes a downlink that was meant for a thermostat's bridge.
-func (p *Partition) overhear(n *node, d *protocol.Downlink) {
-	t := n.timed()
+func (p *Partition) overhear(n *node, e *event) {
+	t, d := n.timed(), &e.downlink
 	if d.Plan != nil && (len(t.plans) == 0 || d.Plan.Version > t.plans[len(t.plans)-1].Version) {
 		t.plans = append(t.plans, d.Plan)
 		p.followEntries(n, t)

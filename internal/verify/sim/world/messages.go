@@ -104,7 +104,7 @@ func (p *Partition) arrive(n *node, r *protocol.Report, made protocol.Instant) {
 func (p *Partition) Send(now protocol.Instant, to Port, d protocol.Downlink) {
 	n := &p.nodes[to]
 	if p.bridged(n) {
-		p.overhear(n, &d)
+		p.events.Add(now, event{do: (*Partition).overhear, port: to, downlink: d})
 		return
 	}
 	if d.Plan != nil && d.Plan.Version > n.newestOffered() {

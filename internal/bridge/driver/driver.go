@@ -1,0 +1,64 @@
+// Package driver is what a bridge needs of each maker's cloud.
+package driver
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/protocol"
+)
+
+// Driver speaks to one account. A thermostat is named by its position among those that the driver was opened with.
+// Calls may overlap, but no two concern the same thermostat, and none overlaps a survey. Each is one request of the allowance.
+type Driver interface {
+	// Survey says of every thermostat whether it is online, and its revision.
+	Survey(ctx context.Context) ([]account.Shown, error)
+	// Look returns what each of some thermostats shows.
+	Look(ctx context.Context, thermostats []int) ([]account.Shown, error)
+	// Write adds an entry to a thermostat, and Remove takes one that it has shown away. Neither need have landed on return.
+	Write(ctx context.Context, thermostat int, e device.Entry) error
+	Remove(ctx context.Context, thermostat int, e device.Entry) error
+	Close()
+}
+
+// Failure is a request's error, with what it means. Any other error is taken as a cloud that is down, and may have acted.
+type Failure struct {
+	// Reply has no Shown.
+	account.Reply
+	Cause error
+}
+
+func (f *Failure) Error() string { return f.Cause.Error() }
+func (f *Failure) Unwrap() error { return f.Cause }
+
+// Refused returns the failure of a request on which the cloud has surely not acted.
+func Refused(fault protocol.Fault, format string, args ...any) *Failure {
+	return &Failure{account.Reply{Fault: fault, Unsent: true}, fmt.Errorf(format, args...)}
+}
+
+// Garbled returns the failure of a request whose answer cannot be read.
+func Garbled(cause error) *Failure {
+	return &Failure{account.Reply{Fault: protocol.FaultCloudGarbled}, cause}
+}
+
+// Totals turns the run times of intervals into the totals that reports carry. The zero value is ready to use.
+type Totals struct{ last protocol.RunTime }
+
+// Add takes an interval, and returns the totals at its end. It reports false if it has had that interval.
+//
+// The dispatcher learns nothing from totals that rise by more than the time that has passed. So they jump after a gap,
+// and to a place of their own, where those of another bridge will not pass for the next.
+func (t *Totals) Add(from, until protocol.Instant, main, strips protocol.Millis) (protocol.RunTime, bool) {
+	const year = 365 * 24 * protocol.Hour
+	if until <= t.last.At {
+		return t.last, false
+	}
+	if from != t.last.At {
+		main += year + rand.N(year)
+	}
+	t.last = protocol.RunTime{At: until, Main: t.last.Main + main, Strips: t.last.Strips + strips}
+	return t.last, true
+}

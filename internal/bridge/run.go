@@ -1,0 +1,228 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/base/clock"
+	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/internal/bridge/driver"
+	"northmere.example/rebound/internal/edge/relay"
+	"northmere.example/rebound/protocol"
+)
+
+const (
+	// turnEvery is the longest between two turns of an account's loop, and shortestTurn the least under a sped-up clock.
+	turnEvery    = protocol.Second / 10
+	shortestTurn = 2 * time.Millisecond
+	// A request is given up after requestTime, but no sooner than shortestRequest.
+	requestTime     = 30 * protocol.Second
+	shortestRequest = 2 * time.Second
+	censusEvery     = time.Second
+	// complainEvery is how often each fault of an account is logged.
+	complainEvery = time.Minute
+)
+
+// ReportMessage is that of the debug line which has each report with news, as it is sent.
+const ReportMessage = "reporting"
+
+// running is an account. Its loop owns all but grants, inbox and stats.
+type running struct {
+	name        string
+	thermostats []Thermostat
+	grants      []atomic.Pointer[relay.Grant]
+	inbox       inbox
+	stats       atomic.Pointer[Stats]
+
+	log     *slog.Logger
+	clock   clock.Clock
+	started time.Time
+	store   *store
+	driver  driver.Driver
+	account *account.Account
+	// outbox has the reports that wait for the store, whose bytes are end to end in payloads.
+	outbox   []outgoing
+	payloads []byte
+	replies  chan replied
+
+	requests, failures uint64
+	countedAt          time.Time
+	complainedAt       map[protocol.Fault]time.Time
+}
+
+type outgoing struct {
+	position, length int
+	urgent           bool
+}
+
+type replied struct {
+	request *account.Request
+	shown   []account.Shown
+	err     error
+}
+
+func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
+	settings, err := folder.Load()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", folder, err)
+	}
+	name, count := filepath.Base(string(folder)), len(settings.Thermostats)
+	r := &running{
+		name: name, thermostats: settings.Thermostats, grants: make([]atomic.Pointer[relay.Grant], count), inbox: inbox{most: 1000 + 4*count},
+		log: b.config.Log.With("account", name), clock: b.config.Clock, started: time.Now(), complainedAt: map[protocol.Fault]time.Time{},
+	}
+	if r.store, err = openStore(folder.path("store"), r.log); err != nil {
+		return nil, err
+	}
+	config := account.Config{Epoch: protocol.Instant(r.clock.Scaled(time.Second)) * protocol.InstantOf(r.started) / 1000, Send: r.send, Members: make([]account.Member, count)}
+	for i := 0; i < count && err == nil; i++ {
+		t := &r.thermostats[i]
+		config.Members[i] = account.Member{Device: t.Device, Varies: t.Varies, Store: memoryOf{r.store, t.Device}}
+		config.Members[i].Memory, err = r.store.load(t.Device)
+	}
+	if err == nil {
+		r.driver, config.Limits, err = folder.open(&settings, b.config.Zone)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())
+	}
+	r.account, r.replies = account.New(config), make(chan replied, config.AtOnce)
+	r.count()
+	return r, nil
+}
+
+func (r *running) timer() protocol.Millis { return r.clock.Scaled(time.Since(r.started)) }
+
+func (r *running) send(position int, report *protocol.Report, urgent bool) {
+	before := len(r.payloads)
+	r.payloads = protocol.AppendReport(r.payloads, report)
+	r.outbox = append(r.outbox, outgoing{position, len(r.payloads) - before, urgent})
+}
+
+// run turns the loop until ctx ends. In each turn, what was decided is made durable before any of it is sent.
+func (r *running) run(ctx context.Context, upstream *relay.Client) error {
+	var open sync.WaitGroup
+	defer open.Wait()
+	ticker := time.NewTicker(max(r.clock.Real(turnEvery), shortestTurn))
+	defer ticker.Stop()
+	for {
+		ticked := false
+		select {
+		case <-ctx.Done():
+			return nil
+		case reply := <-r.replies:
+			r.finish(reply)
+		case <-ticker.C:
+			ticked = true
+		}
+		for range len(r.replies) {
+			r.finish(<-r.replies)
+		}
+		timer := r.timer()
+		for _, d := range r.inbox.take() {
+			r.account.Receive(timer, d.position, d.downlink)
+		}
+		r.account.Tick(timer)
+		var requests []*account.Request
+		for request := r.account.Next(timer); request != nil; request = r.account.Next(timer) {
+			requests = append(requests, request)
+		}
+		// A request whose time runs out here, as in a stalled disk or a paused process, is not sent late.
+		deadline := r.started.Add(r.clock.Real(timer) + max(r.clock.Real(requestTime), shortestRequest))
+		if err := r.store.commit(); err != nil {
+			return fmt.Errorf("account %s cannot save its plans: %w", r.name, err)
+		}
+		for _, request := range requests {
+			r.requests++
+			open.Go(func() { r.replies <- r.ask(ctx, deadline, request) })
+		}
+		r.post(ctx, upstream)
+		if upstream.Flush(ticked); time.Since(r.countedAt) >= censusEvery {
+			r.count()
+		}
+	}
+}
+
+func (r *running) ask(ctx context.Context, deadline time.Time, request *account.Request) replied {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	reply := replied{request: request}
+	switch e := request.Errand; {
+	case request.Surveys():
+		reply.shown, reply.err = r.driver.Survey(ctx)
+	case e.Kind == device.Write:
+		reply.err = r.driver.Write(ctx, request.Members[0], e.Entry)
+	case e.Kind == device.Remove:
+		reply.err = r.driver.Remove(ctx, request.Members[0], e.Entry)
+	default:
+		reply.shown, reply.err = r.driver.Look(ctx, request.Members)
+	}
+	return reply
+}
+
+func (r *running) finish(done replied) {
+	reply, members := account.Reply{Shown: done.shown}, done.request.Members
+	if done.err != nil {
+		reply = account.Reply{Fault: protocol.FaultCloudDown}
+		if f, explained := errors.AsType[*driver.Failure](done.err); explained {
+			reply = f.Reply
+		}
+		r.failures++
+		r.complain(reply.Fault, done.err, members...)
+	}
+	for i, s := range reply.Shown {
+		if s.Fault != 0 && done.request.Surveys() {
+			r.complain(s.Fault, s.Cause, i)
+		} else if s.Fault != 0 {
+			r.complain(s.Fault, s.Cause, members[i])
+		}
+	}
+	r.account.Finish(r.timer(), done.request, reply)
+}
+
+func (r *running) complain(fault protocol.Fault, cause error, positions ...int) {
+	if time.Since(r.complainedAt[fault]) < complainEvery {
+		return
+	}
+	log := r.log
+	if r.complainedAt[fault] = time.Now(); len(positions) == 1 {
+		log = log.With("device", r.thermostats[positions[0]].Device)
+	}
+	log.Warn("the maker's cloud has failed", "error", cause)
+}
+
+// post hands the reports to the relay.
+func (r *running) post(ctx context.Context, upstream *relay.Client) {
+	rest, logs := r.payloads, r.log.Enabled(ctx, slog.LevelDebug)
+	for _, o := range r.outbox {
+		payload, grant := rest[:o.length], r.grants[o.position].Load()
+		if rest = rest[o.length:]; grant == nil {
+			continue
+		}
+		if logs && o.urgent {
+			report := new(protocol.Report)
+			_ = protocol.DecodeReport(payload, report) // it was made here
+			r.log.Debug(ReportMessage, "device", r.thermostats[o.position].Device, "report", report)
+		}
+		upstream.Report(*grant, payload, o.urgent)
+	}
+	r.outbox, r.payloads = r.outbox[:0], r.payloads[:0]
+}
+
+func (r *running) count() {
+	s := Stats{Name: r.name, Thermostats: len(r.thermostats), Census: r.account.Census(r.timer()), Requests: r.requests, Failures: r.failures}
+	for i := range r.grants {
+		if r.grants[i].Load() != nil {
+			s.SignedIn++
+		}
+	}
+	r.stats.Store(&s)
+	r.countedAt = time.Now()
+}

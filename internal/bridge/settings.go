@@ -1,0 +1,213 @@
+package bridge
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"northmere.example/rebound/internal/base/durable"
+	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/internal/bridge/driver"
+	"northmere.example/rebound/internal/bridge/ecobee"
+)
+
+// Folder is where a bridge keeps one account. Only its owner can read it.
+//
+//	account.json   its Settings, with the devices' passwords
+//	secret.json    what signs in to the maker's cloud
+//	store/         the thermostats' plans and notes
+type Folder string
+
+const accountsDir = "accounts"
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// FolderOf returns the folder of a named account in a node's directory.
+func FolderOf(dir, name string) (Folder, error) {
+	if !validName.MatchString(name) {
+		return "", fmt.Errorf("%q cannot name an account; use up to 64 letters, digits, dots, dashes and underscores", name)
+	}
+	return Folder(filepath.Join(dir, accountsDir, name)), nil
+}
+
+func (f Folder) path(file string) string { return filepath.Join(string(f), file) }
+func (f Folder) secretPath() string      { return f.path("secret.json") }
+
+// Ecobee names a driver.
+const Ecobee = "ecobee"
+
+// Settings describe an account.
+type Settings struct {
+	Driver string `json:"driver"`
+	// URL is that of the maker's API, and Set the management set that has the thermostats.
+	URL string `json:"url,omitempty"`
+	Set string `json:"set,omitempty"`
+	// RequestsPerMin is the allowance that the maker has agreed to, and AtOnce the most requests that may be open.
+	RequestsPerMin float64 `json:"requests_per_min"`
+	AtOnce         int     `json:"at_once,omitempty"`
+	// StepF is the step of the thermostats' setpoints, if that is over a tenth of a degree Fahrenheit.
+	StepF       float64      `json:"step_f,omitempty"`
+	Thermostats []Thermostat `json:"thermostats"`
+}
+
+// Thermostat ties an enrolled device to the maker's name for it.
+type Thermostat struct {
+	Device   string `json:"device_id"`
+	ID       string `json:"thermostat_id"`
+	Varies   bool   `json:"variable_speed,omitempty"`
+	Password string `json:"password"`
+}
+
+// Load returns zero settings if there is no such account.
+func (f Folder) Load() (s Settings, err error) {
+	path := f.path("account.json")
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	} else if err != nil {
+		return s, err
+	}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	if decoder.DisallowUnknownFields(); decoder.Decode(&s) != nil {
+		return s, fmt.Errorf("%s is damaged; delete it, and give all its settings again with 'rebound bridge account'", path)
+	}
+	return s, s.check()
+}
+
+// Save stores an account, with a new secret unless that is nil. It changes nothing unless all is in order.
+func (f Folder) Save(s Settings, secret []byte) error {
+	if err := s.check(); err != nil {
+		return err
+	}
+	if secret == nil {
+		secret, _ = os.ReadFile(f.secretPath())
+		if err := s.checkSecret(secret); err != nil {
+			return fmt.Errorf("give the account a secret with --secret-file: %w", err)
+		}
+		return durable.WriteJSON(f.path("account.json"), s) // a running bridge may be replacing the secret
+	}
+	if err := s.checkSecret(secret); err != nil {
+		return err
+	}
+	if err := durable.MkdirAll(string(f)); err != nil {
+		return err
+	}
+	if err := durable.WriteFile(f.secretPath(), secret); err != nil {
+		return err
+	}
+	return durable.WriteJSON(f.path("account.json"), s)
+}
+
+func (s *Settings) checkSecret(secret []byte) error {
+	_, err := ecobee.ParseSecret(secret)
+	return err
+}
+
+func (s *Settings) check() error {
+	address, err := url.Parse(s.URL)
+	switch {
+	case s.Driver != Ecobee:
+		return fmt.Errorf("--driver must be %s", Ecobee)
+	case err != nil || address.Host == "" || address.User != nil || address.Scheme != "https" && (address.Scheme != "http" || !net.ParseIP(address.Hostname()).IsLoopback()):
+		return errors.New("--url must be the maker's https address, with no user name")
+	case !(s.RequestsPerMin >= 5 && s.RequestsPerMin <= 1e7):
+		return errors.New("--requests-per-min must be the allowance that the maker has agreed to, and at least 5")
+	case s.AtOnce < 0 || s.AtOnce > 256:
+		return errors.New("--at-once must be from 1 to 256")
+	case !(s.StepF == 0 || s.StepF >= 0.1 && s.StepF <= 1):
+		return errors.New("--step-f must be from 0.1 to 1")
+	case len(s.Thermostats) == 0:
+		return errors.New("the account has no thermostats; list them with --thermostats")
+	}
+	devices, ids := map[string]bool{}, map[string]bool{}
+	for _, t := range s.Thermostats {
+		switch {
+		case !validName.MatchString(t.ID) || t.Device == "":
+			return fmt.Errorf("device %q needs a thermostat_id of letters, digits, dots, dashes and underscores, and has %q", t.Device, t.ID)
+		case devices[t.Device] || ids[t.ID]:
+			return fmt.Errorf("device %s or thermostat %s is listed twice", t.Device, t.ID)
+		case t.Password == "":
+			return fmt.Errorf("device %s has no password; give --passwords the output of 'rebound credential export'", t.Device)
+		}
+		devices[t.Device], ids[t.ID] = true, true
+	}
+	return nil
+}
+
+// ListThermostats replaces the thermostats with those of a CSV file. Each keeps any password that it had.
+func (s *Settings) ListThermostats(file []byte) error {
+	passwords := map[string]string{}
+	for _, t := range s.Thermostats {
+		passwords[t.Device] = t.Password
+	}
+	s.Thermostats = nil
+	return readRows(file, []string{"device_id", "thermostat_id", "variable_speed"}, func(cells []string) error {
+		varies := strings.ToLower(cells[2])
+		if varies != "yes" && varies != "no" {
+			return fmt.Errorf("variable_speed must be yes or no, and is %q", cells[2])
+		}
+		s.Thermostats = append(s.Thermostats, Thermostat{cells[0], cells[1], varies == "yes", passwords[cells[0]]})
+		return nil
+	})
+}
+
+// TakePasswords keeps those of its own thermostats from a CSV file, and no others.
+func (s *Settings) TakePasswords(file []byte) error {
+	own := map[string]*Thermostat{}
+	for i := range s.Thermostats {
+		own[s.Thermostats[i].Device] = &s.Thermostats[i]
+	}
+	return readRows(file, []string{"device_id", "password"}, func(cells []string) error {
+		if t := own[cells[0]]; t != nil {
+			t.Password = cells[1]
+		}
+		return nil
+	})
+}
+
+// readRows visits the cells of some columns in each row.
+func readRows(file []byte, columns []string, visit func(cells []string) error) error {
+	rows, err := csv.NewReader(bytes.NewReader(bytes.TrimPrefix(file, []byte("\ufeff")))).ReadAll()
+	if err != nil {
+		return err
+	}
+	at := make([]int, len(columns))
+	for i, column := range columns {
+		if len(rows) == 0 || !slices.Contains(rows[0], column) {
+			return fmt.Errorf("its first line must name the columns %s", strings.Join(columns, ", "))
+		}
+		at[i] = slices.Index(rows[0], column)
+	}
+	cells := make([]string, len(columns))
+	for line, row := range rows[1:] {
+		for i := range cells {
+			cells[i] = strings.TrimSpace(row[at[i]])
+		}
+		if err := visit(cells); err != nil {
+			return fmt.Errorf("line %d: %w", line+2, err)
+		}
+	}
+	return nil
+}
+
+// open returns the account's driver, and its limits.
+func (f Folder) open(s *Settings, zone *time.Location) (driver.Driver, account.Limits, error) {
+	ids := make([]string, len(s.Thermostats))
+	for i, t := range s.Thermostats {
+		ids[i] = t.ID
+	}
+	limits := account.Limits{PerMinute: s.RequestsPerMin, AtOnce: cmp.Or(s.AtOnce, ecobee.AtOnce), Batch: ecobee.Batch, SurveyEvery: ecobee.SurveyEvery}
+	return ecobee.Open(ecobee.Config{URL: s.URL, Set: cmp.Or(s.Set, "/"), Thermostats: ids, SecretPath: f.secretPath(), Zone: zone, StepF: s.StepF}), limits, nil
+}
