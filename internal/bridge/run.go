@@ -88,7 +88,7 @@ func (b *Bridge) openAccount(folder Folder) (_ *running, err error) {
 		config.Members[i].Memory, err = r.store.load(t.Device)
 	}
 	if err == nil {
-		r.driver, config.Limits, err = folder.open(&settings, b.config.Zone)
+		r.driver, config.Limits, err = makers[settings.Driver].open(folder, &settings, b.config.Zone, r.log)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("%s: %w", folder, err), r.store.close())

@@ -2,31 +2,25 @@ package bridge
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"net"
-	"net/url"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
-	"time"
 
 	"northmere.example/rebound/internal/base/durable"
-	"northmere.example/rebound/internal/bridge/account"
-	"northmere.example/rebound/internal/bridge/driver"
-	"northmere.example/rebound/internal/bridge/ecobee"
 )
 
 // Folder is where a bridge keeps one account. Only its owner can read it.
 //
 //	account.json   its Settings, with the devices' passwords
-//	secret.json    what signs in to the maker's cloud
+//	secret         ecobee's tokens, or an OpenADR server's key
+//	events.json    what an OpenADR client has been told
 //	store/         the thermostats' plans and notes
 type Folder string
 
@@ -43,17 +37,17 @@ func FolderOf(dir, name string) (Folder, error) {
 }
 
 func (f Folder) path(file string) string { return filepath.Join(string(f), file) }
-func (f Folder) secretPath() string      { return f.path("secret.json") }
-
-// Ecobee names a driver.
-const Ecobee = "ecobee"
+func (f Folder) secretPath() string      { return f.path("secret") }
 
 // Settings describe an account.
 type Settings struct {
 	Driver string `json:"driver"`
-	// URL is that of the maker's API, and Set the management set that has the thermostats.
+	// URL is that of ecobee's API, and Set the management set that has the thermostats.
 	URL string `json:"url,omitempty"`
 	Set string `json:"set,omitempty"`
+	// Listen is the address for an OpenADR client, and Fingerprint the SHA-256 digest of its certificate.
+	Listen      string `json:"listen,omitempty"`
+	Fingerprint string `json:"fingerprint,omitempty"`
 	// RequestsPerMin is the allowance that the maker has agreed to, and AtOnce the most requests that may be open.
 	RequestsPerMin float64 `json:"requests_per_min"`
 	AtOnce         int     `json:"at_once,omitempty"`
@@ -93,12 +87,12 @@ func (f Folder) Save(s Settings, secret []byte) error {
 	}
 	if secret == nil {
 		secret, _ = os.ReadFile(f.secretPath())
-		if err := s.checkSecret(secret); err != nil {
+		if err := makers[s.Driver].checkSecret(secret); err != nil {
 			return fmt.Errorf("give the account a secret with --secret-file: %w", err)
 		}
 		return durable.WriteJSON(f.path("account.json"), s) // a running bridge may be replacing the secret
 	}
-	if err := s.checkSecret(secret); err != nil {
+	if err := makers[s.Driver].checkSecret(secret); err != nil {
 		return err
 	}
 	if err := durable.MkdirAll(string(f)); err != nil {
@@ -110,18 +104,14 @@ func (f Folder) Save(s Settings, secret []byte) error {
 	return durable.WriteJSON(f.path("account.json"), s)
 }
 
-func (s *Settings) checkSecret(secret []byte) error {
-	_, err := ecobee.ParseSecret(secret)
-	return err
-}
-
 func (s *Settings) check() error {
-	address, err := url.Parse(s.URL)
-	switch {
-	case s.Driver != Ecobee:
-		return fmt.Errorf("--driver must be %s", Ecobee)
-	case err != nil || address.Host == "" || address.User != nil || address.Scheme != "https" && (address.Scheme != "http" || !net.ParseIP(address.Hostname()).IsLoopback()):
-		return errors.New("--url must be the maker's https address, with no user name")
+	maker, known := makers[s.Driver]
+	if !known {
+		return fmt.Errorf("--driver must be %s", DriverNames)
+	}
+	switch err := maker.check(s); {
+	case err != nil:
+		return err
 	case !(s.RequestsPerMin >= 5 && s.RequestsPerMin <= 1e7):
 		return errors.New("--requests-per-min must be the allowance that the maker has agreed to, and at least 5")
 	case s.AtOnce < 0 || s.AtOnce > 256:
@@ -200,14 +190,4 @@ func readRows(file []byte, columns []string, visit func(cells []string) error) e
 		}
 	}
 	return nil
-}
-
-// open returns the account's driver, and its limits.
-func (f Folder) open(s *Settings, zone *time.Location) (driver.Driver, account.Limits, error) {
-	ids := make([]string, len(s.Thermostats))
-	for i, t := range s.Thermostats {
-		ids[i] = t.ID
-	}
-	limits := account.Limits{PerMinute: s.RequestsPerMin, AtOnce: cmp.Or(s.AtOnce, ecobee.AtOnce), Batch: ecobee.Batch, SurveyEvery: ecobee.SurveyEvery}
-	return ecobee.Open(ecobee.Config{URL: s.URL, Set: cmp.Or(s.Set, "/"), Thermostats: ids, SecretPath: f.secretPath(), Zone: zone, StepF: s.StepF}), limits, nil
 }

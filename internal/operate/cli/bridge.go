@@ -34,15 +34,17 @@ func newBridgeAccountCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&e.dir, "dir", "", "the bridge's `directory`, from join")
-	flags.StringVar(&e.Driver, "driver", "", "the `name` of the maker's interface: "+bridge.Ecobee)
+	flags.StringVar(&e.Driver, "driver", "", "the `name` of the maker's interface: "+bridge.DriverNames)
 	flags.StringVar(&e.URL, "url", "", "the `address` of ecobee's API")
 	flags.StringVar(&e.Set, "set", "", "ecobee's management `set` that has the thermostats (default /)")
-	flags.Float64Var(&e.RequestsPerMin, "requests-per-min", 0, "the allowance that the maker has agreed to")
+	flags.StringVar(&e.Listen, "listen", "", "the `host:port` at which to serve an OpenADR client")
+	flags.StringVar(&e.Fingerprint, "fingerprint", "", "the SHA-256 `digest` of that client's certificate")
+	flags.Float64Var(&e.RequestsPerMin, "requests-per-min", 0, "the allowance that the maker has agreed to; for OpenADR, the events that it can pass on")
 	flags.IntVar(&e.AtOnce, "at-once", 0, "the most requests that may be open (default 2)")
 	flags.Float64Var(&e.StepF, "step-f", 0, "the step of the thermostats' setpoints, in `degrees` Fahrenheit (default 0.1)")
 	flags.StringVar(&e.thermostats, "thermostats", "", "CSV `file` with the columns device_id, thermostat_id, variable_speed")
 	flags.StringVar(&e.passwords, "passwords", "", "the output of 'rebound credential export', as a `file`; - reads standard input")
-	flags.StringVar(&e.secret, "secret-file", "", "`file` with what signs in to the cloud; - reads standard input")
+	flags.StringVar(&e.secret, "secret-file", "", "`file` with ecobee's tokens, or with an OpenADR server's certificate and key; - reads standard input")
 	return required(command, "dir")
 }
 
@@ -65,6 +67,7 @@ func (e *accountEdit) apply(command *cobra.Command, name string) error {
 	for flag, take := range map[string]func(){
 		"driver": func() { s.Driver = e.Driver }, "url": func() { s.URL = e.URL }, "set": func() { s.Set = e.Set }, "step-f": func() { s.StepF = e.StepF },
 		"requests-per-min": func() { s.RequestsPerMin = e.RequestsPerMin }, "at-once": func() { s.AtOnce = e.AtOnce },
+		"listen": func() { s.Listen = e.Listen }, "fingerprint": func() { s.Fingerprint = e.Fingerprint },
 	} {
 		if command.Flags().Changed(flag) {
 			take()

@@ -6,16 +6,17 @@ import (
 
 	"northmere.example/rebound/internal/decide/planner/constraint"
 	"northmere.example/rebound/internal/decide/planner/measure"
+	"northmere.example/rebound/internal/model/commitment"
 	"northmere.example/rebound/protocol"
 )
 
 const (
 	// recoveryTime is how long after its cut a room should be warm again.
 	recoveryTime = constraint.RecoveryTime
-	// A room is simulated to stay cold for coldOver times as long as all but a few do, since that goes by the bottom of its swing.
-	coldOver = 2
-	// shortestWarming is the slots that are left to any room, since a house that seems quick to warm may be only a guess.
-	shortestWarming = 3
+	// A hold that leaves its room cold ends shortestWarming before then, since a house that seems quick to warm may be only a guess.
+	shortestWarming protocol.Minute = 20
+	// Its room must also be simulated to be warm by warmTime. That goes by the bottom of its swing, and few rooms take half as long.
+	warmTime = commitment.Recovery - 80
 	// lingerTime is how long after its cut a hold may end that does not leave its room cold.
 	lingerTime protocol.Minute = 8 * 60
 	// pace is the kW for each thermostat that restarts may add in one slot. More would go on to cycle in step.
@@ -31,7 +32,10 @@ func (x *Section) lastEnd(c *candidate) int {
 	t := c.thermostat
 	last := x.slotAfter(t.Terms.CutEnd + lingerTime)
 	if !c.lingers {
-		last = x.slotAfter(t.Terms.CutEnd+recoveryTime) - shortestWarming - c.riseAfter(x.slotAfter(t.Terms.CutEnd+recoveryTime/2)-c.start).coldSlots/coldOver
+		last = x.slotAfter(t.Terms.CutEnd+warmTime) - c.riseAfter(x.slotAfter(t.Terms.CutEnd+warmTime/2)-c.start).coldSlots
+	}
+	if !c.lingers && !c.overdue {
+		last = min(last, x.slotAfter(t.Terms.CutEnd+recoveryTime-shortestWarming))
 	}
 	return min(last, x.slotAfter(t.FreeBy)-1-mostRestartSlots, len(x.room)-tailSlots)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
 )
@@ -28,12 +29,24 @@ type candidate struct {
 	// deep is its first choice, and shallow its second, or nil. Dropped means that it was found to have no room to end either.
 	deep, shallow *response
 	dropped       bool
+	// overdue means that it is one of the few whose rooms may be cold after the recovery.
+	overdue bool
 }
 
-// giveWay takes a candidate whose hold had no room to end in time. One that is too shallow to leave the room cold may end later.
+// mostOverdue is the share of a section's thermostats that may be left cold, and worthOverdue the kW that each must give two hours into its hold.
+const mostOverdue, worthOverdue = 0.03, 1
+
+// giveWay takes a candidate whose hold had no room to end in time. A few that give much may end later, and so may one that is too shallow to leave the room cold.
 func (s *starting) giveWay(c *candidate) {
 	const grain, least = 10, 20
 	t := c.thermostat
+	if c.response == c.deep && !c.overdue && s.overdue < int(mostOverdue*float32(s.thermostats)) && -c.fall[ages[1]] >= worthOverdue {
+		c.overdue, s.overdue = true, s.overdue+1
+		return
+	}
+	if c.overdue {
+		c.overdue, s.overdue = false, s.overdue-1
+	}
 	shallow := min(protocol.CentiC(100*t.unnoticed()+grain/2)/grain*grain, t.Offset)
 	if c.response != c.deep || shallow < least {
 		c.dropped, c.site.Full = true, true
@@ -47,7 +60,7 @@ func (s *starting) giveWay(c *candidate) {
 }
 
 func (s *starting) respond(site *Site, t *Thermostat, offset protocol.CentiC) *response {
-	slots := s.slotAfter(t.Terms.CutEnd+recoveryTime) - s.first
+	slots := s.slotAfter(t.Terms.CutEnd+warmTime) - s.first
 	return newResponse(t, &site.Ledger.Accounts[t.Account], offset, s.minute(s.first), t.Terms.CutEnd+recoveryTime/2, slots)
 }
 
@@ -60,6 +73,8 @@ type starting struct {
 	// The cut's slots in which a hold can begin are from first until last. Has and sure are by slot.
 	first, last int
 	has, sure   []float32
+	// overdue counts the holds that may leave their rooms cold, with those that have been sent.
+	overdue int
 }
 
 // Start adds holds for a cut. It returns the most that it could have been sure of, in the minutes that are late enough for a write.
@@ -76,17 +91,23 @@ func (x *Section) Start(cut Cut) (capacity float32) {
 	}
 	for _, site := range x.Sites {
 		for i := range site.Thermostats {
-			if t := &site.Thermostats[i]; t.Offset > 0 {
+			t := &site.Thermostats[i]
+			if p := t.Plan; p != nil && t.House != nil && p.Hold.Until > p.CutEnd+recoveryTime && measure.Degrees(p.Hold.Offset) > t.unnoticed()+0.05 {
+				s.overdue++
+			}
+			if t.Offset > 0 {
 				r := s.respond(site, t, t.Offset)
 				s.candidates = append(s.candidates, &candidate{response: r, deep: r, site: site, ready: x.slotAfter(t.SentAt + t.Leeway.Lead(1) - 1)})
 			}
 		}
 	}
 	slices.SortStableFunc(s.candidates, func(a, b *candidate) int { return cmp.Compare(a.thermostat.Rank, b.thermostat.Rank) })
+	sent := s.overdue
 	if capacity = s.settle(unbounded); cut.Want < capacity {
 		for _, c := range s.candidates {
-			c.response, c.dropped = c.deep, false
+			c.response, c.dropped, c.overdue = c.deep, false, false
 		}
+		s.overdue = sent
 		s.settle(cut.Want)
 	}
 	s.commit()
