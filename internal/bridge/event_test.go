@@ -36,8 +36,6 @@ import (
 	"northmere.example/rebound/schema"
 )
 
-func TestMain(m *testing.M) { apitest.Main(m) }
-
 func must[T any](value T, err error) T {
 	if err != nil {
 		panic(err)
@@ -163,7 +161,7 @@ func (u *utility) alarmed(ctx context.Context, code string) bool {
 
 const town = `
 seed: 7702
-run: {start: d1 15:00, end: d2 07:00, clock_speedup_x: 300}
+run: {start: d1 15:00, end: d2 06:50, clock_speedup_x: 300}
 grid:
   limit_x_nameplate: 1.6
   feeders: [{name: elm, home_mix: heat_pumps, transformers: [{count: 6, kva: 50, homes_each: 20}]}]

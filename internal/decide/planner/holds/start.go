@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"northmere.example/rebound/internal/decide/planner/allocate"
 	"northmere.example/rebound/internal/decide/planner/measure"
 	"northmere.example/rebound/internal/state/ledger"
 	"northmere.example/rebound/protocol"
@@ -33,14 +34,14 @@ type candidate struct {
 	overdue bool
 }
 
-// mostOverdue is the share of a section's thermostats that may be left cold, and worthOverdue the kW that each must give two hours into its hold.
-const mostOverdue, worthOverdue = 0.03, 1
+// worthOverdue is the kW that a hold must give two hours after its start, to be one of the few that may leave their rooms cold.
+const worthOverdue = 1
 
 // giveWay takes a candidate whose hold had no room to end in time. A few that give much may end later, and so may one that is too shallow to leave the room cold.
 func (s *starting) giveWay(c *candidate) {
 	const grain, least = 10, 20
 	t := c.thermostat
-	if c.response == c.deep && !c.overdue && s.overdue < int(mostOverdue*float32(s.thermostats)) && -c.fall[ages[1]] >= worthOverdue {
+	if c.response == c.deep && !c.overdue && s.overdue < int(allocate.MostCold*float32(s.thermostats)) && -c.fall[ages[1]] >= worthOverdue {
 		c.overdue, s.overdue = true, s.overdue+1
 		return
 	}

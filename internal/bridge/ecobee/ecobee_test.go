@@ -1,0 +1,219 @@
+package ecobee_test
+
+import (
+	"bytes"
+	"errors"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"northmere.example/rebound/device"
+	"northmere.example/rebound/internal/bridge/account"
+	"northmere.example/rebound/internal/bridge/driver"
+	"northmere.example/rebound/internal/bridge/ecobee"
+	"northmere.example/rebound/internal/verify/sim/cloud"
+	"northmere.example/rebound/internal/verify/sim/world"
+	"northmere.example/rebound/protocol"
+)
+
+// rig has a driver for two thermostats, and for a third that the account lacks.
+type rig struct {
+	*testing.T
+	*ecobee.Driver
+	cloud  *cloud.Ecobee
+	server *httptest.Server
+	config ecobee.Config
+	now    protocol.Instant
+	moment world.Moment
+	// stored is what the first thermostat has.
+	stored []device.Entry
+}
+
+func newRig(t *testing.T, start string, first cloud.Thermostat) *rig {
+	zone, _ := time.LoadLocation("America/New_York")
+	at, _ := time.ParseInLocation(time.DateTime, start, zone)
+	r := &rig{T: t, cloud: cloud.NewEcobee(1, zone), now: protocol.InstantOf(at)}
+	r.moment = world.Moment{Room: device.Room{Indoor: 2000, Setpoint: 2000}, Stages: device.Stages{Main: true}, Lasts: protocol.OneMinute, Up: true}
+	r.server = httptest.NewServer(r.cloud)
+	t.Cleanup(r.server.Close)
+	r.cloud.Install("1", first)
+	r.cloud.Install("2", cloud.Thermostat{HeatPump: true})
+	r.config = ecobee.Config{URL: r.server.URL, Set: "/", Thermostats: []string{"1", "2", "3"}, SecretPath: filepath.Join(t.TempDir(), "secret"), Zone: zone}
+	r.check(os.WriteFile(r.config.SecretPath, r.cloud.Secret(), 0o600))
+	r.Driver = ecobee.Open(r.config)
+	r.pass(20)
+	return r
+}
+
+const evening = "2027-01-18 17:00:00"
+
+func (r *rig) check(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) pass(minutes int) {
+	for range minutes {
+		r.now = r.now.Add(protocol.OneMinute)
+		r.stored = r.cloud.Live(r.now, "1", r.moment)
+		r.cloud.Live(r.now, "2", r.moment)
+	}
+}
+
+// look tries again if the token has expired.
+func (r *rig) look() account.Shown {
+	r.Helper()
+	shown, err := r.Look(r.Context(), []int{0})
+	if faultOf(err) == protocol.FaultCloudLogin {
+		shown, err = r.Look(r.Context(), []int{0})
+	}
+	r.check(err)
+	r.check(shown[0].Cause)
+	return shown[0]
+}
+
+func (r *rig) write(from, until protocol.Minute) (device.Entry, error) {
+	r.look()
+	e := device.Entry{Version: 7<<50 | 3, Hold: protocol.Hold{From: r.now.Minute() + from, Until: r.now.Minute() + until, Offset: 190}}
+	return e, r.Write(r.Context(), 0, e)
+}
+
+func faultOf(err error) protocol.Fault {
+	if f, explained := errors.AsType[*driver.Failure](err); explained {
+		return f.Fault
+	} else if err != nil {
+		return protocol.FaultCloudDown
+	}
+	return 0
+}
+
+func TestAHoldIsWrittenInItsThermostatsOwnTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		start      string
+		hoursAhead int
+	}{"in the account's zone": {evening, 0}, "in the next zone": {evening, -1}, "as the clocks go forward": {"2027-03-14 00:00:00", 0}} {
+		r := newRig(t, c.start, cloud.Thermostat{HoursAhead: c.hoursAhead})
+		wrote, err := r.write(10, 300)
+		r.check(err)
+		r.pass(1)
+		entries := r.look().View.Entries
+		if len(entries) != 1 || entries[0].Version != wrote.Version || !entries[0].Keeps(wrote.Hold, 0) || !r.stored[0].Keeps(wrote.Hold, 0) {
+			t.Fatalf("%s: %+v was written, %+v is stored, and %+v read back", name, wrote, r.stored, entries)
+		}
+		r.check(r.Remove(t.Context(), 0, entries[0]))
+		if r.pass(1); len(r.look().View.Entries) > 0 {
+			t.Errorf("%s: it was not removed", name)
+		}
+	}
+	r := newRig(t, "2027-11-06 23:00:00", cloud.Thermostat{})
+	if _, err := r.write(10, 130); faultOf(err) != protocol.FaultCloudRejects {
+		t.Errorf("an end in the hour that happens twice gave %v", err)
+	}
+}
+
+func TestReadingsHaveTheResidentsOwnSetpointAndWholeRunTimes(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{})
+	_, err := r.write(12, 72)
+	r.check(err)
+	var last device.Reading
+	for minute := range 120 {
+		if r.pass(1); minute == 40 {
+			r.moment.Setpoint = 1800
+		}
+		if minute%3 != 0 {
+			continue
+		}
+		shown := r.look()
+		for _, reading := range shown.Readings {
+			if last.At != 0 && reading.Main-last.Main != reading.At.Sub(last.At) {
+				t.Errorf("a heater that never stops went from %+v to %+v", last, reading)
+			}
+			if last = reading; reading.Setpoint != 2000 && reading.Setpoint != 1800 {
+				t.Errorf("minute %d: the resident is said to have set %d", minute, reading.Setpoint)
+			}
+		}
+		if minute > 45 && shown.View.Setpoint != 1800 {
+			t.Errorf("minute %d: the view has %d", minute, shown.View.Setpoint)
+		}
+	}
+	r.pass(45)
+	if next := r.look().Readings[0]; next.Main-last.Main <= next.At.Sub(last.At)+protocol.Hour {
+		t.Errorf("totals that lack some readings could pass for whole: %+v, then %+v", last, next)
+	}
+}
+
+func TestAResidentsOwnSettingsAreSeen(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{SleepsAt: 1400})
+	if lowest := r.look().View.Lowest; lowest != 1400 {
+		t.Errorf("the schedule's lowest is %d", lowest)
+	}
+	for _, useless := range []cloud.Thermostat{{Off: true}, {ResidentHolds: true}} {
+		if r.cloud.Install("1", useless); r.look().View.Lowest >= protocol.LowestHold {
+			t.Errorf("%+v may be given a hold", useless)
+		}
+	}
+	r.cloud.Install("1", cloud.Thermostat{})
+	_, err := r.write(5, 60)
+	r.check(err)
+	if r.pass(10); r.look().View.Outranked {
+		t.Error("a hold is outranked by nothing")
+	}
+	if r.cloud.Install("1", cloud.Thermostat{ResidentHolds: true}); !r.look().View.Outranked {
+		t.Error("the resident's own hold does not outrank it")
+	}
+}
+
+func TestEachFailureIsNamed(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{Garbles: true})
+	surveyed, err := r.Survey(t.Context())
+	if r.check(err); !surveyed[0].Online || surveyed[2].Fault != protocol.FaultCloudUnknown {
+		t.Errorf("%+v", surveyed)
+	}
+	shown, err := r.Look(t.Context(), []int{0, 1})
+	if r.check(err); shown[0].Fault != protocol.FaultCloudGarbled || shown[0].View != nil || shown[1].View == nil {
+		t.Errorf("with one that is malformed: %+v", shown)
+	}
+	r.cloud.Install("1", cloud.Thermostat{Rejects: true})
+	if _, err := r.write(10, 60); faultOf(err) != protocol.FaultCloudRejects {
+		t.Errorf("a refused hold gave %v", err)
+	}
+	for conditions, want := range map[*cloud.Conditions]protocol.Fault{
+		{Down: true}: protocol.FaultCloudDown, {FailurePct: 100}: protocol.FaultCloudDown, {Garbles: true}: protocol.FaultCloudGarbled, {PerMinute: 1}: protocol.FaultCloudThrottles,
+	} {
+		r.cloud.Change(func(c *cloud.Conditions) { *c = *conditions })
+		err := r.Write(t.Context(), 0, device.Entry{Version: 1, Hold: protocol.Hold{Until: r.now.Minute() + 60, Offset: 100}})
+		// Only a refusal shows that nothing was written.
+		if f, explained := errors.AsType[*driver.Failure](err); faultOf(err) != want || (explained && f.Unsent) != (want == protocol.FaultCloudThrottles) {
+			t.Errorf("%+v gave fault %d: %v", *conditions, faultOf(err), err)
+		}
+	}
+}
+
+func TestTokensAreKeptAndNeverShown(t *testing.T) {
+	r := newRig(t, evening, cloud.Thermostat{})
+	r.look()
+	r.pass(61)
+	r.look()
+	r.Driver = ecobee.Open(r.config) // only the newest refresh token works
+	if r.look(); r.cloud.Counts().Tokens != 3 {
+		t.Errorf("%+v", r.cloud.Counts())
+	}
+	if info, _ := os.Stat(r.config.SecretPath); info.Mode().Perm() != 0o600 {
+		t.Errorf("the secret has the mode %v", info.Mode())
+	}
+	r.cloud.Deauthorize()
+	for range 2 {
+		if _, err := r.Survey(t.Context()); faultOf(err) != protocol.FaultCloudLogin || strings.Contains(err.Error(), "stand-in") {
+			t.Errorf("with no token that works: %v", err)
+		}
+	}
+	r.check(os.WriteFile(r.config.SecretPath, r.cloud.Secret(), 0o600))
+	r.look()
+	if _, err := ecobee.ParseSecret(bytes.TrimSuffix(r.cloud.Secret(), []byte("}"))); err == nil || strings.Contains(err.Error(), "stand-in") {
+		t.Errorf("a secret that is cut short gave %v", err)
+	}
+}
