@@ -162,7 +162,7 @@ func (d *dispatcher) Reports(batch relay.Reports) bool {
 
 // BenchmarkABridge runs a bridge's own process through 40 minutes, in which every thermostat signs in, is read, and is written a hold.
 func BenchmarkABridge(b *testing.B) {
-	const thermostats, speed, lasts = 50_000, 15, 40 * protocol.OneMinute
+	const thermostats, speed, lasts = 50_000, 10, 40 * protocol.OneMinute
 	maker, dir := cloud.NewEcobee(1, time.UTC), nodeDir(b, identity.Gateway)
 	server := httptest.NewServer(maker)
 	defer server.Close()

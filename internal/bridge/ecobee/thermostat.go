@@ -1,10 +1,13 @@
 package ecobee
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -55,8 +58,8 @@ type readings struct {
 }
 
 type program struct {
-	// Schedule names the climate of each half hour of each day.
-	Schedule [][]string
+	// Schedule names the climate of each half hour of each day. Decoding that would be most of a bridge's work.
+	Schedule json.RawMessage
 	Climates []struct {
 		ClimateRef string
 		HeatTemp   int
@@ -132,7 +135,7 @@ func (p *program) lowest() (lowest protocol.CentiC) {
 		return 0
 	}
 	for _, climate := range p.Climates {
-		used := slices.ContainsFunc(p.Schedule, func(day []string) bool { return slices.Contains(day, climate.ClimateRef) })
+		used := bytes.Contains(p.Schedule, strconv.AppendQuote(nil, climate.ClimateRef))
 		if heat := max(temperature(climate.HeatTemp), noLeeway); used && (lowest == 0 || heat < lowest) {
 			lowest = heat
 		}
