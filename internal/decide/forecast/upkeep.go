@@ -36,7 +36,8 @@ func (d *device) chooseUpkeep() {
 		const lift = 30 * hoursPerDay
 		u.add(hoursPerDay, d.house.Loss*lift, lift)
 	}
-	if u.used = true; d.modulates() {
+	// A week of run time can disagree with the loss by a fifth, which would pass for heat that warmed nothing.
+	if u.used = true; d.modulates() || d.timed != nil {
 		d.evidence = thermal.Evidence{}
 	} else {
 		d.evidence.DropLift(float64(d.house.Loss))
