@@ -98,11 +98,7 @@ func (d *desk) close(ctx context.Context, agenda *scenario.Agenda) (*judge.Run, 
 	run := d.operator.Log(agenda)
 	run.Mode, run.Strategy, run.NoMajority = Mode, judge.StrategyLedger, d.noMajority
 	run.Commits = d.commits.times()
-	var actions []schema.Entry
-	err := d.admin.Record(ctx, schema.RecordQuery{}, func(entry schema.Entry) error {
-		actions = append(actions, entry)
-		return nil
-	})
+	actions, err := whole(ctx, d.admin.Record, schema.RecordQuery{})
 	if err == nil {
 		run.Final, err = operator.Account(ctx, d.admin, actions)
 	}

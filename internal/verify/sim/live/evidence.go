@@ -66,7 +66,8 @@ func (s *street) judge(ctx context.Context, into *judge.Judge) (*judge.Tally, er
 func (e *evidence) readRecord(ctx context.Context, transformer string) error {
 	var bookings []judge.Entry
 	var after protocol.Instant
-	err := e.part.admin.Record(ctx, schema.RecordQuery{Transformer: transformer}, func(entry schema.Entry) error {
+	entries, err := whole(ctx, e.part.admin.Record, schema.RecordQuery{Transformer: transformer})
+	for _, entry := range entries {
 		port, ours := e.portOf(entry.Device)
 		after = max(after, protocol.InstantOf(entry.At), e.acknowledged[deviceVersion{entry.Device, entry.Version}])
 		fact, known := operator.Evidence(entry)
@@ -84,8 +85,7 @@ func (e *evidence) readRecord(ctx context.Context, transformer string) error {
 				bookings = append(bookings, judge.Entry{At: after, Kind: judge.Sent, Transformer: transformer, Device: entry.Device, Plan: entry.Plan})
 			}
 		}
-		return nil
-	})
+	}
 	backdate(bookings, e.arrivalOf)
 	// The cluster goes on planning while its record is read.
 	e.log = append(e.log, slices.DeleteFunc(bookings, func(b judge.Entry) bool { return b.At >= e.part.world.End })...)

@@ -120,6 +120,22 @@ func patiently(profile client.Config) client.Config {
 	return profile
 }
 
+// whole returns all of an export. Hundreds of parts ask at once, and a server then breaks off the slowest answers, so it asks again.
+func whole[Query, Row any](ctx context.Context, export func(context.Context, Query, func(Row) error) error, query Query) (rows []Row, err error) {
+	const attempts = 10
+	for range attempts {
+		rows = nil
+		err = export(ctx, query, func(row Row) error {
+			rows = append(rows, row)
+			return nil
+		})
+		if len(rows) == 0 || schema.CodeOf(err) != schema.Unavailable { // the client itself repeats one that gave nothing
+			break
+		}
+	}
+	return rows, err
+}
+
 // connect builds the part's homes, and brings up the links that begin up.
 func (p *part) connect(ctx context.Context) (*link.Dialer, error) {
 	trust, err := identity.TrustTLS([]byte(p.Profile.CAPEM), identity.GatewayName)

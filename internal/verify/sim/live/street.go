@@ -77,14 +77,14 @@ func (s *street) connect(ctx context.Context) error {
 	for port := range ids {
 		ids[port] = s.homes.Device(world.Port(port)).ID()
 	}
-	err := s.part.admin.Credentials(ctx, schema.CredentialsRequest{Devices: ids}, func(c schema.Credential) error {
+	credentials, err := whole(ctx, s.part.admin.Credentials, schema.CredentialsRequest{Devices: ids})
+	if err != nil {
+		return fmt.Errorf("getting device credentials; has the scenario's fleet been loaded? %w", err)
+	}
+	for _, c := range credentials {
 		if port, ok := s.portOf(c.Device); ok {
 			s.lines[port].password = c.Password
 		}
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("getting device credentials; has the scenario's fleet been loaded? %w", err)
 	}
 	for port := range s.lines {
 		if s.homes.Connected(world.Port(port)) {
