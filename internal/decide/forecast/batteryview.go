@@ -16,7 +16,7 @@ const middayFrom, middayUntil = 8, 15
 func (d *device) battery(slot grid.Slot, o *Outlook, view *Transformer, sectionSize float32) Battery {
 	b := Battery{Slot: slot, Heard: d.heard, Power: d.lastPower(), SupplyLimit: d.use.allowed, section: o}
 	b.Stored, b.Reserve, b.Resting = d.stored+protocol.WattHours(d.drift), d.reserve, max(d.resting, d.stored)
-	if d.use.boosted {
+	if d.use.boosted || d.habit != nil {
 		b.Resting = d.resting
 	}
 	b.Disobeys = d.disobeys() || d.use.exports

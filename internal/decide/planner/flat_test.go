@@ -25,3 +25,19 @@ func TestASectionThatGivesNothingDoesNotRecoverInTheCut(t *testing.T) {
 		t.Errorf("it drew %.0f W a home more than with no event", rise)
 	}
 }
+
+// The promise here has no room left for a margin, as when homes turn out to store less than was supposed.
+func TestACutThatCannotKeepItsMarginStillKeepsItsPromise(t *testing.T) {
+	short.Skip(t)
+	t.Parallel()
+	s := newStreet(t, 15, 2*roomy, 0, func(h *testHome) { h.capacity /= 2 })
+	s.models.SetPastOverrides(0, 20_000)
+	order := s.order(10, 240, 3000)
+	offer := s.call(order)
+	s.orders[0].Promised = offer.Expected * 108 / 100
+	s.runUntil(order.End)
+	promised := float64(s.orders[0].Promised) / float64(s.homes())
+	if low, high := s.cuts(order.Start, order.End); low < 0.96*promised {
+		t.Errorf("%.0f W a home were promised, and the quarter hours gave from %.0f to %.0f", promised, low, high)
+	}
+}

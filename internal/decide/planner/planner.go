@@ -323,6 +323,7 @@ func (p *Planner) steer(r *round, changed bool) {
 	if flat && next.Last > 0 {
 		r.simulate(allocate.Sizing)
 		r.Guide.Level = min(p.guide.Level, max(r.DepthOf(next).Level, 1e-3))
+		r.KeepFlat()
 	}
 	r.simulate(allocate.Afresh)
 	if next != nil && next.Last > 0 {

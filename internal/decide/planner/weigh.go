@@ -390,7 +390,7 @@ func Expect(p Problem, order Ask, frozen bool) Expectation {
 	case frozen:
 		r.simulate(allocate.AsPlanned)
 	default:
-		r.SimulateCuts()
+		r.SimulateFlat()
 	}
 	var expected commitment.Profile
 	for k := 1; k < len(r.Steps); k++ {

@@ -76,6 +76,8 @@ func (x *Section) closeSupply(s *Site, u *Unit, k int) {
 		}
 		u.limit = min(u.Supply.Most, float32(int(u.limit/supplyGrain+0.5))*supplyGrain)
 		u.Ideal.Supply[k] = u.limit
+	} else if u.forgone > 0 { // it saves its charge
+		u.limit, u.Ideal.Supply[k] = u.spentAnyway(k, step.Hours), 0
 	}
 	supply := u.Supplying(u.limit, load, step.Hours)
 	home.draw -= supply

@@ -244,7 +244,7 @@ func (x *Section) enlist(c *constraint.Cut) (whole capacity) {
 				available, spared = available+1, true
 			case x.available(u, c):
 				available++
-				worth := u.allowed >= leastAllowed
+				worth := u.allowed >= leastAllowed || u.Programmed() && u.allowed-u.Lack >= leastAllowed
 				if u.Waits {
 					u.enlisted = s.joins && (u.held || x.worthWaiting(s, u, c)) && x.calledOn(s, u, c)
 					break

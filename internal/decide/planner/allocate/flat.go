@@ -82,15 +82,53 @@ func (x *Section) flatShare() float32 {
 	return share
 }
 
-// KeepFlat lowers the level of a cut under way, if it would otherwise not last.
+// underWay returns the cut that has begun and that new plans can still change, or nil.
+func (x *Section) underWay() *constraint.Cut {
+	if c := x.Steps[1].Cut; c != nil && c.Last > 0 && c.Start < x.Steps[0].From {
+		return c
+	}
+	return nil
+}
+
+// KeepFlat lowers the aim of a cut under way, if it would otherwise not last.
 func (x *Section) KeepFlat() {
-	c := x.Steps[1].Cut
-	if c == nil || c.Last <= 0 || c.Start >= x.Steps[0].From || x.Guide.Level == 0 {
+	c := x.underWay()
+	if c == nil || x.Guide.Level == 0 {
 		return
 	}
 	simulate := func() { x.simulate(Sizing, x.hoped(), true) }
-	simulate()
-	x.lower(&x.Guide.Level, c, 1, simulate)
+	if simulate(); x.energy(c, x.Guide.Level) > x.energy(c, 0) {
+		x.lower(&x.Guide.Level, c, 1, simulate)
+	} else {
+		x.thin(c, simulate)
+	}
+}
+
+// SimulateFlat is SimulateCuts for cuts that aim only at their promises, as KeepFlat would have them.
+func (x *Section) SimulateFlat() {
+	if x.SimulateCuts(); x.underWay() != nil {
+		x.thin(x.underWay(), x.SimulateCuts)
+	}
+}
+
+// thin is for a cut that is down to its promise, and by the last simulation would still not last. The margin goes first. Past that, a little
+// short throughout is worth more than far short at the end, and other feeders can make it up. Each round decides afresh.
+func (x *Section) thin(c *constraint.Cut, simulate func()) {
+	const leastGain = 0.4 // of what the other steps lose
+	by := func(share float32) {
+		for k := c.First; k <= c.Last; k++ {
+			x.margins[k].thinned = share
+		}
+		simulate()
+	}
+	worst, kept := x.lasting(c)
+	if kept == 1 {
+		return
+	}
+	by(1 - kept)
+	if then, _ := x.lasting(c); kept*then-worst < leastGain*(1-kept) {
+		by(0)
+	}
 }
 
 // Flatten has later simulations aim at a depth that the last cut can keep up.

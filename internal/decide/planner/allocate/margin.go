@@ -17,6 +17,8 @@ type margin struct {
 	risk.Errors
 	// missed is the kW that batteries will not supply. They are simulated against their homes' mean load, and a limit near that cuts off each kettle and oven.
 	missed float32
+	// thinned is the share of what the promise needs that is given up, so that the rest lasts.
+	thinned float32
 	// ask and promise remember what the step's own need, since a search for a depth asks many times.
 	ask, promise need
 }
@@ -70,11 +72,13 @@ func (x *Section) WeighErrors(pool func(k int) int) {
 	}
 }
 
-// stockLeft returns the kWh that a battery would have to give as step k begins, with no event.
+// stockLeft returns the kWh that a battery would have to give as step k begins, if it were filled or saved for the cut and then left alone.
 func (x *Section) stockLeft(u *Unit, k int) float32 {
 	stock := u.Initial.Stock
 	for j := range k {
-		stock += (u.OwnCharge(j) - u.OwnSupply(j)) * x.Steps[j].Hours
+		if stock += u.OwnCharge(j) * x.Steps[j].Hours; !x.worthSaving(u, j) {
+			stock -= u.OwnSupply(j) * x.Steps[j].Hours
+		}
 	}
 	return max(0, stock+u.Boost*u.Mass)
 }
@@ -96,6 +100,9 @@ func (x *Section) Promise(k int, reduction float32) (expected, firm float32) {
 	m := x.margins[k]
 	if !x.First { // only a later round can take their turns away
 		m.Rationed = max(0, reduction-x.heldOff(k))
+	}
+	if m.Unseen > 0 {
+		m.Unstored = max(0, reduction-x.Steps[k].Anyway-x.DepthOf(x.Steps[k].Cut).Stored)
 	}
 	m.Deepest = m.Pool >= schema.ConfidentHomes && x.aim(k, math.MaxFloat32) > Alarming*reduction
 	expected = max(reduction, min(reduction*(1+min(x.awaited(), PassingSilence)), x.DepthOf(x.Steps[k].Cut).Later+x.Steps[k].Anyway, x.aim(k, math.MaxFloat32))) - m.missed
@@ -126,8 +133,8 @@ func (x *Section) heldOff(k int) (given float32) {
 	return given
 }
 
-// aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level.
+// aim returns the reduction to plan for in step k, if the cut can be as deep as level. A promise outranks the level, as far as it can be kept up.
 func (x *Section) aim(k int, level float32) float32 {
 	step, m := &x.Steps[k], &x.margins[k]
-	return max(min(x.recall(&m.ask, k, step.Ask)*overshoot, level+step.Anyway), x.recall(&m.promise, k, step.Promised))
+	return max(min(x.recall(&m.ask, k, step.Ask)*overshoot, level+step.Anyway), (1-m.thinned)*x.recall(&m.promise, k, step.Promised))
 }

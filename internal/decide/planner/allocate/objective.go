@@ -227,8 +227,8 @@ func (x *Section) deepestShare(bound float32) float32 {
 	next := low.towards(high, most)
 	for range Tries + 1 {
 		tried, last := x.probe(next, bound), high
-		if bearable && !bracketed && tried.strain >= whole.strain {
-			return top // a shallower cut does not ease it
+		if bearable && !bracketed && tried.strain >= whole.strain*measure.Sqrt(tried.share/whole.share) {
+			return top // a shallower cut hardly eases it
 		}
 		if x.onlyPromises() {
 			next = 0 // any lesser share would be simulated just the same

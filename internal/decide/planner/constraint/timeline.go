@@ -134,6 +134,10 @@ func NewTimeline(now, length protocol.Minute, asks []Ask) Timeline {
 		if len(edges) > 0 && edges[0] < until+2*Phases {
 			until = edges[0]
 		}
+		// A home that would not last a long step gets all of it as a turn. Near the end of a deep cut, most would at once.
+		if until-from >= 4*Phases && slices.ContainsFunc(t.Cuts, func(c Cut) bool { return c.Start <= from && from < c.End }) {
+			until = from + (until-from)/2
+		}
 		t.add(from, until, sharp)
 		t.Steps[len(t.Steps)-1].Begins = slices.ContainsFunc(asks, func(a Ask) bool { return !a.Empty() && a.From == from })
 		from = until

@@ -96,7 +96,10 @@ func Battery(nameplate *grid.Device, model *forecast.Battery, reading Reading, t
 	s.Initial.Unsure = unsureShare * s.Initial.Lack * s.Mass
 	// One with a programme of its own keeps its room for that.
 	if reading.Abilities.Has(protocol.Fills) && model.Rests() && model.Heard != 0 {
-		s.Boost, s.Initial.Lack = levels(capacity-resting), s.Initial.Lack-levels(stored-resting)
+		s.Boost = levels(capacity - resting)
+	}
+	if s.Boost > 0 || !model.Rests() {
+		s.Initial.Lack -= levels(stored - resting)
 	}
 	return s
 }

@@ -42,6 +42,8 @@ type Errors struct {
 	Rationed float32
 	// Unknown and Unseen are the shares by which houses that have yet to show it may draw, and store, less than is supposed.
 	Unknown, Unseen float32
+	// Unstored is the kW of the reduction that they could not keep up, if they stored only LeastStored of that.
+	Unstored float32
 	// Heating is the heaters' part of Draw. Misfit, Tested and Misread are as in forecast.Outlook.
 	Heating, Misfit, Tested, Misread float32
 	// Deepest means that the event states a confidence and the homes could give no more, so nothing would make up for a swing.
@@ -53,10 +55,16 @@ func sigmas(chance float64, errors float32) float32 {
 	return float32(math.Sqrt2 * math.Erfinv(2*math.Pow(chance, 1/float64(max(errors, 1)))-1))
 }
 
+// LeastStored returns the share of their supposed heat that houses surely store, given one standard deviation of that.
+func LeastStored(unseen float32) float32 { return 1 - sigmas(schema.PromiseConfidence, 1)*unseen }
+
 // Model returns the share by which the houses' models may be out together.
-func (e *Errors) Model() float32 {
+func (e *Errors) Model() float32 { return measure.Sqrt(e.drawn()*e.drawn() + e.Unseen*e.Unseen) }
+
+// drawn is Model for what they draw alone.
+func (e *Errors) drawn() float32 {
 	unknown := e.Unknown * (1 - testedShare*e.Tested)
-	return measure.Sqrt(modelError*modelError + unknown*unknown + e.Unseen*e.Unseen + e.Misread*e.Misread)
+	return measure.Sqrt(modelError*modelError + unknown*unknown + e.Misread*e.Misread)
 }
 
 // Margin returns the kW by which a reduction may fall short, in the worst quarter hour of the cut.
@@ -73,11 +81,13 @@ func (e *Errors) Margin(given float32) float32 {
 	if !e.Deepest {
 		chance, held = min(chance, mostChance*given*mostChance*given), min(held, heldTimes*given)
 	}
-	overrides, weather, model := lost*e.Overrides.Error, min(given*off, max(0, given-e.Rationed))*e.Weather, given*e.Model()
+	overrides, weather, model := lost*e.Overrides.Error, min(given*off, max(0, given-e.Rationed))*e.Weather, given*e.drawn()
 	// The worst of several swings is short on most nights, and strays less from that than one swing does.
 	usual, once := sigmas(0.5, e.Exposed/stirHours), sigmas(schema.PromiseConfidence, 1)
 	beyond := sigmas(schema.PromiseConfidence, e.Exposed/stirHours) - usual
-	margin := usual*measure.Sqrt(chance) + measure.Sqrt(beyond*beyond*chance+once*once*(overrides*overrides+weather*weather+model*model))
+	// A house that has yet to show what it stores may have been misjudged in what it loses too, as far as no test has ruled that out.
+	unseen := max(e.Unstored, once*given*min(e.Unseen, e.Unseen*(1-e.Tested)+e.Misfit))
+	margin := usual*measure.Sqrt(chance) + measure.Sqrt(beyond*beyond*chance+unseen*unseen+once*once*(overrides*overrides+weather*weather+model*model))
 	if !e.Deepest {
 		margin = min(margin, mostMargin*given)
 	}
