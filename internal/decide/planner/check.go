@@ -85,10 +85,32 @@ func (c *check) restart(r *round, changed bool) {
 	for i := range r.sites {
 		c.take(r, &r.sites[i])
 	}
+	if share, _ := c.highest(r.now.Minute()); share > 1+checkPlay {
+		c.simulate(r)
+		r.simulate(allocate.AsPlanned) // as the round had it
+	}
 	if c.before, _ = c.highest(r.now.Minute()); changed {
 		c.before = min(c.before, before)
 	}
 	c.judge(r.now.Minute())
+}
+
+// simulate runs a round's sites as their plans have it. A round takes every freed thermostat to start at once, to be safe. Some will rest, and those do here.
+func (c *check) simulate(r *round) {
+	swap := func() {
+		for i := range r.sites {
+			for j := range r.sites[i].members {
+				u, m := &r.sites[i].Units[j], &r.sites[i].members[j]
+				u.Resumes, m.resumes = m.resumes, u.Resumes
+			}
+		}
+	}
+	swap()
+	r.simulate(allocate.AsPlanned)
+	swap()
+	for i := range r.sites {
+		c.take(r, &r.sites[i])
+	}
 }
 
 // take notes what a site was simulated to draw. The round's steps may be later ones than the check's.
@@ -164,10 +186,7 @@ func (p *Planner) recheck(problem Problem, positions []int) {
 			r.add(position)
 		}
 	}
-	r.simulate(allocate.AsPlanned)
-	for i := range r.sites {
-		c.take(r, &r.sites[i])
-	}
+	c.simulate(r)
 	c.at = problem.Now
 	c.judge(problem.Now.Minute())
 }
