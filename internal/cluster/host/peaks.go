@@ -14,7 +14,7 @@ func (g *Shard) logPeaks(peaks []string) {
 	}
 }
 
-// BookedPeaks returns those findings in a log, the earliest first.
+// BookedPeaks returns those findings in a log, the lowest first.
 func BookedPeaks(log string) (peaks []string) {
 	for line := range strings.Lines(log) {
 		if _, rest, found := strings.Cut(line, bookedPeak); found {

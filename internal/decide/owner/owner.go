@@ -73,7 +73,7 @@ type Effects struct {
 	Replies   []Reply
 	// Loans are for every server, this one too, to pass to Inherit. They may be dropped.
 	Loans []*Loan
-	// BookedPeaks describes each new peak that bookings would make on a feeder. It is a fault of the planner, and is to be logged.
+	// BookedPeaks describes each new peak that bookings would make on a feeder, and begins with its percentage. It is a fault of the planner, to be logged.
 	BookedPeaks []string
 }
 

@@ -10,8 +10,8 @@ import (
 func (s *section) hearCheck() {
 	found := s.planner.NewPeak()
 	if found.Booked && !s.newPeak.Booked {
-		s.owner.effects.BookedPeaks = append(s.owner.effects.BookedPeaks, fmt.Sprintf("at %s, %s was booked to reach %.1f%% of its ceiling at %s",
-			s.owner.now.Time().Format(stamp), s.stored().Feeder, 100*found.Load.KW()/found.Ceiling.KW(), found.At.Start().Time().Format(stamp)))
+		s.owner.effects.BookedPeaks = append(s.owner.effects.BookedPeaks, fmt.Sprintf("%.1f%% of the ceiling of %s at %s, as booked by %s",
+			100*found.Load.KW()/found.Ceiling.KW(), s.stored().Feeder, found.At.Start().Time().Format(stamp), s.owner.now.Time().Format(stamp)))
 	}
 	s.newPeak = found
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"northmere.example/rebound/protocol"
 )
@@ -54,14 +56,29 @@ func Conclude(run *Run, tallies ...*Tally) *Result {
 	if run.Disagreement != "" {
 		c.fail("replicas_agree", "%s", run.Disagreement)
 	}
-	for _, peak := range run.BookedPeaks {
-		c.fail("booked_peak", "%s", peak)
-	}
+	c.judgeBookedPeaks()
 	c.measureHardship()
 	c.chartFleet()
 	c.result.Violations = tally.Violations
 	c.result.Findings = append(append([]string{}, tally.Findings...), c.guards...)
 	return c.result
+}
+
+// judgeBookedPeaks fails any that the dispatcher has found. It tells only of those past bookedPeakPct, and one far past counts as two allowances.
+func (c *conclusion) judgeBookedPeaks() {
+	const bookedPeakPct = 5
+	var worst float64
+	var finding string
+	for _, peak := range c.run.BookedPeaks {
+		figure, _, _ := strings.Cut(peak, "%")
+		if pct, _ := strconv.ParseFloat(figure, 64); pct >= worst {
+			worst, finding = pct, peak
+		}
+	}
+	if finding != "" {
+		c.use("booked_peak", min(worst-100, 2*bookedPeakPct), bookedPeakPct)
+		c.fail("booked_peak", "%s, the worst of %d", finding, len(c.run.BookedPeaks))
+	}
 }
 
 func (c *conclusion) chartFleet() {

@@ -58,7 +58,7 @@ func TestGuardsOfProtection(t *testing.T) {
 			fill(t.Truths[1].Load, 30, runMinutes, 514_000)
 			fill(t.Truths[1].Load, 300, 315, 520_000)
 		}, []string{"scope_limit"}},
-		"a booked peak":   {func(r *Run, _ *Tally) { r.BookedPeaks = []string{"F1"} }, []string{"booked_peak"}},
+		"a booked peak":   {func(r *Run, _ *Tally) { r.BookedPeaks = []string{"107.4% of the ceiling of F1"} }, []string{"booked_peak"}},
 		"a server astray": {func(r *Run, _ *Tally) { r.Disagreement = "server1" }, []string{"replicas_agree"}},
 		"a new peak": {func(_ *Run, t *Tally) {
 			fill(t.Truths[0].Load, 80, 95, 1_060_000)

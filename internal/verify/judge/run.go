@@ -31,7 +31,7 @@ type Run struct {
 	Commits map[protocol.Instant]protocol.Instant `json:"commits,omitzero"`
 	// Disagreement tells of a server whose state came to differ from the others', if one did.
 	Disagreement string `json:"disagreement,omitempty"`
-	// BookedPeaks tells of each time that the dispatcher found its own bookings to pass a feeder's ceiling.
+	// BookedPeaks tells of each time that the dispatcher found its own bookings to pass a feeder's ceiling. Each begins with the percentage.
 	BookedPeaks []string `json:"booked_peaks,omitempty"`
 	// Final is what the dispatcher says of each event after the run.
 	Final []FinalEvent `json:"final"`

@@ -10,7 +10,7 @@ import (
 // guardLuck is the standard deviation, over the deals of one seed, of the share of its allowance that each guard uses.
 // journal/judging-by-rates.md has the measurements.
 var guardLuck = map[string]float64{
-	"added_overload": 0.5, "over_limit": 0.1, "feeder_rebound": 0.2, "scope_limit": 0.15, "delivered": 0.1, "overshoot": 0.05, "reported": 0.07,
+	"added_overload": 0.5, "over_limit": 0.1, "feeder_rebound": 0.2, "booked_peak": 0.4, "scope_limit": 0.15, "delivered": 0.1, "overshoot": 0.05, "reported": 0.07,
 	"armed_by_start": 0.05, "recovery": 0.04, "protected_comfort": 0.05, "debt": 0.04, "hot_water": 0.04, "compressor_starts": 0.01,
 }
 
