@@ -190,7 +190,8 @@ func (x *Section) claimAfter(s *Site, u *Unit, k int) (claim, slope float32, wan
 			claim *= lightest // a level takes it a fraction of what it takes a house
 		}
 		// It yields to cold homes at first. A cut is sized without that, which leaves room for error.
-		if x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance+x.byLot(u, -3) {
+		// It always does ahead of a cut, in which it would only have to run their heaters.
+		if step.Ahead() && !step.Cutting || x.mode != Sizing && step.Cut != nil && !step.Ahead() && step.From < step.Cut.Due+lastChance+x.byLot(u, -3) {
 			claim = min(claim, recovered)
 		}
 		return claim, 1 / u.Mass, true
