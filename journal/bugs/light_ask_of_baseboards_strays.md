@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Found by:** five fresh seeds of `cold-week`'s homes, 5,120 of them, asked for 0.4 kW each for four hours
-- **How it shows:** The means are 0.45 to 0.46, as steered. But quarter hours stray by about 0.09 either way, and the guards leave from 0.36 to 0.53. Two seeds pass both `delivered` and `overshoot`. Two fail `delivered`, at 85.5 and 86%, and two `overshoot`, by 0.01 kW a home. A drawn night of 1,300 homes with baseboards and half-degree sensors gave 78 to 87% of its promise, and had given 137% before it was steered.
-- **Cause:** Two errors, each about as large as the room that there is. The report of such homes is up to 0.1 kW a home out in a quarter hour, and the cut is steered by it. And a partition's load three minutes ahead is foreseen only to 0.1 kW a home, since rooms of light air have had enough within a turn.
-- **Ideas:** Raise the least that is steered to with the report's error band. Leave a light ask to tanks and cars where they can give it, and hold no baseboards.
+- **How it shows:** The means are 0.45 to 0.46, as steered, and the guards leave from 0.36 to 0.53. Three of seeds 9021 to 9025 pass both `delivered` and `overshoot`. One fails `delivered`, at 87%, and it and another fail `overshoot`, by 0.014 and 0.026 kW a home. All three misses are in the cut's first 70 minutes.
+- **Cause:** The report, which the cut follows to 0.015 in a quarter hour. On every seed it is about 0.09 kW a home too high from 15 to 35 minutes into the cut, and 0.06 too low from 45 to 70. The error is in heaters' baselines, free and held alike: they rise by 8% ten minutes before free heaters do. Water heaters are right.
+- **Ideas:** The run begins an hour before the cut, and in its first half hour heaters draw up to a quarter less than their baselines. The audit may be making that up late. Begun four hours sooner, one seed of 2,560 homes has a report that is 0.021 out in a quarter hour, and not 0.050.
 - **Test:** `TestALightAskOfBaseboardsStillStrays` in internal/verify/sim/virtual, which is expected to fail
