@@ -127,10 +127,11 @@ type deviceMemory struct {
 	watchedMode protocol.Mode      `wire:"14"`
 	evidence    thermal.Evidence   `wire:"15"`
 	shadow      shadow             `wire:"16"`
-	twin        *twin              `wire:"17"` // nil unless it has lately been upset
-	resting     protocol.WattHours `wire:"18"` // its charge with no event
-	lately      mean               `wire:"19"` // its power when last left alone
-	household   mean               `wire:"20"` // its home's load, against the section's typical home
+	twin        *twin              `wire:"17"`          // nil unless it has lately been upset
+	resting     protocol.WattHours `wire:"18"`          // its charge with no event
+	lately      mean               `wire:"19"`          // its power when last left alone
+	flatOut     mean               `wire:"4151,since7"` // its draw, while it cannot keep up and has no mirror
+	household   mean               `wire:"20"`          // its home's load, against the section's typical home
 	// typicalWatts is the load of the typical home that household was last measured against, or zero.
 	typicalWatts float32       `wire:"420"`
 	unit         unit          `wire:"22"`

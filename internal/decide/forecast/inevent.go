@@ -49,8 +49,9 @@ func (z *zone) followCrowd(hidden float32, now protocol.Minute) bool {
 	enough := all.crowd.Witnesses() >= fewestHeld
 	if !enough {
 		z.colder += hidden * z.faded(now, lessonMinutes)
-	} else if hidden >= fairShare {
-		// So the planner cuts from the same baseline that the report does.
+	} else if hidden >= fairShare && (all.above < 0 || all.allAbove > 0) {
+		// So the planner cuts from the same baseline that the report does. In deep cold, the few houses that seem to have power
+		// to spare are those whose need is understated. They would always ask for colder weather, so all the rest must agree.
 		const fewWatts = 10_000 // each degree, summed over a lesson's minutes: a few dozen houses
 		z.blow(share * all.above / (all.perDegree + fewWatts))
 	}

@@ -221,7 +221,7 @@ func (s *section) learn(now protocol.Instant) {
 		if !z.audit.speaks && !z.followCrowd(hidden/max(houses, 1), middle) && !z.heavy {
 			z.correctInEvent(held, middle)
 		}
-		z.mirrors.above, z.mirrors.perDegree = 0, 0
+		z.mirrors.above, z.mirrors.allAbove, z.mirrors.perDegree = 0, 0, 0
 		z.rebaseAudit()
 		z.noteNight(middle)
 		slower := z.walls.correct(inEvent)

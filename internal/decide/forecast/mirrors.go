@@ -16,6 +16,8 @@ type mirrors struct {
 	_      struct{} `wire:"5"`
 	// above sums, since the last lesson, the watts that mirrors have drawn beyond their houses' normal, and perDegree what a degree adds to that.
 	above, perDegree float32 `wire:"-"`
+	// allAbove is above, with the houses that are near the end of their heaters' power.
+	allAbove float32 `wire:"-"`
 	// forecast is the last sweep's balance temperature by the forecast alone, and forecastAt its minute.
 	forecast   float32         `wire:"-"`
 	forecastAt protocol.Minute `wire:"-"`
@@ -116,7 +118,10 @@ func setPeers(houses []*device) {
 // compare takes a minute of a mirror that shows the weather: one that its house feeds, and that no upset or weak heater keeps from its setpoint.
 func (all *mirrors) compare(d *device, now protocol.Instant) {
 	const mostDuty = 0.85
-	if !d.mirrored() || !d.feedsMirror() || d.silent(now) || d.echoes(now.Minute()) || d.normal <= 0 || d.normal > mostDuty*d.plant.Rated {
+	if !d.mirrored() || !d.feedsMirror() || d.silent(now) || d.echoes(now.Minute()) || d.normal <= 0 {
+		return
+	}
+	if all.allAbove += d.mirror.watts - d.normal; d.normal > mostDuty*d.plant.Rated {
 		return
 	}
 	colder := d.transformer.zone.now

@@ -76,6 +76,17 @@ func (m *Models) SetWithheld(feeder string, at protocol.Minute, cut commitment.S
 	}
 }
 
+// WouldGiveTurns reports whether protection would hold any of a transformer's homes in some of a cut, with no event. It may, unless the planner has said otherwise.
+func (m *Models) WouldGiveTurns(transformer string, cut commitment.Span) bool {
+	t := m.transformers[transformer]
+	for at := cut.From; t != nil && at < cut.Until; at += BlockMinutes {
+		if w, known := t.protected.foreseenAt(at); !known || w.Watts != 0 {
+			return true
+		}
+	}
+	return t == nil
+}
+
 // WithheldAt returns when that word was given, or zero, and whether some street's power has come back since.
 func (m *Models) WithheldAt(feeder string, cut commitment.Span) (at protocol.Minute, upset bool) {
 	s := m.section(feeder)

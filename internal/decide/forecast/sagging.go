@@ -23,3 +23,17 @@ func (m *Models) startFromMirrors(heaters []Heater, now protocol.Instant) {
 		}
 	}
 }
+
+// followFlatOut keeps what a compressor that cannot keep up would draw with no plan. Its normal draw has the strips
+// that it will need in the end, but its house takes hours to sag that far. So this starts from what it drew, and nears that slowly.
+func (d *device) followFlatOut(now protocol.Instant, hours float32) {
+	const memory, sagHours = 60, 6 // minutes
+	switch f := &d.flatOut; {
+	case d.plant.Strips == 0 || d.mirrored() || d.twin != nil || d.normal < d.plant.Rated:
+		*f = mean{}
+	case !d.undisturbed(now):
+		f.value += (d.normal - f.value) * min(hours/sagHours, 1)
+	case d.At != d.sweptAt && !d.energy.Unmeasured():
+		f.add(d.recentPower(), memory)
+	}
+}

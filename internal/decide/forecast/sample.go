@@ -149,6 +149,9 @@ func (d *device) baseline(now protocol.Instant) (watts, luck float32) {
 		// It has no cycle to average over, and takes hours to sag as far as its strips.
 		return d.shadowed, 0
 	}
+	if d.flatOut.count >= latelyMinutes {
+		return d.flatOut.value, d.flatOut.value - d.normal
+	}
 	// The mean misses the swings that a street's cycles make together. The shadow has them,
 	// but also the luck of each home's phase, and of its model, so it counts for little.
 	const shadowWeight = 0.2

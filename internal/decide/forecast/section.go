@@ -325,6 +325,7 @@ func (s *section) sweepHeater(d *device, now protocol.Instant, elapsed float32, 
 	duty := d.normal / d.plant.Rated
 	rise := (duty - d.plant.Normal(d.house, d.noEventSetpoint(), z.minuteAgo)/d.plant.Rated) * 60 * elapsed
 	d.inertia.run(elapsed, duty, rise, d.house.Warming*d.plant.Output(z.now)/z.deadband())
+	d.followFlatOut(now, elapsed)
 	s.scheduled = s.scheduled || d.habit != nil
 	if d.followOutage(now.Minute() - 1) {
 		s.unsaved.outages++

@@ -1370,6 +1370,13 @@ func (m *deviceMemory) WriteWire(w *wire.Writer) {
 			w.End(at)
 		}
 	}
+	if w.Has(7) {
+		{
+			at := w.Enter(4151)
+			m.flatOut.WriteWire(w)
+			w.Leave(4151, at)
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -1562,6 +1569,10 @@ func (m *deviceMemory) ReadWire(r *wire.Reader) {
 			end := r.Enter()
 			m.timed.ReadWire(r)
 			r.Leave(end)
+		case 4151:
+			end := r.Enter()
+			m.flatOut.ReadWire(r)
+			r.Leave(end)
 		default:
 			r.Skip()
 		}
@@ -1625,6 +1636,7 @@ func (m *deviceMemory) ClearWire() {
 	m.still.ClearWire()
 	m.bearing.ClearWire()
 	wire.Zero(&m.timed)
+	m.flatOut.ClearWire()
 }
 
 // WriteWire is for package wire.

@@ -1,6 +1,7 @@
 package owner
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -39,6 +40,10 @@ func (s *section) drawing(order *shard.Order, supposed []Supposed) *drawing {
 	}
 	d, neighbours, beside := &drawing{seed: order.Seed}, s.neighbours(order, supposed), 0
 	whole := slices.ContainsFunc(s.members, func(t int32) bool { return o.state.InScope(order, t) && o.protectsIn(t, order.Cut()) })
+	// A dozen whole transformers may be too many to leave out, where a hundred homes are not. Those still speak wherever no turns are needed.
+	planned, own := s.order(order)
+	each := float64(own) / float64(cmp.Or(len(planned.Only), len(s.members), 1))
+	whole = whole && (holdout.SizeFor(order.Homes, 0, each).Base > 0 || holdout.SizeFor(order.Homes, 0, 1).Base == 0)
 	for _, n := range neighbours {
 		if n.draw != nil {
 			d.seed, beside, whole = n.draw.Seed, max(beside, n.order.Homes), len(n.draw.Transformers) > 0

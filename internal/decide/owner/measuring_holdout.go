@@ -65,7 +65,9 @@ func (s *section) narrowSamples() {
 		}
 		sofar := commitment.Span{From: e.Start, Until: min(now+1, e.End)}
 		for _, t := range s.members {
-			if now <= e.End && (s.limitedWhole(sofar) || len(draw.Transformers) == 0 && o.protectsIn(t, sofar)) {
+			// Where turns would have been needed, cut neighbours give a home that is left out room that it would not have had.
+			eased := len(draw.Transformers) == 0 && o.protectsIn(t, sofar) && o.models.WouldGiveTurns(o.state.Transformers[t].ID, sofar)
+			if now <= e.End && (s.limitedWhole(sofar) || eased) {
 				o.book.DropFromSample(e.Event, feeder, o.homeIDs(t), nil)
 			}
 		}
