@@ -65,7 +65,7 @@ func firmOf(t *testing.T, files *Files, terms Terms) (kw float64) {
 	return kw
 }
 
-// Each fleet takes about three minutes of a core.
+// Each fleet takes about five minutes of a core.
 func TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates(t *testing.T) {
 	if *drawnFleets == "" {
 		t.Skip("give -fleets")
@@ -78,9 +78,9 @@ func TestDrawnFleetsGiveWithinFifteenPercentOfTheirEstimates(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			gave, estimate := *result.Events[0].Firm, firmOf(t, filesOf(w), termsOf(w))
+			gave, estimate := max(*result.Events[0].Firm, 0), firmOf(t, filesOf(w), termsOf(w))
 			t.Logf("%s gave %.3f kW a home, and its estimate is %.3f: %+.0f%%", seed, gave, estimate, 100*(estimate/gave-1))
-			if math.Abs(estimate/gave-1) > 0.15 {
+			if math.Abs(estimate-gave) > 0.15*gave {
 				t.Fail()
 			}
 		})

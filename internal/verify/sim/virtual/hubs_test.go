@@ -122,3 +122,22 @@ home_types: {relay: {heat_pump_kw: 3, backup_strip_kw: 7.5, reports_nameplate: t
 		t.Error("each home is known to do that once at most")
 	}
 }
+
+// This is expected to fail: see journal/bugs/baseboards_behind_hubs_dip.md.
+func TestBaseboardsBehindHubsStillDipFarBelowTheirPromise(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, must[*scenario.Scenario](t)(scenario.Parse([]byte(`
+run: {end: d1 20:01}
+devices: {pct_behind_hubs: 100, temperature_step_c: 0.56}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: elm, home_mix: rooms, transformers: [{count: 20, kva: 88, homes_each: 20}]}]}
+home_mixes_pct: {rooms: {by_room: 100}}
+home_types: {by_room: {resistance_heat_kw: {uniform: [8, 12]}, heat_loss_x: 0.75, rooms: 3}}
+home_model: {heat_capacity_kwh_per_c: {uniform: [0.9, 2.5]}, mass: {kwh_per_c: {uniform: [3, 7]}, coupling_kw_per_c: {uniform: [1.4, 3.7]}}}
+weather: {outdoor_c_by_zone: {default: [{at: d1 12:00, c: -5}]}}
+timeline: [{at: d1 16:50, do: call_event, event: E1, start: d1 17:00, duration_min: 180, ask_kw_per_home: 20}]
+`), "", scenario.Options{})), ledger)
+	e := result.Events[0]
+	if t.Log(e.Admitted, *e.Firm); *e.Firm >= 0.9*e.Admitted {
+		t.Error("it now passes: close the bug, and take it out of docs/known-issues.md")
+	}
+}

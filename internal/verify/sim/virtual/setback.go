@@ -17,7 +17,7 @@ const (
 	// rampGroups start to warm up one after another, and each takes a quarter of the ramp.
 	rampGroups = 10
 	// Batteries wait refillAfter, and are full again in refillFor more.
-	refillAfter, refillFor protocol.Minute = 120, 390
+	refillAfter, refillFor protocol.Minute = 180, 345
 	// anyPower is a cap that no heater reaches. It only marks the minutes of a setback.
 	anyPower protocol.Watts = 1_000_000
 
@@ -89,6 +89,8 @@ func spareFirst(prospects []world.Prospect) (count int) {
 func (s *Setback) shape(plan *protocol.Plan, d world.Device, h *yardstickHome, events []*yardstickEvent) world.Setback {
 	group := h.delay % rampGroups
 	switch {
+	case d.IsHeater() && h.Spare > 0:
+		plan.Caps = nil // its battery covers it, and has a rebound of its own
 	case d.IsHeater():
 		plan.Caps = during(events, s.lasts(group), anyPower)
 		spans := make([][2]protocol.Minute, len(events)) // as they are now, since the device may miss a change
