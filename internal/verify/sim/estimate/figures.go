@@ -8,7 +8,7 @@ import (
 )
 
 // Most simulated fleets give from leastGivenX to mostGivenX of their estimate. docs/estimate.md has the trials.
-const leastGivenX, mostGivenX = 0.9, 1.25
+const leastGivenX, mostGivenX = 0.85, 1.15
 
 // Estimate is the answer. Power is in kW.
 type Estimate struct {
