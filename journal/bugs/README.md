@@ -12,7 +12,6 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [While the time is not known, a cancel frees no home](cancel_waits_for_the_time.md)
 - [With many cars, a few tight transformers pass their no-event peak in recovery](cars_add_overload_on_tight_streets.md)
 - [On a cold morning, one hour is offered less than two](cold_morning_hour_gets_less.md)
-- [A home whose battery covers it is underpaid if its charger is silent in the cut](covering_battery_beside_silent_car_underpaid.md)
 - [A cut that runs while the time is set hours back is measured wrongly](cut_on_time_set_back_is_mismeasured.md)
 - [A hub that dies in a cut ends a battery's lasting limit](dead_hub_erases_owners_limit.md)
 - [The report in deep cold is off again](deep_cold_report_off_again.md)
@@ -274,6 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A correction of indoor temperatures alone changed nothing](corrected_temperatures_are_ignored.md)
 - [A corrected history never moved or removed a home's setback](corrected_times_keep_old_setback.md)
 - [A correction of hours that were learned live counted its devices twice](correction_counts_live_hours_twice.md)
+- [A home whose battery covers it is underpaid if its charger is silent in the cut](covering_battery_beside_silent_car_underpaid.md)
 - [A hub that restarts with no clock loses the turns after a pickup](crash_after_pickup_loses_turns.md)
 - [A restart forgot logins with new passwords](crash_forgets_new_passwords_logins.md)
 - [A crash in a pickup changes its turns](crash_in_pickup_swaps_turns.md)
