@@ -37,10 +37,10 @@ In mild weather, about a quarter of single-speed units in quick rooms still pass
 
 - **At least three plays.** One play of 600 homes varies by 8% with its luck alone. So a single date is played three times.
 - **Only the coldest day runs through the night.** The others stop at the end of the cut. That took EPRI's circuits from 607 to 462 seconds of processor time.
-- **The plain programme gets the same ask.** At first it was asked for rebound's mean cut, which made it look weaker than it is. It now often gives more kW, and the page says so. It is charged for any new peak that it makes, as rebound is.
+- **The plain programme gets the same ask.** At first it was asked for rebound's mean cut, which made it look weaker than it is. It now often gives more kW, and the page says so. It was later given [a second form](#a-fair-plain-programme). It is charged for any new peak that it makes, as rebound is.
 - **Like feeders share a sample.** A few transformers from each of hundreds of feeders would be too few for the planner to take turns among.
 
-## Trials
+## The first trials
 
 Each fleet was written out by `rebound sim export`, and estimated from those files alone. It was then run itself, with a cut of three hours from 17:00, an ask that it could not meet, and a true forecast. Each truth is one run, with luck of its own.
 
@@ -69,9 +69,7 @@ Built-in scenarios were used while the method was written. So twelve drawn night
 
 The aim was 15%, and five of the twelve miss it, all on the low side. The page's range was a tenth each way. After these trials it was widened to a quarter above, so they are no test of that range.
 
-## What is not solved
-
-The cause of the low estimates was not found. On seed 7107, the fitted homes gave far less than the dispatcher reported. The gap closed when their backup strips were taken away, and was small when they were not fitted to history.
+The cause of the low estimates was not found then. On seed 7107, the fitted homes gave far less than the dispatcher reported. The gap closed when their backup strips were taken away, and was small when they were not fitted to history.
 Two causes were tried:
 
 - Two thirds of that fleet's thermostats report their nameplate, which may pass for a leakier house. With true readings the error went from −40% to −31%, so that is part of it at most.
@@ -85,4 +83,66 @@ Two causes were tried:
 
 Two of those truths had moved by a fifth or more since the trials above, while their estimates had not. The forecasts had changed in between, in how they treat lockouts and misfits. Seed 7102 is at −20 °C, where a third of its heat pumps lock out, and the estimate plays no lockout.
 
-A sampled estimate was not compared with a whole one at full size.
+## Finding the causes
+
+The drawer of nights had changed, so seeds 7100 to 7123 were now other fleets, with hubs and timed holds too. They served for development, with one play of each estimate. Only 14 of 23 were within 15%, and the errors ran **both ways**, from −27% to +53%. So "it tends to be low" had been chance.
+
+Two things found the causes, where comparing cuts had not. One was to print each fitted trait beside the true one, on 200 homes. The other was to play the *true* fleet with one trait changed.
+
+| Cause | How it showed | Cure | What it gave |
+|---|---|---|---|
+| Hubs and clouds were not played | A fleet on timed holds was 53% high | Two options | +53% to −8%. With 30% on timed holds, −26% to −11%, along with the sun |
+| Variable-speed units passed for single-speed | With bursts of other load or night setbacks, only 20 to 75% were recognised | Play bursts, read setbacks from indoor temperatures, and compare only the hours of darkness | 70% or more recognised |
+| Sun passed for a tighter house | Heat loss was 9 to 21% low wherever there were windows and sun | Fit the loss by night, and the fleet's windows by day | Windows of 4 m² were found as 3.5 to 6, and none as under 0.9. Seed 7114 went from −26% to +1%, along with the air |
+| One size of air served all quick houses, and grew with the nameplate | A true fleet with 30% more air was admitted 8 to 16% more | Four sizes, chosen as below | True means of 1.05 kWh a degree were found as 0.93 to 1.26, and of 1.7 as 1.61 to 1.92. Seed 7116 went from +40% to +16%, and 7119 from +29% to +15% |
+| Thermostats read exactly | The true 7107 gave 0.70, and 0.87 with sound devices | Find the step, from how often an hour's mean is a whole number of steps | Every step of 0.5 °C or 1 °F was found, and one of 0.1 in three. Alone: 7103 from −21% to −1%, 7109 from +19% to +3%, 7113 from +20% to +8%, 7107 from +26% to +19%, 7123 from +17% to −10% |
+| Lockouts were not played; a daily battery began every run as at 16:00, and had no panels | By reading the code | An option; its charge by the hour, and panels from its morning's charging | Not measured apart |
+
+The estimate counts its cut as the judge does, so that was no cause. Nor were the heat pump's table of speeds (2%) or a fifth less heat in the walls (0 to 2% of the cut), which is lucky, since no history shows the walls.
+
+### Telling the air from a history
+
+A heater's cycle lengthens with the heat that the air holds, so its hourly means swing more. But a cycle that fits an hour exactly shows no swing at all.
+
+| Tried | Result |
+|---|---|
+| Compare each home with its own simulated week, allowing a fixed spread of 0.35 in the logarithm | The true spread is 0.3 in slow houses, and up to 1.1 in quick ones. Half of the middling houses passed for slow |
+| Scale all airs by the ratio of read to lived swings | It runs away beside a cycle of an hour: a true 1.05 became 0.6 to 2.25 |
+| **Compare each home's swing, and its correlation from hour to hour, with all its simulated peers'** | Kept. It needs no spread to be assumed |
+
+### Not kept
+
+Scaling each kind of heater's readings by its transformers' meters, to undo thermostats that report their nameplate. It found 0.87 to 0.97 for those, about rightly. But it also found 0.81 to 0.88 for sound heaters in three fleets. Two of them have bursts of other load, which heat the house and so rest the heater.
+
+## Fresh trials
+
+Seeds 7200 to 7211 were played once the method was fixed, and none was left out. Each estimate is the mean of three plays, and each truth is one.
+
+| Seed | True | Estimate | Error | Seed | True | Estimate | Error |
+|---|---|---|---|---|---|---|---|
+| 7200 | 0.98 | 0.96 | −2% | 7206 | 0.34 | 0.36 | +6% |
+| 7201 | [−0.74](bugs/baseboards_behind_hubs_dip.md) | 0, its least | | 7207 | 0.44 | 0.44 | 0% |
+| 7202 | 1.25 | 1.34 | +7% | 7208 | 0.55 | 0.58 | +7% |
+| 7203 | 1.12 | 1.13 | +1% | 7209 | 1.40 | 1.36 | −2% |
+| 7204 | 0.60 | 0.60 | 0% | 7210 | 1.64 | 1.31 | **−20%** |
+| 7205 | 2.09 | 2.05 | −2% | 7211 | 1.23 | 1.15 | −7% |
+
+These were kinder than the development fleets. Of those 24, four were still over 15% out when last played, with one play each: 7107, 7116 and 7118 by +16 to +19%, and 7112 by −39%, of a cut of 0.12 kW a home. The built-in scenarios were not tried again.
+
+## A fair plain programme
+
+Switching off with a random restart makes the worst rebound, which flattered rebound. Now [the rival's](a-fair-rival.md) setback is played too, and the better is shown. A search for its settings would take longer than the rest of the estimate, so it has one depth, and a course that follows the share of quick houses.
+
+| On the built-in sample | Firm kW | Peak, against 3,320 with no event | Overloaded, of 110 |
+|---|---|---|---|
+| Switching off | 301 | 3,600 | 4 |
+| The setback | 231 | 3,050 | 0 |
+| rebound | 255 | 3,300 | 1 |
+
+On EPRI's two circuits, with a quarter enrolled, the setback and rebound both give 1,370 kW, and overload 1 and 0 of 1,352 transformers. So where few homes are enrolled and transformers have room, rebound gains little on a good setback.
+
+## What is not solved
+
+- Seed 7210 was not traced. A real single-speed unit loses capacity in the cold, and the estimate's does not, so its houses are fitted about a fifth too leaky. That counts in full once they lock out. Try a third kind of heat pump, with the curve of `real-homes`.
+- A fleet with only variable-speed units shows nothing of its houses, and keeps the guess of half slow and half quick.
+- A sampled estimate was not compared with a whole one at full size.
