@@ -27,6 +27,9 @@ func (t Teller) describePlan(plan *protocol.Plan, issued protocol.Minute) string
 	} else if boosts {
 		parts = append(parts, fmt.Sprintf("preheat by %.1f °C until %s", plan.Boost.C(), t.minute(plan.BoostUntil)))
 	}
+	if i := max(0, plan.Discharge.Index(issued)); i+1 < len(plan.Discharge) && plan.Discharge[i].Watts == 0 {
+		parts = append(parts, "keep its charge until "+t.minute(plan.Discharge[i+1].From))
+	}
 	if supply := t.describeSupply(plan.Discharge, issued); supply != "" {
 		parts = append(parts, supply)
 	}

@@ -90,6 +90,9 @@ func TestAPlanIsToldFromWhenItWasIssued(t *testing.T) {
 		"supply the home with up to 3.0 kW until 01:00 EST and with up to 1.0 kW from 07:00 EST until 08:00 EST, run normally from 08:00 EST": {
 			CutEnd: midnight + 480, Discharge: caps(-90, 5000, -60, free, 0, 2000, 30, 3000, 60, free, 420, 1000, 480, free),
 		},
+		"keep its charge until 01:00 EST, supply the home with up to 2.0 kW from 01:00 EST until 02:00 EST, run normally from 02:00 EST": {
+			CutEnd: midnight + 120, Discharge: caps(15, 0, 60, 2000, 120, free),
+		},
 		"run normally": {Caps: caps(-60, 0, 5, free)},
 	} {
 		plan.Version = 7

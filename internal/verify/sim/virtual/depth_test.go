@@ -51,3 +51,29 @@ func TestACutIsNotMadeShallowForADebtThatThisWouldNotLower(t *testing.T) {
 		t.Errorf("%.2f kW a home were promised, where homes can give 0.95", admitted)
 	}
 }
+
+// Expected to fail: see journal/bugs/new_relays_overstate_their_cut.md.
+func TestRelaysThatOverstateByATenthStillGiveLessThanIsReported(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+run: {start: d1 15:20, end: d1 18:05}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: own, transformers: [{count: 20, kva: 100, homes_each: 20}]}]}
+home_mixes_pct: {own: {relay: 100}}
+home_types:
+  relay:
+    heat_pump_kw: 3.0
+    backup_strip_kw: 7.5
+    reports_nameplate: true
+    defrost: {below_c: 4.4, every_min: 56.5, for_min: 3.5}
+    speeds: [{heat_kw: {-25: 3.3, -15: 4.7, -8: 5.9, 8: 10.4}, draw_kw: {-25: 2.0, -15: 2.3, -8: 2.4, 8: 3.0}}]
+weather: {outdoor_c_by_zone: {default: [{at: d1 15:00, c: -14}]}}
+devices: {power_error_pct: {uniform: [-8, 15]}}
+timeline:
+- {at: d1 16:50, do: call_event, event: E1, scope: all, start: d1 17:00, duration_min: 60, ask_kw_per_home: 1}
+`), ledger)
+	if e := result.Events[0]; *e.Reported < 1.05**e.Mean {
+		t.Errorf("%.2f kW a home were given and %.2f reported: close the bug", *e.Mean, *e.Reported)
+	} else {
+		t.Logf("%.2f kW a home were given and %.2f reported", *e.Mean, *e.Reported)
+	}
+}
