@@ -77,3 +77,19 @@ timeline:
 		t.Logf("%.2f kW a home were given and %.2f reported", *e.Mean, *e.Reported)
 	}
 }
+
+// These batteries are idle only because they hold all that their programme wants. They will make up a cut that morning.
+func TestABatteryThatRestsAtItsUsualChargeCanBeCut(t *testing.T) {
+	t.Parallel()
+	_, result := simulate(t, parse(t, `
+run: {start: d2 04:20, end: d2 05:52}
+grid: {limit_x_nameplate: 1.5, feeders: [{name: oak, home_mix: own, transformers: [{count: 10, kva: 100, homes_each: 20}]}]}
+home_mixes_pct: {own: {heat_pump_battery: 100}}
+home_types: {heat_pump_battery: {battery_start_pct: 50, battery_habit: evening}}
+timeline:
+- {at: d2 05:50, do: call_event, event: E1, scope: all, start: d2 06:00, duration_min: 60, ask_kw_per_home: 3}
+`), ledger)
+	if admitted := result.Events[0].Admitted; admitted < 1.2 {
+		t.Errorf("%.2f kW a home were promised, where the heat pumps alone can give more", admitted)
+	}
+}
