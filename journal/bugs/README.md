@@ -49,6 +49,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix and the 
 - [A home whose sensor reads low gives little](low_sensor_gives_little.md)
 - [A lowered ask keeps every home](lowered_ask_keeps_every_home.md)
 - [After an upgrade from 982751f3, a feeder's provisional rows can add up to a few watt-hours too much](moved_homes_provisional_rows_add_up_high.md)
+- [In its first hours, a fleet of relays gives a tenth less than is reported](new_relays_overstate_their_cut.md)
 - [After a cut at night, a feeder can pass its peak so far in the late afternoon](night_cut_reaches_the_evenings_load_early.md)
 - [With tanks and cars, a cut at night adds to the time over the limit](night_cut_with_appliances_over_limit.md)
 - [Overrides made offline are misreported in heavy houses](offline_overrides_misreported.md)
