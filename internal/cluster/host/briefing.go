@@ -95,7 +95,7 @@ func (h *Host) brief(worker string) answer {
 // report is a worker's answer to a visit.
 func (h *Host) report() answer {
 	a := answer{Report: &workerReport{Name: h.with.Worker, Run: h.with.Incarnation, Description: *h.describe(), Willing: h.Ready() && h.with.Willing()}}
-	a.Report.Strength = h.strength.Load()
+	a.Report.Strength, a.Report.Cost = h.strength.Load(), h.cost.Load()
 	for _, g := range h.shards {
 		var epoch uint64
 		if t := g.tenure.Load(); t.owned {

@@ -128,7 +128,7 @@ func (c *census) heirs() []string {
 	cluster := placement.Cluster{Servers: max(len(up), replica.Majority(len(voters)))}
 	for _, name := range slices.Sorted(maps.Keys(c.sighted)) {
 		if s, err := c.workerNamed(name); err == nil && c.now >= s.shunned && s.sure == s.visited {
-			cluster.Workers = append(cluster.Workers, placement.Worker{Name: name, Settled: c.now >= s.settled, Strength: int(s.said.Strength)})
+			cluster.Workers = append(cluster.Workers, placement.Worker{Name: name, Settled: c.now >= s.settled, Strength: int(s.said.Strength), Cost: int(s.said.Cost)})
 		}
 	}
 	if len(cluster.Workers) == 0 {

@@ -131,9 +131,12 @@ func (g *controlGroup) clearTheWay(id protocol.EventID) {
 	if err != nil || !g.host.Ready() {
 		return // the command was refused, or is being replayed
 	}
-	groups := make([]replica.GroupID, len(shards))
-	for i, covered := range shards {
-		groups[i] = replica.GroupID(covered)
+	// While workers plan, servers are idle. What they put off then would come on top of the plans' answers.
+	var groups []replica.GroupID
+	for _, covered := range shards {
+		if holder, _ := g.host.Shard(covered).Lease(); holder.Worker == "" {
+			groups = append(groups, replica.GroupID(covered))
+		}
 	}
 	lasts := g.host.with.Pace.Real(armingTime)
 	if g.state.Pending() != nil {

@@ -126,11 +126,20 @@ func (g *Shard) work(ctx context.Context, e *owner.Errand, c *claim, span *trace
 		return e.End
 	}
 	defer span.Step(trace.Work)
+	var done effort
+	since := h.Elapsed()
 	pause := func(devices int) bool {
 		span.Simulating(devices)
+		done.devices, done.took = done.devices+float64(devices), done.took+float64(h.Elapsed()-since)
+		defer func() { since = h.Elapsed() }()
 		h.Worked(ctx, sched.Step)
 		return ctx.Err() == nil && (!h.processors.giveWay(c) || granted())
 	}
+	defer func() {
+		if done.took += float64(h.Elapsed() - since); done.devices >= float64(e.Homes()) { // the rest is mostly fitting
+			h.efforts.add(done)
+		}
+	}()
 	if fail := g.try(func() { e.Work(pause) }); fail != nil {
 		return func(protocol.Instant) { fail() }
 	}

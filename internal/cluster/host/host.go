@@ -152,8 +152,9 @@ type Host struct {
 	// previews are the places for those that operators ask of this server.
 	previews   slots
 	processors processors
-	// strength is a worker's, as in its report.
-	strength atomic.Uint32
+	// strength and cost are a worker's, as in its report.
+	strength, cost atomic.Uint32
+	efforts        efforts
 
 	// leasing asks for a look at the leases.
 	leasing chan struct{}

@@ -27,3 +27,19 @@ func TestStrengthFollowsALastingNeighbourAndIgnoresAPassingOne(t *testing.T) {
 		t.Errorf("it recovered to %v, by %d changes", told, changes)
 	}
 }
+
+func TestCostLeavesOutStolenTimeAndIsForgottenWithNoPlanning(t *testing.T) {
+	var c cost
+	if told := c.observe(effort{1000, 1e9}, 0, true); told != 0 {
+		t.Errorf("one small section gave %v", told)
+	}
+	if told := c.observe(effort{costMemory, 200 * costMemory}, 0.5, true); told != 50 {
+		t.Errorf("with half of the time stolen it is %v", told)
+	}
+	for range 2 * costFades / strengthLook {
+		c.observe(effort{}, 0, true)
+	}
+	if c.told != 0 {
+		t.Errorf("it is still %v", c.told)
+	}
+}

@@ -1150,6 +1150,9 @@ func (m *workerReport) WriteWire(w *wire.Writer) {
 	if m.Strength != 0 {
 		w.Uint(4250, uint64(m.Strength))
 	}
+	if m.Cost != 0 {
+		w.Uint(4251, uint64(m.Cost))
+	}
 }
 
 // ReadWire is for package wire.
@@ -1173,6 +1176,8 @@ func (m *workerReport) ReadWire(r *wire.Reader) {
 			}
 		case 4250:
 			wire.ReadUint(r, &m.Strength)
+		case 4251:
+			wire.ReadUint(r, &m.Cost)
 		default:
 			r.Skip()
 		}
@@ -1187,4 +1192,5 @@ func (m *workerReport) ClearWire() {
 	wire.Zero(&m.Willing)
 	wire.Zero(&m.Owning)
 	wire.Zero(&m.Strength)
+	wire.Zero(&m.Cost)
 }

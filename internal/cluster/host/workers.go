@@ -43,8 +43,9 @@ type workerReport struct {
 	Willing bool `wire:"4"`
 	// Owning has, by shard, the epoch of its running owner, or zero.
 	Owning []uint64 `wire:"5"`
-	// Strength is in hundredths of a core.
+	// Strength is in hundredths of a core. Cost is the nanoseconds that such a core has lately taken to simulate a device, or zero.
 	Strength uint32 `wire:"4250"`
+	Cost     uint32 `wire:"4251"`
 }
 
 // sighted is what a server knows of one worker. Times are readings of its timer.

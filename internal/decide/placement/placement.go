@@ -29,6 +29,8 @@ type Worker struct {
 	Settled bool
 	// Strength is how fast it plans, in a unit that all share.
 	Strength int
+	// Cost is what its planning has lately cost for that strength, or zero. It depends on the work too, so it counts only beside the others'.
+	Cost int
 }
 
 // Cluster is what there is to place. Workers are in order of name, and Servers counts those that are up.
@@ -36,6 +38,31 @@ type Cluster struct {
 	Shards  []Shard
 	Workers []Worker
 	Servers int
+}
+
+// outlier is the cost, against the median, from which a worker's counts. Less is as likely to be in the work as in the machine.
+const outlier = 1.3
+
+// weighed returns the cluster with less strength for the workers that have shown themselves to be slow.
+func (c Cluster) weighed() Cluster {
+	var costs []int
+	for _, w := range c.Workers {
+		if w.Cost > 0 {
+			costs = append(costs, w.Cost)
+		}
+	}
+	if 2*len(costs) <= len(c.Workers) {
+		return c
+	}
+	slices.Sort(costs)
+	usual := costs[(len(costs)-1)/2]
+	c.Workers = slices.Clone(c.Workers)
+	for i, w := range c.Workers {
+		if float64(w.Cost) > outlier*float64(usual) {
+			c.Workers[i].Strength = max(w.Strength*usual/w.Cost, w.Strength/3)
+		}
+	}
+	return c
 }
 
 // holder is who has a shard.
@@ -105,6 +132,7 @@ func (c Cluster) slowestFirst(l loads) []int {
 
 // Fill returns the worker for each vacant shard, by position. One that has none is left to its leader.
 func (c Cluster) Fill() []string {
+	c = c.weighed()
 	heirs, l := make([]string, len(c.Shards)), c.loads()
 	for _, i := range c.slowestFirst(l) {
 		s := c.Shards[i]
@@ -126,6 +154,7 @@ const margin = 0.625
 
 // Move returns the one shard that should go to a worker next, by position. The worker is empty if no move is worth a takeover.
 func (c Cluster) Move() (shard int, worker string) {
+	c = c.weighed()
 	settled := slices.DeleteFunc(slices.Clone(c.Workers), func(w Worker) bool { return !w.Settled })
 	if len(settled) == 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.vacant() && s.Devices > 0 }) {
 		return 0, ""

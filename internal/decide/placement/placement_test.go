@@ -83,6 +83,21 @@ func TestWorkersShareDevicesByTheirStrengths(t *testing.T) {
 	}
 }
 
+func TestOnlyAWorkerThatIsFarSlowerThanTheRestLosesShards(t *testing.T) {
+	c := cluster(3, 4, slices.Repeat([]int{100}, 28)...)
+	settle(t, c)
+	for i, cost := range []int{50, 60, 70, 0} {
+		c.Workers[i].Strength, c.Workers[i].Cost = 800, cost
+	}
+	if moves := settle(t, c); moves > 0 {
+		t.Errorf("%d shards moved among near equals", moves)
+	}
+	c.Workers[3].Cost = 120
+	if settle(t, c); loads(c)["w3"] != 400 {
+		t.Errorf("with one at half speed the loads are %v", loads(c))
+	}
+}
+
 func TestAFewWorkersTakeNoMoreThanServersHad(t *testing.T) {
 	c := cluster(5, 2, slices.Repeat([]int{100}, 30)...)
 	if moves, by := settle(t, c), loads(c); moves != 12 || by["w0"] != 600 || by["w1"] != 600 {

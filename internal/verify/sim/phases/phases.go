@@ -61,7 +61,8 @@ func (r *Run) phases() []phase {
 	if lost > decided {
 		calm = lost
 	}
-	released := ofSpans("first plans sent", called, firstOfEach(r.find("request Change", decided, r.end)))
+	const clocksDiffer = 500
+	released := ofSpans("first plans sent", called, firstOfEach(r.find("request Change", max(called, decided-clocksDiffer), r.end)))
 	all := []phase{
 		ofSpans("import of the fleet", imported, r.find("request Change", imported, min(taught, protected, called))),
 		ofSpans("import of history", taught, r.find("request History", taught, min(protected, called))),
