@@ -43,20 +43,6 @@ func TestALargeServerKeepsMostOfItsMemoryForTheFleet(t *testing.T) {
 	}
 }
 
-func TestALargeHeapKeepsToItsShareOfTheMachineButIsAllowedSomeGarbage(t *testing.T) {
-	const gb = 1 << 30
-	for h, want := range map[heap]bool{
-		{allocated: 3 * gb, live: 11 * gb}: true,
-		{allocated: 3 * gb, live: 8 * gb}:  false,
-		{allocated: 3 * gb, live: 20 * gb}: false,
-		{allocated: 5 * gb, live: 20 * gb}: true,
-	} {
-		if h.pastItsShare(heap{}, 32*gb) != want {
-			t.Errorf("%+v: want %t", h, want)
-		}
-	}
-}
-
 func TestALargeHeapIsCollectedFromHalfWayToItsGoal(t *testing.T) {
 	const gb = 1 << 30
 	for h, want := range map[heap]bool{

@@ -37,7 +37,9 @@ func (h *Host) newCensus() *census {
 	c.devices = map[string]int{}
 	for _, g := range h.shards {
 		t := g.tenure.Load()
-		c.devices[t.holder.Worker] += t.devices
+		if c.devices[t.holder.Worker] += t.devices; !c.starting(g.id, t) {
+			g.begun.Store(t.epoch)
+		}
 	}
 	running, slow := 0, 0
 	for _, s := range c.sighted {
@@ -118,6 +120,12 @@ func (c *census) lapsed(g *Shard, t *tenure) bool {
 func (c *census) starting(id grid.Shard, t *tenure) bool {
 	owning := c.sighted[t.holder.Worker].said.Owning
 	return t.holder.Worker != "" && (int(id) > len(owning) || owning[id-1] != t.epoch)
+}
+
+// failedToStart reports whether a worker has had its time to begin an owner, and was never seen to. One that has given a shard
+// back, as when no leader confirmed the lease, is as good as any other. A server that took its place would only be slower still.
+func (c *census) failedToStart(g *Shard, t *tenure) bool {
+	return c.starting(g.id, t) && c.now-t.since > startLimit && g.begun.Load() != t.epoch
 }
 
 // heirs returns, by shard less one, the worker that each should go to now, if any.

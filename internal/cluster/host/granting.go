@@ -58,13 +58,9 @@ func (g *Shard) reviewLease(ctx context.Context, t *tenure, c *census, heir stri
 		assign("")
 	case t.holder == shard.Holder{} && (h.control.anyWorkers.Load() || len(c.sighted) > 0) && c.now-h.startedAt < leaseLasts:
 		// The cluster has gone back in its history. A worker from before may still send plans that were lost, until its lease runs out.
-	case c.lapsed(g, t):
-		if c.starting(g.id, t) && c.now-t.since > startLimit {
-			h.workers.update(t.holder.Worker, func(s *sighted) { s.shunned = c.now + startLimit })
-			heir = ""
-		}
-		assign(heir)
-	case heir != "":
+	case c.failedToStart(g, t) && c.sighted[t.holder.Worker].shunned < c.now && c.sighted[t.holder.Worker].said.Run != 0:
+		h.workers.update(t.holder.Worker, func(s *sighted) { s.shunned = c.now + startLimit }) // the next look finds another heir
+	case c.lapsed(g, t), heir != "":
 		assign(heir)
 	case elsewhere && c.now-t.ledSince >= handBackAfter && memberOf(c.status, t.holder.Server).Fit:
 		g.inBackground(ctx, func(ctx context.Context) {

@@ -45,8 +45,10 @@ type Shard struct {
 	// confirmed is the timer's reading at the last sign of a leader, and released the last epoch that a holder has given back.
 	confirmed atomic.Int64
 	released  atomic.Uint64
-	tending   atomic.Bool
-	tail      tail
+	// begun is the last epoch in which the holder was seen to have an owner.
+	begun   atomic.Uint64
+	tending atomic.Bool
+	tail    tail
 	// settling means that an entry is on its way which must precede any owner.
 	settling bool
 	// failed lasts from an owner's panic until all that it proposed is applied. failedAt is the timer's reading at the last one.

@@ -120,6 +120,12 @@ func (r *Run) loss() (at trace.Millis, orphans map[int]bool) {
 			}
 		}
 	}
+	// A shard may have left its node in that last second.
+	for _, s := range r.find("takeover", at-together, at) {
+		if len(s.node.between(at, at+2*together)) > together/1000 {
+			delete(orphans, s.Shard)
+		}
+	}
 	return at, orphans
 }
 
@@ -129,9 +135,11 @@ func (r *Run) recovery(lost trace.Millis, orphans map[int]bool) []phase {
 		return slices.DeleteFunc(spans, func(s span) bool { return !orphans[s.Shard] })
 	}
 	fetches, takeovers := firstOfEach(theirs(r.find("fetch", lost, r.end))), firstOfEach(theirs(r.find("takeover", lost, r.end)))
+	started := ofSpans("after a loss: owners started", lost, takeovers)
+	fetches = slices.DeleteFunc(fetches, func(s span) bool { return s.Ended > started.done[s.Shard].at }) // a server needs none
 	return []phase{
 		ofSpans("after a loss: copies fetched", lost, fetches),
-		ofSpans("after a loss: owners started", lost, takeovers),
+		started,
 		ofSpans("after a loss: planned again", lost, theirs(r.wholeRounds(lost, r.end))),
 	}
 }
