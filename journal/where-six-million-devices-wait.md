@@ -69,3 +69,7 @@ Times are seconds from the order, the call, the loss or the start of the cut, ov
 ## The second run
 
 **Question.** With those mended, and the planner's own gains: where does the time go now, and is the cut delivered and reported through half an hour with the site lost?
+
+## The third run
+
+**Question.** The second run's call showed three more faults, which are mended below. Are they gone? And what do a preview, an emergency cut and a call with a worker killed take at this size?
