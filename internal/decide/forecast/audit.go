@@ -1,6 +1,8 @@
 package forecast
 
 import (
+	"slices"
+
 	"northmere.example/rebound/internal/decide/forecast/thermal"
 	"northmere.example/rebound/internal/model/grid"
 	"northmere.example/rebound/protocol"
@@ -24,6 +26,24 @@ type audit struct {
 	agreed bool `wire:"7"`
 	// differed counts the audits running that have since found otherwise.
 	differed protocol.Minute `wire:"8"`
+	// cutAt is when a cut began since which most houses have been under plans, or zero.
+	cutAt protocol.Minute `wire:"4152,since7"`
+}
+
+// stale reports whether plans have held the houses for too long for them to show the weather.
+// Once its hours have no ordinary life in them, nothing pins the audit's level: what its model lacks of caps and of walls passes for a thaw.
+func (a *audit) stale() bool {
+	const anchored = 5 * 60 // minutes
+	return a.cutAt != 0 && a.at-a.cutAt > anchored
+}
+
+// followHolds takes whether plans hold most of the houses, and the section's cuts.
+func (a *audit) followHolds(most bool, cuts []Span) {
+	if !most {
+		a.cutAt = 0
+	} else if a.cutAt == 0 && slices.ContainsFunc(cuts, func(cut Span) bool { return cut.From <= a.at && a.at < cut.Until }) {
+		a.cutAt = a.at
+	}
 }
 
 // owedHours is the time in which baselines make that up, since minutes that have been booked are not reckoned again.
@@ -95,6 +115,7 @@ func (s *section) auditZone(z *zone, now protocol.Instant) {
 	}
 	a.Advance(max(int((until-a.at)/lessonMinutes), 0), 0)
 	a.at, a.supposed = until, z.taughtAir(until).Balance
+	a.followHolds(2*held > len(houses), s.cuts)
 	// Lessons show the weather well enough through exact sensors, in homes that are left alone. The audit is then only kept ready.
 	const idleMinutes, fewIn = 30, 10
 	wanted := 2*exact < needing || fewIn*held > len(houses)
@@ -113,7 +134,7 @@ func (s *section) auditZone(z *zone, now protocol.Instant) {
 	}
 	const rounds, revised = 2, 6 // steps
 	before := a.Audit
-	for range rounds {
+	for i := 0; i < rounds && !a.stale(); i++ {
 		a.Fit(accounts)
 	}
 	a.owed *= 1 - thermal.AuditHours/owedHours

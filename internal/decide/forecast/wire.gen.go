@@ -365,6 +365,11 @@ func (m *audit) WriteWire(w *wire.Writer) {
 	if m.differed != 0 {
 		w.Int(8, int64(m.differed))
 	}
+	if w.Has(7) {
+		if m.cutAt != 0 {
+			w.Int(4152, int64(m.cutAt))
+		}
+	}
 }
 
 // ReadWire is for package wire.
@@ -389,6 +394,8 @@ func (m *audit) ReadWire(r *wire.Reader) {
 			wire.ReadBool(r, &m.agreed)
 		case 8:
 			wire.ReadInt(r, &m.differed)
+		case 4152:
+			wire.ReadInt(r, &m.cutAt)
 		default:
 			r.Skip()
 		}
@@ -405,6 +412,7 @@ func (m *audit) ClearWire() {
 	wire.Zero(&m.owed)
 	wire.Zero(&m.agreed)
 	wire.Zero(&m.differed)
+	wire.Zero(&m.cutAt)
 }
 
 // WriteWire is for package wire.
