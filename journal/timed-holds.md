@@ -47,7 +47,7 @@ Wrong guesses:
 - **That differences from the day before would remove the weather from that history.** They gave 1.12, because heaters with no history move with the same clouds. The cut was then reported 14% high, and transformers were over their limits twice as long as their twins. With each hour's mean over the section taken out, it gives 1.00.
 - **That a compressor's lower draw in deep cold explained the high forecast of the night.** Allowing for it changed nothing, since the neighbours whose houses are borrowed run on strips then.
 
-## Where it stands
+## Where the first version stood
 
 | Step, on seed 1 | Mild: admitted, firm, report's worst error | Cold |
 |---|---|---|
@@ -68,3 +68,40 @@ So transformers bind in mild weather, and the ceiling in the cold. There the nig
 With a borrowed loss of 0.103 kW a degree in place of 0.113, an earlier version was admitted 0.51. The strips' own run time could show when they really start, and is not yet used for that.
 
 A mixed fleet is also slow to plan. One drawn night, with overlapping events and many changes of target, was stopped after 12 minutes, and takes about 5 with no timed thermostats. A quarter of the time went on the holds, and most of the rest on sizing the other devices' cuts.
+
+## Mending the recovery, and what still binds
+
+Figures are for the mild scenario on seed 1, and on seed 2 after a semicolon. Other work on the ceiling came in after the fourth row, and took about 0.02 off.
+
+| Step | Admitted | Firm | Recovery in minutes | Other guards that failed |
+|---|---|---|---|---|
+| Before | 0.42 | 0.42 | 370 | `reported` |
+| Up to three passes over the holds that were dropped. Not kept | 0.42; 0.41 | 0.42; 0.44 | 364; 379 | |
+| The free heat's slope with the weather held at zero. Not kept | 0.37 | 0.37 | 377 | `over_limit` |
+| Every cold room's hold ends within the six hours | 0.44; 0.43 | 0.38; 0.38 | 236; 207 | `delivered` and `reported` in both, and both guards on overload in the first |
+| The old deadline, and no later than 310 minutes | 0.41 | 0.38 | 234 | `delivered`, `reported` |
+| 3% may end later | 0.42 | 0.39 | 311 | `reported` |
+| Inverters' borrowed walls at 80%. Not kept | 0.40 | 0.40 | 298 | Both on overload |
+| In its place, the air is learned afresh once walls are found; 2.4% may end later | 0.41; 0.39 | 0.40; 0.41 | 305; 316 | |
+
+**The deadline was nine hours, not six.** `commitment.Recovery` had been taken for the guard's six hours, so "80 minutes early" meant 460 minutes. Nearly all the cold homes were the hundred whose holds ended after 330. A wider margin would have hidden that.
+With a true deadline those holds became shallow, and that showed a second fault: the model overrated a shallow hold by a quarter.
+
+**The air was learned as 1.7 kWh a degree, for a true 0.86.** When a house turns out to have walls, its loss is taken as known and its evidence is kept. A week of run time disagrees with that loss by up to a fifth, which was left behind as heat that warmed nothing. Some heat pumps' houses had 12 kWh a degree.
+Dropping that evidence gives 1.0. An inverter's fall under a hold of 0.9 °C, by the half hour, was then simulated as 1.37, 0.87 and 0.75 kW. It had been 1.46, 1.32 and 0.78, and the truth is 1.44, 0.86 and 0.67.
+
+**The aim of 0.45 admitted and 0.50 firm is still not met.**
+
+- In mild weather both limits bind. Transformers have under 0.15 kW a thermostat to spare until two hours after the cut, and from then on the ceiling is filled to within 0.05. A second round found 6% more only by using up the first one's margins. The worst quarter hour is also 0.03 to 0.04 under the mean, mostly by chance.
+- In the cold, the ceiling binds, because the night is forecast too high. Houses are taken to need 5.55 kW at 02:00, and need 5.16. Inverters then seem to be on their strips, at 3.8 kW for a true 3.45. That takes about 0.25 of the 0.33 kW a home that there really is.
+- The trial in the review had the true houses and an unbiased forecast, which is the whole difference in the cold. It knew which inverters need strips. Here the borrowed loss has a correlation of 0.0 with the true one, since only 16 of 1,100 have run flat out by the call. It also held homes with batteries, and booked a tight transformer with a quarter of the reserve.
+
+More wrong guesses:
+
+- **That the cold night's error came from the inverters' equipment.** At the true need their model is right to 0.1 kW.
+- **That it came from the free heat's slope,** which run time drives to its limit of 0.5. At zero the night fell by 0.1 kW, and so did the evening's peak, which is the ceiling.
+- **That it came from hours of lockout in the history,** which pass for a compressor and strips together. Leaving those houses out of the free heat changed nothing.
+
+What is known of it: the zone finds the afternoon 2.9 °C warmer than forecast, takes that for sunshine, and lets it fade. Had it lasted, the night would have been right. These runs begin at 11:00, so no night has been seen. A bridge that has run for a week may not have this error, and that is the next thing to try.
+
+In drawn night 1001 with 30% on timed holds, planning them was 29% of the processor's time up to 20:00. Of that, 18 points went on opening a round for each order, and 10 on the search. Sharing one round among the orders is untried.

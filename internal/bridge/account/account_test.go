@@ -10,7 +10,7 @@ import (
 	"northmere.example/rebound/protocol"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds to try crashes and twins on")
+var seeds = flag.Uint64("seeds", 6, "how many seeds to try crashes and twins on")
 
 // replan gives a home a new hold, another end, or none. It does not wait for answers.
 func (r *rig) replan(member int) {

@@ -99,11 +99,11 @@ func (t *thermostat) minute(date, clock string, zone *time.Location) (protocol.M
 
 // take reads what ecobee says of the thermostat. Nothing that is missing passes for a thermostat with no hold.
 func (t *thermostat) take(said *described, zone *time.Location) (shown account.Shown, err error) {
+	if said.Runtime != nil && !said.Runtime.Connected {
+		return shown, nil
+	}
 	if said.Runtime == nil || said.Events == nil || said.Settings == nil || said.ExtendedRuntime == nil {
 		return shown, errors.New("its runtime, extendedRuntime, events or settings are missing")
-	}
-	if !said.Runtime.Connected {
-		return shown, nil
 	}
 	now, utcErr := time.Parse(time.DateTime, said.UTCTime)
 	local, localErr := time.Parse(time.DateTime, said.ThermostatTime)

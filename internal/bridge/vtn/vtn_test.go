@@ -100,7 +100,10 @@ func (m *maker) post(client *http.Client, text string) (*http.Response, error) {
 // send expects a kind of message in answer, or else an HTTP status. With REBOUND_TEST_OPENADR naming oadr_20b.xsd, xmllint checks the answer too.
 func (m *maker) send(kind, body, want string) heard {
 	m.Helper()
-	response := must(m.post(m.http, fmt.Sprintf("<oadrPayload><oadrSignedObject><%s>%s</%[1]s></oadrSignedObject></oadrPayload>", kind, body)))
+	response, err := m.post(m.http, fmt.Sprintf("<oadrPayload><oadrSignedObject><%s>%s</%[1]s></oadrSignedObject></oadrPayload>", kind, body))
+	if err != nil {
+		m.Fatal(err)
+	}
 	defer response.Body.Close()
 	var answer struct {
 		Signed struct {
@@ -131,9 +134,9 @@ func (m *maker) read(indoor string) {
 	m.send("oadrUpdateReport", text+"</interval></intervals></oadrReport>", "oadrUpdatedReport")
 }
 
-func (m *maker) opt(id string, number int, opt string) {
+func (m *maker) optIn(id string, number int) {
 	m.send("oadrCreatedEvent", fmt.Sprintf("<eiCreatedEvent><eventResponses><eventResponse><responseCode>200</responseCode><qualifiedEventID><eventID>%s</eventID>"+
-		"<modificationNumber>%d</modificationNumber></qualifiedEventID><optType>%s</optType></eventResponse></eventResponses></eiCreatedEvent>", id, number, opt), "oadrResponse")
+		"<modificationNumber>%d</modificationNumber></qualifiedEventID><optType>optIn</optType></eventResponse></eventResponses></eiCreatedEvent>", id, number), "oadrResponse")
 }
 
 func (m *maker) look() []account.Shown { return must(m.Look(m.Context(), []int{0, 1})) }
@@ -166,7 +169,7 @@ func TestAHoldShowsOnlyOnceTheClientHasOptedInToItsLastModification(t *testing.T
 	m.read("21")
 	m.expect("after a crash, with no answer", -1)
 	m.send("oadrPoll", "", "oadrDistributeEvent")
-	m.opt(id, 0, "optIn")
+	m.optIn(id, 0)
 	m.expect("with an answer", 1)
 	m.send("oadrPoll", "", "oadrResponse")
 
@@ -174,16 +177,16 @@ func TestAHoldShowsOnlyOnceTheClientHasOptedInToItsLastModification(t *testing.T
 	if e := m.send("oadrPoll", "", "oadrDistributeEvent").Events; len(e) != 1 || e[0].ID != id || e[0].Number != 1 || e[0].Duration != "PT50M" {
 		t.Fatalf("a moved end is %+v", e)
 	}
-	m.opt(id, 0, "optIn")
+	m.optIn(id, 0)
 	m.expect("with a late answer to the old end", -1)
-	m.opt(id, 1, "optIn")
+	m.optIn(id, 1)
 	m.expect("with an answer to the new one", 2)
 
 	must(0, m.Remove(t.Context(), 0, m.look()[0].View.Entries[0]))
 	if e := m.send("oadrRequestEvent", "", "oadrDistributeEvent").Events; len(e) != 1 || e[0].Status != "cancelled" {
 		t.Fatalf("a removal is %+v", e)
 	}
-	m.opt(id, 2, "optIn")
+	m.optIn(id, 2)
 	m.expect("once it is cancelled", 0)
 }
 
@@ -191,7 +194,7 @@ func TestAChangeThatIsNotPolledInTimeIsNeverSent(t *testing.T) {
 	m := newMaker(t)
 	m.write(1, 100)
 	id := m.send("oadrPoll", "", "oadrDistributeEvent").Events[0].ID
-	m.opt(id, 0, "optIn")
+	m.optIn(id, 0)
 	m.write(2, 20)
 	m.pass(2 * protocol.OneMinute)
 	if _, err := m.Survey(t.Context()); faultOf(err) != protocol.FaultCloudDown {
