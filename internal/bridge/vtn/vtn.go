@@ -76,7 +76,7 @@ type resource struct {
 
 // Open begins to listen.
 func Open(config Config) (*Server, error) {
-	s := &Server{config: config, resources: make([]resource, len(config.Resources)), positions: map[string]int{}}
+	s := &Server{config: config, resources: make([]resource, len(config.Resources)), positions: map[string]int{}, heardAt: config.Now()}
 	for i, id := range config.Resources {
 		s.positions[id] = i
 	}

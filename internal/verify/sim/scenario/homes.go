@@ -77,6 +77,7 @@ type Devices struct {
 	KeepCallPct      float64 `key:"pct_that_keep_their_call" range:"0,100"`
 	HubPct           float64 `key:"pct_behind_hubs" range:"0,100"`
 	TimedPct         float64 `key:"pct_on_timed_holds" range:"0,100"`
+	WriteWaitMin     Number  `key:"write_wait_min" range:"0,1440"`
 }
 
 // HomeModel describes the buildings and their other load.

@@ -72,6 +72,14 @@ func TestATimedHoldKeepsTheLowestFloorWhenItsResidentTurnsFarDown(t *testing.T) 
 		strings.Replace(timedCall, "120", "180", 1)+"- {at: d1 17:20, do: change_setpoints, scope: all, pct_of_homes: 50, by_c: -5.5, for_min: 200}\n")
 }
 
+func TestOnlyHoldsThatCanBeWrittenInTimeArePromised(t *testing.T) {
+	street := strings.Replace(timedStreet, "typical", "heat_pumps", 1) + "run: {end: d1 19:00}\n"
+	result := runTimed(t, street+"devices: {pct_on_timed_holds: 100, write_wait_min: {uniform: [0, 120]}}\n"+strings.Replace(timedCall, "16:50", "16:20", 1))
+	if e := result.Events[0]; e.Admitted < 0.15 || cutBetween(result, 60, 90) < 0.9*e.Admitted || *e.Mean < e.Admitted {
+		t.Errorf("admitted %.2f, and gave %.2f kW a home in the first half hour and %.2f in all", e.Admitted, cutBetween(result, 60, 90), *e.Mean)
+	}
+}
+
 func TestProtectionLeavesTimedThermostatsAlone(t *testing.T) {
 	street := strings.NewReplacer("1.3", "0.9", "typical", "heat_pumps").Replace(timedStreet)
 	result := runTimed(t, street+allTimed+"run: {end: d1 20:00}\ntimeline:\n- {at: d1 16:30, do: protect, scope: all, for_min: 170}\n"+

@@ -164,6 +164,7 @@ func (n *node) countWear(truth *judge.Truth, started bool) {
 func (p *Partition) fillReport(n *node, r *protocol.Report) {
 	if t := n.timed(); t != nil {
 		t.logic.FillReport(p.timerOf(n), r)
+		r.Leeway.Notice = t.notice
 		return
 	}
 	var flaws *flaws

@@ -1,6 +1,7 @@
 package world
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -31,6 +32,9 @@ type timedRoom struct {
 	// errand is in the cloud until landsAt.
 	errand  device.Errand
 	landsAt protocol.Instant
+	// Each of its changes waits for notice, which began at queuedAt.
+	notice   protocol.Minute
+	queuedAt protocol.Instant
 	// toldSetpoint is the resident's, as its cloud last heard.
 	toldSetpoint protocol.CentiC
 	// If a real bridge speaks for it, plans are those sent, and disowned says that the bridge has been caught denying a hold.
@@ -69,6 +73,8 @@ func (p *Partition) bootTimed(n *node, boot *device.Boot) (err error) {
 	if r.timed == nil {
 		s := p.world.deviceChance(n.id).Named("cloud")
 		r.timed = &timedRoom{readAt: p.now.Add(tick * protocol.Millis(s.Below(int(readingEvery/tick)))), unsent: 1 + s.Below(readingsAtOnce), chance: s}
+		wait := s.Named("wait")
+		r.timed.notice = protocol.Minute(p.world.Devices.WriteWaitMin.Draw(&wait))
 	} else {
 		restart(&r.heater.Thermostat, boot.Timer)
 	}
@@ -155,7 +161,9 @@ func (p *Partition) runErrands(n *node, t *timedRoom) (news bool) {
 		news = p.look(n, t)
 		errand = t.logic.Next(timer)
 	}
-	if changes := errand.Kind == device.Write || errand.Kind == device.Remove; changes && t.errand.Kind == 0 && n.up && t.logic.Begin(timer, errand) {
+	if errand.Kind != device.Write && errand.Kind != device.Remove || t.errand.Kind != 0 {
+		t.queuedAt = 0
+	} else if t.queuedAt = cmp.Or(t.queuedAt, p.now); p.now >= t.queuedAt.Add(protocol.Millis(t.notice)*protocol.OneMinute) && n.up && t.logic.Begin(timer, errand) {
 		t.errand, t.landsAt = errand, p.now.Add(protocol.Millis(t.chance.Below(int(protocol.Millis(protocol.WriteTime)*protocol.OneMinute-2*tick))))
 		t.errand.Entry.Ref = strconv.FormatUint(uint64(errand.Entry.Version), 10)
 	}
