@@ -76,7 +76,7 @@ func TestAnEstimatesPageShowsItsFiguresAndKeepsNamesAsText(t *testing.T) {
 	dir := t.TempDir()
 	t.Chdir(dir)
 	const name = `=1+1<img src=x onerror=document.title='run'>`
-	if err := os.WriteFile("grid.csv", []byte("transformer_id,feeder,kva,other_homes\nt1,"+name+",25,12\nt2,"+name+",50,12\n"), 0o600); err != nil {
+	if err := os.WriteFile("grid.csv", []byte("transformer_id,feeder,kva,other_homes\nt1,"+name+",25,12\nt2,"+name+",100,12\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	terminal{t, ""}.run("estimate --transformers grid.csv --weather "+weather+" --time-zone America/New_York --enrolment 100 --for 1h --capacity-price 100 --out .", "estimate.html")
