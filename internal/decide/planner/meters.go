@@ -74,6 +74,9 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 	// only a lull in other load, or that plans use already by straying a little before they are replaced.
 	doubt := tolerance*r.Recovery[1] + risk.Quantile*measure.Sqrt(p.scatter*weight/2)
 	r.Undrawn.Share = measure.Clamp((p.undrawn-doubt)/max(r.HeldHeat(), 1), 0, mostUndrawn)
+	if len(r.Cuts) > 0 && r.Origin() < r.Cuts[0].Start {
+		r.Undrawn.Share = 0 // rooms at the top of their boost leave turns unused, and use the next in full
+	}
 	for k := 1; k < len(r.Steps) && !r.Steps[k].Cutting; k++ {
 		r.Recovery[k], r.Undrawn.Until = r.Recovery[k]+min(p.undrawn, 0), k+1
 	}
@@ -82,7 +85,8 @@ func (p *Planner) followMeters(r *round, sinceLast protocol.Millis) {
 // keepInHand sets the ceiling of each recovery by the time that it has to spare. Preheating is left alone, since a promise rests on it.
 func (p *Planner) keepInHand(r *round) {
 	r.easePreheating()
-	if r.Feeder.Homes < constraint.SmallFeeder || len(r.Cuts) == 0 {
+	const slight = 0.05 // of the ceiling; the few homes of a lesser ask would only be held for longer
+	if ask := r.deepestAsk(); r.Feeder.Homes < constraint.SmallFeeder || len(r.Cuts) == 0 || 0 < ask && ask < slight*r.Recovery[1] {
 		return
 	}
 	for k := range r.Steps {

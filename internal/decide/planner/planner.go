@@ -36,6 +36,8 @@ const (
 	brink protocol.Minute = 30
 	// restInterval is the least time between replans of a transformer, unless orders or limits change.
 	restInterval = 19 * protocol.OneMinute
+	// quarterRest takes its place where rounds come every quarter hour. If only every other one could change plans, the load would swing with them.
+	quarterRest = 14 * protocol.OneMinute
 )
 
 // Planner plans one section. What it remembers only saves work or time, so a new
@@ -248,6 +250,9 @@ func (p *Planner) replanSection(problem Problem) (proposals []Proposal) {
 	}
 	rested := func(s *site) bool {
 		n, rest := &p.notes[s.position], restInterval
+		if r.Feeder.Homes >= constraint.SmallFeeder && !r.Steps[1].Cutting {
+			rest = quarterRest
+		}
 		if s.view.Recovering && n.overload > 0 && !r.gainsMaterially(s) && !r.nearsAFloor(s) {
 			rest *= 2 // the last replan did not mend its overload, and no home needs another
 		}
