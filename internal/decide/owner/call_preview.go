@@ -33,12 +33,13 @@ func (o *Owner) preview(r *Request, sections []*section) *job {
 		rank = Trial
 	}
 	isCall := e == nil && order.Shed == ""
+	patient := r.Estimate == nil || !r.Estimate.Rough // in a large fleet, some section is nearly always waiting for a slow link
 	j.step = func() (bool, *Reply) {
 		done := true
 		for i, s := range sections {
 			part := &parts[i]
 			done = done && part.Offer != nil && !j.errands[i].open()
-			if part.Offer != nil || j.errands[i].open() || isCall && (s.calledFirst(askedAt) || s.changing(askedAt)) {
+			if part.Offer != nil || j.errands[i].open() || isCall && (s.calledFirst(askedAt) || patient && s.changing(askedAt)) {
 				continue
 			}
 			j.errands[i] = s.start(rank, &Errand{begin: func(errand *Errand) (work, then func()) {

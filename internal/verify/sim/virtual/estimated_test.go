@@ -3,6 +3,7 @@ package virtual
 import (
 	"math"
 	"testing"
+	"time"
 
 	"northmere.example/rebound/schema"
 )
@@ -28,6 +29,14 @@ func TestAnEstimateIsNearItsPreviewAndLabelled(t *testing.T) {
 			if got := estimate(); got.Decision != want || math.Abs(got.FirmKW/min(request.AskKW, all.FirmKW)-1) > 0.03 {
 				d.Errorf("%.0f of %.1f kW are estimated as %s, with %.1f", request.AskKW, all.FirmKW, got.Decision, got.FirmKW)
 			}
+		}
+		event := d.call(schema.Call{Start: request.Start, DurationMin: 120, AllAvailable: true})
+		d.wait(20 * time.Second)
+		_, err := d.change(event.ID, schema.ChangeRequest{Cancel: true})
+		d.check(err)
+		asked := d.Now()
+		if estimate(); d.Now().Sub(asked) > time.Second {
+			d.Errorf("an estimate waited %v for a cancel's answers", d.Now().Sub(asked))
 		}
 		request.Shed = "t0"
 		if _, err := d.Preview(d.Context(), request); schema.CodeOf(err) != schema.Invalid {
