@@ -54,3 +54,23 @@ So it is a trade, and the quarter hour was chosen on these runs. What decided it
 With links up, `deep-cold` gave 0.77, 0.69 and 0.76 firm kW against 0.77, 0.68 and 0.75, and `derated` a mean of 0.816 on eight seeds either way. On its test's own seed it falls 21.4% short in place of 20.1%, so that known failure's bound went from 21 to 22.
 
 The first version cost 24 µs for each home of the fleet. It forecast afresh, and simulated every transformer that lacked room. But those with no home left out gave one joiner in 275 transformers, so they are skipped.
+
+## Two turns, and under protection
+
+With the scenario's links, nine in ten have answered only after 7 s, so the joiners waited for other homes' slow links. They now have a turn after 1 s, once three in four have answered.
+Transformers that still have homes left out, and answers to come, get another at the old time.
+
+Under protection there had been no joiners, since only a device with no plan at all counted as left out. Counting those with protecting plans halved the late ones, and hardly moved the p99.
+The rest had got no grant but were taken as booked, since a plan that replaces another is expected to get its turns in waves. No wave follows first plans. So a device is now left out if it got no grant.
+
+| In virtual time, with the answer at about 4.5 s | Armed in a later round | Armed p99, s | The same without those |
+|---|---|---|---|
+| `speed-cold` at 0.0125, one turn | 1.2% | 42 | 11.7 |
+| Two turns | 1.1% | 42 | 7.5 |
+| The first after 2 s, with five in six | 1.1% | 42 | 9.9 |
+| `six-million` at 0.002, before | 9.8% | 61 | 4.6 |
+| With protecting plans | 4.9% | 51 | 8.0 |
+| And by grants | 0.1% | 8.5 | 8.4 |
+
+What is left in the cold is mostly homes that first plans had no use for, and that a later round draws in. With learned models `deep-cold`'s p99 is still 55 to 70 s.
+[At full size](each-search-once.md#at-full-size) the cancel after 15 s hides them, and the p99 went from about 12 s to 6.7.

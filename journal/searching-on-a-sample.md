@@ -77,4 +77,4 @@ The older search remains for small events, and for strain that a shallower cut d
 | Not flattening on a sample that has homes to spare | I blamed that for lighter plans that missed their ask. They missed without it too, by 1% or less, so in a large event they now aim 2% higher |
 | Answering a preview from the sample alone | Not built. The call would not give the preview's figure |
 
-In the cold, first plans are still simulated up to four times while chilled homes are left out, and a section that is sounded is read and described twice. Those are next.
+[A later entry](each-search-once.md) goes on from here. In the cold, first plans were still simulated up to four times while chilled homes are left out, and a section that is sounded was read and described twice.
