@@ -134,8 +134,8 @@ func NewTimeline(now, length protocol.Minute, asks []Ask) Timeline {
 		if len(edges) > 0 && edges[0] < until+2*Phases {
 			until = edges[0]
 		}
-		// A home that would not last a long step gets all of it as a turn. Near the end of a deep cut, most would at once.
-		if until-from >= 4*Phases && slices.ContainsFunc(t.Cuts, func(c Cut) bool { return c.Start <= from && from < c.End }) {
+		// A home that would not last a long step gets all of it as a turn. In the last hour of a deep cut, most would at once.
+		if until-from >= 4*Phases && slices.ContainsFunc(t.Cuts, func(c Cut) bool { return c.Start <= now && from < c.End && c.End-now <= 4*FineStep }) {
 			until = from + (until-from)/2
 		}
 		t.add(from, until, sharp)
